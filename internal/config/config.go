@@ -1,0 +1,60 @@
+// Package config reads the TOML file that describes the publisher, the relays and the
+// subscriptions.
+package config
+
+// ByteSize is a number of bytes, written as an integer or as a string such as "512GiB".
+type ByteSize int64
+
+// Config is a whole configuration file, with defaults applied.
+type Config struct {
+	// Path is the file that Load read.
+	Path string `toml:"-"`
+	// MaxSlotLag is the WAL distance beyond which a slot is lost.
+	MaxSlotLag ByteSize `toml:"max_slot_lag"`
+	// MaxLogSize limits a relay's change log; 0 means 80% of its volume.
+	MaxLogSize ByteSize `toml:"max_log_size"`
+	// CredentialsDirectory holds the TLS credentials, which addresses other than loopback require.
+	CredentialsDirectory string `toml:"credentials_directory"`
+
+	Publisher     Publisher      `toml:"publisher"`
+	Relays        []Relay        `toml:"relay"`
+	Subscriptions []Subscription `toml:"subscription"`
+}
+
+// Publisher is the [publisher] table.
+type Publisher struct {
+	DSN string `toml:"dsn"`
+}
+
+// Relay is a [[relay]] table.
+type Relay struct {
+	Name          string `toml:"name"`
+	Address       string `toml:"address"`
+	DataDirectory string `toml:"data_directory"`
+	// ListenAddress is the address to bind; the default is Address.
+	ListenAddress string `toml:"listen_address"`
+	// Machine names the machine on which `pgfanout up --machine` runs the relay.
+	Machine string `toml:"machine"`
+	// MetricsAddress serves /metrics and /healthz; empty disables them.
+	MetricsAddress string `toml:"metrics_address"`
+	// SegmentSize is the size at which the change log starts a new segment; 0 selects the default.
+	SegmentSize ByteSize `toml:"segment_size"`
+	// BufferSize is the memory for open transactions, above which they spill; 0 selects the default.
+	BufferSize ByteSize `toml:"buffer_size"`
+}
+
+// Subscription is a [[subscription]] table.
+type Subscription struct {
+	Name         string   `toml:"name"`
+	Publications []string `toml:"publications"`
+	DSN          string   `toml:"dsn"`
+	// TwoPhase is nil if the key is absent; use IsTwoPhase.
+	TwoPhase *bool `toml:"two_phase"`
+	// MaxConnections limits the connections that write to the subscriber; 0 selects the default.
+	MaxConnections int    `toml:"max_connections"`
+	Machine        string `toml:"machine"`
+	MetricsAddress string `toml:"metrics_address"`
+}
+
+// IsTwoPhase reports whether prepared transactions are delivered as prepared.
+func (s *Subscription) IsTwoPhase() bool { return s.TwoPhase == nil || *s.TwoPhase }

@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"time"
+
+	"pgfanout/internal/pg"
+)
+
+// State is the state of a subscription.
+type State string
+
+// The states of a subscription.
+const (
+	StateCopying      State = "copying"
+	StateStreaming    State = "streaming"
+	StateDisconnected State = "disconnected"
+	StateConflict     State = "conflict" // the subscriber's rows or constraints reject a transaction
+	StateBlocked      State = "blocked"  // a schema, setting, lock or unsupported feature prevents progress
+	StateLost         State = "lost"
+)
+
+// Generation distinguishes successive slots of one name.
+type Generation int64
+
+// TableName is a schema.TableName as bytes, because JSON strings cannot hold every server encoding.
+type TableName struct {
+	Namespace []byte `json:"namespace"`
+	Name      []byte `json:"name"`
+}
+
+// StreamRequest opens the stream of one subscription. The relay takes the publications and
+// two_phase from its own configuration.
+type StreamRequest struct {
+	Subscription string `json:"subscription"`
+	// Generation is 0 if the subscriber has no position, which requests the initial copy.
+	Generation Generation `json:"generation"`
+	// Position is the stored position. The stream starts with the first entry that ends after it.
+	Position pg.Position `json:"position"`
+	// OwedPrepares lists Prepare entries below Position that the relay sends before all others.
+	OwedPrepares []pg.LSN `json:"owed_prepares"`
+	// CopyTables lists the tables that the stream omits until a Copy entry includes them.
+	CopyTables []TableName `json:"copy_tables"`
+}
+
+// StreamInfo is the relay's answer to a StreamRequest.
+type StreamInfo struct {
+	Generation Generation  `json:"generation"`
+	SystemID   pg.SystemID `json:"system_id,string"`
+	Encoding   string      `json:"encoding"` // the publisher's server_encoding
+	IsTwoPhase bool        `json:"two_phase"`
+}
+
+// PreparedTransaction is a transaction that is prepared on a subscriber and awaits its verdict.
+type PreparedTransaction struct {
+	GID        string    `json:"gid"`
+	LSN        pg.LSN    `json:"lsn"`
+	PreparedAt time.Time `json:"prepared_at"`
+}
+
+// Report is the progress of an applier. RestartLSN <= ConfirmedLSN <= AppliedLSN.
+type Report struct {
+	Subscription string     `json:"subscription"`
+	Generation   Generation `json:"generation"`
+	State        State      `json:"state"`
+	AppliedLSN   pg.LSN     `json:"applied_lsn"`   // visible on the subscriber
+	ConfirmedLSN pg.LSN     `json:"confirmed_lsn"` // durable on the subscriber
+	// RestartLSN is the oldest position that the applier may still request; 0 leaves the slot's
+	// restart_lsn unchanged.
+	RestartLSN pg.LSN `json:"restart_lsn"`
+	// AppliedTime is the publisher's time of the last applied entry.
+	AppliedTime time.Time `json:"applied_time"`
+	// TransactionCount counts the transactions applied since the applier started.
+	TransactionCount int64  `json:"transaction_count"`
+	Error            string `json:"error"`
+	ErrorLSN         pg.LSN `json:"error_lsn"`
+	PreparedCount    int    `json:"prepared_count"`
+	// OldestPrepared holds the oldest pending prepared transactions, at most 100.
+	OldestPrepared    []PreparedTransaction `json:"oldest_prepared"`
+	CopiedRowCount    int64                 `json:"copied_row_count"`
+	EstimatedRowCount int64                 `json:"estimated_row_count"`
+}
+
+// ErrorCode classifies a relay's refusal.
+type ErrorCode string
+
+// The error codes.
+const (
+	CodeLost        ErrorCode = "lost"        // the slot is lost; only resync continues
+	CodeUnavailable ErrorCode = "unavailable" // retry, with another relay if there is one
+	CodeBlocked     ErrorCode = "blocked"     // an operator must act; the message names the remedy
+	CodeForbidden   ErrorCode = "forbidden"   // the credential does not permit the request
+)
+
+// Error is a refusal by a relay.
+type Error struct {
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message"`
+	LSN     pg.LSN    `json:"lsn"`
+}
+
+func (e *Error) Error() string { return e.Message }
