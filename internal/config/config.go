@@ -2,8 +2,13 @@
 // subscriptions.
 package config
 
-// ByteSize is a number of bytes, written as an integer or as a string such as "512GiB".
-type ByteSize int64
+import (
+	"fmt"
+	"strings"
+)
+
+// DefaultMaxSlotLag is the value of max_slot_lag if the key is absent.
+const DefaultMaxSlotLag ByteSize = 512 << 30
 
 // Config is a whole configuration file, with defaults applied.
 type Config struct {
@@ -58,3 +63,32 @@ type Subscription struct {
 
 // IsTwoPhase reports whether prepared transactions are delivered as prepared.
 func (s *Subscription) IsTwoPhase() bool { return s.TwoPhase == nil || *s.TwoPhase }
+
+// GetRelay returns the relay of the given name.
+func (c *Config) GetRelay(name string) (*Relay, error) {
+	names := make([]string, len(c.Relays))
+	for index := range c.Relays {
+		if names[index] = c.Relays[index].Name; names[index] == name {
+			return &c.Relays[index], nil
+		}
+	}
+	return nil, c.newMissingNameError("relay", name, names)
+}
+
+// GetSubscription returns the subscription of the given name.
+func (c *Config) GetSubscription(name string) (*Subscription, error) {
+	names := make([]string, len(c.Subscriptions))
+	for index := range c.Subscriptions {
+		if names[index] = c.Subscriptions[index].Name; names[index] == name {
+			return &c.Subscriptions[index], nil
+		}
+	}
+	return nil, c.newMissingNameError("subscription", name, names)
+}
+
+func (c *Config) newMissingNameError(table, name string, names []string) error {
+	if len(names) == 0 {
+		return fmt.Errorf("%s has no [[%s]]: add one with name = %q", c.Path, table, name)
+	}
+	return fmt.Errorf("%s has no [[%s]] named %q; its names are: %s", c.Path, table, name, strings.Join(names, ", "))
+}
