@@ -1,0 +1,60 @@
+package wal
+
+import (
+	"encoding/binary"
+
+	"pgfanout/internal/pg"
+)
+
+// The opcodes of ManagerXLOG.
+const (
+	OpcodeShutdownCheckpoint   = 0x00
+	OpcodeOnlineCheckpoint     = 0x10
+	opcodeSwitch               = 0x40
+	OpcodeParameterChange      = 0x60
+	OpcodeFullPageWritesChange = 0x80
+	OpcodeEndOfRecovery        = 0x90
+)
+
+// OpcodeRunningTransactions is an opcode of ManagerStandby.
+const OpcodeRunningTransactions = 0x10
+
+// ParseParameterChange reports whether a PARAMETER_CHANGE record sets wal_level to logical.
+func ParseParameterChange(record *Record) (isLogical bool, err error) {
+	const levelLogical = 2
+	if len(record.MainData) < 24 {
+		return false, record.newMalformedError("parameter change")
+	}
+	return binary.LittleEndian.Uint32(record.MainData[20:]) == levelLogical, nil
+}
+
+// ParseOldestRunningXID returns the XID of a RUNNING_XACTS record below which every transaction
+// has ended.
+func ParseOldestRunningXID(record *Record) (pg.XID, error) {
+	if len(record.MainData) < 20 {
+		return 0, record.newMalformedError("list of running transactions")
+	}
+	return readXID(record.MainData[16:]), nil
+}
+
+// RelationMap is xl_relmap_update: the file nodes of all mapped catalogs of one database.
+type RelationMap struct {
+	Database, Tablespace pg.OID
+	FileNodes            map[pg.OID]pg.OID // by relation OID
+}
+
+// ParseRelationMap parses a record of ManagerRelationMap.
+func ParseRelationMap(record *Record) (RelationMap, error) {
+	const magic, pairsOffset = 0x592717, 20
+	main := record.MainData
+	if len(main) < pairsOffset || binary.LittleEndian.Uint32(main[12:]) != magic ||
+		pairsOffset+8*int(binary.LittleEndian.Uint32(main[16:])) > len(main) {
+		return RelationMap{}, record.newMalformedError("relation map")
+	}
+	relationMap := RelationMap{Database: readOID(main), Tablespace: readOID(main[4:]), FileNodes: map[pg.OID]pg.OID{}}
+	for index := range int(binary.LittleEndian.Uint32(main[16:])) {
+		pair := main[pairsOffset+8*index:]
+		relationMap.FileNodes[readOID(pair)] = readOID(pair[4:])
+	}
+	return relationMap, nil
+}
