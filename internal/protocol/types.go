@@ -50,6 +50,16 @@ type StreamInfo struct {
 	IsTwoPhase bool        `json:"two_phase"`
 }
 
+// LogRequest opens a stream of the unfiltered change log.
+type LogRequest struct {
+	After pg.LSN `json:"after"`
+}
+
+// SlotRequest names the slot to reset or drop.
+type SlotRequest struct {
+	Subscription string `json:"subscription"`
+}
+
 // PreparedTransaction is a transaction that is prepared on a subscriber and awaits its verdict.
 type PreparedTransaction struct {
 	GID        string    `json:"gid"`

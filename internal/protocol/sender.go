@@ -1,0 +1,105 @@
+package protocol
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+var errClientDisconnected = errors.New("the client closed the stream")
+
+// Sender is the relay's end of a stream.
+type Sender struct {
+	conn           net.Conn
+	shouldCompress bool
+
+	mutex  sync.Mutex // guards buffer and writes to conn
+	buffer []byte
+}
+
+// ServeStream upgrades the connection of a stream request and calls serve, whose context is
+// canceled when ctx is done or the client disconnects. It sends the error of serve, or the cause of
+// the cancellation, to the client and returns it. Data is compressed if shouldCompress is true.
+func ServeStream(ctx context.Context, writer http.ResponseWriter, shouldCompress bool, serve func(context.Context, *Sender) error) error {
+	conn, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return err
+	}
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer func() { _ = conn.Close() }()
+	if err := conn.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeToken+"\r\n\r\n"); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	sender := &Sender{conn: conn, shouldCompress: shouldCompress}
+	goroutines.Go(func() {
+		_, _ = conn.Read(make([]byte, 1)) // a client sends nothing, so any result ends the stream
+		cancel(errClientDisconnected)
+	})
+	goroutines.Go(func() { sender.sendKeepalives(ctx) })
+	// The deadline releases a write that a stalled client blocks, and leaves time for the error frame.
+	context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(KeepaliveInterval)) })
+
+	cancel(serve(ctx, sender))
+	err = context.Cause(ctx)
+	_ = sender.sendJSON(frameError, toRefusal(err)) // the client treats a missing frame as CodeUnavailable
+	return err
+}
+
+// SendInfo sends the info frame, which must precede all messages.
+func (s *Sender) SendInfo(info StreamInfo) error { return s.sendJSON(frameInfo, info) }
+
+// SendMessages sends whole messages. It blocks while the client does not read.
+func (s *Sender) SendMessages(messages []byte) error { return s.sendPayload(frameData, messages) }
+
+func (s *Sender) sendJSON(kind frameKind, value any) error {
+	payload, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return s.sendPayload(kind, payload)
+}
+
+func (s *Sender) sendPayload(kind frameKind, payload []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for {
+		size, flags := len(payload), kind
+		if size > maxFrameSize {
+			size, flags = maxFrameSize, kind|flagContinued
+		}
+		s.buffer = appendFrame(s.buffer[:0], flags, payload[:size], s.shouldCompress)
+		if _, err := s.conn.Write(s.buffer); err != nil {
+			_ = s.conn.Close() // no frame may follow a partial one
+			return err
+		}
+		if payload = payload[size:]; len(payload) == 0 {
+			return nil
+		}
+	}
+}
+
+func (s *Sender) sendKeepalives(ctx context.Context) {
+	ticker := time.NewTicker(KeepaliveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			if s.sendPayload(frameKeepalive, nil) != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package protocol
+
+import (
+	"time"
+
+	"pgfanout/internal/pg"
+)
+
+// RelayState is the state of a relay.
+type RelayState string
+
+// The states of a relay.
+const (
+	RelayStarting      RelayState = "starting"
+	RelayBootstrapping RelayState = "bootstrapping" // loads the publisher's catalog
+	RelayRebuilding    RelayState = "rebuilding"    // copies a checkpoint and segments from a peer
+	RelayStreaming     RelayState = "streaming"
+	RelayStalled       RelayState = "stalled" // serves its change log, but receives no WAL
+)
+
+// Status is one relay's view of itself and of all slots. Only the relay that an applier reports to
+// has its Report, so the most accurate SlotStatus is the one with the lowest ReportAge.
+type Status struct {
+	Relay RelayStatus  `json:"relay"`
+	Slots []SlotStatus `json:"slots"`
+}
+
+// RelayStatus describes a relay. FloorLSN <= CheckpointLSN <= EndLSN.
+type RelayStatus struct {
+	Name     string        `json:"name"`
+	State    RelayState    `json:"state"`
+	Error    string        `json:"error"` // the cause and the remedy, if the relay is not streaming
+	SystemID pg.SystemID   `json:"system_id,string"`
+	Timeline pg.TimelineID `json:"timeline"`
+	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
+	PublisherLSN  pg.LSN        `json:"publisher_lsn"`
+	PublisherAge  time.Duration `json:"publisher_age_nanoseconds"`
+	FloorLSN      pg.LSN        `json:"floor_lsn"`      // the oldest position that the relay serves
+	CheckpointLSN pg.LSN        `json:"checkpoint_lsn"` // the change log is durable up to here
+	EndLSN        pg.LSN        `json:"end_lsn"`        // the end of the change log; 0 if there is none
+	LogSize       int64         `json:"log_size"`
+	MaxLogSize    int64         `json:"max_log_size"`
+	MaxSlotLag    int64         `json:"max_slot_lag"`
+}
+
+// SlotStatus describes a slot. A configured subscription that has no slot has Generation 0.
+type SlotStatus struct {
+	Name         string     `json:"name"`
+	Generation   Generation `json:"generation"`
+	Publications []string   `json:"publications"`
+	// IsConfigured is false for a slot whose subscription is absent from the relay's configuration.
+	IsConfigured bool `json:"configured"`
+	// State is StateLost for a lost slot, the state in Report if that is recent, and otherwise
+	// StateDisconnected.
+	State        State  `json:"state"`
+	RestartLSN   pg.LSN `json:"restart_lsn"`
+	ConfirmedLSN pg.LSN `json:"confirmed_lsn"`
+	AppliedLSN   pg.LSN `json:"applied_lsn"` // the maximum of ConfirmedLSN and Report.AppliedLSN
+	LagBytes     int64  `json:"lag_bytes"`   // PublisherLSN - AppliedLSN
+	// RemainingLagBytes is the WAL that the publisher can write before the slot exceeds max_slot_lag.
+	RemainingLagBytes int64 `json:"remaining_lag_bytes"`
+	// RemainingLogBytes is the growth of the change log after which the slot exceeds max_log_size.
+	RemainingLogBytes int64  `json:"remaining_log_bytes"`
+	LostReason        string `json:"lost_reason"`
+	LostLSN           pg.LSN `json:"lost_lsn"`
+	// Report is the applier's last report to this relay for this generation, or nil.
+	Report    *Report       `json:"report"`
+	ReportAge time.Duration `json:"report_age_nanoseconds"`
+}
