@@ -1,7 +1,6 @@
 package datum
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -17,7 +16,7 @@ func Decompress(dst, data []byte) ([]byte, error) {
 	if len(data) < 4 {
 		return nil, fmt.Errorf("%w: compressed value of %d bytes", ErrMalformed, len(data))
 	}
-	word, src := binary.LittleEndian.Uint32(data), data[4:]
+	word, src := diskOrder.Uint32(data), data[4:]
 	method, rawSize := word>>30, int(word&sizeMask)
 	if method > 1 || rawSize > len(src)*maxCompressionRatio {
 		return nil, fmt.Errorf("%w: compression method %d, raw size %d, compressed size %d",

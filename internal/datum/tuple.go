@@ -2,7 +2,6 @@ package datum
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"pgfanout/internal/schema"
@@ -30,7 +29,7 @@ func (r *TupleReader) ResetLogged(tuple []byte) error {
 	if len(tuple) < loggedHeaderSize {
 		return fmt.Errorf("%w: tuple of %d bytes", ErrMalformed, len(tuple))
 	}
-	count := int(binary.LittleEndian.Uint16(tuple) & attributeCountMask)
+	count := int(diskOrder.Uint16(tuple) & attributeCountMask)
 	bitmapEnd := loggedHeaderSize
 	if tuple[2]&1 != 0 { // HEAP_HASNULL
 		bitmapEnd += (count + 7) / 8

@@ -1,7 +1,6 @@
 package datum
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"pgfanout/internal/pg"
@@ -36,7 +35,7 @@ func ParseVarlena(src []byte) (data []byte, form Form, size int, err error) {
 	case len(src) >= 1 && src[0]&1 == 1:
 		headerSize, size = 1, int(src[0]>>1)
 	case len(src) >= varlenaHeaderSize:
-		headerSize, size = varlenaHeaderSize, int(binary.LittleEndian.Uint32(src)>>2)
+		headerSize, size = varlenaHeaderSize, int(diskOrder.Uint32(src)>>2)
 		if src[0]&2 != 0 {
 			form = FormCompressed
 		}
@@ -73,10 +72,10 @@ func ParseToastPointer(data []byte) (ToastPointer, error) {
 		return ToastPointer{}, fmt.Errorf("%w: TOAST pointer of %d bytes", ErrMalformed, len(data))
 	}
 	pointer := ToastPointer{
-		RawSize:     int(binary.LittleEndian.Uint32(data)) - varlenaHeaderSize,
-		StoredSize:  int(binary.LittleEndian.Uint32(data[4:]) & sizeMask),
-		ValueOID:    pg.OID(binary.LittleEndian.Uint32(data[8:])),
-		RelationOID: pg.OID(binary.LittleEndian.Uint32(data[12:])),
+		RawSize:     int(diskOrder.Uint32(data)) - varlenaHeaderSize,
+		StoredSize:  int(diskOrder.Uint32(data[4:]) & sizeMask),
+		ValueOID:    pg.OID(diskOrder.Uint32(data[8:])),
+		RelationOID: pg.OID(diskOrder.Uint32(data[12:])),
 	}
 	if pointer.RawSize > sizeMask || pointer.StoredSize > pointer.RawSize {
 		return ToastPointer{}, fmt.Errorf("%w: TOAST pointer with raw size %d and stored size %d",

@@ -1,0 +1,48 @@
+package datum
+
+import (
+	"math"
+	"strconv"
+)
+
+func appendFloatText(dst, data []byte) ([]byte, error) { return appendFloat(dst, data), nil }
+
+// appendFloat appends the shortest decimal that identifies data, a big-endian IEEE 754 number of
+// 2, 4 or 8 bytes. A number of 2 bytes is printed as the equal one of 4 bytes.
+func appendFloat(dst, data []byte) []byte {
+	bits := decodeUnsigned(data)
+	value, bitSize, exponentialFrom := math.Float64frombits(bits), 64, 1e15
+	switch len(data) {
+	case 2:
+		value, bitSize, exponentialFrom = decodeHalfFloat(uint16(bits)), 32, 1e6
+	case 4:
+		value, bitSize, exponentialFrom = float64(math.Float32frombits(uint32(bits))), 32, 1e6
+	}
+	switch magnitude := math.Abs(value); {
+	case math.IsInf(value, 1):
+		return append(dst, "Infinity"...)
+	case math.IsInf(value, -1):
+		return append(dst, "-Infinity"...)
+	case magnitude >= exponentialFrom || magnitude != 0 && magnitude < 1e-4:
+		return strconv.AppendFloat(dst, value, 'e', -1, bitSize)
+	default:
+		return strconv.AppendFloat(dst, value, 'f', -1, bitSize)
+	}
+}
+
+// decodeHalfFloat decodes a finite number: a sign, 5 bits of exponent and 10 bits of fraction.
+func decodeHalfFloat(bits uint16) float64 {
+	exponent, significand := int(bits>>10&0x1f), float64(bits&0x3ff)
+	if exponent > 0 {
+		significand += 0x400
+	}
+	return math.Copysign(math.Ldexp(significand, max(exponent, 1)-25), float64(int16(bits)))
+}
+
+// appendFloatList appends the numbers of wordSize bytes in data, with separator between them.
+func appendFloatList(dst, data []byte, wordSize int, separator string) []byte {
+	for offset := 0; offset+wordSize <= len(data); offset += wordSize {
+		dst = appendFloat(appendSeparator(dst, offset, separator), data[offset:offset+wordSize])
+	}
+	return dst
+}

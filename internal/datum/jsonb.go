@@ -1,0 +1,104 @@
+package datum
+
+// The bits of a JsonbContainer's header and of a JEntry.
+const (
+	jsonbSizeMask  = 1<<28 - 1 // a header's child count, or an entry's length or end offset
+	jsonbIsScalar  = 1 << 28   // an array of one element that stands for a top-level scalar
+	jsonbIsObject  = 1 << 29
+	jsonbHasOffset = 1 << 31
+)
+
+// The kinds of JEntry, in bits 28 to 30.
+const (
+	jsonbString = iota
+	jsonbNumeric
+	jsonbFalse
+	jsonbTrue
+	jsonbNull
+	jsonbContainer
+)
+
+func convertJSONB(dst, data []byte) ([]byte, error) {
+	return appendJSONBContainer(append(dst, textVersion), data, 0)
+}
+
+// jsonbIterator walks the children of a container: all keys and then all values, or the elements.
+type jsonbIterator struct {
+	entries []byte // the remaining ones
+	data    []byte // of all children
+	offset  int
+}
+
+// readChild returns the kind and the bytes of the next child, or a kind of -1 if it is malformed.
+func (it *jsonbIterator) readChild() (kind int, child []byte) {
+	entry := diskOrder.Uint32(it.entries)
+	it.entries = it.entries[4:]
+	kind = int(entry >> 28 & 7)
+	start, end := it.offset, int(entry&jsonbSizeMask)
+	if entry&jsonbHasOffset == 0 {
+		end += start
+	}
+	if kind == jsonbNumeric || kind == jsonbContainer {
+		start = alignOffset(start, 4)
+	}
+	if start > end || end > len(it.data) {
+		return -1, nil
+	}
+	it.offset = end
+	return kind, it.data[start:end]
+}
+
+func appendJSONBContainer(dst, container []byte, depth int) ([]byte, error) {
+	c := cursor{rest: container}
+	header := c.readStored(4)
+	count, keyCount, opening, closing := header&jsonbSizeMask, 0, "[", "]"
+	switch {
+	case header&jsonbIsObject != 0:
+		keyCount, opening, closing = count, "{", "}"
+	case header&jsonbIsScalar != 0:
+		opening, closing = "", ""
+	}
+	keys := jsonbIterator{entries: c.readBytes(4 * (keyCount + count))}
+	if c.hasFailed || depth > maxValueDepth {
+		return nil, newMalformedError("jsonb", container)
+	}
+	keys.data = c.rest
+	values := keys
+	for range keyCount {
+		if kind, _ := values.readChild(); kind != jsonbString {
+			return nil, newMalformedError("jsonb", container)
+		}
+	}
+	dst = append(dst, opening...)
+	for index := range count {
+		dst = appendSeparator(dst, index, ", ")
+		if keyCount > 0 {
+			_, key := keys.readChild()
+			dst = append(appendJSONString(dst, key), ": "...)
+		}
+		var err error
+		if dst, err = appendJSONBChild(dst, &values, depth); err != nil {
+			return nil, err
+		}
+	}
+	return append(dst, closing...), nil
+}
+
+func appendJSONBChild(dst []byte, values *jsonbIterator, depth int) ([]byte, error) {
+	switch kind, child := values.readChild(); kind {
+	case jsonbString:
+		return appendJSONString(dst, child), nil
+	case jsonbNumeric:
+		return appendStoredNumericText(dst, child)
+	case jsonbFalse:
+		return append(dst, "false"...), nil
+	case jsonbTrue:
+		return append(dst, "true"...), nil
+	case jsonbNull:
+		return append(dst, "null"...), nil
+	case jsonbContainer:
+		return appendJSONBContainer(dst, child, depth+1)
+	default:
+		return nil, newMalformedError("jsonb", values.data)
+	}
+}

@@ -1,0 +1,99 @@
+package datum
+
+// The values of a numeric's sign in send format.
+const (
+	numericPositive         = 0x0000
+	numericNegative         = 0x4000
+	numericNaN              = 0xc000
+	numericPositiveInfinity = 0xd000
+	numericNegativeInfinity = 0xf000
+)
+
+const (
+	numericScaleMask = 0x3fff
+	numericBase      = 10000
+	numericBaseWidth = 4 // decimal digits in one digit of numericBase
+)
+
+// convertNumeric converts NumericData. Its first word is either short (highest bit set: sign, 6 bits
+// of display scale, 7 bits of weight) or holds the sign and the scale, and is followed by the weight.
+// The digits come last, and the first counts numericBase to the power of the weight.
+func convertNumeric(dst, data []byte) ([]byte, error) {
+	if len(data) < 2 || len(data)%2 != 0 || len(data) > 2*0xffff || data[1] < 0x80 && len(data) < 4 {
+		return nil, newMalformedError("numeric", data)
+	}
+	word, digits := diskOrder.Uint16(data), data[2:]
+	sign, scale, weight := word&0x2000<<1, word>>7&0x3f, uint16(int16(word<<9)>>9)
+	switch {
+	case word >= numericNaN:
+		sign = word & 0xf000
+	case word < 0x8000:
+		sign, scale, weight, digits = word&numericNegative, word&numericScaleMask, diskOrder.Uint16(digits), digits[2:]
+	}
+	dst = sendOrder.AppendUint64(dst, uint64(len(digits)/2)<<48|uint64(weight)<<32|uint64(sign)<<16|uint64(scale))
+	for ; len(digits) >= 2; digits = digits[2:] {
+		dst = append(dst, digits[1], digits[0])
+	}
+	return dst, nil
+}
+
+func appendNumericText(dst, data []byte) ([]byte, error) {
+	c := cursor{rest: data}
+	digitCount, weight, sign, scale := c.readSent(2), int(int16(c.readSent(2))), c.readSent(2), c.readSent(2)
+	digits := c.readBytes(2 * digitCount)
+	switch sign {
+	case numericNaN:
+		return c.finish(append(dst, "NaN"...), "numeric")
+	case numericPositiveInfinity:
+		return c.finish(append(dst, "Infinity"...), "numeric")
+	case numericNegativeInfinity:
+		return c.finish(append(dst, "-Infinity"...), "numeric")
+	case numericNegative:
+		dst = append(dst, '-')
+	case numericPositive:
+	default:
+		c.fail()
+	}
+	getDigit := func(power int) uint64 {
+		offset := 2 * (weight - power)
+		if offset < 0 || offset >= len(digits) {
+			return 0
+		}
+		digit := sendOrder.Uint16(digits[offset:])
+		if digit >= numericBase {
+			c.fail()
+		}
+		return uint64(digit)
+	}
+	dst = appendPadded(dst, getDigit(max(weight, 0)), 1)
+	for power := weight - 1; power >= 0; power-- {
+		dst = appendPadded(dst, getDigit(power), numericBaseWidth)
+	}
+	if scale > 0 {
+		dst = append(dst, '.')
+		end := len(dst) + scale
+		for power := -1; len(dst) < end; power-- {
+			dst = appendPadded(dst, getDigit(power), numericBaseWidth)
+		}
+		dst = dst[:end]
+	}
+	return c.finish(dst, "numeric")
+}
+
+// appendStoredNumericText appends the text of the numeric, with its varlena header, that begins src.
+func appendStoredNumericText(dst, src []byte) ([]byte, error) {
+	data, form, _, err := ParseVarlena(src)
+	if err != nil || form != FormPlain {
+		return nil, newMalformedError("numeric", src)
+	}
+	// The send format is a temporary in dst, which the text then replaces.
+	start := len(dst)
+	if dst, err = convertNumeric(dst, data); err != nil {
+		return nil, err
+	}
+	textStart := len(dst)
+	if dst, err = appendNumericText(dst, dst[start:]); err != nil {
+		return nil, err
+	}
+	return append(dst[:start], dst[textStart:]...), checkValueSize(dst)
+}
