@@ -45,8 +45,8 @@ func TestCommitSurvivesKillAndRestoreRemovesIt(t *testing.T) {
 
 func TestPromotedStandbyHasSynchronousCommit(t *testing.T) {
 	t.Parallel()
-	primary := StartForTest(t, Options{Settings: map[string]string{"synchronous_standby_names": "first"}})
-	standby, err := primary.StartStandby(t.Context(), "first", Options{Settings: map[string]string{"synchronous_standby_names": ""}})
+	primary := StartForTest(t, Options{Settings: map[string]string{"synchronous_standby_names": "standby1"}})
+	standby, err := primary.StartStandby(t.Context(), "standby1", Options{Settings: map[string]string{"synchronous_standby_names": ""}})
 	requireNoError(t, err)
 	standby.CloseAfterTest(t)
 	requireNoError(t, primary.Exec(t.Context(), "postgres", "CREATE TABLE item AS SELECT 1 AS id"))
