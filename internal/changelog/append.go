@@ -1,0 +1,195 @@
+package changelog
+
+import (
+	"fmt"
+	"sync"
+
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// maxUnwrittenBlockCount, times Options.BlockSize, is the size of the sealed and unwritten messages
+// above which Append waits for the disk. One message may exceed it.
+const maxUnwrittenBlockCount = 32
+
+// appendMode tells what happens to the messages of the current entry.
+type appendMode uint8
+
+const (
+	modeBetweenEntries appendMode = iota
+	modeStoring
+	modeDropping
+	modeHeartbeat
+)
+
+// appender is the state of Append, which works without Log.mutex and then publishes its result.
+type appender struct {
+	mutex sync.Mutex // guards all fields
+
+	mode      appendMode
+	header    entry.Header // of the current entry
+	end       pg.Position
+	endState  *schema.State
+	heartbeat []byte // the last entry, if it is a heartbeat
+	tracker   definitionTracker
+	lastLSN   pg.LSN // EndLSN of the last entry that began in a block
+
+	block    *tailBlock // the open block
+	messages []byte     // of block
+	complete blockPart  // the messages of block up to its last End message
+	flags    blockFlags // of the messages after complete
+	// entryEndBlock holds the last End message, unless that is synced.
+	entryEndBlock *tailBlock
+}
+
+// Append adds whole messages, which may start or end inside an entry, and makes them visible to
+// readers. It copies them, and drops every entry that does not end above the log's end, except a
+// heartbeat at the end. It waits only if the disk is far behind.
+//
+// After an error, such as a full disk, Append and Sync fail until the log is closed and opened
+// again. Readers and DeleteBefore continue to work.
+func (l *Log) Append(messages []byte) error {
+	l.appender.mutex.Lock()
+	defer l.appender.mutex.Unlock()
+	if err := l.waitForWriter(); err != nil {
+		return err
+	}
+	if err := visitMessages(messages, l.appendMessage); err != nil {
+		return l.recordFailure(err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.publishAppended()
+	return nil
+}
+
+func (l *Log) waitForWriter() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.err == nil && l.tail.unwrittenSize > maxUnwrittenBlockCount*int64(l.options.BlockSize) {
+		l.blocksChanged.Wait()
+	}
+	return l.err
+}
+
+func (l *Log) appendMessage(message entry.Message) error {
+	a, kind := &l.appender, message.GetKind()
+	if (kind == entry.MessageBegin) != (a.mode == modeBetweenEntries) ||
+		(a.mode == modeHeartbeat && kind != entry.MessageEnd) || len(message) > maxMessageSize {
+		return fmt.Errorf("unexpected message of kind %q and length %d after LSN %s", kind, len(message), a.end.LSN)
+	}
+	switch {
+	case kind == entry.MessageBegin:
+		return l.beginEntry(message)
+	case kind == entry.MessageEnd:
+		l.endEntry(message)
+	case a.mode == modeStoring:
+		l.storeMessages(message)
+		if kind == entry.MessageSchema || kind == entry.MessageTable {
+			a.flags |= flagDefinitions
+			return a.tracker.observeMessage(message)
+		}
+	}
+	return nil
+}
+
+func (l *Log) beginEntry(message entry.Message) error {
+	a := &l.appender
+	if err := entry.ParseBegin(message, &a.header); err != nil {
+		return err
+	}
+	switch {
+	case a.header.Kind == entry.Heartbeat && a.header.EndLSN >= a.end.LSN:
+		a.mode, a.header.GID = modeHeartbeat, ""
+	case a.header.EndLSN <= a.end.LSN:
+		a.mode = modeDropping
+	default:
+		if a.heartbeat != nil {
+			l.storeMessages(a.heartbeat)
+			a.heartbeat, a.lastLSN = nil, a.end.LSN
+			a.markEntryEnd()
+		}
+		l.storeMessages(message)
+		a.mode, a.lastLSN = modeStoring, a.header.EndLSN
+	}
+	return nil
+}
+
+func (l *Log) endEntry(message entry.Message) {
+	a := &l.appender
+	mode := a.mode
+	a.mode = modeBetweenEntries
+	switch mode {
+	case modeStoring:
+		l.storeMessages(message)
+		a.markEntryEnd()
+	case modeHeartbeat:
+		a.heartbeat = entry.AppendEnd(entry.AppendBegin(nil, &a.header))
+	default:
+		return
+	}
+	a.end.Timeline, a.end.LSN, a.endState = a.header.Timeline, a.header.EndLSN, a.tracker.state
+	if len(a.messages) >= l.options.BlockSize {
+		l.sealBlock()
+	}
+}
+
+// storeMessages copies messages into the open block. The caller then updates the appender, so a
+// block that is sealed here does not include their effects.
+func (l *Log) storeMessages(messages []byte) {
+	a := &l.appender
+	if len(messages) > cap(a.messages)-len(a.messages) {
+		if len(a.messages) > 0 {
+			l.sealBlock()
+		}
+		// With the extra eighth, most blocks are sealed at the end of an entry.
+		a.messages = make([]byte, 0, max(len(messages), l.options.BlockSize+l.options.BlockSize/8))
+	}
+	a.messages = append(a.messages, messages...)
+}
+
+func (a *appender) markEntryEnd() {
+	a.complete.end, a.complete.lastLSN, a.complete.definitions = len(a.messages), a.lastLSN, a.tracker.definitions
+	a.complete.flags |= a.flags
+	a.flags, a.entryEndBlock = 0, a.block
+}
+
+// sealBlock passes the open block, which is not empty, to the writer and opens the next one.
+func (l *Log) sealBlock() {
+	a := &l.appender
+	sealed := a.block
+	if a.complete.end > 0 {
+		a.complete.endsEntry = true
+		sealed.parts = append(sealed.parts, a.complete)
+	}
+	if a.complete.end < len(a.messages) {
+		sealed.parts = append(sealed.parts, blockPart{
+			end: len(a.messages), flags: a.flags, lastLSN: a.lastLSN, definitions: a.tracker.definitions,
+		})
+	}
+	sealed.encoded = make(chan struct{})
+	go encodeParts(a.messages, sealed.parts, sealed.encoded)
+	next := &tailBlock{sequence: sealed.sequence + 1, startLSN: a.lastLSN, definitions: a.tracker.definitions}
+
+	l.mutex.Lock()
+	l.publishAppended()
+	l.tail.blocks = append(l.tail.blocks, next)
+	l.tail.unwrittenSize += sealed.getSize()
+	l.blocksChanged.Broadcast()
+	l.mutex.Unlock()
+
+	// A block that Sync seals early leaves the rest of its buffer to the next one.
+	a.block, a.messages, a.complete, a.flags = next, a.messages[len(a.messages):], blockPart{}, 0
+	if cap(a.messages) <= l.options.BlockSize/8 {
+		a.messages = nil
+	}
+}
+
+// publishAppended shows the appender's state to readers. It requires both mutexes.
+func (l *Log) publishAppended() {
+	a := &l.appender
+	a.block.messages = a.messages[:len(a.messages):len(a.messages)]
+	l.end, l.state, l.heartbeat = a.end, a.endState, a.heartbeat
+	l.signalAppend()
+}

@@ -1,0 +1,69 @@
+package changelog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"pgfanout/internal/pg"
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+const (
+	blockHeaderSize = 25
+	// maxMessageSize keeps a block's sizes within 32 bits. PostgreSQL limits a value to 1 GiB.
+	maxMessageSize = 3 << 30
+)
+
+type blockFlags uint8
+
+const (
+	flagDefinitions  blockFlags = 1 << iota // contains a Schema or Table message
+	flagSegmentStart                        // repeats the definitions in force
+)
+
+type blockHeader struct {
+	flags           blockFlags
+	size            uint32 // of the messages
+	storedSize      uint32 // of the payload
+	lastLSN         pg.LSN
+	payloadChecksum uint32
+}
+
+// encodeBlock returns a block whose header checksum is not yet set; see setBlockOffset.
+func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
+	block := compressMessages(make([]byte, blockHeaderSize, blockHeaderSize+len(messages)/2), messages)
+	payload := block[blockHeaderSize:]
+	block[4] = byte(flags)
+	binary.LittleEndian.PutUint32(block[5:], uint32(len(messages)))
+	binary.LittleEndian.PutUint32(block[9:], uint32(len(payload)))
+	binary.LittleEndian.PutUint64(block[13:], uint64(lastLSN))
+	binary.LittleEndian.PutUint32(block[21:], crc32.Checksum(payload, castagnoliTable))
+	return block
+}
+
+// setBlockOffset completes a block for its offset in the log.
+func setBlockOffset(block []byte, offset int64) {
+	binary.LittleEndian.PutUint32(block, computeHeaderChecksum(block, offset))
+}
+
+func computeHeaderChecksum(block []byte, offset int64) uint32 {
+	checksum := crc32.Checksum(binary.LittleEndian.AppendUint64(nil, uint64(offset)), castagnoliTable)
+	return crc32.Update(checksum, castagnoliTable, block[4:blockHeaderSize])
+}
+
+// parseBlockHeader decodes the first blockHeaderSize bytes of the block at offset.
+func parseBlockHeader(block []byte, offset int64) (blockHeader, error) {
+	return blockHeader{
+		flags: blockFlags(block[4]), size: binary.LittleEndian.Uint32(block[5:]), storedSize: binary.LittleEndian.Uint32(block[9:]),
+		lastLSN: pg.LSN(binary.LittleEndian.Uint64(block[13:])), payloadChecksum: binary.LittleEndian.Uint32(block[21:]),
+	}, compareChecksums("header", binary.LittleEndian.Uint32(block), computeHeaderChecksum(block, offset))
+}
+
+func compareChecksums(subject string, expected, actual uint32) error {
+	if expected != actual {
+		return fmt.Errorf("%s checksum mismatch: expected %#08x, actual %#08x", subject, expected, actual)
+	}
+	return nil
+}

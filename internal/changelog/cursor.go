@@ -1,0 +1,144 @@
+package changelog
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/vfs"
+)
+
+// cursor reads the blocks of the log from its files. The caller keeps offset below the written
+// offset when it reads.
+type cursor struct {
+	log    *Log
+	offset int64 // of the current block
+
+	segment segment
+	file    vfs.File // of segment, or nil
+	header  blockHeader
+
+	headerBytes  [blockHeaderSize]byte
+	payload      []byte
+	decompressor decompressor
+}
+
+// maxRetainedBufferSize is the size above which a cursor releases its buffers after one block.
+const maxRetainedBufferSize = 4 << 20
+
+// release closes the file and frees the buffers. The cursor remains usable.
+func (c *cursor) release() {
+	c.closeFile()
+	c.payload, c.decompressor = nil, decompressor{}
+}
+
+func (c *cursor) closeFile() {
+	if c.file != nil {
+		_ = c.file.Close() // the file is read-only
+		c.file = nil
+	}
+}
+
+// readHeader reads the header of the current block.
+func (c *cursor) readHeader() error {
+	current, err := c.log.findSegment(c.offset)
+	if err != nil {
+		return err
+	}
+	if c.file == nil || current != c.segment {
+		c.closeFile()
+		c.segment = current
+		if c.file, err = c.log.filesystem.Open(c.log.getSegmentPath(current)); err != nil {
+			return c.classifyReadError(err)
+		}
+	}
+	if _, err := c.file.ReadAt(c.headerBytes[:], c.offset-c.segment.offset); err != nil {
+		return c.classifyReadError(err)
+	}
+	if c.header, err = parseBlockHeader(c.headerBytes[:], c.offset); err != nil {
+		return c.newCorruptionError(err)
+	}
+	return nil
+}
+
+// skipBlock moves to the next block after readHeader.
+func (c *cursor) skipBlock() { c.offset += blockHeaderSize + int64(c.header.storedSize) }
+
+// readPayload reads and checks the payload after readHeader.
+func (c *cursor) readPayload() error {
+	if max(cap(c.payload), c.decompressor.getSize()) > maxRetainedBufferSize {
+		c.payload, c.decompressor = nil, decompressor{}
+	}
+	c.payload = slices.Grow(c.payload[:0], int(c.header.storedSize))[:c.header.storedSize]
+	if _, err := c.file.ReadAt(c.payload, c.offset-c.segment.offset+blockHeaderSize); err != nil {
+		return c.classifyReadError(err)
+	}
+	if err := compareChecksums("payload", c.header.payloadChecksum, crc32.Checksum(c.payload, castagnoliTable)); err != nil {
+		return c.newCorruptionError(err)
+	}
+	return nil
+}
+
+// readMessages returns the block's messages after readHeader. They are valid until the next call.
+func (c *cursor) readMessages() ([]byte, error) {
+	if err := c.readPayload(); err != nil {
+		return nil, err
+	}
+	messages, err := c.decompressor.decompressMessages(c.payload, int(c.header.size))
+	if err != nil {
+		return nil, c.newCorruptionError(err)
+	}
+	return messages, nil
+}
+
+// skipToLSN moves from the start of a segment to the first block in which an entry above after
+// begins, or to endOffset. It returns the definitions there and the number of blocks that it passed.
+func (c *cursor) skipToLSN(after pg.LSN, endOffset int64) (tracker definitionTracker, blockCount int, err error) {
+	for ; c.offset < endOffset; blockCount++ {
+		if err := c.readHeader(); err != nil {
+			return tracker, 0, err
+		}
+		if blockCount == 0 && (c.header.flags&flagSegmentStart == 0 || c.header.lastLSN != c.segment.lsn) {
+			return tracker, 0, c.newCorruptionError(errors.New("the first block does not match the file name"))
+		}
+		if c.header.lastLSN > after {
+			break
+		}
+		if c.header.flags&flagDefinitions != 0 {
+			messages, err := c.readMessages()
+			if err != nil {
+				return tracker, 0, err
+			}
+			if err := visitMessages(messages, tracker.observeMessage); err != nil {
+				return tracker, 0, c.newCorruptionError(err)
+			}
+		}
+		c.skipBlock()
+	}
+	return tracker, blockCount, nil
+}
+
+func (c *cursor) classifyReadError(err error) error {
+	switch {
+	case errors.Is(err, io.EOF):
+		return c.newCorruptionError(errors.New("the file is truncated or the next segment is missing"))
+	case errors.Is(err, fs.ErrNotExist) && c.log.options.IsReadOnly:
+		return fmt.Errorf("%w: the relay deleted segment %s", ErrBelowFloor, c.segment.getName())
+	case errors.Is(err, fs.ErrNotExist):
+		return c.newCorruptionError(errors.New("the file is missing"))
+	}
+	return fmt.Errorf("read the change log: %w", err)
+}
+
+// newCorruptionError reports a defect of the current block, unless its file changed legitimately:
+// DeleteBefore removed it, or the log was closed and the next Open truncated it.
+func (c *cursor) newCorruptionError(cause error) error {
+	if _, err := c.log.findSegment(c.offset); err != nil {
+		return err
+	}
+	return &CorruptionError{Path: c.log.getSegmentPath(c.segment), Offset: c.offset - c.segment.offset, Detail: cause.Error()}
+}

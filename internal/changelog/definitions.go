@@ -1,0 +1,75 @@
+package changelog
+
+import (
+	"slices"
+
+	"pgfanout/internal/entry"
+	"pgfanout/internal/schema"
+)
+
+// definitions holds what the messages after some point of the log refer to. It is immutable.
+type definitions struct {
+	state  *schema.State
+	tables []byte // the distinct Table messages since the last Schema message
+}
+
+// encodeSegmentStart returns the first block of a segment.
+func (d definitions) encodeSegmentStart(start segment) []byte {
+	messages := append(entry.AppendSchema(nil, d.state.ToChange()), d.tables...)
+	block := encodeBlock(messages, flagSegmentStart|flagDefinitions, start.lsn)
+	setBlockOffset(block, start.offset)
+	return block
+}
+
+// definitionTracker follows the definitions through a sequence of messages. It only appends to
+// tables, so copies of its definitions stay valid.
+type definitionTracker struct {
+	definitions
+	knownTables map[string]struct{} // the messages in tables; built at the first Table message
+}
+
+func newDefinitionTracker(start definitions) definitionTracker {
+	start.tables = slices.Clip(start.tables)
+	return definitionTracker{definitions: start}
+}
+
+// observeMessage applies a Schema or Table message, and ignores any other.
+func (t *definitionTracker) observeMessage(message entry.Message) error {
+	switch message.GetKind() {
+	case entry.MessageSchema:
+		change, err := entry.ParseSchema(message)
+		if err != nil {
+			return err
+		}
+		*t = definitionTracker{definitions: definitions{state: t.state.Apply(change)}}
+	case entry.MessageTable:
+		if t.knownTables == nil {
+			t.knownTables = map[string]struct{}{}
+			if err := visitMessages(t.tables, t.markKnown); err != nil {
+				return err
+			}
+		}
+		if _, isKnown := t.knownTables[string(message)]; !isKnown {
+			t.tables = append(t.tables, message...)
+			return t.markKnown(message)
+		}
+	default:
+	}
+	return nil
+}
+
+func (t *definitionTracker) markKnown(message entry.Message) error {
+	t.knownTables[string(message)] = struct{}{}
+	return nil
+}
+
+// visitMessages calls visit for each message until it fails.
+func visitMessages(messages []byte, visit func(entry.Message) error) (err error) {
+	for len(messages) > 0 && err == nil {
+		var message entry.Message
+		if message, messages, err = entry.CutMessage(messages); err == nil {
+			err = visit(message)
+		}
+	}
+	return err
+}

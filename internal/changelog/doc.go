@@ -1,0 +1,46 @@
+// Package changelog stores the entries that the decoder releases, and serves them to any number of
+// readers from any position between the log's floor and its end.
+//
+// Append copies messages into the memory tail, where readers see them at once and share them.
+// Full blocks are compressed in parallel and written in order by one goroutine. A reader that falls
+// behind the tail continues from the files, and returns to the tail when it catches up. Nothing
+// waits for a reader.
+//
+// The latest heartbeat is kept beside the tail and in the manifest. It enters a block only when
+// another kind of entry follows it, so an idle log does not grow.
+//
+// # Format, version 1
+//
+// A directory holds a manifest and segments. Integers of fixed size are little-endian, and
+// checksums are CRC-32C.
+//
+// The log is one sequence of blocks, and a block's offset counts all bytes before it, including
+// deleted ones. A segment is a range of whole blocks in a file named OFFSET-LSN.segment, both in
+// hexadecimal. Every entry with an EndLSN above LSN begins in that segment or a later one. A segment
+// may start inside an entry, so its size and block count are bounded. The file names and the block
+// headers are the LSN index: a seek reads the headers of one segment, whatever the size of the log.
+//
+//	block:
+//	+--------------+----------+----------+------------+--------------+-----------------+---------+
+//	| checksum u32 | flags u8 | size u32 | stored u32 | last LSN u64 | payload sum u32 | payload |
+//	+--------------+----------+----------+------------+--------------+-----------------+---------+
+//
+// The checksum covers the block's offset and the rest of the header. The payload occupies stored
+// bytes and decodes to size bytes of whole messages (see compression.go). Last LSN is the EndLSN of
+// the last entry that begins in or before the block. A block either ends with an End message or
+// contains none. The first block of a segment is not part of any entry: it holds a complete Schema
+// message and the Table messages in force.
+//
+//	manifest, one copy at byte 0 and one at byte 4096:
+//	+----------+-------------+--------------+------------+------+
+//	| PGFANLOG | version u32 | checksum u32 | length u32 | body |
+//	+----------+-------------+--------------+------------+------+
+//
+// The checksum covers the length and the body. The body (package codec) holds the offset of the
+// first segment, the synced offset, the position there, and the latest heartbeat. The copies are
+// overwritten in place, one after the other, so deleting segments needs no free space.
+//
+// The manifest is the commit point. The synced offset is always the end of an entry, and Open
+// discards everything above it: a torn block, an incomplete entry, and whatever was not synced,
+// all of which the decoder repeats. Any defect below the synced offset is a CorruptionError.
+package changelog

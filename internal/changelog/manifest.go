@@ -1,0 +1,111 @@
+package changelog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"pgfanout/internal/codec"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/vfs"
+)
+
+const (
+	manifestName       = "manifest"
+	manifestMagic      = "PGFANLOG"
+	formatVersion      = 1
+	manifestHeaderSize = 20
+	manifestCopySize   = 4096
+)
+
+// manifest is the durable extent of the log. floorOffset < syncedOffset.
+type manifest struct {
+	floorOffset  int64
+	syncedOffset int64
+	end          pg.Position
+	heartbeat    []byte // the entry that follows syncedOffset, if that is a heartbeat
+}
+
+// encodeCopy returns one of the two copies in the manifest file.
+func (m *manifest) encodeCopy() []byte {
+	body := codec.AppendInteger(codec.AppendInteger(nil, m.floorOffset), m.syncedOffset)
+	body = codec.AppendInteger(codec.AppendInteger(body, m.end.SystemID), m.end.Timeline)
+	body = codec.AppendBytes(codec.AppendInteger(body, m.end.LSN), m.heartbeat)
+	data := make([]byte, manifestCopySize)
+	copy(data, manifestMagic)
+	binary.LittleEndian.PutUint32(data[8:], formatVersion)
+	binary.LittleEndian.PutUint32(data[16:], uint32(len(body)))
+	copy(data[manifestHeaderSize:], body)
+	binary.LittleEndian.PutUint32(data[12:], crc32.Checksum(data[16:manifestHeaderSize+len(body)], castagnoliTable))
+	return data
+}
+
+func (m *manifest) encodeFile() []byte { return bytes.Repeat(m.encodeCopy(), 2) }
+
+// parseManifestCopy returns the version of a copy, or 0 if it has none, and whether it is valid.
+func parseManifestCopy(data []byte) (m manifest, version uint32, isValid bool) {
+	if len(data) < manifestCopySize || !bytes.HasPrefix(data, []byte(manifestMagic)) {
+		return m, 0, false
+	}
+	version = binary.LittleEndian.Uint32(data[8:])
+	end := manifestHeaderSize + int(binary.LittleEndian.Uint32(data[16:]))
+	if version != formatVersion || end > manifestCopySize ||
+		crc32.Checksum(data[16:end], castagnoliTable) != binary.LittleEndian.Uint32(data[12:]) {
+		return m, version, false
+	}
+	r := codec.NewReader(data[manifestHeaderSize:end])
+	m = manifest{
+		floorOffset: codec.ReadInteger[int64](r), syncedOffset: codec.ReadInteger[int64](r),
+		end: pg.Position{
+			SystemID: codec.ReadInteger[pg.SystemID](r), Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r),
+		},
+		heartbeat: slices.Clone(r.ReadBytes()),
+	}
+	return m, version, r.Finish() == nil && m.floorOffset >= 0 && m.floorOffset < m.syncedOffset
+}
+
+// readManifest returns the first valid copy, which is the newer one, and its index.
+func readManifest(filesystem vfs.FS, directory string) (m manifest, copyIndex int, err error) {
+	path := filepath.Join(directory, manifestName)
+	data, err := vfs.ReadFile(filesystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, 0, fmt.Errorf("open %s: %w", directory, ErrNoLog)
+	}
+	if err != nil {
+		return m, 0, err
+	}
+	var versions [2]uint32
+	for copyIndex = range versions {
+		var isValid bool
+		if m, versions[copyIndex], isValid = parseManifestCopy(data[min(len(data), copyIndex*manifestCopySize):]); isValid {
+			return m, copyIndex, nil
+		}
+	}
+	if versions[0] == versions[1] && versions[0] > formatVersion {
+		return m, 0, fmt.Errorf("%s has format version %d, expected %d: run the pgfanout release that wrote it", path, versions[0], formatVersion)
+	}
+	return m, 0, &CorruptionError{Path: path, Detail: "neither copy of the manifest is valid"}
+}
+
+// writeManifest overwrites the given copies in order, and syncs each before it touches the next.
+func writeManifest(filesystem vfs.FS, directory string, m *manifest, copyIndexes ...int) error {
+	file, err := filesystem.OpenReadWrite(filepath.Join(directory, manifestName))
+	if err != nil {
+		return err
+	}
+	data := m.encodeCopy()
+	for _, index := range copyIndexes {
+		if _, err = file.WriteAt(data, int64(index*manifestCopySize)); err == nil {
+			err = file.Sync()
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, file.Close())
+}

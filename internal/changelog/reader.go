@@ -1,0 +1,140 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// Reader returns the entries above a position, in order. It is not safe for concurrent use.
+//
+// A heartbeat at the position itself may be returned. A heartbeat may be returned twice, and one
+// that another heartbeat follows may be omitted.
+type Reader struct {
+	source messageSource
+	state  *schema.State
+	// tables holds the Table messages in force at the start, until they are returned or discarded.
+	tables []byte
+	unread []byte
+}
+
+// NewReader returns a reader of the entries with an EndLSN above after. It waits until the log's
+// end reaches after, and returns ErrBelowFloor if after is below the floor.
+func (l *Log) NewReader(ctx context.Context, after pg.LSN) (*Reader, error) {
+	if err := l.WaitForLSN(ctx, after); err != nil {
+		return nil, err
+	}
+	r := &Reader{source: messageSource{cursor: cursor{log: l}}}
+	tracker, err := r.source.seekBlock(after)
+	if err == nil {
+		err = r.skipEntries(after, &tracker)
+	}
+	if err != nil {
+		r.Close()
+		return nil, fmt.Errorf("read the change log from LSN %s: %w", after, err)
+	}
+	r.state, r.tables = tracker.state, tracker.tables
+	return r, nil
+}
+
+// skipEntries consumes the messages before the first entry to return. The entries up to after are
+// complete, so it never waits.
+func (r *Reader) skipEntries(after pg.LSN, tracker *definitionTracker) (err error) {
+	var header entry.Header
+	for {
+		if len(r.unread) == 0 {
+			if r.unread, _, err = r.source.readMessages(); err != nil || len(r.unread) == 0 {
+				return err
+			}
+		}
+		message, rest, err := entry.CutMessage(r.unread)
+		if err != nil {
+			return err
+		}
+		if message.GetKind() == entry.MessageBegin {
+			if err := entry.ParseBegin(message, &header); err != nil {
+				return err
+			}
+			if header.EndLSN > after || (header.EndLSN == after && header.Kind == entry.Heartbeat) {
+				return nil
+			}
+		}
+		if err := tracker.observeMessage(message); err != nil {
+			return err
+		}
+		r.unread = rest
+	}
+}
+
+// GetState returns the schema at the position given to NewReader.
+func (r *Reader) GetState() *schema.State { return r.state }
+
+// Next returns one or more whole messages, and waits for them if the reader is at the log's end. On
+// a read-only log it returns io.EOF there. The result must not be modified, and is valid until the
+// next call. The first entry that has a body also gets the Table messages from before the start.
+func (r *Reader) Next(ctx context.Context) ([]byte, error) {
+	for ctx.Err() == nil {
+		messages, appended, err := r.readMessages()
+		switch {
+		case err != nil || len(messages) > 0:
+			return messages, err
+		case r.source.log.options.IsReadOnly:
+			return nil, io.EOF
+		}
+		if err := waitForSignal(ctx, appended); err != nil {
+			return nil, err
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// Poll is like Next, but returns nil instead of waiting.
+func (r *Reader) Poll() ([]byte, error) {
+	messages, _, err := r.readMessages()
+	return messages, err
+}
+
+func (r *Reader) readMessages() (messages []byte, appended <-chan struct{}, err error) {
+	if messages, r.unread = r.unread, nil; len(messages) == 0 {
+		messages, appended, err = r.source.readMessages()
+	}
+	if err == nil && len(r.tables) > 0 {
+		messages, err = r.insertTables(messages)
+	}
+	return messages, appended, err
+}
+
+// insertTables arranges for r.tables to precede the first message that is neither Begin nor End,
+// unless that is a Schema message. It returns what the caller receives now.
+func (r *Reader) insertTables(messages []byte) ([]byte, error) {
+	for rest := messages; len(rest) > 0; {
+		message, next, err := entry.CutMessage(rest)
+		if err != nil {
+			return nil, err
+		}
+		switch kind := message.GetKind(); {
+		case kind == entry.MessageBegin || kind == entry.MessageEnd:
+			rest = next
+		case kind == entry.MessageSchema:
+			r.tables = nil
+			return messages, nil
+		case len(rest) < len(messages):
+			r.unread = rest
+			return messages[:len(messages)-len(rest)], nil
+		default:
+			messages, r.tables, r.unread = r.tables, nil, rest
+			return messages, nil
+		}
+	}
+	return messages, nil
+}
+
+// Close releases the reader's file and memory.
+func (r *Reader) Close() {
+	r.source.release()
+	r.source.block, r.unread, r.tables = nil, nil, nil
+}

@@ -1,0 +1,90 @@
+package changelog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"pgfanout/internal/pg"
+)
+
+// Snapshot is the synced part of a log as files. Copied into a directory, they form a log that Open
+// accepts. No segment is deleted until Close.
+type Snapshot struct {
+	Floor pg.LSN
+	End   pg.Position
+	Files []SnapshotFile
+
+	log      *Log
+	manifest []byte
+}
+
+// SnapshotFile is a file of a Snapshot.
+type SnapshotFile struct {
+	Name string
+	Size int64
+}
+
+// OpenSnapshot returns the log as of the last Sync.
+func (l *Log) OpenSnapshot() *Snapshot {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.snapshotCount++
+	segments := l.getSyncedSegments()
+	snapshot := &Snapshot{Floor: segments[0].lsn, End: l.synced.end, log: l, manifest: l.synced.encodeFile()}
+	for index, current := range segments {
+		endOffset := l.synced.syncedOffset
+		if index+1 < len(segments) {
+			endOffset = segments[index+1].offset
+		}
+		snapshot.Files = append(snapshot.Files, SnapshotFile{Name: current.getName(), Size: endOffset - current.offset})
+	}
+	snapshot.Files = append(snapshot.Files, SnapshotFile{Name: manifestName, Size: int64(len(snapshot.manifest))})
+	return snapshot
+}
+
+// CopyFile writes one of s.Files to writer. It checks every block first, so it returns a
+// CorruptionError instead of spreading a defect.
+func (s *Snapshot) CopyFile(writer io.Writer, file SnapshotFile) error {
+	start, isSegment := parseSegmentName(file.Name)
+	if !isSegment {
+		_, err := io.Copy(writer, bytes.NewReader(s.manifest))
+		return err
+	}
+	blocks := cursor{log: s.log, offset: start.offset}
+	defer blocks.release()
+	for ; blocks.offset < start.offset+file.Size; blocks.skipBlock() {
+		if err := blocks.readHeader(); err != nil {
+			return err
+		}
+		if err := blocks.readPayload(); err != nil {
+			return err
+		}
+		_, headerErr := writer.Write(blocks.headerBytes[:])
+		_, payloadErr := writer.Write(blocks.payload)
+		if err := errors.Join(headerErr, payloadErr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close allows segments to be deleted again. Call it once.
+func (s *Snapshot) Close() {
+	s.log.syncMutex.Lock()
+	defer s.log.syncMutex.Unlock()
+	s.log.snapshotCount--
+}
+
+// Verify checks the checksums of all synced blocks.
+func (l *Log) Verify(ctx context.Context) error {
+	snapshot := l.OpenSnapshot()
+	defer snapshot.Close()
+	for _, file := range snapshot.Files {
+		if err := errors.Join(ctx.Err(), snapshot.CopyFile(io.Discard, file)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package changelog
+
+import (
+	"fmt"
+
+	"pgfanout/internal/pg"
+)
+
+// messageSource returns the log's messages in order, from the tail if it has them and otherwise from
+// the files.
+type messageSource struct {
+	cursor               // the position if block is nil; offset <= tail.offset
+	block     *tailBlock // may have been evicted
+	readSize  int        // of block.messages
+	heartbeat *byte      // identifies the last Log.heartbeat that was returned
+}
+
+// seekBlock moves to the last block from which all entries above after can be read, and returns the
+// definitions there.
+func (s *messageSource) seekBlock(after pg.LSN) (definitionTracker, error) {
+	l := s.log
+	l.mutex.Lock()
+	segments, tailOffset, block := l.segments, l.tail.offset, l.tail.findLSN(after)
+	l.mutex.Unlock()
+	index := segments.findLSN(after)
+	switch {
+	case index < 0:
+		return definitionTracker{}, fmt.Errorf("%w, %s", ErrBelowFloor, segments[0].lsn)
+	case block != nil:
+		s.block = block
+		return newDefinitionTracker(block.definitions), nil
+	}
+	s.offset = segments[index].offset
+	tracker, _, err := s.skipToLSN(after, tailOffset)
+	return tracker, err
+}
+
+// readMessages returns the next messages. At the log's end it returns a channel instead, which the
+// next append closes.
+func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
+	for {
+		messages, appended, err := s.readTail()
+		if s.block != nil || err != nil {
+			if s.file != nil {
+				s.release()
+			}
+			return messages, appended, err
+		}
+		if err := s.readHeader(); err != nil {
+			return nil, nil, err
+		}
+		if s.header.flags&flagSegmentStart == 0 {
+			if messages, err = s.cursor.readMessages(); err != nil {
+				return nil, nil, err
+			}
+		}
+		if s.skipBlock(); len(messages) > 0 {
+			return messages, nil, nil
+		}
+	}
+}
+
+// readTail is readMessages for the tail. It leaves s.block nil if the position is below the tail.
+func (s *messageSource) readTail() ([]byte, <-chan struct{}, error) {
+	l := s.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return nil, nil, ErrClosed
+	}
+	for {
+		switch {
+		case s.block == nil && s.offset < l.tail.offset:
+			return nil, nil, nil
+		case s.block == nil:
+			s.block, s.readSize = l.tail.blocks[0], 0
+		case s.readSize < len(s.block.messages):
+			messages := s.block.messages[s.readSize:]
+			s.readSize = len(s.block.messages)
+			return messages, nil, nil
+		case s.block != l.tail.getOpenBlock():
+			next := l.tail.getBlock(s.block.sequence + 1)
+			if next == nil {
+				s.offset = s.block.endOffset
+			}
+			s.block, s.readSize = next, 0
+		case l.heartbeat != nil && &l.heartbeat[0] != s.heartbeat:
+			s.heartbeat = &l.heartbeat[0]
+			return l.heartbeat, nil, nil
+		default:
+			return nil, l.getAppendSignal(), nil
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package changelog
+
+import (
+	"errors"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/vfs"
+)
+
+// maxSegmentBlockCount bounds the headers that a seek reads when frequent syncs make blocks small.
+const maxSegmentBlockCount = 4096
+
+// segmentWriter is the state of the goroutine that writes sealed blocks. It never syncs.
+type segmentWriter struct {
+	log     *Log
+	file    vfs.File
+	segment segment
+	offset  int64 // of the next block
+	// entriesOffset is the offset of the segment's second block. SegmentSize counts from there, so a
+	// large schema does not make each block a segment.
+	entriesOffset int64
+	blockCount    int
+	// lastLSN and definitions describe the log at offset.
+	lastLSN     pg.LSN
+	definitions definitions
+}
+
+func encodeParts(messages []byte, parts []blockPart, encoded chan<- struct{}) {
+	start := 0
+	for index := range parts {
+		part := &parts[index]
+		part.encoding = encodeBlock(messages[start:part.end], part.flags, part.lastLSN)
+		start = part.end
+	}
+	close(encoded)
+}
+
+// writeBlocks runs until the log fails or closes.
+func (w *segmentWriter) writeBlocks() {
+	l := w.log
+	defer close(l.writerStopped)
+	var err error
+	for block := l.waitForSealedBlock(); block != nil; block = l.waitForSealedBlock() {
+		<-block.encoded
+		if err = w.writeBlock(block); err != nil {
+			break
+		}
+		l.mutex.Lock()
+		l.writtenOffset = w.offset
+		l.tail.markWritten(l.options.TailSize)
+		l.blocksChanged.Broadcast()
+		l.mutex.Unlock()
+	}
+	if err = errors.Join(err, w.file.Close()); err != nil {
+		_ = l.recordFailure(err) // Append and Sync return it
+	}
+}
+
+// waitForSealedBlock returns the first unwritten block once it is sealed, or nil after a failure.
+func (l *Log) waitForSealedBlock() *tailBlock {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.err == nil {
+		if block := l.tail.getBlock(l.tail.unwrittenSequence); block != l.tail.getOpenBlock() {
+			return block
+		}
+		l.blocksChanged.Wait()
+	}
+	return nil
+}
+
+func (w *segmentWriter) writeBlock(block *tailBlock) error {
+	for _, part := range block.parts {
+		if w.offset-w.entriesOffset >= w.log.options.SegmentSize || w.blockCount >= maxSegmentBlockCount {
+			if err := w.startSegment(); err != nil {
+				return err
+			}
+		}
+		setBlockOffset(part.encoding, w.offset)
+		if err := w.writeEncoding(part.encoding); err != nil {
+			return err
+		}
+		w.lastLSN, w.definitions = part.lastLSN, part.definitions
+		if part.endsEntry {
+			block.entryEndOffset = w.offset
+		}
+	}
+	block.endOffset, block.parts = w.offset, nil
+	return nil
+}
+
+func (w *segmentWriter) writeEncoding(encoding []byte) error {
+	_, err := w.file.WriteAt(encoding, w.offset-w.segment.offset)
+	w.offset += int64(len(encoding))
+	w.blockCount++
+	return err
+}
+
+func (w *segmentWriter) startSegment() error {
+	l, next := w.log, segment{offset: w.offset, lsn: w.lastLSN}
+	file, err := l.filesystem.Create(l.getSegmentPath(next))
+	if err != nil {
+		return err
+	}
+	err = w.file.Close()
+	w.file, w.segment, w.blockCount = file, next, 0
+	if err = errors.Join(err, w.writeEncoding(w.definitions.encodeSegmentStart(next))); err != nil {
+		return err
+	}
+	w.entriesOffset = w.offset
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments = append(l.segments, next)
+	return nil
+}
