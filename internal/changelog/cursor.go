@@ -45,11 +45,11 @@ func (c *cursor) closeFile() {
 
 // readHeader reads the header of the current block.
 func (c *cursor) readHeader() error {
-	current, err := c.log.findSegment(c.offset)
+	segments, err := c.log.getSegmentsFrom(c.offset)
 	if err != nil {
 		return err
 	}
-	if c.file == nil || current != c.segment {
+	if current := segments[0]; c.file == nil || current != c.segment {
 		c.closeFile()
 		c.segment = current
 		if c.file, err = c.log.filesystem.Open(c.log.getSegmentPath(current)); err != nil {
@@ -137,8 +137,13 @@ func (c *cursor) classifyReadError(err error) error {
 // newCorruptionError reports a defect of the current block, unless its file changed legitimately:
 // DeleteBefore removed it, or the log was closed and the next Open truncated it.
 func (c *cursor) newCorruptionError(cause error) error {
-	if _, err := c.log.findSegment(c.offset); err != nil {
+	segments, err := c.log.getSegmentsFrom(c.offset)
+	if err != nil {
 		return err
 	}
-	return &CorruptionError{Path: c.log.getSegmentPath(c.segment), Offset: c.offset - c.segment.offset, Detail: cause.Error()}
+	corruption := &CorruptionError{Path: c.log.getSegmentPath(c.segment), Offset: c.offset - c.segment.offset, Detail: cause.Error()}
+	if len(segments) > 1 {
+		corruption.NextLSN = segments[1].lsn
+	}
+	return corruption
 }

@@ -43,4 +43,7 @@
 // The manifest is the commit point. The synced offset is always the end of an entry, and Open
 // discards everything above it: a torn block, an incomplete entry, and whatever was not synced,
 // all of which the decoder repeats. Any defect below the synced offset is a CorruptionError.
+//
+// TruncateAfter writes the new last segment as OFFSET-LSN.replacement, named after the new synced
+// offset and end. Open renames that file if the manifest has those values, and otherwise removes it.
 package changelog

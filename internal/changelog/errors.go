@@ -3,6 +3,8 @@ package changelog
 import (
 	"errors"
 	"fmt"
+
+	"pgfanout/internal/pg"
 )
 
 // The conditions that callers distinguish with errors.Is.
@@ -21,6 +23,9 @@ type CorruptionError struct {
 	Path   string // the segment or the manifest
 	Offset int64  // in that file
 	Detail string
+	// NextLSN is the floor at which the log no longer contains the damaged segment. It is 0 if no
+	// later segment exists.
+	NextLSN pg.LSN
 }
 
 func (e *CorruptionError) Error() string {

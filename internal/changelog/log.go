@@ -169,18 +169,18 @@ func (l *Log) recordFailure(err error) error {
 	return l.err
 }
 
-// findSegment returns the segment that contains offset.
-func (l *Log) findSegment(offset int64) (segment, error) {
+// getSegmentsFrom returns the segment that contains offset and all later ones.
+func (l *Log) getSegmentsFrom(offset int64) (segmentList, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index := l.segments.findOffset(offset)
 	switch {
 	case l.isClosed:
-		return segment{}, ErrClosed
+		return nil, ErrClosed
 	case index < 0:
-		return segment{}, fmt.Errorf("%w, which rose to %s", ErrBelowFloor, l.segments[0].lsn)
+		return nil, fmt.Errorf("%w, which rose to %s", ErrBelowFloor, l.segments[0].lsn)
 	}
-	return l.segments[index], nil
+	return l.segments[index:], nil
 }
 
 func (l *Log) getSegmentPath(s segment) string { return filepath.Join(l.directory, s.getName()) }

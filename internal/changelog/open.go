@@ -63,7 +63,14 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 		synced: synced, writtenOffset: synced.syncedOffset,
 	}
 	l.blocksChanged.L = &l.mutex
-	obsolete, err := l.listSegments()
+	names, err := filesystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	obsolete, err := l.selectSegments(names)
+	if err == nil && !options.IsReadOnly {
+		err = l.recoverManifest(copyIndex, names)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,29 +78,25 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.startTail(writer.definitions)
+	l.startTail(writer.lastLSN, writer.definitions)
 	if options.IsReadOnly {
 		l.err, l.manifestErr = errReadOnly, errReadOnly
 		close(l.writerStopped)
 		return l, nil
 	}
-	if err := l.discardUnsynced(writer, copyIndex, obsolete); err != nil {
+	if err := l.discardUnsynced(writer, obsolete); err != nil {
 		return nil, fmt.Errorf("recover the change log: %w", err)
 	}
 	go writer.writeBlocks()
 	return l, nil
 }
 
-// listSegments sets l.segments, and returns the segments outside the manifest's extent.
-func (l *Log) listSegments() (obsolete segmentList, err error) {
-	names, err := l.filesystem.List(l.directory)
-	if err != nil {
-		return nil, err
-	}
+// selectSegments sets l.segments, and returns the segments outside the manifest's extent.
+func (l *Log) selectSegments(names []string) (obsolete segmentList, err error) {
 	for _, name := range names {
 		switch current, isSegment := parseSegmentName(name); {
 		case !isSegment:
-		case current.offset < l.synced.floorOffset || current.offset >= l.synced.syncedOffset:
+		case current.offset < l.synced.floorOffset || current.offset >= l.synced.syncedOffset || current.lsn > l.synced.end.LSN:
 			obsolete = append(obsolete, current)
 		default:
 			l.segments = append(l.segments, current)
@@ -134,9 +137,9 @@ func (l *Log) scanLastSegment() (*segmentWriter, error) {
 	}, nil
 }
 
-func (l *Log) startTail(current definitions) {
+func (l *Log) startTail(lastLSN pg.LSN, current definitions) {
 	a := &l.appender
-	a.end, a.endState, a.lastLSN, a.tracker = l.synced.end, current.state, l.synced.end.LSN, newDefinitionTracker(current)
+	a.end, a.endState, a.lastLSN, a.tracker = l.synced.end, current.state, lastLSN, newDefinitionTracker(current)
 	if len(l.synced.heartbeat) > 0 {
 		a.heartbeat = l.synced.heartbeat
 	}
@@ -145,9 +148,9 @@ func (l *Log) startTail(current definitions) {
 	l.publishAppended()
 }
 
-// discardUnsynced makes the files agree with the given copy of the manifest, and opens the
-// writer's file.
-func (l *Log) discardUnsynced(writer *segmentWriter, copyIndex int, obsolete segmentList) error {
+// recoverManifest makes the given copy of the manifest durable in both copies, and completes the
+// truncation that it may have committed.
+func (l *Log) recoverManifest(copyIndex int, names []string) error {
 	// The valid copy may be only in the page cache, so it is synced before the other is overwritten.
 	if err := l.syncFile(filepath.Join(l.directory, manifestName)); err != nil {
 		return err
@@ -155,6 +158,11 @@ func (l *Log) discardUnsynced(writer *segmentWriter, copyIndex int, obsolete seg
 	if err := writeManifest(l.filesystem, l.directory, &l.synced, 1-copyIndex); err != nil {
 		return err
 	}
+	return l.installReplacement(names)
+}
+
+// discardUnsynced removes everything outside the manifest's extent, and opens the writer's file.
+func (l *Log) discardUnsynced(writer *segmentWriter, obsolete segmentList) error {
 	if err := l.removeSegments(obsolete); err != nil {
 		return err
 	}

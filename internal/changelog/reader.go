@@ -43,31 +43,42 @@ func (l *Log) NewReader(ctx context.Context, after pg.LSN) (*Reader, error) {
 
 // skipEntries consumes the messages before the first entry to return. The entries up to after are
 // complete, so it never waits.
-func (r *Reader) skipEntries(after pg.LSN, tracker *definitionTracker) (err error) {
-	var header entry.Header
-	for {
-		if len(r.unread) == 0 {
-			if r.unread, _, err = r.source.readMessages(); err != nil || len(r.unread) == 0 {
-				return err
-			}
-		}
-		message, rest, err := entry.CutMessage(r.unread)
-		if err != nil {
+func (r *Reader) skipEntries(after pg.LSN, tracker *definitionTracker) error {
+	for len(r.unread) == 0 {
+		messages, _, err := r.source.readMessages()
+		if err != nil || len(messages) == 0 {
 			return err
+		}
+		if r.unread, err = skipMessages(messages, after, tracker.observeMessage); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipMessages calls visit for each message before the first entry above after or heartbeat at
+// after, and returns the messages from there.
+func skipMessages(messages []byte, after pg.LSN, visit func(entry.Message) error) ([]byte, error) {
+	var header entry.Header
+	for len(messages) > 0 {
+		message, rest, err := entry.CutMessage(messages)
+		if err != nil {
+			return nil, err
 		}
 		if message.GetKind() == entry.MessageBegin {
 			if err := entry.ParseBegin(message, &header); err != nil {
-				return err
+				return nil, err
 			}
 			if header.EndLSN > after || (header.EndLSN == after && header.Kind == entry.Heartbeat) {
-				return nil
+				break
 			}
 		}
-		if err := tracker.observeMessage(message); err != nil {
-			return err
+		if err := visit(message); err != nil {
+			return nil, err
 		}
-		r.unread = rest
+		messages = rest
 	}
+	return messages, nil
 }
 
 // GetState returns the schema at the position given to NewReader.

@@ -15,10 +15,14 @@ type segment struct {
 	lsn    pg.LSN // every entry with a higher EndLSN begins in this segment or a later one
 }
 
-func (s segment) getName() string { return fmt.Sprintf("%016X-%016X.segment", s.offset, uint64(s.lsn)) }
+const segmentSuffix = ".segment"
+
+func (s segment) getBaseName() string { return fmt.Sprintf("%016X-%016X", s.offset, uint64(s.lsn)) }
+
+func (s segment) getName() string { return s.getBaseName() + segmentSuffix }
 
 func parseSegmentName(name string) (s segment, isSegment bool) {
-	offsetText, lsnText, _ := strings.Cut(strings.TrimSuffix(name, ".segment"), "-")
+	offsetText, lsnText, _ := strings.Cut(strings.TrimSuffix(name, segmentSuffix), "-")
 	offset, offsetErr := strconv.ParseUint(offsetText, 16, 63)
 	lsn, lsnErr := strconv.ParseUint(lsnText, 16, 64)
 	s = segment{offset: int64(offset), lsn: pg.LSN(lsn)}

@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -49,12 +48,17 @@ func (l *Log) OpenSnapshot() *Snapshot {
 func (s *Snapshot) CopyFile(writer io.Writer, file SnapshotFile) error {
 	start, isSegment := parseSegmentName(file.Name)
 	if !isSegment {
-		_, err := io.Copy(writer, bytes.NewReader(s.manifest))
+		_, err := writer.Write(s.manifest)
 		return err
 	}
-	blocks := cursor{log: s.log, offset: start.offset}
+	return s.log.copyBlocks(writer, start.offset, start.offset+file.Size)
+}
+
+// copyBlocks checks the blocks from startOffset to endOffset and writes them unchanged.
+func (l *Log) copyBlocks(writer io.Writer, startOffset, endOffset int64) error {
+	blocks := cursor{log: l, offset: startOffset}
 	defer blocks.release()
-	for ; blocks.offset < start.offset+file.Size; blocks.skipBlock() {
+	for ; blocks.offset < endOffset; blocks.skipBlock() {
 		if err := blocks.readHeader(); err != nil {
 			return err
 		}
