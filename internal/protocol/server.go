@@ -22,13 +22,13 @@ func toRefusal(err error) *Error {
 	return &Error{Code: CodeUnavailable, Message: err.Error()}
 }
 
-// ReadRequest decodes a JSON request body into value. It requires the JSON content type, which a
-// web page cannot send to a loopback address without the server's consent.
-func ReadRequest(writer http.ResponseWriter, request *http.Request, value any) error {
+// ReadRequest decodes a JSON request body of at most maxSize bytes into value. It requires the JSON
+// content type, which a web page cannot send to a loopback address without the server's consent.
+func ReadRequest(writer http.ResponseWriter, request *http.Request, maxSize int64, value any) error {
 	if actual := request.Header.Get("Content-Type"); actual != jsonContentType {
 		return NewError(CodeBlocked, "invalid request: expected Content-Type %s, actual %q", jsonContentType, actual)
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, MaxBodySize)).Decode(value); err != nil {
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxSize)).Decode(value); err != nil {
 		return NewError(CodeBlocked, "invalid request body: %v", err)
 	}
 	return nil

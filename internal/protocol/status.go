@@ -27,9 +27,11 @@ type Status struct {
 
 // RelayStatus describes a relay. FloorLSN <= CheckpointLSN <= EndLSN.
 type RelayStatus struct {
-	Name     string        `json:"name"`
-	State    RelayState    `json:"state"`
-	Error    string        `json:"error"` // the cause and the remedy, if the relay is not streaming
+	Name  string     `json:"name"`
+	State RelayState `json:"state"`
+	Error string     `json:"error"` // the cause and the remedy, if the relay is not streaming
+	// Lineage identifies the bootstrap from which the change log descends.
+	Lineage  int64         `json:"lineage,string"`
 	SystemID pg.SystemID   `json:"system_id,string"`
 	Timeline pg.TimelineID `json:"timeline"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
@@ -38,6 +40,7 @@ type RelayStatus struct {
 	FloorLSN      pg.LSN        `json:"floor_lsn"`      // the oldest position that the relay serves
 	CheckpointLSN pg.LSN        `json:"checkpoint_lsn"` // the change log is durable up to here
 	EndLSN        pg.LSN        `json:"end_lsn"`        // the end of the change log; 0 if there is none
+	HorizonLSN    pg.LSN        `json:"horizon_lsn"`    // every transaction with WAL below it has ended; 0 if unknown
 	LogSize       int64         `json:"log_size"`
 	MaxLogSize    int64         `json:"max_log_size"`
 	MaxSlotLag    int64         `json:"max_slot_lag"`

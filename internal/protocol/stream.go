@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pgfanout/internal/codec"
+	"pgfanout/internal/netio"
 	"pgfanout/internal/pg"
 )
 
@@ -21,17 +22,6 @@ type Stream struct {
 	conn      net.Conn
 	frames    frameReader
 	stopWatch func() bool
-}
-
-// timeoutReader fails a read that receives nothing for SilenceTimeout. Time between reads does not
-// count, so a client can apply backpressure indefinitely.
-type timeoutReader struct{ conn net.Conn }
-
-func (r timeoutReader) Read(dst []byte) (int, error) {
-	if err := r.conn.SetReadDeadline(time.Now().Add(SilenceTimeout)); err != nil {
-		return 0, err
-	}
-	return r.conn.Read(dst)
 }
 
 // OpenStream opens a stream, which lasts until Close or until ctx is done. It blocks while the
@@ -72,7 +62,7 @@ func (s *Stream) upgradeConnection(request *http.Request) error {
 	if err := request.Write(s.conn); err != nil {
 		return err
 	}
-	reader := bufio.NewReaderSize(timeoutReader{s.conn}, 32<<10)
+	reader := bufio.NewReaderSize(netio.TimeoutReader{Conn: s.conn, Timeout: SilenceTimeout}, 32<<10)
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
 		return err

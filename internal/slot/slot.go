@@ -33,6 +33,7 @@ type Slot struct {
 	Name         string   `json:"name"`
 	Generation   int64    `json:"generation"` // 0 if the slot is absent
 	Publications []string `json:"publications"`
+	IsTwoPhase   bool     `json:"two_phase"`
 	State        State    `json:"state"`
 	// RestartLSN is the oldest position that the subscriber may request. It is 0, which retains no
 	// log, between Reset and StartCopy. In StateActive, RestartLSN <= ConfirmedLSN.

@@ -1,0 +1,97 @@
+package publisher
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"pgfanout/internal/pg"
+)
+
+// Branch is one timeline of a History.
+type Branch struct {
+	Timeline pg.TimelineID `json:"timeline"`
+	// EndLSN is the position at which the next timeline forks, or math.MaxUint64 for the last.
+	EndLSN pg.LSN `json:"end_lsn"`
+}
+
+// History lists a timeline's ancestors and then the timeline itself. It is empty if it is unknown.
+type History []Branch
+
+// GetTimeline returns the last timeline, or 0 if the history is empty.
+func (h History) GetTimeline() pg.TimelineID {
+	if len(h) == 0 {
+		return 0
+	}
+	return h[len(h)-1].Timeline
+}
+
+// GetEndLSN returns the last position of timeline that is part of the history, or 0 if the timeline
+// is not an ancestor.
+func (h History) GetEndLSN(timeline pg.TimelineID) pg.LSN {
+	for _, branch := range h {
+		if branch.Timeline == timeline {
+			return branch.EndLSN
+		}
+	}
+	return 0
+}
+
+// Contains reports whether all WAL before position is part of the history.
+func (h History) Contains(position pg.Position) bool {
+	return position.LSN <= h.GetEndLSN(position.Timeline)
+}
+
+// FindTimeline returns the timeline that holds the byte at lsn.
+func (h History) FindTimeline(lsn pg.LSN) pg.TimelineID {
+	for _, branch := range h {
+		if lsn < branch.EndLSN {
+			return branch.Timeline
+		}
+	}
+	return h.GetTimeline()
+}
+
+// ReadHistory returns the history of one of the host's timelines.
+func (h *Host) ReadHistory(ctx context.Context, timeline pg.TimelineID) (History, error) {
+	if timeline == 1 {
+		return parseHistory("", timeline)
+	}
+	conn, err := h.connectForReplication(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer Close(conn)
+	results, err := conn.Exec(ctx, fmt.Sprintf("TIMELINE_HISTORY %d", timeline)).ReadAll()
+	if HasErrorCode(err, CodeUndefinedFile) {
+		return parseHistory("", timeline) // pg_resetwal and manual cleanup remove history files
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the history of timeline %d: %w", timeline, err)
+	}
+	if len(results) != 1 || len(results[0].Rows) != 1 || len(results[0].Rows[0]) != 2 {
+		return nil, fmt.Errorf("read the history of timeline %d: expected one row of two columns", timeline)
+	}
+	return parseHistory(string(results[0].Rows[0][1]), timeline)
+}
+
+// parseHistory parses the history file of timeline, whose lines hold a timeline, an LSN and a reason.
+func parseHistory(text string, timeline pg.TimelineID) (History, error) {
+	var history History
+	for line := range strings.Lines(text) {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		fields = append(fields, "")
+		parent, timelineErr := strconv.ParseUint(fields[0], 10, 32)
+		endLSN, lsnErr := pg.ParseLSN(fields[1])
+		if timelineErr != nil || lsnErr != nil || pg.TimelineID(parent) <= history.GetTimeline() || pg.TimelineID(parent) >= timeline {
+			return nil, fmt.Errorf("invalid line %q in the history of timeline %d", line, timeline)
+		}
+		history = append(history, Branch{Timeline: pg.TimelineID(parent), EndLSN: endLSN})
+	}
+	return append(history, Branch{Timeline: timeline, EndLSN: math.MaxUint64}), nil
+}

@@ -1,0 +1,140 @@
+// Package publisher holds the SQL and replication commands that pgfanout runs on the publisher. It
+// has no retry loops; callers set timeouts through their contexts.
+//
+// The role needs the REPLICATION attribute, the right to create the schema pgfanout, SELECT on the
+// published tables and, with synchronous standbys, pg_read_all_stats. Check reports what is missing.
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/config"
+)
+
+const defaultConnectTimeout = 3 * time.Second
+
+// sessionSettings override the defaults of the server, the database and the role.
+var sessionSettings = map[string]string{
+	"client_encoding":                     "UTF8",
+	"default_transaction_isolation":       "read committed",
+	"extra_float_digits":                  "3",
+	"idle_in_transaction_session_timeout": "0",
+	"idle_session_timeout":                "0",
+	"row_security":                        "off", // a policy raises an error instead of hiding rows
+	"search_path":                         "pg_catalog",
+	"statement_timeout":                   "0",
+	"synchronous_commit":                  "on",
+}
+
+// Host is one server of publisher.dsn.
+type Host struct {
+	config *pgx.ConnConfig
+}
+
+func parseDSN(dsn string) (*pgx.ConnConfig, error) {
+	if err := config.CheckDSN(dsn); err != nil {
+		return nil, fmt.Errorf("publisher.dsn: %w", err)
+	}
+	parsed, err := pgx.ParseConfig(dsn)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.ConnectTimeout == 0 {
+		parsed.ConnectTimeout = defaultConnectTimeout
+	}
+	// Keepalives end a long statement, such as COPY, whose server has disappeared.
+	keepalive := net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}
+	parsed.DialFunc = (&net.Dialer{KeepAliveConfig: keepalive}).DialContext
+	if parsed.RuntimeParams["application_name"] == "" {
+		parsed.RuntimeParams["application_name"] = "pgfanout"
+	}
+	maps.Copy(parsed.RuntimeParams, sessionSettings)
+	return parsed, nil
+}
+
+// Connect connects to the first host of dsn that is not a standby.
+func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
+	parsed, err := parseDSN(dsn)
+	if err != nil {
+		return nil, err
+	}
+	parsed.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	return pgx.ConnectConfig(ctx, parsed)
+}
+
+// ParseHosts returns the hosts of dsn in their order.
+func ParseHosts(dsn string) ([]*Host, error) {
+	parsed, err := parseDSN(dsn)
+	if err != nil {
+		return nil, err
+	}
+	first := &pgconn.FallbackConfig{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}
+	var hosts []*Host
+	// A host occurs twice if sslmode permits connections with and without TLS.
+	for _, target := range append([]*pgconn.FallbackConfig{first}, parsed.Fallbacks...) {
+		index := slices.IndexFunc(hosts, func(host *Host) bool { return host.config.Host == target.Host && host.config.Port == target.Port })
+		if index >= 0 {
+			hosts[index].config.Fallbacks = append(hosts[index].config.Fallbacks, target)
+			continue
+		}
+		single := parsed.Copy()
+		single.Host, single.Port, single.TLSConfig = target.Host, target.Port, target.TLSConfig
+		single.Fallbacks, single.ValidateConnect = nil, nil
+		hosts = append(hosts, &Host{config: single})
+	}
+	return hosts, nil
+}
+
+func (h *Host) String() string {
+	return net.JoinHostPort(h.config.Host, strconv.Itoa(int(h.config.Port)))
+}
+
+// Connect opens an SQL connection whose settings override the defaults of this package.
+func (h *Host) Connect(ctx context.Context, settings map[string]string) (*pgx.Conn, error) {
+	connConfig := h.config.Copy()
+	maps.Copy(connConfig.RuntimeParams, settings)
+	return pgx.ConnectConfig(ctx, connConfig)
+}
+
+// connectForReplication opens a physical replication connection.
+func (h *Host) connectForReplication(ctx context.Context) (*pgconn.PgConn, error) {
+	connConfig := h.config.Config.Copy()
+	connConfig.RuntimeParams["replication"] = "true"
+	conn, err := pgconn.ConnectConfig(ctx, connConfig)
+	if HasErrorCode(err, codeInvalidAuthorization) {
+		return nil, fmt.Errorf("%w; add a line for the database \"replication\" and this role to the publisher's pg_hba.conf", err)
+	}
+	return conn, err
+}
+
+// Close closes conn without waiting for a silent server.
+func Close(conn interface{ Close(context.Context) error }) {
+	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	_ = conn.Close(ctx) // the socket is closed in any case
+}
+
+// The SQLSTATE codes that pgfanout distinguishes.
+const (
+	CodeInsufficientPrivilege = "42501"
+	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
+	CodeUndefinedFile         = "58P01" // a WAL segment was removed
+
+	codeInvalidAuthorization = "28000"
+)
+
+// HasErrorCode reports whether err is a server error with the given SQLSTATE.
+func HasErrorCode(err error, code string) bool {
+	serverErr, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && serverErr.Code == code
+}

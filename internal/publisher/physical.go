@@ -1,0 +1,59 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+)
+
+// PhysicalSlot is the name of the replication slot that retains WAL for one relay. The slot is never
+// active: a relay streams without it and advances it by SQL. A walsender that uses a slot must be
+// told a flush position, and then delays a fast shutdown until that position reaches the end of WAL.
+type PhysicalSlot string
+
+// GetPhysicalSlot returns the slot of a relay that replicates the given database.
+func GetPhysicalSlot(relayName string, database pg.OID) PhysicalSlot {
+	return PhysicalSlot(fmt.Sprintf("pgfanout_%s_%d", relayName, database))
+}
+
+// Reserve creates the slot if it is missing or invalidated, and returns its restart_lsn. A new slot
+// starts at the redo LSN of the latest checkpoint.
+func (s PhysicalSlot) Reserve(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
+	const readQuery = `
+		SELECT (restart_lsn - '0/0')::int8 FROM pg_replication_slots
+		WHERE slot_name = $1 AND restart_lsn IS NOT NULL AND wal_status <> 'lost'`
+	var restartLSN pg.LSN
+	err := conn.QueryRow(ctx, readQuery, string(s)).Scan(&restartLSN)
+	if errors.Is(err, pgx.ErrNoRows) {
+		if err := s.Drop(ctx, conn); err != nil {
+			return 0, err
+		}
+		const createQuery = `SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot($1, true)`
+		err = conn.QueryRow(ctx, createQuery, string(s)).Scan(&restartLSN)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("reserve physical slot %s: %w", s, err)
+	}
+	return restartLSN, nil
+}
+
+// Advance releases the WAL below lsn, which must not be below the slot's restart_lsn.
+func (s PhysicalSlot) Advance(ctx context.Context, conn *pgx.Conn, lsn pg.LSN) error {
+	if _, err := conn.Exec(ctx, `SELECT pg_replication_slot_advance($1, $2::text::pg_lsn)`, string(s), lsn.String()); err != nil {
+		return fmt.Errorf("advance physical slot %s to %s: %w", s, lsn, err)
+	}
+	return nil
+}
+
+// Drop removes the slot if it exists.
+func (s PhysicalSlot) Drop(ctx context.Context, conn *pgx.Conn) error {
+	const query = `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`
+	if _, err := conn.Exec(ctx, query, string(s)); err != nil {
+		return fmt.Errorf("drop physical slot %s: %w", s, err)
+	}
+	return nil
+}

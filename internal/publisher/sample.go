@@ -1,0 +1,34 @@
+package publisher
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+)
+
+// TransactionSample relates XIDs to WAL. Its fields are read in order, so every transaction that
+// precedes Xmin had ended by FlushLSN, and every transaction with WAL below FlushLSN precedes NextXID.
+type TransactionSample struct {
+	Xmin     pg.XID
+	FlushLSN pg.LSN
+	NextXID  pg.XID
+}
+
+// SampleTransactions takes a sample without assigning an XID.
+func SampleTransactions(ctx context.Context, conn *pgx.Conn) (TransactionSample, error) {
+	var xmin, age int64
+	var flushLSN pg.LSN
+	err := conn.QueryRow(ctx, `SELECT pg_snapshot_xmin(pg_current_snapshot())::text::int8, `+flushLSNExpression).Scan(&xmin, &flushLSN)
+	if err == nil {
+		// In a transaction without an XID, age measures from the next XID. A snapshot's xmax is too
+		// low, because it only follows the transactions that have ended.
+		err = conn.QueryRow(ctx, `SELECT age('3'::xid)`).Scan(&age)
+	}
+	if err != nil {
+		return TransactionSample{}, fmt.Errorf("sample the running transactions: %w", err)
+	}
+	return TransactionSample{Xmin: pg.XID(xmin), FlushLSN: flushLSN, NextXID: pg.XID(age + 3)}, nil
+}

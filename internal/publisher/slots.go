@@ -1,0 +1,68 @@
+package publisher
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/slot"
+)
+
+// SlotChange replaces one row of pgfanout.slots. A Previous with Generation 0 is an absent row.
+type SlotChange struct {
+	Previous slot.Slot `json:"previous"`
+	Next     slot.Slot `json:"next"`
+}
+
+// ReadSlots returns all slots, sorted by name.
+func ReadSlots(ctx context.Context, conn *pgx.Conn) ([]slot.Slot, error) {
+	// The columns have the names of the JSON fields of slot.Slot.
+	const query = `SELECT coalesce(json_agg(s ORDER BY name COLLATE "C"), '[]') FROM pgfanout.slots s`
+	var slots []slot.Slot
+	if err := conn.QueryRow(ctx, query).Scan(&slots); err != nil {
+		return nil, fmt.Errorf("read pgfanout.slots: %w", err)
+	}
+	return slots, nil
+}
+
+// WriteSlots applies, in one synchronously committed transaction, each change whose row still has
+// the generation, state and positions of Previous. It returns the number of changes applied.
+func WriteSlots(ctx context.Context, conn *pgx.Conn, changes []SlotChange) (int, error) {
+	const query = `
+		WITH changes AS (
+			SELECT json_populate_record(NULL::pgfanout.slots, change->'previous') AS previous,
+				json_populate_record(NULL::pgfanout.slots, change->'next') AS next
+			FROM json_array_elements($1::text::json) change
+		), inserted AS (
+			INSERT INTO pgfanout.slots SELECT (next).* FROM changes WHERE (previous).generation = 0 ON CONFLICT DO NOTHING RETURNING 1
+		), updated AS (
+			UPDATE pgfanout.slots s
+			SET (generation, publications, two_phase, state, restart_lsn, confirmed_lsn, lost_reason, lost_lsn) =
+				((next).generation, (next).publications, (next).two_phase, (next).state, (next).restart_lsn, (next).confirmed_lsn,
+				(next).lost_reason, (next).lost_lsn)
+			FROM changes
+			WHERE (s.name, s.generation, s.state, s.restart_lsn, s.confirmed_lsn) =
+				((previous).name, (previous).generation, (previous).state, (previous).restart_lsn, (previous).confirmed_lsn)
+			RETURNING 1
+		)
+		SELECT (SELECT count(*) FROM inserted) + (SELECT count(*) FROM updated)`
+	text, err := json.Marshal(changes)
+	appliedCount := 0
+	if err == nil {
+		err = conn.QueryRow(ctx, query, string(text)).Scan(&appliedCount)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("write pgfanout.slots: %w", err)
+	}
+	return appliedCount, nil
+}
+
+// DeleteSlot removes a slot if it exists.
+func DeleteSlot(ctx context.Context, conn *pgx.Conn, name string) error {
+	if _, err := conn.Exec(ctx, `DELETE FROM pgfanout.slots WHERE name = $1`, name); err != nil {
+		return fmt.Errorf("delete slot %q: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package publisher
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+)
+
+// LSNs travel as bigint, the distance from 0/0, which pgx converts to and from pg.LSN.
+const (
+	flushLSNExpression = `(pg_current_wal_flush_lsn() - '0/0')::int8`
+	// timelineExpression is the first 8 digits of the current WAL file's name. The timeline of
+	// pg_control_checkpoint lags behind a promotion.
+	timelineExpression = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn() + 1), 8))::bit(32)::int8`
+)
+
+// HostStatus is the role and the position of a host.
+type HostStatus struct {
+	SystemID  pg.SystemID
+	Database  pg.OID
+	IsPrimary bool
+	Timeline  pg.TimelineID // 0 on a standby
+	FlushLSN  pg.LSN        // 0 on a standby
+	// ReplayLSN is the end of the WAL that the host has replayed. It stays constant after a promotion.
+	ReplayLSN               pg.LSN
+	HasSlotLimit            bool // max_slot_wal_keep_size is set
+	SynchronousStandbyNames string
+}
+
+// ReadHostStatus returns the status of conn's server.
+func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
+	const query = `
+		SELECT (SELECT system_identifier FROM pg_control_system()), (SELECT oid::int8 FROM pg_database WHERE datname = current_database()),
+			NOT is_standby, CASE WHEN is_standby THEN 0 ELSE ` + timelineExpression + ` END,
+			CASE WHEN is_standby THEN 0 ELSE ` + flushLSNExpression + ` END, coalesce(pg_last_wal_replay_lsn() - '0/0', 0)::int8,
+			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names')
+		FROM pg_is_in_recovery() is_standby`
+	var status HostStatus
+	var systemID int64 // negative from 2038 on
+	err := conn.QueryRow(ctx, query).Scan(&systemID, &status.Database, &status.IsPrimary, &status.Timeline,
+		&status.FlushLSN, &status.ReplayLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames)
+	if err != nil {
+		return HostStatus{}, fmt.Errorf("read the server's status: %w", err)
+	}
+	status.SystemID = pg.SystemID(systemID)
+	return status, nil
+}
+
+// ReadQuorumLSN returns the position up to which enough synchronous standbys have flushed WAL for a
+// commit to be acknowledged. It is 0 if too few are connected, and the primary's flush position if
+// none is required.
+func ReadQuorumLSN(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
+	// The view pg_stat_replication would also copy the status of every backend.
+	const query = `
+		SELECT current_setting('synchronous_standby_names'), pg_has_role('pg_read_all_stats', 'USAGE'), ` + flushLSNExpression + `, ARRAY(
+			SELECT (flush_lsn - '0/0')::int8 FROM pg_stat_get_wal_senders()
+			WHERE sync_state IN ('sync', 'quorum') AND flush_lsn IS NOT NULL ORDER BY 1 DESC)`
+	var names string
+	var canRead bool
+	var flushLSN pg.LSN
+	var standbyLSNs []int64
+	if err := conn.QueryRow(ctx, query).Scan(&names, &canRead, &flushLSN, &standbyLSNs); err != nil {
+		return 0, fmt.Errorf("read the positions of the synchronous standbys: %w", err)
+	}
+	switch quorumSize := parseQuorumSize(names); {
+	case quorumSize == 0:
+		return flushLSN, nil
+	case !canRead:
+		return 0, fmt.Errorf("read the positions of the synchronous standbys: the role lacks pg_read_all_stats")
+	case len(standbyLSNs) < quorumSize:
+		return 0, nil
+	default:
+		return pg.LSN(standbyLSNs[quorumSize-1]), nil
+	}
+}
+
+var quorumSizePattern = regexp.MustCompile(`(?i)^\s*(?:(?:any|first)\s+)?(\d{1,9})\s*\(`)
+
+// parseQuorumSize returns the number of standbys that a value of synchronous_standby_names requires.
+func parseQuorumSize(names string) int {
+	if names == "" {
+		return 0
+	}
+	match := quorumSizePattern.FindStringSubmatch(names)
+	if match == nil {
+		return 1
+	}
+	size, _ := strconv.Atoi(match[1]) // the pattern matches at most 9 digits
+	return size
+}
