@@ -112,7 +112,7 @@ func (s Slot) Advance(generation int64, restartLSN, confirmedLSN pg.LSN) (Slot, 
 
 // Reset returns the next generation of the slot, which awaits a copy.
 func (s Slot) Reset() Slot {
-	return Slot{Name: s.Name, Generation: s.Generation + 1, Publications: s.Publications, State: StateCopying}
+	return Slot{Name: s.Name, Generation: s.Generation + 1, Publications: s.Publications, IsTwoPhase: s.IsTwoPhase, State: StateCopying}
 }
 
 // MarkLost returns the slot in StateLost. A slot that is already lost keeps its first reason.
