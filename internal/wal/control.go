@@ -8,16 +8,12 @@ import (
 
 // The opcodes of ManagerXLOG.
 const (
-	OpcodeShutdownCheckpoint   = 0x00
-	OpcodeOnlineCheckpoint     = 0x10
-	opcodeSwitch               = 0x40
-	OpcodeParameterChange      = 0x60
-	OpcodeFullPageWritesChange = 0x80
-	OpcodeEndOfRecovery        = 0x90
+	OpcodeShutdownCheckpoint = 0x00
+	OpcodeOnlineCheckpoint   = 0x10
+	opcodeSwitch             = 0x40
+	OpcodeParameterChange    = 0x60
+	OpcodeEndOfRecovery      = 0x90
 )
-
-// OpcodeRunningTransactions is an opcode of ManagerStandby.
-const OpcodeRunningTransactions = 0x10
 
 // ParseParameterChange reports whether a PARAMETER_CHANGE record sets wal_level to logical.
 func ParseParameterChange(record *Record) (isLogical bool, err error) {
@@ -28,13 +24,12 @@ func ParseParameterChange(record *Record) (isLogical bool, err error) {
 	return binary.LittleEndian.Uint32(record.MainData[20:]) == levelLogical, nil
 }
 
-// ParseOldestRunningXID returns the XID of a RUNNING_XACTS record below which every transaction
-// has ended.
-func ParseOldestRunningXID(record *Record) (pg.XID, error) {
-	if len(record.MainData) < 20 {
-		return 0, record.newMalformedError("list of running transactions")
+// ParseRedoLSN returns the redo LSN of a shutdown or online checkpoint record.
+func ParseRedoLSN(record *Record) (pg.LSN, error) {
+	if len(record.MainData) < 8 {
+		return 0, record.newMalformedError("checkpoint")
 	}
-	return readXID(record.MainData[16:]), nil
+	return pg.LSN(binary.LittleEndian.Uint64(record.MainData)), nil
 }
 
 // RelationMap is xl_relmap_update: the file nodes of all mapped catalogs of one database.

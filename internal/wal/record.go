@@ -24,7 +24,6 @@ const (
 	ManagerXLOG        ResourceManager = 0
 	ManagerTransaction ResourceManager = 1
 	ManagerRelationMap ResourceManager = 7
-	ManagerStandby     ResourceManager = 8
 	ManagerHeap2       ResourceManager = 9
 	ManagerHeap        ResourceManager = 10
 )

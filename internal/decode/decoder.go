@@ -1,0 +1,260 @@
+package decode
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"pgfanout/internal/catalog"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/vfs"
+	"pgfanout/internal/wal"
+)
+
+// DefaultBufferSize is the memory budget of all transactions' buffers.
+const DefaultBufferSize = 64 << 20
+
+var (
+	// ErrNoCheckpoint reports a directory in which no checkpoint was committed.
+	ErrNoCheckpoint = errors.New("no decoder checkpoint")
+	// ErrCorrupt reports a damaged checkpoint or spill file. Spill files are checked when they are
+	// read, so any method can return it.
+	ErrCorrupt = errors.New("corrupt decoder state")
+)
+
+// Options configures a Decoder. None of them affects the output.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// BufferSize is the memory budget of all buffers; 0 means DefaultBufferSize. One buffer gets at
+	// most an eighth of it.
+	BufferSize int64
+	// Output receives whole messages, which are valid only during the call: one message, or up to
+	// 256 KiB of them.
+	Output func(messages []byte) error
+}
+
+// Decoder decodes the WAL of one database. It is not safe for concurrent use, except for
+// OpenCheckpointFiles and Checkpoint.Commit.
+//
+// After a Feed error that matches wal.ErrInvalid the caller may Rewind and feed the stream again.
+// After any other error the output may end inside an entry, and every method fails: call Close,
+// then Restore.
+type Decoder struct {
+	cluster  wal.Cluster
+	database pg.OID
+	// The bootstrap catalog contains the transactions that had ended in snapshot. All of them end at
+	// or below consistentLSN, and none is output.
+	snapshot      pg.Snapshot
+	consistentLSN pg.LSN
+	gap           gapCause
+
+	reader       *wal.Reader
+	mirror       *catalog.Mirror
+	transactions transactionTable
+	buffers      bufferPool
+	directory    *directory
+	output       output
+	err          error
+
+	// The remaining fields are reused for each record.
+	transactionEnd wal.TransactionEnd
+	multiInsert    wal.MultiInsert
+	message        []byte
+	toastScratch   []byte
+	valueScratch   []byte
+}
+
+// Statistics describes the transactions that a Decoder holds.
+type Statistics struct {
+	OpenTransactionCount, PreparedTransactionCount int
+	BufferedBytes                                  int64 // in memory
+	SpilledBytes                                   int64 // on disk, of open transactions
+	SpillFileBytes                                 int64 // on disk, including those of ended transactions
+}
+
+func newDecoder(options Options) *Decoder {
+	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}}
+	d.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
+	d.transactions.pages = map[uint32]*xidPage{}
+	d.output = output{write: options.Output, definedTables: map[schema.TableID]struct{}{}}
+	return d
+}
+
+// New returns a decoder that starts at bootstrap.StartLSN and takes ownership of bootstrap.Mirror.
+// It removes any earlier checkpoint from the directory.
+func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) {
+	d := newDecoder(options)
+	d.cluster = wal.Cluster{SystemID: bootstrap.SystemID, MajorVersion: bootstrap.MajorVersion, SegmentSize: bootstrap.SegmentSize}
+	d.database, d.snapshot, d.consistentLSN, d.mirror = bootstrap.Database, bootstrap.Snapshot, bootstrap.ConsistentLSN, bootstrap.Mirror
+	if d.reader, err = wal.NewReader(d.cluster, wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}); err != nil {
+		return nil, err
+	}
+	if err = options.FS.MkdirAll(options.Directory); err == nil {
+		err = d.directory.removeUnusedFiles(nil)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("initialize the decoder's directory: %w", err)
+	}
+	return d, nil
+}
+
+// Close releases the decoder's files. A checkpoint that is not yet committed can no longer be.
+func (d *Decoder) Close() error {
+	d.err = errClosed
+	return d.directory.closeFiles(d.buffers.listFiles())
+}
+
+// GetCluster returns the properties of the publisher's cluster.
+func (d *Decoder) GetCluster() wal.Cluster { return d.cluster }
+
+// GetDatabase returns the OID of the database that is decoded.
+func (d *Decoder) GetDatabase() pg.OID { return d.database }
+
+// GetConsistentLSN returns the position from which the bootstrap snapshot and the output together
+// are a prefix of commit order.
+func (d *Decoder) GetConsistentLSN() pg.LSN { return d.consistentLSN }
+
+// GetPosition returns the end of the last complete record.
+func (d *Decoder) GetPosition() pg.Position {
+	cursor := d.reader.GetCursor()
+	return pg.Position{SystemID: d.cluster.SystemID, Timeline: cursor.Timeline, LSN: cursor.LSN}
+}
+
+// GetStatistics returns the current counts and sizes.
+func (d *Decoder) GetStatistics() Statistics {
+	statistics := Statistics{BufferedBytes: d.buffers.memoryUsage}
+	for _, t := range d.transactions.list {
+		if t.prepareLSN != 0 {
+			statistics.PreparedTransactionCount++
+		}
+	}
+	statistics.OpenTransactionCount = len(d.transactions.list) - statistics.PreparedTransactionCount
+	for _, file := range d.buffers.listFiles() {
+		statistics.SpilledBytes += file.liveSize
+		statistics.SpillFileBytes += file.size
+	}
+	return statistics
+}
+
+// Rewind discards any incomplete record and returns the LSN at which the stream must continue. Call
+// it for each new stream.
+func (d *Decoder) Rewind() pg.LSN { return d.reader.Rewind() }
+
+// SetTimeline sets the timeline of the WAL that follows.
+func (d *Decoder) SetTimeline(timeline pg.TimelineID) { d.reader.SetTimeline(timeline) }
+
+// Feed decodes the stream bytes that start at the given LSN, and outputs all entries that end in them.
+func (d *Decoder) Feed(start pg.LSN, data []byte) error {
+	if d.err != nil {
+		return d.err
+	}
+	streamErr := d.reader.Feed(start, data)
+	for streamErr == nil {
+		var record *wal.Record
+		if record, streamErr = d.reader.Next(); record == nil {
+			break
+		}
+		if err := d.decodeRecord(record); err != nil {
+			return d.fail(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
+		}
+	}
+	d.message, d.toastScratch, d.valueScratch = trimScratch(d.message), trimScratch(d.toastScratch), trimScratch(d.valueScratch)
+	if err := d.output.flush(); err != nil {
+		return d.fail(err)
+	}
+	return cmp.Or(d.fail(d.reclaimSpillSpace()), streamErr)
+}
+
+// fail makes err, unless it is nil, the result of all later calls.
+func (d *Decoder) fail(err error) error {
+	if errors.Is(err, wal.ErrInvalid) {
+		// The record passed its checksum, so feeding it again cannot help.
+		err = errors.New(err.Error())
+	}
+	d.err = err
+	return err
+}
+
+// trimScratch returns an empty slice, which reuses scratch unless a large row made that grow.
+func trimScratch(scratch []byte) []byte {
+	const maxRetainedSize = 4 << 20
+	if cap(scratch) > maxRetainedSize {
+		return nil
+	}
+	return scratch[:0]
+}
+
+func (d *Decoder) reclaimSpillSpace() error {
+	if !d.buffers.needsCompaction() {
+		return nil
+	}
+	return d.buffers.compactFiles(d.transactions.listBuffers())
+}
+
+// WriteHeartbeat outputs a Heartbeat entry at the current position.
+func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
+	if d.err != nil {
+		return d.err
+	}
+	position := d.GetPosition()
+	header := entry.Header{Kind: entry.Heartbeat, Timeline: position.Timeline, LSN: position.LSN, EndLSN: position.LSN, Time: now}
+	for _, t := range d.transactions.list {
+		if t.prepareLSN != 0 && !t.isIncomplete && (header.PrepareLSN == 0 || t.prepareLSN < header.PrepareLSN) {
+			header.PrepareLSN = t.prepareLSN
+		}
+	}
+	d.output.pending = entry.AppendEnd(entry.AppendBegin(d.output.pending, &header))
+	return d.fail(d.output.flush())
+}
+
+func (d *Decoder) decodeRecord(record *wal.Record) error {
+	if record.TopLevelXID != 0 && record.XID != 0 {
+		if owner := d.transactions.findOrCreate(record.TopLevelXID); d.transactions.find(record.XID) == nil {
+			d.transactions.addXID(record.XID, owner)
+		}
+	}
+	if record.ResourceManager == wal.ManagerTransaction {
+		return d.decodeTransactionRecord(record)
+	}
+	var owner *transaction
+	var topLevelXID pg.XID
+	if record.XID != 0 {
+		owner = d.transactions.findOrCreate(record.XID)
+		topLevelXID = owner.xid
+	}
+	if len(record.Blocks) > 0 || record.ResourceManager == wal.ManagerRelationMap {
+		if err := d.mirror.Observe(record, topLevelXID); err != nil {
+			return err
+		}
+	}
+	switch record.ResourceManager {
+	case wal.ManagerXLOG:
+		return d.decodeControlRecord(record)
+	case wal.ManagerHeap, wal.ManagerHeap2:
+		if owner != nil && d.gap == noGap {
+			return d.decodeHeapRecord(owner, record)
+		}
+	}
+	return nil
+}
+
+func (d *Decoder) decodeControlRecord(record *wal.Record) error {
+	opcode := record.GetOpcode()
+	if opcode == wal.OpcodeShutdownCheckpoint || opcode == wal.OpcodeEndOfRecovery {
+		d.discardOpenTransactions()
+	}
+	switch opcode {
+	case wal.OpcodeShutdownCheckpoint, wal.OpcodeOnlineCheckpoint:
+		redoLSN, err := wal.ParseRedoLSN(record)
+		if err == nil {
+			d.mirror.EvictPages(redoLSN)
+		}
+		return err
+	case wal.OpcodeParameterChange:
+		return d.decodeParameterChange(record)
+	}
+	return nil
+}

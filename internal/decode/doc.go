@@ -1,0 +1,33 @@
+// Package decode turns physical WAL into the entries of the change log. A Decoder is a deterministic
+// state machine: it has no goroutine, clock or socket, and its output depends only on the bootstrap
+// and the WAL, not on buffer sizes or restarts.
+//
+// A row is converted to its log message when its record arrives, with the table descriptor of that
+// LSN, and is appended to the buffer of its top-level transaction. COMMIT and PREPARE stream the
+// buffer to the output, omitting the rows of aborted subtransactions. A prepared transaction then
+// retains only its LSN and GID until the verdict.
+//
+// # Spill files
+//
+// Buffers share one memory budget. Above it, or above the bound for one buffer, bytes move to a
+// shared append-only file named spill-N, as extents. Each extent points to the previous one of its
+// buffer, so a buffer of any size is described by its last extent. Integers are little-endian, and
+// both checksums are CRC-32C; the header's includes the extent's offset.
+//
+//	+-------------------+-----------------+------------+---------------------+---------+
+//	| header check u32  | data check u32  | length u32 | previous offset u64 | data    |
+//	+-------------------+-----------------+------------+---------------------+---------+
+//
+// When most of the file belongs to ended transactions, the remaining buffers move to the next file,
+// a few at a time. A file is removed once no checkpoint that can be restored refers to it.
+//
+// # Checkpoint file
+//
+// The file named checkpoint is replaced atomically, after the spill files that it refers to are
+// synced. Its version covers the spill files too. The body, encoded with package codec, holds the
+// WAL position, the catalog mirror, and the open and prepared transactions.
+//
+//	+------------------+-------------+------+---------------------------------+
+//	| "pgfanout-dckp"  | version u32 | body | CRC-32C of all that precedes u32|
+//	+------------------+-------------+------+---------------------------------+
+package decode

@@ -1,0 +1,112 @@
+package decode
+
+import (
+	"errors"
+	"fmt"
+
+	"pgfanout/internal/catalog"
+	"pgfanout/internal/datum"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/wal"
+)
+
+// encodeRow stores the message of a row in d.message.
+func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *rowChange) (err error) {
+	message := entry.StartRow(d.message[:0], change.kind, relation.Table.ID)
+	switch {
+	case change.old != nil:
+		if message, err = d.appendTuple(message, t, relation, change.old, false); err != nil {
+			return err
+		}
+	case change.kind != entry.MessageDelete:
+	case relation.Table.Identity == schema.IdentityNone:
+		for range relation.Table.Columns {
+			message = entry.AppendNull(message)
+		}
+	default:
+		return errors.New("the DELETE record lacks the replica identity")
+	}
+	if change.kind == entry.MessageUpdate {
+		entry.FinishOldTuple(message, 0)
+	}
+	if change.kind != entry.MessageDelete {
+		if message, err = d.appendTuple(message, t, relation, change.new, change.kind == entry.MessageUpdate); err != nil {
+			return err
+		}
+	}
+	d.message = entry.FinishMessage(message, 0)
+	return nil
+}
+
+// appendTuple appends the entry.Tuple of a logged tuple. If allowsUnchanged, a TOAST pointer whose
+// chunks are not in the transaction stands for an unchanged value.
+func (d *Decoder) appendTuple(dst []byte, t *transaction, relation *catalog.Relation, tuple wal.Tuple, allowsUnchanged bool) ([]byte, error) {
+	var reader datum.TupleReader
+	if err := reader.ResetLogged(tuple); err != nil {
+		return nil, err
+	}
+	if reader.GetAttributeCount() > len(relation.Attributes) {
+		return nil, fmt.Errorf("the tuple has %d attributes: expected at most %d", reader.GetAttributeCount(), len(relation.Attributes))
+	}
+	for index := range relation.Attributes {
+		attribute := &relation.Attributes[index]
+		data, form, err := reader.Next(attribute.Storage)
+		switch {
+		case err != nil || attribute.ColumnIndex < 0:
+		case form == datum.FormPlain:
+			dst, err = appendConverted(dst, attribute, data)
+		case form == datum.FormNull:
+			dst = entry.AppendNull(dst)
+		case form == datum.FormAbsent:
+			dst, err = appendMissing(dst, attribute.Missing), attribute.MissingErr
+		default:
+			dst, err = d.appendToasted(dst, t, attribute, data, form, allowsUnchanged)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("attribute %d: %w", index+1, err)
+		}
+	}
+	return dst, nil
+}
+
+// appendMissing appends the value of catalog.Attribute.Missing.
+func appendMissing(dst, missing []byte) []byte {
+	if missing == nil {
+		return entry.AppendNull(dst)
+	}
+	return entry.AppendValue(dst, missing)
+}
+
+// appendConverted appends the value of a plain payload, which is empty if its type is not supported.
+func appendConverted(dst []byte, attribute *catalog.Attribute, data []byte) ([]byte, error) {
+	if attribute.Converter == nil {
+		return entry.AppendValue(dst, nil), nil
+	}
+	converted, err := attribute.Converter(entry.StartValue(dst), data)
+	if err != nil {
+		return nil, err
+	}
+	return entry.FinishValue(converted, len(dst)), nil
+}
+
+// appendToasted appends a value that is compressed or stored out of line.
+func (d *Decoder) appendToasted(dst []byte, t *transaction, attribute *catalog.Attribute, data []byte, form datum.Form, allowsUnchanged bool) (_ []byte, err error) {
+	if form == datum.FormExternal {
+		if data, form, err = d.readToastValue(t, data); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case form == datum.FormExternal && allowsUnchanged:
+		return entry.AppendUnchanged(dst), nil
+	case form == datum.FormExternal:
+		return nil, errors.New("WAL lacks the chunks of its TOAST value")
+	case form == datum.FormCompressed:
+		if d.valueScratch, err = datum.Decompress(d.valueScratch[:0], data); err != nil {
+			return nil, err
+		}
+		data = d.valueScratch
+	}
+	return appendConverted(dst, attribute, data)
+}

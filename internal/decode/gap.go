@@ -1,0 +1,56 @@
+package decode
+
+import (
+	"pgfanout/internal/entry"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/wal"
+)
+
+// gapCause tells why WAL cannot be decoded. During a gap every commit is output as a Gap entry, so
+// that a slot which starts inside the gap is lost too.
+type gapCause uint8
+
+const (
+	noGap gapCause = iota
+	// gapLowLevel lasts while wal_level is below logical.
+	gapLowLevel
+	// gapStaleCatalog is permanent. Below wal_level logical, a subtransaction's records do not name
+	// their top-level transaction, so the mirror cannot order its catalog changes.
+	gapStaleCatalog
+)
+
+func (c gapCause) getText() string {
+	if c == gapStaleCatalog {
+		return "a subtransaction changed the catalog while the publisher's wal_level was below logical, so the relay's copy of the " +
+			"catalog is out of date: set wal_level = logical, stop all relays, empty their data directories, start them, and run " +
+			"pgfanout resync for each subscription"
+	}
+	return "the publisher ran with a wal_level below logical, so WAL lacks row changes: set wal_level = logical, restart the " +
+		"publisher, and run pgfanout resync for each subscription"
+}
+
+func (d *Decoder) decodeParameterChange(record *wal.Record) error {
+	isLogical, err := wal.ParseParameterChange(record)
+	switch {
+	case err != nil:
+		return err
+	case isLogical && d.gap == gapLowLevel:
+		d.gap = noGap
+	case !isLogical && d.gap == noGap:
+		d.gap = gapLowLevel
+		return d.writeGap(d.newHeader(entry.Gap, record), nil)
+	}
+	return nil
+}
+
+// writeGap outputs a Gap entry in the position of header. The schema change may be nil.
+func (d *Decoder) writeGap(header entry.Header, change *schema.Change) error {
+	header.Kind, header.PrepareLSN = entry.Gap, 0
+	if err := d.output.beginEntry(&header, nil, change, nil); err != nil {
+		return err
+	}
+	if err := d.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Text: d.gap.getText()})); err != nil {
+		return err
+	}
+	return d.output.endEntry()
+}

@@ -1,0 +1,180 @@
+package decode
+
+import (
+	"errors"
+	"fmt"
+
+	"pgfanout/internal/catalog"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/wal"
+)
+
+// rowChange is one row of a heap record.
+type rowChange struct {
+	kind          entry.MessageKind
+	file          wal.RelFileLocator
+	old, new      wal.Tuple
+	isSpeculative bool
+	// isInBatch is true if the TOAST values that are buffered may belong to later rows.
+	isInBatch bool
+}
+
+func (d *Decoder) decodeHeapRecord(t *transaction, record *wal.Record) error {
+	opcode := record.GetOpcode()
+	if record.ResourceManager == wal.ManagerHeap2 {
+		if opcode == wal.OpcodeMultiInsert {
+			return d.decodeMultiInsert(t, record)
+		}
+		return nil
+	}
+	switch opcode {
+	case wal.OpcodeInsert:
+		var insert wal.Insert
+		if err := insert.Parse(record); err != nil || !insert.IsLogical {
+			return err
+		}
+		return d.decodeRow(t, record, &rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: insert.New, isSpeculative: insert.IsSpeculative})
+	case wal.OpcodeUpdate, wal.OpcodeHotUpdate:
+		var update wal.Update
+		if err := update.Parse(record); err != nil || !update.IsLogical {
+			return err
+		}
+		return d.decodeRow(t, record, &rowChange{kind: entry.MessageUpdate, file: update.NewBlock.File, old: update.Old, new: update.New})
+	case wal.OpcodeDelete:
+		return d.decodeDelete(t, record)
+	case wal.OpcodeConfirm:
+		return d.confirmSpeculativeInsert(t, record.XID)
+	case wal.OpcodeTruncate:
+		return d.decodeTruncate(t, record)
+	}
+	return nil
+}
+
+func (d *Decoder) decodeMultiInsert(t *transaction, record *wal.Record) error {
+	insert := &d.multiInsert
+	if err := insert.Parse(record); err != nil || !insert.IsLogical {
+		return err
+	}
+	for index, tuple := range insert.Tuples {
+		change := rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: tuple, isInBatch: !insert.IsLast || index < len(insert.Tuples)-1}
+		if err := d.decodeRow(t, record, &change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Decoder) decodeDelete(t *transaction, record *wal.Record) error {
+	var deletion wal.Delete
+	if err := deletion.Parse(record); err != nil || deletion.Block.File.Database != d.database {
+		return err
+	}
+	if deletion.IsSpeculative {
+		d.buffers.reset(&t.speculative)
+		return nil
+	}
+	if deletion.Old == nil {
+		// No flag tells a catalog's record from that of a table without a replica identity.
+		if relation, err := d.mirror.Resolve(deletion.Block.File, t.xid); err != nil || relation.Kind != catalog.KindTable {
+			return nil
+		}
+	}
+	return d.decodeRow(t, record, &rowChange{kind: entry.MessageDelete, file: deletion.Block.File, old: deletion.Old})
+}
+
+// decodeRow buffers the message of a logically logged row, or a chunk of a TOAST value.
+func (d *Decoder) decodeRow(t *transaction, record *wal.Record, change *rowChange) error {
+	if change.file.Database != d.database {
+		return nil
+	}
+	relation, err := d.mirror.Resolve(change.file, t.xid)
+	switch {
+	case err != nil:
+		err = d.bufferMessage(t, record.XID, d.encodeFailure(nil, err))
+	case relation.Kind == catalog.KindToast:
+		return d.bufferToastChunk(t, change.new)
+	case relation.Kind == catalog.KindTable:
+		err = d.bufferRow(t, record, relation, change)
+	}
+	if len(t.toastValues) > 0 && !change.isInBatch {
+		d.resetToastValues(t)
+	}
+	return err
+}
+
+func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalog.Relation, change *rowChange) error {
+	if err := d.bufferAddedColumns(t, record.XID); err != nil {
+		return err
+	}
+	if err := d.encodeRow(t, relation, change); err != nil {
+		if errors.Is(err, errStorage) {
+			return err
+		}
+		return d.bufferMessage(t, record.XID, d.encodeFailure(relation.Table, err))
+	}
+	t.tables.add(relation.Table)
+	if change.isSpeculative {
+		d.buffers.reset(&t.speculative)
+		return d.writeBuffer(&t.speculative, d.message)
+	}
+	return d.bufferMessage(t, record.XID, d.message)
+}
+
+func (d *Decoder) confirmSpeculativeInsert(t *transaction, xid pg.XID) (err error) {
+	if d.message, err = d.appendBufferRange(d.message[:0], &t.speculative, 0, t.speculative.getSize()); err != nil || len(d.message) == 0 {
+		return err
+	}
+	d.buffers.reset(&t.speculative)
+	return d.bufferMessage(t, xid, d.message)
+}
+
+func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {
+	var parsed wal.Truncate
+	if err := parsed.Parse(record); err != nil || parsed.Database != d.database {
+		return err
+	}
+	truncate := entry.Truncate{RestartIdentity: parsed.RestartIdentity}
+	for _, oid := range parsed.Relations {
+		relation, err := d.mirror.ResolveOID(oid, t.xid)
+		if err != nil {
+			return d.bufferMessage(t, record.XID, d.encodeFailure(nil, err))
+		}
+		if relation.Kind == catalog.KindTable {
+			t.tables.add(relation.Table)
+			truncate.Tables = append(truncate.Tables, relation.Table.ID)
+		}
+	}
+	if err := d.bufferAddedColumns(t, record.XID); err != nil || len(truncate.Tables) == 0 {
+		return err
+	}
+	return d.bufferMessage(t, record.XID, entry.AppendTruncate(nil, truncate))
+}
+
+// bufferAddedColumns buffers a Fill message for each column that t added since the last call.
+func (d *Decoder) bufferAddedColumns(t *transaction, xid pg.XID) error {
+	for _, added := range d.mirror.TakeAddedColumns(t.xid, xid) {
+		t.tables.add(added.Table)
+		fill := entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: appendMissing(nil, added.Missing)}
+		message := entry.AppendFill(nil, fill)
+		if added.MissingErr != nil {
+			message = d.encodeFailure(added.Table, added.MissingErr)
+		}
+		if err := d.bufferMessage(t, xid, message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// encodeFailure returns the Failure message that replaces a change of the current record. It has an
+// effect only if the change commits. The table is nil if it is unknown.
+func (d *Decoder) encodeFailure(table *schema.Table, cause error) []byte {
+	failure := entry.Failure{Text: fmt.Sprintf("cannot decode the change at %s: %v; run pgfanout resync NAME", d.reader.GetCursor().PreviousLSN, cause)}
+	if table != nil {
+		failure.Table = table.OID
+		failure.Text += " --table " + table.Name.String()
+	}
+	return entry.AppendFailure(nil, failure)
+}

@@ -1,0 +1,166 @@
+package decode
+
+import (
+	"slices"
+
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/wal"
+)
+
+func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
+	var kind entry.Kind
+	switch record.GetOpcode() {
+	case wal.OpcodeCommit:
+		kind = entry.Commit
+	case wal.OpcodePrepare:
+		kind = entry.Prepare
+	case wal.OpcodeCommitPrepared:
+		kind = entry.CommitPrepared
+	case wal.OpcodeAbortPrepared:
+		kind = entry.RollbackPrepared
+	case wal.OpcodeAbort:
+	default:
+		return nil
+	}
+	end := &d.transactionEnd
+	if err := end.Parse(record, d.cluster.MajorVersion); err != nil {
+		return err
+	}
+	// The snapshot is consulted only up to consistentLSN, because its XIDs recur after a wraparound.
+	isInSnapshot := record.LSN < d.consistentLSN && d.snapshot.HasEnded(end.XID)
+	if record.GetOpcode() == wal.OpcodeAbort || isInSnapshot || (end.Database != 0 && end.Database != d.database) {
+		d.abortTransaction()
+		return nil
+	}
+	header := d.newHeader(kind, record)
+	header.XID, header.Time = end.XID, end.Time
+	t := d.transactions.findOrCreate(end.XID)
+	d.removeSubtransactions(t, kind != entry.RollbackPrepared)
+	switch kind {
+	case entry.Commit:
+		return d.commitTransaction(t, &header)
+	case entry.Prepare:
+		return d.prepareTransaction(t, &header)
+	}
+	return d.resolvePreparedTransaction(t, &header)
+}
+
+func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err error) {
+	if err = d.bufferAddedColumns(t, t.xid); err != nil {
+		return err
+	}
+	change := d.mirror.Commit(t.xid, d.transactionEnd.SubXIDs)
+	if d.gap != noGap {
+		err = d.writeGap(*header, change)
+	} else {
+		err = d.releaseTransaction(t, header, change)
+	}
+	d.removeTransaction(t)
+	return err
+}
+
+func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err error) {
+	t.prepareLSN, t.gid, t.isIncomplete = header.LSN, append(t.gid[:0], d.transactionEnd.GID...), d.gap != noGap
+	if err = d.bufferAddedColumns(t, t.xid); err == nil && !t.isIncomplete {
+		err = d.releaseTransaction(t, header, nil)
+	}
+	d.resetBuffers(t)
+	return err
+}
+
+func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Header) error {
+	defer d.removeTransaction(t)
+	var change *schema.Change
+	if header.Kind == entry.CommitPrepared {
+		change = d.mirror.CommitPrepared(t.xid, d.transactionEnd.SubXIDs)
+	} else {
+		d.mirror.Discard(t.xid)
+	}
+	gid := t.gid
+	if t.prepareLSN == 0 {
+		gid = d.transactionEnd.GID
+	}
+	switch {
+	case t.isIncomplete && header.Kind == entry.CommitPrepared:
+		return d.writeGap(*header, change)
+	case t.isIncomplete || (t.prepareLSN == 0 && d.transactionEnd.Database == 0):
+		// No Prepare entry exists. Below wal_level logical, a verdict does not name its database.
+		return nil
+	}
+	header.PrepareLSN = t.prepareLSN
+	if err := d.output.beginEntry(header, gid, change, nil); err != nil {
+		return err
+	}
+	return d.output.endEntry()
+}
+
+// abortTransaction discards the transaction or subtransaction that is in d.transactionEnd.
+func (d *Decoder) abortTransaction() {
+	end := &d.transactionEnd
+	t := d.transactions.find(end.XID)
+	// A subtransaction that wrote no record is unknown, but its children identify the top level.
+	for index := 0; t == nil && index < len(end.SubXIDs); index++ {
+		if owner := d.transactions.find(end.SubXIDs[index]); owner != nil && owner.xid != end.SubXIDs[index] {
+			t = owner
+		}
+	}
+	isSubtransaction := t != nil && t.xid != end.XID
+	if isSubtransaction {
+		// Its messages stay in the buffer, and are omitted on release.
+		end.SubXIDs = append(end.SubXIDs, end.XID)
+		d.mirror.AbortSubtransaction(t.xid, end.SubXIDs)
+		d.resetToastValues(t)
+		d.buffers.reset(&t.speculative)
+	}
+	d.removeSubtransactions(t, false)
+	if t != nil && !isSubtransaction {
+		d.discardTransaction(t)
+	}
+}
+
+// removeSubtransactions forgets the subtransactions of t that d.transactionEnd lists.
+func (d *Decoder) removeSubtransactions(t *transaction, isCommitted bool) {
+	for _, xid := range d.transactionEnd.SubXIDs {
+		switch owner := d.transactions.find(xid); {
+		case owner == nil:
+		case owner.xid != xid:
+			d.transactions.removeXID(xid)
+		case owner != t:
+			// No record named its top level: it began before the start LSN, or during a gap.
+			if isCommitted && slices.Contains(d.mirror.GetOpenXIDs(), xid) {
+				d.gap = gapStaleCatalog
+			}
+			d.discardTransaction(owner)
+		}
+	}
+}
+
+// discardOpenTransactions handles a restart of the publisher, which ends every transaction that is
+// not prepared and writes no ABORT record after a crash.
+func (d *Decoder) discardOpenTransactions() {
+	d.transactions.visitSubtransactions(func(xid pg.XID, _ *transaction) { d.transactions.removeXID(xid) })
+	for _, t := range slices.Clone(d.transactions.list) {
+		if t.prepareLSN == 0 {
+			d.discardTransaction(t)
+		}
+	}
+}
+
+func (d *Decoder) discardTransaction(t *transaction) {
+	d.mirror.Discard(t.xid)
+	d.removeTransaction(t)
+}
+
+func (d *Decoder) removeTransaction(t *transaction) {
+	d.resetBuffers(t)
+	d.transactions.remove(t)
+}
+
+func (d *Decoder) resetBuffers(t *transaction) {
+	d.buffers.reset(&t.changes)
+	d.buffers.reset(&t.speculative)
+	d.resetToastValues(t)
+	t.tables.reset()
+}

@@ -1,0 +1,78 @@
+package decode
+
+import (
+	"pgfanout/internal/entry"
+	"pgfanout/internal/schema"
+)
+
+const (
+	maxOutputSize = 256 << 10
+	// maxPendingSize leaves room for the Begin and End messages that are appended unchecked.
+	maxPendingSize = maxOutputSize - 1024
+)
+
+// output batches messages, and defines each table before its first use.
+type output struct {
+	write   func(messages []byte) error
+	pending []byte
+	// definedTables holds the descriptors that were output since the last Schema message. Checkpoints
+	// include it, so that every relay outputs the same messages.
+	definedTables map[schema.TableID]struct{}
+	assembly      []byte // a message that spans pieces of a buffer
+}
+
+func (o *output) flush() error {
+	if len(o.pending) == 0 {
+		return nil
+	}
+	err := o.write(o.pending)
+	o.pending = o.pending[:0]
+	return err
+}
+
+// reserve flushes unless size more bytes fit.
+func (o *output) reserve(size int) error {
+	if len(o.pending)+size > maxPendingSize {
+		return o.flush()
+	}
+	return nil
+}
+
+// writeMessages outputs one message of any size, or several of at most maxPendingSize bytes.
+func (o *output) writeMessages(messages []byte) error {
+	if err := o.reserve(len(messages)); err != nil {
+		return err
+	}
+	if len(messages) > maxPendingSize {
+		return o.write(messages)
+	}
+	o.pending = append(o.pending, messages...)
+	return nil
+}
+
+// beginEntry outputs a Begin message with the given GID, a Schema message unless change is nil, and
+// the tables that are not defined.
+func (o *output) beginEntry(header *entry.Header, gid []byte, change *schema.Change, tables []*schema.Table) error {
+	// The GID ends the message. Appending it here avoids the allocation of header.GID.
+	o.pending = entry.FinishMessage(append(entry.AppendBegin(o.pending, header), gid...), len(o.pending))
+	if change != nil {
+		clear(o.definedTables)
+		if err := o.writeMessages(entry.AppendSchema(nil, change)); err != nil {
+			return err
+		}
+	}
+	for _, table := range tables {
+		if _, isDefined := o.definedTables[table.ID]; !isDefined {
+			o.definedTables[table.ID] = struct{}{}
+			if err := o.writeMessages(entry.AppendTable(nil, table)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (o *output) endEntry() error {
+	o.pending = entry.AppendEnd(o.pending)
+	return o.reserve(0)
+}

@@ -1,0 +1,120 @@
+package decode
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/wal"
+)
+
+// messageWriter is a message that occurs only in buffers. Its body is the XID, as a u32, of the
+// (sub)transaction that wrote the messages that follow.
+const (
+	messageWriter     entry.MessageKind = 'w'
+	writerMessageSize                   = entry.MessageHeaderSize + 4
+)
+
+// switchWriter makes xid the writer of the next messages in t.changes.
+func (d *Decoder) switchWriter(t *transaction, xid pg.XID) error {
+	if xid == t.writerXID {
+		return nil
+	}
+	t.writerXID, t.hasWriterMessages = xid, true
+	message := binary.LittleEndian.AppendUint32(entry.StartMessage(make([]byte, 0, writerMessageSize), messageWriter), uint32(xid))
+	return d.writeBuffer(&t.changes, entry.FinishMessage(message, 0))
+}
+
+// bufferMessage adds a message of the (sub)transaction xid to t.
+func (d *Decoder) bufferMessage(t *transaction, xid pg.XID, message []byte) error {
+	if err := d.switchWriter(t, xid); err != nil {
+		return err
+	}
+	return d.writeBuffer(&t.changes, message)
+}
+
+// writeBuffer appends data to a buffer, and enforces the memory budget.
+func (d *Decoder) writeBuffer(b *buffer, data []byte) error {
+	if err := d.buffers.write(b, data); err != nil || !d.buffers.isOverBudget() {
+		return err
+	}
+	return d.buffers.evictBuffers(d.transactions.listBuffers())
+}
+
+func (d *Decoder) newHeader(kind entry.Kind, record *wal.Record) entry.Header {
+	return entry.Header{Kind: kind, Timeline: d.reader.GetCursor().Timeline, LSN: record.LSN, EndLSN: record.EndLSN}
+}
+
+// releaseTransaction outputs the entry of the Commit or Prepare record that is in d.transactionEnd.
+// A Commit entry without messages is omitted.
+func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, change *schema.Change) error {
+	isBegun := false
+	beginOnce := func() error {
+		if isBegun {
+			return nil
+		}
+		isBegun = true
+		return d.output.beginEntry(header, t.gid, change, t.tables.list)
+	}
+	size := t.changes.getSize()
+	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize
+	if header.Kind == entry.Prepare || change != nil || (isPlain && size > 0) {
+		if err := beginOnce(); err != nil {
+			return err
+		}
+	}
+	var err error
+	if isPlain {
+		err = d.output.reserve(int(size))
+		d.output.pending = t.changes.appendMemoryTo(d.output.pending)
+	} else {
+		err = d.visitCommittedMessages(t, func(message entry.Message) error {
+			if err := beginOnce(); err != nil {
+				return err
+			}
+			return d.output.writeMessages(message)
+		})
+	}
+	if err != nil || !isBegun {
+		return err
+	}
+	return d.output.endEntry()
+}
+
+// visitCommittedMessages calls visit for each message that t itself wrote, or one of the
+// subtransactions that d.transactionEnd lists.
+func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Message) error) error {
+	isCommitted, assembly := true, d.output.assembly
+	err := d.buffers.read(&t.changes, 0, t.changes.getSize(), func(piece []byte) error {
+		assembly = append(assembly, piece...)
+		rest := assembly
+		for {
+			message, next, cutErr := entry.CutMessage(rest)
+			if cutErr != nil {
+				break // The next piece continues the message.
+			}
+			rest = next
+			if message.GetKind() == messageWriter && len(message) == writerMessageSize {
+				writerXID := pg.XID(binary.LittleEndian.Uint32(message.GetBody()))
+				_, isListed := slices.BinarySearchFunc(d.transactionEnd.SubXIDs, writerXID, func(a, b pg.XID) int { return int(int32(a - b)) })
+				isCommitted = isListed || writerXID == t.xid
+			} else if isCommitted {
+				if err := visit(message); err != nil {
+					return err
+				}
+			}
+		}
+		if len(rest) < len(assembly) {
+			assembly = append(assembly[:0], rest...)
+		}
+		return nil
+	})
+	d.output.assembly = trimScratch(assembly)
+	if err == nil && len(assembly) > 0 {
+		return fmt.Errorf("%w: the buffer of transaction %d ends inside a message", ErrCorrupt, t.xid)
+	}
+	return err
+}

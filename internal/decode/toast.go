@@ -1,0 +1,99 @@
+package decode
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/datum"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/wal"
+)
+
+// errStorage marks an error of the decoder's own files. Unlike an error in a row's data, it must not
+// become a Failure message, because another relay would not have it.
+var errStorage = errors.New("read a buffer")
+
+// toastValue locates, in transaction.toastData, a value whose row has yet to arrive.
+type toastValue struct {
+	oid        pg.OID
+	chunkCount uint32
+	start, end int64
+}
+
+// bufferToastChunk buffers a tuple (chunk_id, chunk_seq, chunk_data) of a TOAST relation.
+func (d *Decoder) bufferToastChunk(t *transaction, tuple wal.Tuple) error {
+	oid, sequence, data, err := parseToastChunk(tuple)
+	if err != nil {
+		return err
+	}
+	if last := len(t.toastValues) - 1; last < 0 || t.toastValues[last].oid != oid || sequence == 0 {
+		t.toastValues = append(t.toastValues, toastValue{oid: oid, start: t.toastData.getSize(), end: t.toastData.getSize()})
+	}
+	value := &t.toastValues[len(t.toastValues)-1]
+	if sequence != value.chunkCount {
+		// The first chunks precede the start LSN. The value stays short, so its row is a Failure.
+		return nil
+	}
+	value.chunkCount++
+	value.end += int64(len(data))
+	return d.writeBuffer(&t.toastData, data)
+}
+
+func parseToastChunk(tuple wal.Tuple) (oid pg.OID, sequence uint32, data []byte, err error) {
+	var reader datum.TupleReader
+	if err := reader.ResetLogged(tuple); err != nil {
+		return 0, 0, nil, fmt.Errorf("TOAST chunk: %w", err)
+	}
+	var fields [3][]byte
+	for index, length := range [...]int16{4, 4, -1} {
+		var form datum.Form
+		if fields[index], form, err = reader.Next(schema.Storage{Length: length, Alignment: 4}); err != nil || form != datum.FormPlain {
+			return 0, 0, nil, fmt.Errorf("%w: attribute %d of a TOAST chunk", datum.ErrMalformed, index+1)
+		}
+	}
+	return pg.OID(binary.LittleEndian.Uint32(fields[0])), binary.LittleEndian.Uint32(fields[1]), fields[2], nil
+}
+
+// readToastValue returns the stored form of the value that a TOAST pointer refers to, which is valid
+// until the next call. The form is FormExternal if the value's chunks do not precede the row.
+func (d *Decoder) readToastValue(t *transaction, encodedPointer []byte) ([]byte, datum.Form, error) {
+	pointer, err := datum.ParseToastPointer(encodedPointer)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, value := range slices.Backward(t.toastValues) {
+		if value.oid != pointer.ValueOID {
+			continue
+		}
+		if size := value.end - value.start; size != int64(pointer.StoredSize) {
+			return nil, 0, fmt.Errorf("TOAST value %d has %d bytes: expected %d", value.oid, size, pointer.StoredSize)
+		}
+		d.toastScratch, err = d.appendBufferRange(d.toastScratch[:0], &t.toastData, value.start, value.end)
+		if pointer.IsCompressed() {
+			return d.toastScratch, datum.FormCompressed, err
+		}
+		return d.toastScratch, datum.FormPlain, err
+	}
+	return nil, datum.FormExternal, nil
+}
+
+// appendBufferRange appends the bytes of a buffer from start to end (exclusive) to dst.
+func (d *Decoder) appendBufferRange(dst []byte, b *buffer, start, end int64) ([]byte, error) {
+	dst = slices.Grow(dst, int(end-start))
+	err := d.buffers.read(b, start, end, func(piece []byte) error {
+		dst = append(dst, piece...)
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errStorage, err)
+	}
+	return dst, nil
+}
+
+func (d *Decoder) resetToastValues(t *transaction) {
+	d.buffers.reset(&t.toastData)
+	t.toastValues = t.toastValues[:0]
+}
