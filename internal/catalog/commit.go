@@ -16,8 +16,12 @@ func (m *Mirror) Commit(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 	if len(m.transactions) == 0 || m.transactions[xid] == nil {
 		return nil
 	}
-	open, isCommitted := m.transactions[xid], makeSet(subXIDs)
-	open.undoOperations(func(writer pg.XID) bool { return writer != xid && !isCommitted[writer] })
+	open, isCommitted := newTransaction(m.committed.committed), makeSet(subXIDs)
+	for _, logged := range m.transactions[xid].operations {
+		if logged.xid == xid || isCommitted[logged.xid] {
+			open.writeRow(logged.xid, logged.key, logged.row)
+		}
+	}
 	previousPublications := m.publications
 	staleNodes, hasPublicationRows := m.mergeOverlay(open.overlay)
 	if hasPublicationRows {
@@ -55,10 +59,12 @@ func (m *Mirror) Discard(xid pg.XID) {
 
 // AbortSubtransaction undoes the catalog changes of abortedXIDs: the subtransaction of an ABORT
 // record and the children that the record lists. They are always the transaction's latest changes.
+//
+// A subtransaction that wrote only through its children has no record that names topLevelXID, not
+// even its ABORT. The caller must then take topLevelXID from a child.
 func (m *Mirror) AbortSubtransaction(topLevelXID pg.XID, abortedXIDs []pg.XID) {
 	if open := m.transactions[topLevelXID]; open != nil {
-		isAborted := makeSet(abortedXIDs)
-		open.undoOperations(func(writer pg.XID) bool { return isAborted[writer] })
+		open.undoOperations(makeSet(abortedXIDs))
 		if open.hasTransientFiles {
 			m.selectFiles()
 		}

@@ -52,9 +52,9 @@ func (t *transaction) invalidateKey(key rowKey) {
 	t.hasTransientFiles = t.hasTransientFiles || key.group.catalog == transientFiles
 }
 
-// undoOperations removes the latest operations while isAborted holds for them.
-func (t *transaction) undoOperations(isAborted func(pg.XID) bool) {
-	for last := len(t.operations) - 1; last >= 0 && isAborted(t.operations[last].xid); last-- {
+// undoOperations removes the latest operations while their XID is in isAborted.
+func (t *transaction) undoOperations(isAborted map[pg.XID]bool) {
+	for last := len(t.operations) - 1; last >= 0 && isAborted[t.operations[last].xid]; last-- {
 		undone := t.operations[last]
 		t.operations = t.operations[:last]
 		if undone.hasPrevious {
