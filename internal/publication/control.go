@@ -1,0 +1,169 @@
+package publication
+
+import (
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// processControl handles the messages inside an entry that are not rows.
+func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, error) {
+	switch message.GetKind() {
+	case entry.MessageSchema:
+		return f.processSchema(dst, message)
+	case entry.MessageTruncate:
+		return f.processTruncate(dst, message)
+	case entry.MessageFill:
+		return f.processFill(dst, message)
+	case entry.MessageFailure:
+		return f.processFailure(dst, message)
+	default:
+		return dst, newUnexpectedError(message)
+	}
+}
+
+func (f *Filter) applySchema(message entry.Message) (*schema.Change, error) {
+	change, err := entry.ParseSchema(message)
+	if err != nil {
+		return nil, err
+	}
+	clear(f.tables)
+	f.discardRoutes()
+	if !f.isFixed {
+		f.state = f.state.Apply(change)
+		f.slice = newSlice(f.state, f.publications)
+	}
+	return change, nil
+}
+
+func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error) {
+	previousSlice := f.slice
+	change, err := f.applySchema(message)
+	if err != nil || f.isFixed {
+		return dst, err
+	}
+	f.details.isUsed, f.details.change = true, change
+	for index := range f.slice.targets {
+		target := &f.slice.targets[index]
+		previous := previousSlice.findPredecessor(target)
+		if reason := findCopyReason(previous, target, change); reason != "" {
+			isSafe := previous == nil || (previous.IsExact && target.IsExact)
+			dst = f.requireCopy(dst, target, reason, isSafe)
+		}
+	}
+	return dst, nil
+}
+
+// requireCopy excludes the target until it is copied. A copy is not safe if the subscriber's table
+// may hold rows that the publisher no longer has; then the operator decides.
+func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe bool) []byte {
+	name := target.Table.Name
+	if f.excluded[name] {
+		return dst
+	}
+	dst = f.startEntry(dst)
+	if !isSafe {
+		return entry.AppendFailure(dst, entry.Failure{Table: target.Table.OID, Text: fmt.Sprintf(
+			"table %s differs from its publication because %s; it is not copied automatically, because not all of its changes "+
+				"were published and a copy would remove the rows that only the subscriber has: to copy it, %s",
+			name, reason, target.describeResync())})
+	}
+	f.excluded[name] = true
+	f.discardRoutes()
+	return entry.AppendCopyRequired(dst, entry.CopyRequired{Table: name, Reason: reason})
+}
+
+func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, error) {
+	truncate, err := entry.ParseTruncate(message)
+	if err != nil {
+		return dst, err
+	}
+	var routes []*route // the first of each target
+	sourceOIDs := map[*Target]map[pg.OID]bool{}
+	for _, id := range truncate.Tables {
+		r, err := f.getRoute(id)
+		switch {
+		case err != nil:
+			return dst, err
+		case r.target == nil && r.insert.err != nil:
+			dst = f.failChange(dst, r, r.insert.err)
+		case r.source.Actions&schema.ActionTruncate == 0:
+		case sourceOIDs[r.target] == nil:
+			routes, sourceOIDs[r.target] = append(routes, r), map[pg.OID]bool{r.input.OID: true}
+		default:
+			sourceOIDs[r.target][r.input.OID] = true
+		}
+	}
+	truncate.Tables = nil
+	for _, r := range routes {
+		switch {
+		case len(sourceOIDs[r.target]) < len(r.target.Sources):
+			dst = f.requireCopy(dst, r.target, "only some of its partitions were truncated", r.target.IsExact)
+		case r.columnErr != nil:
+			dst = f.failChange(dst, r, r.columnErr)
+		default:
+			dst, truncate.Tables = f.defineOutput(dst, r), append(truncate.Tables, r.output.ID)
+		}
+	}
+	if len(truncate.Tables) > 0 {
+		dst = entry.AppendTruncate(dst, truncate)
+	}
+	return dst, nil
+}
+
+type fillKey struct {
+	target *Target
+	column string
+}
+
+// processFill passes the Fill of a published column. Every partition of a target has its own Fill,
+// but the applier assigns the value to the whole target, so only the first is passed.
+func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) {
+	fill, err := entry.ParseFill(message)
+	if err != nil {
+		return dst, err
+	}
+	r, err := f.getRoute(fill.Table)
+	if err != nil {
+		return dst, err
+	}
+	index := slices.Index(r.inputIndexes, int(fill.ColumnIndex))
+	if index < 0 {
+		return dst, nil
+	}
+	if r.columnErr != nil {
+		return f.failChange(dst, r, r.columnErr), nil
+	}
+	if r.target.IsPartitioned {
+		key := fillKey{r.target, r.output.Columns[index].Name}
+		sentValue, isSent := f.details.fills[key]
+		// A table that this transaction created may have gained the column before it was attached.
+		isCreated := f.details.change != nil && slices.Contains(f.details.change.Created, r.input.OID)
+		if isSent && sentValue == string(fill.Value) {
+			return dst, nil
+		}
+		if isSent || isCreated {
+			return f.requireCopy(dst, r.target, "a column was added to one of its partitions separately", r.target.IsExact), nil
+		}
+		if f.details.fills == nil {
+			f.details.isUsed, f.details.fills = true, map[fillKey]string{}
+		}
+		f.details.fills[key] = string(fill.Value)
+	}
+	return entry.AppendFill(f.defineOutput(dst, r), entry.Fill{Table: r.output.ID, ColumnIndex: uint16(index), Value: fill.Value}), nil
+}
+
+func (f *Filter) processFailure(dst []byte, message entry.Message) ([]byte, error) {
+	failure, err := entry.ParseFailure(message)
+	if err != nil {
+		return dst, err
+	}
+	member, isPublished := f.slice.bySource[failure.Table]
+	if failure.Table == 0 || (isPublished && !f.excluded[member.target.Table.Name]) {
+		dst = append(f.startEntry(dst), message...)
+	}
+	return dst, nil
+}

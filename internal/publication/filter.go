@@ -1,0 +1,270 @@
+package publication
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/codec"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/schema"
+)
+
+// Filter converts the messages of the change log into the messages of one subscription. It is not
+// safe for concurrent use, and must be discarded after an error.
+type Filter struct {
+	publications []string
+	state        *schema.State
+	slice        *slice
+	excluded     map[schema.TableName]bool
+	isFixed      bool // Schema messages do not change state
+
+	tables     map[schema.TableID]*schema.Table // the log's descriptors since the last Schema message
+	routes     map[schema.TableID]*route
+	routeCache [256]*route // indexed by the low byte of the ID; saves a map lookup for each row
+
+	// begin and lastBegin are the Begin messages of the open entry and of the last complete entry.
+	// They alias the input during Process, and beginStorage between calls.
+	begin, lastBegin entry.Message
+	beginStorage     [2][]byte
+	isStarted        bool // the output has the Begin message of the open entry
+	isLastDropped    bool
+	details          entryDetails
+
+	mergedTuple entry.Tuple // scratch space
+}
+
+// entryDetails is the state that few entries need.
+type entryDetails struct {
+	isUsed    bool // any other field is set
+	hasFailed bool // a row was replaced by a Failure message
+	change    *schema.Change
+	fills     map[fillKey]string // the values already sent
+}
+
+// NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
+// excluded targets, which await a copy.
+func NewFilter(publications []string, state *schema.State, excluded []schema.TableName) *Filter {
+	f := &Filter{
+		publications: publications, state: state, slice: newSlice(state, publications),
+		tables: map[schema.TableID]*schema.Table{}, routes: map[schema.TableID]*route{},
+	}
+	f.SetExcluded(excluded)
+	return f
+}
+
+// NewFixedFilter returns a filter that passes only the given targets and applies state to every
+// entry, whatever Schema messages it meets. It replays entries that precede a copy.
+func NewFixedFilter(publications []string, state *schema.State, tables []schema.TableName) *Filter {
+	f := NewFilter(publications, state, nil)
+	f.isFixed = true
+	for name := range f.slice.byName {
+		f.excluded[name] = true
+	}
+	for _, name := range tables {
+		delete(f.excluded, name)
+	}
+	return f
+}
+
+// GetState returns the state after the last Schema message.
+func (f *Filter) GetState() *schema.State { return f.state }
+
+// GetExcluded returns the sorted names of the targets that the filter omits: those that it was
+// given, and those of its CopyRequired messages.
+func (f *Filter) GetExcluded() []schema.TableName {
+	return slices.SortedFunc(maps.Keys(f.excluded), compareNames)
+}
+
+// SetExcluded replaces the targets that the filter omits. Call it between entries.
+func (f *Filter) SetExcluded(names []schema.TableName) {
+	f.excluded = map[schema.TableName]bool{}
+	for _, name := range names {
+		f.excluded[name] = true
+	}
+	f.discardRoutes()
+}
+
+// IsInEntry reports whether the input so far ends inside an entry.
+func (f *Filter) IsInEntry() bool { return f.begin != nil }
+
+// GetLastEntry returns the header of the last complete entry of the input, and whether the output
+// omits that entry. The header is zero before the first entry.
+func (f *Filter) GetLastEntry() (header entry.Header, isDropped bool) {
+	if f.lastBegin == nil || entry.ParseBegin(f.lastBegin, &header) != nil {
+		return entry.Header{}, false
+	}
+	return header, f.isLastDropped
+}
+
+// Skip consumes messages like Process, but produces no output and requires no copy.
+func (f *Filter) Skip(messages []byte) error {
+	for len(messages) > 0 {
+		message, rest, err := entry.CutMessage(messages)
+		if err != nil {
+			return err
+		}
+		switch message.GetKind() {
+		case entry.MessageTable:
+			err = f.defineTable(message)
+		case entry.MessageSchema:
+			_, err = f.applySchema(message)
+		default:
+		}
+		if err != nil {
+			return err
+		}
+		messages = rest
+	}
+	return nil
+}
+
+// Process appends the subscription's part of messages to dst. The input holds whole messages and may
+// end inside an entry. A Commit or Prepare entry of which nothing remains is omitted.
+//
+// A change that cannot be replicated becomes a Failure message. An error means malformed input.
+func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
+
+	for len(messages) > 0 {
+		message, rest, err := entry.CutMessage(messages)
+		if err != nil {
+			return dst, err
+		}
+		switch kind := message.GetKind(); {
+		case kind == entry.MessageTable:
+			err = f.defineTable(message)
+		case (kind == entry.MessageBegin) == f.IsInEntry():
+			err = newUnexpectedError(message)
+		case kind == entry.MessageInsert || kind == entry.MessageUpdate || kind == entry.MessageDelete:
+			dst, err = f.processRow(dst, message)
+		case kind == entry.MessageBegin:
+			dst, err = f.processBegin(dst, message)
+		case kind == entry.MessageEnd:
+			dst = f.processEnd(dst)
+		default:
+			dst, err = f.processControl(dst, message)
+		}
+		if err != nil {
+			return dst, err
+		}
+		messages = rest
+	}
+	// lastBegin may alias the storage of begin, so it is saved first.
+	f.lastBegin = saveMessage(&f.beginStorage[0], f.lastBegin)
+	f.begin = saveMessage(&f.beginStorage[1], f.begin)
+	return dst, nil
+}
+
+func saveMessage(storage *[]byte, message entry.Message) entry.Message {
+	if message == nil {
+		return nil
+	}
+	*storage = append((*storage)[:0], message...)
+	return *storage
+}
+
+func newUnexpectedError(message entry.Message) error {
+	return fmt.Errorf("unexpected message of kind %q and length %d: %w", message[0], len(message), codec.ErrMalformed)
+}
+
+func (f *Filter) getEntryKind() entry.Kind { return entry.Kind(f.begin[entry.MessageHeaderSize]) }
+
+func (f *Filter) processBegin(dst []byte, message entry.Message) ([]byte, error) {
+	if len(message.GetBody()) == 0 {
+		return dst, newUnexpectedError(message)
+	}
+	f.begin = message
+	if kind := f.getEntryKind(); kind != entry.Commit && kind != entry.Prepare {
+		dst = f.startEntry(dst)
+	}
+	return dst, nil
+}
+
+// startEntry appends the Begin message of the open entry unless the output has it.
+func (f *Filter) startEntry(dst []byte) []byte {
+	if f.isStarted {
+		return dst
+	}
+	f.isStarted = true
+	return append(dst, f.begin...)
+}
+
+func (f *Filter) processEnd(dst []byte) []byte {
+	if f.isStarted {
+		dst = entry.AppendEnd(dst)
+	}
+	if f.details.isUsed {
+		f.details = entryDetails{}
+	}
+	f.begin, f.lastBegin, f.isLastDropped, f.isStarted = nil, f.begin, !f.isStarted, false
+	return dst
+}
+
+func (f *Filter) defineTable(message entry.Message) error {
+	table, err := entry.ParseTable(message)
+	if err == nil {
+		f.tables[table.ID] = table
+	}
+	return err
+}
+
+func (f *Filter) discardRoutes() {
+	clear(f.routes)
+	clear(f.routeCache[:])
+}
+
+// getRoute returns the route of a log descriptor in the open entry.
+func (f *Filter) getRoute(id schema.TableID) (*route, error) {
+	r := f.routes[id]
+	if r == nil {
+		table := f.tables[id]
+		if table == nil {
+			return nil, fmt.Errorf("table descriptor %016x is undefined: %w", id, codec.ErrMalformed)
+		}
+		r = f.newRoute(table)
+		f.routes[id] = r
+	}
+	if r.prepared == nil {
+		f.routeCache[uint8(id)] = r
+	} else if f.getEntryKind() == entry.Prepare {
+		r = r.prepared
+	}
+	return r, nil
+}
+
+func (f *Filter) newRoute(table *schema.Table) *route {
+	member, isPublished := f.slice.bySource[table.OID]
+	if isPublished && !f.excluded[member.target.Table.Name] {
+		return member.target.newRoute(member.source, table, false)
+	}
+	r := &route{id: table.ID, input: table}
+	if f.slice.missingErr != nil && !isPublished && !f.isFixed {
+		// The missing publication may be meant to contain this table.
+		r.insert = rule{isPublished: true, err: f.slice.missingErr}
+		r.update, r.delete = r.insert, r.insert
+	}
+	return r
+}
+
+// defineOutput appends what must precede a message that refers to the route's output descriptor.
+func (f *Filter) defineOutput(dst []byte, r *route) []byte {
+	dst = f.startEntry(dst)
+	if r.isDefined {
+		return dst
+	}
+	r.isDefined = true
+	return entry.AppendTable(dst, r.output)
+}
+
+// failChange replaces a change with a Failure message, unless the entry already has one.
+func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
+	if f.details.hasFailed {
+		return dst
+	}
+	f.details.isUsed, f.details.hasFailed = true, true
+	failure := entry.Failure{Text: cause.Error()}
+	if r.target != nil {
+		failure.Table = r.target.Table.OID
+	}
+	return entry.AppendFailure(f.startEntry(dst), failure)
+}

@@ -1,0 +1,74 @@
+package publication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+)
+
+// ErrFilterChanged reports that the publisher's row filter differs from that of the schema.State.
+// Resolve the slice again from a newer state.
+var ErrFilterChanged = errors.New("row filter changed on the publisher")
+
+// BuildQuery returns a SELECT of the target's published columns and rows. It is valid on conn, a
+// connection to the publisher, because constants are printed according to the session's settings.
+func (t *Target) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error) {
+	source, err := t.BuildSource(ctx, conn)
+	if err != nil {
+		return "", err
+	}
+	columns := make([]string, len(t.Table.Columns))
+	for index, column := range t.Table.Columns {
+		columns[index] = pg.QuoteIdentifier(column.Name)
+	}
+	return "SELECT " + strings.Join(columns, ", ") + " FROM " + source, nil
+}
+
+// BuildSource returns the part of BuildQuery after FROM: the table and a WHERE clause, to which
+// the caller may append AND and a condition.
+func (t *Target) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error) {
+	if err := t.Check(); err != nil {
+		return "", err
+	}
+	condition, err := t.readCondition(ctx, conn)
+	if err != nil {
+		return "", fmt.Errorf("read row filter of table %s: %w", t.Table.Name, err)
+	}
+	if !t.IsPartitioned {
+		return fmt.Sprintf("ONLY %s WHERE (%s)", t.Table.Name.Quote(), condition), nil
+	}
+	// Unlogged and foreign partitions are not sources, because their changes are not in WAL.
+	oids := make([]string, len(t.Sources))
+	for index, source := range t.Sources {
+		oids[index] = fmt.Sprint(source.Table.OID)
+	}
+	return fmt.Sprintf("%s WHERE tableoid = ANY ('{%s}'::pg_catalog.oid[]) AND (%s)",
+		t.Table.Name.Quote(), strings.Join(oids, ","), condition), nil
+}
+
+func (t *Target) readCondition(ctx context.Context, conn *pgx.Conn) (string, error) {
+	const query = `
+		SELECT r.prqual::text, pg_catalog.pg_get_expr(r.prqual, r.prrelid)
+		FROM pg_catalog.pg_publication_rel r JOIN pg_catalog.pg_publication p ON p.oid = r.prpubid
+		WHERE p.pubname = $1 AND r.prrelid = $2 AND r.prqual IS NOT NULL`
+	if t.CopyFilters == nil {
+		return "true", nil
+	}
+	conditions := make([]string, len(t.CopyFilters))
+	for index, filter := range t.CopyFilters {
+		var tree string
+		err := conn.QueryRow(ctx, query, filter.Publication, uint32(t.Table.OID)).Scan(&tree, &conditions[index])
+		if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+			return "", err
+		}
+		if removeLocations(tree) != removeLocations(filter.Tree) {
+			return "", fmt.Errorf("publication %s: %w", pg.QuoteIdentifier(filter.Publication), ErrFilterChanged)
+		}
+	}
+	return "(" + strings.Join(conditions, ") OR (") + ")", nil
+}

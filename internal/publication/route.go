@@ -1,0 +1,209 @@
+package publication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/datum"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publication/rowfilter"
+	"pgfanout/internal/schema"
+)
+
+// route is the plan for the rows of one log descriptor under one state.
+type route struct {
+	id     schema.TableID
+	input  *schema.Table
+	target *Target // nil if the rows are not published
+	source Source
+	// prepared replaces the route in a Prepare entry if input has columns beyond those of the state.
+	// Such a column was dropped later in a committed transaction, but was added by a prepared one.
+	prepared *route
+
+	insert, update, delete rule
+
+	output       *schema.Table
+	inputIndexes []int         // for each column of output
+	isCopy       bool          // output tuples equal input tuples
+	values       []entry.Value // scratch space, one for each column of input
+	columnErr    error         // why no row can be converted to output
+	isDefined    bool          // the stream has the Table message of output
+}
+
+// rule is the plan for one action.
+type rule struct {
+	isPublished bool
+	predicate   *rowfilter.Predicate // nil if every row matches
+	filterErr   error
+	identityErr error
+	err         error // the first of columnErr, filterErr and identityErr
+}
+
+// newRoute plans the rows that input, any version of the source's descriptor, describes.
+func (t *Target) newRoute(source Source, input *schema.Table, isPrepare bool) *route {
+	r := &route{id: input.ID, input: input, target: t, source: source, values: make([]entry.Value, len(input.Columns))}
+	r.mapColumns(isPrepare)
+	r.columnErr = r.wrapError(cmp.Or(t.columnListErr, r.checkColumns()))
+	r.insert, r.update, r.delete = r.newRule(schema.ActionInsert), r.newRule(schema.ActionUpdate), r.newRule(schema.ActionDelete)
+	if !isPrepare && getLastNumber(input) > getLastNumber(source.Table) {
+		r.prepared = t.newRoute(source, input, true)
+	}
+	return r
+}
+
+func (r *route) getError() error {
+	return cmp.Or(r.columnErr, r.insert.filterErr, r.update.filterErr, r.delete.filterErr)
+}
+
+func (r *route) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("table %s: %w", r.source.Table.Name, err)
+}
+
+func findColumnByNumber(table *schema.Table, number int16) int {
+	index, exists := slices.BinarySearchFunc(table.Columns, number,
+		func(column schema.Column, number int16) int { return cmp.Compare(column.Number, number) })
+	if !exists {
+		return -1
+	}
+	return index
+}
+
+func getLastNumber(table *schema.Table) int16 {
+	if len(table.Columns) == 0 {
+		return 0
+	}
+	return table.Columns[len(table.Columns)-1].Number
+}
+
+// findInputIndex returns the index in input of a column of the target's relation, or -1. A partition
+// and its ancestor share column names, and two versions of one table share column numbers.
+func (r *route) findInputIndex(name string) int {
+	index := slices.IndexFunc(r.source.Table.Columns, func(column schema.Column) bool { return column.Name == name })
+	if index < 0 {
+		return -1
+	}
+	return findColumnByNumber(r.input, r.source.Table.Columns[index].Number)
+}
+
+func (t *Target) isNewColumnPublished(column schema.Column) bool {
+	return !t.hasColumnList && isPublishedWithoutList(column, t.hasStoredGenerated)
+}
+
+// mapColumns builds the output descriptor. Names come from the state; types come from input, because
+// they describe the bytes. A published column that input lacks is omitted: a Fill message follows.
+func (r *route) mapColumns(isPrepare bool) {
+	var columns []schema.Column
+	appendColumn := func(inputIndex int, name string, number int16) {
+		column := r.input.Columns[inputIndex]
+		column.Name, column.Number = name, number
+		columns, r.inputIndexes = append(columns, column), append(r.inputIndexes, inputIndex)
+	}
+	for _, column := range r.target.Table.Columns {
+		if inputIndex := r.findInputIndex(column.Name); inputIndex >= 0 {
+			appendColumn(inputIndex, column.Name, column.Number)
+		}
+	}
+	lastNumber := getLastNumber(r.target.relation)
+	for inputIndex, column := range r.input.Columns {
+		if isPrepare && column.Number > getLastNumber(r.source.Table) && r.target.isNewColumnPublished(column) {
+			lastNumber++
+			appendColumn(inputIndex, column.Name, lastNumber)
+		}
+	}
+	r.output = r.target.newDescriptor(columns, r.input)
+	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes)
+}
+
+func (r *route) checkColumns() error {
+	names := map[string]bool{}
+	for _, column := range r.output.Columns {
+		if err := datum.CheckSupported(column.Type); err != nil {
+			return fmt.Errorf("column %s: %w; omit the column with a column list or change its type, then %s",
+				pg.QuoteIdentifier(column.Name), err, r.target.describeResync())
+		}
+		if names[column.Name] {
+			return fmt.Errorf("a prepared transaction gave the name %s to a new column: %s",
+				pg.QuoteIdentifier(column.Name), r.target.describeResync())
+		}
+		names[column.Name] = true
+	}
+	for _, column := range r.target.Table.Columns {
+		if r.target.hasColumnList && !names[column.Name] {
+			return fmt.Errorf("the row lacks column %s of the column list: %s", pg.QuoteIdentifier(column.Name), r.target.describeResync())
+		}
+	}
+	return nil
+}
+
+func (t *Target) describeResync() string {
+	return fmt.Sprintf("run `pgfanout resync NAME --table %s`", t.Table.Name)
+}
+
+func (r *route) newRule(action schema.Action) rule {
+	if r.source.Actions&action == 0 {
+		return rule{}
+	}
+	result := rule{isPublished: true}
+	var filterIndexes []int
+	if filters := r.target.actionFilters[action]; filters != nil {
+		var err error
+		if result.predicate, err = r.compileFilters(filters); err != nil {
+			result.filterErr = r.wrapError(fmt.Errorf("row filter: %w; after any change to the publication, %s", err, r.target.describeResync()))
+		} else {
+			filterIndexes = result.predicate.GetColumnIndexes()
+		}
+	}
+	if action != schema.ActionInsert {
+		if err := r.checkIdentity(filterIndexes); err != nil {
+			result.identityErr = r.wrapError(fmt.Errorf("%w; if the subscription has stopped, also %s", err, r.target.describeResync()))
+		}
+	}
+	result.err = cmp.Or(r.columnErr, result.filterErr, result.identityErr)
+	return result
+}
+
+func (r *route) compileFilters(filters []RowFilter) (*rowfilter.Predicate, error) {
+	trees := make([]string, len(filters))
+	for index, filter := range filters {
+		trees[index] = filter.Tree
+	}
+	return rowfilter.Compile(trees, r.target.database, func(number int16) (int, *schema.Type, error) {
+		index := findColumnByNumber(r.target.relation, number)
+		if index < 0 {
+			return 0, nil, fmt.Errorf("column number %d is not a column of the table", number)
+		}
+		name := r.target.relation.Columns[index].Name
+		inputIndex := r.findInputIndex(name)
+		if inputIndex < 0 {
+			return 0, nil, fmt.Errorf("the row lacks column %s", pg.QuoteIdentifier(name))
+		}
+		if r.input.Columns[inputIndex].Generated == generatedVirtual {
+			return 0, nil, fmt.Errorf("virtual generated column %s is not in WAL: use its expression in the filter", pg.QuoteIdentifier(name))
+		}
+		return inputIndex, r.input.Columns[inputIndex].Type, nil
+	})
+}
+
+// checkIdentity tells whether an old tuple suffices to evaluate the filter and to find the row.
+func (r *route) checkIdentity(filterIndexes []int) error {
+	name := r.source.Table.Name.Quote()
+	if r.input.Identity == schema.IdentityNone {
+		return fmt.Errorf("UPDATE and DELETE need a replica identity: add a primary key or run ALTER TABLE %s REPLICA IDENTITY FULL", name)
+	}
+	if r.output.Identity == schema.IdentityNone {
+		return errors.New("UPDATE and DELETE need every column of the replica identity: publish those columns or choose another replica identity")
+	}
+	for _, index := range filterIndexes {
+		if column := r.input.Columns[index]; !column.IsKey {
+			return fmt.Errorf("UPDATE and DELETE need row filter column %s in the replica identity: add it to the index or run "+
+				"ALTER TABLE %s REPLICA IDENTITY FULL", pg.QuoteIdentifier(column.Name), name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package publication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"pgfanout/internal/codec"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publication/rowfilter"
+)
+
+func (f *Filter) processRow(dst []byte, message entry.Message) ([]byte, error) {
+	row, err := entry.ParseRow(message)
+	if err != nil {
+		return dst, err
+	}
+	r := f.routeCache[uint8(row.Table)]
+	if r == nil || r.id != row.Table {
+		if r, err = f.getRoute(row.Table); err != nil {
+			return dst, err
+		}
+	}
+	kind, rule, tuple := message.GetKind(), &r.insert, row.New
+	if kind == entry.MessageUpdate {
+		rule = &r.update
+	} else if kind == entry.MessageDelete {
+		rule, tuple = &r.delete, row.Old
+	}
+	switch {
+	case !rule.isPublished:
+		return dst, nil
+	case rule.err != nil:
+		return f.failChange(dst, r, rule.err), nil
+	case rule.predicate == nil:
+		return f.passRow(dst, r, message)
+	case kind == entry.MessageUpdate && len(row.Old) > 0:
+		return f.processIdentityUpdate(dst, r, message, row)
+	}
+	isMatch, err := rule.predicate.Evaluate(tuple)
+	if err != nil {
+		return f.failEvaluation(dst, r, err)
+	}
+	if !isMatch {
+		return dst, nil
+	}
+	return f.passRow(dst, r, message)
+}
+
+// processIdentityUpdate filters an Update that has an old tuple, and so may move across the filter.
+func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Message, row entry.Row) ([]byte, error) {
+	predicate := r.update.predicate
+	wasMatch, err := predicate.Evaluate(row.Old)
+	if err != nil {
+		return f.failEvaluation(dst, r, err)
+	}
+	isMatch, err := predicate.Evaluate(row.New)
+	if err != nil && errors.Is(err, rowfilter.ErrUnchangedValue) {
+		if err = f.mergeTuples(r, row); err == nil {
+			isMatch, err = predicate.Evaluate(f.mergedTuple)
+		}
+	}
+	switch {
+	case err != nil:
+		return f.failEvaluation(dst, r, err)
+	case wasMatch && isMatch:
+		return f.passRow(dst, r, message)
+	case wasMatch:
+		return f.appendRow(dst, r, entry.MessageDelete, entry.Row{Old: row.Old})
+	case isMatch:
+		return f.appendEnteringRow(dst, r, row)
+	}
+	return dst, nil
+}
+
+// mergeTuples sets mergedTuple to the new tuple, with each unchanged TOAST value of the replica
+// identity taken from the old tuple.
+func (f *Filter) mergeTuples(r *route, row entry.Row) error {
+	if err := row.Old.Split(r.values); err != nil {
+		return err
+	}
+	f.mergedTuple = f.mergedTuple[:0]
+	for index, oldValue := range r.values {
+		value, rest, err := row.New.CutValue()
+		if err != nil {
+			return err
+		}
+		if value.IsUnchanged() && r.input.Columns[index].IsKey {
+			value = oldValue
+		}
+		f.mergedTuple, row.New = append(f.mergedTuple, value...), rest
+	}
+	return nil
+}
+
+// appendEnteringRow turns an Update into an Insert, which needs every published value.
+func (f *Filter) appendEnteringRow(dst []byte, r *route, row entry.Row) ([]byte, error) {
+	if err := f.mergeTuples(r, row); err != nil {
+		return dst, err
+	}
+	if err := f.mergedTuple.Split(r.values); err != nil {
+		return dst, err
+	}
+	for index, inputIndex := range r.inputIndexes {
+		if r.values[inputIndex].IsUnchanged() {
+			return f.failChange(dst, r, r.wrapError(fmt.Errorf(
+				"an UPDATE moved a row into the row filter, and WAL lacks the unchanged TOAST value of column %s: %s; "+
+					"to prevent this, run ALTER TABLE %s REPLICA IDENTITY FULL",
+				pg.QuoteIdentifier(r.output.Columns[index].Name), r.target.describeResync(), r.source.Table.Name.Quote()))), nil
+		}
+	}
+	return f.appendRow(dst, r, entry.MessageInsert, entry.Row{New: f.mergedTuple})
+}
+
+func (f *Filter) failEvaluation(dst []byte, r *route, cause error) ([]byte, error) {
+	if errors.Is(cause, codec.ErrMalformed) {
+		return dst, r.wrapError(cause)
+	}
+	return f.failChange(dst, r, r.wrapError(fmt.Errorf("evaluate row filter: %w; correct the filter or the row, then %s",
+		cause, r.target.describeResync()))), nil
+}
+
+// passRow appends a row message of the log under the route's output descriptor.
+func (f *Filter) passRow(dst []byte, r *route, message entry.Message) ([]byte, error) {
+	if !r.isCopy {
+		row, err := entry.ParseRow(message)
+		if err != nil {
+			return dst, err
+		}
+		return f.appendRow(dst, r, message.GetKind(), row)
+	}
+	dst = f.defineOutput(dst, r)
+	idOffset := len(dst) + entry.MessageHeaderSize
+	dst = append(dst, message...)
+	binary.LittleEndian.PutUint64(dst[idOffset:], uint64(r.output.ID))
+	return dst, nil
+}
+
+func (f *Filter) appendRow(dst []byte, r *route, kind entry.MessageKind, row entry.Row) (_ []byte, err error) {
+	dst = f.defineOutput(dst, r)
+	start := len(dst)
+	dst = entry.StartRow(dst, kind, r.output.ID)
+	if len(row.Old) > 0 || kind == entry.MessageDelete {
+		if dst, err = r.appendTuple(dst, row.Old); err != nil {
+			return dst, err
+		}
+	}
+	if kind == entry.MessageUpdate {
+		entry.FinishOldTuple(dst, start)
+	}
+	if kind != entry.MessageDelete {
+		dst, err = r.appendTuple(dst, row.New)
+	}
+	return entry.FinishMessage(dst, start), err
+}
+
+// appendTuple appends the published values of an input tuple in the order of the output descriptor.
+func (r *route) appendTuple(dst []byte, tuple entry.Tuple) ([]byte, error) {
+	if err := tuple.Split(r.values); err != nil {
+		return dst, err
+	}
+	for _, inputIndex := range r.inputIndexes {
+		dst = append(dst, r.values[inputIndex]...)
+	}
+	return dst, nil
+}
