@@ -1,0 +1,92 @@
+package slice
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/datum"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publication"
+	"pgfanout/internal/schema"
+)
+
+// ErrNoTable reports that a subscriber lacks a table.
+var ErrNoTable = errors.New("the table does not exist on the subscriber")
+
+// FindSubscriberTable returns the OID of a table, and the FROM item that selects exactly its rows.
+func FindSubscriberTable(ctx context.Context, conn *pgx.Conn, name schema.TableName) (oid pg.OID, source string, err error) {
+	const query = `
+		SELECT c.oid, CASE c.relkind WHEN 'r' THEN 'ONLY ' ELSE '' END
+		FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = $1 AND c.relname = $2`
+	err = conn.QueryRow(ctx, query, name.Namespace, name.Name).Scan(&oid, &source)
+	if errors.Is(err, pgx.ErrNoRows) {
+		err = ErrNoTable
+	}
+	return oid, source + name.Quote(), err
+}
+
+// ResolveTableNames converts names that a user typed to tables of the slice, in the publisher's
+// encoding. If cfg has no publisher DSN, it searches the subscriber's tables instead.
+func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *config.Subscription, typed []string) ([]schema.TableName, error) {
+	if cfg.Publisher.DSN == "" {
+		candidates, err := listSubscriberTables(ctx, subscription)
+		if err != nil {
+			return nil, err
+		}
+		return matchTables(candidates, "UTF8", typed)
+	}
+	p, err := OpenPublisher(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer p.Close(ctx)
+	targets, err := p.ResolveTargets(subscription)
+	if err != nil {
+		return nil, err
+	}
+	return p.MatchTargets(targets, typed)
+}
+
+// MatchTargets converts names that a user typed to the names of targets.
+func (p *Publisher) MatchTargets(targets []publication.Target, typed []string) ([]schema.TableName, error) {
+	candidates := make([]schema.TableName, len(targets))
+	for index, target := range targets {
+		candidates[index] = target.Table.Name
+	}
+	return matchTables(candidates, p.State.Database.Encoding, typed)
+}
+
+func listSubscriberTables(ctx context.Context, subscription *config.Subscription) ([]schema.TableName, error) {
+	conn, err := connectSubscriber(ctx, subscription, "UTF8")
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(ctx)
+	rows, _ := conn.Query(ctx, "SELECT schemaname, tablename FROM pg_tables") // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
+}
+
+// matchTables accepts SCHEMA.TABLE, "SCHEMA"."TABLE", or a TABLE that is unique.
+func matchTables(candidates []schema.TableName, encoding string, typed []string) (tables []schema.TableName, err error) {
+	for index, name := range typed {
+		encoded, err := datum.FromUTF8(encoding, name)
+		if err != nil {
+			return nil, fmt.Errorf("table %q: %w", name, err)
+		}
+		for _, candidate := range candidates {
+			if text := string(encoded); text == candidate.String() || text == candidate.Quote() || text == candidate.Name {
+				tables = append(tables, candidate)
+			}
+		}
+		if len(tables) == index {
+			return nil, fmt.Errorf("table %q is not in the subscription: write SCHEMA.TABLE with the exact spelling and case", name)
+		} else if len(tables) > index+1 {
+			return nil, fmt.Errorf(`table %q is ambiguous: write "SCHEMA"."TABLE", such as %s`, name, tables[index].Quote())
+		}
+	}
+	return tables, nil
+}

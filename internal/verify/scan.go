@@ -1,0 +1,99 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// content summarizes all rows with one key. The zero value means that there is none.
+type content struct {
+	count   int
+	hashSum uint64
+}
+
+// version is a content, with the transactions that wrote it.
+type version struct {
+	content
+	xminSum uint64
+	text    string // of one of the rows
+}
+
+// row is a result row of side.buildQuery.
+type row struct {
+	key string
+	version
+}
+
+func scanRow(rows pgx.CollectableRow) (r row, err error) {
+	var key, hash []byte
+	var xmin uint32
+	if err := rows.Scan(&key, &hash, &xmin, &r.text); err != nil {
+		return row{}, err
+	}
+	r.key, r.count, r.hashSum, r.xminSum = string(key), 1, binary.LittleEndian.Uint64(hash), uint64(xmin)
+	return r, nil
+}
+
+func (v version) add(other version) version {
+	return version{content{v.count + other.count, v.hashSum + other.hashSum}, v.xminSum + other.xminSum, max(v.text, other.text)}
+}
+
+// cursor reads rows in key order.
+type cursor struct {
+	rows    pgx.Rows
+	current row // its count is 0 at the end
+	err     error
+}
+
+func (c *cursor) advance() {
+	c.current = row{}
+	if c.rows.Next() {
+		c.current, c.err = scanRow(c.rows)
+	}
+	c.err = cmp.Or(c.err, c.rows.Err())
+}
+
+// takeRows consumes the rows that have the key.
+func (c *cursor) takeRows(key string) (sum version) {
+	for c.current.count > 0 && c.current.key == key {
+		sum = sum.add(c.current.version)
+		c.advance()
+	}
+	return sum
+}
+
+// scanRows merges both tables and adds the keys that differ to candidates.
+func (c *comparison) scanRows(ctx context.Context, candidates *keyFile) error {
+	// Query returns with the first row, after the sort. Starting both at once keeps the snapshots
+	// close together, and thus the candidates few.
+	var left, right cursor
+	started := make(chan struct{})
+	go func() {
+		defer close(started)
+		right.rows, _ = c.right.conn.Query(ctx, c.right.buildScan()) // advance receives the error
+		right.advance()
+	}()
+	left.rows, _ = c.left.conn.Query(ctx, c.left.buildScan())
+	left.advance()
+	<-started
+	defer left.rows.Close()
+	defer right.rows.Close()
+	for left.err == nil && right.err == nil && left.current.count+right.current.count > 0 {
+		key := left.current.key
+		if left.current.count == 0 || (right.current.count > 0 && right.current.key < key) {
+			key = right.current.key
+		}
+		expected, actual := left.takeRows(key), right.takeRows(key)
+		c.result.RowCount += int64(expected.count)
+		if expected.content != actual.content {
+			if err := candidates.add(key); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(left.err, right.err)
+}
