@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"pgfanout/internal/testbed/topology"
 	"pgfanout/internal/testbed/workload"
 )
 
@@ -173,7 +174,7 @@ func (s *session) queueVerdict(v verdict) {
 // deliverVerdicts sends each delayed verdict when it is due, or at once after ctx has ended.
 func (s *session) deliverVerdicts(ctx context.Context) error {
 	for v := range s.generator.delayedVerdicts {
-		sleep(ctx, time.Until(v.dueTime))
+		_ = topology.Sleep(ctx, time.Until(v.dueTime))
 		s.queueVerdict(v)
 		if err := s.execute(); err != nil {
 			return err
@@ -193,21 +194,13 @@ func (s *session) openTransaction() error {
 // holdTransactions commits the open transaction after a random time and opens the next.
 func (s *session) holdTransactions(ctx context.Context) error {
 	for {
-		sleep(ctx, time.Duration(s.random.Int64N(2*int64(s.generator.options.OpenDuration))))
+		isStopped := topology.Sleep(ctx, time.Duration(s.random.Int64N(2*int64(s.generator.options.OpenDuration)))) != nil
 		s.queueQuery("COMMIT", s.countCommit)
-		if ctx.Err() != nil {
+		if isStopped {
 			return s.execute()
 		}
 		if err := s.openTransaction(); err != nil {
 			return err
 		}
-	}
-}
-
-// sleep returns after the duration or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
 	}
 }

@@ -34,11 +34,16 @@ var getCredential = sync.OnceValues(func() (*syscall.Credential, error) {
 // MakeDirectory creates a directory that the servers' user owns, for example for a tablespace.
 // That user must be able to traverse the existing parents.
 func MakeDirectory(path string) error {
-	credential, err := getCredential()
-	if err != nil {
+	if err := os.MkdirAll(path, 0o755); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, 0o755); err != nil || credential == nil {
+	return changeOwner(path)
+}
+
+// changeOwner gives a file to the servers' user.
+func changeOwner(path string) error {
+	credential, err := getCredential()
+	if err != nil || credential == nil {
 		return err
 	}
 	return os.Chown(path, int(credential.Uid), int(credential.Gid))

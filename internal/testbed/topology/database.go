@@ -28,6 +28,11 @@ func CreateDatabase(ctx context.Context, server *pgserver.Server, name, sql stri
 	return database, nil
 }
 
+// Drop terminates the database's connections and removes it.
+func (d Database) Drop(ctx context.Context) error {
+	return d.Server.Exec(ctx, "postgres", "DROP DATABASE "+pgx.Identifier{d.DatabaseName}.Sanitize()+" WITH (FORCE)")
+}
+
 // GetDSN returns the superuser's connection string.
 func (d Database) GetDSN() string { return d.Server.GetDSN(d.DatabaseName) }
 

@@ -24,7 +24,7 @@ type CommandResult struct {
 	ExitCode       int
 }
 
-// SubscriptionStatus holds the documented fields of a subscription in `pgfanout status --json`.
+// SubscriptionStatus holds some fields of a subscription in `pgfanout status --json`.
 type SubscriptionStatus struct {
 	Name         string `json:"name"`
 	State        string `json:"state"`
@@ -34,6 +34,9 @@ type SubscriptionStatus struct {
 	LagBytes     int64  `json:"lag_bytes"`
 	Error        string `json:"error"`
 	ErrorLSN     pg.LSN `json:"error_lsn"`
+
+	TransactionCount int64 `json:"transaction_count"`
+	PreparedCount    int   `json:"prepared_count"`
 }
 
 // Status is the output of `pgfanout status --json`.
@@ -71,11 +74,19 @@ func WaitUntil(ctx context.Context, check func(context.Context) error) error {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
-		case <-time.After(pollInterval):
+		if err := Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%w: %w", err, lastErr)
 		}
+	}
+}
+
+// Sleep waits for the duration, and returns early with an error if ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
 	}
 }
 

@@ -1,0 +1,31 @@
+# TEST_FLAGS adds flags to `go test`, and ARGUMENTS to `testbed demo` and `testbed bench`.
+TEST_FLAGS ?=
+ARGUMENTS ?=
+GOLANGCI_LINT ?= golangci-lint
+
+.PHONY: build test lint demo bench dist clean
+
+build:
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+test: build
+	scripts/install-postgres 15 16 17 18
+	go test -count=1 -timeout=45m $(TEST_FLAGS) ./...
+
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
+
+demo: build
+	scripts/install-postgres any
+	bin/testbed demo $(ARGUMENTS)
+
+bench: build
+	scripts/install-postgres 18
+	bin/testbed bench $(ARGUMENTS)
+
+dist:
+	scripts/dist.sh
+
+clean:
+	rm -rf bin dist

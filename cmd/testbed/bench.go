@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/testbed/bench"
+)
+
+func newBenchCommand() *cobra.Command {
+	var options bench.Options
+	var specifications, subscriptionKeys, relayKeys []string
+	command := &cobra.Command{
+		Use:   "bench [SCENARIO | GROUP | PATTERN | all]...",
+		Short: "Measure pgfanout and built-in logical replication on the same servers",
+		Long: "Measure pgfanout and PostgreSQL 18's built-in logical replication on the same servers, and\n" +
+			"compare every subscriber with its slice. The default is the group \"" + bench.DefaultGroup + "\". The last line of the\n" +
+			"output starts with SUMMARY. Files are created in $TMPDIR.\n\nScenarios and their groups:\n" + bench.DescribeScenarios(),
+		Example: "  testbed bench\n" +
+			"  testbed bench 'catchup-*' --scale 0.2\n" +
+			"  testbed bench catchup-5 --skip-built-in --repeat 3 --pgfanout ./old --pgfanout ./new,max_connections=8\n" +
+			"  testbed bench catchup-1 --profile 'perf record -a -g -o \"$CONTENDER.perf\"'",
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if options.Scenarios = arguments; len(arguments) == 0 {
+				options.Scenarios = []string{bench.DefaultGroup}
+			}
+			if options.Scale <= 0 || options.RepeatCount < 1 || options.Rate <= 0 {
+				return errors.New("--scale, --repeat and --rate must be positive")
+			}
+			for _, specification := range specifications {
+				contender, err := bench.ParseContender(specification, subscriptionKeys)
+				if err != nil {
+					return err
+				}
+				options.Contenders = append(options.Contenders, contender)
+			}
+			if options.RelayKeys, err = bench.ParseKeys(relayKeys); err != nil {
+				return err
+			}
+			options.Output, options.Progress = command.OutOrStdout(), command.ErrOrStderr()
+			return bench.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&specifications, "pgfanout", []string{""},
+		"`[PATH][,KEY=VALUE...]` of a contender, repeatable; KEY is a subscription key, or in upper case an environment variable")
+	flags.BoolVar(&options.SkipBuiltIn, "skip-built-in", false, "do not measure built-in replication")
+	flags.StringArrayVar(&subscriptionKeys, "subscription-key", nil, "`KEY=VALUE` for every pgfanout subscription, repeatable")
+	flags.StringArrayVar(&relayKeys, "relay-key", nil, "`KEY=VALUE` for the relay, repeatable")
+	flags.StringToStringVar(&options.Settings, "setting", nil, "`NAME=VALUE` for the subscribers' servers, repeatable")
+	flags.Float64Var(&options.Scale, "scale", 1, "factor for the sizes of backlogs and the durations of loads")
+	flags.Int64Var(&options.TransactionCount, "transactions", 0, "size of every backlog (default: by scenario)")
+	flags.IntVar(&options.RepeatCount, "repeat", 1, "timed runs of each contender, alternately")
+	flags.Float64Var(&options.Rate, "rate", 40_000, "peak load in transactions a second")
+	flags.IntVar(&options.OpenCount, "open", 5000, "open transactions in lag-open")
+	flags.DurationVar(&options.VerdictDelay, "verdict-delay", 30*time.Second, "time for which lag-open holds prepared transactions")
+	flags.DurationVar(&options.Timeout, "timeout", 45*time.Minute, "time limit for one repetition of a scenario")
+	flags.StringVar(&options.ProfileCommand, "profile", "",
+		"shell `COMMAND` that runs during each timed interval and then gets SIGINT; it has $SCENARIO, $CONTENDER, $APPLIER_PID, $RELAY_PID, $SUBSCRIBER_PID, $SUBSCRIBER_DSN and $PUBLISHER_DSN")
+	flags.BoolVar(&options.ShowLogs, "logs", false, "print the end of the relay's and the first applier's log after each timed run")
+	flags.BoolVar(&options.Keep, "keep", false, "keep the last scenario's servers until Ctrl-C, with a spare subscriber that has yet to apply the backlog")
+	flags.StringVar(&options.PlotPath, "plot", "lag.svg", "output file of the sweep")
+	return command
+}

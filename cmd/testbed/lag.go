@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/testbed/probe"
+	"pgfanout/internal/testbed/topology"
+)
+
+func newLagCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lag --publisher DSN --subscriber DSN...",
+		Short: "Measure commit-to-visible lag on existing servers",
+		Long: "Commit a row to the table lag_probe every 10 ms and measure when each subscriber shows it. The lag\n" +
+			"includes the round trip from this machine to the subscriber. The command ends when every subscriber\n" +
+			"has the last row, so with --duration 0 the maximum is the time that a subscriber needs to catch up.",
+		Args: cobra.NoArgs,
+	}
+	publisherDSN := command.Flags().String("publisher", "", "`DSN` of a database that the setup command has prepared")
+	subscriberDSNs := command.Flags().StringArray("subscriber", nil, "`DSN` of a subscriber, repeatable")
+	duration := command.Flags().Duration("duration", 30*time.Second, "time for which rows are committed")
+	requireFlags(command, "publisher", "subscriber")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		meter, err := probe.StartMeter(command.Context(), *publisherDSN, *subscriberDSNs)
+		if err != nil {
+			return err
+		}
+		defer meter.Close()
+		if err := topology.Sleep(command.Context(), *duration); err != nil {
+			return err
+		}
+		samples, err := meter.Finish()
+		if err != nil {
+			return err
+		}
+		printLag := func(name string, selected probe.Samples) {
+			fmt.Printf("%-14s p50 %9.1f ms  p99 %9.1f ms  max %9.1f ms\n", name, selected.GetPercentile(50), selected.GetPercentile(99), selected.GetPercentile(100))
+		}
+		for index := range samples {
+			printLag(fmt.Sprintf("subscriber %d", index+1), samples[index:index+1])
+		}
+		printLag("slowest", samples)
+		return nil
+	}
+	return command
+}

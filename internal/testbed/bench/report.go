@@ -1,0 +1,184 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// rooflineShare is the fraction of the flush roofline at which a target ratio is capped.
+const rooflineShare = 0.8
+
+// measure describes a row of the report.
+type measure struct {
+	key, title, unit string
+	isLowerBetter    bool
+	// targetRatio is the required advantage over built-in replication; 0 is none.
+	targetRatio float64
+	// limit is the worst acceptable value; 0 is none.
+	limit float64
+	// rooflineRate is the rate that one flush of flushTime for each verdict allows; 0 is unbounded.
+	rooflineRate float64
+	flushTime    time.Duration
+}
+
+// row holds the values of each contender by name.
+type row struct {
+	measure
+	values map[string][]float64
+}
+
+// report holds the rows in the order of their first value.
+type report struct{ rows []*row }
+
+func (r *report) getRow(m measure) *row {
+	index := slices.IndexFunc(r.rows, func(existing *row) bool { return existing.key == m.key })
+	if index < 0 {
+		index, r.rows = len(r.rows), append(r.rows, &row{measure: m, values: map[string][]float64{}})
+	}
+	return r.rows[index]
+}
+
+// add records one repetition.
+func (r *report) add(m measure, contender Contender, value float64) {
+	values := r.getRow(m).values
+	values[contender.Name] = append(values[contender.Name], value)
+}
+
+// addMaximum keeps only the highest value.
+func (r *report) addMaximum(m measure, contender Contender, value float64) {
+	values := r.getRow(m).values
+	values[contender.Name] = []float64{slices.Max(append(values[contender.Name], value))}
+}
+
+// getMedian returns NaN if the contender has no value.
+func (r *row) getMedian(name string) float64 {
+	sorted := slices.Sorted(slices.Values(r.values[name]))
+	if len(sorted) == 0 {
+		return math.NaN()
+	}
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}
+
+// getRatio returns the advantage of a contender over built-in replication, or NaN.
+func (r *row) getRatio(name string) float64 {
+	if r.isLowerBetter {
+		return r.getMedian(builtInName) / r.getMedian(name)
+	}
+	return r.getMedian(name) / r.getMedian(builtInName)
+}
+
+func (r *row) formatValues(name string) string {
+	values := r.values[name]
+	if len(values) == 0 {
+		return ""
+	}
+	text := formatNumber(r.getMedian(name))
+	if len(values) > 1 {
+		text += fmt.Sprintf(" (%s to %s)", formatNumber(slices.Min(values)), formatNumber(slices.Max(values)))
+	}
+	return text
+}
+
+// formatTarget describes the target and whether a contender's median meets it.
+func (r *row) formatTarget(name string) string {
+	value, ratio := r.getMedian(name), r.getRatio(name)
+	var text string
+	var isMet bool
+	switch {
+	case r.targetRatio > 0 && r.rooflineRate > 0 && r.targetRatio*r.getMedian(builtInName) > rooflineShare*r.rooflineRate:
+		text, isMet = fmt.Sprintf("%gx, capped at 80%% of the roofline", r.targetRatio), value >= rooflineShare*r.rooflineRate
+	case r.targetRatio > 0 && math.IsNaN(ratio):
+		return fmt.Sprintf("%gx", r.targetRatio)
+	case r.targetRatio > 0:
+		text, isMet = fmt.Sprintf("%gx", r.targetRatio), ratio >= r.targetRatio
+	case r.limit > 0 && r.isLowerBetter:
+		text, isMet = "<= "+formatNumber(r.limit), value <= r.limit
+	case r.limit > 0:
+		text, isMet = ">= "+formatNumber(r.limit), value >= r.limit
+	default:
+		return ""
+	}
+	if isMet {
+		return text + ": met"
+	}
+	return text + ": MISSED"
+}
+
+// print writes a Markdown table and a last line of KEY=VALUE pairs that starts with SUMMARY. Ratios,
+// roofline shares and targets refer to the first contender.
+func (r *report) print(output io.Writer, contenders []Contender, isVerified bool) {
+	first := contenders[0].Name
+	header := []string{"Measure", "Unit"}
+	for _, contender := range contenders {
+		header = append(header, contender.Name)
+	}
+	table := [][]string{append(header, "Ratio", "Target", "Share of the flush roofline")}
+	summary := fmt.Sprintf("SUMMARY verified=%t", isVerified)
+	// The peaks over all scenarios come last.
+	isPeak := func(candidate *row) bool {
+		return candidate.key == relayMemory.key || candidate.key == applierMemory.key
+	}
+	rows := slices.DeleteFunc(slices.Clone(r.rows), isPeak)
+	rows = append(rows, slices.DeleteFunc(slices.Clone(r.rows), func(candidate *row) bool { return !isPeak(candidate) })...)
+	for _, row := range rows {
+		cells := []string{row.title, row.unit}
+		for _, contender := range contenders {
+			cells = append(cells, row.formatValues(contender.Name))
+			if median := row.getMedian(contender.Name); !math.IsNaN(median) {
+				summary += fmt.Sprintf(" %s.%s=%s", row.key, contender.Name, strings.ReplaceAll(formatNumber(median), ",", ""))
+			}
+		}
+		var ratioText, rooflineText string
+		if ratio := row.getRatio(first); !math.IsNaN(ratio) {
+			ratioText = fmt.Sprintf("%.2fx", ratio)
+			summary += fmt.Sprintf(" %s.ratio=%.2f", row.key, ratio)
+		}
+		if row.rooflineRate > 0 {
+			rooflineText = fmt.Sprintf("%.0f%% of %s (flush %.3f ms)", 100*row.getMedian(first)/row.rooflineRate, formatNumber(row.rooflineRate), row.flushTime.Seconds()*1000)
+			summary += fmt.Sprintf(" %s.roofline=%.0f", row.key, row.rooflineRate)
+		}
+		table = append(table, append(cells, ratioText, row.formatTarget(first), rooflineText))
+	}
+	printTable(output, table)
+	fmt.Fprintf(output, "\n%s\n", summary)
+}
+
+func printTable(output io.Writer, table [][]string) {
+	separator := make([]string, len(table[0]))
+	for _, cells := range table {
+		for index, cell := range cells {
+			separator[index] = strings.Repeat("-", max(len(separator[index]), utf8.RuneCountInString(cell)))
+		}
+	}
+	for _, cells := range slices.Insert(table, 1, separator) {
+		for index, cell := range cells {
+			fmt.Fprintf(output, "| %-*s ", len(separator[index]), cell)
+		}
+		fmt.Fprintln(output, "|")
+	}
+}
+
+// formatNumber shows at least three significant digits of a value above 1.
+func formatNumber(value float64) string {
+	switch {
+	case value >= 100:
+		return groupDigits(int64(math.Round(value)))
+	case value >= 10:
+		return fmt.Sprintf("%.1f", value)
+	}
+	return fmt.Sprintf("%.2f", value)
+}
+
+func groupDigits(value int64) string {
+	text := strconv.FormatInt(value, 10)
+	for index := len(text) - 3; index > 0; index -= 3 {
+		text = text[:index] + "," + text[index:]
+	}
+	return text
+}

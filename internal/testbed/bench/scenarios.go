@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"context"
+	"time"
+)
+
+// The groups of scenarios.
+const (
+	// DefaultGroup holds the scenarios that measure the product's targets.
+	DefaultGroup  = "targets"
+	workloadGroup = "workloads"
+	extendedGroup = "extended"
+)
+
+type scenario struct {
+	name, group, description string
+	run                      func(context.Context, *runner) error
+}
+
+var (
+	analytics      = layout{workloadName: "freight", subscriberCount: 1}
+	allSubscribers = layout{workloadName: "freight", subscriberCount: subscriberServerCount}
+)
+
+func newCatchUpScenario(name, group string, c catchUp) scenario {
+	return scenario{name, group, c.title, c.run}
+}
+
+func newWorkloadScenario(name, description string, transactionCount int64) scenario {
+	return newCatchUpScenario(name, workloadGroup, catchUp{
+		layout: layout{workloadName: name, subscriberCount: 1}, title: "Catch-up, " + name + ": " + description,
+		transactionCount: transactionCount, targetRatio: 2,
+	})
+}
+
+var scenarios = []scenario{
+	newCatchUpScenario("catchup-0", DefaultGroup, catchUp{
+		layout: analytics, title: "Catch-up, analytics alone, no two-phase", transactionCount: 1_500_000, targetRatio: 5,
+	}),
+	newCatchUpScenario("catchup-1", DefaultGroup, catchUp{
+		layout: analytics, title: "Catch-up, analytics alone, 1% two-phase", transactionCount: 1_500_000, twoPhaseShare: 0.01, targetRatio: 4,
+		isDecodeMeasured: true,
+	}),
+	newCatchUpScenario("catchup-5", DefaultGroup, catchUp{
+		layout: analytics, title: "Catch-up, analytics alone, 5% two-phase", transactionCount: 600_000, twoPhaseShare: 0.05, targetRatio: 2,
+	}),
+	newCatchUpScenario("catchup-30", DefaultGroup, catchUp{
+		layout: analytics, title: "Catch-up, analytics alone, 30% two-phase", transactionCount: 150_000, twoPhaseShare: 0.3, targetRatio: 1.5,
+	}),
+	newCatchUpScenario("fanout-1", DefaultGroup, catchUp{
+		layout: allSubscribers, title: "Catch-up, all 14 at once, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01, targetRatio: 4,
+	}),
+	newCatchUpScenario("fanout-5", DefaultGroup, catchUp{
+		layout: allSubscribers, title: "Catch-up, all 14 at once, 5% two-phase", transactionCount: 300_000, twoPhaseShare: 0.05, targetRatio: 4,
+	}),
+	{"lag", DefaultGroup, "Lag and publisher CPU with 14 subscribers at peak load", runLag},
+	{"lag-open", DefaultGroup, "Lag with open transactions and delayed verdicts", runLagWithOpenTransactions},
+	{"restart", DefaultGroup, "Lag after SIGKILL of the relay, and of the appliers, at peak load", runRestart},
+	newCatchUpScenario("large", DefaultGroup, catchUp{
+		layout: analytics, title: "Catch-up, one transaction larger than the memory limits", largeCount: 1, largeRowCount: 2_500_000,
+	}),
+
+	newWorkloadScenario("pgbench", "TPC-B-like, hot branches", 400_000),
+	newWorkloadScenario("documents", "wide rows, jsonb and TOAST", 200_000),
+	newWorkloadScenario("events", "partitions, uuid keys, unique indexes", 300_000),
+	newWorkloadScenario("queue", "insert, claim and delete", 800_000),
+
+	newCatchUpScenario("hot-rows", extendedGroup, catchUp{
+		layout: analytics, title: "Catch-up under a long prepared transaction, 1% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.01,
+		hasLongPrepare: true, targetRatio: 1,
+	}),
+	newCatchUpScenario("under-load", extendedGroup, catchUp{
+		layout: analytics, title: "Catch-up while half the peak load continues, 1% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.01,
+		concurrentLoadShare: 0.5, targetRatio: 1,
+	}),
+	newCatchUpScenario("small-cache", extendedGroup, catchUp{
+		layout: layout{workloadName: "pgbench", subscriberCount: 1}, title: "Catch-up, pgbench tables of 10 times shared_buffers",
+		transactionCount: 400_000, sharedBuffers: "16MB", targetRatio: 1,
+	}),
+	newCatchUpScenario("mixed-sizes", extendedGroup, catchUp{
+		layout: analytics, title: "Catch-up, 10 large transactions among small ones, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01,
+		largeCount: 10, largeRowCount: 100_000, targetRatio: 1,
+	}),
+	newCatchUpScenario("remote-relay", extendedGroup, catchUp{
+		layout: layout{workloadName: "freight", subscriberCount: 1, sourceRoundTripTime: 50 * time.Millisecond},
+		title:  "Catch-up, 50 ms to the relay or publisher, 1% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.01, targetRatio: 1,
+	}),
+	newCatchUpScenario("remote-database", extendedGroup, catchUp{
+		layout: layout{workloadName: "freight", subscriberCount: 1, databaseRoundTripTime: 2 * time.Millisecond},
+		title:  "Catch-up, 2 ms from the applier to its database, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01, targetRatio: 1,
+	}),
+	newCatchUpScenario("two-phase-off", extendedGroup, catchUp{
+		layout: layout{workloadName: "freight", subscriberCount: 1, isTwoPhaseOff: true},
+		title:  "Catch-up, two_phase = false, 5% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.05, targetRatio: 1,
+	}),
+	{"copy", extendedGroup, "Initial copy", runCopy},
+	{"slots-14", extendedGroup, "Relay and publisher cost of 14 slots", newSlotScenario(14)},
+	{"slots-100", extendedGroup, "Relay and publisher cost of 100 slots", newSlotScenario(100)},
+	{"sweep", extendedGroup, "Lag against load, with a plot", runSweep},
+}

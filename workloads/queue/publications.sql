@@ -1,0 +1,1 @@
+CREATE PUBLICATION everything FOR TABLE jobs, finished_jobs;
