@@ -84,15 +84,18 @@ func (t *Target) getSourceOIDs() []pg.OID {
 	return oids
 }
 
-// haveColumnsChanged reports whether the published columns differ by more than DROP COLUMN, and ADD
-// COLUMN without a column list, which has a Fill message.
+// haveColumnsChanged reports whether the published columns differ by more than DROP COLUMN, RENAME
+// COLUMN to an unused name, and ADD COLUMN without a column list, which has a Fill message.
 func haveColumnsChanged(previous, target *Target) bool {
 	return slices.ContainsFunc(target.relation.Columns, func(column schema.Column) bool {
 		isPublished := findColumnByNumber(target.Table, column.Number) >= 0
 		if findColumnByNumber(previous.relation, column.Number) < 0 {
 			return isPublished != previous.isNewColumnPublished(column)
 		}
-		return isPublished != (findColumnByNumber(previous.Table, column.Number) >= 0)
+		// The subscriber's column of this name holds the values of another column.
+		index := findColumnByName(previous.Table, column.Name)
+		hasTakenName := isPublished && index >= 0 && previous.Table.Columns[index].Number != column.Number
+		return hasTakenName || isPublished != (findColumnByNumber(previous.Table, column.Number) >= 0)
 	})
 }
 

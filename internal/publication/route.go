@@ -74,6 +74,10 @@ func findColumnByNumber(table *schema.Table, number int16) int {
 	return index
 }
 
+func findColumnByName(table *schema.Table, name string) int {
+	return slices.IndexFunc(table.Columns, func(column schema.Column) bool { return column.Name == name })
+}
+
 func getLastNumber(table *schema.Table) int16 {
 	if len(table.Columns) == 0 {
 		return 0
@@ -84,7 +88,7 @@ func getLastNumber(table *schema.Table) int16 {
 // findInputIndex returns the index in input of a column of the target's relation, or -1. A partition
 // and its ancestor share column names, and two versions of one table share column numbers.
 func (r *route) findInputIndex(name string) int {
-	index := slices.IndexFunc(r.source.Table.Columns, func(column schema.Column) bool { return column.Name == name })
+	index := findColumnByName(r.source.Table, name)
 	if index < 0 {
 		return -1
 	}
@@ -124,7 +128,7 @@ func (r *route) checkColumns() error {
 	names := map[string]bool{}
 	for _, column := range r.output.Columns {
 		if err := datum.CheckSupported(column.Type); err != nil {
-			return fmt.Errorf("column %s: %w; omit the column with a column list or change its type, then %s",
+			return fmt.Errorf("column %s: %w; then %s",
 				pg.QuoteIdentifier(column.Name), err, r.target.describeResync())
 		}
 		if names[column.Name] {
@@ -154,7 +158,7 @@ func (r *route) newRule(action schema.Action) rule {
 	if filters := r.target.actionFilters[action]; filters != nil {
 		var err error
 		if result.predicate, err = r.compileFilters(filters); err != nil {
-			result.filterErr = r.wrapError(fmt.Errorf("row filter: %w; after any change to the publication, %s", err, r.target.describeResync()))
+			result.filterErr = r.wrapError(fmt.Errorf("row filter: %w; then %s", err, r.target.describeResync()))
 		} else {
 			filterIndexes = result.predicate.GetColumnIndexes()
 		}

@@ -32,7 +32,7 @@ const sampleRowCount = 40
 
 // sampleTable is a table t on a server, with its rows as tuples.
 type sampleTable struct {
-	t        *testing.T
+	t        testing.TB
 	conn     *pgx.Conn
 	database schema.Database
 	types    []*schema.Type
@@ -41,7 +41,7 @@ type sampleTable struct {
 
 var cDatabase = schema.Database{Encoding: "UTF8", LocaleProvider: 'c', Collate: "C", CharacterType: "C"}
 
-func newSampleTable(t *testing.T, server *pgserver.Server, database schema.Database, g generator) *sampleTable {
+func newSampleTable(t testing.TB, server *pgserver.Server, database schema.Database, g generator) *sampleTable {
 	name := fmt.Sprintf("sample_%d", g.Uint32())
 	options := map[uint8]string{'i': "LOCALE_PROVIDER icu ICU_LOCALE ", 'b': "LOCALE_PROVIDER builtin BUILTIN_LOCALE "}[database.LocaleProvider]
 	if options != "" {
@@ -118,6 +118,9 @@ func (s *sampleTable) mustExec(sql string) [][][]byte {
 }
 
 func (s *sampleTable) resolveColumn(number int16) (int, *schema.Type, error) {
+	if number < 1 || int(number) > len(s.types) {
+		return 0, nil, fmt.Errorf("no column number %d", number)
+	}
 	return int(number - 1), s.types[number-1], nil
 }
 
