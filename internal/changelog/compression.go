@@ -17,18 +17,17 @@ var (
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 )
 
-// compressMessages appends the payload that represents whole messages.
+// compressMessages appends a block's payload, which is one zstd frame.
 func compressMessages(dst, messages []byte) []byte { return encoder.EncodeAll(messages, dst) }
 
-type decompressor struct{ messages []byte }
+// decompressionSlack is spare capacity that lets the decoder copy in whole words.
+const decompressionSlack = 64
 
-func (d *decompressor) getSize() int { return cap(d.messages) }
-
-// decompressMessages returns the size bytes of messages in payload.
-func (d *decompressor) decompressMessages(payload []byte, size int) (_ []byte, err error) {
-	d.messages, err = decoder.DecodeAll(payload, slices.Grow(d.messages[:0], size+64))
-	if err == nil && len(d.messages) != size {
-		err = fmt.Errorf("the payload decodes to %d bytes, expected %d", len(d.messages), size)
+// decompressMessages returns the size bytes of messages in payload, in buffer if that is large enough.
+func decompressMessages(buffer, payload []byte, size int) ([]byte, error) {
+	messages, err := decoder.DecodeAll(payload, slices.Grow(buffer[:0], size+decompressionSlack))
+	if err == nil && len(messages) != size {
+		err = fmt.Errorf("the payload decodes to %d bytes, expected %d", len(messages), size)
 	}
-	return d.messages, err
+	return messages, err
 }

@@ -22,9 +22,9 @@ type cursor struct {
 	file    vfs.File // of segment, or nil
 	header  blockHeader
 
-	headerBytes  [blockHeaderSize]byte
-	payload      []byte
-	decompressor decompressor
+	headerBytes [blockHeaderSize]byte
+	payload     []byte
+	messages    []byte
 }
 
 // maxRetainedBufferSize is the size above which a cursor releases its buffers after one block.
@@ -33,7 +33,7 @@ const maxRetainedBufferSize = 4 << 20
 // release closes the file and frees the buffers. The cursor remains usable.
 func (c *cursor) release() {
 	c.closeFile()
-	c.payload, c.decompressor = nil, decompressor{}
+	c.payload, c.messages = nil, nil
 }
 
 func (c *cursor) closeFile() {
@@ -70,8 +70,8 @@ func (c *cursor) skipBlock() { c.offset += blockHeaderSize + int64(c.header.stor
 
 // readPayload reads and checks the payload after readHeader.
 func (c *cursor) readPayload() error {
-	if max(cap(c.payload), c.decompressor.getSize()) > maxRetainedBufferSize {
-		c.payload, c.decompressor = nil, decompressor{}
+	if max(cap(c.payload), cap(c.messages)) > maxRetainedBufferSize {
+		c.payload, c.messages = nil, nil
 	}
 	c.payload = slices.Grow(c.payload[:0], int(c.header.storedSize))[:c.header.storedSize]
 	if _, err := c.file.ReadAt(c.payload, c.offset-c.segment.offset+blockHeaderSize); err != nil {
@@ -88,10 +88,11 @@ func (c *cursor) readMessages() ([]byte, error) {
 	if err := c.readPayload(); err != nil {
 		return nil, err
 	}
-	messages, err := c.decompressor.decompressMessages(c.payload, int(c.header.size))
+	messages, err := decompressMessages(c.messages, c.payload, int(c.header.size))
 	if err != nil {
 		return nil, c.newCorruptionError(err)
 	}
+	c.messages = messages
 	return messages, nil
 }
 
