@@ -28,6 +28,10 @@ var serverEncodings = map[string]encoding.Encoding{
 	"EUC_JP": japanese.EUCJP, "EUC_KR": korean.EUCKR, "EUC_CN": simplifiedchinese.GBK,
 }
 
+// disputedCharacters lists, by server encoding, the characters that the conversions above map
+// differently from the server. They are refused.
+var disputedCharacters = map[string]string{"KOI8U": "\u045e\u040e", "EUC_CN": "\u00b7\u2014", "EUC_JP": "\u00a6"}
+
 // ToUTF8 converts text from a server encoding. ASCII text converts from any encoding.
 func ToUTF8(encodingName string, text []byte) (string, error) {
 	conversion, err := findEncoding(encodingName, text)
@@ -37,7 +41,7 @@ func ToUTF8(encodingName string, text []byte) (string, error) {
 	converted, err := conversion.NewDecoder().String(string(text))
 	// The decoders substitute U+FFFD for bytes that they cannot map.
 	hasSubstitution := conversion != encoding.Nop && strings.ContainsRune(converted, utf8.RuneError)
-	if err != nil || hasSubstitution || !utf8.ValidString(converted) {
+	if err != nil || hasSubstitution || !isConvertible(encodingName, converted) {
 		return "", fmt.Errorf("%w: text in encoding %s has no equivalent in UTF8", ErrMalformed, encodingName)
 	}
 	return converted, nil
@@ -50,7 +54,7 @@ func FromUTF8(encodingName, text string) ([]byte, error) {
 		return nil, err
 	}
 	converted, err := conversion.NewEncoder().Bytes([]byte(text))
-	if err != nil || !utf8.ValidString(text) || strings.HasPrefix(encodingName, "EUC_") && !isValidEUC(converted) {
+	if err != nil || !isConvertible(encodingName, text) || strings.HasPrefix(encodingName, "EUC_") && !isValidEUC(converted, encodingName) {
 		return nil, fmt.Errorf("%w: text %q has no equivalent in encoding %s", ErrMalformed, text, encodingName)
 	}
 	return converted, nil
@@ -67,6 +71,10 @@ func findEncoding(name string, text []byte) (encoding.Encoding, error) {
 		"use ASCII here, or a database with encoding UTF8", name, ErrUnsupported)
 }
 
+func isConvertible(encodingName, text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsAny(text, disputedCharacters[encodingName])
+}
+
 func isASCII(text []byte) bool {
 	for _, character := range text {
 		if character >= utf8.RuneSelf {
@@ -76,16 +84,16 @@ func isASCII(text []byte) bool {
 	return true
 }
 
-// isValidEUC reports whether every multibyte character of text is in the range of EUC. The Korean
-// and Chinese encoders implement supersets of it.
-func isValidEUC(text []byte) bool {
+// isValidEUC reports whether every multibyte character of text is in the range of EUC. The encoders
+// implement supersets of it, and the Japanese one uses the rows from 0xf5 for vendor extensions.
+func isValidEUC(text []byte, encodingName string) bool {
 	const singleShift2, singleShift3, firstGraphic = 0x8e, 0x8f, 0xa1
 	remaining := 0
 	for _, character := range text {
 		switch {
 		case remaining > 0 && character >= firstGraphic:
 			remaining--
-		case remaining > 0:
+		case remaining > 0 || character >= 0xf5 && encodingName == "EUC_JP":
 			return false
 		case character == singleShift3:
 			remaining = 2
