@@ -158,14 +158,17 @@ func (c *cluster) listEvents(operation Operation, outcome Outcome) (keys []strin
 	if err != nil && !os.IsNotExist(err) {
 		c.t.Fatal(err)
 	}
+	// Decoding every line under the race detector is slower than a coordinator writes them.
+	pattern := fmt.Appendf(nil, `"operation":%q,"outcome":%q`, operation, outcome)
 	for line := range bytes.Lines(contents[:bytes.LastIndexByte(contents, '\n')+1]) {
+		if !bytes.Contains(line, pattern) {
+			continue
+		}
 		var event Event
 		if err := json.Unmarshal(line, &event); err != nil {
 			c.t.Fatal(err)
 		}
-		if event.Operation == operation && event.Outcome == outcome {
-			keys = append(keys, event.Payment)
-		}
+		keys = append(keys, event.Payment)
 	}
 	return keys
 }
