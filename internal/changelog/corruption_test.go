@@ -165,3 +165,15 @@ func FuzzDecompress(f *testing.F) {
 		}
 	})
 }
+
+func TestOpenRepairsTheDamagedManifestCopy(t *testing.T) {
+	filesystem := vfs.NewMemory()
+	requireNoError(t, createTestLog(t, filesystem, Options{}).Close())
+	for _, copyIndex := range []int{0, 1, 0} {
+		modifyFile(t, filesystem, filepath.Join(testDirectory, manifestName), func(data []byte) []byte {
+			data[copyIndex*manifestCopySize]++
+			return data
+		})
+		requireNoError(t, openTestLog(t, filesystem, Options{}).Close())
+	}
+}

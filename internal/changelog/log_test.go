@@ -312,3 +312,15 @@ func TestReadOnlyLogModifiesNothing(t *testing.T) {
 	entries.requireContents(t, l, random, 5)
 	requireNoError(t, l.Close())
 }
+
+func TestSeekBelowARestoredHeartbeatInANewSegment(t *testing.T) {
+	filesystem := vfs.NewMemory()
+	l := createTestLog(t, filesystem, Options{})
+	appendBuffers(t, l, [][]byte{encodeEmptyEntry(entry.Commit, 2000), encodeEmptyEntry(entry.Heartbeat, 3000)})
+	requireNoError(t, l.Close())
+	l = openTestLog(t, filesystem, Options{SegmentSize: 1})
+	commit := encodeEmptyEntry(entry.Commit, 4000)
+	requireNoError(t, errors.Join(l.Append(commit), l.Sync()))
+	entries := model{{header: entry.Header{Kind: entry.Commit, EndLSN: 4000}, messages: [][]byte{commit}, state: testState}}
+	requireNoError(t, errors.Join(entries.compareRead(t, l, 2500), l.Close()))
+}

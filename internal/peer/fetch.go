@@ -78,7 +78,7 @@ func (r *Request) downloadFiles(ctx context.Context, incoming string) error {
 	if err != nil {
 		return err
 	}
-	return log.Close()
+	return errors.Join(log.Verify(ctx), log.Close())
 }
 
 // ensureSpace deletes the local data if the download needs its space and makes it redundant.
