@@ -84,6 +84,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`"1.5GiB"`, `512GiB`, "/f:1: invalid TOML"},
 		{`secret dbname=orders"`, `secret`, "/f:4: invalid TOML"},
 		{`"relay1"`, `"Relay 1"`, `/f:7: relay name "Relay 1" is invalid`},
+		{`= "relay1"`, "=\u00a0\"relay1\"", "/f:7: invalid TOML (U+00A0, probably pasted"},
 		{":7400", "", "/f:8: address must be a host and a port"},
 		{"127.0.0.1:7400", "0.0.0.0:7400", "/f:8: address \"0.0.0.0:7400\" names no host"},
 		{"127.0.0.1:7400", "relay.example:7400", "/f:8: relay \"relay1\" is reachable from other machines"},

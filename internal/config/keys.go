@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2/unstable"
 )
@@ -71,8 +72,12 @@ func (s *source) indexKeys(data []byte) {
 	var parserError *unstable.ParserError
 	if errors.As(parser.Error(), &parserError) {
 		offset := min(max(cap(data)-cap(parserError.Highlight), 0), len(data))
+		cause := parserError.Message
+		if character, size := utf8.DecodeRune(data[offset:]); size > 1 {
+			cause = fmt.Sprintf("%#U, probably pasted from formatted text", character) // the parser names only its first byte
+		}
 		s.addErrorAtLine(bytes.Count(data[:offset], []byte("\n"))+1,
-			`invalid TOML (%s): write key = "text" with straight quotes, and start comments with #`, parserError.Message)
+			`invalid TOML (%s): write key = "text" with plain spaces and straight quotes, and start comments with #`, cause)
 	}
 }
 

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/check"
+	"pgfanout/internal/config"
+)
+
+func (a *application) newCheckCommand() *cobra.Command {
+	var options check.Options
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "check [NAME...]",
+		Short: "Examine the servers' settings, privileges and schemas",
+		Long: `Examine the publisher and the named subscribers, or all, and print the fix for each finding.
+
+It covers settings, privileges, replica identities, types, row filters, the subscribers' tables,
+subscribers that share a cluster, and the two-phase rate that each subscriber's flush time allows.
+It changes no data or setting, and needs no running relay. The exit code is 7 if there is an error.`,
+		Example:           "  pgfanout check\n  pgfanout check warehouse_1 --create-tables",
+		ValidArgsFunction: a.completeNames(listSubscriptionNames),
+		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) (err error) {
+			if options.Subscriptions, err = selectSubscriptions(cfg, names); err != nil {
+				return err
+			}
+			findings := check.Run(ctx, cfg, options)
+			if err := errors.Join(ctx.Err(), a.printFindings(findings, isJSON)); err != nil {
+				return err
+			}
+			if errorCount := check.CountErrors(findings); errorCount > 0 {
+				return &exitError{code: exitFindings, cause: fmt.Errorf("errors found: %d", errorCount)}
+			}
+			return nil
+		}),
+	}
+	command.Flags().BoolVar(&options.WillCreateTables, "create-tables", false, "accept missing tables, because apply will create them")
+	command.Flags().BoolVar(&isJSON, "json", false, "print the findings as JSON")
+	return command
+}
+
+func (a *application) printFindings(findings []check.Finding, isJSON bool) error {
+	if isJSON {
+		return json.NewEncoder(a.stdout).Encode(map[string]any{"findings": findings})
+	}
+	indent := strings.NewReplacer("\n", "\n           ").Replace
+	for _, finding := range findings {
+		a.printf("%-8s %s: %s\n", finding.Severity, finding.Subject, indent(finding.Message))
+		if finding.Fix != "" {
+			a.printf("         fix: %s\n", indent(finding.Fix))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/apply"
+	"pgfanout/internal/config"
+	"pgfanout/internal/ddl"
+	"pgfanout/internal/monitoring"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay"
+)
+
+// daemon describes a long-running process.
+type daemon struct {
+	kind           string // "relay" or "subscription", the key of its name in the log
+	name           string
+	metricsAddress string
+	readiness      monitoring.Readiness
+	run            func(context.Context, *config.Config, string, *slog.Logger, prometheus.Registerer) error
+}
+
+func (a *application) newRelayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "relay NAME",
+		Short: "Run one relay",
+		Long: `Run one relay: decode the publisher's WAL into the change log, and serve it to the appliers.
+
+The first start creates the schema pgfanout and a physical replication slot on the publisher. The
+relay rereads the configuration file when it changes. SIGTERM stops it cleanly.`,
+		Example: "  pgfanout relay relay1 -c /etc/pgfanout/pgfanout.toml --log-format json",
+		Args:    requireName("relay"), ValidArgsFunction: a.completeNames(listRelayNames),
+		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, arguments []string) error {
+			selected, err := cfg.GetRelay(arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := requireRelayKeys(cfg, selected); err != nil {
+				return err
+			}
+			return a.runDaemon(ctx, cfg, daemon{
+				kind: "relay", name: selected.Name, metricsAddress: selected.MetricsAddress, run: relay.Run,
+				readiness: monitoring.Readiness{MetricName: "pgfanout_relay_state", ReadyStates: []string{string(protocol.RelayStreaming)}},
+			})
+		}),
+	}
+}
+
+func requireRelayKeys(cfg *config.Config, selected *config.Relay) error {
+	return errors.Join(cfg.RequirePublisherDSN(), cfg.RequireDataDirectory(selected))
+}
+
+func (a *application) newApplyCommand() *cobra.Command {
+	var shouldCreateTables bool
+	command := &cobra.Command{
+		Use:   "apply NAME",
+		Short: "Run the applier of one subscription",
+		Long: `Run the applier of one subscription: write its transactions to the subscriber in commit order.
+
+The first start creates the slot and copies the slice into the existing, empty tables. The applier
+retries while a relay or the subscriber is down, and while a conflict lasts. It exits with code 3
+if its slot is lost, and with code 4 if another applier takes over. SIGTERM stops it cleanly.`,
+		Example: "  pgfanout apply warehouse_1\n  pgfanout apply warehouse_1 --create-tables",
+		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
+		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+			applier := daemon{
+				kind: "subscription", name: subscription.Name, metricsAddress: subscription.MetricsAddress, run: apply.Run,
+				readiness: monitoring.Readiness{
+					MetricName: "pgfanout_apply_state", ReadyStates: []string{string(protocol.StateStreaming), string(protocol.StateCopying)},
+				},
+			}
+			if shouldCreateTables {
+				if err := cfg.RequirePublisherDSN(); err != nil {
+					return fmt.Errorf("--create-tables reads the publisher: %w", err)
+				}
+				applier.run = createTablesAndApply
+			}
+			return a.runDaemon(ctx, cfg, applier)
+		}),
+	}
+	command.Flags().BoolVar(&shouldCreateTables, "create-tables", false, "at the start, create missing tables, keys and types; reads the publisher")
+	return command
+}
+
+// createTablesAndApply retries a failed creation in the background, so that an applier whose tables
+// exist can drain the change log while the publisher is down.
+func createTablesAndApply(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer) error {
+	const retryInterval = 2 * time.Second
+	subscription, err := cfg.GetSubscription(name)
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	created := make(chan struct{})
+	group.Go(func() {
+		defer close(created)
+		for {
+			err := ddl.CreateTables(ctx, cfg, subscription, logger)
+			if err == nil || ctx.Err() != nil {
+				return
+			}
+			logger.Warn("cannot create the missing tables; retrying", "error", err)
+			sleepUnlessCancelled(ctx, retryInterval)
+		}
+	})
+	select {
+	case <-created:
+	case <-time.After(retryInterval):
+	}
+	return apply.Run(ctx, cfg, name, logger, registry)
+}
+
+func (a *application) runDaemon(ctx context.Context, cfg *config.Config, d daemon) error {
+	logger := a.logger.With(d.kind, d.name)
+	registry := monitoring.NewRegistry(getVersion())
+	if d.metricsAddress != "" {
+		stopServer, err := monitoring.StartServer(d.metricsAddress, registry, d.readiness)
+		if err != nil {
+			return err
+		}
+		defer stopServer()
+	}
+	logger.Info("starting", "version", getVersion(), "config", cfg.Path)
+	err := d.run(ctx, cfg, d.name, logger, registry)
+	code := exitFailure
+	switch {
+	case err == nil || (ctx.Err() != nil && errors.Is(err, context.Canceled)):
+		logger.Info("stopped")
+		return nil
+	case errors.Is(err, apply.ErrLost):
+		code = exitLost
+	case errors.Is(err, apply.ErrSuperseded):
+		code = exitSuperseded
+	}
+	logger.Error("exiting", "error", err, "exit_code", code)
+	return &exitError{code: code}
+}

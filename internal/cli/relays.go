@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/credential"
+	"pgfanout/internal/relayset"
+	"pgfanout/internal/status"
+)
+
+// newCollector returns a collector for the named subscriptions, or for all if names is empty. The
+// caller closes its Relays.
+func newCollector(cfg *config.Config, names []string) (*status.Collector, error) {
+	if _, err := selectSubscriptions(cfg, names); err != nil {
+		return nil, err
+	}
+	relays, err := relayset.New(cfg, selectIdentity(cfg, names))
+	return &status.Collector{Config: cfg, Relays: relays, Names: names}, err
+}
+
+// selectIdentity returns the operator, except on a machine that lacks the operator's credential,
+// where a command about one subscription uses the credential of that subscription.
+func selectIdentity(cfg *config.Config, names []string) credential.Identity {
+	if _, err := os.Stat(filepath.Join(cfg.CredentialsDirectory, relayset.Operator.GetFileName())); err != nil && len(names) == 1 {
+		return credential.Identity{Role: credential.RoleSubscription, Name: names[0]}
+	}
+	return relayset.Operator
+}

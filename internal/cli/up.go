@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/supervisor"
+)
+
+const configPollInterval = 500 * time.Millisecond
+
+type upOptions struct {
+	machine            string
+	shouldCreateTables bool
+}
+
+func (a *application) newUpCommand() *cobra.Command {
+	var options upOptions
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Run and supervise this machine's relays and appliers",
+		Long: `Run this machine's relays and appliers as child processes, and restart those that exit.
+
+With --machine, these are the tables whose machine key has that value. Without it, they are the
+tables whose machine key is absent or equals the host name. When the configuration file changes,
+processes are started, stopped and restarted to match it; an invalid file changes nothing.`,
+		Example: "  pgfanout up\n  pgfanout up --machine warehouse-1 -c /etc/pgfanout/pgfanout.toml",
+		Args:    cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, _ []string) error {
+			return a.superviseProcesses(ctx, cfg, options)
+		}),
+	}
+	command.Flags().StringVar(&options.machine, "machine", "", "run the processes whose machine key is `NAME`")
+	command.Flags().BoolVar(&options.shouldCreateTables, "create-tables", false, "pass --create-tables to every applier")
+	return command
+}
+
+func (a *application) superviseProcesses(ctx context.Context, cfg *config.Config, options upOptions) error {
+	processes, err := a.listProcesses(cfg, options)
+	if err != nil {
+		return err
+	}
+	if len(processes) == 0 {
+		return fmt.Errorf("%s assigns no process to this machine: pass --machine with the value of a machine key", cfg.Path)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return fmt.Errorf("find the pgfanout binary: %w", err)
+	}
+	children := &supervisor.Supervisor{Executable: executable, Output: a.stderr, Logger: a.logger, FinalExitCodes: []int{exitSuperseded}}
+	defer children.SetProcesses(nil)
+	children.SetProcesses(processes)
+	for lastError := ""; sleepUnlessCancelled(ctx, configPollInterval); {
+		previous := processes
+		if processes, err = a.reloadProcesses(cfg.Path, options); err != nil {
+			if err.Error() != lastError {
+				a.logger.Error("the configuration file is invalid; the running processes are unchanged", "error", err)
+			}
+			lastError = err.Error()
+			continue
+		}
+		// Two equal reads exclude a file that an editor has written only in part.
+		if lastError = ""; reflect.DeepEqual(processes, previous) {
+			children.SetProcesses(processes)
+		}
+	}
+	return nil
+}
+
+func (a *application) reloadProcesses(path string, options upOptions) ([]supervisor.Process, error) {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return a.listProcesses(cfg, options)
+}
+
+// listProcesses returns this machine's processes. A revision holds the keys that a process reads
+// only when it starts.
+func (a *application) listProcesses(cfg *config.Config, options upOptions) (processes []supervisor.Process, err error) {
+	hostname, _ := os.Hostname() // without a host name, only tables without a machine key match
+	isLocal := func(machine string) bool {
+		return machine == options.machine || machine == cmp.Or(options.machine, hostname)
+	}
+	addProcess := func(arguments []string, keys ...any) {
+		revision, marshalErr := json.Marshal(append(keys, cfg.CredentialsDirectory))
+		err = errors.Join(err, marshalErr)
+		processes = append(processes, supervisor.Process{
+			Name: arguments[0] + " " + arguments[1], Revision: string(revision),
+			Arguments: append(arguments, "--config", cfg.Path, "--log-format", a.logFormat, "--log-level", a.logLevel),
+		})
+	}
+	var relayAddresses []string
+	for _, relay := range cfg.Relays {
+		relayAddresses = append(relayAddresses, relay.Name, relay.Address)
+		if isLocal(relay.Machine) {
+			err = errors.Join(err, requireRelayKeys(cfg, &relay))
+			addProcess([]string{"relay", relay.Name}, relay, cfg.Publisher)
+		}
+	}
+	for _, subscription := range cfg.Subscriptions {
+		if isLocal(subscription.Machine) {
+			err = errors.Join(err, cfg.RequireSubscriberDSN(&subscription))
+			arguments := []string{"apply", subscription.Name}
+			if options.shouldCreateTables {
+				arguments = append(arguments, "--create-tables")
+			}
+			addProcess(arguments, subscription, relayAddresses)
+		}
+	}
+	return processes, err
+}
+
+// sleepUnlessCancelled reports whether the whole duration passed.
+func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,111 @@
+package cli_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/verify"
+)
+
+// startLoad repeats each statement on its own connection until the test ends.
+func startLoad(t *testing.T, database topology.Database, statements ...string) {
+	var group sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	for _, statement := range statements {
+		conn := database.ConnectForTest(t)
+		pgserver.MustExec(t, conn, statement)
+		group.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := conn.Exec(context.Background(), statement); err != nil {
+					t.Errorf("%s: %v", statement, err)
+					return
+				}
+			}
+		})
+	}
+	t.Cleanup(func() {
+		cancel()
+		group.Wait()
+	})
+}
+
+func requireDifferences(t *testing.T, top *topology.Topology, expected ...string) {
+	t.Helper()
+	expectedCode := 0
+	if len(expected) > 0 {
+		expectedCode = 7
+	}
+	var actual []string
+	for _, result := range decodeLines[verify.Result](t, requireCommand(t, top, "verify --json", expectedCode)) {
+		for _, difference := range result.Differences {
+			actual = append(actual, result.Table+" "+string(difference.Kind)+" "+difference.Key)
+		}
+		if result.UndecidedCount > 0 || result.IsSkipped {
+			t.Errorf("expected a decision for every row, actual %+v", result)
+		}
+	}
+	if slices.Sort(actual); !slices.Equal(actual, expected) {
+		t.Fatalf("differences: expected %q, actual %q", expected, actual)
+	}
+}
+
+func TestVerifyUnderLoadFindsExactlyTheDifferences(t *testing.T) {
+	t.Parallel()
+	options := newOptions(`
+		CREATE TABLE item (id int PRIMARY KEY, note text, counter bigint NOT NULL DEFAULT 0);
+		CREATE TABLE hot (id int PRIMARY KEY, counter bigint NOT NULL DEFAULT 0, note text);
+		CREATE TABLE queue (id int PRIMARY KEY);
+		CREATE TABLE history (note text)`)
+	options.PublisherSQL += `;
+		INSERT INTO item SELECT id, 'note ' || id FROM generate_series(1, 5000) id;
+		INSERT INTO hot SELECT generate_series(1, 3);
+		INSERT INTO history VALUES ('twice'), ('twice')`
+	top := topology.StartForTest(t, options)
+	startLoad(t, top.Publisher,
+		"UPDATE hot SET counter = counter + 1 WHERE id < 3; UPDATE hot SET counter = 1 - counter WHERE id = 3; SELECT pg_sleep(0.001)",
+		"UPDATE item SET counter = counter + 1 WHERE id = (SELECT 100 + (random() * 4900)::int); INSERT INTO history VALUES (clock_timestamp()); SELECT pg_sleep(0.001)",
+		"BEGIN; INSERT INTO queue VALUES (1); COMMIT; BEGIN; DELETE FROM queue; SELECT pg_sleep(0.001); COMMIT")
+	for range 3 {
+		requireDifferences(t, top)
+	}
+	top.Subscribers[0].MustExec(t, `
+		DELETE FROM item WHERE id = 1; UPDATE item SET note = NULL WHERE id = 2; INSERT INTO item VALUES (0);
+		INSERT INTO history VALUES ('twice');
+		CREATE FUNCTION corrupt() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.note = 'wrong'; RETURN NEW; END $$`)
+	top.Subscribers[0].MustExec(t, `
+		CREATE TRIGGER corrupt BEFORE UPDATE ON hot FOR EACH ROW WHEN (NEW.id = 2) EXECUTE FUNCTION corrupt();
+		ALTER TABLE hot ENABLE ALWAYS TRIGGER corrupt`)
+	requireDifferences(t, top,
+		"public.history different ", "public.hot different (id)=(2)",
+		"public.item different (id)=(2)", "public.item extra (id)=(0)", "public.item missing (id)=(1)")
+	requireCommand(t, top, "verify replica --table item --limit 2", 7, "3 differ, 5000 rows", `publisher:  (1,"note 1",0)`, "and 1 more")
+}
+
+func TestVerifyComparesOnlyTheSliceAcrossTypesAndEncodings(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		PublisherOptions: pgserver.Options{InitdbArguments: []string{"--encoding=LATIN1"}, Settings: map[string]string{"TimeZone": "Asia/Tokyo"}},
+		PublisherSQL: `
+			SET client_encoding = UTF8;
+			CREATE EXTENSION citext;
+			CREATE TABLE U&"Caf\00E9" (region int, name citext, ratio real, price numeric(6, 2), at timestamptz, secret text, PRIMARY KEY (name, region));
+			INSERT INTO U&"Caf\00E9" SELECT region, U&'\00E9 "a",\\' || index, 0.5, 1.5, now(), 'x' FROM generate_series(1, 2) region, generate_series(1, 9) index;
+			CREATE PUBLICATION region_1 FOR TABLE U&"Caf\00E9" (region, name, ratio, price, at) WHERE (region = 1);
+			CREATE TABLE archive (id int);
+			CREATE PUBLICATION inserts FOR TABLE archive WITH (publish = 'insert')`,
+		Subscriptions: []topology.Subscription{{Name: "replica", Publications: []string{"region_1", "inserts"}, Schema: `
+			CREATE EXTENSION citext;
+			CREATE TABLE "Café" (own int DEFAULT 7, at timestamptz, price numeric(12, 4), ratio float8, name citext, region bigint, PRIMARY KEY (region, name));
+			CREATE TABLE archive (id int)`}},
+	})
+	requireCommand(t, top, "verify", 0, "public.Café: equal, 9 rows", "public.archive: skipped")
+	top.Subscribers[0].MustExec(t, `UPDATE "Café" SET price = 1.5001 WHERE name LIKE '%3'`)
+	requireCommand(t, top, "verify --table public.Café", 7, "1 differ", `different (region, name)=(1,"é ""a"",\\3")`)
+	requireCommand(t, top, "resync replica --table Café", 0)
+	requireCommand(t, top, "verify", 0)
+	requireCommand(t, top, "resync replica --table cafe", 1, `table "cafe" is not in the subscription`)
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/slice"
+	"pgfanout/internal/status"
+)
+
+func (a *application) newWaitCommand() *cobra.Command {
+	var target lsnFlag
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "wait [NAME...]",
+		Short: "Wait until subscribers have applied an LSN",
+		Long: `Wait until the named subscriptions, or all, have applied an LSN and have no copy in progress.
+
+Without --lsn, wait for everything that the publisher has committed so far. A lost slot ends the wait
+with exit code 3. After a timeout the exit code is that of status, or 1 if the subscription only lags.`,
+		Example:           "  pgfanout wait --timeout 5m\n  pgfanout wait warehouse_1 --lsn 16/B374D848",
+		ValidArgsFunction: a.completeNames(listSubscriptionNames),
+		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
+			collector, err := newCollector(cfg, names)
+			if err != nil {
+				return err
+			}
+			defer collector.Relays.Close()
+			lsn, err := resolveLSN(ctx, cfg, target)
+			if err != nil {
+				return err
+			}
+			if err := waitForLSN(ctx, collector, lsn, timeout); err != nil {
+				return err
+			}
+			a.printf("applied %s\n", lsn)
+			return nil
+		}),
+	}
+	command.Flags().Var(&target, "lsn", "the position to wait for (default: the publisher's current position)")
+	command.Flags().DurationVar(&timeout, "timeout", 0, "fail after this time, such as 30s (default: no timeout)")
+	return command
+}
+
+func resolveLSN(ctx context.Context, cfg *config.Config, flag lsnFlag) (pg.LSN, error) {
+	if flag.lsn != nil {
+		return *flag.lsn, nil
+	}
+	conn, err := slice.Connect(ctx, cfg)
+	if err != nil {
+		return 0, fmt.Errorf("%w; without a connection to the publisher, pass --lsn", err)
+	}
+	defer conn.Close(ctx)
+	return slice.ReadCurrentLSN(ctx, conn)
+}
+
+// waitForLSN returns an error with the exit code of the subscription that has not applied lsn.
+func waitForLSN(ctx context.Context, collector *status.Collector, lsn pg.LSN, timeout time.Duration) error {
+	if timeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	err := collector.WaitForLSN(ctx, lsn)
+	waitError, isPending := errors.AsType[*status.WaitError](err)
+	if !isPending {
+		return err
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("--timeout %s passed: %w", timeout, err)
+	}
+	return &exitError{code: max(exitFailure, healthExitCodes[waitError.Subscription.GetHealth()]), cause: err}
+}

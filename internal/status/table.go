@@ -1,0 +1,124 @@
+package status
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
+)
+
+const unknown = "-"
+
+// FormatTable returns the report as text for a terminal.
+func (r *Report) FormatTable() string {
+	var text strings.Builder
+	rows := [][]string{{"SUBSCRIPTION", "STATE", "APPLIED LSN", "LAG", "DELAY", "TXN/S", "CATCH-UP", "UNTIL CAP", "PREPARED"}}
+	for index := range r.Subscriptions {
+		rows = append(rows, r.Subscriptions[index].formatRow(r.Time))
+	}
+	writeRows(&text, rows)
+	text.WriteString("\n")
+	rows = [][]string{{"RELAY", "STATE", "ADDRESS", "END LSN", "LAG", "CHANGE LOG"}}
+	for _, relay := range r.Relays {
+		row := []string{relay.Name, string(relay.State), relay.Address, unknown, unknown, unknown}
+		if relay.EndLSN != 0 {
+			row[3], row[4] = relay.EndLSN.String(), formatSize(int64(max(relay.PublisherLSN, relay.EndLSN)-relay.EndLSN))
+			row[5] = formatSize(relay.LogSize) + " of " + formatSize(relay.MaxLogSize)
+		}
+		rows = append(rows, row)
+	}
+	writeRows(&text, rows)
+	for _, relay := range r.Relays {
+		if relay.State != protocol.RelayStreaming && relay.Error != "" {
+			fmt.Fprintf(&text, "\n%s is %s: %s\n", relay.Name, relay.State, relay.Error)
+		}
+		if relay.State == RelayUnreachable {
+			fmt.Fprintf(&text, "  pgfanout relay %s  # or `pgfanout up`, if it is not running\n", relay.Name)
+		}
+	}
+	for index := range r.Subscriptions {
+		r.Subscriptions[index].writeProblem(&text, r.Time)
+	}
+	return text.String()
+}
+
+func writeRows(text *strings.Builder, rows [][]string) {
+	writer := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		_, _ = fmt.Fprintln(writer, strings.Join(row, "\t")) // a strings.Builder never fails
+	}
+	_ = writer.Flush()
+}
+
+func (s *Subscription) formatRow(now time.Time) []string {
+	state, applied, lag, rate, remaining, prepared := string(s.State), unknown, unknown, unknown, unknown, unknown
+	if s.State == protocol.StateCopying {
+		state += fmt.Sprintf(" %d rows", s.CopiedRowCount)
+		if s.EstimatedRowCount > 0 {
+			state += fmt.Sprintf(" (%d%%)", min(100*s.CopiedRowCount/s.EstimatedRowCount, 99))
+		}
+	}
+	if s.AppliedLSN != 0 {
+		applied, lag = s.AppliedLSN.String(), formatSize(s.LagBytes)
+	}
+	if s.TransactionsPerSecond != nil {
+		rate = strconv.FormatFloat(*s.TransactionsPerSecond, 'f', 0, 64)
+	}
+	if s.Generation != 0 && s.State != protocol.StateLost {
+		remaining = formatSize(s.RemainingLagBytes) + " WAL, " + formatSize(s.RemainingLogBytes) + " log"
+	}
+	if len(s.Prepared) > 0 {
+		prepared = fmt.Sprintf("%d, oldest %s", s.PreparedCount, formatDuration(now.Sub(s.Prepared[0].PreparedAt)))
+	} else if !s.reportTime.IsZero() {
+		prepared = "0"
+	}
+	return []string{s.Name, state, applied, lag, formatSeconds(s.LagSeconds), rate, formatSeconds(s.CatchUpSeconds), remaining, prepared}
+}
+
+func (s *Subscription) writeProblem(text *strings.Builder, now time.Time) {
+	if s.GetHealth() == Healthy || (s.Relay == "" && s.Error == noRelayError) {
+		return
+	}
+	fmt.Fprintf(text, "\n%s\n", s.DescribeState())
+	if s.State == protocol.StateLost {
+		for _, prepared := range s.Prepared {
+			fmt.Fprintf(text, "  in doubt: GID %q, prepared at %s, %s ago\n", prepared.GID, prepared.LSN, formatDuration(now.Sub(prepared.PreparedAt)))
+		}
+	}
+	for _, step := range s.NextSteps {
+		fmt.Fprintf(text, "  %s\n", step)
+	}
+}
+
+// DescribeState returns the name, the state and the error in one line.
+func (s *Subscription) DescribeState() string {
+	description := fmt.Sprintf("%s: %s", s.Name, s.State)
+	if s.ErrorLSN != nil {
+		description += " at " + s.ErrorLSN.String()
+	}
+	if s.Error != "" {
+		description += ": " + s.Error
+	}
+	return description
+}
+
+func formatSize(size int64) string { return config.ByteSize(size).String() }
+
+func formatSeconds(seconds *float64) string {
+	if seconds == nil {
+		return unknown
+	}
+	const maximumSeconds = 1e9 // below the range of time.Duration
+	return formatDuration(time.Duration(min(*seconds, maximumSeconds) * float64(time.Second)))
+}
+
+func formatDuration(duration time.Duration) string {
+	if duration < 10*time.Second {
+		return max(duration, 0).Round(100 * time.Millisecond).String()
+	}
+	return duration.Round(time.Second).String()
+}
