@@ -1,0 +1,161 @@
+// Package apply is the applier: it writes one subscription's stream to its subscriber.
+//
+// The applier runs one session after another. A session fences the earlier ones, recovers the
+// stored position, opens the stream there, and ends at its first error of any kind.
+//
+// One goroutine reads entries and merges consecutive transactions into jobs (reader.go, batch.go).
+// A job is one subscriber transaction and the verdict after it, if any. Several connections write
+// jobs at once, and the server makes them commit in order (job.go). Prepared transactions run ahead
+// on connections of their own (prepare.go). Whatever does not fit a job, such as a large
+// transaction, a copy or TRUNCATE, is applied alone on one connection (direct.go).
+//
+// A failed job proves nothing, because merging can invent a conflict. The next session replays its
+// transactions exactly, one row at a time, and only an error there stops the subscription.
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/config"
+	"pgfanout/internal/credential"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	// DefaultMaxConnections is the default of max_connections.
+	DefaultMaxConnections = 2
+	// ExtraConnectionCount is the number of connections that an applier opens besides its writers.
+	ExtraConnectionCount = 2
+
+	reconnectInterval = 100 * time.Millisecond
+	stopRetryInterval = time.Second
+	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
+	// before it resets the subscriber, which a running applier must survive.
+	lostTimeout = 3 * time.Second
+	// cautionDuration is how long a false conflict keeps plan.Planner.IsCautious set.
+	cautionDuration = 5 * time.Minute
+)
+
+// applier holds what outlasts a session.
+type applier struct {
+	config       *config.Config
+	subscription *config.Subscription
+	logger       *slog.Logger
+	progress     *progress
+
+	epoch         store.Epoch
+	relayIndex    int
+	exactUntil    pg.LSN // entries that end at or below it are replayed exactly
+	cautiousUntil time.Time
+}
+
+// Run applies the named subscription until ctx ends, its slot is lost (ErrLost), or another applier
+// takes over (ErrSuperseded).
+func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer) error {
+	subscription, err := cfg.GetSubscription(name)
+	if err != nil {
+		return err
+	}
+	a := &applier{
+		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name),
+		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
+	}
+	if err := registerMetrics(registry, a.progress); err != nil {
+		return err
+	}
+	if err := a.connectRelay(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go a.progress.sendReports(ctx)
+	return a.runSessions(ctx)
+}
+
+func (a *applier) runSessions(ctx context.Context) error {
+	var lostSince time.Time
+	for {
+		start := time.Now()
+		err := a.runSession(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if errors.Is(err, ErrSuperseded) {
+			return err
+		}
+		if replay, needsReplay := errors.AsType[*replayError](err); needsReplay {
+			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.endLSN, "cause", describeCause(replay.cause))
+			a.progress.replayCount.Add(1)
+			a.exactUntil, a.cautiousUntil = max(a.exactUntil, replay.endLSN), time.Now().Add(cautionDuration)
+			continue
+		}
+		if errors.Is(err, errRestart) {
+			continue
+		}
+		state := classify(err)
+		message, isNew := a.progress.setError(state, err)
+		if isNew {
+			a.logger.Error("the subscription stopped", "state", state, "error", message)
+		}
+		if state != protocol.StateLost {
+			lostSince = time.Time{}
+		} else if lostSince.IsZero() {
+			lostSince = time.Now()
+		} else if time.Since(lostSince) > lostTimeout {
+			return fmt.Errorf("%w: %s", ErrLost, message)
+		}
+		if !sleep(ctx, a.getRetryDelay(state, time.Since(start))) {
+			return nil
+		}
+	}
+}
+
+// getRetryDelay spends at most about half of the time on a transaction that keeps failing.
+func (a *applier) getRetryDelay(state protocol.State, sessionDuration time.Duration) time.Duration {
+	switch {
+	case state == protocol.StateDisconnected || state == protocol.StateLost:
+		return reconnectInterval
+	case a.progress.hasAdvanced():
+		return stopRetryInterval
+	default:
+		return min(max(stopRetryInterval, sessionDuration), time.Minute)
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (a *applier) connectRelay() error {
+	relay := &a.config.Relays[a.relayIndex%len(a.config.Relays)]
+	client, err := protocol.NewClient(a.config, relay, credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name})
+	if err == nil {
+		a.progress.setClient(client)
+	}
+	return err
+}
+
+// switchRelay moves to the next relay. It rereads the file, in which relays come and go.
+func (a *applier) switchRelay() {
+	if cfg, err := config.Load(a.config.Path); err == nil {
+		a.config = cfg
+	}
+	a.relayIndex++
+	if err := a.connectRelay(); err != nil {
+		a.logger.Error("cannot use the next relay", "error", err)
+	}
+}

@@ -1,0 +1,244 @@
+package apply
+
+import (
+	"time"
+
+	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+)
+
+const (
+	// maxBatchSize is the size at which a batch is submitted even though more input is ready.
+	maxBatchSize = 1 << 20
+	// minSubmitInterval is the least time between a batch and a next one that is not full. It bounds the
+	// subscriber's cost for each statement under load, and never delays the first change after a pause.
+	minSubmitInterval = 4 * time.Millisecond
+	// heartbeatSubmitInterval replaces it for a batch that only advances the position.
+	heartbeatSubmitInterval = 100 * time.Millisecond
+	// When maxJobCount jobs are unfinished, the reader waits until half of them are done. It then
+	// starts many PREPAREs at once, which share their flushes.
+	maxJobCount = 128
+	// maxQueuedSize bounds the total size of the unfinished jobs; a single job may exceed it.
+	maxQueuedSize = 32 << 20
+	// minRecordsPerCompaction exceeds maxJobCount, so that no job awaits a record that is deleted.
+	minRecordsPerCompaction = 8 * maxJobCount
+)
+
+// batcher is the part of a session that merges entries into jobs.
+type batcher struct {
+	planner     plan.Planner
+	open        *job // collects the entries after the last submitted job
+	isBatchOpen bool // open has something to commit
+	// needsCompleteRecord reports a change of state that only a complete record can express.
+	needsCompleteRecord bool
+	resumeLSN           pg.LSN // see progressUpdate
+	lastSubmitTime      time.Time
+
+	jobs       []*job // submitted, in order; a prefix may be done
+	queuedSize int
+	// verdicts holds the verdict of each unfinished job, by sequence number modulo its length.
+	verdicts             [2 * maxJobCount]*store.Verdict
+	unstarted, unretired chan *job
+
+	// current and previous describe the records since the last complete one and since the one before.
+	current, previous cleanup
+}
+
+// cleanup is a range of records that a complete record has made obsolete.
+type cleanup struct {
+	firstSequence, endSequence int64
+	prepareLSNs                []int64 // of the transactions that were committed in the range
+}
+
+func (s *session) startBatcher() {
+	s.unstarted, s.unretired = make(chan *job, maxJobCount+1), make(chan *job, maxJobCount+1)
+	s.current.firstSequence = s.state.Sequence
+	s.passed.Store(uint64(plan.GetVerdictPoint(s.state.Sequence)))
+	s.openJob(0)
+	s.startTask(s.startJobs)
+	s.startTask(s.retireJobs)
+}
+
+func (s *session) openJob(capacity int) {
+	sequence := s.state.Sequence + 1
+	s.open = &job{sequence: sequence, batch: plan.NewBatch(sequence, false, capacity)}
+	s.isBatchOpen = false
+}
+
+// planEntry adds the current entry, whose rows are staged.
+func (s *session) planEntry() error {
+	switch s.header.Kind {
+	case entry.Commit:
+		if err := planChanges(&s.planner, s.open.batch, s.staged); err != nil {
+			// The batch holds a part of the transaction, so it must not be submitted.
+			s.cancel(err)
+			return err
+		}
+		s.open.size += s.stagedSize
+		s.open.transactionCount++
+	case entry.Prepare:
+		if err := s.planPrepare(); err != nil {
+			return err
+		}
+	case entry.CommitPrepared, entry.RollbackPrepared:
+		if _, isTracked := s.state.Prepared[s.header.PrepareLSN]; isTracked {
+			return s.planVerdict()
+		}
+	case entry.Heartbeat:
+		s.setResumeLSN()
+		if s.state.Generation == 0 {
+			return nil
+		}
+	default:
+		return newSequenceError("an entry of kind %q", s.header.Kind)
+	}
+	s.advance()
+	if s.open.size >= maxBatchSize {
+		return s.submit(nil)
+	}
+	return nil
+}
+
+func planChanges(planner *plan.Planner, batch *plan.Batch, changes []change) error {
+	for index := range changes {
+		if err := planner.Add(batch, changes[index].table, changes[index].Operation); err != nil {
+			return err
+		}
+	}
+	planner.FinishTransaction(batch)
+	return nil
+}
+
+// setResumeLSN takes the oldest unresolved PREPARE from a Heartbeat or Copy entry.
+func (s *session) setResumeLSN() {
+	if s.resumeLSN = s.header.PrepareLSN; s.resumeLSN == 0 {
+		s.resumeLSN = s.header.EndLSN
+	}
+}
+
+// advance moves the position past the current entry, unless that is an owed PREPARE.
+func (s *session) advance() {
+	if s.header.EndLSN > s.state.Position.LSN {
+		s.state.Position, s.open.time, s.isBatchOpen = s.getEndPosition(), s.header.Time, true
+	}
+}
+
+func (s *session) planVerdict() error {
+	header := s.header
+	point := plan.GetVerdictPoint(s.open.sequence)
+	s.planner.AddVerdict(s.pending[header.PrepareLSN], point)
+	delete(s.pending, header.PrepareLSN)
+	s.open.gid, s.open.time = s.state.Prepared[header.PrepareLSN].GID, header.Time
+	if header.Kind == entry.CommitPrepared {
+		s.open.transactionCount++
+	}
+	if s.isExact() {
+		s.open.exactHeader = &header
+	}
+	return s.submit(&store.Verdict{PrepareLSN: header.PrepareLSN, IsCommit: header.Kind == entry.CommitPrepared, Position: s.getEndPosition()})
+}
+
+// getSubmitDelay returns how long the open batch should collect further entries.
+func (s *session) getSubmitDelay() time.Duration {
+	interval := minSubmitInterval
+	if s.open.size == 0 && len(s.open.prepared) == 0 {
+		interval = heartbeatSubmitInterval
+	}
+	delay := interval - time.Since(s.lastSubmitTime)
+	if delay <= 0 && (len(s.unstarted) > 0 || s.jobWriters.isExhausted()) {
+		return time.Millisecond
+	}
+	return delay
+}
+
+// closeJob gives the open job its record, and opens the next.
+func (s *session) closeJob(verdict *store.Verdict) *job {
+	closed := s.open
+	s.state.Sequence = closed.sequence
+	closed.resumeLSN = s.resumeLSN
+	closed.record = &store.Record{Position: s.state.Position, Prepared: closed.prepared}
+	isCompactionDue := closed.sequence-s.current.firstSequence >= int64(max(minRecordsPerCompaction, len(s.state.Prepared)))
+	if isCompactionDue || s.needsCompleteRecord {
+		closed.record, s.needsCompleteRecord = s.state.ToRecord(), false
+	}
+	if isCompactionDue {
+		closed.cleanup, s.previous = s.previous, s.current
+		s.previous.endSequence, s.current = closed.sequence, cleanup{firstSequence: closed.sequence}
+	}
+	if closed.record.Verdict = verdict; verdict != nil {
+		s.state.ApplyVerdict(verdict)
+		if verdict.IsCommit {
+			s.current.prepareLSNs = append(s.current.prepareLSNs, int64(verdict.PrepareLSN))
+		}
+	}
+	s.openJob(closed.batch.GetOperationCount() * 9 / 8)
+	return closed
+}
+
+// submit starts the open job, followed by verdict unless that is nil.
+func (s *session) submit(verdict *store.Verdict) error {
+	submitted := s.closeJob(verdict)
+	submitted.isArmed, submitted.isFinished, submitted.isRetired = make(chan struct{}), make(chan struct{}), make(chan struct{})
+	if len(s.jobs) > 0 {
+		submitted.isPreviousArmed = s.jobs[len(s.jobs)-1].isArmed
+	}
+	s.verdicts[submitted.sequence%int64(len(s.verdicts))] = verdict
+	s.jobs, s.queuedSize, s.lastSubmitTime = append(s.jobs, submitted), s.queuedSize+submitted.size, time.Now()
+	if verdict != nil {
+		s.queuedVerdictCount++
+	}
+	s.awaitCount.Add(1)
+	s.unstarted <- submitted
+	s.unretired <- submitted
+
+	s.removeRetiredJobs()
+	if len(s.jobs) >= maxJobCount {
+		if err := s.waitForJobs(maxJobCount / 2); err != nil {
+			return err
+		}
+	}
+	for s.queuedSize > maxQueuedSize {
+		if err := s.waitForJobs(1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForJobs waits until the oldest count jobs are done.
+func (s *session) waitForJobs(count int) error {
+	if err := s.wait(s.jobs[count-1].isRetired); err != nil {
+		return err
+	}
+	s.removeRetiredJobs()
+	return nil
+}
+
+func (s *session) removeRetiredJobs() {
+	passed := s.getPassed()
+	for len(s.jobs) > 0 && s.jobs[0].sequence <= passed.GetSequence() {
+		s.queuedSize -= s.jobs[0].size
+		if s.jobs[0].record.Verdict != nil {
+			s.queuedVerdictCount--
+		}
+		s.jobs[0], s.jobs = nil, s.jobs[1:]
+	}
+	s.planner.Forget(passed)
+}
+
+func (s *session) getPassed() plan.Point { return plan.Point(s.passed.Load()) }
+
+// drain returns when all entries before the current one are applied.
+func (s *session) drain() error {
+	if s.isBatchOpen && s.ctx.Err() == nil {
+		if err := s.submit(nil); err != nil {
+			return err
+		}
+	}
+	if len(s.jobs) == 0 {
+		return nil
+	}
+	return s.waitForJobs(len(s.jobs))
+}

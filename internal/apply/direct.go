@@ -1,0 +1,358 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+const (
+	// allPassed is a point after all others.
+	allPassed = ^plan.Point(0)
+	// maxPartSize is the size of the parts in which a directly applied entry is sent.
+	maxPartSize = 2 << 20
+)
+
+// directWriter applies one entry of any size while no job runs. It sends the entry in parts, and
+// plans one part while the server executes the previous one.
+type directWriter struct {
+	*session
+	writer      *target.Writer // nil if the entry's changes are not to be written
+	isExactMode bool
+	copyStart   *entry.CopyStart
+
+	partPlanner  plan.Planner
+	part         *plan.Batch
+	partSequence int64
+	partSize     int
+	isPartSent   bool
+	// queued and sent describe the statements of the last two parts, by their index in the sequence.
+	queued, sent map[int]plan.Statement
+}
+
+// applyDirectly applies the current entry alone. It continues after the staged rows with next,
+// unless that is nil.
+func (s *session) applyDirectly(next entry.Message) error {
+	if err := s.drain(); err != nil {
+		return err
+	}
+	d := &directWriter{session: s, isExactMode: s.isExact(), queued: map[int]plan.Statement{}}
+	err := d.applyEntry(next)
+	if err == nil {
+		return nil
+	}
+	// The session's state may now describe a part of the entry, so no further job is submitted.
+	s.isBatchOpen = false
+	if s.ctx.Err() != nil || s.streamFailed || !isRejection(err) {
+		return err
+	}
+	_, isServerError := errors.AsType[*pipeline.StatementError](err)
+	if isServerError && !d.isExactMode && s.header.Kind != entry.Copy {
+		return &replayError{endLSN: s.header.EndLSN, cause: err}
+	}
+	stop := newStopError(&s.header, d.describeStatement(err), err)
+	if getSQLState(err) == sqlStateLockNotAvailable {
+		stop.text += s.describeLockHolders()
+	}
+	return stop
+}
+
+func (d *directWriter) applyEntry(next entry.Message) (err error) {
+	header := &d.header
+	isSkipped := header.LSN == d.skipLSN && header.Kind != entry.Copy
+	isVerdict := header.Kind == entry.CommitPrepared || header.Kind == entry.RollbackPrepared
+	_, isPrepared := d.untracked[header.LSN]
+	if !isSkipped && !isVerdict && (!isPrepared || header.Kind != entry.Prepare) {
+		if d.writer, err = d.jobWriters.acquire(d.ctx); err != nil {
+			return err
+		}
+		d.writer.Conn.Begin()
+		d.openPart()
+		for _, staged := range d.staged {
+			if err = d.partPlanner.Add(d.part, staged.table, staged.Operation); err != nil {
+				return err
+			}
+		}
+		d.partSize = d.stagedSize
+	}
+	for ; next == nil || next.GetKind() != entry.MessageEnd; next, err = d.readMessage() {
+		if err == nil && next != nil {
+			err = d.applyMessage(next, isSkipped)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isSkipped {
+		d.logger.Warn("skipped a transaction on request", "lsn", header.LSN, "xid", header.XID)
+		if _, isTracked := d.state.Prepared[header.PrepareLSN]; isVerdict && isTracked {
+			return d.skipVerdict()
+		}
+	}
+	return d.finishEntry(isSkipped, isVerdict)
+}
+
+func (d *directWriter) applyMessage(message entry.Message, isSkipped bool) error {
+	switch kind := message.GetKind(); {
+	case kind == entry.MessageCopyRequired:
+		required, err := entry.ParseCopyRequired(message)
+		d.logger.Info("a table must be copied", "table", toUTF8(d.info.Encoding, required.Table.String()), "reason", toUTF8(d.info.Encoding, required.Reason))
+		d.state.AddCopyTable(required.Table)
+		d.needsCompleteRecord = true
+		return err
+	case kind == entry.MessageFailure && !isSkipped:
+		failure, err := entry.ParseFailure(message)
+		if err != nil {
+			return err
+		}
+		return newBlockedError("%s", failure.Text)
+	case d.writer == nil:
+		return nil
+	case kind == entry.MessageInsert || kind == entry.MessageUpdate || kind == entry.MessageDelete:
+		return d.applyRow(message)
+	case kind == entry.MessageTruncate:
+		return d.applyTruncate(message)
+	case kind == entry.MessageFill:
+		return d.applyFill(message)
+	case kind == entry.MessageCopyStart && d.header.Kind == entry.Copy:
+		return d.startCopy(message)
+	default:
+		return newSequenceError("a message of kind %q in entry %s", kind, d.header.LSN)
+	}
+}
+
+func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
+	if table := d.loaded[id]; table != nil {
+		return table, nil
+	}
+	if err := d.sendPart(); err != nil {
+		return nil, err
+	}
+	table, isFirstUse, err := d.activateTable(id)
+	// A copy records its tables in its own transaction, once it has seen that it may write them.
+	if isFirstUse && d.header.Kind != entry.Copy {
+		err = d.withTimeout(func(ctx context.Context) error { return d.store.AddTable(ctx, table.Source.Name) })
+	}
+	return table, err
+}
+
+func (d *directWriter) applyRow(message entry.Message) error {
+	row, err := entry.ParseRow(message)
+	if err != nil {
+		return err
+	}
+	table, err := d.getTable(row.Table)
+	if err != nil {
+		return err
+	}
+	if err = d.partPlanner.Add(d.part, table, newOperation(message, row)); err != nil {
+		return err
+	}
+	if d.partSize += getChangeSize(message); d.partSize >= maxPartSize {
+		return d.sendPart()
+	}
+	return nil
+}
+
+func (d *directWriter) applyTruncate(message entry.Message) error {
+	truncate, err := entry.ParseTruncate(message)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, id := range truncate.Tables {
+		table, err := d.getTable(id)
+		if err != nil {
+			return err
+		}
+		names = append(names, table.GetSQLName())
+	}
+	sql := "TRUNCATE " + strings.Join(slices.Compact(names), ", ")
+	if truncate.RestartIdentity {
+		sql += " RESTART IDENTITY"
+	}
+	if err = d.sendPart(); err == nil {
+		d.writer.Conn.Queue(sql)
+	}
+	return err
+}
+
+func (d *directWriter) applyFill(message entry.Message) error {
+	fill, err := entry.ParseFill(message)
+	if err != nil {
+		return err
+	}
+	table, err := d.getTable(fill.Table)
+	if err != nil {
+		return err
+	}
+	if int(fill.ColumnIndex) >= len(table.Columns) {
+		return newSequenceError("a value for column %d of table %s", fill.ColumnIndex, table.Source.Name)
+	}
+	if err = d.sendPart(); err != nil {
+		return err
+	}
+	return d.writer.WriteFill(table, int(fill.ColumnIndex), fill.Value)
+}
+
+func (d *directWriter) openPart() {
+	d.partPlanner.Forget(allPassed)
+	d.partSequence++
+	capacity := 0
+	if d.part != nil {
+		capacity = d.part.GetOperationCount()
+	}
+	d.part, d.partSize = plan.NewBatch(d.partSequence, d.isExactMode, capacity), 0
+}
+
+// queuePart queues the planned rows.
+func (d *directWriter) queuePart() error {
+	if d.header.Kind == entry.Copy {
+		d.progress.copiedRowCount.Add(int64(d.part.GetOperationCount()))
+	}
+	for _, statement := range d.part.GetStatements(allPassed) {
+		d.queued[d.writer.Conn.GetStatementCount()] = statement
+		if err := d.writer.Write(statement.Table, statement.Operations, statement.IsExact); err != nil {
+			return err
+		}
+	}
+	d.openPart()
+	return nil
+}
+
+func (d *directWriter) sendPart() error {
+	if d.part.GetOperationCount() == 0 {
+		return nil
+	}
+	if err := d.queuePart(); err != nil {
+		return err
+	}
+	d.writer.Conn.QueueMark()
+	err := d.awaitServer(d.writer.Conn.Send)
+	if err == nil {
+		d.isPartSent, d.sent, d.queued = true, d.queued, map[int]plan.Statement{}
+	}
+	return err
+}
+
+// awaitServer calls send, then waits for the previous part.
+func (d *directWriter) awaitServer(send func() error) error {
+	d.awaitCount.Add(1)
+	defer d.awaitCount.Add(-1)
+	defer d.answerCount.Add(1)
+	if err := send(); err != nil || !d.isPartSent {
+		return err
+	}
+	d.isPartSent = false
+	return d.writer.Conn.Await()
+}
+
+// finishWrites sends the end of the transaction, which queueEnd queues, and waits for it.
+func (d *directWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
+	d.partPlanner.FinishTransaction(d.part)
+	if err := d.queuePart(); err != nil {
+		return err
+	}
+	conn := d.writer.Conn
+	queueEnd(conn)
+	if err := d.awaitServer(conn.SendSync); err != nil {
+		return err
+	}
+	if err := d.awaitServer(conn.Await); err != nil {
+		return err
+	}
+	d.jobWriters.release(d.writer)
+	return nil
+}
+
+func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
+	header := &d.header
+	switch {
+	case isVerdict:
+		if err := d.planEntry(); err != nil {
+			return err
+		}
+		return d.drain()
+	case isSkipped:
+		d.state.OwedPrepares = slices.DeleteFunc(slices.Clone(d.state.OwedPrepares), func(lsn pg.LSN) bool { return lsn == header.LSN })
+		d.needsCompleteRecord, d.isBatchOpen = true, true
+		d.advance()
+		return d.drain()
+	case header.Kind == entry.Prepare:
+		if !d.adopt() {
+			if err := d.finishWrites(func(conn *pipeline.Conn) { d.store.ID.QueuePrepare(conn, header.LSN, header.GID) }); err != nil {
+				return err
+			}
+		}
+		d.trackPrepared()
+		d.advance()
+		return nil
+	case header.Kind == entry.Copy:
+		if err := d.finishCopy(); err != nil {
+			return err
+		}
+	default:
+		d.open.transactionCount++
+	}
+	d.advance()
+	committed := d.closeJob(nil)
+	err := d.finishWrites(func(conn *pipeline.Conn) {
+		d.store.ID.QueueRecord(conn, committed.sequence, committed.record)
+		conn.Queue("COMMIT")
+	})
+	if err == nil {
+		d.retire(committed)
+	}
+	return err
+}
+
+// skipVerdict stops tracking a transaction that was ended by hand. One that is still prepared, as
+// when the entry was stopped for its schema change, gets its verdict.
+func (d *directWriter) skipVerdict() error {
+	err := d.withTimeout(func(ctx context.Context) error {
+		prepared, err := d.store.ListPrepared(ctx)
+		if _, isPrepared := prepared[d.header.PrepareLSN]; err == nil && !isPrepared {
+			delete(d.state.Prepared, d.header.PrepareLSN)
+			d.needsCompleteRecord = true
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return d.finishEntry(true, true)
+}
+
+var operationNames = map[target.OperationKind]string{
+	target.Insert: "INSERT", target.Update: "UPDATE", target.Delete: "DELETE", target.VerifyUnique: "uniqueness check",
+}
+
+// describeStatement names the change that caused err, if it is known.
+func (d *directWriter) describeStatement(err error) string {
+	statementError, isServerError := errors.AsType[*pipeline.StatementError](err)
+	if !isServerError {
+		return ""
+	}
+	statement, isKnown := d.sent[statementError.Index]
+	if !isKnown {
+		statement, isKnown = d.queued[statementError.Index]
+	}
+	switch {
+	case !isKnown:
+		return ""
+	case statement.IsExact:
+		operation := &statement.Operations[0]
+		return fmt.Sprintf("%s on table %s, key %s: ", operationNames[operation.Kind], statement.Table.Source.Name, statement.Table.DescribeKey(operation))
+	default:
+		return fmt.Sprintf("table %s: ", statement.Table.Source.Name)
+	}
+}

@@ -1,0 +1,125 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
+)
+
+var (
+	// ErrLost reports that the subscription's slot is lost or dropped, and only resync continues it.
+	ErrLost = errors.New("the slot is lost")
+	// ErrSuperseded reports that another applier has started for the subscription.
+	ErrSuperseded = store.ErrSuperseded
+
+	// errRestart ends a session that a new one can replace at once.
+	errRestart = errors.New("the session must restart")
+)
+
+const (
+	sqlStateTooManyConnections    = "53300"
+	sqlStateInsufficientPrivilege = "42501"
+	sqlStateLockNotAvailable      = "55P03"
+)
+
+// stopError stops the subscription until its cause is removed.
+type stopError struct {
+	state protocol.State
+	lsn   pg.LSN // of the transaction that cannot be applied, or 0
+	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
+	isAtEntry bool
+	text      string // in the publisher's encoding
+}
+
+func (e *stopError) Error() string { return e.text }
+
+func newBlockedError(format string, arguments ...any) *stopError {
+	return &stopError{state: protocol.StateBlocked, text: fmt.Sprintf(format, arguments...)}
+}
+
+// replayError reports a failure of merged or reordered changes. It is a conflict only if it recurs
+// when the entries up to endLSN are replayed exactly.
+type replayError struct {
+	endLSN pg.LSN
+	cause  error
+}
+
+func (e *replayError) Error() string { return e.cause.Error() }
+
+func getSQLState(err error) string {
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		return serverError.Code
+	}
+	return ""
+}
+
+// classify returns the state in which err leaves a subscription.
+func classify(err error) protocol.State {
+	if stop, isStop := errors.AsType[*stopError](err); isStop {
+		return stop.state
+	}
+	if _, isSchemaError := errors.AsType[*target.SchemaError](err); isSchemaError {
+		return protocol.StateBlocked
+	}
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+		switch refusal.Code {
+		case protocol.CodeLost:
+			return protocol.StateLost
+		case protocol.CodeBlocked, protocol.CodeForbidden:
+			return protocol.StateBlocked
+		}
+	}
+	sqlState := getSQLState(err)
+	if len(sqlState) < 2 {
+		return protocol.StateDisconnected
+	}
+	switch sqlState[:2] {
+	case "08", "57": // connection exception, operator intervention
+		return protocol.StateDisconnected
+	case "21", "22", "23", "27", "44", "P0": // cardinality, data, constraint, trigger, check option, RAISE
+		return protocol.StateConflict
+	default:
+		return protocol.StateBlocked
+	}
+}
+
+// isRejection reports whether err is the subscriber's answer to a change, not a loss of connection.
+func isRejection(err error) bool {
+	state := classify(err)
+	return state == protocol.StateConflict || state == protocol.StateBlocked
+}
+
+// describeCause returns the text of an error, with a server's detail and hint.
+func describeCause(err error) string {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	if !isServerError {
+		return err.Error()
+	}
+	parts := []string{serverError.Message + " (SQLSTATE " + serverError.Code + ")"}
+	for _, part := range []string{serverError.Detail, serverError.Hint} {
+		if part != "" {
+			parts = append(parts, part)
+		}
+	}
+	return strings.Join(parts, ": ")
+}
+
+// newStopError describes the rejection of an entry. subject names the change, if it is known.
+func newStopError(header *entry.Header, subject string, cause error) *stopError {
+	if header.Kind == entry.Copy {
+		return &stopError{state: protocol.StateBlocked, isAtEntry: true, text: "copy: " + subject + describeCause(cause)}
+	}
+	text := fmt.Sprintf("transaction %d at LSN %s", header.XID, header.LSN)
+	if header.Kind != entry.Commit {
+		text += fmt.Sprintf(" with GID %q", header.GID)
+	}
+	return &stopError{state: classify(cause), lsn: header.LSN, isAtEntry: true, text: text + ": " + subject + describeCause(cause)}
+}

@@ -1,0 +1,47 @@
+package apply
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pgfanout/internal/protocol"
+)
+
+var allStates = []protocol.State{
+	protocol.StateCopying, protocol.StateStreaming, protocol.StateDisconnected, protocol.StateConflict, protocol.StateBlocked, protocol.StateLost,
+}
+
+// registerMetrics registers metrics that are computed from the progress at each scrape.
+func registerMetrics(registry prometheus.Registerer, p *progress) error {
+	labels := prometheus.Labels{"subscription": p.subscription}
+	return registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		report := p.getReport()
+		send := func(name, help string, valueType prometheus.ValueType, value float64) {
+			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("pgfanout_apply_"+name, help, nil, labels), valueType, value)
+		}
+		stateDescription := prometheus.NewDesc("pgfanout_apply_state", "1 for the subscription's current state.", []string{"state"}, labels)
+		for _, state := range allStates {
+			value := 0.0
+			if state == report.State {
+				value = 1
+			}
+			metrics <- prometheus.MustNewConstMetric(stateDescription, prometheus.GaugeValue, value, string(state))
+		}
+		var lag, preparedAge float64
+		if !report.AppliedTime.IsZero() {
+			lag = time.Since(report.AppliedTime).Seconds()
+		}
+		if len(report.OldestPrepared) > 0 {
+			preparedAge = time.Since(report.OldestPrepared[0].PreparedAt).Seconds()
+		}
+		send("applied_lsn", "Position that is visible on the subscriber.", prometheus.GaugeValue, float64(report.AppliedLSN))
+		send("confirmed_lsn", "Position that is durable on the subscriber.", prometheus.GaugeValue, float64(report.ConfirmedLSN))
+		send("last_entry_age_seconds", "Age of the last applied transaction or heartbeat.", prometheus.GaugeValue, lag)
+		send("transactions_total", "Transactions applied.", prometheus.CounterValue, float64(report.TransactionCount))
+		send("replays_total", "Batches that failed and were replayed one transaction at a time.", prometheus.CounterValue, float64(p.replayCount.Load()))
+		send("prepared_transactions", "Prepared transactions that await their verdict.", prometheus.GaugeValue, float64(report.PreparedCount))
+		send("oldest_prepared_age_seconds", "Age of the oldest prepared transaction, or 0.", prometheus.GaugeValue, preparedAge)
+		send("copied_rows", "Rows written by the running copy.", prometheus.GaugeValue, float64(report.CopiedRowCount))
+	}))
+}

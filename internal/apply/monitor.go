@@ -1,0 +1,124 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/store"
+)
+
+const (
+	confirmInterval    = 200 * time.Millisecond
+	tableCheckInterval = time.Second
+	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
+	stallTimeout = 10 * time.Second
+)
+
+// monitor does the session's periodic work on a connection of its own.
+func (s *session) monitor() error {
+	conn, err := s.join("")
+	if err != nil {
+		return err
+	}
+	defer closeConn(conn)
+	ticker := time.NewTicker(confirmInterval)
+	defer ticker.Stop()
+	m := monitor{session: s, conn: conn}
+	for err == nil {
+		select {
+		case <-ticker.C:
+			err = m.runQueries(m.checkAll)
+		case obsolete := <-s.cleanups:
+			err = m.runQueries(func(ctx context.Context) error {
+				return store.DeleteObsolete(ctx, conn, s.store.ID, obsolete.firstSequence, obsolete.endSequence, obsolete.prepareLSNs)
+			})
+		case <-s.ctx.Done():
+			return nil
+		}
+	}
+	return err
+}
+
+type monitor struct {
+	*session
+	conn            *pgx.Conn
+	nextTableCheck  time.Time
+	lastAnswerCount int64
+	idleCheckCount  int
+}
+
+func (m *monitor) runQueries(run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(m.ctx, controlTimeout)
+	defer cancel()
+	return run(ctx)
+}
+
+func (m *monitor) checkAll(ctx context.Context) error {
+	if mark, isConfirmed := m.progress.getApplied(); !isConfirmed {
+		if err := store.Flush(ctx, m.conn); err != nil {
+			return err
+		}
+		m.progress.confirm(mark)
+	}
+	if err := m.progress.takeLossReport(); err != nil {
+		return err
+	}
+	if start := time.Now(); start.After(m.nextTableCheck) {
+		hasChanged, err := m.hasTableChanged(ctx, m.conn)
+		if err != nil {
+			return err
+		}
+		// A copy would start over, so the restart waits for its end.
+		if hasChanged && !m.progress.isCopying() {
+			return errRestart
+		}
+		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
+	}
+	return m.checkStall(ctx)
+}
+
+// checkStall detects a connection that has gone silent, while allowing a statement any duration.
+func (m *monitor) checkStall(ctx context.Context) error {
+	if count := m.answerCount.Load(); count != m.lastAnswerCount || m.awaitCount.Load() == 0 {
+		m.lastAnswerCount, m.idleCheckCount = count, 0
+		return nil
+	}
+	var isWorking bool
+	err := m.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
+		AND wait_event_type IS DISTINCT FROM 'Client' AND wait_event IS DISTINCT FROM 'advisory')`, m.listWriterPIDs()).Scan(&isWorking)
+	if m.idleCheckCount++; isWorking {
+		m.idleCheckCount = 0
+	}
+	if err == nil && m.idleCheckCount > int(stallTimeout/confirmInterval) {
+		return fmt.Errorf("a connection to the subscriber has been silent for %s", stallTimeout)
+	}
+	return err
+}
+
+func (s *session) listWriterPIDs() (pids []int64) {
+	for pid := range s.writerPIDs.Range {
+		pids = append(pids, int64(pid.(uint32)))
+	}
+	return pids
+}
+
+// describeLockHolders lists other transactions that hold locks on the replicated tables.
+func (s *session) describeLockHolders() string {
+	var holders string
+	err := s.withTimeout(func(ctx context.Context) error {
+		return s.store.Conn.QueryRow(ctx, `SELECT string_agg(holder, ', ') FROM (
+			SELECT DISTINCT coalesce('process ' || pid, 'a prepared transaction') AS holder FROM pg_catalog.pg_locks
+			WHERE relation = ANY ($1::oid[]) AND (pid <> ALL ($2::int8[])) IS NOT FALSE
+			AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()) LIMIT 10) holders`,
+			slices.Collect(maps.Keys(s.active)), s.listWriterPIDs()).Scan(&holders)
+	})
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("; locks on the replicated tables are held or awaited by %s (see pg_locks and pg_prepared_xacts on the subscriber)", holders)
+}

@@ -1,0 +1,134 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/config"
+	"pgfanout/internal/datum"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/schema"
+)
+
+var errNotStarted = errors.New("the subscription has not finished its initial copy")
+
+// withStore runs an operator's command on the subscriber. It works whether or not an applier runs.
+func withStore(ctx context.Context, subscription *config.Subscription,
+	open func(context.Context, *pgx.Conn, string) (*store.Store, error), run func(*store.Store) error,
+) error {
+	conn, err := connect(ctx, subscription)
+	if err != nil {
+		return err
+	}
+	defer closeConn(conn)
+	subscriberStore, err := open(ctx, conn, subscription.Name)
+	if err != nil {
+		return err
+	}
+	if subscriberStore == nil {
+		return errNotStarted
+	}
+	return run(subscriberStore)
+}
+
+// Skip makes the applier skip the transaction at lsn, at which the subscription must be stopped.
+func Skip(ctx context.Context, subscription *config.Subscription, lsn pg.LSN) error {
+	return withStore(ctx, subscription, store.Find, func(s *store.Store) error { return s.Skip(ctx, lsn) })
+}
+
+// Reset makes the applier copy all tables again, replacing their rows. It rolls back the
+// subscription's prepared transactions and returns their GIDs.
+func Reset(ctx context.Context, subscription *config.Subscription) (rolledBackGIDs []string, err error) {
+	return clearStore(ctx, subscription, false)
+}
+
+// Drop is like Reset, but the applier then exits with ErrLost until the next Reset.
+func Drop(ctx context.Context, subscription *config.Subscription) (rolledBackGIDs []string, err error) {
+	return clearStore(ctx, subscription, true)
+}
+
+func clearStore(ctx context.Context, subscription *config.Subscription, isDropped bool) (gids []string, err error) {
+	err = withStore(ctx, subscription, store.Open, func(s *store.Store) (err error) {
+		if err = s.Fence(ctx, 0); err == nil {
+			gids, err = s.Clear(ctx, isDropped)
+		}
+		return err
+	})
+	slices.Sort(gids)
+	return gids, err
+}
+
+// RequestCopy makes the applier replace the rows of one table, whose name is in UTF-8.
+func RequestCopy(ctx context.Context, subscription *config.Subscription, name schema.TableName) error {
+	return withStore(ctx, subscription, store.Find, func(s *store.Store) error {
+		if err := s.AddTable(ctx, name); err != nil {
+			return err
+		}
+		if err := s.Fence(ctx, 0); err != nil {
+			return err
+		}
+		state, _, err := s.Recover(ctx)
+		if err != nil {
+			return err
+		}
+		if state.Generation == 0 {
+			return errNotStarted
+		}
+		for _, part := range []*string{&name.Namespace, &name.Name} {
+			converted, err := datum.FromUTF8(state.Encoding, *part)
+			if err != nil {
+				return err
+			}
+			*part = string(converted)
+		}
+		state.AddCopyTable(name)
+		return s.ReplaceState(ctx, state)
+	})
+}
+
+// Progress is a subscription's state as its subscriber stores it.
+type Progress struct {
+	Generation protocol.Generation // 0 before the initial copy
+	AppliedLSN pg.LSN
+	Prepared   []protocol.PreparedTransaction
+}
+
+// ReadProgress reads the subscription's state from its subscriber.
+func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Progress, error) {
+	progress := &Progress{}
+	err := withStore(ctx, subscription, store.Find, func(s *store.Store) error {
+		state, verdict, err := s.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		if verdict != nil {
+			prepared, err := s.ListPrepared(ctx)
+			if err != nil {
+				return err
+			}
+			if _, isPrepared := prepared[verdict.PrepareLSN]; !isPrepared {
+				state.ApplyVerdict(verdict)
+			}
+		}
+		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: listPrepared(state, math.MaxInt)}
+		return nil
+	})
+	if errors.Is(err, errNotStarted) {
+		err = nil
+	}
+	return progress, err
+}
+
+// CheckTable returns the reason why the subscriber cannot receive a table's rows, or nil. The
+// connection's client_encoding must be that of the table's names.
+func CheckTable(ctx context.Context, conn *pgx.Conn, table *schema.Table) error {
+	_, err := target.Load(ctx, conn, table)
+	return err
+}

@@ -1,0 +1,244 @@
+// Package pipeline sends sequences of statements to PostgreSQL without waiting for each result.
+//
+// A sequence has a single Sync, at its end, so the server skips everything after the first error.
+// That is what makes it safe to send COMMIT, and COMMIT PREPARED after it, before the preceding
+// statements have succeeded. pgconn's own pipeline is not used because it cannot carry COPY, copies
+// every parameter, and cannot read results while it writes.
+package pipeline
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"pgfanout/internal/pg"
+)
+
+const (
+	// maxStatementCount bounds the prepared statements of one connection.
+	maxStatementCount = 2000
+	// maxRetainedBufferSize bounds the send buffer that a connection keeps between sequences.
+	maxRetainedBufferSize = 4 << 20
+)
+
+// ErrConnection is wrapped by every error that is not a server's answer to a statement.
+var ErrConnection = errors.New("connection to the subscriber failed")
+
+// StatementError is a server's error, with the statement that caused it.
+type StatementError struct {
+	*pgconn.PgError
+	// Index counts the statements of the sequence that succeeded before the error.
+	Index int
+}
+
+func (e *StatementError) Unwrap() error { return e.PgError }
+
+// Conn is a connection that one goroutine uses at a time. After an error it can only be closed.
+type Conn struct {
+	// Buffer holds the unsent messages. Callers append parameters and COPY data to it.
+	Buffer []byte
+
+	socket         net.Conn
+	statementNames map[string]string // by SQL text
+	messageStart   int               // offset in Buffer of the message being built
+	statementCount int               // in the current sequence
+
+	// The receiving goroutine sends one acknowledgment for each mark and Sync. It sets err, then
+	// closes acknowledgments.
+	acknowledgments chan struct{}
+	err             error
+}
+
+// New takes over an idle connection. The socket is closed when ctx ends.
+func New(ctx context.Context, source *pgconn.PgConn) (*Conn, error) {
+	hijacked, err := source.Hijack()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
+	}
+	conn := &Conn{socket: hijacked.Conn, statementNames: map[string]string{}, acknowledgments: make(chan struct{}, 4)}
+	context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
+	go func() {
+		conn.err = conn.receive(pgproto3.NewFrontend(conn.socket, nil))
+		close(conn.acknowledgments)
+		_ = conn.socket.Close()
+	}()
+	return conn, nil
+}
+
+func (c *Conn) receive(frontend *pgproto3.Frontend) error {
+	completedCount := 0
+	for {
+		message, err := frontend.Receive()
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrConnection, err)
+		}
+		switch message := message.(type) {
+		case *pgproto3.CommandComplete:
+			completedCount++
+		case *pgproto3.CloseComplete:
+			c.acknowledgments <- struct{}{}
+		case *pgproto3.ReadyForQuery:
+			completedCount = 0
+			c.acknowledgments <- struct{}{}
+		case *pgproto3.ErrorResponse:
+			return &StatementError{PgError: pgconn.ErrorResponseToPgError(message), Index: completedCount}
+		}
+	}
+}
+
+// GetStatementCount returns the number of statements queued in the current sequence.
+func (c *Conn) GetStatementCount() int { return c.statementCount }
+
+func (c *Conn) startMessage(kind byte) {
+	c.messageStart = len(c.Buffer)
+	c.Buffer = append(c.Buffer, kind, 0, 0, 0, 0)
+}
+
+func (c *Conn) finishMessage() {
+	binary.BigEndian.PutUint32(c.Buffer[c.messageStart+1:], uint32(len(c.Buffer)-c.messageStart-1))
+}
+
+func (c *Conn) appendMessage(kind byte, body string) {
+	c.startMessage(kind)
+	c.Buffer = append(c.Buffer, body...)
+	c.finishMessage()
+}
+
+func (c *Conn) appendParse(name, sql string, parameterTypes []pg.OID) {
+	c.startMessage('P')
+	c.Buffer = append(c.Buffer, name+"\x00"+sql+"\x00"...)
+	c.Buffer = binary.BigEndian.AppendUint16(c.Buffer, uint16(len(parameterTypes)))
+	for _, oid := range parameterTypes {
+		c.Buffer = binary.BigEndian.AppendUint32(c.Buffer, uint32(oid))
+	}
+	c.finishMessage()
+}
+
+func (c *Conn) startBind(name string, parameterCount int) {
+	c.startMessage('B')
+	c.Buffer = append(append(c.Buffer, 0), name...)
+	c.Buffer = append(c.Buffer, 0, 0, 1, 0, 1) // one format code for all parameters: binary
+	c.Buffer = binary.BigEndian.AppendUint16(c.Buffer, uint16(parameterCount))
+}
+
+// StartStatement begins a statement, which is prepared at its first use. The caller then appends
+// parameterCount binary parameters, each with its length, and calls FinishStatement.
+// parameterTypes is needed only if sql does not use every parameter.
+func (c *Conn) StartStatement(sql string, parameterCount int, parameterTypes ...pg.OID) {
+	name, isPrepared := c.statementNames[sql]
+	if !isPrepared {
+		name = strconv.Itoa(len(c.statementNames))
+		c.statementNames[sql] = name
+		c.appendParse(name, sql, parameterTypes)
+	}
+	c.startBind(name, parameterCount)
+}
+
+// FinishStatement queues the execution of the statement that StartStatement began.
+func (c *Conn) FinishStatement() {
+	c.Buffer = append(c.Buffer, 0, 0)
+	c.finishMessage()
+	c.appendMessage('E', "\x00\x00\x00\x00\x00")
+	c.statementCount++
+}
+
+// AppendInt8 appends a bigint parameter.
+func (c *Conn) AppendInt8(value int64) {
+	c.Buffer = binary.BigEndian.AppendUint64(append(c.Buffer, 0, 0, 0, 8), uint64(value))
+}
+
+// Queue queues a statement whose parameters are all of type bigint.
+func (c *Conn) Queue(sql string, parameters ...int64) {
+	c.StartStatement(sql, len(parameters))
+	for _, parameter := range parameters {
+		c.AppendInt8(parameter)
+	}
+	c.FinishStatement()
+}
+
+// Begin queues the start of a transaction.
+func (c *Conn) Begin() {
+	if len(c.statementNames) > maxStatementCount {
+		c.ParseUnnamed("DEALLOCATE ALL")
+		c.QueueUnnamed()
+		clear(c.statementNames)
+	}
+	c.Queue("BEGIN")
+}
+
+// ParseUnnamed prepares a statement for one use by QueueUnnamed. Named statements may run between
+// the two.
+func (c *Conn) ParseUnnamed(sql string) { c.appendParse("", sql, nil) }
+
+// QueueUnnamed queues the statement of the last ParseUnnamed.
+func (c *Conn) QueueUnnamed() {
+	c.startBind("", 0)
+	c.FinishStatement()
+}
+
+// StartCopy begins a binary COPY FROM STDIN. The caller then appends rows and calls FinishCopy.
+func (c *Conn) StartCopy(sql string) {
+	c.Queue(sql)
+	c.startMessage('d')
+	c.Buffer = append(c.Buffer, "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"...)
+}
+
+// FinishCopy ends the COPY that StartCopy began.
+func (c *Conn) FinishCopy() {
+	c.Buffer = append(c.Buffer, 0xff, 0xff)
+	c.finishMessage()
+	c.appendMessage('c', "")
+}
+
+// QueueMark requests an acknowledgment that all preceding statements have succeeded. It closes a
+// portal that does not exist, which is the cheapest request that has a distinct answer.
+func (c *Conn) QueueMark() {
+	c.appendMessage('C', "Pmark\x00")
+	c.appendMessage('H', "")
+}
+
+// Send writes the queued messages.
+func (c *Conn) Send() error {
+	_, err := c.socket.Write(c.Buffer)
+	c.Buffer = c.Buffer[:0]
+	if cap(c.Buffer) > maxRetainedBufferSize {
+		c.Buffer = nil
+	}
+	if err == nil {
+		return nil
+	}
+	// The receiver's error takes precedence: it closes the socket after a statement fails.
+	for c.Await() == nil {
+		continue
+	}
+	return c.err
+}
+
+// Await waits for the acknowledgment of the oldest mark that has been sent and not awaited.
+func (c *Conn) Await() error {
+	if _, isOpen := <-c.acknowledgments; !isOpen {
+		return c.err
+	}
+	return nil
+}
+
+// SendSync ends the sequence and sends it. The next Await returns its result.
+func (c *Conn) SendSync() error {
+	c.appendMessage('S', "")
+	c.statementCount = 0
+	return c.Send()
+}
+
+// Finish ends the sequence, sends it and waits for its result. All marks must have been awaited.
+func (c *Conn) Finish() error {
+	if err := c.SendSync(); err != nil {
+		return err
+	}
+	return c.Await()
+}

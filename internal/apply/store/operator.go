@@ -1,0 +1,69 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// SetStop records the transaction at which the subscription is stopped, which Skip then accepts.
+// The cause must be ASCII or in the connection's encoding.
+func (s *Store) SetStop(ctx context.Context, lsn pg.LSN, cause string) error {
+	_, err := s.Conn.Exec(ctx, `UPDATE pgfanout.subscriptions SET stop_lsn = $2::text::pg_lsn, stop_error = $3
+		WHERE id = $1 AND (stop_lsn, stop_error) IS DISTINCT FROM ($2::text::pg_lsn, $3)`, s.ID, lsn.String(), cause)
+	return err
+}
+
+// Skip records that the applier must skip the transaction at lsn, at which it is stopped.
+func (s *Store) Skip(ctx context.Context, lsn pg.LSN) error {
+	state, _, err := s.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	var stopText string
+	err = s.Conn.QueryRow(ctx, "SELECT coalesce(stop_lsn, '0/0')::text FROM pgfanout.subscriptions WHERE id = $1", s.ID).Scan(&stopText)
+	if err != nil {
+		return err
+	}
+	stop, err := pg.ParseLSN(stopText)
+	switch {
+	case err != nil:
+		return err
+	case stop == 0 || stop < state.Position.LSN && (len(state.OwedPrepares) == 0 || stop < state.OwedPrepares[0]):
+		return errors.New("the subscription is not stopped at a transaction, so there is nothing to skip")
+	case stop != lsn:
+		return fmt.Errorf("the subscription is stopped at LSN %s, not %s; only that transaction can be skipped", stop, lsn)
+	}
+	_, err = s.Conn.Exec(ctx, `INSERT INTO pgfanout.skips (subscription_id, lsn, error)
+		SELECT id, $2::text::pg_lsn, stop_error FROM pgfanout.subscriptions WHERE id = $1 ON CONFLICT DO NOTHING`, s.ID, lsn.String())
+	return err
+}
+
+// ReadSkip returns the LSN of the transaction to skip, or 0.
+func (s *Store) ReadSkip(ctx context.Context) (pg.LSN, error) {
+	var text string
+	err := s.Conn.QueryRow(ctx, `SELECT coalesce(max(lsn), '0/0')::text FROM pgfanout.skips
+		JOIN pgfanout.subscriptions ON id = subscription_id AND lsn = stop_lsn WHERE id = $1`, s.ID).Scan(&text)
+	if err != nil {
+		return 0, err
+	}
+	return pg.ParseLSN(text)
+}
+
+// AddTable records a table as replicated, if it exists, so that a copy may replace its rows.
+func (s *Store) AddTable(ctx context.Context, name schema.TableName) error {
+	_, err := s.Conn.Exec(ctx, `INSERT INTO pgfanout.replicated_tables SELECT $1, table_oid FROM pg_catalog.to_regclass($2) table_oid
+		WHERE table_oid IS NOT NULL ON CONFLICT DO NOTHING`, s.ID, name.Quote())
+	return err
+}
+
+// ListTables returns the tables that the subscription has written.
+func (s *Store) ListTables(ctx context.Context) ([]pg.OID, error) {
+	rows, _ := s.Conn.Query(ctx, "SELECT table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = $1", s.ID)
+	return pgx.CollectRows(rows, pgx.RowTo[pg.OID])
+}

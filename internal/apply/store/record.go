@@ -1,0 +1,148 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/codec"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/schema"
+)
+
+// Prepared is a transaction that the subscriber has prepared.
+type Prepared struct {
+	LSN  pg.LSN // of the Prepare entry
+	GID  string
+	Time pg.Timestamp
+}
+
+// Verdict is the COMMIT PREPARED or ROLLBACK PREPARED that directly follows a commit.
+type Verdict struct {
+	PrepareLSN pg.LSN
+	IsCommit   bool
+	Position   pg.Position // after the verdict
+}
+
+// Settings is the part of a State that changes rarely.
+type Settings struct {
+	Generation protocol.Generation // 0 before the initial copy
+	Encoding   string              // of the publisher, and so of the GIDs and names here
+	IsTwoPhase bool
+	// OwedPrepares lists Prepare entries below the position that the subscriber has yet to prepare.
+	OwedPrepares []pg.LSN
+	CopyTables   []schema.TableName // omitted from the stream until they are copied
+}
+
+// Record is one row of pgfanout.positions.
+type Record struct {
+	Position pg.Position
+	// Prepared lists the transactions prepared since the last record, or all if Settings is not nil.
+	Prepared []Prepared
+	Verdict  *Verdict
+	Settings *Settings // makes the record complete: it does not depend on earlier ones
+}
+
+// State is the result of applying records in sequence.
+type State struct {
+	Settings
+	Sequence int64 // of the last record
+	Position pg.Position
+	Prepared map[pg.LSN]Prepared // the transactions that await their verdict
+}
+
+// Apply advances the state by one record, without its verdict. The state does not modify the
+// record's slices.
+func (s *State) Apply(record *Record) {
+	if record.Settings != nil {
+		s.Settings, s.Prepared = *record.Settings, map[pg.LSN]Prepared{}
+	}
+	s.Position = record.Position
+	for _, prepared := range record.Prepared {
+		s.AddPrepared(prepared)
+	}
+}
+
+// AddPrepared tracks a prepared transaction, which is then no longer owed.
+func (s *State) AddPrepared(prepared Prepared) {
+	s.Prepared[prepared.LSN] = prepared
+	if index := slices.Index(s.OwedPrepares, prepared.LSN); index >= 0 {
+		s.OwedPrepares = slices.Concat(s.OwedPrepares[:index], s.OwedPrepares[index+1:])
+	}
+}
+
+// AddCopyTable records that a table must be copied.
+func (s *State) AddCopyTable(name schema.TableName) {
+	if !slices.Contains(s.CopyTables, name) {
+		s.CopyTables = append(slices.Clip(s.CopyTables), name)
+	}
+}
+
+// ApplyVerdict advances the state past a verdict.
+func (s *State) ApplyVerdict(verdict *Verdict) {
+	delete(s.Prepared, verdict.PrepareLSN)
+	s.Position = verdict.Position
+}
+
+// ListPrepared returns the tracked transactions in LSN order.
+func (s *State) ListPrepared() []Prepared {
+	return slices.SortedFunc(maps.Values(s.Prepared), func(left, right Prepared) int { return cmp.Compare(left.LSN, right.LSN) })
+}
+
+// ToRecord returns the complete record that produces the state.
+func (s *State) ToRecord() *Record {
+	settings := s.Settings
+	return &Record{Position: s.Position, Prepared: s.ListPrepared(), Settings: &settings}
+}
+
+// Clone returns a state that changes independently.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.Prepared = maps.Clone(s.Prepared)
+	return &clone
+}
+
+func appendPosition(dst []byte, position pg.Position) []byte {
+	return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, position.SystemID), position.Timeline), position.LSN)
+}
+
+func readPosition(r *codec.Reader) pg.Position {
+	return pg.Position{
+		SystemID: codec.ReadInteger[pg.SystemID](r), Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r),
+	}
+}
+
+func appendRecord(dst []byte, record *Record) []byte {
+	dst = codec.AppendList(appendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared Prepared) []byte {
+		return codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, prepared.LSN), prepared.GID), prepared.Time)
+	})
+	dst = codec.AppendBool(dst, record.Verdict != nil)
+	if verdict := record.Verdict; verdict != nil {
+		dst = appendPosition(codec.AppendBool(codec.AppendInteger(dst, verdict.PrepareLSN), verdict.IsCommit), verdict.Position)
+	}
+	dst = codec.AppendBool(dst, record.Settings != nil)
+	if settings := record.Settings; settings != nil {
+		dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, settings.Generation), settings.Encoding), settings.IsTwoPhase)
+		dst = codec.AppendList(dst, settings.OwedPrepares, codec.AppendInteger)
+		dst = codec.AppendList(dst, settings.CopyTables, schema.AppendTableName)
+	}
+	return dst
+}
+
+func parseRecord(src []byte) (*Record, error) {
+	r := codec.NewReader(src)
+	record := &Record{Position: readPosition(r), Prepared: codec.ReadList(r, func(r *codec.Reader) Prepared {
+		return Prepared{LSN: codec.ReadInteger[pg.LSN](r), GID: r.ReadString(), Time: codec.ReadInteger[pg.Timestamp](r)}
+	})}
+	if r.ReadBool() {
+		record.Verdict = &Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: readPosition(r)}
+	}
+	if r.ReadBool() {
+		record.Settings = &Settings{
+			Generation: codec.ReadInteger[protocol.Generation](r), Encoding: r.ReadString(), IsTwoPhase: r.ReadBool(),
+			OwedPrepares: codec.ReadList(r, codec.ReadInteger[pg.LSN]), CopyTables: codec.ReadList(r, schema.ReadTableName),
+		}
+	}
+	return record, r.Finish()
+}

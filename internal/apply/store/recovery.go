@@ -1,0 +1,167 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+)
+
+// ReadState returns the stored state, and the verdict that its last record announces, if any.
+func (s *Store) ReadState(ctx context.Context) (*State, *Verdict, error) {
+	state := &State{Prepared: map[pg.LSN]Prepared{}}
+	var verdict *Verdict
+	var encoded []byte
+	rows, _ := s.Conn.Query(ctx, "SELECT sequence, record FROM pgfanout.positions WHERE subscription_id = $1 ORDER BY sequence", s.ID)
+	_, err := pgx.ForEachRow(rows, []any{&state.Sequence, &encoded}, func() error {
+		record, err := parseRecord(encoded)
+		if err != nil {
+			return fmt.Errorf("read row %d of pgfanout.positions: %w", state.Sequence, err)
+		}
+		// A record commits only after the verdict of its predecessor.
+		if verdict != nil {
+			state.ApplyVerdict(verdict)
+		}
+		state.Apply(record)
+		verdict = record.Verdict
+		return nil
+	})
+	return state, verdict, err
+}
+
+// ListPrepared returns the GIDs of the subscription's prepared transactions, by prepare LSN.
+func (s *Store) ListPrepared(ctx context.Context) (map[pg.LSN]string, error) {
+	rows, _ := s.Conn.Query(ctx, `
+		WITH locks AS MATERIALIZED (SELECT * FROM pg_catalog.pg_locks WHERE pid IS NULL AND locktype IN ('advisory', 'transactionid'))
+		SELECT max(key) - $1, max(gid) FROM (
+			SELECT virtualtransaction, `+lockKeyExpression+` AS key, NULL AS gid FROM locks l
+			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` BETWEEN $1 AND $2
+			UNION ALL
+			SELECT virtualtransaction, NULL, gid FROM locks JOIN pg_catalog.pg_prepared_xacts ON transaction = transactionid
+		) parts GROUP BY virtualtransaction HAVING count(key) > 0 AND count(gid) > 0`,
+		s.ID.getLockKey(lockPrepare, 0), s.ID.getLockKey(lockPrepare, 1<<lockValueBits-1))
+	gids := map[pg.LSN]string{}
+	var value int64
+	var gid string
+	_, err := pgx.ForEachRow(rows, []any{&value, &gid}, func() error {
+		gids[pg.LSN(value)*lsnAlignment] = gid
+		return nil
+	})
+	return gids, err
+}
+
+// GetVerdictSQL returns the statement that ends a prepared transaction.
+func GetVerdictSQL(gid string, isCommit bool) string {
+	if isCommit {
+		return "COMMIT PREPARED " + pg.QuoteLiteral(gid)
+	}
+	return "ROLLBACK PREPARED " + pg.QuoteLiteral(gid)
+}
+
+// EndPrepared commits or rolls back a prepared transaction.
+func (s *Store) EndPrepared(ctx context.Context, gid string, isCommit bool) error {
+	return s.Conn.PgConn().Exec(ctx, GetVerdictSQL(gid, isCommit)).Close()
+}
+
+// Recover settles an announced verdict and returns the state, with the GIDs of the transactions
+// that are prepared but not tracked, because they ran ahead of the position. The store must be
+// fenced. Afterwards its connection uses the publisher's encoding.
+func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN]string, err error) {
+	state, verdict, err := s.ReadState(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err = SetEncoding(ctx, s.Conn, state.Encoding); err != nil {
+		return nil, nil, err
+	}
+	if untracked, err = s.ListPrepared(ctx); err != nil {
+		return nil, nil, err
+	}
+	if verdict != nil {
+		if err = s.settleVerdict(ctx, state, verdict, untracked); err != nil {
+			return nil, nil, err
+		}
+	}
+	for lsn := range state.Prepared {
+		delete(untracked, lsn)
+	}
+	if state.Generation != 0 {
+		err = s.ReplaceState(ctx, state)
+	}
+	return state, untracked, err
+}
+
+// settleVerdict leaves the state before the verdict if the transaction was ended by hand with the
+// other outcome. The verdict then arrives again, and is a conflict.
+func (s *Store) settleVerdict(ctx context.Context, state *State, verdict *Verdict, prepared map[pg.LSN]string) error {
+	if gid, isPrepared := prepared[verdict.PrepareLSN]; isPrepared {
+		if err := s.EndPrepared(ctx, gid, verdict.IsCommit); err != nil {
+			return err
+		}
+		delete(prepared, verdict.PrepareLSN)
+	}
+	var isCommitted bool
+	err := s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn = $2)",
+		s.ID, int64(verdict.PrepareLSN)).Scan(&isCommitted)
+	if err == nil && isCommitted == verdict.IsCommit {
+		state.ApplyVerdict(verdict)
+	}
+	return err
+}
+
+// ReplaceState durably replaces all records by one. The store must be fenced.
+func (s *Store) ReplaceState(ctx context.Context, state *State) error {
+	state.Sequence++
+	_, err := s.Conn.Exec(ctx, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
+		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1)
+		INSERT INTO pgfanout.positions VALUES ($1, $2, $3)`, s.ID, state.Sequence, appendRecord(nil, state.ToRecord()))
+	return err
+}
+
+// InsertRecord durably adds a record in a transaction of its own.
+func (s *Store) InsertRecord(ctx context.Context, sequence int64, record *Record) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.positions VALUES ($1, $2, $3)", s.ID, sequence, appendRecord(nil, record))
+	return err
+}
+
+// DeleteObsolete deletes the records from firstSequence up to but excluding the complete record
+// endSequence, and the markers of the given committed transactions. No batch may still await them.
+func DeleteObsolete(ctx context.Context, conn *pgx.Conn, id ID, firstSequence, endSequence int64, prepareLSNs []int64) error {
+	_, err := conn.Exec(ctx, `WITH markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn = ANY ($4))
+		DELETE FROM pgfanout.positions WHERE subscription_id = $1 AND sequence >= $2 AND sequence < $3`,
+		id, firstSequence, endSequence, prepareLSNs)
+	return err
+}
+
+// Flush returns when every transaction that committed before the call is durable. It writes a
+// message because a commit waits for the WAL only if its transaction wrote some.
+func Flush(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pg_catalog.pg_logical_emit_message(true, 'pgfanout', '')")
+	return err
+}
+
+// Clear rolls back the subscription's prepared transactions, whose GIDs it returns, and deletes its
+// position. The store must be fenced.
+func (s *Store) Clear(ctx context.Context, isDropped bool) (gids []string, err error) {
+	// The position goes first: without it, an applier rolls back whatever a crash here leaves prepared.
+	_, err = s.Conn.Exec(ctx, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
+		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1)
+		UPDATE pgfanout.subscriptions SET may_replace_rows = true, is_dropped = $2, stop_lsn = NULL, stop_error = NULL WHERE id = $1`,
+		s.ID, isDropped)
+	if err != nil {
+		return nil, err
+	}
+	prepared, err := s.ListPrepared(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, gid := range prepared {
+		if err := s.EndPrepared(ctx, gid, false); err != nil {
+			return gids, err
+		}
+		gids = append(gids, gid)
+	}
+	return gids, nil
+}

@@ -1,0 +1,66 @@
+CREATE SCHEMA IF NOT EXISTS pgfanout;
+
+CREATE TABLE pgfanout.subscriptions (
+    id               bigint PRIMARY KEY CHECK (id BETWEEN 1 AND 127),
+    name             text NOT NULL UNIQUE,
+    format_version   integer NOT NULL,
+    epoch            bigint NOT NULL DEFAULT 0,
+    may_replace_rows boolean NOT NULL DEFAULT false,
+    is_dropped       boolean NOT NULL DEFAULT false,
+    stop_lsn         pg_lsn,
+    stop_error       text
+);
+
+CREATE TABLE pgfanout.positions (
+    subscription_id bigint NOT NULL,
+    sequence        bigint NOT NULL,
+    record          bytea NOT NULL,
+    PRIMARY KEY (subscription_id, sequence)
+);
+
+CREATE TABLE pgfanout.markers (
+    subscription_id bigint NOT NULL,
+    prepare_lsn     bigint NOT NULL,
+    PRIMARY KEY (subscription_id, prepare_lsn)
+);
+
+CREATE TABLE pgfanout.skips (
+    subscription_id bigint NOT NULL,
+    lsn             pg_lsn NOT NULL,
+    error           text NOT NULL,
+    requested_at    timestamptz NOT NULL DEFAULT now(),
+    requested_by    text NOT NULL DEFAULT session_user,
+    PRIMARY KEY (subscription_id, lsn)
+);
+
+CREATE TABLE pgfanout.replicated_tables (
+    subscription_id bigint NOT NULL,
+    table_oid       regclass NOT NULL,
+    PRIMARY KEY (subscription_id, table_oid)
+);
+
+CREATE FUNCTION pgfanout.raise_conflict(cause text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE EXCEPTION USING ERRCODE = 'integrity_constraint_violation', MESSAGE = cause;
+END $$;
+
+-- A lock is also released when its holder fails, so each function checks the outcome after waiting.
+CREATE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint)
+RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+BEGIN
+    IF pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NULL THEN RETURN; END IF;
+    PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
+    IF NOT FOUND THEN
+        RAISE EXCEPTION 'batch % did not commit', expected_sequence;
+    END IF;
+END $$;
+
+CREATE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint)
+RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+BEGIN
+    IF pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NULL THEN RETURN; END IF;
+    PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
+    IF FOUND <> (expected_count = 1) THEN
+        RAISE EXCEPTION 'the transaction prepared at % ended with the wrong outcome', '0/0'::pg_lsn + lsn;
+    END IF;
+END $$;

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/pg"
+)
+
+// QueueRecord queues the insertion of a record, and takes the lock of its sequence number.
+func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
+	conn.StartStatement("INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $4::bytea WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL", 4)
+	conn.AppendInt8(int64(id))
+	conn.AppendInt8(sequence)
+	conn.AppendInt8(id.getLockKey(lockSequence, sequence))
+	start := len(conn.Buffer)
+	conn.Buffer = appendRecord(append(conn.Buffer, 0, 0, 0, 0), record)
+	binary.BigEndian.PutUint32(conn.Buffer[start:], uint32(len(conn.Buffer)-start-4))
+	conn.FinishStatement()
+}
+
+// QueuePrepare queues the end of a transaction that is to be prepared: its marker, its lock and
+// PREPARE TRANSACTION.
+func (id ID) QueuePrepare(conn *pipeline.Conn, lsn pg.LSN, gid string) {
+	conn.Queue("INSERT INTO pgfanout.markers SELECT $1::int8, $2::int8 WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL",
+		int64(id), int64(lsn), id.getPrepareLockKey(lsn))
+	conn.ParseUnnamed("PREPARE TRANSACTION " + pg.QuoteLiteral(gid))
+	conn.QueueUnnamed()
+}
+
+// QueueRequirePrepared queues a statement that fails unless the transaction is still prepared.
+func (id ID) QueueRequirePrepared(conn *pipeline.Conn, lsn pg.LSN) {
+	conn.Queue(`SELECT pgfanout.raise_conflict('the prepared transaction was committed or rolled back by hand on the subscriber')
+		WHERE pg_catalog.pg_try_advisory_xact_lock_shared($1::int8)`, id.getPrepareLockKey(lsn))
+}
+
+// QueueAwaitCommit queues a statement that waits for the batch that has taken the lock of sequence,
+// and fails unless it committed.
+func (id ID) QueueAwaitCommit(conn *pipeline.Conn, sequence int64) {
+	conn.Queue("SELECT pgfanout.await_commit($1, $2, $3)", id.getLockKey(lockSequence, sequence), int64(id), sequence)
+}
+
+// QueueAwaitVerdict queues a statement that waits until a prepared transaction has ended, and fails
+// unless it has the verdict's outcome.
+func (id ID) QueueAwaitVerdict(conn *pipeline.Conn, verdict *Verdict) {
+	markerCount := int64(0)
+	if verdict.IsCommit {
+		markerCount = 1
+	}
+	conn.Queue("SELECT pgfanout.await_verdict($1, $2, $3, $4)", id.getPrepareLockKey(verdict.PrepareLSN), int64(id), int64(verdict.PrepareLSN), markerCount)
+}
+
+// QueueAddTable queues a statement that records a table as replicated, so that a copy may replace
+// its rows.
+func (id ID) QueueAddTable(conn *pipeline.Conn, table pg.OID) {
+	conn.Queue("INSERT INTO pgfanout.replicated_tables VALUES ($1, $2::int8::oid) ON CONFLICT DO NOTHING", int64(id), int64(table))
+}

@@ -1,0 +1,162 @@
+package target
+
+import (
+	"slices"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+func buildTable(source *schema.Table, d *definition) (*Table, error) {
+	name := source.Name
+	switch {
+	case !d.relation.IsWritable:
+		return nil, newSchemaError("the subscriber's role lacks privileges on table %s; run GRANT ALL ON %s TO that role", name, name.Quote())
+	case d.relation.HasRowSecurity:
+		return nil, newSchemaError("row-level security on table %s applies to the subscriber's role; run ALTER ROLE ... BYPASSRLS", name)
+	case d.relation.HasActiveRules:
+		return nil, newSchemaError("table %s has a REPLICA or ALWAYS rule on the subscriber; disable it or use a trigger", name)
+	}
+	t := &Table{
+		Source: source, OID: d.relation.OID, name: "ONLY " + name.Quote(),
+		// MERGE refuses a table with rules, even if they do not fire.
+		IsSequential: d.relation.HasTriggers || d.relation.HasRules, statements: map[string]string{},
+	}
+	if d.relation.IsPartitioned {
+		t.name = name.Quote()
+	}
+	if err := t.mapColumns(d.columns); err != nil {
+		return nil, err
+	}
+	t.chooseKey(d.indexes)
+	if err := t.addIndexes(d); err != nil {
+		return nil, err
+	}
+	t.addChecks(d)
+	return t, nil
+}
+
+func (t *Table) mapColumns(rows []columnRow) error {
+	t.canCopy = true
+	for _, source := range t.Source.Columns {
+		index := slices.IndexFunc(rows, func(row columnRow) bool { return row.Name == source.Name })
+		if index < 0 {
+			return newSchemaError("column %q of table %s does not exist on the subscriber; add it there with ALTER TABLE %s ADD COLUMN %s %s",
+				source.Name, t.Source.Name, t.Source.Name.Quote(), pg.QuoteIdentifier(source.Name), source.Type.Name)
+		}
+		column, err := mapColumn(&source, &rows[index])
+		if err != nil {
+			return newSchemaError("column %q of table %s %v", source.Name, t.Source.Name, err)
+		}
+		t.Columns = append(t.Columns, column)
+		t.canCopy = t.canCopy && !column.isText
+	}
+	t.canCopy = t.canCopy && len(t.Columns) > 0
+	for _, row := range rows {
+		if row.IsGenerated || t.findColumn(row.Name) >= 0 {
+			continue
+		}
+		t.unpublishedColumns = append(t.unpublishedColumns, pg.QuoteIdentifier(row.Name))
+		if row.IsNotNull && !row.HasDefault {
+			return newSchemaError("column %q of table %s is NOT NULL on the subscriber, but is not published and has no default; "+
+				"give it a default or drop it", row.Name, t.Source.Name)
+		}
+	}
+	return nil
+}
+
+func (t *Table) findColumn(name string) int {
+	return slices.IndexFunc(t.Source.Columns, func(column schema.Column) bool { return column.Name == name })
+}
+
+// findColumns returns the indexes of the named columns that are published, and whether all are.
+func (t *Table) findColumns(names []string) (indexes []int, areAllPublished bool) {
+	for _, name := range names {
+		if index := t.findColumn(name); index >= 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, len(indexes) == len(names)
+}
+
+// findDependencies returns the published columns on which the named columns can depend. An
+// unpublished column can be generated from any of them.
+func (t *Table) findDependencies(names []string, d *definition) []int {
+	indexes, _ := t.findColumns(names)
+	isGenerated := func(row columnRow) bool { return row.IsGenerated && slices.Contains(names, row.Name) }
+	if slices.Contains(names, "") || slices.ContainsFunc(d.columns, isGenerated) {
+		indexes = indexes[:0]
+		for index := range t.Columns {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (t *Table) chooseKey(indexes []indexRow) {
+	for index, column := range t.Source.Columns {
+		if column.IsKey {
+			t.matchColumns = append(t.matchColumns, index)
+		}
+	}
+	isUnusable := func(index int) bool {
+		if t.Source.Identity == schema.IdentityKey {
+			return !t.Source.Columns[index].IsKey
+		}
+		return !t.Columns[index].IsNotNull
+	}
+	for _, row := range indexes {
+		columns, areAllPublished := t.findColumns(row.KeyColumns)
+		if row.IsUnique && row.IsImmediate && row.IsPlain && areAllPublished && !slices.ContainsFunc(columns, isUnusable) {
+			t.Key = columns
+			if t.Source.Identity != schema.IdentityKey {
+				t.matchColumns = columns
+			}
+			return
+		}
+	}
+}
+
+func (t *Table) addIndexes(d *definition) error {
+	for _, row := range d.indexes {
+		columns, areAllPublished := t.findColumns(row.KeyColumns)
+		if row.IsPlain {
+			for _, index := range columns {
+				t.Columns[index].isIndexed = true
+			}
+		}
+		isImpliedByKey := t.Key != nil && row.IsPlain &&
+			!slices.ContainsFunc(t.Key, func(index int) bool { return !slices.Contains(columns, index) })
+		switch {
+		case !row.IsUnique && !row.IsExclusion, isImpliedByKey:
+		case row.IsImmediate:
+			t.HasOtherUniqueIndex = true
+			for _, index := range t.findDependencies(row.ReadColumns, d) {
+				t.Columns[index].IsUnique, t.Columns[index].IsRestricted = true, true
+			}
+		case row.IsExclusion || !row.IsPlain || !areAllPublished:
+			return newSchemaError("deferrable constraint %q of table %s cannot be enforced on replicated rows; "+
+				"make it NOT DEFERRABLE or drop it on the subscriber", row.Name, t.Source.Name)
+		default:
+			t.IsSequential = true
+			t.DeferrableKeys = append(t.DeferrableKeys, DeferrableKey{Name: row.Name, Columns: columns, AreNullsDistinct: row.AreNullsDistinct})
+		}
+	}
+	return nil
+}
+
+func (t *Table) addChecks(d *definition) {
+	for _, row := range d.checks {
+		columns, areAllPublished := t.findColumns(row.Columns)
+		if !areAllPublished {
+			for _, index := range t.findDependencies(row.Columns, d) {
+				t.Columns[index].IsRestricted = true
+			}
+			continue
+		}
+		t.checks = append(t.checks, row.Expression)
+		for _, index := range columns {
+			t.Columns[index].IsChecked = true
+		}
+	}
+}

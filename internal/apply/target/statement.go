@@ -1,0 +1,317 @@
+package target
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// shape holds everything, besides the table, that determines the text of a statement. Its
+// parameters are, in order: the new columns, the old match columns, one flag for each column in
+// unchanged, and the kind of each row. Each is an array unless isSingleRow.
+type shape struct {
+	kinds       OperationKind
+	isSingleRow bool
+	isExact     bool // changes one row with a plain UPDATE or DELETE instead of MERGE
+	hasOld      bool // the match columns have their own parameters
+	sizeClass   uint8
+	unchanged   []int // columns in which some row has an unchanged TOAST value
+	nullMatches []int // match columns that are NULL; only if isExact
+}
+
+func (s *shape) hasNew() bool       { return s.kinds != Delete }
+func (s *shape) hasMixedKind() bool { return s.kinds&(s.kinds-1) != 0 }
+
+func (s *shape) appendKey(dst []byte) []byte {
+	dst = append(dst, byte(s.kinds), s.sizeClass)
+	dst = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(dst, s.isSingleRow), s.isExact), s.hasOld)
+	for _, indexes := range [][]int{s.unchanged, s.nullMatches} {
+		for _, index := range indexes {
+			dst = append(dst, byte(index>>8), byte(index))
+		}
+		dst = append(dst, 0xff)
+	}
+	return dst
+}
+
+// getStatement returns the cached SQL for a shape.
+func (t *Table) getStatement(s *shape) string {
+	var buffer [64]byte
+	key := s.appendKey(buffer[:0])
+	t.statementMutex.Lock()
+	defer t.statementMutex.Unlock()
+	sql, isCached := t.statements[string(key)]
+	if !isCached {
+		if len(t.statements) >= 1000 {
+			clear(t.statements)
+		}
+		// The size class makes the server plan again as the table grows, before it is analyzed.
+		sql = fmt.Sprintf("/* size class %d */ %s", s.sizeClass, newBuilder(t, s).build())
+		t.statements[string(key)] = sql
+	}
+	return sql
+}
+
+// builder generates the SQL of one shape.
+type builder struct {
+	*Table
+	shape      *shape
+	inputs     []string // the select list of the row source
+	newValues  []string // by column
+	oldValues  []string // by column; only for match columns
+	keepsValue []string // by column; only for shape.unchanged
+	kind       string
+}
+
+func newBuilder(t *Table, s *shape) *builder {
+	count := len(t.Columns)
+	b := &builder{Table: t, shape: s, newValues: make([]string, count), keepsValue: make([]string, count)}
+	if s.hasNew() {
+		for index := range t.Columns {
+			b.newValues[index] = b.addColumnInput(&t.Columns[index])
+		}
+	}
+	b.oldValues = slices.Clone(b.newValues)
+	if s.hasOld {
+		for _, index := range t.matchColumns {
+			b.oldValues[index] = b.addColumnInput(&t.Columns[index])
+		}
+	}
+	for _, index := range s.unchanged {
+		b.keepsValue[index] = b.addInput("pg_catalog.bool")
+	}
+	if s.hasMixedKind() {
+		b.kind = b.addInput("pg_catalog.int2")
+	}
+	return b
+}
+
+// addInput adds a parameter and returns the expression for its value in the current row.
+func (b *builder) addInput(typeName string) string {
+	number := len(b.inputs) + 1
+	if b.shape.isSingleRow {
+		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s", number, typeName))
+		return b.inputs[number-1]
+	}
+	// In a select list, unnest streams its values; in FROM it would store them first.
+	b.inputs = append(b.inputs, fmt.Sprintf("pg_catalog.unnest($%d::%s[]) AS p%d", number, typeName, number))
+	return fmt.Sprintf("u.p%d", number)
+}
+
+// addColumnInput casts to the base type only: an explicit cast to the declared type would truncate
+// a value that assignment rejects.
+func (b *builder) addColumnInput(column *Column) string {
+	if column.isText {
+		return b.addInput("pg_catalog.text") + "::" + column.baseType
+	}
+	return b.addInput(column.baseType)
+}
+
+func (b *builder) getSource() string {
+	if b.shape.isSingleRow {
+		return "(SELECT) u"
+	}
+	return "(SELECT " + strings.Join(b.inputs, ", ") + ") u"
+}
+
+func (b *builder) build() string {
+	switch {
+	case b.shape.kinds == Insert:
+		return fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s",
+			b.Source.Name.Quote(), b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
+	case b.shape.kinds == Validate:
+		return b.buildValidate()
+	case b.shape.kinds == VerifyUnique:
+		return b.buildDuplicateSearch(b.newValues)
+	case b.shape.isExact:
+		return b.buildExact()
+	default:
+		return b.buildMerge()
+	}
+}
+
+func (t *Table) getColumnNames() []string {
+	names := make([]string, len(t.Columns))
+	for index := range t.Columns {
+		names[index] = t.Columns[index].name
+	}
+	return names
+}
+
+func (b *builder) getInsertColumns() string {
+	if len(b.Columns) == 0 {
+		return ""
+	}
+	return "(" + strings.Join(b.getColumnNames(), ", ") + ") OVERRIDING SYSTEM VALUE"
+}
+
+// getUpdatedValue returns the value of a column after an update of row t.
+func (b *builder) getUpdatedValue(index int) string {
+	if b.keepsValue[index] == "" {
+		return b.newValues[index]
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN t.%s ELSE %s END", b.keepsValue[index], b.Columns[index].name, b.newValues[index])
+}
+
+// getAssignments returns the SET list, and the conditions under which it suffices: UPDATE cannot
+// assign a GENERATED ALWAYS AS IDENTITY column, so that must keep its value.
+func (b *builder) getAssignments() (assignments, conditions []string) {
+	var keyAssignment []string
+	for index, column := range b.Columns {
+		assignment := column.name + " = " + b.getUpdatedValue(index)
+		isSameKey := !b.shape.hasOld && slices.Contains(b.matchColumns, index)
+		switch {
+		case column.isIdentityAlways && isSameKey:
+		case column.isIdentityAlways:
+			conditions = append(conditions, "t."+assignment)
+		case isSameKey:
+			keyAssignment = []string{assignment}
+		default:
+			assignments = append(assignments, assignment)
+		}
+	}
+	if assignments == nil {
+		return keyAssignment, conditions
+	}
+	return assignments, conditions
+}
+
+func (b *builder) getKeyCondition() string {
+	conditions := make([]string, len(b.matchColumns))
+	for position, index := range b.matchColumns {
+		conditions[position] = "t." + b.Columns[index].name + " = " + b.oldValues[index]
+	}
+	return strings.Join(conditions, " AND ")
+}
+
+const raiseMissingRow = "pgfanout.raise_conflict('the row does not exist')"
+
+// buildMerge changes rows in parameter order. Its INSERT action makes the join an outer join, so
+// the parameters always drive an index lookup, whatever the table's statistics say. UPDATE ... FROM
+// would scan a table that was empty when analyzed, once for each statement, and compare all pairs.
+func (b *builder) buildMerge() string {
+	var sql strings.Builder
+	fmt.Fprintf(&sql, "MERGE INTO %s t USING %s ON %s", b.name, b.getSource(), b.getKeyCondition())
+	addAction := func(match string, kind OperationKind, conditions []string, action string) {
+		if b.shape.kinds&kind == 0 {
+			return
+		}
+		if b.kind != "" {
+			conditions = append(conditions, fmt.Sprintf("%s = %d", b.kind, kind))
+		}
+		fmt.Fprintf(&sql, " WHEN %s THEN %s", strings.Join(append([]string{match}, conditions...), " AND "), action)
+	}
+	hasCondition := b.kind != ""
+	if b.shape.kinds&Update != 0 {
+		assignments, conditions := b.getAssignments()
+		action := "DO NOTHING"
+		if assignments != nil {
+			action = "UPDATE SET " + strings.Join(assignments, ", ")
+		}
+		addAction("MATCHED", Update, conditions, action)
+		hasCondition = hasCondition || conditions != nil
+	}
+	addAction("MATCHED", Delete, nil, "DELETE")
+	addAction("NOT MATCHED", Insert, nil, fmt.Sprintf("INSERT %s VALUES (%s)", b.getInsertColumns(), strings.Join(b.newValues, ", ")))
+	if hasCondition {
+		sql.WriteString(" WHEN MATCHED AND pgfanout.raise_conflict('the row needs its own statement') THEN DO NOTHING")
+	}
+	sql.WriteString(" WHEN NOT MATCHED AND " + raiseMissingRow + " THEN INSERT DEFAULT VALUES")
+	return sql.String()
+}
+
+// compareText returns a condition that the column of row t is identical to value. Text compares
+// types that have no equality operator, and tells 1.0 from 1.00.
+func (c *Column) compareText(value string) string {
+	return fmt.Sprintf(`t.%s::pg_catalog.text COLLATE pg_catalog."C" IS NOT DISTINCT FROM %s::%s::pg_catalog.text`, c.name, value, c.comparedType)
+}
+
+// getExactCondition matches one row t, or none.
+func (b *builder) getExactCondition() string {
+	condition, lock := b.getKeyCondition(), ""
+	if b.Key != nil {
+		return condition
+	}
+	if b.Source.Identity == schema.IdentityFull {
+		// Among duplicates, a prepared transaction may have locked one.
+		conditions := []string{"true"}
+		for _, index := range b.matchColumns {
+			column, value := &b.Columns[index], b.oldValues[index]
+			conditions = append(conditions, column.compareText(value))
+			if column.isIndexed && !slices.Contains(b.shape.nullMatches, index) {
+				conditions = append(conditions, "t."+column.name+" = "+value)
+			}
+		}
+		condition, lock = strings.Join(conditions, " AND "), " FOR UPDATE SKIP LOCKED"
+	}
+	return fmt.Sprintf("(t.tableoid, t.ctid) = (SELECT t.tableoid, t.ctid FROM %s t WHERE %s LIMIT 1%s)", b.name, condition, lock)
+}
+
+// buildExact changes one row with a statement that fires only the triggers of its own kind.
+func (b *builder) buildExact() string {
+	const requireRow = " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
+	match := b.getExactCondition()
+	if b.shape.kinds == Delete {
+		return fmt.Sprintf("WITH changed AS (DELETE FROM %s t WHERE %s RETURNING 1)", b.name, match) + requireRow
+	}
+	assignments, conditions := b.getAssignments()
+	condition := strings.Join(append([]string{match}, conditions...), " AND ")
+	update := fmt.Sprintf("SELECT FROM %s t WHERE %s", b.name, condition)
+	if assignments != nil {
+		update = fmt.Sprintf("UPDATE %s t SET %s WHERE %s RETURNING 1", b.name, strings.Join(assignments, ", "), condition)
+	}
+	if conditions == nil {
+		return "WITH changed AS (" + update + ")" + requireRow
+	}
+	// A row whose identity column changes is deleted and inserted, with its unpublished columns.
+	names, values := b.getColumnNames(), make([]string, len(b.Columns))
+	for index := range b.Columns {
+		values[index] = b.getUpdatedValue(index)
+	}
+	for _, name := range b.unpublishedColumns {
+		names, values = append(names, name), append(values, "t."+name)
+	}
+	return fmt.Sprintf("WITH updated AS (%s), deleted AS (DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM updated) AND %s RETURNING t.*), "+
+		"inserted AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM deleted t), "+
+		"changed AS (SELECT FROM updated UNION ALL SELECT FROM deleted)",
+		update, b.name, match, b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireRow
+}
+
+func (b *builder) buildValidate() string {
+	values := make([]string, len(b.Columns))
+	for index, column := range b.Columns {
+		values[index] = b.newValues[index] + " AS " + column.name
+	}
+	return fmt.Sprintf("SELECT pgfanout.raise_conflict('a row violates a CHECK constraint') FROM (SELECT %s FROM %s) t WHERE NOT (%s)",
+		strings.Join(values, ", "), b.getSource(), strings.Join(b.checks, " AND "))
+}
+
+// buildDuplicateSearch raises a conflict for duplicates in DeferrableKeys: of the given values, or
+// of any values if those are nil.
+func (t *Table) buildDuplicateSearch(values []string) string {
+	var queries []string
+	for _, key := range t.DeferrableKeys {
+		conditions := []string{"true"}
+		var names []string
+		for _, index := range key.Columns {
+			name := "t." + t.Columns[index].name
+			names = append(names, name)
+			switch {
+			case key.AreNullsDistinct && values == nil:
+				conditions = append(conditions, name+" IS NOT NULL")
+			case key.AreNullsDistinct:
+				conditions = append(conditions, name+" = "+values[index])
+			case values != nil:
+				conditions = append(conditions, fmt.Sprintf("(%[1]s = %[2]s OR %[1]s IS NULL AND %[2]s IS NULL)", name, values[index]))
+			}
+		}
+		message := pg.QuoteLiteral(fmt.Sprintf("duplicate key value violates deferrable unique constraint \"%s\"", key.Name))
+		queries = append(queries, fmt.Sprintf("SELECT pgfanout.raise_conflict(%s) FROM %s t WHERE %s GROUP BY %s HAVING count(*) > 1",
+			message, t.name, strings.Join(conditions, " AND "), strings.Join(names, ", ")))
+	}
+	return strings.Join(queries, " UNION ALL ")
+}
