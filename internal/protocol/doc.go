@@ -20,11 +20,12 @@ import "time"
 // Version is the protocol version.
 const Version = "v1"
 
-// The request paths. All requests except those for PathStatus are POST requests.
+// The request paths. A path whose comment names a type takes it in a POST request; the others take GET.
 const (
 	PathStream    = "/" + Version + "/stream" // StreamRequest
 	PathLog       = "/" + Version + "/log"    // LogRequest
 	PathReport    = "/" + Version + "/report" // Report
+	PathData      = "/" + Version + "/data"   // the checkpoint and the log, in the format of package peer
 	PathStatus    = "/" + Version + "/status"
 	PathResetSlot = "/" + Version + "/slot/reset" // SlotRequest
 	PathDropSlot  = "/" + Version + "/slot/drop"  // SlotRequest

@@ -11,12 +11,14 @@ import (
 	"time"
 )
 
-var errClientDisconnected = errors.New("the client closed the stream")
+// ErrClientDisconnected reports that the client has closed its stream.
+var ErrClientDisconnected = errors.New("the client closed the stream")
 
 // Sender is the relay's end of a stream.
 type Sender struct {
 	conn           net.Conn
 	shouldCompress bool
+	cancel         context.CancelCauseFunc
 
 	mutex  sync.Mutex // guards buffer and writes to conn
 	buffer []byte
@@ -41,10 +43,10 @@ func ServeStream(ctx context.Context, writer http.ResponseWriter, shouldCompress
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
-	sender := &Sender{conn: conn, shouldCompress: shouldCompress}
+	sender := &Sender{conn: conn, shouldCompress: shouldCompress, cancel: cancel}
 	goroutines.Go(func() {
 		_, _ = conn.Read(make([]byte, 1)) // a client sends nothing, so any result ends the stream
-		cancel(errClientDisconnected)
+		cancel(ErrClientDisconnected)
 	})
 	goroutines.Go(func() { sender.sendKeepalives(ctx) })
 	// The deadline releases a write that a stalled client blocks, and leaves time for the error frame.
@@ -55,6 +57,9 @@ func ServeStream(ctx context.Context, writer http.ResponseWriter, shouldCompress
 	_ = sender.sendJSON(frameError, toRefusal(err)) // the client treats a missing frame as CodeUnavailable
 	return err
 }
+
+// Cancel ends the stream with cause, also while a write is blocked.
+func (s *Sender) Cancel(cause error) { s.cancel(cause) }
 
 // SendInfo sends the info frame, which must precede all messages.
 func (s *Sender) SendInfo(info StreamInfo) error { return s.sendJSON(frameInfo, info) }

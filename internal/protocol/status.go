@@ -30,6 +30,8 @@ type RelayStatus struct {
 	Name  string     `json:"name"`
 	State RelayState `json:"state"`
 	Error string     `json:"error"` // the cause and the remedy, if the relay is not streaming
+	// NeedsRebuild is true if the relay cannot extend its change log, and so cannot rebuild a peer.
+	NeedsRebuild bool `json:"needs_rebuild"`
 	// Lineage identifies the bootstrap from which the change log descends.
 	Lineage  int64         `json:"lineage,string"`
 	SystemID pg.SystemID   `json:"system_id,string"`

@@ -129,6 +129,7 @@ const (
 	CodeInsufficientPrivilege = "42501"
 	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
 	CodeUndefinedFile         = "58P01" // a WAL segment was removed
+	CodeUndefinedTable        = "42P01"
 
 	codeInvalidAuthorization = "28000"
 )

@@ -1,0 +1,68 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"pgfanout/internal/credential"
+	"pgfanout/internal/protocol"
+)
+
+// caller is the sender of a request.
+type caller struct {
+	identity credential.Identity
+	isLocal  bool // connected to a loopback address without TLS, and so permitted everything
+}
+
+type connectionKey struct{}
+
+// attachConnection makes a TLS connection available to authenticate.
+func attachConnection(ctx context.Context, conn net.Conn) context.Context {
+	if secure, isSecure := conn.(*tls.Conn); isSecure {
+		return context.WithValue(ctx, connectionKey{}, secure.NetConn())
+	}
+	return ctx
+}
+
+// authenticate identifies the sender of a request. Removing a relay or a subscription from the
+// configuration revokes its credential.
+func (r *relay) authenticate(request *http.Request) (caller, error) {
+	conn, isSecure := request.Context().Value(connectionKey{}).(*countedConn)
+	if !isSecure {
+		return caller{isLocal: true}, nil
+	}
+	identity, err := credential.GetPeerIdentity(request.TLS)
+	if err != nil {
+		return caller{}, protocol.NewError(protocol.CodeForbidden, "%v", err)
+	}
+	if err := conn.assignClient(identity.String()); err != nil {
+		return caller{}, err
+	}
+	switch identity.Role {
+	case credential.RoleRelay:
+		if _, err = r.config.getConfig().GetRelay(identity.Name); err != nil {
+			err = protocol.NewError(protocol.CodeForbidden, "relay %s is not in the configuration of relay %s", identity.Name, r.name)
+		}
+	case credential.RoleSubscription:
+		_, err = r.findSubscription(identity.Name)
+	default:
+	}
+	return caller{identity: identity}, err
+}
+
+func (c caller) requireRole(role credential.Role) error {
+	if c.isLocal || c.identity.Role == role {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeForbidden, "the request needs a credential of role %s, actual %s", role, c.identity)
+}
+
+// requireSlot permits the operator, and a subscription for its own slot.
+func (c caller) requireSlot(name string) error {
+	if c.requireRole(credential.RoleOperator) == nil || c.identity == (credential.Identity{Role: credential.RoleSubscription, Name: name}) {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeForbidden, "the credential of %s does not permit access to subscription %q", c.identity, name)
+}

@@ -1,0 +1,66 @@
+package datastore
+
+import (
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/statefile"
+)
+
+const metadataFile = "metadata"
+
+// Horizon is an LSN below which every transaction has ended. The zero value is an unknown horizon.
+type Horizon struct {
+	LSN pg.LSN `json:"lsn"`
+	// EndedLSN is a position by which those transactions had ended. A failover that erases WAL below
+	// it may make some of them prepared again.
+	EndedLSN pg.LSN `json:"ended_lsn"`
+}
+
+// Metadata describes the origin of the data. The zero value describes an empty directory.
+type Metadata struct {
+	SystemID pg.SystemID `json:"system_id,string"`
+	Database pg.OID      `json:"database"`
+	Lineage  int64       `json:"lineage,string"`
+	// History contains the whole log, the checkpoints and the horizon.
+	History publisher.History `json:"history"`
+	Horizon Horizon           `json:"horizon"`
+}
+
+// GetMetadata returns the metadata.
+func (s *Store) GetMetadata() Metadata {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.metadata
+}
+
+// updateMetadata changes the metadata durably, or not at all.
+func (s *Store) updateMetadata(update func(*Metadata)) error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	metadata := s.GetMetadata()
+	update(&metadata)
+	if err := statefile.Save(s.options.FS, s.getPath(metadataFile), metadata); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.metadata = metadata
+	return nil
+}
+
+// SaveHorizon raises the horizon, unless it was observed on another timeline than the store's. The
+// horizon takes effect even if it cannot be written, so that a full disk does not prevent deletion.
+func (s *Store) SaveHorizon(timeline pg.TimelineID, horizon Horizon) error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	s.mutex.Lock()
+	isRaised := timeline == s.metadata.History.GetTimeline() && horizon.LSN > s.metadata.Horizon.LSN
+	if isRaised {
+		s.metadata.Horizon = horizon
+	}
+	s.mutex.Unlock()
+	if !isRaised {
+		return nil
+	}
+	return statefile.Save(s.options.FS, s.getPath(metadataFile), s.GetMetadata())
+}

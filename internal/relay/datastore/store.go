@@ -1,0 +1,203 @@
+// Package datastore owns a relay's data directory, and keeps its parts consistent with each other.
+//
+//	metadata    the publisher's identity, the lineage, the timeline history and the horizon
+//	log/        the change log, which is durable at least up to the checkpoint
+//	decoder/    the latest checkpoint of the decoder, and its spill files
+//	fallback/   copies of earlier checkpoints, from which the relay follows a standby that is behind
+//
+// The metadata file has the format of package statefile.
+package datastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+
+	"pgfanout/internal/catalog"
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/decode"
+	"pgfanout/internal/peer"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/relay/statefile"
+	"pgfanout/internal/vfs"
+)
+
+// ErrUnusable reports that the relay cannot continue from its own data, and must rebuild it.
+var ErrUnusable = errors.New("the relay cannot continue from its data directory")
+
+// Options configures a Store. A zero size selects its default.
+type Options struct {
+	FS          vfs.FS
+	Directory   string
+	SegmentSize int64
+	BufferSize  int64
+	Logger      *slog.Logger
+}
+
+// Store is a data directory. The getters, SaveHorizon and OpenCheckpoint are safe for concurrent use;
+// all other methods must be called one at a time.
+type Store struct {
+	options Options
+
+	saveMutex sync.Mutex // serializes changes of metadata; taken before mutex
+
+	mutex      sync.Mutex // guards the fields below
+	metadata   Metadata
+	log        *changelog.Log  // nil while closed
+	decoder    *decode.Decoder // nil while closed, or if only the log is usable
+	checkpoint pg.Position     // zero if decoder is nil
+	fallbacks  []pg.Position   // ascending
+}
+
+// New reads the metadata and returns a closed store.
+func New(options Options) (*Store, error) {
+	s := &Store{options: options}
+	err := statefile.Load(options.FS, s.getPath(metadataFile), &s.metadata)
+	if errors.Is(err, statefile.ErrCorrupt) {
+		options.Logger.Error("the relay's data must be rebuilt", "error", err)
+		return s, nil
+	}
+	return s, err
+}
+
+func (s *Store) getPath(elements ...string) string {
+	return filepath.Join(append([]string{s.options.Directory}, elements...)...)
+}
+
+func (s *Store) getLogOptions() changelog.Options {
+	return changelog.Options{SegmentSize: s.options.SegmentSize}
+}
+
+func (s *Store) getDecoderOptions(log *changelog.Log) decode.Options {
+	return decode.Options{FS: s.options.FS, Directory: s.getPath(peer.DecoderDirectory), BufferSize: s.options.BufferSize, Output: log.Append}
+}
+
+// GetLog returns the change log, or nil if it is not open.
+func (s *Store) GetLog() *changelog.Log {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log
+}
+
+// GetDecoder returns the decoder that writes to the log, or nil if it is not open.
+func (s *Store) GetDecoder() *decode.Decoder {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.decoder
+}
+
+// Open opens the log and restores the decoder, discarding everything that is not durable. If only the
+// decoder fails, the log stays open for readers.
+func (s *Store) Open() error {
+	s.Close()
+	if err := peer.FinishInstall(s.options.FS, s.options.Directory); err != nil {
+		return err
+	}
+	if s.GetMetadata().Lineage == 0 {
+		return fmt.Errorf("%w: it is empty", ErrUnusable)
+	}
+	log, err := changelog.Open(s.options.FS, s.getPath(peer.LogDirectory), s.getLogOptions())
+	if err != nil {
+		return ClassifyError(err)
+	}
+	s.setOpen(log, nil, pg.Position{})
+	if err := s.loadFallbacks(); err != nil {
+		return err
+	}
+	if err := s.restoreFallback(); err != nil {
+		return err
+	}
+	decoder, err := decode.Restore(s.getDecoderOptions(log))
+	if err != nil {
+		return ClassifyError(err)
+	}
+	if checkpoint, end := decoder.GetPosition(), log.GetEnd(); end.LSN < checkpoint.LSN || end.SystemID != checkpoint.SystemID {
+		err := fmt.Errorf("%w: the change log ends at %s, which does not match the checkpoint at %s", ErrUnusable, end.LSN, checkpoint.LSN)
+		return errors.Join(err, decoder.Close())
+	}
+	s.setOpen(log, decoder, decoder.GetPosition())
+	return nil
+}
+
+// ClassifyError makes an error that reports missing or damaged data match ErrUnusable.
+func ClassifyError(err error) error {
+	for _, cause := range []error{changelog.ErrNoLog, changelog.ErrCorrupt, decode.ErrNoCheckpoint, decode.ErrCorrupt} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w: %w", ErrUnusable, err)
+		}
+	}
+	return err
+}
+
+func (s *Store) setOpen(log *changelog.Log, decoder *decode.Decoder, checkpoint pg.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.log, s.decoder, s.checkpoint = log, decoder, checkpoint
+}
+
+// Close closes the decoder and the log, whose readers then fail. It does nothing on a closed store.
+func (s *Store) Close() {
+	log, decoder := s.GetLog(), s.GetDecoder()
+	s.setOpen(nil, nil, pg.Position{})
+	var err error
+	if decoder != nil {
+		err = decoder.Close()
+	}
+	if log != nil {
+		err = errors.Join(err, log.Close())
+	}
+	if err != nil {
+		s.options.Logger.Warn("the end of the change log is not durable and will be decoded again", "error", err)
+	}
+}
+
+// Clear removes all data, and then stores the metadata of the data that will replace it.
+func (s *Store) Clear(metadata Metadata) error {
+	s.Close()
+	filesystem := s.options.FS
+	if err := peer.FinishInstall(filesystem, s.options.Directory); err != nil {
+		return err
+	}
+	if err := changelog.Destroy(filesystem, s.getPath(peer.LogDirectory)); err != nil {
+		return err
+	}
+	if err := errors.Join(s.removeFallbacks(isAnyPosition), filesystem.RemoveAll(s.getPath(peer.DecoderDirectory))); err != nil {
+		return err
+	}
+	if err := filesystem.SyncDirectory(s.options.Directory); err != nil {
+		return err
+	}
+	return s.updateMetadata(func(current *Metadata) { *current = metadata })
+}
+
+// Create fills a cleared store from a bootstrap, and leaves it closed.
+func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
+	start := pg.Position{SystemID: bootstrap.SystemID, Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}
+	log, err := changelog.Create(s.options.FS, s.getPath(peer.LogDirectory), start, bootstrap.Mirror.GetState(), s.getLogOptions())
+	if err != nil {
+		return err
+	}
+	decoder, err := decode.New(bootstrap, s.getDecoderOptions(log))
+	if err != nil {
+		return errors.Join(err, log.Close())
+	}
+	checkpoint, err := decoder.StartCheckpoint()
+	if err == nil {
+		err = checkpoint.Commit()
+	}
+	return errors.Join(err, decoder.Close(), log.Close())
+}
+
+// Fetch replaces the log and the checkpoint with those of a peer of the same lineage, and leaves the
+// store closed. The request's FS, DataDirectory and SystemID are set here.
+func (s *Store) Fetch(ctx context.Context, request peer.Request) error {
+	s.Close()
+	request.FS, request.DataDirectory, request.SystemID = s.options.FS, s.options.Directory, s.GetMetadata().SystemID
+	if err := peer.Fetch(ctx, request); err != nil {
+		return err
+	}
+	return s.removeFallbacks(isAnyPosition)
+}

@@ -1,0 +1,42 @@
+package relay
+
+import (
+	"time"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/datastore"
+)
+
+const (
+	sampleInterval = time.Second
+	// maxSampleCount bounds the samples that wait for a long transaction to end.
+	maxSampleCount = 4096
+)
+
+// horizonTracker finds LSNs below which every transaction has ended. A commit can be in the log yet
+// invisible to snapshots for any length of time, so a copy reads the log from such an LSN.
+type horizonTracker struct {
+	timeline  pg.TimelineID
+	pending   []publisher.TransactionSample // in order; each has transactions that may still run
+	sampledAt time.Time
+}
+
+func (t *horizonTracker) isSampleDue() bool { return time.Since(t.sampledAt) >= sampleInterval }
+
+// addSample returns the latest horizon that sample proves, or zero if it proves none.
+func (t *horizonTracker) addSample(timeline pg.TimelineID, sample publisher.TransactionSample) datastore.Horizon {
+	t.sampledAt = time.Now()
+	if timeline != t.timeline {
+		t.timeline, t.pending = timeline, nil
+	}
+	var horizon datastore.Horizon
+	for len(t.pending) > 0 && !sample.Xmin.Precedes(t.pending[0].NextXID) {
+		horizon, t.pending = datastore.Horizon{LSN: t.pending[0].FlushLSN, EndedLSN: sample.FlushLSN}, t.pending[1:]
+	}
+	if len(t.pending) == maxSampleCount {
+		t.pending = t.pending[:maxSampleCount-1]
+	}
+	t.pending = append(t.pending, sample)
+	return horizon
+}

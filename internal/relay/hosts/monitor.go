@@ -1,0 +1,150 @@
+// Package hosts watches every host of publisher.dsn. It finds the primary, shares one control
+// connection to it, and keeps a relay's physical slot on each host, because a promoted standby does
+// not inherit the slots of its former primary.
+package hosts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publisher"
+)
+
+// ErrNotContacted reports that the first poll of a host has not finished.
+var ErrNotContacted = errors.New("not contacted yet")
+
+// Options configures a Monitor. The functions are called from several goroutines.
+type Options struct {
+	DSN       string
+	RelayName string
+	Logger    *slog.Logger
+	// CheckStatus returns an error for a host that the relay must not use.
+	CheckStatus func(publisher.HostStatus) error
+	// GetCheckpoints returns the ascending positions from which the relay can restart.
+	GetCheckpoints func() []pg.Position
+}
+
+// Primary is an observation of the host that accepts writes.
+type Primary struct {
+	Host       *publisher.Host
+	Status     publisher.HostStatus
+	History    publisher.History
+	ObservedAt time.Time
+}
+
+// Standby is the last observation of a host other than the primary.
+type Standby struct {
+	ReplayLSN   pg.LSN // 0 if unknown
+	IsFollowing bool   // reachable and in recovery
+}
+
+// Monitor watches the hosts. Its methods are safe for concurrent use.
+type Monitor struct {
+	options  Options
+	watchers []*watcher
+	control  connection
+
+	mutex         sync.Mutex // guards the fields below and the observation of each watcher
+	removedRelays []string
+	lastPrimary   Primary
+}
+
+// NewMonitor returns a monitor that knows no primary until Run has found one.
+func NewMonitor(options Options) (*Monitor, error) {
+	hosts, err := publisher.ParseHosts(options.DSN)
+	if err != nil {
+		return nil, err
+	}
+	m := &Monitor{options: options, control: newConnection()}
+	for _, host := range hosts {
+		m.watchers = append(m.watchers, &watcher{monitor: m, host: host, connection: newConnection(), err: ErrNotContacted})
+	}
+	return m, nil
+}
+
+// Run polls the hosts until ctx is done.
+func (m *Monitor) Run(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	for _, w := range m.watchers {
+		goroutines.Go(func() { w.run(ctx) })
+	}
+	goroutines.Wait()
+}
+
+// Close closes the control connection.
+func (m *Monitor) Close() { m.control.close() }
+
+// GetPrimary returns the reachable primary with the highest timeline. A former primary is never
+// chosen again once a later timeline has been seen.
+func (m *Monitor) GetPrimary() (Primary, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var problems []error
+	for _, w := range m.watchers {
+		switch {
+		case w.err != nil:
+			problems = append(problems, fmt.Errorf("publisher %s: %w", w.host, w.err))
+		case w.host == m.lastPrimary.Host && w.status.IsPrimary && w.status.Timeline == m.lastPrimary.Status.Timeline:
+			return m.lastPrimary, nil
+		case w.status.IsPrimary:
+			problems = append(problems, fmt.Errorf("publisher %s is a former primary on timeline %d", w.host, w.status.Timeline))
+		default:
+			problems = append(problems, fmt.Errorf("publisher %s is a standby; publisher.dsn must list the primary", w.host))
+		}
+	}
+	return Primary{}, errors.Join(problems...)
+}
+
+// GetLastPrimary returns the latest observation of a primary, which is zero before the first.
+func (m *Monitor) GetLastPrimary() Primary {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.lastPrimary
+}
+
+// CheckPrimary returns an error if the relay must stop receiving WAL from primary: another host has
+// been promoted, or the host is shutting down and waits for its walsenders.
+func (m *Monitor) CheckPrimary(primary Primary) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lastPrimary.Status.Timeline > primary.Status.Timeline {
+		return fmt.Errorf("publisher %s has been promoted to timeline %d", m.lastPrimary.Host, m.lastPrimary.Status.Timeline)
+	}
+	if err := m.findWatcher(primary.Host).err; publisher.HasErrorCode(err, publisher.CodeCannotConnectNow) {
+		return err
+	}
+	return nil
+}
+
+// ListStandbys returns the hosts other than primary.
+func (m *Monitor) ListStandbys(primary Primary) []Standby {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var standbys []Standby
+	for _, w := range m.watchers {
+		if w.host != primary.Host {
+			standbys = append(standbys, Standby{ReplayLSN: w.status.ReplayLSN, IsFollowing: w.err == nil && !w.status.IsPrimary})
+		}
+	}
+	return standbys
+}
+
+// SetRemovedRelays names the relays whose physical slots are dropped from every host.
+func (m *Monitor) SetRemovedRelays(names []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.removedRelays = names
+}
+
+func (m *Monitor) findWatcher(host *publisher.Host) *watcher {
+	index := 0
+	for m.watchers[index].host != host {
+		index++
+	}
+	return m.watchers[index]
+}

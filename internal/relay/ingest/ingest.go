@@ -1,0 +1,222 @@
+// Package ingest moves WAL from the publisher through the decoder into the change log. One goroutine
+// receives, one decodes, and one commits checkpoints. WAL is decoded as soon as it arrives; timers
+// drive only heartbeats and checkpoints.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"pgfanout/internal/decode"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/relay/datastore"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/task"
+	"pgfanout/internal/wal"
+)
+
+const (
+	// heartbeatInterval is the time after which a slot that matches nothing advances.
+	heartbeatInterval = 20 * time.Millisecond
+	// A checkpoint starts after checkpointInterval or checkpointDistance, which bound the WAL that a
+	// restart decodes again.
+	checkpointInterval        = time.Second
+	checkpointDistance pg.LSN = 256 << 20
+	// checkpointCostRatio limits the decoder's pauses for checkpoints to one part in this many.
+	checkpointCostRatio = 50
+	// standbyWaitTimeout is the time for which a checkpoint waits until the standbys have replayed it.
+	// After that, the previous checkpoint is copied as a fallback.
+	standbyWaitTimeout = time.Second
+)
+
+// StoreError reports a failure of the decoder or the disk, after which the store must be opened again.
+type StoreError struct{ Cause error }
+
+func (e *StoreError) Error() string { return e.Cause.Error() }
+
+func (e *StoreError) Unwrap() error { return e.Cause }
+
+func newStoreError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &StoreError{Cause: datastore.ClassifyError(err)}
+}
+
+// Options configures Run.
+type Options struct {
+	Store   *datastore.Store // open, and following the history of Primary
+	Hosts   *hosts.Monitor
+	Primary hosts.Primary
+	// OnStart is called when the publisher has accepted the decoder's position.
+	OnStart func()
+	// OnStatistics is called at each checkpoint.
+	OnStatistics func(decode.Statistics)
+}
+
+type pipeline struct {
+	Options
+	decoder *decode.Decoder
+	gate    gate
+
+	heartbeatLSN     pg.LSN
+	nextHeartbeatAt  time.Time
+	checkpointLSN    pg.LSN
+	nextCheckpointAt time.Time
+	commitResult     chan error // not nil while a checkpoint is being committed
+}
+
+// Run ingests WAL until ctx is done or an error occurs, and then makes its progress durable.
+func Run(ctx context.Context, options Options) error {
+	decoder := options.Store.GetDecoder()
+	p := &pipeline{
+		Options: options, decoder: decoder, gate: gate{hosts: options.Hosts, primary: options.Primary},
+		checkpointLSN: options.Store.GetCheckpoint().LSN,
+	}
+	defer p.gate.close()
+	source := newReceiver(options.Primary, decoder.Rewind())
+	receiverCtx, cancel := context.WithCancel(ctx)
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { source.run(receiverCtx, options.OnStart) })
+	err := p.decodeChunks(receiverCtx, source)
+	if ctx.Err() != nil && !isStoreError(err) {
+		err = context.Cause(ctx)
+	}
+	cancel()
+	goroutines.Wait()
+
+	storeErr := p.waitForCommit()
+	if storeErr == nil && !isStoreError(err) {
+		if storeErr = p.startCheckpoint(receiverCtx); storeErr == nil {
+			storeErr = p.waitForCommit()
+		}
+	}
+	return errors.Join(err, storeErr)
+}
+
+func isStoreError(err error) bool {
+	_, isMatch := errors.AsType[*StoreError](err)
+	return isMatch
+}
+
+func (p *pipeline) decodeChunks(ctx context.Context, source *receiver) error {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		var err error
+		select {
+		case received, isOpen := <-source.chunks:
+			if !isOpen {
+				return fmt.Errorf("receive WAL from publisher %s: %w", p.Primary.Host, source.err)
+			}
+			err = p.decodeChunk(ctx, received)
+			source.buffers <- received.data
+		case <-ticker.C:
+			err = p.runPeriodicTasks(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (p *pipeline) decodeChunk(ctx context.Context, received chunk) error {
+	for len(received.data) > 0 {
+		size, err := p.gate.getReleasedSize(ctx, received)
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			if err := p.runPeriodicTasks(ctx); err != nil {
+				return err
+			}
+			continue
+		}
+		p.decoder.SetTimeline(received.timeline)
+		if err := p.decoder.Feed(received.start, received.data[:size]); errors.Is(err, wal.ErrInvalid) {
+			return err
+		} else if err != nil {
+			return newStoreError(err)
+		}
+		received.start, received.data = received.start+pg.LSN(size), received.data[size:]
+	}
+	return nil
+}
+
+func (p *pipeline) runPeriodicTasks(ctx context.Context) error {
+	now := time.Now()
+	if now.Before(p.nextHeartbeatAt) {
+		return nil
+	}
+	p.nextHeartbeatAt = now.Add(heartbeatInterval / 2) // ticks may arrive early
+	if len(p.commitResult) > 0 {
+		if err := p.waitForCommit(); err != nil {
+			return err
+		}
+	}
+	if p.commitResult == nil && (now.After(p.nextCheckpointAt) || p.decoder.GetPosition().LSN >= p.checkpointLSN+checkpointDistance) {
+		return p.startCheckpoint(ctx)
+	}
+	return p.writeHeartbeat()
+}
+
+func (p *pipeline) writeHeartbeat() error {
+	lsn := p.decoder.GetPosition().LSN
+	if lsn == p.heartbeatLSN {
+		return nil
+	}
+	p.heartbeatLSN = lsn
+	return newStoreError(p.decoder.WriteHeartbeat(pg.NewTimestamp(time.Now())))
+}
+
+func (p *pipeline) startCheckpoint(ctx context.Context) error {
+	// The heartbeat makes the log end at or above the checkpoint.
+	if err := p.writeHeartbeat(); err != nil || p.heartbeatLSN == p.checkpointLSN {
+		return err
+	}
+	startedAt := time.Now()
+	checkpoint, err := p.decoder.StartCheckpoint()
+	if err != nil {
+		return newStoreError(err)
+	}
+	p.checkpointLSN = checkpoint.Position.LSN
+	p.nextCheckpointAt = startedAt.Add(max(checkpointInterval, checkpointCostRatio*time.Since(startedAt)))
+	p.OnStatistics(p.decoder.GetStatistics())
+	result := make(chan error, 1)
+	p.commitResult = result
+	go func() {
+		result <- p.Store.CommitCheckpoint(checkpoint, p.waitForStandbys(ctx, checkpoint.Position.LSN))
+	}()
+	return nil
+}
+
+func (p *pipeline) waitForCommit() error {
+	if p.commitResult == nil {
+		return nil
+	}
+	err := <-p.commitResult
+	p.commitResult = nil
+	return newStoreError(err)
+}
+
+// waitForStandbys returns the replay positions of the other hosts, after a short wait for them to
+// reach lsn.
+func (p *pipeline) waitForStandbys(ctx context.Context, lsn pg.LSN) []pg.LSN {
+	ctx, cancel := context.WithTimeout(ctx, standbyWaitTimeout)
+	defer cancel()
+	isBehind := func(standby hosts.Standby) bool { return standby.IsFollowing && standby.ReplayLSN < lsn }
+	standbys := p.Hosts.ListStandbys(p.Primary)
+	for slices.ContainsFunc(standbys, isBehind) && task.Sleep(ctx, heartbeatInterval) == nil {
+		standbys = p.Hosts.ListStandbys(p.Primary)
+	}
+	lsns := make([]pg.LSN, len(standbys))
+	for index, standby := range standbys {
+		lsns[index] = standby.ReplayLSN
+	}
+	return lsns
+}

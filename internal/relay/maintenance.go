@@ -1,0 +1,139 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/slot"
+)
+
+const (
+	registrationInterval = 2 * time.Second
+	// scrubInterval is the interval at which the whole log is checked, so that damage is repaired while
+	// a peer still has the data.
+	scrubInterval = 24 * time.Hour
+	// defaultLogShare is the percentage of the volume that the log may use if max_log_size is not set.
+	defaultLogShare = 80
+)
+
+// maintainer stores the slots' progress and enforces retention.
+type maintainer struct {
+	*relay
+	horizons horizonTracker
+}
+
+func (m *maintainer) maintainSlots(ctx context.Context) error {
+	primary, err := m.hosts.GetPrimary()
+	if err != nil || m.store.GetMetadata().Lineage == 0 {
+		return nil // package hosts logs the former, and in the latter case the tables may not exist yet
+	}
+	horizonErr := m.advanceHorizon(ctx)
+	// The horizon is read before the slots. A copy that started at an earlier horizon is then among them.
+	metadata := m.store.GetMetadata()
+	slots, err := m.slots.Synchronize(ctx)
+	log := m.store.GetLog()
+	if err != nil || log == nil || metadata.History.GetTimeline() != primary.Status.Timeline || m.isClaimReplaced.Load() {
+		return errors.Join(horizonErr, err)
+	}
+
+	maxLogSize := m.getMaxLogSize()
+	input := slot.RetentionInput{
+		Slots: slots, Local: slot.RelayLog{Name: m.name, Floor: log.GetFloor(), SyncedLSN: log.GetSyncedEnd().LSN, MaxLogSize: maxLogSize},
+		EndLSN: log.GetEnd().LSN, MaxSlotLag: int64(m.config.getConfig().MaxSlotLag), SizeFloor: log.GetFloorForSize(maxLogSize),
+		Horizon: metadata.Horizon.LSN,
+	}
+	for _, peer := range m.peers.ListPeers() {
+		if !peer.HasLog(metadata.Lineage) {
+			input.HasUnreachablePeer = true
+			continue
+		}
+		input.Peers = append(input.Peers, slot.RelayLog{
+			Name: peer.Name, Floor: peer.Status.FloorLSN, SyncedLSN: peer.Status.CheckpointLSN, MaxLogSize: peer.Status.MaxLogSize,
+		})
+	}
+	plan := slot.PlanRetention(input)
+	if len(plan.Lost) > 0 {
+		err = m.slots.WriteLosses(ctx, plan.Lost)
+	}
+	if deleteErr := log.DeleteBefore(plan.DeleteBefore); !errors.Is(deleteErr, changelog.ErrClosed) {
+		err = errors.Join(err, deleteErr)
+	}
+	return errors.Join(horizonErr, err)
+}
+
+func (m *maintainer) advanceHorizon(ctx context.Context) error {
+	if !m.horizons.isSampleDue() {
+		return nil
+	}
+	return m.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
+		sample, err := publisher.SampleTransactions(ctx, conn)
+		if err != nil {
+			return err
+		}
+		return m.store.SaveHorizon(primary.Status.Timeline, m.horizons.addSample(primary.Status.Timeline, sample))
+	})
+}
+
+func (r *relay) getMaxLogSize() int64 {
+	if size := r.config.getConfig().MaxLogSize; size != 0 {
+		return int64(size)
+	}
+	space, err := r.filesystem.GetSpace(r.settings.DataDirectory)
+	if err != nil {
+		return 1 << 62 // an unknown volume size must not lose slots
+	}
+	return space.Total / 100 * defaultLogShare
+}
+
+// renewRegistration shows that the relay runs, and looks for removed relays and a new bootstrap. The
+// physical slots of a relay are dropped only once it has also stopped, because the configuration
+// files of two machines can differ for a while.
+func (r *relay) renewRegistration(ctx context.Context) error {
+	lineage := r.store.GetMetadata().Lineage
+	if _, err := r.hosts.GetPrimary(); err != nil || r.health.getState().state == protocol.RelayStalled && lineage == 0 {
+		return nil // the cause is in the relay's status
+	}
+	return r.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		claim, err := publisher.ReadClaim(ctx, conn)
+		if publisher.HasErrorCode(err, publisher.CodeUndefinedTable) || (err == nil && claim.Lineage != lineage) {
+			r.isClaimReplaced.Store(true)
+		}
+		if err != nil {
+			return err
+		}
+		if err := publisher.RegisterRelay(ctx, conn, r.name); err != nil {
+			return err
+		}
+		stopped, err := publisher.ListStoppedRelays(ctx, conn)
+		r.hosts.SetRemovedRelays(slices.DeleteFunc(stopped, func(name string) bool {
+			_, err := r.config.getConfig().GetRelay(name)
+			return err == nil
+		}))
+		return err
+	})
+}
+
+func (r *relay) scrubLog(ctx context.Context) error {
+	log := r.store.GetLog()
+	if log == nil || len(r.peers.ListPeers()) == 0 {
+		return nil
+	}
+	err := log.Verify(ctx)
+	r.recordCorruption(err)
+	return err
+}
+
+// recordCorruption requests a repair if err reports a corrupt segment.
+func (r *relay) recordCorruption(err error) {
+	if corruption, isCorrupt := errors.AsType[*changelog.CorruptionError](err); isCorrupt {
+		r.corruption.Store(corruption)
+	}
+}

@@ -1,0 +1,116 @@
+// Package peers polls the status of the other relays of a topology.
+package peers
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/credential"
+	"pgfanout/internal/protocol"
+)
+
+// Peer is an observation of another relay. Status is valid only if Err is nil.
+type Peer struct {
+	Name   string
+	Status protocol.RelayStatus
+	Err    error
+	client *protocol.Client
+}
+
+// HasLog reports whether the peer answered and has a change log of the given lineage.
+func (p Peer) HasLog(lineage int64) bool {
+	return p.Err == nil && p.Status.EndLSN != 0 && p.Status.Lineage == lineage
+}
+
+// IsStreaming reports whether the peer extends a change log of the given lineage.
+func (p Peer) IsStreaming(lineage int64) bool {
+	return p.HasLog(lineage) && p.Status.State == protocol.RelayStreaming
+}
+
+// OpenData requests the peer's checkpoint and log in the format of package peer.
+func (p Peer) OpenData(ctx context.Context) (io.ReadCloser, error) {
+	return p.client.OpenBody(ctx, protocol.PathData)
+}
+
+// Set holds the relays of a configuration other than the local one. It is safe for concurrent use.
+type Set struct {
+	localName string
+	getConfig func() *config.Config
+
+	pollMutex sync.Mutex // serializes Poll and guards clients
+	clients   map[config.Relay]*protocol.Client
+
+	mutex    sync.Mutex // guards observed
+	observed []Peer
+}
+
+// NewSet returns a set whose members follow the result of getConfig.
+func NewSet(localName string, getConfig func() *config.Config) *Set {
+	return &Set{localName: localName, getConfig: getConfig, clients: map[config.Relay]*protocol.Client{}}
+}
+
+func (s *Set) listRelays(cfg *config.Config) []config.Relay {
+	return slices.DeleteFunc(slices.Clone(cfg.Relays), func(relay config.Relay) bool { return relay.Name == s.localName })
+}
+
+var errNotPolled = errors.New("not contacted yet")
+
+// ListPeers returns the last observation of each configured peer.
+func (s *Set) ListPeers() []Peer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var peers []Peer
+	for _, relay := range s.listRelays(s.getConfig()) {
+		peer := Peer{Name: relay.Name, Err: errNotPolled}
+		if index := slices.IndexFunc(s.observed, func(observed Peer) bool { return observed.Name == relay.Name }); index >= 0 {
+			peer = s.observed[index]
+		}
+		peers = append(peers, peer)
+	}
+	return peers
+}
+
+// Poll observes all peers at once.
+func (s *Set) Poll(ctx context.Context) []Peer {
+	s.pollMutex.Lock()
+	defer s.pollMutex.Unlock()
+	cfg := s.getConfig()
+	relays := s.listRelays(cfg)
+	peers := make([]Peer, len(relays))
+	var goroutines sync.WaitGroup
+	for index, relay := range relays {
+		peer := &peers[index]
+		peer.Name, peer.client = relay.Name, s.clients[relay]
+		if peer.client == nil {
+			identity := credential.Identity{Role: credential.RoleRelay, Name: s.localName}
+			if peer.client, peer.Err = protocol.NewClient(cfg, &relay, identity); peer.Err != nil {
+				continue
+			}
+			s.clients[relay] = peer.client
+		}
+		goroutines.Go(func() {
+			var status *protocol.Status
+			if status, peer.Err = peer.client.GetStatus(ctx); peer.Err == nil {
+				peer.Status = status.Relay
+			}
+		})
+	}
+	goroutines.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observed = peers
+	return peers
+}
+
+// Close closes the idle connections.
+func (s *Set) Close() {
+	s.pollMutex.Lock()
+	defer s.pollMutex.Unlock()
+	for _, client := range s.clients {
+		client.Close()
+	}
+}

@@ -1,0 +1,188 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/catalog"
+	"pgfanout/internal/peer"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/datastore"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/ingest"
+	"pgfanout/internal/relay/peers"
+)
+
+var errWaitingForPeer = errors.New("waiting for another relay")
+
+// rebuild replaces data that cannot continue. It copies a peer's if it can. It bootstraps, which loses
+// every slot, only if no relay has ever completed a bootstrap or every peer states that it cannot
+// continue either; an unreachable peer may hold the only copy of a subscriber's changes.
+func (p *replicator) rebuild(ctx context.Context, primary hosts.Primary, claim publisher.Claim) error {
+	if !claim.IsComplete {
+		if claim.IsRelayRunning && claim.Relay != p.name {
+			return fmt.Errorf("%w: relay %s is loading the catalog", errWaitingForPeer, claim.Relay)
+		}
+		return p.bootstrap(ctx, primary, claim)
+	}
+	var waitErr error
+	var source *peers.Peer
+	for _, candidate := range p.peers.Poll(ctx) {
+		switch {
+		case candidate.Err != nil:
+			waitErr = fmt.Errorf("%w, whose data it needs: %w; if that relay is gone, remove it from the configuration", errWaitingForPeer, candidate.Err)
+		case candidate.IsStreaming(claim.Lineage) && candidate.Status.Timeline == primary.Status.Timeline:
+			if source == nil || candidate.Status.FloorLSN < source.Status.FloorLSN {
+				source = &candidate
+			}
+		case !candidate.Status.NeedsRebuild:
+			waitErr = fmt.Errorf("%w: relay %s is %s", errWaitingForPeer, candidate.Name, candidate.Status.State)
+		}
+	}
+	switch {
+	case source != nil:
+		return p.clonePeer(ctx, primary, *source)
+	case waitErr != nil:
+		return waitErr
+	default:
+		return p.bootstrap(ctx, primary, claim)
+	}
+}
+
+func newMetadata(primary hosts.Primary, lineage int64) datastore.Metadata {
+	return datastore.Metadata{SystemID: primary.Status.SystemID, Database: primary.Status.Database, Lineage: lineage, History: primary.History}
+}
+
+// finishRebuild opens the new data.
+func (p *replicator) finishRebuild() error {
+	p.unusableErr = nil
+	p.corruption.Store(nil)
+	return p.openStore()
+}
+
+func (p *replicator) bootstrap(ctx context.Context, primary hosts.Primary, previous publisher.Claim) error {
+	claim := publisher.Claim{Lineage: 1 + rand.Int64N(math.MaxInt64), Relay: p.name}
+	if err := p.replaceClaim(ctx, previous, claim); err != nil {
+		return err
+	}
+	p.health.setState(protocol.RelayBootstrapping, nil, false)
+	p.logger.Info("loading the publisher's catalog", "reason", p.unusableErr)
+	if err := p.store.Clear(newMetadata(primary, claim.Lineage)); err != nil {
+		return err
+	}
+	loaded, err := p.loadCatalog(ctx, primary)
+	if err != nil {
+		return err
+	}
+	completed := claim
+	completed.IsComplete = true
+	if err := p.replaceClaim(ctx, claim, completed); err != nil {
+		return err
+	}
+	// The log holds every transaction that the bootstrap's snapshot lacks, so it all serves as horizon.
+	horizon := datastore.Horizon{LSN: loaded.StartLSN, EndedLSN: loaded.ConsistentLSN}
+	if err := errors.Join(p.store.SaveHorizon(loaded.Timeline, horizon), p.store.Create(loaded)); err != nil {
+		return err
+	}
+	return p.finishRebuild()
+}
+
+func (p *replicator) replaceClaim(ctx context.Context, previous, next publisher.Claim) error {
+	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		if err := publisher.RegisterRelay(ctx, conn, p.name); err != nil {
+			return err
+		}
+		return publisher.ReplaceClaim(ctx, conn, previous, next, fmt.Sprintf("no relay has its change log (relay %s: %v)", p.name, p.unusableErr))
+	})
+}
+
+func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*catalog.Bootstrap, error) {
+	ctx, stop := p.watchPrimary(ctx, primary, func() error { return nil })
+	defer stop()
+	startLSN, err := p.hosts.ReserveSlot(ctx, primary, true)
+	if err != nil {
+		return nil, err
+	}
+	if primary.History.FindTimeline(startLSN) != primary.Status.Timeline {
+		return nil, errors.New("the publisher has not completed a checkpoint since its promotion; run CHECKPOINT to shorten the wait")
+	}
+	conn, err := primary.Host.Connect(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer publisher.Close(conn)
+	return catalog.Load(ctx, conn, startLSN, p.logger)
+}
+
+func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, source peers.Peer) error {
+	// The relay's own physical slot must retain the WAL from the copied checkpoint.
+	restartLSN, err := p.hosts.ReserveSlot(ctx, primary, false)
+	if err != nil {
+		return err
+	}
+	if source.Status.CheckpointLSN < restartLSN {
+		return fmt.Errorf("%w: relay %s has no checkpoint at or after %s yet", errWaitingForPeer, source.Name, restartLSN)
+	}
+	p.health.setState(protocol.RelayRebuilding, p.unusableErr, p.unusableErr != nil)
+	p.logger.Info("copying the data of a peer", "peer", source.Name, "log_size", source.Status.LogSize, "reason", p.unusableErr)
+	// Data of this lineage and timeline stays until the copy is complete, in case the peer fails.
+	if current := p.store.GetMetadata(); current.Lineage != source.Status.Lineage || current.History.GetTimeline() != primary.Status.Timeline {
+		if err := p.store.Clear(newMetadata(primary, source.Status.Lineage)); err != nil {
+			return err
+		}
+	}
+	if err := p.store.Fetch(ctx, peer.Request{OpenBody: source.OpenData, RequiredLSN: p.getRequiredLSN()}); err != nil {
+		return errors.Join(fmt.Errorf("copy the data of relay %s: %w", source.Name, err), p.openStore())
+	}
+	p.logger.Info("copied the data of a peer", "peer", source.Name)
+	if err := p.finishRebuild(); err != nil {
+		return err
+	}
+	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		timeline, lsn, err := publisher.ReadInsertPosition(ctx, conn)
+		if err != nil || timeline != source.Status.Timeline {
+			return err
+		}
+		return p.store.SaveHorizon(timeline, datastore.Horizon{LSN: source.Status.HorizonLSN, EndedLSN: lsn})
+	})
+}
+
+// getRequiredLSN returns the oldest position that any slot needs.
+func (r *relay) getRequiredLSN() pg.LSN {
+	requiredLSN := pg.LSN(math.MaxUint64)
+	for _, current := range r.slots.ListSlots() {
+		if current.IsRetainingLog() {
+			requiredLSN = min(requiredLSN, current.RestartLSN)
+		}
+	}
+	return requiredLSN
+}
+
+// repairLog replaces a log that has a corrupt segment with a peer's. If that is impossible it deletes
+// the log up to that segment; retention then finds the slots that no relay can serve.
+func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error {
+	corruption := p.corruption.Swap(nil)
+	p.logger.Error("the change log is corrupt", "error", corruption)
+	requiredLSN := max(p.getRequiredLSN(), p.store.GetLog().GetFloor())
+	for _, candidate := range p.peers.Poll(ctx) {
+		if !candidate.IsStreaming(p.store.GetMetadata().Lineage) || candidate.Status.Timeline != primary.Status.Timeline || candidate.Status.FloorLSN > requiredLSN {
+			continue
+		}
+		err := p.clonePeer(ctx, primary, candidate)
+		if errors.Is(err, errWaitingForPeer) {
+			p.corruption.Store(corruption)
+		}
+		if _, isStoreError := errors.AsType[*ingest.StoreError](err); err == nil || isStoreError || errors.Is(err, errWaitingForPeer) {
+			return err
+		}
+		p.logger.Warn("cannot repair the change log", "error", err)
+	}
+	return p.store.GetLog().DeleteBefore(corruption.NextLSN)
+}

@@ -1,0 +1,207 @@
+// Package relay is the daemon that decodes the publisher's WAL into a change log and serves it.
+//
+// Four activities run independently, so that a failure of one does not stop the others:
+//
+//   - replicate.go keeps WAL flowing into the log, and rebuild.go replaces data that cannot continue;
+//   - server.go and subscription.go serve appliers from whatever log is open;
+//   - maintenance.go stores slot positions and enforces retention;
+//   - packages hosts and peers watch the publisher's hosts and the other relays.
+//
+// Relays share no state except the tables of the schema pgfanout on the publisher.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/config"
+	"pgfanout/internal/decode"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/datastore"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/peers"
+	"pgfanout/internal/relay/slotstore"
+	"pgfanout/internal/relay/task"
+	"pgfanout/internal/vfs"
+)
+
+// pollInterval is the interval of the background tasks that read files, peers and slots.
+const pollInterval = 250 * time.Millisecond
+
+// The names in the data directory that package datastore does not own.
+const (
+	lockFile  = "lock"
+	slotsFile = "slots"
+)
+
+type relay struct {
+	name       string
+	settings   config.Relay
+	logger     *slog.Logger
+	filesystem vfs.FS
+	config     *configWatcher
+
+	store   *datastore.Store
+	slots   *slotstore.Store
+	hosts   *hosts.Monitor
+	peers   *peers.Set
+	streams streamRegistry
+
+	health     health
+	statistics atomic.Pointer[decode.Statistics]
+	// isClaimReplaced tells ingestion that the publisher records another lineage than the log's.
+	isClaimReplaced atomic.Bool
+	corruption      atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
+}
+
+// Run runs the named relay until ctx is done, and then returns nil. It rereads cfg.Path when that
+// changes. It retries every failure that can end without a change of the configuration.
+func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer) error {
+	return runOnFilesystem(ctx, cfg, name, logger, registry, vfs.OS)
+}
+
+func runOnFilesystem(ctx context.Context, cfg *config.Config, name string, logger *slog.Logger, registry prometheus.Registerer, filesystem vfs.FS) error {
+	watcher := newConfigWatcher(cfg, name, logger)
+	for {
+		r, err := newRelay(watcher, name, logger, filesystem)
+		if err == nil {
+			err = r.run(ctx, registry)
+		}
+		if !errors.Is(err, errRestartRequired) {
+			return err
+		}
+		logger.Info("restarting", "reason", err)
+	}
+}
+
+func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesystem vfs.FS) (*relay, error) {
+	cfg := watcher.getConfig()
+	settings, err := cfg.GetRelay(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(cfg.RequireDataDirectory(settings), cfg.RequirePublisherDSN()); err != nil {
+		return nil, err
+	}
+	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher, peers: peers.NewSet(name, watcher.getConfig)}
+	r.streams = streamRegistry{streams: map[string]*activeStream{}, failures: task.NewFailureLog(logger, "continue a stream")}
+	r.statistics.Store(&decode.Statistics{})
+	r.store, err = datastore.New(datastore.Options{
+		FS: filesystem, Directory: settings.DataDirectory, SegmentSize: int64(settings.SegmentSize), BufferSize: int64(settings.BufferSize), Logger: logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.hosts, err = hosts.NewMonitor(hosts.Options{
+		DSN: cfg.Publisher.DSN, RelayName: name, Logger: logger, CheckStatus: r.checkHostStatus, GetCheckpoints: r.store.GetCheckpoints,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.slots = slotstore.New(r.hosts, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
+	return r, nil
+}
+
+func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
+	lock, err := r.lockDataDirectory()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	startConfig := r.config.getConfig()
+	listener, err := newListener(startConfig, &r.settings)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	metrics := collector{relay: r}
+	if err := registry.Register(metrics); err != nil {
+		return err
+	}
+	defer registry.Unregister(metrics)
+	defer r.peers.Close()
+	defer r.hosts.Close()
+	defer r.store.Close()
+	replication := newReplicator(r)
+	r.logger.Info("relay started", "address", listener.Addr().String(), "data_directory", r.settings.DataDirectory)
+
+	runCtx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var goroutines sync.WaitGroup
+	repeat := func(interval time.Duration, description string, operation func(context.Context) error) {
+		goroutines.Go(func() { task.Repeat(runCtx, interval, r.logger, description, operation) })
+	}
+	goroutines.Go(func() { stop(r.serve(runCtx, listener)) })
+	goroutines.Go(func() { r.hosts.Run(runCtx) })
+	goroutines.Go(func() { replication.run(runCtx) })
+	repeat(pollInterval, "maintain the slots", (&maintainer{relay: r}).maintainSlots)
+	repeat(registrationInterval, "register on the publisher", r.renewRegistration)
+	repeat(pollInterval, "supervise the streams", r.superviseStreams)
+	repeat(scrubInterval, "verify the change log", r.scrubLog)
+	repeat(pollInterval, "reach a peer", r.pollPeers)
+	repeat(pollInterval, "reload the configuration", func(context.Context) error {
+		err := r.config.reload()
+		if changeErr := r.config.checkUnchanged(startConfig); changeErr != nil {
+			stop(changeErr)
+		}
+		return err
+	})
+	goroutines.Wait()
+	if ctx.Err() != nil {
+		r.logger.Info("relay stopped")
+		return nil
+	}
+	return context.Cause(runCtx)
+}
+
+// lockDataDirectory creates the data directory and excludes other processes until the result is closed.
+func (r *relay) lockDataDirectory() (*os.File, error) {
+	directory := r.settings.DataDirectory
+	if err := r.filesystem.MkdirAll(directory); err != nil {
+		return nil, fmt.Errorf("create data_directory: %w", err)
+	}
+	file, err := os.OpenFile(filepath.Join(directory, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock data_directory: %w", err)
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another relay uses data_directory %s: %w", directory, err), file.Close())
+	}
+	return file, nil
+}
+
+// checkHostStatus refuses a host whose WAL does not continue the data directory. The data is not
+// replaced automatically, because a mistake in publisher.dsn must not destroy it.
+func (r *relay) checkHostStatus(status publisher.HostStatus) error {
+	metadata := r.store.GetMetadata()
+	switch timeline := metadata.History.GetTimeline(); {
+	case metadata.SystemID == 0:
+		return nil
+	case status.SystemID != metadata.SystemID || status.Database != metadata.Database:
+		return fmt.Errorf("expected system identifier %d and database OID %d, actual %d and %d; correct publisher.dsn, or empty %s to start again",
+			metadata.SystemID, metadata.Database, status.SystemID, status.Database, r.settings.DataDirectory)
+	case status.IsPrimary && status.Timeline < timeline:
+		return fmt.Errorf("it is a former primary on timeline %d, and the relay follows timeline %d", status.Timeline, timeline)
+	default:
+		return nil
+	}
+}
+
+func (r *relay) pollPeers(ctx context.Context) error {
+	var problems []error
+	for _, peer := range r.peers.Poll(ctx) {
+		problems = append(problems, peer.Err)
+	}
+	return errors.Join(problems...)
+}

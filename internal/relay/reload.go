@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"pgfanout/internal/config"
+)
+
+var errRestartRequired = errors.New("the configuration of the publisher or of this relay has changed")
+
+// configWatcher holds the latest valid contents of the configuration file.
+type configWatcher struct {
+	relayName string
+	logger    *slog.Logger
+	current   atomic.Pointer[config.Config]
+
+	mutex sync.Mutex // serializes reload and guards text
+	text  []byte     // nil before the first reload
+}
+
+func newConfigWatcher(cfg *config.Config, relayName string, logger *slog.Logger) *configWatcher {
+	w := &configWatcher{relayName: relayName, logger: logger}
+	w.current.Store(cfg)
+	return w
+}
+
+func (w *configWatcher) getConfig() *config.Config { return w.current.Load() }
+
+// reload keeps the previous configuration if the file is invalid for this relay, as it is while an
+// editor writes it.
+func (w *configWatcher) reload() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	path := w.getConfig().Path
+	if path == "" {
+		return nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil || (w.text != nil && bytes.Equal(text, w.text)) {
+		return err
+	}
+	cfg, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	settings, err := cfg.GetRelay(w.relayName)
+	if err != nil {
+		return fmt.Errorf("%w; stop this process to remove the relay", err)
+	}
+	if err := errors.Join(cfg.RequireDataDirectory(settings), cfg.RequirePublisherDSN()); err != nil {
+		return err
+	}
+	if w.text != nil {
+		w.logger.Info("configuration reloaded", "relay_count", len(cfg.Relays), "subscription_count", len(cfg.Subscriptions))
+	}
+	w.text = text
+	w.current.Store(cfg)
+	return nil
+}
+
+// checkUnchanged returns errRestartRequired if a key that is read only at the start differs from start.
+func (w *configWatcher) checkUnchanged(start *config.Config) error {
+	current := w.getConfig()
+	startSettings, _ := start.GetRelay(w.relayName) // both configurations were validated
+	currentSettings, _ := current.GetRelay(w.relayName)
+	if *startSettings != *currentSettings || start.Publisher != current.Publisher || start.CredentialsDirectory != current.CredentialsDirectory {
+		return errRestartRequired
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"pgfanout/internal/credential"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/peer"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/slot"
+)
+
+const (
+	// requestTimeout limits the TLS handshake and the reading of a request.
+	requestTimeout = 10 * time.Second
+	idleTimeout    = time.Minute
+	// maxSmallRequestSize limits every request but a StreamRequest. Reports are kept in memory and
+	// returned in one status response.
+	maxSmallRequestSize = 128 << 10
+)
+
+// handler answers an authenticated request. If it returns an error, it has written nothing.
+type handler func(writer http.ResponseWriter, request *http.Request, sender caller) error
+
+// serve returns when ctx is done and all requests have ended.
+func (r *relay) serve(ctx context.Context, listener net.Listener) error {
+	var activeRequests sync.RWMutex // read-locked by each request; Server.Close waits for none
+	mux := http.NewServeMux()
+	for pattern, handle := range map[string]handler{
+		"POST " + protocol.PathStream:    r.handleStream,
+		"POST " + protocol.PathLog:       r.handleLog,
+		"POST " + protocol.PathReport:    r.handleReport,
+		"POST " + protocol.PathResetSlot: newSlotHandler(r.resetSlot),
+		"POST " + protocol.PathDropSlot:  newSlotHandler(r.dropSlot),
+		"GET " + protocol.PathStatus:     r.handleStatus,
+		"GET " + protocol.PathData:       r.handleData,
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			activeRequests.RLock()
+			defer activeRequests.RUnlock()
+			sender, err := r.authenticate(request)
+			if err = errors.Join(err, ctx.Err()); err == nil {
+				err = handle(writer, request, sender)
+			}
+			if err != nil {
+				protocol.WriteResponse(writer, nil, convertLostError(err))
+			}
+		})
+	}
+	server := &http.Server{
+		Handler: mux, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
+		BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: attachConnection,
+		ErrorLog: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	err := server.Serve(listener)
+	if ctx.Err() != nil {
+		activeRequests.Lock()
+		defer activeRequests.Unlock()
+	}
+	return err
+}
+
+// convertLostError gives the loss of a slot its protocol code.
+func convertLostError(err error) error {
+	if lost, isLost := errors.AsType[*slot.LostError](err); isLost {
+		return &protocol.Error{Code: protocol.CodeLost, Message: lost.Error(), LSN: lost.LSN}
+	}
+	return err
+}
+
+func (r *relay) handleStatus(writer http.ResponseWriter, _ *http.Request, sender caller) error {
+	status := r.getStatus()
+	status.Slots = slices.DeleteFunc(status.Slots, func(current protocol.SlotStatus) bool { return sender.requireSlot(current.Name) != nil })
+	protocol.WriteResponse(writer, status, nil)
+	return nil
+}
+
+func (r *relay) handleData(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	if err := sender.requireRole(credential.RoleRelay); err != nil {
+		return err
+	}
+	// The deadline of the request would otherwise cancel its context during a long response.
+	if err := http.NewResponseController(writer).SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
+	peer.NewHandler(r.store.OpenCheckpoint, r.logger).ServeHTTP(writer, request)
+	return nil
+}
+
+func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var report protocol.Report
+	if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &report); err != nil {
+		return err
+	}
+	if err := sender.requireSlot(report.Subscription); err != nil {
+		return err
+	}
+	protocol.WriteResponse(writer, struct{}{}, convertLostError(r.acceptReport(request.Context(), report)))
+	return nil
+}
+
+func newSlotHandler(operation func(ctx context.Context, name string) error) handler {
+	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
+		var slotRequest protocol.SlotRequest
+		if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &slotRequest); err != nil {
+			return err
+		}
+		if err := sender.requireSlot(slotRequest.Subscription); err != nil {
+			return err
+		}
+		protocol.WriteResponse(writer, struct{}{}, operation(request.Context(), slotRequest.Subscription))
+		return nil
+	}
+}
+
+func (r *relay) handleStream(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var streamRequest protocol.StreamRequest
+	if err := protocol.ReadRequest(writer, request, protocol.MaxBodySize, &streamRequest); err != nil {
+		return err
+	}
+	if err := sender.requireSlot(streamRequest.Subscription); err != nil {
+		return err
+	}
+	err := protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
+		return convertLostError(r.serveSubscription(ctx, streamRequest, output))
+	})
+	r.streams.logEnd(r.logger, streamRequest.Subscription, err)
+	return nil
+}
+
+func (r *relay) handleLog(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var logRequest protocol.LogRequest
+	if err := errors.Join(sender.requireRole(credential.RoleOperator), protocol.ReadRequest(writer, request, maxSmallRequestSize, &logRequest)); err != nil {
+		return err
+	}
+	log := r.store.GetLog()
+	if log == nil {
+		return r.newNoLogError()
+	}
+	after := logRequest.After
+	if floor := log.GetFloor(); after == 0 {
+		after = floor
+	} else if after < floor {
+		return protocol.NewError(protocol.CodeUnavailable, "LSN %s is below the floor %s of the change log of relay %s", after, floor, r.name)
+	}
+	// The client receives the error.
+	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
+		reader, err := log.NewReader(ctx, after)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		state := reader.GetState()
+		err = output.SendInfo(protocol.StreamInfo{SystemID: log.GetEnd().SystemID, Encoding: state.Database.Encoding, IsTwoPhase: true})
+		for messages := entry.AppendSchema(nil, state.ToChange()); err == nil; {
+			if err = output.SendMessages(messages); err == nil {
+				messages, err = reader.Next(ctx)
+			}
+		}
+		return err
+	})
+	return nil
+}

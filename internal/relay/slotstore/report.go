@@ -1,0 +1,89 @@
+package slotstore
+
+import (
+	"time"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/slot"
+)
+
+// maxPendingAge is the age above which a report is not written, because its applier may since have
+// moved to another relay and to an earlier position.
+const maxPendingAge = 5 * time.Second
+
+// Report is the last report of an applier.
+type Report struct {
+	protocol.Report
+	ReceivedAt time.Time
+	isPending  bool // not yet written to the table
+}
+
+// pin holds a slot's restart_lsn at the horizon of a copy. Reports that the applier sent before it
+// learned of the copy would otherwise advance it.
+type pin struct {
+	lsn        pg.LSN
+	releaseLSN pg.LSN // the reported restart position that ends the pin; 0 until the copy is sent
+}
+
+// RecordReport remembers a report, whose positions the next Synchronize writes.
+func (s *Store) RecordReport(report protocol.Report) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reports[report.Subscription] = &Report{Report: report, ReceivedAt: time.Now(), isPending: true}
+}
+
+// GetReport returns the last report of a subscription. Its ReceivedAt is zero if there is none.
+func (s *Store) GetReport(name string) Report {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if report := s.reports[name]; report != nil {
+		return *report
+	}
+	return Report{}
+}
+
+// DiscardReport forgets the last report of a subscription.
+func (s *Store) DiscardReport(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.reports, name)
+}
+
+// Pin prevents reports from advancing a slot's restart_lsn beyond lsn.
+func (s *Store) Pin(name string, lsn pg.LSN) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pins[name] = pin{lsn: lsn}
+}
+
+// ReleasePin ends a pin once the applier reports a restart position of at least releaseLSN.
+func (s *Store) ReleasePin(name string, releaseLSN pg.LSN) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current, exists := s.pins[name]; exists && releaseLSN != 0 {
+		s.pins[name] = pin{lsn: current.lsn, releaseLSN: releaseLSN}
+	} else {
+		delete(s.pins, name)
+	}
+}
+
+// takeProgress returns the slot advanced by its pending report. If the write fails, the applier's
+// next report repeats the progress.
+func (s *Store) takeProgress(current slot.Slot) slot.Slot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report := s.reports[current.Name]
+	if report == nil || !report.isPending || time.Since(report.ReceivedAt) > maxPendingAge {
+		return current
+	}
+	report.isPending = false
+	restartLSN := report.RestartLSN
+	if pinned, exists := s.pins[current.Name]; exists && (pinned.releaseLSN == 0 || restartLSN < pinned.releaseLSN) {
+		restartLSN = min(restartLSN, pinned.lsn)
+	} else {
+		delete(s.pins, current.Name)
+	}
+	next, _ := current.Advance(int64(report.Generation), restartLSN, report.ConfirmedLSN) // a refused report changes nothing
+	return next
+}

@@ -1,0 +1,236 @@
+// Package slotstore connects the slot state machine to the table pgfanout.slots. The table is the
+// only authority, and every change is a compare-and-set on it, so relays never disagree on a slot.
+// Appliers' reports are collected in memory and written in batches. A local copy of the table, in the
+// format of package statefile, lets appliers drain the log while the publisher is down.
+package slotstore
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/statefile"
+	"pgfanout/internal/relay/task"
+	"pgfanout/internal/slot"
+	"pgfanout/internal/vfs"
+)
+
+// saveInterval is the time after which the local copy is saved if only positions have changed.
+const saveInterval = 2 * time.Second
+
+// localCopy is the last contents read from the table.
+type localCopy struct {
+	Timeline pg.TimelineID `json:"timeline"`
+	Slots    []slot.Slot   `json:"slots"`
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	hosts      *hosts.Monitor
+	filesystem vfs.FS
+	path       string
+	logger     *slog.Logger
+
+	// These fields are used only with the control connection, which serializes its users.
+	savedAt      time.Time
+	saveFailures *task.FailureLog
+
+	mutex   sync.Mutex // guards the fields below
+	local   localCopy
+	reports map[string]*Report
+	pins    map[string]pin
+}
+
+// New returns a store that starts with the local copy at path.
+func New(monitor *hosts.Monitor, filesystem vfs.FS, path string, logger *slog.Logger) *Store {
+	s := &Store{
+		hosts: monitor, filesystem: filesystem, path: path, logger: logger, saveFailures: task.NewFailureLog(logger, "save the local copy of the slots"),
+		reports: map[string]*Report{}, pins: map[string]pin{},
+	}
+	if err := statefile.Load(filesystem, path, &s.local); err != nil {
+		logger.Warn("slots are unavailable until the publisher is reached", "error", err)
+	}
+	return s
+}
+
+// ListSlots returns the local copy of all slots, which the caller must not modify.
+func (s *Store) ListSlots() []slot.Slot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.local.Slots
+}
+
+// GetSlot returns the local copy of a slot, which has Generation 0 if the slot is absent.
+func (s *Store) GetSlot(name string) slot.Slot { return findSlot(s.ListSlots(), name) }
+
+func findSlot(slots []slot.Slot, name string) slot.Slot {
+	if index := slices.IndexFunc(slots, func(candidate slot.Slot) bool { return candidate.Name == name }); index >= 0 {
+		return slots[index]
+	}
+	return slot.Slot{Name: name}
+}
+
+// isUnchanged compares the fields of which every transition changes at least one.
+func isUnchanged(previous, next slot.Slot) bool {
+	return hasSameState(previous, next) && previous.RestartLSN == next.RestartLSN && previous.ConfirmedLSN == next.ConfirmedLSN &&
+		previous.IsTwoPhase == next.IsTwoPhase && slices.Equal(previous.Publications, next.Publications)
+}
+
+func hasSameState(a, b slot.Slot) bool {
+	return a.Name == b.Name && a.Generation == b.Generation && a.State == b.State
+}
+
+// Update reads a slot from the table and durably replaces it with the result of transition, which is
+// called again if another relay has changed the slot meanwhile.
+func (s *Store) Update(ctx context.Context, name string, transition func(slot.Slot) (slot.Slot, error)) (next slot.Slot, err error) {
+	err = s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
+		for isWritten := false; ; {
+			if err := s.readTable(ctx, conn, primary); err != nil || isWritten {
+				return err
+			}
+			previous := s.GetSlot(name)
+			if next, err = transition(previous); err != nil || isUnchanged(previous, next) {
+				return err
+			}
+			appliedCount, err := publisher.WriteSlots(ctx, conn, []publisher.SlotChange{{Previous: previous, Next: next}})
+			if err != nil {
+				return err
+			}
+			isWritten = appliedCount == 1
+		}
+	})
+	return next, err
+}
+
+// MarkLost durably marks a slot as lost, unless its generation has changed. It returns the slot's
+// *slot.LostError, or the error that prevented the change.
+func (s *Store) MarkLost(ctx context.Context, name string, generation int64, reason string, lsn pg.LSN) error {
+	lost, err := s.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
+		return current.MarkLost(reason, lsn), current.CheckGeneration(generation)
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", reason, err)
+	}
+	return lost.CheckGeneration(generation)
+}
+
+// Drop removes a slot from the table.
+func (s *Store) Drop(ctx context.Context, name string) error {
+	return s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
+		if err := publisher.DeleteSlot(ctx, conn, name); err != nil {
+			return err
+		}
+		s.DiscardReport(name)
+		return s.readTable(ctx, conn, primary)
+	})
+}
+
+// Synchronize writes the reported progress, and returns all slots as they are then stored.
+func (s *Store) Synchronize(ctx context.Context) ([]slot.Slot, error) {
+	return s.writeBatch(ctx, s.takeProgress)
+}
+
+// WriteLosses stores slots as lost, except those that have changed since they were read.
+func (s *Store) WriteLosses(ctx context.Context, losses []slot.Slot) error {
+	_, err := s.writeBatch(ctx, func(current slot.Slot) slot.Slot {
+		if lost := findSlot(losses, current.Name); lost.Generation == current.Generation && lost.RestartLSN == current.RestartLSN {
+			return current.MarkLost(lost.LostReason, lost.LostLSN)
+		}
+		return current
+	})
+	return err
+}
+
+func (s *Store) writeBatch(ctx context.Context, transition func(slot.Slot) slot.Slot) (slots []slot.Slot, err error) {
+	err = s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
+		if err := s.readTable(ctx, conn, primary); err != nil {
+			return err
+		}
+		if slots, err = applyTransition(ctx, conn, s.ListSlots(), transition); err == nil {
+			s.replaceLocalCopy(localCopy{Timeline: primary.Status.Timeline, Slots: slots})
+		}
+		return err
+	})
+	return slots, err
+}
+
+// applyTransition writes the slots that transition changes, and returns the table's contents.
+func applyTransition(ctx context.Context, conn *pgx.Conn, slots []slot.Slot, transition func(slot.Slot) slot.Slot) ([]slot.Slot, error) {
+	var changes []publisher.SlotChange
+	for _, previous := range slots {
+		if next := transition(previous); !isUnchanged(previous, next) {
+			changes = append(changes, publisher.SlotChange{Previous: previous, Next: next})
+		}
+	}
+	if len(changes) == 0 {
+		return slots, nil
+	}
+	if _, err := publisher.WriteSlots(ctx, conn, changes); err != nil {
+		return nil, err
+	}
+	return publisher.ReadSlots(ctx, conn)
+}
+
+func (s *Store) readTable(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
+	slots, err := publisher.ReadSlots(ctx, conn)
+	if err != nil {
+		return err
+	}
+	// Only this function's callers write s.local, so they may read it without the mutex.
+	if local := s.local; local.Timeline != 0 && local.Timeline < primary.Status.Timeline {
+		forkLSN := primary.History.GetEndLSN(local.Timeline)
+		slots, err = applyTransition(ctx, conn, slots, func(current slot.Slot) slot.Slot {
+			return recoverErasedProgress(current, findSlot(local.Slots, current.Name), forkLSN)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	s.replaceLocalCopy(localCopy{Timeline: primary.Status.Timeline, Slots: slots})
+	return nil
+}
+
+// recoverErasedProgress reconciles a slot of a promoted standby with its last value on the former
+// primary, whose WAL after forkLSN is erased. The log may already be deleted up to that value.
+func recoverErasedProgress(current, former slot.Slot, forkLSN pg.LSN) slot.Slot {
+	switch {
+	case current.Generation != former.Generation || current.ConfirmedLSN > forkLSN:
+		return current
+	case former.State == slot.StateLost:
+		return current.MarkLost(former.LostReason, former.LostLSN)
+	case former.ConfirmedLSN > forkLSN:
+		return current.MarkLost(DescribeErasedPosition(former.ConfirmedLSN, forkLSN), forkLSN)
+	default:
+		next, _ := current.Advance(former.Generation, former.RestartLSN, former.ConfirmedLSN) // a lost slot is returned unchanged
+		return next
+	}
+}
+
+// DescribeErasedPosition returns the reason for which a subscriber that is ahead of a failover is lost.
+func DescribeErasedPosition(appliedLSN, forkLSN pg.LSN) string {
+	return fmt.Sprintf("the subscriber applied LSN %s, but a failover of the publisher erased the WAL after %s", appliedLSN, forkLSN)
+}
+
+func (s *Store) replaceLocalCopy(next localCopy) {
+	previous := s.local
+	s.mutex.Lock()
+	s.local = next
+	s.mutex.Unlock()
+	for _, current := range next.Slots {
+		if current.State == slot.StateLost && !hasSameState(current, findSlot(previous.Slots, current.Name)) {
+			s.logger.Error("slot is lost", "subscription", current.Name, "reason", current.LostReason, "lsn", current.LostLSN)
+		}
+	}
+	if time.Since(s.savedAt) >= saveInterval || previous.Timeline != next.Timeline || !slices.EqualFunc(previous.Slots, next.Slots, hasSameState) {
+		s.savedAt = time.Now()
+		s.saveFailures.Record(statefile.Save(s.filesystem, s.path, next))
+	}
+}

@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/slot"
+)
+
+// maxReportAge is the age of the last report above which a subscription is disconnected.
+const maxReportAge = 2 * time.Second
+
+// healthState is the state of ingestion.
+type healthState struct {
+	state        protocol.RelayState
+	err          error
+	needsRebuild bool
+}
+
+// health holds the healthState for concurrent use.
+type health struct {
+	mutex   sync.Mutex
+	current healthState
+}
+
+func (h *health) setState(state protocol.RelayState, err error, needsRebuild bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.current = healthState{state: state, err: err, needsRebuild: needsRebuild}
+}
+
+func (h *health) getState() healthState {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.current
+}
+
+func (r *relay) getRelayStatus() protocol.RelayStatus {
+	current, metadata, primary := r.health.getState(), r.store.GetMetadata(), r.hosts.GetLastPrimary()
+	status := protocol.RelayStatus{
+		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, Lineage: metadata.Lineage, SystemID: metadata.SystemID,
+		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, HorizonLSN: metadata.Horizon.LSN,
+		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
+	}
+	if current.err != nil {
+		status.Error = current.err.Error()
+	}
+	if !primary.ObservedAt.IsZero() {
+		status.PublisherAge = time.Since(primary.ObservedAt)
+	}
+	if log := r.store.GetLog(); log != nil {
+		end := log.GetEnd()
+		status.Timeline, status.FloorLSN, status.EndLSN, status.LogSize = end.Timeline, log.GetFloor(), end.LSN, log.GetSize()
+		if end.Timeline >= primary.Status.Timeline {
+			status.PublisherLSN = max(status.PublisherLSN, end.LSN)
+		}
+	}
+	return status
+}
+
+func (r *relay) getStatus() protocol.Status {
+	status := protocol.Status{Relay: r.getRelayStatus(), Slots: []protocol.SlotStatus{}}
+	slots := slices.Clone(r.slots.ListSlots())
+	for _, subscription := range r.config.getConfig().Subscriptions {
+		if !slices.ContainsFunc(slots, func(current slot.Slot) bool { return current.Name == subscription.Name }) {
+			slots = append(slots, slot.Slot{Name: subscription.Name, Publications: subscription.Publications})
+		}
+	}
+	slices.SortFunc(slots, func(a, b slot.Slot) int { return cmp.Compare(a.Name, b.Name) })
+	for _, current := range slots {
+		status.Slots = append(status.Slots, r.getSlotStatus(current, &status.Relay))
+	}
+	return status
+}
+
+func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) protocol.SlotStatus {
+	_, configErr := r.config.getConfig().GetSubscription(current.Name)
+	status := protocol.SlotStatus{
+		Name: current.Name, Generation: protocol.Generation(current.Generation), Publications: current.Publications,
+		IsConfigured: configErr == nil, State: protocol.StateDisconnected,
+		RestartLSN: current.RestartLSN, ConfirmedLSN: current.ConfirmedLSN, AppliedLSN: current.ConfirmedLSN,
+		RemainingLagBytes: local.MaxSlotLag, RemainingLogBytes: local.MaxLogSize, LostReason: current.LostReason, LostLSN: current.LostLSN,
+	}
+	// An applier reports generation 0 until it has a position.
+	if report := r.slots.GetReport(current.Name); !report.ReceivedAt.IsZero() && (report.Generation == status.Generation || report.Generation == 0) {
+		status.Report, status.ReportAge = &report.Report, time.Since(report.ReceivedAt)
+		status.AppliedLSN = max(status.AppliedLSN, report.AppliedLSN)
+		if status.ReportAge <= maxReportAge {
+			status.State = report.State
+		}
+	}
+	if current.State == slot.StateLost {
+		status.State = protocol.StateLost
+	}
+	if start := cmp.Or(status.AppliedLSN, current.RestartLSN); start != 0 {
+		status.LagBytes = int64(max(local.PublisherLSN, start) - start)
+	}
+	if current.IsRetainingLog() {
+		status.RemainingLagBytes = max(0, local.MaxSlotLag-int64(max(local.PublisherLSN, current.RestartLSN)-current.RestartLSN))
+		status.RemainingLogBytes = max(0, local.MaxLogSize-estimateRetainedSize(current, local))
+	}
+	return status
+}
+
+// estimateRetainedSize assumes that the log's size is proportional to the WAL that it covers.
+func estimateRetainedSize(current slot.Slot, local *protocol.RelayStatus) int64 {
+	if current.RestartLSN >= local.EndLSN {
+		return 0
+	}
+	if current.RestartLSN <= local.FloorLSN {
+		return local.LogSize
+	}
+	return int64(float64(local.LogSize) * float64(local.EndLSN-current.RestartLSN) / float64(local.EndLSN-local.FloorLSN))
+}

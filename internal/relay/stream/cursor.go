@@ -1,0 +1,185 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+)
+
+// noLimit makes a cursor follow the end of the log.
+const noLimit pg.LSN = math.MaxUint64
+
+// ReadError reports that this relay cannot supply the log after LSN, because it is below the floor
+// or corrupt.
+type ReadError struct {
+	LSN   pg.LSN
+	Cause error
+}
+
+func (e *ReadError) Error() string {
+	return fmt.Sprintf("read the change log at %s: %v", e.LSN, e.Cause)
+}
+
+func (e *ReadError) Unwrap() error { return e.Cause }
+
+// GapError reports that the publisher's WAL lacks changes at LSN.
+type GapError struct {
+	LSN pg.LSN
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("the publisher's WAL does not describe the changes at %s, because wal_level was not logical", e.LSN)
+}
+
+// cursor reads the log up to an exact position and refuses to pass a Gap entry.
+type cursor struct {
+	reader *changelog.Reader
+	unread []byte // the rest of the reader's buffer
+	// position is the EndLSN of the last entry that has begun, which is complete unless isInEntry.
+	position  pg.LSN
+	isInEntry bool
+}
+
+func openCursor(ctx context.Context, log *changelog.Log, after pg.LSN) (*cursor, error) {
+	reader, err := log.NewReader(ctx, after)
+	if err != nil {
+		return nil, wrapReadError(after, err)
+	}
+	return &cursor{reader: reader, position: after}, nil
+}
+
+func wrapReadError(lsn pg.LSN, err error) error {
+	if errors.Is(err, changelog.ErrBelowFloor) || errors.Is(err, changelog.ErrCorrupt) {
+		return &ReadError{LSN: lsn, Cause: err}
+	}
+	return err
+}
+
+func (c *cursor) close() { c.reader.Close() }
+
+// read returns the next messages, which are valid until the next call. It returns nil when all
+// entries up to limit have been returned.
+func (c *cursor) read(ctx context.Context, limit pg.LSN) ([]byte, error) {
+	if !c.isInEntry && c.position >= limit {
+		return nil, nil
+	}
+	if len(c.unread) == 0 {
+		var err error
+		if c.unread, err = c.reader.Next(ctx); err != nil {
+			return nil, wrapReadError(c.position, err)
+		}
+	}
+	size, err := c.scanMessages(limit)
+	if size == 0 {
+		return nil, err
+	}
+	messages := c.unread[:size]
+	c.unread = c.unread[size:]
+	return messages, nil // the next call meets err again
+}
+
+// scanMessages advances over unread, and returns the size of the prefix that precedes the first
+// error or the first entry above limit.
+func (c *cursor) scanMessages(limit pg.LSN) (size int, err error) {
+	var header entry.Header
+	for size < len(c.unread) {
+		message, _, err := entry.CutMessage(c.unread[size:])
+		if err != nil {
+			return size, err
+		}
+		switch message.GetKind() {
+		case entry.MessageBegin:
+			if err := entry.ParseBegin(message, &header); err != nil || header.EndLSN > limit {
+				return size, err
+			}
+			if header.Kind == entry.Gap {
+				return size, &GapError{LSN: header.LSN}
+			}
+			c.position, c.isInEntry = header.EndLSN, true
+		case entry.MessageEnd:
+			c.isInEntry = false
+		default:
+		}
+		size += len(message)
+	}
+	return size, nil
+}
+
+// readUntil passes all entries up to limit to next.
+func (c *cursor) readUntil(ctx context.Context, limit pg.LSN, next stage) error {
+	for {
+		messages, err := c.read(ctx, limit)
+		if messages == nil {
+			return err
+		}
+		if err := next(messages); err != nil {
+			return err
+		}
+	}
+}
+
+// readRange passes the entries with after < EndLSN <= limit to next.
+func readRange(ctx context.Context, log *changelog.Log, after, limit pg.LSN, next stage) error {
+	source, err := openCursor(ctx, log, after)
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	return source.readUntil(ctx, limit, next)
+}
+
+// maxScanDistance is the WAL distance up to which reading on is cheaper than seeking.
+const maxScanDistance = 4 << 20
+
+// readPrepares passes the Prepare entries at the ascending lsns to next.
+func readPrepares(ctx context.Context, log *changelog.Log, lsns []pg.LSN, next stage) error {
+	for len(lsns) > 0 {
+		count := 1
+		for count < len(lsns) && lsns[count]-lsns[count-1] <= maxScanDistance {
+			count++
+		}
+		if err := readNearbyPrepares(ctx, log, lsns[:count], next); err != nil {
+			return err
+		}
+		lsns = lsns[count:]
+	}
+	return nil
+}
+
+func readNearbyPrepares(ctx context.Context, log *changelog.Log, lsns []pg.LSN, next stage) error {
+	source, err := openCursor(ctx, log, lsns[0])
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	var endLSN pg.LSN // of the last Prepare entry, once that has begun
+	selectPrepares := newSelector(func(header *entry.Header) bool {
+		if header.Kind != entry.Prepare || header.LSN != lsns[0] {
+			return false
+		}
+		if len(lsns) == 1 {
+			endLSN = header.EndLSN
+		} else {
+			lsns = lsns[1:]
+		}
+		return true
+	}, next)
+	for endLSN == 0 || (source.isInEntry && source.position == endLSN) {
+		if endLSN == 0 && source.position > lsns[0] {
+			return fmt.Errorf("the change log has no Prepare entry at %s", lsns[0])
+		}
+		messages, err := source.read(ctx, noLimit)
+		if err == nil {
+			err = selectPrepares(messages)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package stream
+
+import (
+	"context"
+	"fmt"
+
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+)
+
+const (
+	// resolverCacheSize limits the bytes of the Prepare entries that a resolver keeps in memory.
+	resolverCacheSize = 8 << 20
+	// cacheEntryOverhead estimates the memory of a cached entry apart from its messages.
+	cacheEntryOverhead = 100
+)
+
+// resolver converts a Prepare entry and its CommitPrepared entry into one Commit entry at the
+// position of the latter, and omits rolled-back transactions. It works on log messages, so the
+// transaction is filtered by the schema at its commit. A Prepare entry that is not in the cache is
+// read from the log again.
+type resolver struct {
+	ctx    context.Context
+	log    *changelog.Log
+	output outputBuffer
+
+	header entry.Header // of the open entry
+
+	// cache maps the LSN of a Prepare entry to its contents without Table messages. A Schema message
+	// empties it, because it discards the descriptors to which those contents refer.
+	cache         map[pg.LSN][]byte
+	availableSize int
+	contents      []byte // of the open Prepare entry
+	isCacheable   bool   // contents is complete
+}
+
+func newResolver(ctx context.Context, log *changelog.Log, next stage) stage {
+	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, availableSize: resolverCacheSize}
+	return func(messages []byte) error {
+		if err := forEachMessage(messages, r.processMessage); err != nil {
+			return err
+		}
+		return r.output.flush()
+	}
+}
+
+func (r *resolver) processMessage(message entry.Message) error {
+	kind := message.GetKind()
+	switch kind {
+	case entry.MessageTable:
+		return r.output.write(message)
+	case entry.MessageSchema:
+		clear(r.cache)
+		r.availableSize = resolverCacheSize
+	case entry.MessageBegin:
+		if err := entry.ParseBegin(message, &r.header); err != nil {
+			return err
+		}
+	default:
+	}
+
+	switch {
+	case r.header.Kind == entry.Prepare:
+		r.cacheMessage(message)
+		return nil
+	case r.header.Kind == entry.RollbackPrepared:
+		r.takeContents(r.header.PrepareLSN)
+		return nil
+	case r.header.Kind == entry.CommitPrepared && kind == entry.MessageBegin:
+		commit := r.header
+		commit.Kind = entry.Commit
+		return r.output.write(entry.AppendBegin(nil, &commit))
+	case r.header.Kind == entry.CommitPrepared && kind == entry.MessageEnd:
+		if err := r.writePreparedContents(); err != nil {
+			return err
+		}
+	}
+	return r.output.write(message)
+}
+
+func (r *resolver) cacheMessage(message entry.Message) {
+	switch kind := message.GetKind(); {
+	case kind == entry.MessageBegin:
+		r.contents, r.isCacheable = nil, true
+	case !r.isCacheable || len(r.contents)+len(message)+cacheEntryOverhead > r.availableSize:
+		r.contents, r.isCacheable = nil, false
+	case kind == entry.MessageEnd:
+		r.cache[r.header.LSN] = r.contents
+		r.availableSize -= len(r.contents) + cacheEntryOverhead
+	default:
+		r.contents = append(r.contents, message...)
+	}
+}
+
+func (r *resolver) takeContents(prepareLSN pg.LSN) (contents []byte, isCached bool) {
+	if contents, isCached = r.cache[prepareLSN]; isCached {
+		delete(r.cache, prepareLSN)
+		r.availableSize += len(contents) + cacheEntryOverhead
+	}
+	return contents, isCached
+}
+
+func (r *resolver) writePreparedContents() error {
+	if contents, isCached := r.takeContents(r.header.PrepareLSN); isCached {
+		return r.output.write(contents)
+	}
+	if r.header.PrepareLSN == 0 {
+		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.header.LSN)
+	}
+	return readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(r.output.write))
+}

@@ -1,0 +1,116 @@
+package stream
+
+import (
+	"pgfanout/internal/entry"
+	"pgfanout/internal/publication"
+)
+
+// stage consumes whole messages, which are valid only during the call.
+type stage func(messages []byte) error
+
+// forEachMessage calls visit for each message until it returns an error.
+func forEachMessage(messages []byte, visit func(entry.Message) error) error {
+	for len(messages) > 0 {
+		message, rest, err := entry.CutMessage(messages)
+		if err == nil {
+			err = visit(message)
+		}
+		if err != nil {
+			return err
+		}
+		messages = rest
+	}
+	return nil
+}
+
+// newTransform returns a stage that passes the output of transform, if there is any, to next.
+func newTransform(transform func(dst, messages []byte) ([]byte, error), next stage) stage {
+	var buffer []byte
+	return func(messages []byte) error {
+		output, err := transform(buffer[:0], messages)
+		if cap(output) <= maxRetainedBufferSize {
+			buffer = output
+		}
+		if err != nil || len(output) == 0 {
+			return err
+		}
+		return next(output)
+	}
+}
+
+// maxRetainedBufferSize prevents one large row from enlarging a buffer permanently.
+const maxRetainedBufferSize = 1 << 20
+
+// newFilterStage returns a stage that converts log messages to a subscription's messages.
+func newFilterStage(filter *publication.Filter, next stage) stage {
+	return newTransform(filter.Process, next)
+}
+
+// newMessageFilter returns a stage that passes the messages for which isSelected returns true.
+func newMessageFilter(isSelected func(entry.Message) (bool, error), next stage) stage {
+	return newTransform(func(dst, messages []byte) ([]byte, error) {
+		err := forEachMessage(messages, func(message entry.Message) error {
+			shouldPass, err := isSelected(message)
+			if shouldPass {
+				dst = append(dst, message...)
+			}
+			return err
+		})
+		return dst, err
+	}, next)
+}
+
+// newSelector returns a stage that passes the entries for which isSelected returns true, and the
+// Table messages of all other entries, to which later rows may refer.
+func newSelector(isSelected func(*entry.Header) bool, next stage) stage {
+	var header entry.Header
+	isPassing := false
+	return newMessageFilter(func(message entry.Message) (bool, error) {
+		if message.GetKind() == entry.MessageBegin {
+			if err := entry.ParseBegin(message, &header); err != nil {
+				return false, err
+			}
+			isPassing = isSelected(&header)
+		}
+		return isPassing || message.GetKind() == entry.MessageTable, nil
+	}, next)
+}
+
+// newUnwrapper returns a stage that removes Begin and End messages, so that the contents of entries
+// become part of an enclosing entry.
+func newUnwrapper(next stage) stage {
+	return newMessageFilter(func(message entry.Message) (bool, error) {
+		return message.GetKind() != entry.MessageBegin && message.GetKind() != entry.MessageEnd, nil
+	}, next)
+}
+
+// outputBufferSize is the size up to which an outputBuffer collects messages.
+const outputBufferSize = 256 << 10
+
+// outputBuffer collects small writes for the next stage.
+type outputBuffer struct {
+	next     stage
+	messages []byte
+}
+
+func (b *outputBuffer) write(messages []byte) error {
+	if len(b.messages)+len(messages) > outputBufferSize {
+		if err := b.flush(); err != nil {
+			return err
+		}
+	}
+	if len(messages) > outputBufferSize {
+		return b.next(messages)
+	}
+	b.messages = append(b.messages, messages...)
+	return nil
+}
+
+func (b *outputBuffer) flush() error {
+	messages := b.messages
+	if len(messages) == 0 {
+		return nil
+	}
+	b.messages = messages[:0]
+	return b.next(messages)
+}

@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/task"
+)
+
+// reportTimeout is the time without a report after which a stream is closed. An applier may block its
+// stream indefinitely, so only reports show that it is alive; a copy holds locks on the publisher.
+const reportTimeout = time.Minute
+
+// activeStream is a stream that is being admitted or served.
+type activeStream struct {
+	subscription *config.Subscription
+	generation   atomic.Int64 // 0 until the stream is admitted
+	startedAt    time.Time
+	cancel       func(cause error)
+	done         chan struct{}
+}
+
+// streamRegistry holds at most one stream for each subscription.
+type streamRegistry struct {
+	mutex    sync.Mutex // guards the fields below
+	streams  map[string]*activeStream
+	failures *task.FailureLog
+}
+
+// register ends the subscription's previous stream and waits for it.
+func (r *streamRegistry) register(subscription *config.Subscription, cancel func(error)) *activeStream {
+	for {
+		r.mutex.Lock()
+		previous := r.streams[subscription.Name]
+		if previous == nil {
+			defer r.mutex.Unlock()
+			r.streams[subscription.Name] = &activeStream{subscription: subscription, startedAt: time.Now(), cancel: cancel, done: make(chan struct{})}
+			return r.streams[subscription.Name]
+		}
+		r.mutex.Unlock()
+		previous.cancel(errors.New("another stream of this subscription has replaced this one"))
+		<-previous.done
+	}
+}
+
+func (r *streamRegistry) unregister(active *activeStream) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.streams, active.subscription.Name)
+	close(active.done)
+}
+
+func (r *streamRegistry) listStreams() []*activeStream {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.streams))
+}
+
+// logEnd logs why a stream ended, without repeating the refusals of an applier that retries.
+func (r *streamRegistry) logEnd(logger *slog.Logger, name string, cause error) {
+	if errors.Is(cause, protocol.ErrClientDisconnected) || errors.Is(cause, context.Canceled) {
+		logger.Debug("stream ended", "subscription", name, "reason", cause)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failures.Record(fmt.Errorf("subscription %s: %w", name, cause))
+}
+
+// superviseStreams ends the streams that must not continue.
+func (r *relay) superviseStreams(context.Context) error {
+	for _, active := range r.streams.listStreams() {
+		if err := r.checkStream(active); err != nil {
+			active.cancel(convertLostError(err))
+		}
+	}
+	return nil
+}
+
+func (r *relay) checkStream(active *activeStream) error {
+	name, generation := active.subscription.Name, active.generation.Load()
+	if generation == 0 {
+		return nil
+	}
+	current := r.slots.GetSlot(name)
+	if err := current.CheckGeneration(generation); err != nil {
+		return err
+	}
+	subscription, err := r.findSubscription(name)
+	if err != nil {
+		return err
+	}
+	if err := checkDefinition(current, subscription); err != nil {
+		return err
+	}
+	if time.Since(active.startedAt) > reportTimeout && time.Since(r.slots.GetReport(name).ReceivedAt) > reportTimeout {
+		return fmt.Errorf("the applier has sent no report to relay %s for %s", r.name, reportTimeout)
+	}
+	return r.checkPreferredRelay(name)
+}
+
+// checkPreferredRelay returns an error if this relay receives no WAL while a peer does and can serve
+// the slot. Such a relay still answers, so the applier would not leave it by itself.
+func (r *relay) checkPreferredRelay(name string) error {
+	current, log := r.health.getState(), r.store.GetLog()
+	if current.state == protocol.RelayStreaming || current.err == nil || log == nil {
+		return nil
+	}
+	restartLSN, end := r.slots.GetSlot(name).RestartLSN, log.GetEnd()
+	for _, peer := range r.peers.ListPeers() {
+		isAhead := peer.Status.EndLSN > end.LSN || peer.Status.Timeline > end.Timeline
+		if peer.IsStreaming(r.store.GetMetadata().Lineage) && isAhead && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
+			return fmt.Errorf("relay %s is ahead of relay %s, which is %s: %w", peer.Name, r.name, current.state, current.err)
+		}
+	}
+	return nil
+}

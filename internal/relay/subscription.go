@@ -1,0 +1,244 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/config"
+	"pgfanout/internal/datum"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/peers"
+	"pgfanout/internal/relay/slotstore"
+	"pgfanout/internal/relay/stream"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/slot"
+)
+
+// catchUpTimeout is the time for which an applier that is ahead of the relay waits before it is sent
+// to another relay.
+const catchUpTimeout = time.Second
+
+// subscriptionStream admits one applier and serves it. It implements stream.Relay.
+type subscriptionStream struct {
+	*relay
+	subscription *config.Subscription
+	request      protocol.StreamRequest
+	log          *changelog.Log
+	generation   int64
+}
+
+func (r *relay) newNoLogError() error {
+	current := r.health.getState()
+	if current.err != nil {
+		return protocol.NewError(protocol.CodeUnavailable, "relay %s is %s: %v", r.name, current.state, current.err)
+	}
+	return protocol.NewError(protocol.CodeUnavailable, "relay %s is %s", r.name, current.state)
+}
+
+func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRequest, output *protocol.Sender) error {
+	subscription, err := r.findSubscription(request.Subscription)
+	if err != nil {
+		return err
+	}
+	s := &subscriptionStream{relay: r, subscription: subscription, request: request, log: r.store.GetLog(), generation: int64(request.Generation)}
+	if s.log == nil {
+		return r.newNoLogError()
+	}
+	options, err := s.buildOptions(output)
+	if err == nil {
+		err = r.checkPreferredRelay(subscription.Name)
+	}
+	if err != nil {
+		return err
+	}
+
+	registered := r.streams.register(subscription, output.Cancel)
+	defer r.streams.unregister(registered)
+	defer r.slots.ReleasePin(subscription.Name, 0)
+	if request.Generation == 0 {
+		err = s.createSlot(ctx)
+	} else {
+		err = s.resumeSlot(ctx)
+	}
+	if err == nil {
+		registered.generation.Store(s.generation)
+		err = output.SendInfo(protocol.StreamInfo{
+			Generation: protocol.Generation(s.generation), SystemID: s.log.GetEnd().SystemID,
+			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
+		})
+	}
+	if err == nil {
+		options.Logger.Info("stream started", "generation", s.generation, "lsn", options.Position)
+		err = stream.Run(ctx, options)
+	}
+	return s.handleLogError(ctx, err)
+}
+
+func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Options, error) {
+	options := stream.Options{
+		Log: s.log, Relay: s, Logger: s.logger.With("subscription", s.subscription.Name),
+		IsTwoPhase: s.subscription.IsTwoPhase(), Send: output.SendMessages, OnCorruption: s.recordCorruption,
+	}
+	for _, name := range s.subscription.Publications {
+		encoded, err := datum.FromUTF8(s.log.GetState().Database.Encoding, name)
+		if err != nil {
+			return options, protocol.NewError(protocol.CodeBlocked, "publication name %q: %v", name, err)
+		}
+		options.Publications = append(options.Publications, string(encoded))
+	}
+	if s.request.Generation == 0 {
+		return options, nil
+	}
+	options.Position, options.OwedPrepares = s.request.Position.LSN, slices.Compact(slices.Sorted(slices.Values(s.request.OwedPrepares)))
+	if options.Position == 0 || slices.ContainsFunc(options.OwedPrepares, func(lsn pg.LSN) bool { return lsn == 0 || lsn >= options.Position }) {
+		return options, protocol.NewError(protocol.CodeBlocked, "invalid stream request: expected 0 < owed_prepares < position, actual position %s", options.Position)
+	}
+	for _, table := range s.request.CopyTables {
+		options.CopyTables = append(options.CopyTables, schema.TableName{Namespace: string(table.Namespace), Name: string(table.Name)})
+	}
+	return options, nil
+}
+
+func (s *subscriptionStream) createSlot(ctx context.Context) error {
+	created, err := s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
+		horizon, horizonErr := s.getHorizon(s.hosts.GetLastPrimary().Status.Timeline)
+		next, err := current.StartCopy(s.subscription.Publications, horizon)
+		next.IsTwoPhase = s.subscription.IsTwoPhase()
+		if err != nil {
+			return current, err
+		}
+		return next, horizonErr
+	})
+	s.generation = created.Generation
+	return err
+}
+
+func (s *subscriptionStream) resumeSlot(ctx context.Context) error {
+	name, position := s.subscription.Name, s.request.Position
+	if err := s.checkSlot(ctx, name, s.generation); err != nil {
+		return err
+	}
+	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
+		return err
+	}
+	if expected := s.log.GetEnd().SystemID; position.SystemID != expected {
+		return &slot.LostError{Name: name, Reason: fmt.Sprintf("the subscriber replicated system identifier %d, expected %d", position.SystemID, expected)}
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	// The history can change during the wait, and the log then reaches the LSN on another timeline.
+	err := s.checkTimeline(ctx)
+	if err == nil && s.log.WaitForLSN(waitCtx, position.LSN) != nil {
+		err = fmt.Errorf("the change log of relay %s ends at %s, before the subscriber's position %s", s.name, s.log.GetEnd().LSN, position.LSN)
+	}
+	if err == nil {
+		err = s.checkTimeline(ctx)
+	}
+	if err != nil {
+		return err
+	}
+
+	oldestLSN := slices.Min(append([]pg.LSN{position.LSN}, s.request.OwedPrepares...))
+	if oldestLSN < s.log.GetFloor() {
+		return &stream.ReadError{LSN: oldestLSN, Cause: changelog.ErrBelowFloor}
+	}
+	if s.slots.GetReport(name).RestartLSN > oldestLSN {
+		s.slots.DiscardReport(name) // the subscriber was restored from a backup
+	}
+	if oldestLSN < s.slots.GetSlot(name).RestartLSN {
+		_, err = s.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) { return current.Resume(s.generation, oldestLSN) })
+	}
+	return err
+}
+
+// checkDefinition refuses a subscription whose rows would differ from those that it has received.
+func checkDefinition(current slot.Slot, subscription *config.Subscription) error {
+	sortNames := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+	if slices.Equal(sortNames(current.Publications), sortNames(subscription.Publications)) && current.IsTwoPhase == subscription.IsTwoPhase() {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeBlocked,
+		"slot %q was created with publications = %q and two_phase = %t, but the configuration has %q and %t; restore the configuration or run `pgfanout resync %s`",
+		current.Name, current.Publications, current.IsTwoPhase, subscription.Publications, subscription.IsTwoPhase(), current.Name)
+}
+
+func (s *subscriptionStream) checkTimeline(ctx context.Context) error {
+	history, position := s.store.GetMetadata().History, s.request.Position
+	switch {
+	case position.Timeline > history.GetTimeline():
+		return fmt.Errorf("the subscriber is on timeline %d, but relay %s is still on timeline %d", position.Timeline, s.name, history.GetTimeline())
+	case !history.Contains(position):
+		forkLSN := history.GetEndLSN(position.Timeline)
+		return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, slotstore.DescribeErasedPosition(position.LSN, forkLSN), forkLSN)
+	default:
+		return nil
+	}
+}
+
+// handleLogError marks the slot as lost if err shows that no relay can serve it.
+func (s *subscriptionStream) handleLogError(ctx context.Context, err error) error {
+	if gap, isGap := errors.AsType[*stream.GapError](err); isGap {
+		return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, gap.Error(), gap.LSN)
+	}
+	unreadable, isUnreadable := errors.AsType[*stream.ReadError](err)
+	if !isUnreadable {
+		return err
+	}
+	lineage := s.store.GetMetadata().Lineage
+	mayHaveLog := func(peer peers.Peer) bool { return !peer.HasLog(lineage) || peer.Status.FloorLSN <= unreadable.LSN }
+	if slices.ContainsFunc(s.peers.ListPeers(), mayHaveLog) {
+		return fmt.Errorf("relay %s: %w; another relay may have it", s.name, err)
+	}
+	return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, "no relay can serve it: "+unreadable.Error(), unreadable.LSN)
+}
+
+// getHorizon returns the horizon if a slot may start there.
+func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) {
+	metadata, endLSN := s.store.GetMetadata(), s.log.GetEnd().LSN
+	switch horizon := metadata.Horizon.LSN; {
+	case metadata.History.GetTimeline() != timeline || s.store.GetLog() != s.log || s.health.getState().needsRebuild:
+		return 0, s.newNoLogError()
+	case horizon < s.log.GetFloor() || (horizon < endLSN && uint64(endLSN-horizon) > uint64(s.config.getConfig().MaxSlotLag)):
+		return 0, errors.New("a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
+	default:
+		return horizon, nil
+	}
+}
+
+// GetPrimary implements stream.Relay.
+func (s *subscriptionStream) GetPrimary() (*publisher.Host, error) {
+	primary, err := s.hosts.GetPrimary()
+	return primary.Host, err
+}
+
+// FlushWAL implements stream.Relay.
+func (s *subscriptionStream) FlushWAL(ctx context.Context) error {
+	return s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		return publisher.RegisterRelay(ctx, conn, s.name)
+	})
+}
+
+// PinHorizon implements stream.Relay.
+func (s *subscriptionStream) PinHorizon(ctx context.Context, timeline pg.TimelineID) (horizon pg.LSN, err error) {
+	_, err = s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
+		if horizon, err = s.getHorizon(timeline); err != nil {
+			return current, err
+		}
+		s.slots.Pin(current.Name, horizon)
+		current.RestartLSN = min(current.RestartLSN, horizon)
+		return current, current.CheckGeneration(s.generation)
+	})
+	return horizon, err
+}
+
+// ReleaseHorizon implements stream.Relay.
+func (s *subscriptionStream) ReleaseHorizon(lsn pg.LSN) { s.slots.ReleasePin(s.subscription.Name, lsn) }

@@ -1,0 +1,69 @@
+// Package task repeats a background operation and logs its failures without flooding the log.
+package task
+
+import (
+	"context"
+	"log/slog"
+	"time"
+)
+
+// minLogInterval is the time for which an error is not logged again.
+const minLogInterval = 30 * time.Second
+
+// Sleep waits for duration, and returns the error of ctx if that is done first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Repeat calls operation until ctx is done, and waits for interval after each call.
+func Repeat(ctx context.Context, interval time.Duration, logger *slog.Logger, description string, operation func(context.Context) error) {
+	failures := NewFailureLog(logger, description)
+	for {
+		err := operation(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		failures.Record(err)
+		if Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+// maxDistinctErrors limits the errors that a FailureLog logs in one minLogInterval.
+const maxDistinctErrors = 5
+
+// FailureLog logs the distinct failures of one operation. It is not safe for concurrent use.
+type FailureLog struct {
+	logger      *slog.Logger
+	description string
+	logged      map[string]bool
+	startedAt   time.Time
+}
+
+// NewFailureLog returns a log whose messages start with "cannot" and description.
+func NewFailureLog(logger *slog.Logger, description string) *FailureLog {
+	return &FailureLog{logger: logger, description: description, logged: map[string]bool{}}
+}
+
+// Record logs err unless it is nil or was logged recently.
+func (l *FailureLog) Record(err error) {
+	if err == nil {
+		return
+	}
+	if time.Since(l.startedAt) >= minLogInterval {
+		clear(l.logged)
+		l.startedAt = time.Now()
+	}
+	if text := err.Error(); !l.logged[text] && len(l.logged) < maxDistinctErrors {
+		l.logged[text] = true
+		l.logger.Warn("cannot "+l.description, "error", text)
+	}
+}
