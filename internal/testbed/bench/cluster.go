@@ -85,7 +85,9 @@ func (c *cluster) start(ctx context.Context, subscriberCount int) error {
 		}
 		group.Go(func() (err error) {
 			walSize := int64(max(32, walSizes[min(index, len(walSizes)-1)]*c.options.Scale)) << 20
-			if c.servers[index], err = pgserver.Start(ctx, pgserver.Options{Version: serverVersion, Settings: c.getSettings(index, walSize)}); err != nil {
+			// Built-in replication names its copy slots after the subscriber's system identifier.
+			options := pgserver.Options{Version: serverVersion, Settings: c.getSettings(index, walSize), NeedsUniqueSystemID: true}
+			if c.servers[index], err = pgserver.Start(ctx, options); err != nil {
 				return err
 			}
 			return c.servers[index].PreallocateWAL(ctx, walSize)

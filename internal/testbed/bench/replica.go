@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/probe"
+	"pgfanout/internal/testbed/process"
 	"pgfanout/internal/testbed/topology"
 )
 
@@ -225,13 +227,15 @@ func (s *replicaSet) supervise(ctx context.Context, action func(context.Context)
 
 func (s *replicaSet) checkHealth(ctx context.Context) error {
 	if s.contender.isBuiltIn() {
-		// Only the first replica is checked, to add no load. One error is a terminated walsender.
-		errorCount, err := topology.QueryValue[int](ctx, s.replicas[0].GetDSN(),
-			"SELECT apply_error_count + sync_error_count FROM pg_stat_subscription_stats WHERE subname = current_database()")
-		if err == nil && errorCount > 10 {
-			err = fmt.Errorf("built-in replication has failed %d times: see %s", errorCount, s.replicas[0].Server.LogPath)
-		}
-		return err
+		return s.forEachReplica(func(replica *topology.Subscriber) error {
+			errorCount, err := topology.QueryValue[int](ctx, replica.GetDSN(),
+				"SELECT apply_error_count + sync_error_count FROM pg_stat_subscription_stats WHERE subname = current_database()")
+			// A terminated walsender causes a few errors.
+			if err == nil && errorCount > 10 {
+				err = fmt.Errorf("%d errors:\n%s", errorCount, process.ReadLogTail(replica.Server.LogPath, pgserver.LogTailLength))
+			}
+			return err
+		})
 	}
 	if !s.deployment.Relays[0].IsRunning() {
 		return errors.New("the relay exited")
