@@ -31,3 +31,5 @@ operation of 500 commits.
 
 The first test of kills under load took three minutes under the race detector: it decoded the whole history
 at each poll, more slowly than the coordinator extended it. It now decodes only the lines that it needs.
+
+`FuzzParseLog` ran for ten minutes (3,718,414 inputs) without a failure.

@@ -51,3 +51,8 @@ x/text maps two characters of KOI8U, two of EUC_CN and one of EUC_JP differently
 JIS X 0212 in vendor rows. Those are refused. So are the C1 control characters of most ISO 8859 encodings, and
 all text but ASCII in EUC_TW, EUC_JIS_2004 and MULE_INTERNAL. This affects only the places that need UTF-8;
 replicated values stay in the server encoding.
+
+## Fuzzing
+
+`FuzzValue` (every type, both directions, 5,021,418 inputs) and `FuzzTuple` (tuples, TOAST pointers, pglz
+and lz4, 3,586,095 inputs) each ran for ten minutes without a failure.
