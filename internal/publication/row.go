@@ -9,24 +9,36 @@ import (
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publication/rowfilter"
+	"pgfanout/internal/schema"
 )
 
-func (f *Filter) processRow(dst []byte, message entry.Message) ([]byte, error) {
-	row, err := entry.ParseRow(message)
-	if err != nil {
-		return dst, err
+// The sizes of the fields that precede the tuples of an entry.Row.
+const (
+	tableIDSize   = 8
+	oldLengthSize = 4
+)
+
+// processRow runs for every row and every subscription. It reads the fields of entry.Row itself,
+// because returning that structure costs more than the rest of the work on a rejected row.
+func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err error) {
+	body := message.GetBody()
+	if len(body) < tableIDSize {
+		return dst, newUnexpectedError(message)
 	}
-	r := f.routeCache[uint8(row.Table)]
-	if r == nil || r.id != row.Table {
-		if r, err = f.getRoute(row.Table); err != nil {
+	id, tuple := schema.TableID(binary.LittleEndian.Uint64(body)), body[tableIDSize:]
+	r := f.routeCache[uint8(id)]
+	if r == nil || r.id != id {
+		if r, err = f.getRoute(id); err != nil {
 			return dst, err
 		}
 	}
-	kind, rule, tuple := message.GetKind(), &r.insert, row.New
-	if kind == entry.MessageUpdate {
+	kind, rule := message.GetKind(), &r.insert
+	switch kind {
+	case entry.MessageUpdate:
 		rule = &r.update
-	} else if kind == entry.MessageDelete {
-		rule, tuple = &r.delete, row.Old
+	case entry.MessageDelete:
+		rule = &r.delete
+	default:
 	}
 	switch {
 	case !rule.isPublished:
@@ -35,8 +47,11 @@ func (f *Filter) processRow(dst []byte, message entry.Message) ([]byte, error) {
 		return f.failChange(dst, r, rule.err), nil
 	case rule.predicate == nil:
 		return f.passRow(dst, r, message)
-	case kind == entry.MessageUpdate && len(row.Old) > 0:
-		return f.processIdentityUpdate(dst, r, message, row)
+	case kind == entry.MessageUpdate:
+		if len(tuple) < oldLengthSize || binary.LittleEndian.Uint32(tuple) > 0 {
+			return f.processIdentityUpdate(dst, r, message)
+		}
+		tuple = tuple[oldLengthSize:]
 	}
 	isMatch, err := rule.predicate.Evaluate(tuple)
 	if err != nil {
@@ -49,7 +64,11 @@ func (f *Filter) processRow(dst []byte, message entry.Message) ([]byte, error) {
 }
 
 // processIdentityUpdate filters an Update that has an old tuple, and so may move across the filter.
-func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Message, row entry.Row) ([]byte, error) {
+func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Message) ([]byte, error) {
+	row, err := entry.ParseRow(message)
+	if err != nil {
+		return dst, err
+	}
 	predicate := r.update.predicate
 	wasMatch, err := predicate.Evaluate(row.Old)
 	if err != nil {

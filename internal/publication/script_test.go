@@ -114,7 +114,7 @@ func parseTable(c command) *schema.Table {
 }
 
 func formatConstantNode(typeOID pg.OID, data []byte) string {
-	return fmt.Sprintf("{CONST :consttype %d :constisnull false :constvalue %d [ %s ]}", typeOID, len(data), strings.Trim(fmt.Sprint(data), "[]"))
+	return fmt.Sprintf("{CONST :consttype %d :constisnull false :constvalue %d [ %s ]}", typeOID, len(data), strings.Trim(fmt.Sprintf("%d", data), "[]"))
 }
 
 func formatIntegerNode(number int) string {

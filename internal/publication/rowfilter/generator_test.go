@@ -63,7 +63,7 @@ var templates = map[string][]string{
 			"{text} = ANY (<text[]>)", "<text> LIKE ANY ({text[]})", "<int4> = ANY (ARRAY[<int4>, {int4}])",
 			"<string> LIKE {text}", "<string> LIKE {text}", "<text> NOT LIKE {text}", "<string> ILIKE {text}", "<text> NOT ILIKE {text}",
 			"<text> LIKE {text} ESCAPE '#'", "<text> LIKE {text} ESCAPE ''", "<text> LIKE <text> ESCAPE {text}",
-			"starts_with(<text>, {text})", "<text> ^@ {text}", `<text> COLLATE "C" {comparison} {text}`,
+			"starts_with(<text>, {text})", "<text> ^@ {text}", `<text> COLLATE "C" {comparison} {text}`, `lower(<text> COLLATE "C") = {text}`,
 			"(<int4>, <text>) = (<int4>, <text>)",
 		}),
 	"int2": {"<int2> {integerOperator} {int2}", "- <int2>", "abs(<int2>)", "<number>::int2"},
@@ -85,7 +85,7 @@ var templates = map[string][]string{
 		"extract(minute FROM <timestamp>)",
 	},
 	"text": {
-		"lower(<string>)", "upper(<string>)", `lower(<text> COLLATE "C") COLLATE "default"`, "<text> || {string}", "<string>::text",
+		"lower(<string>)", "upper(<string>)", "<text> || {string}", "<string>::text",
 		"substring(<text> FROM {int4})", "substring(<text> FROM {int4} FOR {int4})", "substr(<text>, {int2}, {int2})", "left(<text>, {int4})",
 		"right(<text>, {int4})", "btrim(<text>)", "trim(LEADING {text} FROM <text>)", "rtrim(<text>, {text})", "btrim(<text>, {text})",
 		"replace(<text>, {text}, {varchar})", "split_part(<text>, {text}, {int2})", "split_part(<text>, ',', {int4})", "<jsonb> ->> {text}",
