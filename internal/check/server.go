@@ -45,6 +45,7 @@ func readServer(ctx context.Context, conn *pgx.Conn) (server, error) {
 func (c *checker) checkReplicationAccess(ctx context.Context, conn *pgx.Conn) error {
 	if CountErrors(c.findings) == 0 {
 		replicationConfig := conn.Config().Config.Copy()
+		replicationConfig.ValidateConnect = nil // it runs SQL, which a physical connection rejects
 		replicationConfig.RuntimeParams = map[string]string{"replication": "true", "application_name": "pgfanout check"}
 		replication, err := pgconn.ConnectConfig(ctx, replicationConfig)
 		if err != nil {

@@ -99,9 +99,7 @@ func (a *application) listProcesses(cfg *config.Config, options upOptions) (proc
 			Arguments: append(arguments, "--config", cfg.Path, "--log-format", a.logFormat, "--log-level", a.logLevel),
 		})
 	}
-	var relayAddresses []string
 	for _, relay := range cfg.Relays {
-		relayAddresses = append(relayAddresses, relay.Name, relay.Address)
 		if isLocal(relay.Machine) {
 			err = errors.Join(err, requireRelayKeys(cfg, &relay))
 			addProcess([]string{"relay", relay.Name}, relay, cfg.Publisher)
@@ -114,7 +112,7 @@ func (a *application) listProcesses(cfg *config.Config, options upOptions) (proc
 			if options.shouldCreateTables {
 				arguments = append(arguments, "--create-tables")
 			}
-			addProcess(arguments, subscription, relayAddresses)
+			addProcess(arguments, subscription)
 		}
 	}
 	return processes, err

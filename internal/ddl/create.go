@@ -29,7 +29,7 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 	if err != nil || len(plan.Tables) == 0 {
 		return err
 	}
-	if err := requestCopies(ctx, subscription, plan); err != nil {
+	if err := requestCopies(ctx, publisher, subscription, plan); err != nil {
 		return err
 	}
 	if err := plan.Execute(ctx, subscriber); err != nil {
@@ -43,13 +43,13 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 
 // requestCopies runs before the tables exist. After the initial copy, a table that was dropped on
 // the subscriber would otherwise return empty and receive only later changes.
-func requestCopies(ctx context.Context, subscription *config.Subscription, plan *Plan) error {
+func requestCopies(ctx context.Context, publisher *slice.Publisher, subscription *config.Subscription, plan *Plan) error {
 	progress, err := apply.ReadProgress(ctx, subscription)
-	if err != nil || progress.AppliedLSN == 0 {
+	if err != nil || progress.Generation == 0 {
 		return err
 	}
 	for _, table := range plan.Tables {
-		if err := apply.RequestCopy(ctx, subscription, table); err != nil {
+		if err := apply.RequestCopy(ctx, subscription, publisher.DecodeName(table)); err != nil {
 			return err
 		}
 	}

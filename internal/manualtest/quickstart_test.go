@@ -1,6 +1,7 @@
 package manualtest
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,7 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/apply"
 	"pgfanout/internal/config"
+	"pgfanout/internal/decode"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
 )
@@ -121,6 +124,20 @@ func TestLinksResolve(t *testing.T) {
 			} else if link[2] != "" && !strings.Contains(strings.ToLower(strings.ReplaceAll(readPage(t, target), " ", "-")), "#-"+link[2]+"\n") {
 				t.Errorf("%s: %s has no heading %s", page, target, link[2])
 			}
+		}
+	}
+}
+
+func TestDocumentedDefaults(t *testing.T) {
+	page := readPage(t, "docs/configuration.md")
+	for _, expected := range []string{
+		fmt.Sprintf("| `max_slot_lag` | `%q` |", config.DefaultMaxSlotLag),
+		fmt.Sprintf("| `buffer_size` | `%q` |", config.ByteSize(decode.DefaultBufferSize)),
+		fmt.Sprintf("| `max_connections` | `%d` |", apply.DefaultMaxConnections),
+		fmt.Sprintf("The applier uses up to %d more", apply.ExtraConnectionCount),
+	} {
+		if !strings.Contains(page, expected) {
+			t.Errorf("expected %s in docs/configuration.md", expected)
 		}
 	}
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/config"
-	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/schema"
@@ -29,15 +29,15 @@ func FindSubscriberTable(ctx context.Context, conn *pgx.Conn, name schema.TableN
 	return oid, source + name.Quote(), err
 }
 
-// ResolveTableNames converts names that a user typed to tables of the slice, in the publisher's
-// encoding. If cfg has no publisher DSN, it searches the subscriber's tables instead.
+// ResolveTableNames converts names that a user typed to tables of the slice, in UTF-8. If cfg has
+// no publisher DSN, it searches the subscriber's tables instead.
 func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *config.Subscription, typed []string) ([]schema.TableName, error) {
 	if cfg.Publisher.DSN == "" {
 		candidates, err := listSubscriberTables(ctx, subscription)
 		if err != nil {
 			return nil, err
 		}
-		return matchTables(candidates, "UTF8", typed)
+		return matchTables(candidates, typed)
 	}
 	p, err := OpenPublisher(ctx, cfg)
 	if err != nil {
@@ -48,16 +48,25 @@ func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *co
 	if err != nil {
 		return nil, err
 	}
-	return p.MatchTargets(targets, typed)
+	return matchTables(p.decodeTargetNames(targets), typed)
 }
 
-// MatchTargets converts names that a user typed to the names of targets.
-func (p *Publisher) MatchTargets(targets []publication.Target, typed []string) ([]schema.TableName, error) {
-	candidates := make([]schema.TableName, len(targets))
-	for index, target := range targets {
-		candidates[index] = target.Table.Name
+// SelectTargets returns the targets that have the names that a user typed.
+func (p *Publisher) SelectTargets(targets []publication.Target, typed []string) ([]publication.Target, error) {
+	names, err := matchTables(p.decodeTargetNames(targets), typed)
+	return slices.DeleteFunc(targets, func(target publication.Target) bool { return !slices.Contains(names, p.DecodeName(target.Table.Name)) }), err
+}
+
+// DecodeName converts a table's name from the publisher's encoding to UTF-8.
+func (p *Publisher) DecodeName(name schema.TableName) schema.TableName {
+	return schema.TableName{Namespace: p.DecodeText(name.Namespace), Name: p.DecodeText(name.Name)}
+}
+
+func (p *Publisher) decodeTargetNames(targets []publication.Target) (names []schema.TableName) {
+	for _, target := range targets {
+		names = append(names, p.DecodeName(target.Table.Name))
 	}
-	return matchTables(candidates, p.State.Database.Encoding, typed)
+	return names
 }
 
 func listSubscriberTables(ctx context.Context, subscription *config.Subscription) ([]schema.TableName, error) {
@@ -71,14 +80,10 @@ func listSubscriberTables(ctx context.Context, subscription *config.Subscription
 }
 
 // matchTables accepts SCHEMA.TABLE, "SCHEMA"."TABLE", or a TABLE that is unique.
-func matchTables(candidates []schema.TableName, encoding string, typed []string) (tables []schema.TableName, err error) {
+func matchTables(candidates []schema.TableName, typed []string) (tables []schema.TableName, err error) {
 	for index, name := range typed {
-		encoded, err := datum.FromUTF8(encoding, name)
-		if err != nil {
-			return nil, fmt.Errorf("table %q: %w", name, err)
-		}
 		for _, candidate := range candidates {
-			if text := string(encoded); text == candidate.String() || text == candidate.Quote() || text == candidate.Name {
+			if name == candidate.String() || name == candidate.Quote() || name == candidate.Name {
 				tables = append(tables, candidate)
 			}
 		}

@@ -19,7 +19,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -28,7 +27,6 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/relayset"
-	"pgfanout/internal/schema"
 	"pgfanout/internal/slice"
 )
 
@@ -132,9 +130,7 @@ func (s *session) selectTargets() ([]publication.Target, error) {
 	if err != nil || len(s.Tables) == 0 {
 		return targets, err
 	}
-	var names []schema.TableName
-	names, err = s.publisher.MatchTargets(targets, s.Tables)
-	return slices.DeleteFunc(targets, func(target publication.Target) bool { return !slices.Contains(names, target.Table.Name) }), err
+	return s.publisher.SelectTargets(targets, s.Tables)
 }
 
 // synchronize waits until the subscriber has everything that the publisher has committed.

@@ -1,0 +1,82 @@
+# Alert rules for pgfanout. Scrape the metrics_address of every relay and applier with job="pgfanout".
+# Each relay reports every slot, but only one receives an applier's reports, so the rules aggregate
+# over relays. With several publishers, add the label that distinguishes them to each "by".
+groups:
+  - name: pgfanout
+    rules:
+      - alert: PgfanoutSlotLost
+        expr: max by (subscription) (pgfanout_slot_state{state="lost"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} has lost its slot"
+          description: "Read the reason in `pgfanout status`, then run `pgfanout resync {{ $labels.subscription }}`."
+
+      - alert: PgfanoutSubscriptionStopped
+        expr: max by (subscription, state) (pgfanout_slot_state{state=~"conflict|blocked"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} has stopped: {{ $labels.state }}"
+          description: "`pgfanout status` shows the cause and the next command."
+
+      - alert: PgfanoutSlotNearMaxSlotLag
+        expr: |
+          min by (subscription) (pgfanout_slot_remaining_lag_bytes / ignoring (subscription) group_left () pgfanout_relay_max_slot_lag_bytes) < 0.25
+          unless on (subscription) pgfanout_slot_state{state="lost"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} has used over 75% of max_slot_lag"
+          description: "Restore its progress, or raise max_slot_lag in the relays' configuration file."
+
+      - alert: PgfanoutSlotNearMaxLogSize
+        expr: |
+          max by (subscription) (pgfanout_slot_remaining_log_bytes / ignoring (subscription) group_left () pgfanout_relay_max_log_size_bytes) < 0.25
+          unless on (subscription) pgfanout_slot_state{state="lost"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} retains over 75% of max_log_size on every relay"
+          description: "Restore its progress, or enlarge the relays' volumes and raise max_log_size."
+
+      - alert: PgfanoutSubscriptionDisconnected
+        expr: min by (subscription) (pgfanout_slot_state{state="disconnected"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} is disconnected"
+          description: "Start its applier, or read the applier's log."
+
+      - alert: PgfanoutSubscriptionLagging
+        expr: |
+          pgfanout_apply_last_entry_age_seconds > 60
+          and on (subscription) min by (subscription) (pgfanout_slot_lag_bytes) > 0
+          and on (subscription) pgfanout_apply_state{state="streaming"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} is {{ $value | humanizeDuration }} behind"
+          description: "`pgfanout status` shows its rate and its time to catch up."
+
+      - alert: PgfanoutPreparedTransactionOld
+        expr: max by (subscription) (pgfanout_slot_oldest_prepared_age_seconds) > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction has been prepared on {{ $labels.subscription }} for {{ $value | humanizeDuration }}"
+          description: "It holds locks and stops vacuum. Resolve it on the publisher, never on the subscriber."
+
+      - alert: PgfanoutRelayNotStreaming
+        expr: pgfanout_relay_state{state="streaming"} == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Relay {{ $labels.instance }} receives no WAL"
+          description: "The publisher retains WAL for it up to max_slot_wal_keep_size. `pgfanout status` shows the cause."
+
+      - alert: PgfanoutProcessDown
+        expr: up{job="pgfanout"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Read its log. An applier exits if its slot is lost or another applier has taken over."
