@@ -70,7 +70,7 @@ func (s *tableSet) reset() {
 }
 
 const (
-	xidsPerPage    = 64
+	xidsPerPage     = 64
 	cachedPageCount = 256
 )
 
