@@ -36,6 +36,13 @@ type Cluster struct {
 	SegmentSize  int64
 }
 
+func (c Cluster) getPageHeaderSize(pageLSN pg.LSN) int {
+	if pageLSN&pg.LSN(c.SegmentSize-1) == 0 {
+		return longPageHeaderSize
+	}
+	return shortPageHeaderSize
+}
+
 // Cursor is a position between two records.
 type Cursor struct {
 	Timeline pg.TimelineID
@@ -71,7 +78,8 @@ func NewReader(cluster Cluster, cursor Cursor) (*Reader, error) {
 	if size := cluster.SegmentSize; size < PageSize || size&(size-1) != 0 {
 		return nil, fmt.Errorf("invalid WAL segment size %d: expected a power of two of at least %d", size, PageSize)
 	}
-	if offset := cursor.LSN % PageSize; cursor.LSN%8 != 0 || (offset > 0 && offset < shortPageHeaderSize) {
+	offset := cursor.LSN % PageSize
+	if cursor.LSN%8 != 0 || (offset > 0 && int(offset) < cluster.getPageHeaderSize(cursor.LSN-offset)) {
 		return nil, fmt.Errorf("LSN %s is not a record boundary", cursor.LSN)
 	}
 	reader := &Reader{cluster: cluster, pageMagic: pageMagic, cursor: cursor, inputLSN: cursor.LSN}
@@ -195,10 +203,7 @@ func computeChecksum(record []byte) uint32 {
 // readPageHeader consumes bytes of a page header (XLogPageHeaderData), and checks a complete one.
 func (r *Reader) readPageHeader() error {
 	pageLSN := r.inputLSN - pg.LSN(len(r.pageHeader))
-	size := shortPageHeaderSize
-	if pageLSN&pg.LSN(r.cluster.SegmentSize-1) == 0 {
-		size = longPageHeaderSize
-	}
+	size := r.cluster.getPageHeaderSize(pageLSN)
 	length := min(len(r.input), size-len(r.pageHeader))
 	r.pageHeader = append(r.pageHeader, r.input[:length]...)
 	r.consumeInput(length)
