@@ -196,10 +196,12 @@ func (d *deployment) measureDecode(ctx context.Context, transactionCount float64
 	if err != nil {
 		return err
 	}
-	r.logf("decoded after %.3f s, durable after %.3f s, %.3f s of CPU", decodeTime.Seconds(), durableTime.Seconds(), cpuTime.Seconds())
+	walSize := float64(status.EndLSN - status.FloorLSN)
+	r.logf("decoded after %.3f s, durable after %.3f s, %.3f s of CPU; %.0f bytes of WAL and %.1f of change log for each transaction",
+		decodeTime.Seconds(), durableTime.Seconds(), cpuTime.Seconds(), walSize/transactionCount, float64(status.LogSize)/transactionCount)
 	r.report.add(decodeRate, contender, transactionCount/durableTime.Seconds())
 	r.report.add(decodeCost, contender, transactionCount/cpuTime.Seconds())
-	r.report.add(logShare, contender, 100*float64(status.LogSize)/float64(status.EndLSN-status.FloorLSN))
+	r.report.add(logShare, contender, 100*float64(status.LogSize)/walSize)
 	return nil
 }
 

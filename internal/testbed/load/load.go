@@ -59,6 +59,8 @@ type Options struct {
 type Counts struct {
 	// Committed includes COMMIT PREPARED.
 	Committed int64
+	// CommittedLate counts those of Committed that were still open or prepared after Elapsed.
+	CommittedLate int64
 	// Prepared counts PREPARE TRANSACTION, and RolledBack counts ROLLBACK PREPARED.
 	Prepared, RolledBack int64
 	// Failed counts lock timeouts, deadlocks and serialization failures. Other errors end the load.
@@ -67,7 +69,9 @@ type Counts struct {
 }
 
 // GetCommitRate returns the committed transactions a second.
-func (c Counts) GetCommitRate() float64 { return float64(c.Committed) / c.Elapsed.Seconds() }
+func (c Counts) GetCommitRate() float64 {
+	return float64(c.Committed-c.CommittedLate) / c.Elapsed.Seconds()
+}
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d committed in %.1f s (%.0f txn/s), %d prepared, %d rolled back, %d failed",
@@ -168,6 +172,7 @@ func (g *Generator) run(ctx context.Context, sessions []*session) {
 	defer close(g.done)
 	defer closeSessions(sessions)
 	var workers, others errgroup.Group
+	holdCtx, stopHolding := context.WithCancel(context.Background()) // ends after the workers
 	stopOnError := func(err error) error {
 		if err != nil {
 			g.stop()
@@ -177,20 +182,21 @@ func (g *Generator) run(ctx context.Context, sessions []*session) {
 	for index, s := range sessions {
 		switch {
 		case index == 0:
-			others.Go(func() error { return stopOnError(s.deliverVerdicts(ctx)) })
+			others.Go(func() error { return stopOnError(s.deliverVerdicts(holdCtx)) })
 		case index <= g.options.ConnectionCount:
 			workers.Go(func() error { return stopOnError(s.runTransactions(ctx)) })
 		default:
-			others.Go(func() error { return stopOnError(s.holdTransactions(ctx)) })
+			others.Go(func() error { return stopOnError(s.holdTransactions(holdCtx)) })
 		}
 	}
 	workersErr := workers.Wait()
-	elapsed := time.Since(g.startTime)
+	atEnd := g.GetCounts()
 	g.stop()
+	stopHolding()
 	close(g.delayedVerdicts)
 	g.err = errors.Join(workersErr, others.Wait())
 	g.result = g.GetCounts()
-	g.result.Elapsed = elapsed
+	g.result.Elapsed, g.result.CommittedLate = atEnd.Elapsed, g.result.Committed-atEnd.Committed
 }
 
 // acquire waits until transactions are due and returns their number, or 0 at the end of the load.
