@@ -128,7 +128,7 @@ func (m *Mirror) rebuildDescriptors(committing *transaction, staleNodes map[grou
 	for _, oid := range slices.Sorted(maps.Keys(previous)) {
 		before, after := previous[oid], cache.getRelation(oid)
 		switch {
-		case isTable(after) && !(isTable(before) && areRelationsEqual(before.Relation, after.Relation)):
+		case isTable(after) && (!isTable(before) || !areRelationsEqual(before.Relation, after.Relation)):
 			change.Relations = append(change.Relations, after.Relation)
 		case isTable(before) && !isTable(after):
 			change.Dropped = append(change.Dropped, oid)

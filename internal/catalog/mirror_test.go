@@ -198,7 +198,7 @@ func TestCatalogRewrites(t *testing.T) {
 			"CLUSTER pg_publication_rel USING pg_publication_rel_oid_index; CLUSTER pg_attribute USING pg_attribute_relid_attnum_index; "+createObjects("late"))
 		pgserver.MustExec(t, p.server.ConnectForTest(t, "postgres"), "BEGIN; CLUSTER pg_enum USING pg_enum_oid_index; CREATE TABLE crashed (id int)")
 		p.onRecord = func(record *wal.Record) {
-			if record.ResourceManager == wal.ManagerRelationMap || record.ResourceManager == wal.ManagerTransaction {
+			if record.ResourceManager == wal.ManagerRelationMap || record.ResourceManager == wal.ManagerTransaction && record.GetOpcode() <= wal.OpcodeAbortPrepared {
 				p.restoreMirror()
 			}
 		}

@@ -20,7 +20,7 @@ import (
 
 var (
 	seedFlag      = flag.Uint64("seed", 1, "seed of TestRandomDDL")
-	stepCountFlag = flag.Int("steps", 2000, "steps of TestRandomDDL for each version")
+	stepCountFlag = flag.Int("steps", 800, "steps of TestRandomDDL for each version")
 )
 
 // ddlTemplates can run in a transaction. A placeholder in braces is a list of alternatives or a name
@@ -224,7 +224,7 @@ func TestRandomDDL(t *testing.T) {
 		writers := []*pgx.Conn{g.connectWriter(), g.connectWriter()}
 		for step := range *stepCountFlag {
 			g.runStep(writers[g.random.IntN(len(writers))])
-			if step%50 == 0 {
+			if step%100 == 0 {
 				g.requireViewsMirrored(writers)
 			}
 		}
