@@ -1,0 +1,141 @@
+package relay_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/credential"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/vfs"
+)
+
+// secureRelay is a relay that listens on loopback but requires TLS.
+type secureRelay struct {
+	config *config.Config
+	// address is not a loopback address, so clients use TLS, but it connects to the relay's listener.
+	address string
+}
+
+func startSecureRelay(t *testing.T) *secureRelay {
+	t.Helper()
+	top := topology.CreateForTest(t, newItemOptions())
+	insertItems(t, top.Publisher, 5)
+	cfg, err := config.Load(top.ConfigPath)
+	requireNoError(t, err)
+	cfg.Path, cfg.CredentialsDirectory = "", t.TempDir()
+	cfg.Relays[0].Address = strings.Replace(cfg.Relays[0].ListenAddress, "127.0.0.1", "0.0.0.0", 1)
+	for _, name := range []string{"own", "other", "removed"} {
+		cfg.Subscriptions = append(cfg.Subscriptions, config.Subscription{Name: name, Publications: []string{"items"}})
+	}
+	_, err = credential.Generate(cfg)
+	requireNoError(t, err)
+	cfg.Subscriptions = cfg.Subscriptions[:2]
+	runInProcess(t, cfg, vfs.OS)
+	return &secureRelay{config: cfg, address: cfg.Relays[0].Address}
+}
+
+func (r *secureRelay) connect(t *testing.T, role credential.Role, name string) *protocol.Client {
+	t.Helper()
+	return newClient(t, r.config, r.address, credential.Identity{Role: role, Name: name})
+}
+
+func requireCode(t *testing.T, description string, expected protocol.ErrorCode, err error) {
+	t.Helper()
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code != expected {
+		t.Errorf("%s: expected code %s, actual error %v", description, expected, err)
+	}
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+// receiveCopy opens a subscription's first stream and reads the start of its copy.
+func receiveCopy(t *testing.T, client *protocol.Client, name string) {
+	t.Helper()
+	waitUntil(t, func(ctx context.Context) error {
+		stream, err := client.OpenStream(ctx, protocol.StreamRequest{Subscription: name})
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return errors.Join(getError(stream.Receive()), getError(stream.Receive()))
+	})
+}
+
+func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
+	t.Parallel()
+	server, ctx := startSecureRelay(t), t.Context()
+	own, operator := server.connect(t, credential.RoleSubscription, "own"), server.connect(t, credential.RoleOperator, "")
+	peer := server.connect(t, credential.RoleRelay, "relay1")
+	receiveCopy(t, own, "own")
+	receiveCopy(t, server.connect(t, credential.RoleSubscription, "other"), "other")
+
+	for name, client := range map[string]*protocol.Client{"subscription": own, "relay": peer} {
+		for request, err := range map[string]error{
+			"stream": getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
+			"report": client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60}),
+			"reset":  client.ResetSlot(ctx, "other"),
+			"drop":   client.DropSlot(ctx, "other"),
+			"log":    getError(client.OpenLog(ctx, 0)),
+		} {
+			requireCode(t, name+" "+request, protocol.CodeForbidden, err)
+		}
+	}
+	requireCode(t, "subscription data", protocol.CodeForbidden, getError(own.OpenBody(ctx, protocol.PathData)))
+	requireCode(t, "removed subscription", protocol.CodeBlocked, getError(server.connect(t, credential.RoleSubscription, "removed").GetStatus(ctx)))
+	requireCode(t, "large report", protocol.CodeBlocked, own.SendReport(ctx, protocol.Report{Subscription: "own", Error: strings.Repeat("x", 130<<10)}))
+	requireCode(t, "position 0", protocol.CodeBlocked, getError(own.OpenStream(ctx, protocol.StreamRequest{Subscription: "own", Generation: 1})))
+
+	body, err := peer.OpenBody(ctx, protocol.PathData)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(getError(io.Copy(io.Discard, body)), body.Close()))
+	ownStatus, err := own.GetStatus(ctx)
+	requireNoError(t, err)
+	if len(ownStatus.Slots) != 1 || ownStatus.Slots[0].Name != "own" {
+		t.Errorf("slots in a subscription's status: expected only its own, actual %+v", ownStatus.Slots)
+	}
+	requireNoError(t, own.ResetSlot(ctx, "own"))
+	status, err := operator.GetStatus(ctx)
+	requireNoError(t, err)
+	if other, reset := status.Slots[0], status.Slots[1]; other.Generation != 1 || other.ConfirmedLSN != 0 || reset.Generation != 2 {
+		t.Errorf("expected the other slot unchanged and the own slot reset, actual %+v", status.Slots)
+	}
+	requireNoError(t, operator.DropSlot(ctx, "other"))
+}
+
+func TestClientsWithoutCredentialAreRefused(t *testing.T) {
+	t.Parallel()
+	server := startSecureRelay(t)
+	operator := server.connect(t, credential.RoleOperator, "")
+	waitUntil(t, func(ctx context.Context) error { return getError(operator.GetStatus(ctx)) })
+
+	foreign := *server.config
+	foreign.CredentialsDirectory = t.TempDir()
+	requireNoError(t, getError(credential.Generate(&foreign)))
+	listenAddress, identity := server.config.Relays[0].ListenAddress, credential.Identity{Role: credential.RoleOperator}
+	for name, client := range map[string]*protocol.Client{
+		"no TLS": newClient(t, server.config, listenAddress, identity), "another authority": newClient(t, &foreign, server.address, identity),
+	} {
+		if _, err := client.GetStatus(t.Context()); err == nil {
+			t.Errorf("%s: expected an error, actual none", name)
+		}
+	}
+
+	// Connections that never authenticate are limited, and do not displace an authenticated one.
+	var last net.Conn
+	for range 65 {
+		conn, err := net.Dial("tcp", listenAddress)
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		last = conn
+	}
+	if _, err := last.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("read from the connection beyond the limit: expected EOF, actual %v", err)
+	}
+	requireNoError(t, getError(operator.GetStatus(t.Context())))
+}

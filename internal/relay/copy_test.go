@@ -1,0 +1,116 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"pgfanout/internal/testbed/load"
+	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/testbed/workload"
+)
+
+func TestCopyUnderLoad(t *testing.T) {
+	t.Parallel()
+	freight, err := workload.Load("freight")
+	requireNoError(t, err)
+	options := topology.NewWorkloadOptions(freight, 3)
+	options.Subscriptions[1].Keys = topology.Keys{"two_phase": false}
+	top := topology.CreateForTest(t, options)
+	requireNoError(t, top.Relays[0].Start())
+	waitForCheckpoint(t, top, top.Relays[0])
+	generator, err := load.Start(t.Context(), load.Options{
+		DSN: top.Publisher.GetDSN(), Workload: freight, Rate: 300, ConnectionCount: 4, TwoPhaseShare: 0.2, RollbackShare: 0.2,
+		VerdictDelay: time.Second, OpenCount: 10, OpenDuration: time.Second,
+	})
+	requireNoError(t, err)
+	requireNoError(t, top.StartDaemons(t.Context()))
+	top.Relays[0].Kill()
+	requireNoError(t, top.Relays[0].Start())
+	requireNoError(t, top.WaitUntilApplied(t.Context()))
+	_, err = generator.Stop()
+	requireNoError(t, err)
+	top.RequireConverged(t)
+}
+
+// Neither the initial copy nor that of an added table waits for the transactions that span it.
+func TestCopySpansOpenAndPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("prepared", "deferred")
+	options.Subscriptions[1].Keys = topology.Keys{"two_phase": false}
+	top := topology.CreateForTest(t, options)
+	requireNoError(t, top.Relays[0].Start())
+	waitForCheckpoint(t, top, top.Relays[0])
+	open := top.Publisher.ConnectForTest(t)
+	pgserver.MustExec(t, open, "BEGIN; INSERT INTO item (payload) VALUES ('open'); INSERT INTO extra VALUES (1, 'open')")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item (payload) VALUES ('both'); INSERT INTO extra VALUES (2, 'both'); PREPARE TRANSACTION 'both'")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra VALUES (3, 'extra'); PREPARE TRANSACTION 'extra'")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item (payload) VALUES ('undone'); INSERT INTO extra VALUES (4, 'undone'); PREPARE TRANSACTION 'undone'")
+	top.Publisher.MustExec(t, "INSERT INTO extra VALUES (5, 'committed')")
+	insertItems(t, top.Publisher, 10)
+
+	requireNoError(t, top.StartDaemons(t.Context()))
+	top.Subscribers[0].RequirePreparedGIDs(t, "both", "undone")
+	top.RequireConverged(t)
+
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items ADD TABLE extra WHERE (id < 100)")
+	top.Subscribers[0].RequirePreparedGIDs(t, "both", "extra", "undone")
+	top.Subscribers[1].RequirePreparedGIDs(t)
+	top.RequireConverged(t)
+
+	top.Relays[0].Kill()
+	requireNoError(t, top.Relays[0].Start())
+	pgserver.MustExec(t, open, "COMMIT")
+	for _, sql := range []string{"COMMIT PREPARED 'extra'", "ROLLBACK PREPARED 'undone'", "COMMIT PREPARED 'both'"} {
+		top.Publisher.MustExec(t, sql)
+	}
+	top.RequireConverged(t)
+	top.Subscribers[0].RequirePreparedGIDs(t)
+	waitForQuery(t, top.Subscribers[1].Database, "{1,2,3,5}", "SELECT array_agg(id ORDER BY id) FROM extra")
+}
+
+// A commit that waits for remote_apply on a paused standby is in the change log, but in no snapshot.
+func TestCopyIncludesCommitsThatItsSnapshotLacks(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	standby := startStandby(t, top)
+	requireSynchronous(t, top)
+	requireNoError(t, top.Relays[0].Start())
+	waitForCheckpoint(t, top, top.Relays[0])
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item (payload) VALUES ('prepared'); PREPARE TRANSACTION 'late'")
+	standby.MustExec(t, "SELECT pg_wal_replay_pause()")
+	waitForQuery(t, standby, "paused", "pg_get_wal_replay_pause_state()")
+	results := make(chan error)
+	for _, sql := range []string{"INSERT INTO item (payload) VALUES ('ordinary')", "COMMIT PREPARED 'late'"} {
+		conn := top.Publisher.ConnectForTest(t)
+		pgserver.MustExec(t, conn, "SET synchronous_commit = remote_apply")
+		go func() {
+			_, err := conn.Exec(t.Context(), sql)
+			results <- err
+		}()
+	}
+	waitForQuery(t, top.Publisher, "2", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name <> 'pgfanout'")
+
+	requireNoError(t, top.StartDaemons(t.Context()))
+	waitForQuery(t, top.Subscribers[0].Database, "2", "SELECT count(*) FROM item")
+	standby.MustExec(t, "SELECT pg_wal_replay_resume()")
+	requireNoError(t, <-results)
+	requireNoError(t, <-results)
+	top.RequireConverged(t)
+}
+
+// The table that waits for its lock is copied later, and the other table continues meanwhile.
+func TestLockedTableDoesNotStopTheStream(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	subscriber := top.Subscribers[0]
+	stopApplier(t, top, subscriber)
+	top.Publisher.MustExec(t, "INSERT INTO extra VALUES (1); ALTER PUBLICATION items ADD TABLE extra")
+	top.Publisher.MustExec(t, "BEGIN; LOCK extra; INSERT INTO extra VALUES (2); PREPARE TRANSACTION 'lock'")
+	requireNoError(t, subscriber.Applier.Start())
+	waitForLog(t, top.Relays[0], "table copy postponed")
+	insertItems(t, top.Publisher, 1)
+	waitForQuery(t, subscriber.Database, "1000", "SELECT count(*) FROM item")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'lock'")
+	top.RequireConverged(t)
+}

@@ -1,0 +1,174 @@
+package relay_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/testbed/proxy"
+	"pgfanout/internal/testbed/topology"
+)
+
+func startTwoRelays(t *testing.T, options topology.Options) *topology.Topology {
+	t.Helper()
+	options.RelayCount = 2
+	top := topology.StartForTest(t, options)
+	waitForCheckpoint(t, top, top.Relays...)
+	return top
+}
+
+func TestAppliersSurviveLossOfEitherRelay(t *testing.T) {
+	t.Parallel()
+	top := startTwoRelays(t, newItemOptions("copy"))
+	if count := strings.Count(top.Relays[0].ReadLog()+top.Relays[1].ReadLog(), "loading the publisher's catalog"); count != 1 {
+		t.Fatalf("bootstraps: expected 1, actual %d", count)
+	}
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'pending'")
+	for _, relay := range top.Relays {
+		relay.Pause()
+		insertItems(t, top.Publisher, 1)
+		top.RequireConverged(t)
+		relay.Resume()
+	}
+	top.Relays[0].Kill()
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}
+
+// The backlog of a stopped applier is finally served by the rebuilt relay alone.
+func TestRelayRebuildsFromPeer(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*testing.T, *topology.Topology){
+		"empty disk": func(t *testing.T, top *topology.Topology) {
+			requireNoError(t, os.RemoveAll(top.Relays[0].DataDirectory))
+		},
+		"corrupt segment": func(t *testing.T, top *topology.Topology) { corruptSegment(t, top.Relays[0]) },
+		"corrupt checkpoint": func(t *testing.T, top *topology.Topology) {
+			requireNoError(t, os.Truncate(filepath.Join(top.Relays[0].DataDirectory, "decoder", "checkpoint"), 100))
+		},
+		"removed WAL": func(t *testing.T, top *topology.Topology) {
+			top.Publisher.MustExec(t, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name LIKE '%relay1%'")
+			recycleWAL(t, top)
+			waitForQuery(t, top.Publisher, "true", "SELECT bool_and(restart_lsn >= '"+markPosition(t, top).String()+"') FROM pg_replication_slots")
+			recycleWAL(t, top)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			top := startTwoRelays(t, newItemOptions("copy"))
+			damaged, subscriber := top.Relays[0], top.Subscribers[0]
+			stopApplier(t, top, subscriber)
+			open := top.Publisher.ConnectForTest(t)
+			_, err := open.Exec(t.Context(), "BEGIN; INSERT INTO item DEFAULT VALUES")
+			requireNoError(t, err)
+			insertItems(t, top.Publisher, 40)
+			waitForCheckpoint(t, top, top.Relays...)
+			damaged.Kill()
+			damage(t, top)
+			requireNoError(t, os.Truncate(damaged.Options.LogPath, 0))
+			requireNoError(t, damaged.Start())
+			waitForLog(t, damaged, "copied the data of a peer")
+			waitForCheckpoint(t, top, damaged)
+
+			top.Relays[1].Kill()
+			_, err = open.Exec(t.Context(), "COMMIT")
+			requireNoError(t, err)
+			requireNoError(t, subscriber.Applier.Start())
+			top.RequireConverged(t)
+			requireFirstGeneration(t, top, subscriber)
+		})
+	}
+}
+
+func TestEmptyRelayWaitsForUnreachablePeer(t *testing.T) {
+	t.Parallel()
+	top := startTwoRelays(t, newItemOptions("copy"))
+	emptyRelays := func(relays ...*topology.Relay) {
+		for _, relay := range top.Relays {
+			relay.Kill()
+		}
+		for _, relay := range relays {
+			requireNoError(t, os.RemoveAll(relay.DataDirectory))
+		}
+		insertItems(t, top.Publisher, 1)
+		requireNoError(t, top.Relays[0].Start())
+		waitForError(t, top.Relays[0], "remove it from the configuration")
+		requireFirstGeneration(t, top, top.Subscribers...)
+		requireNoError(t, top.Relays[1].Start())
+		waitForCheckpoint(t, top, top.Relays...)
+	}
+	emptyRelays(top.Relays[0])
+	top.RequireConverged(t)
+	emptyRelays(top.Relays...)
+	requireLost(t, top, top.Subscribers[0], "no relay")
+	resyncSubscriber(t, top, top.Subscribers[0])
+}
+
+func TestRelayRaisesFloorWhenPeerHoldsRange(t *testing.T) {
+	t.Parallel()
+	top := startTwoRelays(t, newItemOptions("copy"))
+	small, subscriber := top.Relays[1], top.Subscribers[0]
+	restartWithOwnConfig(t, top, small, topology.Keys{"max_log_size": "1MiB"})
+	stopApplier(t, top, subscriber)
+	stoppedLSN := markPosition(t, top)
+	for range 4 {
+		insertItems(t, top.Publisher, 20)
+		waitForCheckpoint(t, top, top.Relays...)
+	}
+	waitForStatus(t, small, "a raised floor", func(status *protocol.Status) bool { return status.Relay.FloorLSN > stoppedLSN })
+
+	// The only relay that has the range is down, which must not lose the slot.
+	top.Relays[0].Kill()
+	requireNoError(t, subscriber.Applier.Start())
+	waitForLog(t, small, "another relay may have it")
+	requireNoError(t, top.Relays[0].Start())
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, subscriber)
+}
+
+// restartWithOwnConfig gives one relay a configuration file with other top-level keys.
+func restartWithOwnConfig(t *testing.T, top *topology.Topology, relay *topology.Relay, keys topology.Keys) {
+	t.Helper()
+	path, sharedKeys := filepath.Join(top.Directory, relay.Name+".toml"), top.Keys
+	top.Keys = keys
+	requireNoError(t, top.WriteConfigTo(path))
+	top.Keys = sharedKeys
+	relay.Kill()
+	relay.Options.Arguments = []string{"relay", relay.Name, "-c", path}
+	requireNoError(t, relay.Start())
+	waitForCheckpoint(t, top, relay)
+}
+
+func TestApplierLeavesRelayThatIsCutOffFromPublisher(t *testing.T) {
+	t.Parallel()
+	top := startTwoRelays(t, newItemOptions("copy"))
+	link := startProxy(t, top.Publisher.Server.GetAddress())
+	dsn := fmt.Sprintf("%s port=%d", top.Publisher.GetDSN(), link.GetPort())
+	restartWithOwnConfig(t, top, top.Relays[0], topology.Keys{"publisher": topology.Keys{"dsn": dsn}})
+	top.Relays[1].Kill()
+	top.RequireConverged(t)
+	requireNoError(t, top.Relays[1].Start())
+	link.Silence(proxy.ToClient)
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
+}
+
+func TestRelaysAreAddedAndRemoved(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	added, err := top.AddRelay("relay2")
+	requireNoError(t, err)
+	requireNoError(t, added.Start())
+	waitForCheckpoint(t, top, added)
+	requireNoError(t, top.Relays[0].Stop(t.Context()))
+	top.Relays = top.Relays[1:]
+	requireNoError(t, top.WriteConfig())
+	top.Publisher.MustExec(t, "UPDATE pgfanout.relays SET seen_at = seen_at - interval '1 hour' WHERE name = 'relay1'")
+	waitForQuery(t, top.Publisher, "{relay2}", "SELECT array_agg(split_part(slot_name, '_', 2)) FROM pg_replication_slots")
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
+}

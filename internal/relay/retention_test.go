@@ -1,0 +1,99 @@
+package relay_test
+
+import (
+	"os"
+	"testing"
+
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/testbed/topology"
+)
+
+func TestSlotThatMatchesNothingAdvancesAndFreesLog(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("idle")
+	options.PublisherSQL = "CREATE PUBLICATION items FOR TABLE extra"
+	top := topology.StartForTest(t, options)
+	insertItems(t, top.Publisher, 20)
+	middleLSN := markPosition(t, top)
+	insertItems(t, top.Publisher, 40)
+	endLSN := markPosition(t, top)
+	waitForStatus(t, top.Relays[0], "an advanced slot and floor", func(status *protocol.Status) bool {
+		return status.Slots[0].RestartLSN >= endLSN && status.Relay.FloorLSN > middleLSN
+	})
+	waitForQuery(t, top.Publisher, "true", "SELECT bool_and(restart_lsn >= '"+endLSN.String()+"') FROM pg_replication_slots")
+}
+
+func TestSlotBeyondCapIsLost(t *testing.T) {
+	t.Parallel()
+	for key, value := range map[string]string{"max_slot_lag": "8MiB", "max_log_size": "1MiB"} {
+		t.Run(key, func(t *testing.T) {
+			t.Parallel()
+			options := newItemOptions("healthy", "stopped")
+			options.Keys = topology.Keys{key: value}
+			top := topology.StartForTest(t, options)
+			healthy, stopped := top.Subscribers[0], top.Subscribers[1]
+
+			stopApplier(t, top, stopped)
+			insertItems(t, top.Publisher, 10)
+			waitForCheckpoint(t, top, top.Relays[0])
+			requireNoError(t, stopped.Applier.Start())
+			top.RequireConverged(t)
+
+			stopApplier(t, top, stopped)
+			stoppedLSN := markPosition(t, top)
+			for range 8 {
+				insertItems(t, top.Publisher, 10)
+				waitForConfirmation(t, top, healthy)
+			}
+			waitForStatus(t, top.Relays[0], "a freed log", func(status *protocol.Status) bool { return status.Relay.FloorLSN > stoppedLSN })
+			requireLost(t, top, stopped, key)
+			waitForQuery(t, stopped.Database, "10000", "SELECT count(*) FROM item")
+			requireFirstGeneration(t, top, healthy)
+			resyncSubscriber(t, top, stopped)
+			top.RequireConverged(t)
+		})
+	}
+}
+
+func TestLostDataOfOnlyRelayLosesSlots(t *testing.T) {
+	t.Parallel()
+	for name, destroy := range map[string]func(*testing.T, *topology.Topology){
+		// No checkpoint occurs, so the new log starts below the subscriber's position without being complete.
+		"empty disk": func(t *testing.T, top *topology.Topology) {
+			requireNoError(t, os.RemoveAll(top.Relays[0].DataDirectory))
+		},
+		"corrupt segment": func(t *testing.T, top *topology.Topology) { corruptSegment(t, top.Relays[0]) },
+		"invalidated physical slot": func(t *testing.T, top *topology.Topology) {
+			alterSystem(t, top.Publisher, "max_slot_wal_keep_size", "16MB")
+			recycleWAL(t, top)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			top := topology.StartForTest(t, newItemOptions("copy"))
+			stopApplier(t, top, top.Subscribers[0])
+			insertItems(t, top.Publisher, 40)
+			waitForCheckpoint(t, top, top.Relays[0])
+			top.Relays[0].Kill()
+			destroy(t, top)
+			requireNoError(t, top.Relays[0].Start())
+			requireLost(t, top, top.Subscribers[0], "no relay")
+			resyncSubscriber(t, top, top.Subscribers[0])
+		})
+	}
+}
+
+func TestLoweredWALLevelLosesSlots(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	server := top.Publisher.Server
+	server.SetSetting("wal_level", "replica")
+	requireNoError(t, server.Restart(t.Context()))
+	insertItems(t, top.Publisher, 1)
+	requireLost(t, top, top.Subscribers[0], "wal_level")
+	waitForError(t, top.Relays[0], "ALTER SYSTEM SET wal_level = logical")
+	server.SetSetting("wal_level", "logical")
+	requireNoError(t, server.Restart(t.Context()))
+	waitForCheckpoint(t, top, top.Relays[0])
+	resyncSubscriber(t, top, top.Subscribers[0])
+}
