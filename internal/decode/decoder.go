@@ -162,6 +162,7 @@ func (d *Decoder) Feed(start pg.LSN, data []byte) error {
 		}
 	}
 	d.message, d.toastScratch, d.valueScratch = trimScratch(d.message), trimScratch(d.toastScratch), trimScratch(d.valueScratch)
+	d.transactionEnd.SubXIDs = trimScratch(d.transactionEnd.SubXIDs)
 	if err := d.output.flush(); err != nil {
 		return d.fail(err)
 	}
@@ -178,10 +179,10 @@ func (d *Decoder) fail(err error) error {
 	return err
 }
 
-// trimScratch returns an empty slice, which reuses scratch unless a large row made that grow.
-func trimScratch(scratch []byte) []byte {
-	const maxRetainedSize = 4 << 20
-	if cap(scratch) > maxRetainedSize {
+// trimScratch returns an empty slice, which reuses scratch unless a large record made that grow.
+func trimScratch[T any](scratch []T) []T {
+	const maxRetainedCount = 4 << 20
+	if cap(scratch) > maxRetainedCount {
 		return nil
 	}
 	return scratch[:0]

@@ -3,6 +3,7 @@ package decode
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"pgfanout/internal/catalog"
 	"pgfanout/internal/datum"
@@ -34,6 +35,9 @@ func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *
 		if message, err = d.appendTuple(message, t, relation, change.new, change.kind == entry.MessageUpdate); err != nil {
 			return err
 		}
+	}
+	if len(message) > math.MaxUint32 {
+		return fmt.Errorf("the row has %d bytes: expected at most 4 GiB", len(message))
 	}
 	d.message = entry.FinishMessage(message, 0)
 	return nil

@@ -40,12 +40,17 @@ func mutateRecord(record *wal.Record, field byte, offset int, value byte) {
 func FuzzRecords(f *testing.F) {
 	recording := recordMixedWorkload(f, pgserver.Options{})
 	recording.readWAL()
+	counter, recordCount := recording.startRun(vfs.NewMemory(), 0), 0
+	requireNoError(f, counter.reader.Feed(counter.streamLSN, recording.wal))
+	for record, _ := counter.reader.Next(); record != nil; record, _ = counter.reader.Next() {
+		recordCount++
+	}
 	f.Add([]byte{})
 	f.Add([]byte("\x10\x00\x0c\x07\xff\x40\x01\x02\x00\xfe\x00\x02\x01\x00\x01"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		changesByIndex := map[int][]byte{}
 		for ; len(input) >= 5; input = input[5:] {
-			changesByIndex[int(binary.LittleEndian.Uint16(input))%4096] = input[2:5]
+			changesByIndex[int(binary.LittleEndian.Uint16(input))%recordCount] = input[2:5]
 		}
 		r := reference{fixture: recording}.withTest(t).startRun(vfs.NewMemory(), 1<<20)
 		requireNoError(t, r.reader.Feed(r.streamLSN, recording.wal))

@@ -3,7 +3,6 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 
 	"pgfanout/internal/pg"
 )
@@ -24,10 +23,7 @@ const (
 	maxRetainedBufferSize = 1 << 20
 )
 
-var (
-	pageMagicByVersion = map[int]uint16{15: 0xD110, 16: 0xD113, 17: 0xD116, 18: 0xD118}
-	castagnoliTable    = crc32.MakeTable(crc32.Castagnoli)
-)
+var pageMagicByVersion = map[int]uint16{15: 0xD110, 16: 0xD113, 17: 0xD116, 18: 0xD118}
 
 // Cluster holds the properties against which a Reader checks page headers.
 type Cluster struct {
@@ -193,11 +189,6 @@ func (r *Reader) finishRecord(lsn pg.LSN, data []byte, inputLength int) (*Record
 	r.cursor.LSN, r.cursor.PreviousLSN = record.EndLSN, lsn
 	r.consumeInput(min(len(r.input), int(record.EndLSN-r.inputLSN)))
 	return record, nil
-}
-
-// computeChecksum returns the CRC-32C of a record's body followed by its header up to the checksum.
-func computeChecksum(record []byte) uint32 {
-	return crc32.Update(crc32.Update(0, castagnoliTable, record[recordHeaderSize:]), castagnoliTable, record[:20])
 }
 
 // readPageHeader consumes bytes of a page header (XLogPageHeaderData), and checks a complete one.

@@ -63,8 +63,8 @@ var mixedQueries = []string{
 func (r recording) visitRecords(maxFeedSize int, visit func(*wal.Record)) error {
 	reader, err := wal.NewReader(r.cluster, r.cursor)
 	random := rand.New(rand.NewPCG(0, 0))
-	for offset, size := 0, 0; offset < len(r.data) && err == nil; offset += size {
-		size = min(1+random.IntN(maxFeedSize), len(r.data)-offset)
+	for offset := 0; offset < len(r.data) && err == nil; {
+		size := min(1+random.IntN(maxFeedSize), len(r.data)-offset)
 		for err = reader.Feed(r.cursor.LSN+pg.LSN(offset), r.data[offset:offset+size]); err == nil; {
 			var record *wal.Record
 			if record, err = reader.Next(); record == nil {
@@ -72,6 +72,7 @@ func (r recording) visitRecords(maxFeedSize int, visit func(*wal.Record)) error 
 			}
 			visit(record)
 		}
+		offset += size
 	}
 	return err
 }

@@ -28,3 +28,4 @@ CREATE MATERIALIZED VIEW summary AS SELECT id, make_text(id, 4000) AS body FROM 
 CREATE UNIQUE INDEX ON summary (id)
 CREATE DATABASE other
 x@other> CREATE TABLE items (id int PRIMARY KEY, label text)
+CHECKPOINT
