@@ -14,7 +14,7 @@ values in send format). Three runs each, on a machine that other jobs were loadi
 | Option | ns per row | Bytes of values |
 |---|---|---|
 | Send format, one `Converter` call for each value | 94, 97, 99 | 88 |
-| Send format, copies and byte swaps inlined by the caller (`GetLayout`) | 87, 96, 115 | 88 |
+| Send format, copies and byte swaps inlined by the caller (removed; see `decode-speed.md`) | 87, 96, 115 | 88 |
 | Text, made from the send format | 519, 544, 562 | 94 |
 | On-disk form, converted by each applier | not built | |
 

@@ -10,13 +10,12 @@ type formatter func(dst, data []byte) ([]byte, error)
 
 // baseType holds the conversions of a type that has no descriptor of its parts.
 type baseType struct {
-	layout     Layout
 	size       int // of the send format, checked before appendText is called; 0 if variable
 	convert    Converter
 	appendText formatter
 }
 
-var textType = &baseType{LayoutCopy, 0, appendUnchanged, appendUnchanged}
+var textType = &baseType{0, appendUnchanged, appendUnchanged}
 
 var builtinTypes = map[pg.OID]*baseType{
 	TextOID: textType, VarcharOID: textType, BpcharOID: textType, JSONOID: textType, RefcursorOID: textType,
@@ -26,23 +25,23 @@ var builtinTypes = map[pg.OID]*baseType{
 	UUIDOID:     newCopiedType(16, appendUUIDText),
 	MacaddrOID:  newCopiedType(6, appendMacaddrText),
 	Macaddr8OID: newCopiedType(8, appendMacaddrText),
-	ByteaOID:    {LayoutCopy, 0, appendUnchanged, appendByteaText},
+	ByteaOID:    {0, appendUnchanged, appendByteaText},
 
-	Int2OID:        {LayoutSwap2, 2, convertWord2, appendSignedText},
-	Int4OID:        {LayoutSwap4, 4, convertWord4, appendSignedText},
-	OIDOID:         {LayoutSwap4, 4, convertWord4, appendUnsignedText},
-	XIDOID:         {LayoutSwap4, 4, convertWord4, appendUnsignedText},
-	CIDOID:         {LayoutSwap4, 4, convertWord4, appendUnsignedText},
-	Float4OID:      {LayoutSwap4, 4, convertWord4, appendFloatText},
-	DateOID:        {LayoutSwap4, 4, convertWord4, appendDateText},
-	Int8OID:        {LayoutSwap8, 8, convertWord8, appendSignedText},
-	XID8OID:        {LayoutSwap8, 8, convertWord8, appendUnsignedText},
-	Float8OID:      {LayoutSwap8, 8, convertWord8, appendFloatText},
-	MoneyOID:       {LayoutSwap8, 8, convertWord8, appendMoneyText},
-	LSNOID:         {LayoutSwap8, 8, convertWord8, appendLSNText},
-	TimeOID:        {LayoutSwap8, 8, convertWord8, appendTimeText},
-	TimestampOID:   {LayoutSwap8, 8, convertWord8, newTimestampFormatter("")},
-	TimestamptzOID: {LayoutSwap8, 8, convertWord8, newTimestampFormatter("+00")},
+	Int2OID:        {2, convertWord2, appendSignedText},
+	Int4OID:        {4, convertWord4, appendSignedText},
+	OIDOID:         {4, convertWord4, appendUnsignedText},
+	XIDOID:         {4, convertWord4, appendUnsignedText},
+	CIDOID:         {4, convertWord4, appendUnsignedText},
+	Float4OID:      {4, convertWord4, appendFloatText},
+	DateOID:        {4, convertWord4, appendDateText},
+	Int8OID:        {8, convertWord8, appendSignedText},
+	XID8OID:        {8, convertWord8, appendUnsignedText},
+	Float8OID:      {8, convertWord8, appendFloatText},
+	MoneyOID:       {8, convertWord8, appendMoneyText},
+	LSNOID:         {8, convertWord8, appendLSNText},
+	TimeOID:        {8, convertWord8, appendTimeText},
+	TimestampOID:   {8, convertWord8, newTimestampFormatter("")},
+	TimestamptzOID: {8, convertWord8, newTimestampFormatter("+00")},
 
 	TimetzOID:   newStructType(appendTimetzText, 8, 4),
 	IntervalOID: newStructType(appendIntervalText, 8, 4, 4),
@@ -101,7 +100,7 @@ func findBaseType(t *schema.Type) *baseType {
 
 // newCopiedType describes a type of size bytes that are sent as they are stored.
 func newCopiedType(size int, appendText formatter) *baseType {
-	return &baseType{LayoutCopy, size, func(dst, data []byte) ([]byte, error) {
+	return &baseType{size, func(dst, data []byte) ([]byte, error) {
 		if len(data) != size {
 			return nil, newSizeError(size, data)
 		}
@@ -115,7 +114,7 @@ func newStructType(appendText formatter, fieldSizes ...int) *baseType {
 	for _, fieldSize := range fieldSizes {
 		size += fieldSize
 	}
-	return &baseType{LayoutGeneral, size, func(dst, data []byte) ([]byte, error) {
+	return &baseType{size, func(dst, data []byte) ([]byte, error) {
 		if len(data) != size {
 			return nil, newSizeError(size, data)
 		}

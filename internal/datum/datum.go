@@ -42,26 +42,6 @@ const TextSettings = "SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption
 // only to grow dst, to decompress a nested value, or to parse an XML declaration.
 type Converter func(dst, data []byte) ([]byte, error)
 
-// Layout identifies the conversions that a caller can perform without calling a Converter.
-type Layout uint8
-
-// The relations between a payload and its send format.
-const (
-	LayoutGeneral Layout = iota // only the Converter knows
-	LayoutCopy                  // identical bytes
-	LayoutSwap2                 // 2 bytes, reversed
-	LayoutSwap4                 // 4 bytes, reversed
-	LayoutSwap8                 // 8 bytes, reversed
-)
-
-// GetLayout returns the layout of t, which is LayoutGeneral if t is not supported.
-func GetLayout(t *schema.Type) Layout {
-	if base := findBaseType(t.GetBaseType()); base != nil {
-		return base.layout
-	}
-	return LayoutGeneral
-}
-
 // CheckSupported returns an error that wraps ErrUnsupported, with the cause and the remedy, unless
 // t and all the types that it contains can be converted.
 func CheckSupported(t *schema.Type) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -161,7 +160,6 @@ func (o *oracle) checkSample(t testing.TB, typeName string) {
 		if err != nil || string(actual) != "0"+string(expected) {
 			t.Fatalf("convert %.300q: expected %.300q, actual %.300q, error %v", serverText, expected, actual, err)
 		}
-		checkLayout(t, datum.GetLayout(valueType), payload, expected)
 		text, err := datum.AppendText([]byte("0"), valueType, expected)
 		if err != nil || !differentText.MatchString(typeName) && string(text) != "0"+string(serverText) {
 			t.Fatalf("AppendText: expected %.300q, actual %.300q, error %v", serverText, text, err)
@@ -175,17 +173,5 @@ func (o *oracle) checkSample(t testing.TB, typeName string) {
 				t.Fatalf("receive %.300q: expected %.300q, actual %.300q", serverText, expected, actual)
 			}
 		}
-	}
-}
-
-func checkLayout(t testing.TB, layout datum.Layout, payload, expected []byte) {
-	t.Helper()
-	actual := bytes.Clone(payload)
-	swapSize, isSwapped := map[datum.Layout]int{datum.LayoutSwap2: 2, datum.LayoutSwap4: 4, datum.LayoutSwap8: 8}[layout]
-	if isSwapped {
-		slices.Reverse(actual)
-	}
-	if layout != datum.LayoutGeneral && !bytes.Equal(actual, expected) || isSwapped && len(payload) != swapSize {
-		t.Fatalf("layout %d does not turn %x into %x", layout, payload, expected)
 	}
 }

@@ -1,7 +1,6 @@
 package datum_test
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -41,8 +40,7 @@ func newOrderConverters(t testing.TB) (converters []datum.Converter) {
 }
 
 // convertOrder appends the values of tuple in send format, and records in ends where each ends.
-// A layout of LayoutGeneral selects the converter.
-func convertOrder(dst, tuple []byte, converters []datum.Converter, layouts []datum.Layout, ends []int) ([]byte, error) {
+func convertOrder(dst, tuple []byte, converters []datum.Converter, ends []int) ([]byte, error) {
 	var reader datum.TupleReader
 	if err := reader.ResetLogged(tuple); err != nil {
 		return nil, err
@@ -52,19 +50,8 @@ func convertOrder(dst, tuple []byte, converters []datum.Converter, layouts []dat
 		if err != nil {
 			return nil, err
 		}
-		switch layouts[index] {
-		case datum.LayoutCopy:
-			dst = append(dst, data...)
-		case datum.LayoutSwap2:
-			dst = append(dst, data[1], data[0])
-		case datum.LayoutSwap4:
-			dst = binary.BigEndian.AppendUint32(dst, binary.LittleEndian.Uint32(data))
-		case datum.LayoutSwap8:
-			dst = binary.BigEndian.AppendUint64(dst, binary.LittleEndian.Uint64(data))
-		case datum.LayoutGeneral:
-			if dst, err = converters[index](dst, data); err != nil {
-				return nil, err
-			}
+		if dst, err = converters[index](dst, data); err != nil {
+			return nil, err
 		}
 		ends[index] = len(dst)
 	}
@@ -84,8 +71,8 @@ func appendOrderText(t testing.TB, dst, sent []byte, ends []int) []byte {
 }
 
 func TestTupleAndItsTruncations(t *testing.T) {
-	converters, layouts, ends := newOrderConverters(t), make([]datum.Layout, len(orderTypes)), make([]int, len(orderTypes))
-	sent, err := convertOrder(nil, orderTuple, converters, layouts, ends)
+	converters, ends := newOrderConverters(t), make([]int, len(orderTypes))
+	sent, err := convertOrder(nil, orderTuple, converters, ends)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,7 +81,7 @@ func TestTupleAndItsTruncations(t *testing.T) {
 		t.Errorf("expected %s, actual %s", expected, actual)
 	}
 	for size := range orderTuple {
-		if _, err := convertOrder(nil, slices.Clip(orderTuple[:size]), converters, layouts, ends); !errors.Is(err, datum.ErrMalformed) {
+		if _, err := convertOrder(nil, slices.Clip(orderTuple[:size]), converters, ends); !errors.Is(err, datum.ErrMalformed) {
 			t.Errorf("tuple truncated to %d bytes: expected ErrMalformed, actual %v", size, err)
 		}
 	}
@@ -140,19 +127,13 @@ func TestDecompress(t *testing.T) {
 
 func BenchmarkOrder(b *testing.B) {
 	converters, ends := newOrderConverters(b), make([]int, len(orderTypes))
-	for _, mode := range []string{"converters", "layouts", "text"} {
-		layouts := make([]datum.Layout, len(orderTypes))
-		for index, columnType := range orderTypes {
-			if mode != "converters" {
-				layouts[index] = datum.GetLayout(columnType)
-			}
-		}
+	for _, mode := range []string{"converters", "text"} {
 		b.Run(mode, func(b *testing.B) {
 			b.ReportAllocs()
 			var sent, text []byte
 			for b.Loop() {
 				var err error
-				if sent, err = convertOrder(sent[:0], orderTuple, converters, layouts, ends); err != nil {
+				if sent, err = convertOrder(sent[:0], orderTuple, converters, ends); err != nil {
 					b.Fatal(err)
 				}
 				if mode == "text" {
