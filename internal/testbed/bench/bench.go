@@ -29,8 +29,10 @@ type Options struct {
 	Contenders  []Contender
 	SkipBuiltIn bool
 	RelayKeys   topology.Keys
-	// Settings overrides settings of the subscribers' servers.
-	Settings map[string]string
+	// PublisherSettings and SubscriberSettings override settings of the servers.
+	PublisherSettings, SubscriberSettings map[string]string
+	// ConnectionCount is the number of the load's workers.
+	ConnectionCount int
 	// Scale multiplies the sizes of backlogs and the durations of loads.
 	Scale float64
 	// TransactionCount, if not 0, replaces the size of every backlog.
@@ -97,7 +99,7 @@ func Run(ctx context.Context, options Options) error {
 			}
 		}
 	}
-	fmt.Fprintf(r.Output, "\n%s, %.0f s\n\n", describeMachine(), time.Since(startTime).Seconds())
+	fmt.Fprintf(r.Output, "\n%s, %.0f s\n\n", r.cluster.describe(), time.Since(startTime).Seconds())
 	r.report.print(r.Output, r.Contenders, errors.Join(errs...) == nil)
 	if r.isKept && r.deployment != nil && ctx.Err() == nil {
 		r.deployment.printAddresses()
@@ -129,7 +131,9 @@ func (r *runner) printLogs() {
 		daemons = append(daemons, set.replicas[0].Applier)
 	}
 	for _, daemon := range daemons {
-		r.logf("log of %s:\n%s", daemon.Name, daemon.ReadLogTail())
+		if daemon.ReadLog() != "" {
+			r.logf("log of %s:\n%s", daemon.Name, daemon.ReadLogTail())
+		}
 	}
 }
 

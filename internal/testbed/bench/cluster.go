@@ -44,8 +44,13 @@ func getMemorySize() uint64 {
 	return info.Totalram * uint64(info.Unit)
 }
 
-func describeMachine() string {
-	return fmt.Sprintf("PostgreSQL %d, fsync=on, %d cores, %d GiB of memory", serverVersion, runtime.NumCPU(), getMemorySize()>>30)
+// describe returns the conditions of the measurements.
+func (c *cluster) describe() string {
+	text := fmt.Sprintf("PostgreSQL %d, fsync=on, %d cores, %d GiB of memory, scale %g", serverVersion, runtime.NumCPU(), getMemorySize()>>30, c.options.Scale)
+	if len(c.options.PublisherSettings)+len(c.options.SubscriberSettings) > 0 {
+		text += fmt.Sprintf(", overridden on the publisher %v and on the subscribers %v", c.options.PublisherSettings, c.options.SubscriberSettings)
+	}
+	return text
 }
 
 func (c *cluster) getSettings(index int, walSize int64) map[string]string {
@@ -59,19 +64,20 @@ func (c *cluster) getSettings(index int, walSize int64) map[string]string {
 		"checkpoint_timeout": "1h",
 		"max_wal_size":       "16GB",
 		"min_wal_size":       fmt.Sprintf("%dMB", walSize>>20),
-		// Built-in replication with 100 subscriptions.
-		"max_wal_senders":                 "250",
-		"max_replication_slots":           "250",
+		// Built-in replication with 100 subscriptions, each of which copies two tables at once.
+		"max_wal_senders":                 "330",
+		"max_replication_slots":           "330",
 		"max_active_replication_origins":  "100",
 		"max_logical_replication_workers": "40",
 		"max_worker_processes":            "48",
 		"wal_retrieve_retry_interval":     "100ms",
 	}
 	if index == 0 {
-		settings["max_connections"] = strconv.Itoa(c.options.OpenCount + 500)
+		settings["max_connections"] = strconv.Itoa(c.options.OpenCount + c.options.ConnectionCount + 400)
+		maps.Copy(settings, c.options.PublisherSettings)
 	} else {
 		settings["wal_level"] = "replica"
-		maps.Copy(settings, c.options.Settings)
+		maps.Copy(settings, c.options.SubscriberSettings)
 	}
 	return settings
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"pgfanout/internal/config"
@@ -80,7 +79,7 @@ func (r *runner) deploy(ctx context.Context, l layout, contender Contender) (*de
 func (d *deployment) getLoadOptions(twoPhaseShare float64) load.Options {
 	return load.Options{
 		DSN: d.Publisher.GetDSN(), Workload: d.workload, TwoPhaseShare: twoPhaseShare, RollbackShare: 0.05,
-		ConnectionCount: min(64, max(8, 2*runtime.NumCPU())), Seed: uint64(time.Now().UnixNano()),
+		ConnectionCount: d.runner.ConnectionCount, Seed: uint64(time.Now().UnixNano()),
 	}
 }
 

@@ -22,6 +22,7 @@ var curveColors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00"
 // renderPlot returns an SVG image of lag, on a logarithmic axis, against the committed rate.
 func renderPlot(curves []curve) []byte {
 	const left, right, top, bottom = 80.0, 730.0, 70.0, 390.0
+	const minLag = 0.1
 	maxRate, maxLag := 1.0, 100.0
 	for _, c := range curves {
 		for _, p := range c.points {
@@ -33,9 +34,9 @@ func renderPlot(curves []curve) []byte {
 		rateStep /= 2
 	}
 	maxRate = math.Ceil(maxRate/rateStep) * rateStep
-	decadeCount := math.Ceil(math.Log10(maxLag))
+	decadeCount := math.Ceil(math.Log10(maxLag / minLag))
 	getX := func(rate float64) float64 { return left + (right-left)*rate/maxRate }
-	getY := func(lag float64) float64 { return bottom - (bottom-top)*math.Log10(max(1, lag))/decadeCount }
+	getY := func(lag float64) float64 { return bottom - (bottom-top)*math.Log10(max(1, lag/minLag))/decadeCount }
 
 	var svg bytes.Buffer
 	writeText := func(x, y float64, attributes, text string) {
@@ -51,9 +52,9 @@ func renderPlot(curves []curve) []byte {
 		writeText(getX(rate), bottom+18, `text-anchor="middle"`, groupDigits(int64(rate)))
 	}
 	for decade := range int(decadeCount) + 1 {
-		lag := math.Pow10(decade)
+		lag := minLag * math.Pow10(decade)
 		fmt.Fprintf(&svg, "<path d=\"M%.0f %.1fH%.0f\" stroke=\"#ddd\"/>\n", left, getY(lag), right)
-		writeText(left-8, getY(lag)+4, `text-anchor="end"`, groupDigits(int64(lag))+" ms")
+		writeText(left-8, getY(lag)+4, `text-anchor="end"`, fmt.Sprintf("%.6g ms", lag))
 	}
 	var names []string
 	for _, c := range curves {
