@@ -118,6 +118,9 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if err := c.checkReplicationAccess(ctx, conn); err != nil {
 		return "", err
 	}
+	if err := c.checkLogicalSlots(ctx, conn); err != nil {
+		return "", err
+	}
 	if c.publisher, err = slice.OpenPublisher(ctx, c.config); err != nil {
 		return "", err
 	}

@@ -23,6 +23,9 @@ func newCollector(cfg *config.Config, names []string) (*status.Collector, error)
 // selectIdentity returns the operator, except on a machine that lacks the operator's credential,
 // where a command about one subscription uses the credential of that subscription.
 func selectIdentity(cfg *config.Config, names []string) credential.Identity {
+	if len(names) == 0 {
+		names = listSubscriptionNames(cfg)
+	}
 	if _, err := os.Stat(filepath.Join(cfg.CredentialsDirectory, relayset.Operator.GetFileName())); err != nil && len(names) == 1 {
 		return credential.Identity{Role: credential.RoleSubscription, Name: names[0]}
 	}

@@ -96,11 +96,11 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 	if err != nil {
 		return err
 	}
-	for index, name := range names {
+	for _, name := range names {
 		if err := apply.RequestCopy(ctx, subscription, name); err != nil {
 			return err
 		}
-		a.printf("%s copies table %s again\n", subscription.Name, tables[index])
+		a.printf("requested a copy of table %s; `pgfanout wait %s` awaits it\n", name, subscription.Name)
 	}
 	return nil
 }
@@ -132,7 +132,8 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	if collector := (status.Collector{Config: cfg, Relays: relays}); lookupErr != nil && collector.Collect(ctx).GetSubscription(name) == nil {
 		return fmt.Errorf("no reachable relay has a slot of that name, and %w", lookupErr)
 	}
-	if err := relays.CallAny(func(client *protocol.Client) error { return client.DropSlot(ctx, name) }); err != nil {
+	dropSlot := func(client *protocol.Client) error { return client.DropSlot(ctx, name) }
+	if err := relays.CallAny(dropSlot); err != nil {
 		return fmt.Errorf("drop the slot: %w", err)
 	}
 	a.printf("dropped slot %s\n", name)
@@ -147,6 +148,10 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	a.printRollbacks(gids)
 	if err != nil {
 		return fmt.Errorf("the slot is dropped but the subscriber is unchanged; run the command again: %w", err)
+	}
+	// An applier that had not finished its first copy may have created the slot again meanwhile.
+	if err := relays.CallAny(dropSlot); err != nil {
+		return fmt.Errorf("drop the slot: %w", err)
 	}
 	a.printf("now remove its [[subscription]] table from %s\n", cfg.Path)
 	return nil

@@ -32,6 +32,14 @@ func TestInitWritesALoadableFile(t *testing.T) {
 	}
 }
 
+func TestCredentialsAreCreatedOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pgfanout.toml")
+	const text = "credentials_directory = 'keys'\n[[relay]]\nname = 'relay1'\naddress = '127.0.0.1:7400'\n"
+	topology.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	requireRun(t, []string{"credentials", "-c", path}, 0, "created "+filepath.Join(filepath.Dir(path), "keys", "relay-relay1.pem"))
+	requireRun(t, []string{"credentials", "-c", path}, 0, "already holds every credential")
+}
+
 func TestCheckFindsEachProblemAndItsFixResolvesIt(t *testing.T) {
 	t.Parallel()
 	options := newOptions(itemSchema + "; CREATE TABLE filled (id int PRIMARY KEY); INSERT INTO filled VALUES (1); CREATE ROLE limited LOGIN")
@@ -40,7 +48,8 @@ func TestCheckFindsEachProblemAndItsFixResolvesIt(t *testing.T) {
 	options.SubscriberOptions.Settings = map[string]string{"max_prepared_transactions": "0"}
 	top := topology.CreateForTest(t, options)
 	subscriber := top.Subscribers[0]
-	requireCommand(t, top, "check", 7,
+	top.Publisher.MustExec(t, "SELECT pg_create_logical_replication_slot('builtin', 'pgoutput')")
+	requireCommand(t, top, "check", 7, "the logical slots builtin",
 		"ALTER SYSTEM SET max_slot_wal_keep_size", "ALTER SYSTEM SET max_prepared_transactions", "REPLICA IDENTITY",
 		`CREATE TABLE "public"."keyless" ("id" integer);`, "added", `TRUNCATE "public"."filled"`)
 	if count := subscriber.MustQueryText(t, "SELECT count(*) FROM pg_namespace WHERE nspname = 'pgfanout'"); count != "0" {

@@ -88,18 +88,19 @@ func TestVerifyUnderLoadFindsExactlyTheDifferences(t *testing.T) {
 func TestVerifyComparesOnlyTheSliceAcrossTypesAndEncodings(t *testing.T) {
 	t.Parallel()
 	top := topology.StartForTest(t, topology.Options{
-		PublisherOptions: pgserver.Options{InitdbArguments: []string{"--encoding=LATIN1"}, Settings: map[string]string{"TimeZone": "Asia/Tokyo"}},
+		PublisherOptions:  pgserver.Options{InitdbArguments: []string{"--encoding=LATIN1"}, Settings: map[string]string{"TimeZone": "Asia/Tokyo"}},
+		SubscriberOptions: pgserver.Options{Settings: map[string]string{"TimeZone": "America/Lima"}},
 		PublisherSQL: `
 			SET client_encoding = UTF8;
 			CREATE EXTENSION citext;
-			CREATE TABLE U&"Caf\00E9" (region int, name citext, ratio real, price numeric(6, 2), at timestamptz, secret text, PRIMARY KEY (name, region));
-			INSERT INTO U&"Caf\00E9" SELECT region, U&'\00E9 "a",\\' || index, 0.5, 1.5, now(), 'x' FROM generate_series(1, 2) region, generate_series(1, 9) index;
-			CREATE PUBLICATION region_1 FOR TABLE U&"Caf\00E9" (region, name, ratio, price, at) WHERE (region = 1);
+			CREATE TABLE U&"Caf\00E9" (region int, name citext, ratio real, price numeric(6, 2), at timestamptz, local timestamp, secret text, PRIMARY KEY (name, region));
+			INSERT INTO U&"Caf\00E9" SELECT region, U&'\00E9 "a",\\' || index, 0.1, 1.5, now(), now(), 'x' FROM generate_series(1, 2) region, generate_series(1, 9) index;
+			CREATE PUBLICATION region_1 FOR TABLE U&"Caf\00E9" (region, name, ratio, price, at, local) WHERE (region = 1);
 			CREATE TABLE archive (id int);
 			CREATE PUBLICATION inserts FOR TABLE archive WITH (publish = 'insert')`,
 		Subscriptions: []topology.Subscription{{Name: "replica", Publications: []string{"region_1", "inserts"}, Schema: `
 			CREATE EXTENSION citext;
-			CREATE TABLE "Café" (own int DEFAULT 7, at timestamptz, price numeric(12, 4), ratio float8, name citext, region bigint, PRIMARY KEY (region, name));
+			CREATE TABLE "Café" (own int DEFAULT 7, at timestamptz, local timestamptz, price numeric(12, 4), ratio float8, name citext, region bigint, PRIMARY KEY (region, name));
 			CREATE TABLE archive (id int)`}},
 	})
 	requireCommand(t, top, "verify", 0, "public.Café: equal, 9 rows", "public.archive: skipped")

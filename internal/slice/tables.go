@@ -75,7 +75,8 @@ func listSubscriberTables(ctx context.Context, subscription *config.Subscription
 		return nil, err
 	}
 	defer conn.Close(ctx)
-	rows, _ := conn.Query(ctx, "SELECT schemaname, tablename FROM pg_tables") // CollectRows returns the error
+	const query = "SELECT schemaname, tablename FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema', 'pgfanout')"
+	rows, _ := conn.Query(ctx, query) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
 }
 

@@ -77,8 +77,8 @@ func (c *Collector) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
 		// A request that ctx cancelled would misreport its relay as unreachable.
 		report := c.Collect(context.WithoutCancel(ctx))
 		pending := slices.DeleteFunc(report.Subscriptions, func(s Subscription) bool {
-			return !slices.ContainsFunc(c.Config.Subscriptions, func(configured config.Subscription) bool { return configured.Name == s.Name }) ||
-				s.hasApplied(lsn)
+			_, err := c.Config.GetSubscription(s.Name)
+			return err != nil || s.hasApplied(lsn)
 		})
 		if len(pending) == 0 {
 			return nil

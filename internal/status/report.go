@@ -173,7 +173,7 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscri
 		s.LagSeconds = new(0.0)
 	}
 	switch {
-	case s.State == protocol.StateLost:
+	case slot.LostReason != "":
 		s.Error, errorLSN = slot.LostReason, slot.LostLSN
 	case s.State == protocol.StateDisconnected && s.Error == "":
 		s.Error = describeDisconnection(slot)

@@ -31,9 +31,11 @@ import (
 )
 
 // sessionSettings make both servers print a value identically, and make row security an error
-// instead of a filter. The search_path supplies the equality operators of extension types.
+// instead of a filter. The search_path supplies the equality operators of extension types, and only a
+// custom plan hashes the array of `= ANY`.
 const sessionSettings = datum.TextSettings + "; SET DateStyle = 'ISO, YMD'; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;" +
 	" SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET jit = off;" +
+	" SET plan_cache_mode = force_custom_plan;" +
 	" SELECT set_config('search_path', concat_ws(',', 'pg_catalog', string_agg(extnamespace::regnamespace::text, ',')), false) FROM pg_extension"
 
 // Kind is the way in which a row differs.
@@ -87,6 +89,7 @@ type session struct {
 	Options
 	publisher  *slice.Publisher
 	subscriber *pgx.Conn
+	timeZone   string // the subscriber's default, in which the applier's values are read
 }
 
 // Run compares the tables of a subscription, and calls report after each.
@@ -104,6 +107,7 @@ func Run(ctx context.Context, options Options, report func(*Result) error) (err 
 		return err
 	}
 	defer s.subscriber.Close(ctx)
+	s.timeZone = s.subscriber.PgConn().ParameterStatus("TimeZone")
 	for _, conn := range []*pgx.Conn{s.publisher.Conn, s.subscriber} {
 		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
 			return err
