@@ -69,6 +69,20 @@ func TestCopySpansOpenAndPreparedTransactions(t *testing.T) {
 	waitForQuery(t, top.Subscribers[1].Database, "{1,2,3,5}", "SELECT array_agg(id ORDER BY id) FROM extra")
 }
 
+// The subscriber has prepared a row that the new filter rejects.
+func TestChangedFilterWithdrawsPreparedRows(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1), (200)")
+	top.Publisher.MustExec(t, "BEGIN; UPDATE item SET payload = 'changed' WHERE id = 200; INSERT INTO item VALUES (201); PREPARE TRANSACTION 'pending'")
+	top.Subscribers[0].RequirePreparedGIDs(t, "pending")
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item WHERE (id < 100)")
+	waitForQuery(t, top.Subscribers[0].Database, "1", "SELECT count(*) FROM item")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
+	top.RequireConverged(t)
+	top.Subscribers[0].RequirePreparedGIDs(t)
+}
+
 // A commit that waits for remote_apply on a paused standby is in the change log, but in no snapshot.
 func TestCopyIncludesCommitsThatItsSnapshotLacks(t *testing.T) {
 	t.Parallel()

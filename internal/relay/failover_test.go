@@ -132,3 +132,32 @@ func TestStoppedRelayFollowsPromotion(t *testing.T) {
 	top.RequireConverged(t)
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
+
+func TestBootstrapOnPromotedStandby(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	standby := startStandby(t, top)
+	insertItems(t, top.Publisher, 20)
+	disconnectStandby(t, top, standby)
+	top.Publisher.Server.Kill()
+	promoteStandby(t, top, standby)
+	requireNoError(t, top.StartDaemons(t.Context()))
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
+}
+
+// A copy of the publisher's files stays on its timeline, and writes other WAL at the same positions.
+func TestRestoredPublisherLosesSlots(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	server := top.Publisher.Server
+	requireNoError(t, server.Stop(t.Context()))
+	backupPath, err := server.Backup(t.Context(), "old")
+	requireNoError(t, err)
+	requireNoError(t, server.Start(t.Context()))
+	insertItems(t, top.Publisher, 20)
+	top.RequireConverged(t)
+	requireNoError(t, server.Restore(t.Context(), backupPath))
+	requireLost(t, top, top.Subscribers[0], "the publisher's WAL ends at")
+	resyncSubscriber(t, top, top.Subscribers[0])
+}

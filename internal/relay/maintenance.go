@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/slot"
@@ -30,17 +29,22 @@ type maintainer struct {
 	horizons horizonTracker
 }
 
+// canUseTables is false without a primary, which package hosts logs, and before the first bootstrap.
+func (r *relay) canUseTables() bool {
+	_, err := r.hosts.GetPrimary()
+	return err == nil && r.store.GetMetadata().Lineage != 0
+}
+
 func (m *maintainer) maintainSlots(ctx context.Context) error {
-	primary, err := m.hosts.GetPrimary()
-	if err != nil || m.store.GetMetadata().Lineage == 0 {
-		return nil // package hosts logs the former, and in the latter case the tables may not exist yet
+	if !m.canUseTables() {
+		return nil
 	}
 	horizonErr := m.advanceHorizon(ctx)
 	// The horizon is read before the slots. A copy that started at an earlier horizon is then among them.
 	metadata := m.store.GetMetadata()
 	slots, err := m.slots.Synchronize(ctx)
 	log := m.store.GetLog()
-	if err != nil || log == nil || metadata.History.GetTimeline() != primary.Status.Timeline || m.isClaimReplaced.Load() {
+	if err != nil || log == nil || metadata.History.GetTimeline() != m.hosts.GetLastPrimary().Status.Timeline || m.isClaimReplaced.Load() {
 		return errors.Join(horizonErr, err)
 	}
 
@@ -97,10 +101,10 @@ func (r *relay) getMaxLogSize() int64 {
 // physical slots of a relay are dropped only once it has also stopped, because the configuration
 // files of two machines can differ for a while.
 func (r *relay) renewRegistration(ctx context.Context) error {
-	lineage := r.store.GetMetadata().Lineage
-	if _, err := r.hosts.GetPrimary(); err != nil || r.health.getState().state == protocol.RelayStalled && lineage == 0 {
-		return nil // the cause is in the relay's status
+	if !r.canUseTables() {
+		return nil
 	}
+	lineage := r.store.GetMetadata().Lineage
 	return r.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
 		claim, err := publisher.ReadClaim(ctx, conn)
 		if publisher.HasErrorCode(err, publisher.CodeUndefinedTable) || (err == nil && claim.Lineage != lineage) {

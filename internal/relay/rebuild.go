@@ -73,7 +73,10 @@ func (p *replicator) bootstrap(ctx context.Context, primary hosts.Primary, previ
 		return err
 	}
 	p.health.setState(protocol.RelayBootstrapping, nil, false)
-	p.logger.Info("loading the publisher's catalog", "reason", p.unusableErr)
+	if previous.IsComplete {
+		p.logger.Error("no relay can continue, so all slots are lost", "reason", p.unusableErr)
+	}
+	p.logger.Info("loading the publisher's catalog")
 	if err := p.store.Clear(newMetadata(primary, claim.Lineage)); err != nil {
 		return err
 	}
@@ -88,7 +91,7 @@ func (p *replicator) bootstrap(ctx context.Context, primary hosts.Primary, previ
 	}
 	// The log holds every transaction that the bootstrap's snapshot lacks, so it all serves as horizon.
 	horizon := datastore.Horizon{LSN: loaded.StartLSN, EndedLSN: loaded.ConsistentLSN}
-	if err := errors.Join(p.store.SaveHorizon(loaded.Timeline, horizon), p.store.Create(loaded)); err != nil {
+	if err := errors.Join(p.store.SaveHorizon(primary.Status.Timeline, horizon), p.store.Create(loaded)); err != nil {
 		return err
 	}
 	return p.finishRebuild()
@@ -110,15 +113,16 @@ func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*c
 	if err != nil {
 		return nil, err
 	}
-	if primary.History.FindTimeline(startLSN) != primary.Status.Timeline {
-		return nil, errors.New("the publisher has not completed a checkpoint since its promotion; run CHECKPOINT to shorten the wait")
-	}
 	conn, err := primary.Host.Connect(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer publisher.Close(conn)
-	return catalog.Load(ctx, conn, startLSN, p.logger)
+	loaded, err := catalog.Load(ctx, conn, startLSN, p.logger)
+	if err == nil {
+		loaded.Timeline = primary.History.FindTimeline(startLSN) // the latest checkpoint may precede a promotion
+	}
+	return loaded, err
 }
 
 func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, source peers.Peer) error {

@@ -94,7 +94,8 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	if err := errors.Join(cfg.RequireDataDirectory(settings), cfg.RequirePublisherDSN()); err != nil {
 		return nil, err
 	}
-	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher, peers: peers.NewSet(name, watcher.getConfig)}
+	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher}
+	r.peers = peers.NewSet(name, watcher.getConfig, r.getRelayStatus)
 	r.streams = streamRegistry{streams: map[string]*activeStream{}, failures: task.NewFailureLog(logger, "continue a stream")}
 	r.statistics.Store(&decode.Statistics{})
 	r.store, err = datastore.New(datastore.Options{

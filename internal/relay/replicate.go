@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"pgfanout/internal/decode"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
@@ -16,6 +14,7 @@ import (
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
 	"pgfanout/internal/relay/task"
+	"pgfanout/internal/wal"
 )
 
 const (
@@ -27,6 +26,7 @@ const (
 	reopenInterval = 3 * time.Second
 	// minAvailableSpace is the free space without which ingestion does not resume after a full disk.
 	minAvailableSpace = 1 << 20
+	inspectionTimeout = 5 * time.Second
 	// interruptInterval is the interval at which ingestion checks for a reason to stop.
 	interruptInterval = 50 * time.Millisecond
 )
@@ -76,10 +76,10 @@ func (p *replicator) recordError(err error) {
 		p.unusableErr = err
 	}
 	switch {
-	case err == nil:
-		p.health.setState(protocol.RelayStarting, nil, false)
-	case p.unusableErr != nil && errors.Is(err, errWaitingForPeer):
-		p.health.setState(protocol.RelayRebuilding, err, true)
+	case err == nil || errors.Is(err, datastore.ErrEmpty):
+		p.health.setState(protocol.RelayStarting, nil, p.unusableErr != nil)
+	case errors.Is(err, errWaitingForPeer):
+		p.health.setState(protocol.RelayRebuilding, err, p.unusableErr != nil)
 	default:
 		p.health.setState(protocol.RelayStalled, err, p.unusableErr != nil)
 	}
@@ -113,10 +113,11 @@ func (p *replicator) replicate(ctx context.Context) error {
 			return err
 		}
 	}
-	primary, claim, warning, err := p.inspectPrimary(ctx)
+	inspected, err := p.inspectPrimary(ctx)
 	if err != nil {
 		return err
 	}
+	primary, claim := inspected.primary, inspected.claim
 	if p.unusableErr != nil {
 		return p.rebuild(ctx, primary, claim)
 	}
@@ -128,46 +129,64 @@ func (p *replicator) replicate(ctx context.Context) error {
 		return &ingest.StoreError{Cause: err}
 	}
 	if end := p.store.GetLog().GetEnd(); end.LSN > primary.Status.FlushLSN {
-		// The server was restored from a copy of its files, and its new WAL will reuse these positions.
-		err := fmt.Errorf("%w: the change log ends at %s, but the publisher's WAL ends at %s", datastore.ErrUnusable, end.LSN, primary.Status.FlushLSN)
-		return errors.Join(p.store.Clear(datastore.Metadata{}), err)
+		// The server was restored from a copy of its files. Its new WAL reuses the positions of subscribers,
+		// so a peer that has not noticed is of no use.
+		p.recordError(fmt.Errorf("%w: the change log ends at %s, but the publisher's WAL ends at %s", datastore.ErrUnusable, end.LSN, primary.Status.FlushLSN))
+		return p.bootstrap(ctx, primary, claim)
 	}
 	if p.corruption.Load() != nil {
 		return p.repairLog(ctx, primary)
 	}
-	return p.ingestWAL(ctx, primary, warning)
+	return p.ingestWAL(ctx, primary, inspected.warning)
 }
 
-// inspectPrimary checks the settings and creates the tables. A lowered wal_level is only a warning:
-// the relay must still decode the record that lowered it, at which slots are lost.
-func (p *replicator) inspectPrimary(ctx context.Context) (primary hosts.Primary, claim publisher.Claim, warning, err error) {
-	err = p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, observed hosts.Primary) error {
-		findings, err := publisher.Check(ctx, conn)
-		problems := []error{err}
-		for _, finding := range findings {
-			if finding.Subject == publisher.SubjectWALLevel && p.unusableErr == nil {
-				warning = finding
-			} else {
-				problems = append(problems, finding)
-			}
+// inspection is the state of the primary at the start of an attempt.
+type inspection struct {
+	primary hosts.Primary
+	claim   publisher.Claim
+	// warning is the finding of a lowered wal_level. The relay must still decode the record that lowered
+	// it, at which slots are lost.
+	warning error
+}
+
+// inspectPrimary checks the settings and creates the tables. It does not use the control connection,
+// on which writes may be waiting for a synchronous standby.
+func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, err error) {
+	observed, err := p.hosts.GetPrimary()
+	if err != nil {
+		return inspected, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	conn, err := observed.Host.Connect(ctx, nil)
+	if err != nil {
+		return inspected, err
+	}
+	defer publisher.Close(conn)
+	findings, err := publisher.Check(ctx, conn)
+	for _, finding := range findings {
+		if finding.Subject == publisher.SubjectWALLevel && p.unusableErr == nil {
+			inspected.warning = finding
+		} else {
+			err = errors.Join(err, finding)
 		}
-		if err := errors.Join(problems...); err != nil {
-			return err
-		}
-		primary = observed
-		if primary.Status, err = publisher.ReadHostStatus(ctx, conn); err != nil {
-			return err
-		}
-		if primary.Status.Timeline != observed.Status.Timeline || primary.Status.SystemID != observed.Status.SystemID {
-			return fmt.Errorf("publisher %s has changed its role", observed.Host)
-		}
-		if err := publisher.CreateTables(ctx, conn); err != nil {
-			return err
-		}
-		claim, err = publisher.ReadClaim(ctx, conn)
-		return err
-	})
-	return primary, claim, warning, err
+	}
+	if err != nil {
+		return inspected, err
+	}
+	status, err := publisher.ReadHostStatus(ctx, conn)
+	if err != nil {
+		return inspected, err
+	}
+	if status.Timeline != observed.Status.Timeline || status.SystemID != observed.Status.SystemID {
+		return inspected, fmt.Errorf("publisher %s has changed its role", observed.Host)
+	}
+	inspected.primary = observed
+	inspected.primary.Status = status
+	if err = publisher.CreateTables(ctx, conn); err == nil {
+		inspected.claim, err = publisher.ReadClaim(ctx, conn)
+	}
+	return inspected, err
 }
 
 // watchPrimary returns a context that is canceled when primary must be left or check fails.
@@ -205,6 +224,9 @@ func (p *replicator) ingestWAL(ctx context.Context, primary hosts.Primary, warni
 	})
 	if publisher.HasErrorCode(err, publisher.CodeUndefinedFile) {
 		return fmt.Errorf("%w: the publisher has removed WAL that it needs; consider a larger max_slot_wal_keep_size: %w", datastore.ErrUnusable, err)
+	}
+	if errors.Is(err, wal.ErrInvalid) {
+		return fmt.Errorf("%w; if this persists, the publisher's WAL has been replaced: empty the data directory of every relay", err)
 	}
 	return err
 }

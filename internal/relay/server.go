@@ -37,8 +37,8 @@ func (r *relay) serve(ctx context.Context, listener net.Listener) error {
 		"POST " + protocol.PathStream:    r.handleStream,
 		"POST " + protocol.PathLog:       r.handleLog,
 		"POST " + protocol.PathReport:    r.handleReport,
-		"POST " + protocol.PathResetSlot: newSlotHandler(r.resetSlot),
-		"POST " + protocol.PathDropSlot:  newSlotHandler(r.dropSlot),
+		"POST " + protocol.PathResetSlot: r.newSlotHandler(r.resetSlot),
+		"POST " + protocol.PathDropSlot:  r.newSlotHandler(r.dropSlot),
 		"GET " + protocol.PathStatus:     r.handleStatus,
 		"GET " + protocol.PathData:       r.handleData,
 	} {
@@ -107,13 +107,16 @@ func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, 
 	return nil
 }
 
-func newSlotHandler(operation func(ctx context.Context, name string) error) handler {
+func (r *relay) newSlotHandler(operation func(ctx context.Context, name string) error) handler {
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var slotRequest protocol.SlotRequest
 		if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &slotRequest); err != nil {
 			return err
 		}
 		if err := sender.requireSlot(slotRequest.Subscription); err != nil {
+			return err
+		}
+		if err := r.hosts.WaitForPrimary(request.Context()); err != nil {
 			return err
 		}
 		protocol.WriteResponse(writer, struct{}{}, operation(request.Context(), slotRequest.Subscription))
@@ -143,7 +146,7 @@ func (r *relay) handleLog(writer http.ResponseWriter, request *http.Request, sen
 	}
 	log := r.store.GetLog()
 	if log == nil {
-		return r.newNoLogError()
+		return r.newNotReadyError()
 	}
 	after := logRequest.After
 	if floor := log.GetFloor(); after == 0 {

@@ -20,6 +20,9 @@ import (
 // stream indefinitely, so only reports show that it is alive; a copy holds locks on the publisher.
 const reportTimeout = time.Minute
 
+// maxPeerLead is the time by which a relay may be behind a peer before it sends its appliers there.
+const maxPeerLead = 1500 * time.Millisecond
+
 // activeStream is a stream that is being admitted or served.
 type activeStream struct {
 	subscription *config.Subscription
@@ -67,7 +70,7 @@ func (r *streamRegistry) listStreams() []*activeStream {
 
 // logEnd logs why a stream ended, without repeating the refusals of an applier that retries.
 func (r *streamRegistry) logEnd(logger *slog.Logger, name string, cause error) {
-	if errors.Is(cause, protocol.ErrClientDisconnected) || errors.Is(cause, context.Canceled) {
+	if errors.Is(cause, protocol.ErrClientDisconnected) || errors.Is(cause, context.Canceled) || errors.Is(cause, errNotReady) {
 		logger.Debug("stream ended", "subscription", name, "reason", cause)
 		return
 	}
@@ -108,18 +111,14 @@ func (r *relay) checkStream(active *activeStream) error {
 	return r.checkPreferredRelay(name)
 }
 
-// checkPreferredRelay returns an error if this relay receives no WAL while a peer does and can serve
-// the slot. Such a relay still answers, so the applier would not leave it by itself.
+// checkPreferredRelay returns an error if this relay has fallen behind a peer that can serve the slot,
+// because it is cut off from the publisher or its disk is slow or full. Such a relay still answers, so
+// the applier would not leave it by itself.
 func (r *relay) checkPreferredRelay(name string) error {
-	current, log := r.health.getState(), r.store.GetLog()
-	if current.state == protocol.RelayStreaming || current.err == nil || log == nil {
-		return nil
-	}
-	restartLSN, end := r.slots.GetSlot(name).RestartLSN, log.GetEnd()
+	restartLSN := r.slots.GetSlot(name).RestartLSN
 	for _, peer := range r.peers.ListPeers() {
-		isAhead := peer.Status.EndLSN > end.LSN || peer.Status.Timeline > end.Timeline
-		if peer.IsStreaming(r.store.GetMetadata().Lineage) && isAhead && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
-			return fmt.Errorf("relay %s is ahead of relay %s, which is %s: %w", peer.Name, r.name, current.state, current.err)
+		if peer.Lead > maxPeerLead && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
+			return fmt.Errorf("relay %s is more than %s behind relay %s", r.name, maxPeerLead, peer.Name)
 		}
 	}
 	return nil

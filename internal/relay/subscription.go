@@ -19,13 +19,17 @@ import (
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
+	"pgfanout/internal/relay/task"
 	"pgfanout/internal/schema"
 	"pgfanout/internal/slot"
 )
 
-// catchUpTimeout is the time for which an applier that is ahead of the relay waits before it is sent
-// to another relay.
-const catchUpTimeout = time.Second
+// An applier is sent to another relay if this one has no log after startTimeout, or has not reached the
+// applier's position after catchUpTimeout.
+const (
+	startTimeout   = time.Second
+	catchUpTimeout = time.Second
+)
 
 // subscriptionStream admits one applier and serves it. It implements stream.Relay.
 type subscriptionStream struct {
@@ -36,12 +40,26 @@ type subscriptionStream struct {
 	generation   int64
 }
 
-func (r *relay) newNoLogError() error {
+var errNotReady = errors.New("is not ready")
+
+func (r *relay) newNotReadyError() error {
 	current := r.health.getState()
 	if current.err != nil {
-		return protocol.NewError(protocol.CodeUnavailable, "relay %s is %s: %v", r.name, current.state, current.err)
+		return fmt.Errorf("relay %s %w: it is %s: %w", r.name, errNotReady, current.state, current.err)
 	}
-	return protocol.NewError(protocol.CodeUnavailable, "relay %s is %s", r.name, current.state)
+	return fmt.Errorf("relay %s %w: it is %s", r.name, errNotReady, current.state)
+}
+
+// waitForLog returns the log, or nil if it is still closed after startTimeout. The wait spares the
+// appliers an error while a relay starts.
+func (r *relay) waitForLog(ctx context.Context) *changelog.Log {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		if log := r.store.GetLog(); log != nil || r.health.getState().err != nil || task.Sleep(ctx, minRetryDelay) != nil {
+			return log
+		}
+	}
 }
 
 func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRequest, output *protocol.Sender) error {
@@ -49,9 +67,9 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 	if err != nil {
 		return err
 	}
-	s := &subscriptionStream{relay: r, subscription: subscription, request: request, log: r.store.GetLog(), generation: int64(request.Generation)}
+	s := &subscriptionStream{relay: r, subscription: subscription, request: request, log: r.waitForLog(ctx), generation: int64(request.Generation)}
 	if s.log == nil {
-		return r.newNoLogError()
+		return r.newNotReadyError()
 	}
 	options, err := s.buildOptions(output)
 	if err == nil {
@@ -126,6 +144,9 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context) error {
 	name, position := s.subscription.Name, s.request.Position
 	if err := s.checkSlot(ctx, name, s.generation); err != nil {
 		return err
+	}
+	if s.slots.GetSlot(name).RestartLSN == 0 {
+		return &slot.LostError{Name: name, Reason: "the slot awaits a new copy"}
 	}
 	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
 		return err
@@ -206,7 +227,7 @@ func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) 
 	metadata, endLSN := s.store.GetMetadata(), s.log.GetEnd().LSN
 	switch horizon := metadata.Horizon.LSN; {
 	case metadata.History.GetTimeline() != timeline || s.store.GetLog() != s.log || s.health.getState().needsRebuild:
-		return 0, s.newNoLogError()
+		return 0, s.newNotReadyError()
 	case horizon < s.log.GetFloor() || (horizon < endLSN && uint64(endLSN-horizon) > uint64(s.config.getConfig().MaxSlotLag)):
 		return 0, errors.New("a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
 	default:

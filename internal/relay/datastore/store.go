@@ -28,6 +28,9 @@ import (
 // ErrUnusable reports that the relay cannot continue from its own data, and must rebuild it.
 var ErrUnusable = errors.New("the relay cannot continue from its data directory")
 
+// ErrEmpty reports a data directory that has never held data. It matches ErrUnusable.
+var ErrEmpty = fmt.Errorf("%w: it is empty", ErrUnusable)
+
 // Options configures a Store. A zero size selects its default.
 type Options struct {
 	FS          vfs.FS
@@ -97,7 +100,7 @@ func (s *Store) Open() error {
 		return err
 	}
 	if s.GetMetadata().Lineage == 0 {
-		return fmt.Errorf("%w: it is empty", ErrUnusable)
+		return ErrEmpty
 	}
 	log, err := changelog.Open(s.options.FS, s.getPath(peer.LogDirectory), s.getLogOptions())
 	if err != nil {
@@ -124,7 +127,7 @@ func (s *Store) Open() error {
 
 // ClassifyError makes an error that reports missing or damaged data match ErrUnusable.
 func ClassifyError(err error) error {
-	for _, cause := range []error{changelog.ErrNoLog, changelog.ErrCorrupt, decode.ErrNoCheckpoint, decode.ErrCorrupt} {
+	for _, cause := range []error{changelog.ErrNoLog, changelog.ErrCorrupt, decode.ErrNoCheckpoint, decode.ErrCorrupt, catalog.ErrMissingTuple} {
 		if errors.Is(err, cause) {
 			return fmt.Errorf("%w: %w", ErrUnusable, err)
 		}

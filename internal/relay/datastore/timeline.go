@@ -52,11 +52,11 @@ func (s *Store) discardAfter(fork pg.Position) error {
 	isErased := func(checkpoint pg.Position) bool { return checkpoint.LSN > fork.LSN }
 	latest, floor := s.GetCheckpoint(), s.GetLog().GetFloor()
 	usable := slices.DeleteFunc(s.GetCheckpoints(), isErased)
+	s.options.Logger.Warn("a failover erased WAL that the relay had decoded", "fork_lsn", fork.LSN, "log_end_lsn", s.GetLog().GetEnd().LSN)
+	s.Close()
 	if len(usable) == 0 || floor > fork.LSN {
 		return fmt.Errorf("%w: a failover erased the WAL after %s, and the relay has no data from before", ErrUnusable, fork.LSN)
 	}
-	s.options.Logger.Warn("a failover erased WAL that the relay had decoded", "fork_lsn", fork.LSN, "log_end_lsn", s.GetLog().GetEnd().LSN)
-	s.Close()
 	if err := s.removeFallbacks(isErased); err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ type connection struct {
 
 func newConnection() connection { return connection{lock: make(chan struct{}, 1)} }
 
+// use repeats operation on a new connection if the previous one turns out to be broken, as it is after
+// a restart of the host.
 func (c *connection) use(ctx context.Context, host *publisher.Host, operation func(context.Context, *pgx.Conn) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -34,16 +36,18 @@ func (c *connection) use(ctx context.Context, host *publisher.Host, operation fu
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if c.conn != nil && (c.host != host || c.conn.IsClosed()) {
-		publisher.Close(c.conn)
-		c.conn = nil
-	}
-	if c.conn == nil {
-		if c.conn, err = host.Connect(ctx, controlSettings); err != nil {
-			return err
+	if c.conn != nil {
+		if c.host == host && !c.conn.IsClosed() {
+			if err := operation(ctx, c.conn); err == nil || !c.conn.IsClosed() || ctx.Err() != nil {
+				return err
+			}
 		}
-		c.host = host
+		publisher.Close(c.conn)
 	}
+	if c.conn, err = host.Connect(ctx, controlSettings); err != nil {
+		return err
+	}
+	c.host = host
 	return operation(ctx, c.conn)
 }
 
@@ -56,6 +60,7 @@ func (c *connection) close() {
 }
 
 // UsePrimary calls operation with the control connection and a timeout. Calls run one at a time.
+// operation must be safe to repeat.
 func (m *Monitor) UsePrimary(ctx context.Context, operation func(context.Context, *pgx.Conn, Primary) error) error {
 	primary, err := m.GetPrimary()
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/task"
 )
 
 // ErrNotContacted reports that the first poll of a host has not finished.
@@ -98,6 +99,17 @@ func (m *Monitor) GetPrimary() (Primary, error) {
 		}
 	}
 	return Primary{}, errors.Join(problems...)
+}
+
+// WaitForPrimary waits briefly for a primary, so that a request just after a restart succeeds.
+func (m *Monitor) WaitForPrimary(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*pollInterval)
+	defer cancel()
+	for {
+		if _, err := m.GetPrimary(); err == nil || task.Sleep(ctx, pollInterval/10) != nil {
+			return err
+		}
+	}
 }
 
 // GetLastPrimary returns the latest observation of a primary, which is zero before the first.

@@ -24,11 +24,12 @@ type chunk struct {
 
 // receiver reads WAL on its own goroutine, across timeline switches.
 type receiver struct {
-	primary hosts.Primary
-	next    pg.LSN
-	chunks  chan chunk  // closed after err is set
-	buffers chan []byte // the consumer returns each chunk's data here
-	err     error
+	primary     hosts.Primary
+	next        pg.LSN
+	chunks      chan chunk  // closed after err is set
+	buffers     chan []byte // the consumer returns each chunk's data here
+	bufferCount int         // allocated so far; a relay that keeps up reuses few buffers
+	err         error
 }
 
 func newReceiver(primary hosts.Primary, start pg.LSN) *receiver {
@@ -38,9 +39,6 @@ func newReceiver(primary hosts.Primary, start pg.LSN) *receiver {
 // run calls onStart whenever the publisher has accepted a position.
 func (r *receiver) run(ctx context.Context, onStart func()) {
 	defer close(r.chunks)
-	for range chunkCount {
-		r.buffers <- make([]byte, chunkSize)
-	}
 	for {
 		timeline := r.primary.History.FindTimeline(r.next)
 		r.err = r.receiveTimeline(ctx, timeline, onStart)
@@ -58,6 +56,10 @@ func (r *receiver) receiveTimeline(ctx context.Context, timeline pg.TimelineID, 
 	defer stream.Close()
 	onStart()
 	for err == nil {
+		if len(r.buffers) == 0 && r.bufferCount < chunkCount {
+			r.bufferCount++
+			r.buffers <- make([]byte, chunkSize)
+		}
 		var buffer []byte
 		select {
 		case buffer = <-r.buffers:

@@ -2,11 +2,13 @@
 package peers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"pgfanout/internal/config"
 	"pgfanout/internal/credential"
@@ -18,7 +20,28 @@ type Peer struct {
 	Name   string
 	Status protocol.RelayStatus
 	Err    error
+	// Lead is the time for which the peer, while streaming, has had a position that the local log lacks.
+	Lead time.Duration
+
 	client *protocol.Client
+	// leadStatus is the oldest status of the peer that was ahead of the local log at leadStartedAt.
+	leadStatus    protocol.RelayStatus
+	leadStartedAt time.Time
+}
+
+func isAhead(status, other protocol.RelayStatus) bool {
+	return cmp.Or(cmp.Compare(status.Timeline, other.Timeline), cmp.Compare(status.EndLSN, other.EndLSN)) > 0
+}
+
+// measureLead sets Lead from the previous observation of the same peer.
+func (p *Peer) measureLead(previous Peer, local protocol.RelayStatus) {
+	switch {
+	case !p.IsStreaming(local.Lineage):
+	case isAhead(previous.leadStatus, local):
+		p.leadStatus, p.leadStartedAt, p.Lead = previous.leadStatus, previous.leadStartedAt, time.Since(previous.leadStartedAt)
+	default:
+		p.leadStatus, p.leadStartedAt = p.Status, time.Now()
+	}
 }
 
 // HasLog reports whether the peer answered and has a change log of the given lineage.
@@ -38,8 +61,9 @@ func (p Peer) OpenData(ctx context.Context) (io.ReadCloser, error) {
 
 // Set holds the relays of a configuration other than the local one. It is safe for concurrent use.
 type Set struct {
-	localName string
-	getConfig func() *config.Config
+	localName      string
+	getConfig      func() *config.Config
+	getLocalStatus func() protocol.RelayStatus
 
 	pollMutex sync.Mutex // serializes Poll and guards clients
 	clients   map[config.Relay]*protocol.Client
@@ -49,8 +73,8 @@ type Set struct {
 }
 
 // NewSet returns a set whose members follow the result of getConfig.
-func NewSet(localName string, getConfig func() *config.Config) *Set {
-	return &Set{localName: localName, getConfig: getConfig, clients: map[config.Relay]*protocol.Client{}}
+func NewSet(localName string, getConfig func() *config.Config, getLocalStatus func() protocol.RelayStatus) *Set {
+	return &Set{localName: localName, getConfig: getConfig, getLocalStatus: getLocalStatus, clients: map[config.Relay]*protocol.Client{}}
 }
 
 func (s *Set) listRelays(cfg *config.Config) []config.Relay {
@@ -65,13 +89,16 @@ func (s *Set) ListPeers() []Peer {
 	defer s.mutex.Unlock()
 	var peers []Peer
 	for _, relay := range s.listRelays(s.getConfig()) {
-		peer := Peer{Name: relay.Name, Err: errNotPolled}
-		if index := slices.IndexFunc(s.observed, func(observed Peer) bool { return observed.Name == relay.Name }); index >= 0 {
-			peer = s.observed[index]
-		}
-		peers = append(peers, peer)
+		peers = append(peers, s.findObserved(relay.Name))
 	}
 	return peers
+}
+
+func (s *Set) findObserved(name string) Peer {
+	if index := slices.IndexFunc(s.observed, func(observed Peer) bool { return observed.Name == name }); index >= 0 {
+		return s.observed[index]
+	}
+	return Peer{Name: name, Err: errNotPolled}
 }
 
 // Poll observes all peers at once.
@@ -100,8 +127,12 @@ func (s *Set) Poll(ctx context.Context) []Peer {
 		})
 	}
 	goroutines.Wait()
+	local := s.getLocalStatus()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for index := range peers {
+		peers[index].measureLead(s.findObserved(peers[index].Name), local)
+	}
 	s.observed = peers
 	return peers
 }

@@ -12,6 +12,13 @@ import (
 // moved to another relay and to an earlier position.
 const maxPendingAge = 5 * time.Second
 
+// An advance of less than minProgressDistance is written only every progressInterval. Each write
+// produces WAL that advances the slots again, even on an idle publisher.
+const (
+	minProgressDistance = 256 << 10
+	progressInterval    = time.Second
+)
+
 // Report is the last report of an applier.
 type Report struct {
 	protocol.Report
@@ -70,11 +77,14 @@ func (s *Store) ReleasePin(name string, releaseLSN pg.LSN) {
 
 // takeProgress returns the slot advanced by its pending report. If the write fails, the applier's
 // next report repeats the progress.
-func (s *Store) takeProgress(current slot.Slot) slot.Slot {
+func (s *Store) takeProgress(current slot.Slot, isDue bool) slot.Slot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.reports[current.Name]
-	if report == nil || !report.isPending || time.Since(report.ReceivedAt) > maxPendingAge {
+	if report == nil || !report.isPending || time.Since(report.ReceivedAt) > maxPendingAge || !current.IsRetainingLog() {
+		return current
+	}
+	if !isDue && current.State == slot.StateActive && report.ConfirmedLSN < current.ConfirmedLSN+minProgressDistance {
 		return current
 	}
 	report.isPending = false

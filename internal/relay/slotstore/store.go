@@ -39,6 +39,8 @@ type Store struct {
 	path       string
 	logger     *slog.Logger
 
+	synchronizedAt time.Time // when Synchronize last wrote small advances
+
 	// These fields are used only with the control connection, which serializes its users.
 	savedAt      time.Time
 	saveFailures *task.FailureLog
@@ -133,9 +135,14 @@ func (s *Store) Drop(ctx context.Context, name string) error {
 	})
 }
 
-// Synchronize writes the reported progress, and returns all slots as they are then stored.
+// Synchronize writes the reported progress, and returns all slots as they are then stored. Calls must
+// not overlap.
 func (s *Store) Synchronize(ctx context.Context) ([]slot.Slot, error) {
-	return s.writeBatch(ctx, s.takeProgress)
+	isDue := time.Since(s.synchronizedAt) >= progressInterval
+	if isDue {
+		s.synchronizedAt = time.Now()
+	}
+	return s.writeBatch(ctx, func(current slot.Slot) slot.Slot { return s.takeProgress(current, isDue) })
 }
 
 // WriteLosses stores slots as lost, except those that have changed since they were read.

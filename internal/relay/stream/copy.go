@@ -46,7 +46,7 @@ func (s *session) copyTables(ctx context.Context) error {
 	if err != nil {
 		return s.classifyStartError(err)
 	}
-	s.Logger.Info("copy started", "tables", plan.names, "lsn", taken.end.LSN, "estimated_row_count", plan.start.EstimatedRowCount)
+	s.Logger.Info("copy started", "tables", s.formatNames(plan.names), "lsn", taken.end.LSN, "estimated_row_count", plan.start.EstimatedRowCount)
 	if err := s.sendCopyEntry(ctx, taken, plan); err != nil {
 		return fmt.Errorf("copy at %s: %w", taken.end.LSN, err)
 	}
@@ -84,6 +84,21 @@ func (s *session) planCopy(ctx context.Context, taken *snapshot) (*copyPlan, err
 	return plan, s.findUnresolvedPrepares(ctx, taken, plan)
 }
 
+// newSourceFilter returns a filter that passes every change to the sources of targets. A transaction
+// is owed even if the present row filters reject its changes, because the subscriber may have prepared
+// it under earlier ones.
+func newSourceFilter(state *schema.State, targets []publication.Target) *publication.Filter {
+	var names []schema.TableName
+	for _, target := range targets {
+		for _, source := range target.Sources {
+			names = append(names, source.Table.Name)
+		}
+	}
+	everything := schema.Publication{Name: "everything", IsAllTables: true, Actions: schema.AllActions}
+	unfiltered := &schema.State{Database: state.Database, Relations: state.Relations, Publications: []schema.Publication{everything}}
+	return publication.NewFixedFilter([]string{everything.Name}, unfiltered, names)
+}
+
 // findUnresolvedPrepares stores the plan's PrepareLSN and OwedPrepares.
 func (s *session) findUnresolvedPrepares(ctx context.Context, taken *snapshot, plan *copyPlan) error {
 	isOwed := map[pg.LSN]bool{} // has a key for each unresolved Prepare entry
@@ -93,7 +108,6 @@ func (s *session) findUnresolvedPrepares(ctx context.Context, taken *snapshot, p
 		}
 		return false
 	}, func([]byte) error { return nil })
-	filter := publication.NewFixedFilter(s.Publications, s.filter.GetState(), plan.names)
 	trackPrepares := newSelector(func(header *entry.Header) bool {
 		switch header.Kind {
 		case entry.Prepare:
@@ -104,7 +118,7 @@ func (s *session) findUnresolvedPrepares(ctx context.Context, taken *snapshot, p
 		default:
 		}
 		return false
-	}, newFilterStage(filter, markOwed))
+	}, newFilterStage(newSourceFilter(s.filter.GetState(), plan.targets), markOwed))
 	if err := readRange(ctx, s.Log, taken.horizon, taken.end.LSN, trackPrepares); err != nil {
 		return err
 	}

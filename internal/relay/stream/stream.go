@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"pgfanout/internal/changelog"
+	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
@@ -132,7 +133,7 @@ func (s *session) copyExcludedTables(ctx context.Context) error {
 	if _, isPostponed := errors.AsType[*postponedError](err); !isPostponed || ctx.Err() != nil {
 		return err
 	}
-	s.Logger.Warn("table copy postponed", "tables", s.filter.GetExcluded(), "error", err)
+	s.Logger.Warn("table copy postponed", "tables", s.formatNames(s.filter.GetExcluded()), "error", err)
 	retryCtx, cancel := context.WithTimeout(ctx, copyRetryInterval)
 	defer cancel()
 	for retryCtx.Err() == nil {
@@ -141,4 +142,16 @@ func (s *session) copyExcludedTables(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// formatNames converts table names to UTF-8 for the relay's log. It keeps a name that cannot be converted.
+func (s *session) formatNames(names []schema.TableName) []string {
+	formatted := make([]string, len(names))
+	for index, name := range names {
+		var err error
+		if formatted[index], err = datum.ToUTF8(s.filter.GetState().Database.Encoding, []byte(name.String())); err != nil {
+			formatted[index] = name.String()
+		}
+	}
+	return formatted
 }
