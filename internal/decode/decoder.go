@@ -107,16 +107,6 @@ func (d *Decoder) Close() error {
 	return d.directory.closeFiles(d.buffers.listFiles())
 }
 
-// GetCluster returns the properties of the publisher's cluster.
-func (d *Decoder) GetCluster() wal.Cluster { return d.cluster }
-
-// GetDatabase returns the OID of the database that is decoded.
-func (d *Decoder) GetDatabase() pg.OID { return d.database }
-
-// GetConsistentLSN returns the position from which the bootstrap snapshot and the output together
-// are a prefix of commit order.
-func (d *Decoder) GetConsistentLSN() pg.LSN { return d.consistentLSN }
-
 // GetPosition returns the end of the last complete record.
 func (d *Decoder) GetPosition() pg.Position {
 	cursor := d.reader.GetCursor()

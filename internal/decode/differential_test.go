@@ -271,3 +271,16 @@ func TestLoweredWALLevelYieldsGaps(t *testing.T) {
 		f.decodeAll().requireSummary(append(expected, "g F", "g F", "g F", "g F")...)
 	})
 }
+
+// A publisher that is itself a subscriber adds a replication origin to its records.
+func TestRecordsWithReplicationOriginAreDecoded(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, itemsTable)
+	f.runScript(`
+	SELECT pg_replication_origin_create('upstream')
+	SELECT pg_replication_origin_session_setup('upstream')
+	INSERT INTO items VALUES ('committed')
+	BEGIN; SAVEPOINT s; INSERT INTO items VALUES ('prepared'); PREPARE TRANSACTION 'remote'
+	COMMIT PREPARED 'remote'`)
+	f.decodeAll().requireSummary(`c I id="committed"`, `p remote I id="prepared"`, "k remote")
+}
