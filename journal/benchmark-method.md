@@ -55,3 +55,7 @@ asynchronous commit would put more transactions between a PREPARE and its verdic
 - 250 walsenders were too few for 100 built-in subscriptions, each of which copies two tables at once.
 - The committed rate first included the open and delayed transactions that are committed when the load
   stops, which raised it by up to 6,000 transactions a run.
+
+## Fuzzing
+
+`FuzzParseScript` ran for ten minutes (14.4 million inputs) without a failure.
