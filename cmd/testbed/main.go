@@ -20,7 +20,9 @@ func main() {
 	root.AddCommand(
 		newBenchCommand(),
 		newCompareCommand(),
+		newCompatCommand(),
 		newDemoCommand(),
+		newFaultsCommand(),
 		newFindPostgresCommand(),
 		newLagCommand(),
 		newLoadCommand(),

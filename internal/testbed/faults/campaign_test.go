@@ -1,0 +1,22 @@
+package faults
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCampaignFindsNoViolation(t *testing.T) {
+	result, err := Run(t.Context(), Options{
+		Seed: 1, FaultCount: 25, Duration: 40 * time.Second, RelayCount: 2, Rate: 300, OutputDirectory: t.TempDir(), Log: t.Output(),
+	})
+	t.Log(result)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := result.History.GetError(); err != nil {
+		t.Fatal(err)
+	}
+	if result.CountFaults() == 0 || result.History.ChecksumCount == 0 || result.History.VerdictCount == 0 {
+		t.Error("expected faults, checksums and verdicts to be counted")
+	}
+}

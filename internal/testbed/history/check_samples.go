@@ -1,0 +1,158 @@
+package history
+
+import (
+	"slices"
+	"time"
+)
+
+// bothReceipts is the mask of a transaction's first and last receipt.
+const bothReceipts = 3
+
+// visibleSet is the content of a reader's latest snapshot.
+type visibleSet struct {
+	masks        []uint8 // the receipts by transaction ID
+	prefixLength int     // of order; each of these transactions is visible, skipped or reported
+	checksums    Checksums
+}
+
+// isReplacement reports whether a sample holds all visible receipts. The receipts of transaction 0
+// appear again only if a copy has replaced the table.
+func (s *Sample) isReplacement() bool {
+	return s.IsComplete || slices.ContainsFunc(s.Receipts, func(receipt Receipt) bool { return receipt.Key == 0 })
+}
+
+// checkSamples checks that every snapshot is a prefix of the commit order, and the last is all of it.
+func (s *subscriberChecker) checkSamples() {
+	samples := s.subscriber.Samples
+	isFinallyVisible := make([]bool, len(s.fates))
+	if len(samples) > 0 {
+		for _, receipt := range samples[len(samples)-1].Receipts {
+			if id := int(receipt.Key / 2); receipt.Key >= 0 && id < len(s.fates) {
+				isFinallyVisible[id] = true
+			}
+		}
+	}
+	visible := &visibleSet{}
+	for _, sample := range samples {
+		if visible.masks == nil || sample.isReplacement() {
+			visible = &visibleSet{masks: make([]uint8, len(s.fates))}
+		}
+		lastRank := s.addReceipts(visible, sample)
+		for visible.prefixLength <= lastRank {
+			id := s.extendPrefix(visible)
+			if visible.masks[id] == 0 && !s.isSkipped[id] && isFinallyVisible[id] {
+				s.reportf(KindReordered, "the snapshot at %s has %s but not %s", sample.Time, s.describe(s.order[lastRank]), s.describe(id))
+			} else if visible.masks[id] == 0 && !s.isSkipped[id] {
+				s.reportMissing(id)
+			}
+		}
+		if sample.Checksums != nil && visible.prefixLength > 0 {
+			s.compareChecksums(visible, sample)
+		}
+	}
+	for _, id := range s.order[visible.prefixLength:] {
+		s.reportMissing(id)
+	}
+}
+
+func (s *subscriberChecker) reportMissing(id int) {
+	kind := KindLost
+	if s.fates[id].prepareLSN != 0 && s.subscriber.IsTwoPhase {
+		kind = KindWrongVerdict
+	}
+	s.reportf(kind, "%s is missing after the load", s.describe(id))
+}
+
+// addReceipts returns the highest rank among the sample's transactions, or -1.
+func (s *subscriberChecker) addReceipts(visible *visibleSet, sample Sample) (lastRank int) {
+	lastRank = -1
+	var ids []int
+	for _, receipt := range sample.Receipts {
+		id, mask := int(receipt.Key/2), uint8(1)<<(receipt.Key&1)
+		switch {
+		case receipt.Key < 0 || id >= len(s.fates):
+			s.reportf(KindRolledBack, "the snapshot at %s has the receipt %d of a rolled-back savepoint", sample.Time, receipt.Key)
+		case !s.fates[id].isCommitted && s.fates[id].prepareLSN != 0:
+			s.reportf(KindWrongVerdict, "the snapshot at %s has %s", sample.Time, s.describe(id))
+		case !s.fates[id].isCommitted:
+			s.reportf(KindRolledBack, "the snapshot at %s has %s", sample.Time, s.describe(id))
+		case s.ranks[id] < 0:
+			s.reportf(KindOutsideSlice, "the snapshot at %s has %s", sample.Time, s.describe(id))
+		case visible.masks[id]&mask != 0:
+			s.reportf(KindDuplicated, "the snapshot at %s has %s twice", sample.Time, s.describe(id))
+		default:
+			visible.masks[id] |= mask
+			ids, lastRank = append(ids, id), max(lastRank, s.ranks[id])
+		}
+	}
+	for _, id := range ids {
+		if visible.masks[id] != bothReceipts {
+			s.reportf(KindPartial, "the snapshot at %s has one of the two receipts of %s", sample.Time, s.describe(id))
+		}
+	}
+	return lastRank
+}
+
+// extendPrefix adds the next transaction to the expected state and returns its ID.
+func (s *subscriberChecker) extendPrefix(visible *visibleSet) int {
+	id := s.order[visible.prefixLength]
+	for index, delta := range s.record.Transactions[id].Deltas {
+		visible.checksums[index] += delta
+	}
+	visible.prefixLength++
+	return id
+}
+
+func (s *subscriberChecker) compareChecksums(visible *visibleSet, sample Sample) {
+	s.result.ChecksumCount++
+	for index, c := range checksums {
+		expected, actual := visible.checksums[index], sample.Checksums[index]
+		if actual != expected && c.isPublished(s.subscriber.Publication) && !s.isBeingCopied(c.table, sample.Time) {
+			s.reportf(KindWrongRows, "the snapshot at %s ends with %s; checksum %s: expected %d, actual %d",
+				sample.Time, s.describe(s.order[visible.prefixLength-1]), c.getName(), expected, actual)
+		}
+	}
+}
+
+func (s *subscriberChecker) isBeingCopied(table string, sampleTime time.Duration) bool {
+	return slices.ContainsFunc(s.subscriber.TableCopies, func(period TableCopy) bool {
+		return period.Table == table && period.StartTime <= sampleTime && sampleTime <= period.EndTime
+	})
+}
+
+// checkStop checks that a stopped subscriber names the conflicting transaction, and has committed and
+// prepared exactly what precedes it.
+func (s *subscriberChecker) checkStop(stop Stop) {
+	s.result.StopCount++
+	f := s.fates[stop.TransactionID]
+	lsn := f.endLSN
+	if f.prepareLSN != 0 && s.subscriber.IsTwoPhase {
+		lsn = f.prepareLSN
+	}
+	if stop.ReportedLSN != lsn {
+		s.reportf(KindInexactStop, "the conflict of %s was reported at %s", s.describe(stop.TransactionID), stop.ReportedLSN)
+	}
+	visible := &visibleSet{masks: make([]uint8, len(s.fates))}
+	expectedLength := s.countCommitsBefore(lsn)
+	if lastRank := s.addReceipts(visible, stop.Sample); lastRank >= expectedLength {
+		s.reportf(KindInexactStop, "the stop before %s includes %s", s.describe(stop.TransactionID), s.describe(s.order[lastRank]))
+	}
+	for visible.prefixLength < expectedLength {
+		if id := s.extendPrefix(visible); visible.masks[id] == 0 && !s.isSkipped[id] {
+			s.reportf(KindInexactStop, "the stop before %s lacks %s", s.describe(stop.TransactionID), s.describe(id))
+		}
+	}
+	if stop.Sample.Checksums != nil && expectedLength > 0 {
+		s.compareChecksums(visible, stop.Sample)
+	}
+	var expectedGIDs []string
+	for id, other := range s.fates {
+		if s.mustArrivePrepared(id) && other.prepareLSN < lsn && lsn < other.endLSN {
+			expectedGIDs = append(expectedGIDs, other.gid)
+		}
+	}
+	if slices.Sort(expectedGIDs); !slices.Equal(expectedGIDs, stop.PreparedGIDs) {
+		s.reportf(KindInexactStop, "prepared transactions at the stop before %s: expected %q, actual %q",
+			s.describe(stop.TransactionID), expectedGIDs, stop.PreparedGIDs)
+	}
+}

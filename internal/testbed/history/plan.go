@@ -1,0 +1,96 @@
+package history
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// The shares of all transactions.
+	isolatedShare    = 0.3 // only receipts, so they share no row with any other
+	bothRegionsShare = 0.2
+	rollbackShare    = 0.1
+	// The shares of operations and of prepared transactions.
+	savepointShare      = 0.15
+	delayedVerdictShare = 0.02
+
+	largeTransactionInterval = 4 * time.Second
+)
+
+// isolatedOperations skip locked rows, so a transaction that stays prepared can run them without
+// stalling the others. Repeated names have more weight. They are defined in publisher.sql.
+var isolatedOperations = []string{
+	"update_account", "update_account", "update_account", "create_account", "create_account", "create_account",
+	"delete_account", "rekey_account", "move_account", "recode_account", "swap_code_of_account",
+}
+
+var allOperations = append([]string{
+	"increment_counter", "increment_counter", "increment_counter", "increment_counter", "increment_counter",
+	"write_document", "touch_document", "touch_document", "delete_document", "toggle_tag",
+}, isolatedOperations...)
+
+// statement is SQL with its parameters.
+type statement struct {
+	sql       string
+	arguments []any
+}
+
+// plan is a transaction that a client has yet to run.
+type plan struct {
+	region       Region
+	statements   []statement // between the two receipts
+	isTwoPhase   bool
+	shouldCommit bool
+	verdictDelay time.Duration
+}
+
+func (p *plan) add(sql string, arguments ...any) {
+	p.statements = append(p.statements, statement{sql, arguments})
+}
+
+func (p *plan) addOperation(random *rand.Rand, name string) {
+	if name == "move_account" {
+		p.region = BothRegions
+	}
+	region := p.region
+	if region == BothRegions {
+		region = Region1 << random.IntN(2)
+	}
+	p.add("SELECT history.run_operation($1, $2, $3)", name, int16(region), random.Int32())
+}
+
+// drawPlan returns a random transaction.
+func (r *Recorder) drawPlan(random *rand.Rand, isLarge bool) plan {
+	p := plan{
+		region:       Region1 << random.IntN(2),
+		isTwoPhase:   random.Float64() < r.options.TwoPhaseShare,
+		shouldCommit: random.Float64() >= rollbackShare,
+	}
+	if random.Float64() < bothRegionsShare {
+		p.region = BothRegions
+	}
+	if isLarge {
+		p.isTwoPhase = random.IntN(3) == 0
+		p.addOperation(random, "replace_bulk")
+		return p
+	}
+	operations := allOperations
+	if p.isTwoPhase && random.Float64() < delayedVerdictShare && r.options.MaxVerdictDelay > 0 {
+		p.verdictDelay, operations = time.Duration(random.Int64N(int64(r.options.MaxVerdictDelay))), isolatedOperations
+	}
+	if random.Float64() < isolatedShare {
+		return p
+	}
+	for range 1 + random.IntN(3) {
+		hasSavepoint := random.Float64() < savepointShare
+		if hasSavepoint {
+			p.add("SAVEPOINT operation")
+		}
+		p.addOperation(random, operations[random.IntN(len(operations))])
+		if hasSavepoint && random.IntN(2) == 0 {
+			p.add(insertReceiptSQL, r.run, -1, int16(BothRegions))
+			p.add("ROLLBACK TO operation")
+		}
+	}
+	return p
+}

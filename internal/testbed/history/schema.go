@@ -1,0 +1,103 @@
+package history
+
+import (
+	_ "embed"
+	"fmt"
+	"strings"
+)
+
+// PublisherSQL runs on the publisher after the result of GetSchema. It creates the Publications.
+//
+//go:embed publisher.sql
+var PublisherSQL string
+
+//go:embed schema.sql
+var schemaSQL string
+
+// Region is a set of the two regions into which the rows are divided.
+type Region int16
+
+// The values of Region.
+const (
+	Region1 Region = 1 << iota
+	Region2
+	BothRegions = Region1 | Region2
+)
+
+// The publications. A subscriber receives exactly one of them, besides any of other tables.
+const (
+	PublicationAll     = "history_all"
+	PublicationColumns = "history_columns"
+	PublicationRegion1 = "history_region_1"
+	PublicationRegion2 = "history_region_2"
+)
+
+// Publications maps each publication to the regions whose transactions it receives.
+var Publications = map[string]Region{
+	PublicationAll: BothRegions, PublicationColumns: BothRegions, PublicationRegion1: Region1, PublicationRegion2: Region2,
+}
+
+// checksum is the sum of the hashes of some rows of a table.
+type checksum struct {
+	table  string
+	region Region // BothRegions denotes the columns that PublicationColumns lists
+}
+
+var checksums = [...]checksum{
+	{"counter", Region1}, {"counter", Region2}, {"account", Region1}, {"account", Region2}, {"account", BothRegions},
+	{"document", Region1}, {"document", Region2}, {"bulk", Region1}, {"bulk", Region2}, {"tag", Region1}, {"tag", Region2},
+}
+
+// Checksums holds a value, or its change, for each table and region.
+type Checksums [len(checksums)]int64
+
+// GetSchema returns the SQL that creates the tables for a subscriber of the given publication. The
+// publisher uses that of PublicationAll.
+func GetSchema(publication string) string {
+	if publication == PublicationColumns {
+		return schemaSQL + "ALTER TABLE history.account DROP balance, DROP note;\n"
+	}
+	return schemaSQL
+}
+
+func (c checksum) getName() string {
+	if c.region == BothRegions {
+		return c.table + "_columns"
+	}
+	return fmt.Sprintf("%s_%d", c.table, c.region)
+}
+
+// isPublished reports whether a subscriber of the publication has the checksum's rows and columns.
+func (c checksum) isPublished(publication string) bool {
+	if publication == PublicationColumns {
+		return c.table == "counter" || c.region == BothRegions
+	}
+	return c.region&^Publications[publication] == 0
+}
+
+// buildChecksumSQL returns an array expression for the Checksums of a subscriber, in which those that it
+// does not receive are 0.
+func buildChecksumSQL(publication string) string {
+	var elements []string
+	for _, c := range checksums {
+		switch {
+		case !c.isPublished(publication):
+			elements = append(elements, "0")
+		case c.region == BothRegions:
+			elements = append(elements, "(SELECT coalesce(sum(history.hash_row((id, region, code)::text)), 0) FROM history.account)")
+		default:
+			elements = append(elements,
+				fmt.Sprintf("(SELECT coalesce(sum(history.hash_row(t::text)), 0) FROM history.%s t WHERE region = %d)", c.table, c.region))
+		}
+	}
+	return "ARRAY[" + strings.Join(elements, ", ") + "]::bigint[]"
+}
+
+// buildDeltaSQL returns an array expression for the current transaction's change to the Checksums.
+func buildDeltaSQL() string {
+	var elements []string
+	for _, c := range checksums {
+		elements = append(elements, fmt.Sprintf("history.get_delta('%s')", c.getName()))
+	}
+	return "ARRAY[" + strings.Join(elements, ", ") + "]"
+}
