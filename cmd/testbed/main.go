@@ -26,6 +26,7 @@ func main() {
 		newFindPostgresCommand(),
 		newLagCommand(),
 		newLoadCommand(),
+		newScaleCommand(),
 		newServerCommand(),
 		newSetupCommand(),
 	)

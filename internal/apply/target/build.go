@@ -7,6 +7,18 @@ import (
 	"pgfanout/internal/schema"
 )
 
+func newTable(source *schema.Table, relation *relationRow) *Table {
+	t := &Table{
+		Source: source, OID: relation.OID, name: "ONLY " + source.Name.Quote(),
+		// MERGE refuses a table with rules, even if they do not fire.
+		IsSequential: relation.HasTriggers || relation.HasRules, statements: map[string]string{},
+	}
+	if relation.IsPartitioned {
+		t.name = source.Name.Quote()
+	}
+	return t
+}
+
 func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	name := source.Name
 	switch {
@@ -17,14 +29,7 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	case d.relation.HasActiveRules:
 		return nil, newSchemaError("table %s has a REPLICA or ALWAYS rule on the subscriber; disable it or use a trigger", name)
 	}
-	t := &Table{
-		Source: source, OID: d.relation.OID, name: "ONLY " + name.Quote(),
-		// MERGE refuses a table with rules, even if they do not fire.
-		IsSequential: d.relation.HasTriggers || d.relation.HasRules, statements: map[string]string{},
-	}
-	if d.relation.IsPartitioned {
-		t.name = name.Quote()
-	}
+	t := newTable(source, &d.relation)
 	if err := t.mapColumns(d.columns); err != nil {
 		return nil, err
 	}
@@ -41,7 +46,8 @@ func (t *Table) mapColumns(rows []columnRow) error {
 	for _, source := range t.Source.Columns {
 		index := slices.IndexFunc(rows, func(row columnRow) bool { return row.Name == source.Name })
 		if index < 0 {
-			return newSchemaError("column %q of table %s does not exist on the subscriber; add it there with ALTER TABLE %s ADD COLUMN %s %s",
+			return newSchemaError("column %q of table %s does not exist on the subscriber; if the publisher renamed a column, rename it there too; "+
+				"otherwise add it with ALTER TABLE %s ADD COLUMN %s %s",
 				source.Name, t.Source.Name, t.Source.Name.Quote(), pg.QuoteIdentifier(source.Name), source.Type.Name)
 		}
 		column, err := mapColumn(&source, &rows[index])

@@ -156,13 +156,30 @@ func queryRows[T any](ctx context.Context, conn *pgx.Conn, sql string, oid pg.OI
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[T])
 }
 
+// queryRelation returns pgx.ErrNoRows if the table does not exist.
+func queryRelation(ctx context.Context, conn *pgx.Conn, name schema.TableName) (relationRow, error) {
+	rows, _ := conn.Query(ctx, relationSQL, name.Namespace, name.Name)
+	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[relationRow])
+}
+
+// Locate returns the subscriber's table with the given name, without its columns, or nil if there is
+// none or the role cannot write it.
+func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
+	relation, err := queryRelation(ctx, conn, name)
+	if errors.Is(err, pgx.ErrNoRows) || err == nil && !relation.IsWritable {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return newTable(&schema.Table{Name: name}, &relation), nil
+}
+
 // Load reads the subscriber's table for source. The connection's client_encoding must be that of
 // the names in source. A table that cannot receive the rows yields a *SchemaError.
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
 	var d definition
 	var err error
-	rows, _ := conn.Query(ctx, relationSQL, source.Name.Namespace, source.Name.Name)
-	d.relation, err = pgx.CollectOneRow(rows, pgx.RowToStructByPos[relationRow])
+	d.relation, err = queryRelation(ctx, conn, source.Name)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, newSchemaError("table %s does not exist on the subscriber; create it there", source.Name)
 	}

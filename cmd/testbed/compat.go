@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/testbed/compat"
+)
+
+func newCompatCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "compat",
+		Short: "Replicate random schemas, values and DDL, and compare with pgoutput and with the slices",
+		Args:  cobra.NoArgs,
+	}
+	options := compat.Options{Output: os.Stdout}
+	flags := command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the first round")
+	flags.IntVar(&options.RoundCount, "rounds", 100, "number of rounds, each with its own servers and daemons")
+	flags.IntVar(&options.CasesPerRound, "cases-per-round", 100, "number of cases in each round")
+	flags.IntSliceVar(&options.CaseIndexes, "case", nil, "run only the cases with these `indexes`")
+	flags.IntVar(&options.ParallelRoundCount, "parallel", 4, "number of rounds that run at the same time")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		start := time.Now()
+		statistics, err := compat.Run(command.Context(), options)
+		fmt.Printf("Passed in %s: %s\n", time.Since(start).Round(time.Second), statistics)
+		return err
+	}
+	return command
+}

@@ -1,0 +1,79 @@
+// Package compat replicates random schemas, values, DDL and interleavings through real relay and
+// applier processes. It compares the relay's change log with pgoutput, and subscribers with their slices.
+//
+// A case is one SQL schema with a few tables, and a script for three sessions. A round runs many cases
+// in one database, to share the cost of servers and daemons. The round's seed selects the server
+// versions and settings, and the daemon that is killed in each phase; the seed and the case's index
+// select the case. Every phase ends with all transactions resolved, and with a comparison.
+//
+// Scripts do not predict results: a statement may fail on the publisher, for example on a lock of
+// another session. The publisher's rows and pgoutput define what is expected.
+package compat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Options describes a run.
+type Options struct {
+	// Seed is the seed of the first round; each further round has the next one. Any four consecutive
+	// seeds cover all publisher versions, and any sixteen all pairs of versions.
+	Seed          uint64
+	RoundCount    int
+	CasesPerRound int
+	// CaseIndexes, if not empty, restricts each round to these cases.
+	CaseIndexes []int
+	// ParallelRoundCount is the number of rounds that run at the same time.
+	ParallelRoundCount int
+	// Output receives one line for each round, and the details of each failure.
+	Output io.Writer
+}
+
+// Statistics counts the work of a run.
+type Statistics struct {
+	CaseCount, StatementCount, FailedStatementCount atomic.Int64
+	// TransactionCount and ChangeCount count what was compared with pgoutput.
+	TransactionCount, ChangeCount atomic.Int64
+	// CopyCount counts the copies, and ResyncCount the documented stops that needed `resync --table`.
+	CopyCount, ResyncCount atomic.Int64
+}
+
+func (s *Statistics) String() string {
+	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput, %d copies, %d resyncs",
+		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
+		s.CopyCount.Load(), s.ResyncCount.Load())
+}
+
+// Run runs all rounds, and returns an error that lists the seeds of those that failed.
+func Run(ctx context.Context, options Options) (*Statistics, error) {
+	statistics := &Statistics{}
+	var mutex sync.Mutex
+	var failedSeeds []uint64
+	var group errgroup.Group
+	group.SetLimit(max(options.ParallelRoundCount, 1))
+	for index := 0; index < options.RoundCount && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			r := newRound(options.Seed+uint64(index), &options, statistics)
+			err := r.run(ctx)
+			mutex.Lock()
+			defer mutex.Unlock()
+			result := "ok"
+			if err != nil {
+				failedSeeds, result = append(failedSeeds, r.seed), "FAILED: "+err.Error()
+			}
+			_, err = fmt.Fprintf(options.Output, "%s: %s\n", r, result)
+			return err
+		})
+	}
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil || len(failedSeeds) == 0 {
+		return statistics, err
+	}
+	return statistics, fmt.Errorf("the rounds with the seeds %v failed", failedSeeds)
+}
