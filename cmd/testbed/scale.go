@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/testbed/bench"
+	"pgfanout/internal/testbed/scale"
+)
+
+func newScaleCommand() *cobra.Command {
+	var options scale.Options
+	var size string
+	var subscriptionKeys, relayKeys []string
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "scale SCENARIO",
+		Short: "Check memory, files and restart times with large transactions and backlogs",
+		Long: "Run one scenario, compare the subscribers with their slices, and print the figures. The exit code\n" +
+			"is 1 if a figure exceeds its limit. Files are created in $TMPDIR.\n\nScenarios:",
+		Example: "  testbed scale large\n  testbed scale backlog --size 2GiB\n  testbed scale prepared --duration 1m --commits 100000",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if options.OpenCount < 1 || options.RestartCount < 1 {
+				return errors.New("--open and --restarts must be positive")
+			}
+			if size != "" {
+				if err := options.Size.UnmarshalText([]byte(size)); err != nil {
+					return fmt.Errorf("--size: %w", err)
+				}
+			}
+			if options.SubscriptionKeys, err = bench.ParseKeys(subscriptionKeys); err != nil {
+				return err
+			}
+			if options.RelayKeys, err = bench.ParseKeys(relayKeys); err != nil {
+				return err
+			}
+			options.Progress = command.ErrOrStderr()
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			report, err := scale.Run(ctx, arguments[0], options)
+			if len(report.Figures) == 0 {
+				return err
+			}
+			return errors.Join(err, report.WriteTable(command.OutOrStdout()), report.CheckLimits())
+		},
+	}
+	for _, scenario := range scale.Scenarios {
+		command.Long += fmt.Sprintf("\n  %-10s%s", scenario.Name, scenario.Description)
+		if scenario.DefaultSize != 0 {
+			command.Long += fmt.Sprintf(" (%s)", scenario.DefaultSize)
+		}
+	}
+	flags := command.Flags()
+	flags.StringVar(&size, "size", "", "`SIZE` of the rows (open, large) or of the WAL (backlog); a quarter of it is measured first")
+	flags.IntVar(&options.OpenCount, "open", 5000, "open: number of transactions")
+	flags.StringVar(&options.Workload, "workload", "freight", "prepared: name of the workload")
+	flags.Float64Var(&options.Rate, "rate", 10_000, "prepared: offered transactions a second; 0 is unlimited")
+	flags.DurationVar(&options.PreparedDuration, "duration", 5*time.Minute, "prepared: least age of the transactions at the second restarts")
+	flags.Int64Var(&options.CommitCount, "commits", 2_000_000, "prepared: least number of commits before the second restarts")
+	flags.DurationVar(&options.LagDuration, "lag-duration", 10*time.Second, "duration of each measurement of lag")
+	flags.IntVar(&options.RestartCount, "restarts", 5, "timed restarts of a daemon at each age or size")
+	flags.StringArrayVar(&subscriptionKeys, "subscription-key", nil, "`KEY=VALUE` for every subscription, repeatable")
+	flags.StringArrayVar(&relayKeys, "relay-key", nil, "`KEY=VALUE` for the relay, repeatable")
+	flags.DurationVar(&timeout, "timeout", time.Hour, "time limit for the scenario")
+	return command
+}
