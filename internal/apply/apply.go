@@ -104,7 +104,11 @@ func (a *applier) runSessions(ctx context.Context) error {
 		state := classify(err)
 		message, isNew := a.progress.setError(state, err)
 		if isNew {
-			a.logger.Error("the subscription stopped", "state", state, "error", message)
+			level := slog.LevelError
+			if state == protocol.StateDisconnected {
+				level = slog.LevelWarn
+			}
+			a.logger.Log(ctx, level, "the subscription is not streaming", "state", state, "error", message)
 		}
 		if state != protocol.StateLost {
 			lostSince = time.Time{}

@@ -136,10 +136,6 @@ func (s *session) applyStream() error {
 	}
 	defer stream.Close()
 	s.info = stream.Info
-	if s.state.Generation != 0 && s.state.IsTwoPhase != s.info.IsTwoPhase {
-		return newBlockedError("two_phase is %t, but the subscription was started with %t; restore the setting, or run `pgfanout resync %s`",
-			s.info.IsTwoPhase, s.state.IsTwoPhase, s.subscription.Name)
-	}
 	if err := s.withTimeout(func(ctx context.Context) error { return store.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
 		return err
 	}

@@ -1,4 +1,5 @@
-CREATE SCHEMA IF NOT EXISTS pgfanout;
+-- IF NOT EXISTS would need the CREATE privilege on the database even if the schema exists.
+DO $$ BEGIN IF pg_catalog.to_regnamespace('pgfanout') IS NULL THEN CREATE SCHEMA pgfanout; END IF; END $$;
 
 CREATE TABLE pgfanout.subscriptions (
     id               bigint PRIMARY KEY CHECK (id BETWEEN 1 AND 127),
