@@ -44,3 +44,16 @@ implementation of the commonest types.
 framing bound. Moving framing to another core could therefore gain at most 1.4x, less the handoff, and would
 put goroutines into a deterministic state machine. Compression and writes already run on other goroutines,
 in the change log. The worst runs, with two runnable threads for each core, miss the target.
+
+## Fuzzing
+
+Each target ran for ten minutes on two workers and found no failure.
+
+| Target | Input | Executions |
+|---|---|---|
+| `wal.FuzzReader` | Stream bytes whose first record is given a valid checksum | 4,060,768 |
+| `decode.FuzzRecords` | Changes to the records of a real workload, which is decoded whole | 67,029 |
+| `decode.FuzzCheckpoint` | A checkpoint body | 1,983,445 |
+
+A first run of `FuzzRecords` managed 460 executions in two minutes. It was changed to skip the WAL of the
+schema's creation and run with `-fuzzminimizetime 0`.
