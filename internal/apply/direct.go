@@ -121,6 +121,8 @@ func (d *directWriter) applyMessage(message entry.Message, isSkipped bool) error
 		return d.applyRow(message)
 	case kind == entry.MessageTruncate:
 		return d.applyTruncate(message)
+	case kind == entry.MessageCreated:
+		return d.applyCreated(message)
 	case kind == entry.MessageFill:
 		return d.applyFill(message)
 	case kind == entry.MessageCopyStart && d.header.Kind == entry.Copy:

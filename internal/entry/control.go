@@ -106,6 +106,17 @@ func ParseCopyRequired(message Message) (CopyRequired, error) {
 	})
 }
 
+// AppendCreated appends a Created message, which states that the entry creates a table of the slice.
+// The table starts empty, whatever rows an earlier table of that name had.
+func AppendCreated(dst []byte, name schema.TableName) []byte {
+	return FinishMessage(schema.AppendTableName(StartMessage(dst, MessageCreated), name), len(dst))
+}
+
+// ParseCreated decodes a Created message.
+func ParseCreated(message Message) (schema.TableName, error) {
+	return parseBody(message, schema.ReadTableName)
+}
+
 // CopyStart precedes the rows of a Copy entry. The entry settles every required copy: a table that
 // is absent from Tables has left the slice.
 type CopyStart struct {

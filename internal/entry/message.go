@@ -41,6 +41,7 @@ const (
 	MessageFailure      MessageKind = 'F' // Failure
 	MessageCopyRequired MessageKind = 'R' // CopyRequired; only to an applier
 	MessageCopyStart    MessageKind = 'C' // CopyStart; only to an applier
+	MessageCreated      MessageKind = 'N' // schema.TableName; only to an applier
 )
 
 // MessageHeaderSize is the size of a message without its body.

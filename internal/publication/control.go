@@ -52,6 +52,8 @@ func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error
 		if reason := findCopyReason(previous, target, change); reason != "" {
 			isSafe := previous == nil || (previous.IsExact && target.IsExact)
 			dst = f.requireCopy(dst, target, reason, isSafe)
+		} else if previous == nil && target.IsExact && !f.excluded[target.Table.Name] {
+			dst = entry.AppendCreated(f.startEntry(dst), target.Table.Name)
 		}
 	}
 	return dst, nil

@@ -89,6 +89,8 @@ func (p printer) describeMessage(message entry.Message) string {
 		return "fill " + p[fill.Table].Name.Name + " " + columns[0].Name + describeTuple(columns, entry.Tuple(fill.Value))
 	case entry.MessageFailure:
 		return "failure: " + must(entry.ParseFailure(message)).Text
+	case entry.MessageCreated:
+		return "created " + must(entry.ParseCreated(message)).Name
 	case entry.MessageCopyRequired:
 		required := must(entry.ParseCopyRequired(message))
 		return "copy " + required.Table.Name + ": " + required.Reason
