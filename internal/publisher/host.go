@@ -34,6 +34,12 @@ var sessionSettings = map[string]string{
 	"search_path":                         "pg_catalog",
 	"statement_timeout":                   "0",
 	"synchronous_commit":                  "on",
+	// The server releases the locks and the snapshot of a relay whose machine has disappeared.
+	"tcp_keepalives_count":    "5",
+	"tcp_keepalives_idle":     "10",
+	"tcp_keepalives_interval": "3",
+	// This bounds the time for which a paused or unreachable relay delays a fast shutdown.
+	"wal_sender_timeout": "5s",
 }
 
 // Host is one server of publisher.dsn.

@@ -22,11 +22,11 @@ func RegisterRelay(ctx context.Context, conn *pgx.Conn, name string) error {
 	return nil
 }
 
-// ListStoppedRelays returns the relays that have been registered, but not recently.
-func ListStoppedRelays(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+// ListRelays returns the registered relays that are running, or else those that are not.
+func ListRelays(ctx context.Context, conn *pgx.Conn, isRunning bool) ([]string, error) {
 	var names []string
-	const query = `SELECT ARRAY(SELECT name FROM pgfanout.relays WHERE seen_at < now() - $1::interval)`
-	if err := conn.QueryRow(ctx, query, relayLease).Scan(&names); err != nil {
+	const query = `SELECT ARRAY(SELECT name FROM pgfanout.relays WHERE (seen_at >= now() - $1::interval) = $2)`
+	if err := conn.QueryRow(ctx, query, relayLease, isRunning).Scan(&names); err != nil {
 		return nil, fmt.Errorf("read pgfanout.relays: %w", err)
 	}
 	return names, nil

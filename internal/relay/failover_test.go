@@ -10,7 +10,7 @@ import (
 )
 
 // startStandby starts a standby of the publisher and lists both in publisher.dsn.
-func startStandby(t *testing.T, top *topology.Topology) topology.Database {
+func startStandby(t testing.TB, top *topology.Topology) topology.Database {
 	t.Helper()
 	primary := top.Publisher.Server
 	server, err := primary.StartStandby(t.Context(), "standby", pgserver.Options{})
@@ -20,7 +20,7 @@ func startStandby(t *testing.T, top *topology.Topology) topology.Database {
 	return topology.Database{Server: server, DatabaseName: top.Publisher.DatabaseName}
 }
 
-func requireSynchronous(t *testing.T, top *topology.Topology) {
+func requireSynchronous(t testing.TB, top *topology.Topology) {
 	t.Helper()
 	alterSystem(t, top.Publisher, "synchronous_standby_names", "standby")
 	waitForQuery(t, top.Publisher, "1", "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'")

@@ -41,12 +41,12 @@ func insertItems(t *testing.T, database topology.Database, transactionCount int)
 	requireNoError(t, conn.Close(t.Context()))
 }
 
-func waitUntil(t *testing.T, check func(context.Context) error) {
+func waitUntil(t testing.TB, check func(context.Context) error) {
 	t.Helper()
 	requireNoError(t, topology.WaitUntil(t.Context(), check))
 }
 
-func waitForQuery(t *testing.T, database topology.Database, expected, sql string) {
+func waitForQuery(t testing.TB, database topology.Database, expected, sql string) {
 	t.Helper()
 	waitUntil(t, func(ctx context.Context) error {
 		actual, err := topology.QueryValue[string](ctx, database.GetDSN(), "SELECT ("+sql+")::text")
@@ -57,14 +57,14 @@ func waitForQuery(t *testing.T, database topology.Database, expected, sql string
 	})
 }
 
-func markPosition(t *testing.T, top *topology.Topology) pg.LSN {
+func markPosition(t testing.TB, top *topology.Topology) pg.LSN {
 	t.Helper()
 	lsn, err := top.MarkPosition(t.Context())
 	requireNoError(t, err)
 	return lsn
 }
 
-func newClient(t *testing.T, cfg *config.Config, address string, identity credential.Identity) *protocol.Client {
+func newClient(t testing.TB, cfg *config.Config, address string, identity credential.Identity) *protocol.Client {
 	t.Helper()
 	client, err := protocol.NewClient(cfg, &config.Relay{Name: "tested", Address: address}, identity)
 	requireNoError(t, err)
@@ -73,7 +73,7 @@ func newClient(t *testing.T, cfg *config.Config, address string, identity creden
 }
 
 // waitForStatus waits until a relay's own status satisfies isExpected, and returns that status.
-func waitForStatus(t *testing.T, relay *topology.Relay, description string, isExpected func(*protocol.Status) bool) (status *protocol.Status) {
+func waitForStatus(t testing.TB, relay *topology.Relay, description string, isExpected func(*protocol.Status) bool) (status *protocol.Status) {
 	t.Helper()
 	client := newClient(t, &config.Config{}, relay.Address, credential.Identity{})
 	waitUntil(t, func(ctx context.Context) (err error) {
@@ -86,7 +86,7 @@ func waitForStatus(t *testing.T, relay *topology.Relay, description string, isEx
 }
 
 // waitForCheckpoint waits until the relays have durably stored everything that the publisher has committed.
-func waitForCheckpoint(t *testing.T, top *topology.Topology, relays ...*topology.Relay) {
+func waitForCheckpoint(t testing.TB, top *topology.Topology, relays ...*topology.Relay) {
 	t.Helper()
 	lsn := markPosition(t, top)
 	for _, relay := range relays {
@@ -171,7 +171,7 @@ func recycleWAL(t *testing.T, top *topology.Topology) {
 	top.Publisher.MustExec(t, "CHECKPOINT")
 }
 
-func alterSystem(t *testing.T, database topology.Database, name, value string) {
+func alterSystem(t testing.TB, database topology.Database, name, value string) {
 	t.Helper()
 	database.MustExec(t, "ALTER SYSTEM SET "+name+" = "+pg.QuoteLiteral(value))
 	database.MustExec(t, "SELECT pg_reload_conf()")

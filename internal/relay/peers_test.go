@@ -172,3 +172,20 @@ func TestRelaysAreAddedAndRemoved(t *testing.T) {
 	insertItems(t, top.Publisher, 1)
 	top.RequireConverged(t)
 }
+
+func TestRelayThatKnowsNoPeerDoesNotBootstrapAgain(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	added, err := top.AddRelay("relay2")
+	requireNoError(t, err)
+	path, relays := filepath.Join(top.Directory, "incomplete.toml"), top.Relays
+	top.Relays = relays[1:]
+	requireNoError(t, top.WriteConfigTo(path))
+	top.Relays = relays
+	added.Options.Arguments = []string{"relay", added.Name, "-c", path}
+	requireNoError(t, added.Start())
+	waitForError(t, added, "relay relay1 uses this database")
+	requireNoError(t, top.WriteConfigTo(path))
+	waitForCheckpoint(t, top, added)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}

@@ -46,14 +46,25 @@ func (p *replicator) rebuild(ctx context.Context, primary hosts.Primary, claim p
 			waitErr = fmt.Errorf("%w: relay %s is %s", errWaitingForPeer, candidate.Name, candidate.Status.State)
 		}
 	}
-	switch {
-	case source != nil:
+	if source != nil {
 		return p.clonePeer(ctx, primary, *source)
-	case waitErr != nil:
-		return waitErr
-	default:
-		return p.bootstrap(ctx, primary, claim)
 	}
+	if err := errors.Join(waitErr, p.requireNoUnknownRelay(ctx)); err != nil {
+		return err
+	}
+	return p.bootstrap(ctx, primary, claim)
+}
+
+// requireNoUnknownRelay prevents a relay with an incomplete configuration from losing the slots that
+// another relay serves.
+func (p *replicator) requireNoUnknownRelay(ctx context.Context) error {
+	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		names, err := p.listUnconfiguredRelays(ctx, conn, true)
+		if len(names) > 0 {
+			return fmt.Errorf("%w: relay %s uses this database, but is not in the configuration; add it there or stop it", errWaitingForPeer, names[0])
+		}
+		return err
+	})
 }
 
 func newMetadata(primary hosts.Primary, lineage int64) datastore.Metadata {

@@ -27,7 +27,7 @@ func runInProcess(t *testing.T, cfg *config.Config, filesystem vfs.FS) *promethe
 	return registry
 }
 
-func setPublisherDSN(t *testing.T, top *topology.Topology, dsn string) {
+func setPublisherDSN(t testing.TB, top *topology.Topology, dsn string) {
 	t.Helper()
 	top.Keys = topology.Keys{"publisher": topology.Keys{"dsn": dsn}}
 	requireNoError(t, top.WriteConfig())
@@ -84,6 +84,21 @@ func TestApplierDrainsWhilePublisherIsDown(t *testing.T) {
 	insertItems(t, top.Publisher, 1)
 	top.RequireConverged(t)
 	requireNoError(t, top.Relays[0].Stop(t.Context()))
+}
+
+// The server's default wal_sender_timeout would delay the shutdown for a minute, and 0 forever.
+func TestPausedRelayDoesNotBlockShutdown(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions()
+	options.PublisherOptions.Settings = map[string]string{"wal_sender_timeout": "0"}
+	top := topology.StartForTest(t, options)
+	waitForCheckpoint(t, top, top.Relays[0])
+	top.Relays[0].Pause()
+	ctx, cancel := context.WithTimeout(t.Context(), topology.DefaultTimeout)
+	defer cancel()
+	requireNoError(t, top.Publisher.Server.Restart(ctx))
+	top.Relays[0].Resume()
+	waitForCheckpoint(t, top, top.Relays[0])
 }
 
 func TestSilentPublisherConnectionsTimeOut(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// resolverCacheSize limits the bytes of the Prepare entries that a resolver keeps in memory.
-	resolverCacheSize = 8 << 20
+	resolverCacheSize = 4 << 20
 	// cacheEntryOverhead estimates the memory of a cached entry apart from its messages.
 	cacheEntryOverhead = 100
 )
