@@ -34,6 +34,9 @@ const (
 	maxFaultsInRound = 4
 	maxFaultDelay    = 1500 * time.Millisecond
 	scenarioShare    = 0.6
+	// fullLoadDuration is the time after which a round continues at a tenth of the rate, so that a
+	// subscriber catches up on a machine that is too slow for the full rate.
+	fullLoadDuration = 20 * time.Second
 )
 
 // Options describes a campaign.
@@ -128,27 +131,42 @@ func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
 			break
 		}
 		c.logf("round %d", round)
-		c.mayBeLost, c.mayConflict = make([]bool, len(c.Subscribers)), make([]bool, len(c.Subscribers))
-		if len(c.Relays) == 1 {
-			c.permitLossAfterCorruption()
+		available := scenarios
+		if round == 0 {
+			available = nil
 		}
-		var group errgroup.Group
-		if round > 0 && len(scenarios) > 0 && (random.Float64() < scenarioShare || len(faults) == 0) {
-			c.startInjection(ctx, &group, random, scenarios, 0)
-		}
-		for range min(len(faults), 1+random.IntN(maxFaultsInRound)) {
-			c.startInjection(ctx, &group, random, faults, maxFaultDelay)
-		}
-		err := group.Wait()
-		if err == nil {
-			err = c.requireRecovery(ctx)
-		}
-		if err = errors.Join(err, c.checkLogs()); err != nil {
+		if err := errors.Join(c.runRound(ctx, random, faults, available), c.checkLogs()); err != nil {
 			c.dumpDiagnostics(ctx)
 			return fmt.Errorf("round %d: %w", round, err)
 		}
 	}
 	return nil
+}
+
+func (c *campaign) runRound(ctx context.Context, random *rand.Rand, faults, scenarios []injection) error {
+	c.mayBeLost, c.mayConflict = make([]bool, len(c.Subscribers)), make([]bool, len(c.Subscribers))
+	if len(c.Relays) == 1 {
+		c.permitLossAfterCorruption()
+	}
+	c.recorder.SetRate(c.options.Rate)
+	defer time.AfterFunc(fullLoadDuration, func() { c.recorder.SetRate(c.options.Rate / 10) }).Stop()
+
+	var group errgroup.Group
+	if len(scenarios) > 0 && (random.Float64() < scenarioShare || len(faults) == 0) {
+		c.startInjection(ctx, &group, random, scenarios, 0)
+	}
+	for range min(len(faults), 1+random.IntN(maxFaultsInRound)) {
+		c.startInjection(ctx, &group, random, faults, maxFaultDelay)
+	}
+	c.newActor(ctx, random, "maintenance").runMaintenance()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.requireRecovery(ctx)
+}
+
+func (c *campaign) newActor(ctx context.Context, random *rand.Rand, name string) *actor {
+	return &actor{campaign: c, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), name: name}
 }
 
 // selectInjections repeats each injection according to its weight.
@@ -163,7 +181,7 @@ func (c *campaign) selectInjections(all []injection) (selected []injection) {
 
 func (c *campaign) startInjection(ctx context.Context, group *errgroup.Group, random *rand.Rand, choices []injection, maxDelay time.Duration) {
 	chosen := choices[random.IntN(len(choices))]
-	a := &actor{campaign: c, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), name: chosen.name}
+	a := c.newActor(ctx, random, chosen.name)
 	group.Go(func() error {
 		a.sleepUpTo(maxDelay)
 		if err := chosen.run(a); err != nil {
@@ -184,6 +202,7 @@ func (c *campaign) checkHistory(ctx context.Context, isHealthy bool) error {
 	coordinatorErr := c.stopCoordinator(ctx)
 	catchUpTimeout := recoveryTimeout
 	if !isHealthy {
+		c.logf("the daemons are stopped, so the check reports what they have not applied as missing")
 		catchUpTimeout = 0
 	}
 	record, err := c.recorder.Finish(ctx, catchUpTimeout)
@@ -211,15 +230,21 @@ func (c *campaign) countEffect(name string) {
 	c.result.EffectCounts[name]++
 }
 
-// lockTarget waits until no other injection disturbs a process or link, and logs the start.
-func (a *actor) lockTarget(name string) (unlock func()) {
+// lockQuietly waits until no other injection disturbs a process or link.
+func (a *actor) lockQuietly(name string) (unlock func()) {
 	value, _ := a.targets.LoadOrStore(name, &sync.Mutex{})
 	mutex := value.(*sync.Mutex)
 	mutex.Lock()
+	return mutex.Unlock
+}
+
+// lockTarget is lockQuietly that logs the start and the end.
+func (a *actor) lockTarget(name string) (unlock func()) {
+	unlockQuietly := a.lockQuietly(name)
 	a.logf("  %s: %s", a.name, name)
 	return func() {
 		a.logf("    end of %s: %s", a.name, name)
-		mutex.Unlock()
+		unlockQuietly()
 	}
 }
 

@@ -112,13 +112,15 @@ func (c *campaign) waitUntilConfirmed(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
-	return c.waitUntil(ctx, func(ctx context.Context) error {
-		subscription, err := c.requireState(ctx, c.Subscribers[index].Name, "streaming")
-		if err == nil && subscription.ConfirmedLSN < lsn {
-			err = fmt.Errorf("expected confirmed_lsn >= %s, actual %+v", lsn, subscription)
-		}
-		return err
-	})
+	return c.waitUntil(ctx, func(ctx context.Context) error { return c.requireConfirmed(ctx, index, lsn) })
+}
+
+func (c *campaign) requireConfirmed(ctx context.Context, index int, lsn pg.LSN) error {
+	subscription, err := c.requireState(ctx, c.Subscribers[index].Name, "streaming")
+	if err == nil && subscription.ConfirmedLSN < lsn {
+		err = fmt.Errorf("expected confirmed_lsn >= %s, actual %+v", lsn, subscription)
+	}
+	return err
 }
 
 func (c *campaign) permitLossOfAll() {

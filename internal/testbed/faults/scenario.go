@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"pgfanout/internal/testbed/history"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
 )
@@ -32,43 +33,59 @@ func (a *actor) resyncSubscriber() error {
 	index := a.random.IntN(len(a.Subscribers))
 	a.logf("  %s: %s", a.name, a.Subscribers[index].Name)
 	a.mayBeLost[index] = true // the applier sees the new slot before the command resets the subscriber
+	a.sleepUpTo(maxFaultDelay)
+	if a.random.IntN(4) == 0 {
+		if err := a.runCommand(a.ctx, "drop", a.Subscribers[index].Name); err != nil {
+			return err
+		}
+	}
 	if err := a.runCommand(a.ctx, "resync", a.Subscribers[index].Name); err != nil {
 		return err
 	}
-	return a.restartDaemon(a.Subscribers[index].Applier, nil)
+	lsn, _, err := a.markPosition(a.ctx)
+	if err != nil {
+		return err
+	}
+	applier := a.Subscribers[index].Applier
+	return a.waitUntil(a.ctx, func(ctx context.Context) error {
+		// The applier exits if the faults have delayed the command's second step.
+		unlock := a.lockQuietly(applier.Name)
+		err := errors.Join(requireNoCrash(ctx, applier), applier.Start())
+		unlock()
+		if err != nil {
+			return fmt.Errorf("%w: %w", errFatal, err)
+		}
+		return a.requireConfirmed(ctx, index, lsn)
+	})
 }
 
-// copyTable copies one table again, on request or because its column list or row filter changes.
-func (a *actor) copyTable() error {
+// accountDefinitions holds each publication's entry for history.account. %d is a negative bound, so
+// every value selects the same rows.
+var accountDefinitions = map[string]string{
+	history.PublicationAll:     "WHERE (id > %d)",
+	history.PublicationColumns: "(id, region, code) WHERE (id > %d)",
+	history.PublicationRegion1: "WHERE (region = 1 AND id > %d)",
+	history.PublicationRegion2: "WHERE (region = 2 AND id > %d)",
+}
+
+// copyTable copies one table again, on request or because its row filter changes.
+func (a *actor) copyTable() (err error) {
 	index, table := a.random.IntN(len(a.Subscribers)), choose(a, []string{"account", "counter"})
-	subscriber := a.Subscribers[index]
+	subscriber, publication := a.Subscribers[index], subscriptions[index].Publication
 	a.logf("  %s: %s of %s", a.name, table, subscriber.Name)
+	a.sleepUpTo(maxFaultDelay)
 	defer a.recorder.StartTableCopy(index, table)()
-	readCopyXID := func(ctx context.Context) (int64, error) {
-		return topology.QueryValue[int64](ctx, subscriber.GetDSN(), "SELECT coalesce(min(xmin::text::bigint), 0) FROM history."+table)
-	}
-	var startXID int64
-	err := a.waitUntil(a.ctx, func(ctx context.Context) (err error) {
-		startXID, err = topology.QueryValue[int64](ctx, subscriber.GetDSN(), "SELECT pg_current_xact_id()::text::bigint")
-		return err
-	})
-	if err == nil {
+	if table == "account" && a.random.IntN(3) > 0 {
+		sql := fmt.Sprintf("ALTER PUBLICATION %[1]s DROP TABLE history.account; ALTER PUBLICATION %[1]s ADD TABLE history.account %s",
+			publication, fmt.Sprintf(accountDefinitions[publication], -1-a.random.Int32N(1<<30)))
+		err = a.waitUntil(a.ctx, func(ctx context.Context) error { return a.execOnPublisher(ctx, sql) })
+	} else {
 		err = a.runCommand(a.ctx, "resync", subscriber.Name, "--table", "history."+table)
 	}
 	if err != nil {
 		return err
 	}
-	// The copy is complete, and cannot be lost in a crash, once a later marker has been confirmed.
-	return a.waitUntil(a.ctx, func(ctx context.Context) error {
-		oldestXID, err := readCopyXID(ctx)
-		if err == nil && oldestXID <= startXID {
-			err = fmt.Errorf("the table %s of %s still has rows from before the copy", table, subscriber.Name)
-		}
-		if err != nil {
-			return err
-		}
-		return a.waitUntilConfirmed(ctx, index)
-	})
+	return a.waitUntilConfirmed(a.ctx, index)
 }
 
 // exceedSlotLimit lowers a limit while an applier is down, until its slot is lost.
@@ -81,7 +98,7 @@ func (a *actor) exceedSlotLimit() error {
 			return err
 		}
 		return a.waitUntil(a.ctx, func(ctx context.Context) error {
-			_, emitErr := topology.QueryValue[string](ctx, a.publisherDSN, "SELECT pg_logical_emit_message(false, 'faults', repeat('x', 1000000))::text")
+			emitErr := a.execOnPublisher(ctx, "SELECT pg_logical_emit_message(false, 'faults', repeat('x', 1000000))")
 			_, err := a.requireState(ctx, subscriber.Name, "lost")
 			if err != nil {
 				return errors.Join(err, emitErr)

@@ -50,13 +50,12 @@ func (c *client) runLoad(ctx, stop context.Context, index int) error {
 	defer c.close()
 	options := c.recorder.options
 	random := rand.New(rand.NewPCG(options.Seed, uint64(index)))
-	interval := float64(time.Second) * float64(options.ClientCount) / options.Rate
 	nextTime, nextLargeTime := time.Now(), time.Now()
 	for topology.Sleep(stop, time.Until(nextTime)) == nil {
 		if earliest := time.Now().Add(-time.Second); nextTime.Before(earliest) {
 			nextTime = earliest
 		}
-		nextTime = nextTime.Add(time.Duration(random.ExpFloat64() * interval))
+		nextTime = nextTime.Add(time.Duration(random.ExpFloat64() * float64(time.Second) * float64(options.ClientCount) / c.recorder.getRate()))
 		isLarge := index == 0 && time.Now().After(nextLargeTime)
 		if isLarge {
 			nextLargeTime = time.Now().Add(largeTransactionInterval)

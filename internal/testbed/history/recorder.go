@@ -57,6 +57,7 @@ type Recorder struct {
 
 	mutex        sync.Mutex
 	transactions []Transaction
+	rate         float64
 }
 
 // subscriberRecorder holds the growing record of one subscriber.
@@ -74,7 +75,7 @@ func Start(ctx context.Context, options Options) (_ *Recorder, err error) {
 	if options.Rate <= 0 || options.ClientCount <= 0 {
 		return nil, fmt.Errorf("the rate %g and the client count %d must be positive", options.Rate, options.ClientCount)
 	}
-	r := &Recorder{options: options, run: time.Now().UnixMicro(), startTime: time.Now()}
+	r := &Recorder{options: options, run: time.Now().UnixMicro(), startTime: time.Now(), rate: options.Rate}
 	ctx, r.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -139,6 +140,19 @@ func (r *Recorder) rollBackPrepared(ctx context.Context) error {
 }
 
 func (r *Recorder) getTime() time.Duration { return time.Since(r.startTime) }
+
+// SetRate replaces Options.Rate. The rate must be positive.
+func (r *Recorder) SetRate(rate float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rate = rate
+}
+
+func (r *Recorder) getRate() float64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.rate
+}
 
 func (r *Recorder) addTransaction() (id int) {
 	r.mutex.Lock()
