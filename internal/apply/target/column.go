@@ -36,6 +36,11 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		name:         pg.QuoteIdentifier(row.Name), baseType: pg.QuoteIdentifier(row.TypeNamespace, row.TypeName),
 		comparedType: row.DeclaredType, parameterType: row.TypeOID, isText: !isBinary, isIdentityAlways: row.IsIdentityAlways,
 	}
+	// The schema of an extension, which holds its operators, need not be in the search path.
+	column.equalityOperator = "="
+	if row.TypeOID >= pg.FirstNormalOID && row.ElementOID == 0 && schema.TypeKind(row.TypeKind[0]) == schema.KindBase {
+		column.equalityOperator = "OPERATOR(" + pg.QuoteIdentifier(row.TypeNamespace) + ".=)"
+	}
 	if column.isText {
 		column.parameterType = datum.TextOID
 	}

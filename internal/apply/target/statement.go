@@ -23,8 +23,13 @@ type shape struct {
 	nullMatches []int // match columns that are NULL; only if isExact
 }
 
-func (s *shape) hasNew() bool       { return s.kinds != Delete }
-func (s *shape) hasMixedKind() bool { return s.kinds&(s.kinds-1) != 0 }
+func (s *shape) hasNew() bool { return s.kinds != Delete }
+
+// needsKindInput reports whether the kind of each row is a parameter: if the kinds differ, or if no
+// column gives the number of rows.
+func (t *Table) needsKindInput(s *shape) bool {
+	return s.kinds&(s.kinds-1) != 0 || len(t.Columns) == 0 && !s.isSingleRow
+}
 
 func (s *shape) appendKey(dst []byte) []byte {
 	dst = append(dst, byte(s.kinds), s.sizeClass)
@@ -84,7 +89,7 @@ func newBuilder(t *Table, s *shape) *builder {
 	for _, index := range s.unchanged {
 		b.keepsValue[index] = b.addInput("pg_catalog.bool")
 	}
-	if s.hasMixedKind() {
+	if t.needsKindInput(s) {
 		b.kind = b.addInput("pg_catalog.int2")
 	}
 	return b
@@ -183,7 +188,7 @@ func (b *builder) getAssignments() (assignments, conditions []string) {
 func (b *builder) getKeyCondition() string {
 	conditions := make([]string, len(b.matchColumns))
 	for position, index := range b.matchColumns {
-		conditions[position] = "t." + b.Columns[index].name + " = " + b.oldValues[index]
+		conditions[position] = b.Columns[index].compareEqual(b.oldValues[index])
 	}
 	return strings.Join(conditions, " AND ")
 }
@@ -224,31 +229,38 @@ func (b *builder) buildMerge() string {
 	return sql.String()
 }
 
+// compareEqual returns a condition that the column of row t equals value.
+func (c *Column) compareEqual(value string) string {
+	return "t." + c.name + " " + c.equalityOperator + " " + value
+}
+
 // compareText returns a condition that the column of row t is identical to value. Text compares
-// types that have no equality operator, and tells 1.0 from 1.00.
+// types that have no equality operator, and tells 1.0 from 1.00. The text of a row comes from output
+// functions, whereas a cast would remove the padding of a bpchar.
 func (c *Column) compareText(value string) string {
-	return fmt.Sprintf(`t.%s::pg_catalog.text COLLATE pg_catalog."C" IS NOT DISTINCT FROM %s::%s::pg_catalog.text`, c.name, value, c.comparedType)
+	return fmt.Sprintf(`ROW(t.%s)::pg_catalog.text COLLATE pg_catalog."C" = ROW(%s::%s)::pg_catalog.text`, c.name, value, c.comparedType)
 }
 
 // getExactCondition matches one row t, or none.
 func (b *builder) getExactCondition() string {
-	condition, lock := b.getKeyCondition(), ""
 	if b.Key != nil {
-		return condition
+		return b.getKeyCondition()
 	}
-	if b.Source.Identity == schema.IdentityFull {
-		// Among duplicates, a prepared transaction may have locked one.
-		conditions := []string{"true"}
-		for _, index := range b.matchColumns {
-			column, value := &b.Columns[index], b.oldValues[index]
-			conditions = append(conditions, column.compareText(value))
-			if column.isIndexed && !slices.Contains(b.shape.nullMatches, index) {
-				conditions = append(conditions, "t."+column.name+" = "+value)
-			}
+	// Without a unique index, the subscriber's operator can equate values that the publisher's does not.
+	isFull := b.Source.Identity == schema.IdentityFull
+	conditions, lock := []string{"true"}, ""
+	for _, index := range b.matchColumns {
+		column, value := &b.Columns[index], b.oldValues[index]
+		conditions = append(conditions, column.compareText(value))
+		if !isFull || column.isIndexed && !slices.Contains(b.shape.nullMatches, index) {
+			conditions = append(conditions, column.compareEqual(value))
 		}
-		condition, lock = strings.Join(conditions, " AND "), " FOR UPDATE SKIP LOCKED"
 	}
-	return fmt.Sprintf("(t.tableoid, t.ctid) = (SELECT t.tableoid, t.ctid FROM %s t WHERE %s LIMIT 1%s)", b.name, condition, lock)
+	if isFull {
+		// Among duplicates, a prepared transaction may have locked one.
+		lock = " FOR UPDATE SKIP LOCKED"
+	}
+	return fmt.Sprintf("(t.tableoid, t.ctid) = (SELECT t.tableoid, t.ctid FROM %s t WHERE %s LIMIT 1%s)", b.name, strings.Join(conditions, " AND "), lock)
 }
 
 // buildExact changes one row with a statement that fires only the triggers of its own kind.
@@ -304,9 +316,9 @@ func (t *Table) buildDuplicateSearch(values []string) string {
 			case key.AreNullsDistinct && values == nil:
 				conditions = append(conditions, name+" IS NOT NULL")
 			case key.AreNullsDistinct:
-				conditions = append(conditions, name+" = "+values[index])
+				conditions = append(conditions, t.Columns[index].compareEqual(values[index]))
 			case values != nil:
-				conditions = append(conditions, fmt.Sprintf("(%[1]s = %[2]s OR %[1]s IS NULL AND %[2]s IS NULL)", name, values[index]))
+				conditions = append(conditions, fmt.Sprintf("(%s OR %s IS NULL AND %s IS NULL)", t.Columns[index].compareEqual(values[index]), name, values[index]))
 			}
 		}
 		message := pg.QuoteLiteral(fmt.Sprintf("duplicate key value violates deferrable unique constraint \"%s\"", key.Name))

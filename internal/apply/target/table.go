@@ -72,6 +72,7 @@ type Column struct {
 	name             string // as SQL
 	baseType         string // as SQL, without domains and type modifier
 	comparedType     string // as SQL, without domains
+	equalityOperator string // as SQL
 	parameterType    pg.OID // the base type, or text
 	isText           bool   // values are sent as text and cast to baseType
 	isIdentityAlways bool

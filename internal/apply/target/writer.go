@@ -118,7 +118,7 @@ func (w *Writer) resetInputs(t *Table, s *shape) {
 	for range s.unchanged {
 		w.addInput(datum.BoolOID)
 	}
-	if s.hasMixedKind() {
+	if t.needsKindInput(s) {
 		w.addInput(datum.Int2OID)
 	}
 }
@@ -127,7 +127,7 @@ var nullValue = entry.Value(entry.AppendNull(nil))
 
 func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err error) {
 	inputs := w.inputs
-	if s.hasMixedKind() {
+	if t.needsKindInput(s) {
 		last := &inputs[len(inputs)-1]
 		last.elements = append(last.elements, 0, 0, 0, 2, 0, byte(operation.Kind))
 	}
