@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"pgfanout/internal/task"
 )
 
 // ErrClientDisconnected reports that the client has closed its stream.
@@ -95,16 +97,7 @@ func (s *Sender) sendPayload(kind frameKind, payload []byte) error {
 }
 
 func (s *Sender) sendKeepalives(ctx context.Context) {
-	ticker := time.NewTicker(KeepaliveInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if s.sendPayload(frameKeepalive, nil) != nil {
-				return
-			}
-		}
+	for task.Sleep(ctx, KeepaliveInterval) == nil {
+		_ = s.sendPayload(frameKeepalive, nil) // a failure closes the connection, which ends ctx
 	}
 }

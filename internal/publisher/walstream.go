@@ -16,6 +16,7 @@ import (
 
 	"pgfanout/internal/netio"
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 )
 
 const (
@@ -96,15 +97,8 @@ func (s *WALStream) startReplication(ctx context.Context, timeline pg.TimelineID
 		return err
 	}
 	go func() {
-		ticker := time.NewTicker(pingInterval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-				_ = s.sendStatus(true) // Read reports a broken connection
-			}
+		for task.Sleep(ctx, pingInterval) == nil {
+			_ = s.sendStatus(true) // Read reports a broken connection
 		}
 	}()
 	return s.readMessage()

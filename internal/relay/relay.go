@@ -32,7 +32,7 @@ import (
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
-	"pgfanout/internal/relay/task"
+	"pgfanout/internal/task"
 	"pgfanout/internal/vfs"
 )
 

@@ -13,7 +13,7 @@ import (
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
-	"pgfanout/internal/relay/task"
+	"pgfanout/internal/task"
 	"pgfanout/internal/wal"
 )
 
@@ -21,11 +21,12 @@ const (
 	// The delay after a failed attempt doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
-	// reopenInterval is the least time between two failures of the store and the next attempt. Opening
-	// the store again disconnects the appliers, so it must be rare while a failure persists.
+	// reopenInterval is the least time between two attempts to open the store. Each attempt
+	// disconnects the appliers, so it must be rare while a failure persists.
 	reopenInterval = 3 * time.Second
 	// minAvailableSpace is the free space without which ingestion does not resume after a full disk.
 	minAvailableSpace = 1 << 20
+	// inspectionTimeout limits the queries that precede an attempt.
 	inspectionTimeout = 5 * time.Second
 	// interruptInterval is the interval at which ingestion checks for a reason to stop.
 	interruptInterval = 50 * time.Millisecond

@@ -83,6 +83,18 @@ func TestLostDataOfOnlyRelayLosesSlots(t *testing.T) {
 	}
 }
 
+func TestLossIsReportedWhileBootstrapWaits(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	top.Relays[0].Kill()
+	requireNoError(t, os.RemoveAll(top.Relays[0].DataDirectory))
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'pending'")
+	requireNoError(t, top.Relays[0].Start())
+	requireLost(t, top, top.Subscribers[0], "no relay")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
+	resyncSubscriber(t, top, top.Subscribers[0])
+}
+
 func TestLoweredWALLevelLosesSlots(t *testing.T) {
 	t.Parallel()
 	top := topology.StartForTest(t, newItemOptions("copy"))

@@ -13,7 +13,7 @@ import (
 
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/relay/task"
+	"pgfanout/internal/task"
 )
 
 // reportTimeout is the time without a report after which a stream is closed. An applier may block its

@@ -19,9 +19,9 @@ import (
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
-	"pgfanout/internal/relay/task"
 	"pgfanout/internal/schema"
 	"pgfanout/internal/slot"
+	"pgfanout/internal/task"
 )
 
 // An applier is sent to another relay if this one has no log after startTimeout, or has not reached the
@@ -68,6 +68,12 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 		return err
 	}
 	s := &subscriptionStream{relay: r, subscription: subscription, request: request, log: r.waitForLog(ctx), generation: int64(request.Generation)}
+	// A lost slot is reported even without a log, because a bootstrap can wait for minutes.
+	if s.generation != 0 {
+		if err := r.checkSlot(ctx, subscription.Name, s.generation); err != nil {
+			return err
+		}
+	}
 	if s.log == nil {
 		return r.newNotReadyError()
 	}
@@ -142,9 +148,6 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 
 func (s *subscriptionStream) resumeSlot(ctx context.Context) error {
 	name, position := s.subscription.Name, s.request.Position
-	if err := s.checkSlot(ctx, name, s.generation); err != nil {
-		return err
-	}
 	if s.slots.GetSlot(name).RestartLSN == 0 {
 		return &slot.LostError{Name: name, Reason: "the slot awaits a new copy"}
 	}

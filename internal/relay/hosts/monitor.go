@@ -13,7 +13,7 @@ import (
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/relay/task"
+	"pgfanout/internal/task"
 )
 
 // ErrNotContacted reports that the first poll of a host has not finished.

@@ -9,7 +9,7 @@ import (
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/relay/task"
+	"pgfanout/internal/task"
 )
 
 const pollInterval = 250 * time.Millisecond

@@ -15,7 +15,7 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/relay/task"
+	"pgfanout/internal/task"
 	"pgfanout/internal/wal"
 )
 

@@ -18,8 +18,8 @@ import (
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/statefile"
-	"pgfanout/internal/relay/task"
 	"pgfanout/internal/slot"
+	"pgfanout/internal/task"
 	"pgfanout/internal/vfs"
 )
 

@@ -1,0 +1,70 @@
+# Losing a relay or the publisher
+
+## Problem
+
+Relays must agree on slots without a consensus protocol, replace their own data without a command, and
+follow a promoted standby, including one that lacks WAL that they have already decoded.
+
+## Who may bootstrap
+
+A new bootstrap is destructive in a way that is easy to miss. Its log starts at the last redo LSN, which
+can be *below* a subscriber's position, yet it omits every transaction in the bootstrap's snapshot. A floor
+check would admit that subscriber and skip those transactions. So the compare-and-set that claims a
+bootstrap marks all slots lost in the same statement (`TestLostDataOfOnlyRelayLosesSlots/empty_disk`).
+
+| A relay has no data, and a peer is unreachable | Result |
+|---|---|
+| Bootstrap at once | A partition loses every slot. |
+| Bootstrap, but keep the slots for the peer | Two logs with different complete ranges, and an applier can move to the wrong one. |
+| **Wait, and name the remedy** | Chosen. Removing the peer from the configuration ends the wait. |
+
+Only the last was built. A relay also waits while the publisher's table shows a running relay that its own
+file omits, so that a mistake in one file cannot lose the slots.
+
+The claim is marked complete after the catalog is read. That row doubles as a check after a failover: a
+promoted standby that has it also has every transaction of the bootstrap's snapshot.
+
+## Returning to a fork
+
+After an asynchronous failover, the decoder's state and the end of the log may describe erased WAL. The
+subscribers that are behind the fork must continue, so the relay needs a checkpoint from before it.
+
+| Option | Why not |
+|---|---|
+| Decode only what every standby has | Makes an asynchronous standby synchronous for all subscribers. |
+| Commit a checkpoint only when every standby has it | A stopped standby pins WAL on the primary and makes restarts long. |
+| Keep the last N checkpoints | No N covers a standby that stopped an hour ago, and each holds spill files. |
+| **Keep two checkpoints for each standby that is behind** | Chosen. |
+
+The two are the last one at or below the standby's replay position, and the next. With only the first, a
+standby that is always a minute behind would never reach a kept checkpoint, and its physical slot would never
+advance. A checkpoint waits up to a second for the standbys, so nothing is copied while they keep up.
+`TestAsynchronousFailoverLosesOnlySubscribersAhead` fails without these copies.
+
+Two traps appeared while designing it:
+
+- The slot table is itself replicated, so a failover moves `restart_lsn` back, possibly below a floor that
+  was raised legitimately. The relay writes its last known positions to the new primary before retention runs.
+- A promoted host's WAL position passes the old checkpoints on another timeline. Fallbacks are chosen by
+  `pg_last_wal_replay_lsn()`, which stops at the fork.
+
+A subscriber counts as ahead if its position is past the fork, even if only heartbeats took it there.
+
+## Synchronous standbys
+
+The relay decodes only up to the quorum's `flush_lsn`, which it polls at most every 2 ms and only while it
+holds undecoded WAL. `TestSynchronousFailoverErasesNothingApplied` fails without that. `BenchmarkLatency`
+(2,000 serial commits, load average 41 on 32 cores, one run) measures from a commit's acknowledgment to its
+arrival on a stream:
+
+| Publisher | p50 | p99 |
+|---|---|---|
+| No standby | 0.31 ms | 2.7 ms |
+| One synchronous standby | 1.5 ms | 5.3 ms |
+
+## Leaving a relay that still answers
+
+Keepalives detect a dead relay, but not one that is cut off from the publisher or has a slow disk. The
+first version sent appliers away when ingestion had failed, which needed the 2.5 s WAL timeout and missed a
+slow disk altogether. A relay now closes its streams when a streaming peer has been ahead of it for 1.5 s,
+whatever the cause.
