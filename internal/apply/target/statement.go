@@ -55,7 +55,8 @@ func (t *Table) getStatement(s *shape) string {
 			clear(t.statements)
 		}
 		// The size class makes the server plan again as the table grows, before it is analyzed.
-		sql = fmt.Sprintf("/* size class %d */ %s", s.sizeClass, newBuilder(t, s).build())
+		// Two descriptors can yield the same SQL but differ in the parameters that it does not use.
+		sql = fmt.Sprintf("/* descriptor %x, size class %d */ %s", t.Source.ID, s.sizeClass, newBuilder(t, s).build())
 		t.statements[string(key)] = sql
 	}
 	return sql
