@@ -89,10 +89,11 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 		return err
 	}
 	defer collector.Relays.Close()
-	if current := collector.Collect(ctx).GetSubscription(subscription.Name); current.State == protocol.StateLost {
+	current := collector.Collect(ctx).GetSubscription(subscription.Name)
+	if current.State == protocol.StateLost {
 		return &exitError{code: exitLost, cause: fmt.Errorf("%s; run resync without --table", current.DescribeState())}
 	}
-	names, err := slice.ResolveTableNames(ctx, cfg, subscription, tables)
+	names, err := slice.ResolveTableNames(ctx, cfg, subscription, tables, current.Error)
 	if err != nil {
 		return err
 	}

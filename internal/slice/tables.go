@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,14 +30,15 @@ func FindSubscriberTable(ctx context.Context, conn *pgx.Conn, name schema.TableN
 	return oid, source + name.Quote(), err
 }
 
-// ResolveTableNames converts names that a user typed to tables of the slice, in UTF-8. If cfg has
-// no publisher DSN, it searches the subscriber's tables instead.
-func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *config.Subscription, typed []string) ([]schema.TableName, error) {
+// ResolveTableNames converts names that a user typed to tables of the slice, in UTF-8. It also accepts
+// a table of the subscriber that stopText, the subscription's error, names, since the publisher may have
+// dropped or renamed it after that transaction. If cfg has no publisher DSN, it accepts all of them.
+func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *config.Subscription, typed []string, stopText string) ([]schema.TableName, error) {
+	candidates, err := listSubscriberTables(ctx, subscription)
+	if err != nil {
+		return nil, err
+	}
 	if cfg.Publisher.DSN == "" {
-		candidates, err := listSubscriberTables(ctx, subscription)
-		if err != nil {
-			return nil, err
-		}
 		return matchTables(candidates, typed)
 	}
 	p, err := OpenPublisher(ctx, cfg)
@@ -48,7 +50,11 @@ func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *co
 	if err != nil {
 		return nil, err
 	}
-	return matchTables(p.decodeTargetNames(targets), typed)
+	published := p.decodeTargetNames(targets)
+	candidates = slices.DeleteFunc(candidates, func(name schema.TableName) bool {
+		return slices.Contains(published, name) || !strings.Contains(stopText, name.String())
+	})
+	return matchTables(append(published, candidates...), typed)
 }
 
 // SelectTargets returns the targets that have the names that a user typed.
