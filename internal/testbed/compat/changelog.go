@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"pgfanout/internal/config"
 	"pgfanout/internal/entry"
 	"pgfanout/internal/logreader"
@@ -65,7 +67,12 @@ func (c *logComparison) readLog(ctx context.Context, top *topology.Topology) err
 // compare compares the collected entries with pgoutput, which also publishes the relay's own tables.
 func (c *logComparison) compare(ctx context.Context, statistics *Statistics) error {
 	expected, err := c.recorder.ReadExpected(ctx)
-	if err != nil {
+	// The server's own decoding fails on some WAL, with errors such as "could not map filenumber".
+	const internalError = "XX000"
+	if serverErr, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverErr.Code == internalError {
+		statistics.PgoutputFailureCount.Add(1)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	expected = slices.DeleteFunc(expected, func(t oracle.Transaction) bool {
@@ -75,6 +82,7 @@ func (c *logComparison) compare(ctx context.Context, statistics *Statistics) err
 	if len(expected) == 0 {
 		return errors.New("pgoutput sent no transaction")
 	}
+	omitRolledBackChanges(expected)
 	if err = oracle.Compare(expected, c.transactions); err != nil {
 		return err
 	}
@@ -83,4 +91,18 @@ func (c *logComparison) compare(ctx context.Context, statistics *Statistics) err
 		statistics.ChangeCount.Add(int64(len(transaction.Changes)))
 	}
 	return nil
+}
+
+// omitRolledBackChanges empties the prepared transactions that were rolled back. pgoutput decodes them
+// after the rollback, when it may no longer see their own DDL.
+func omitRolledBackChanges(transactions []oracle.Transaction) {
+	prepares := map[pg.XID]*oracle.Transaction{}
+	for index := range transactions {
+		switch transaction := &transactions[index]; {
+		case transaction.Kind == entry.Prepare:
+			prepares[transaction.XID] = transaction
+		case transaction.Kind == entry.RollbackPrepared && prepares[transaction.XID] != nil:
+			prepares[transaction.XID].Changes = nil
+		}
+	}
 }

@@ -41,14 +41,17 @@ type Statistics struct {
 	CaseCount, StatementCount, FailedStatementCount atomic.Int64
 	// TransactionCount and ChangeCount count what was compared with pgoutput.
 	TransactionCount, ChangeCount atomic.Int64
+	// PgoutputFailureCount counts the rounds whose WAL pgoutput could not decode.
+	PgoutputFailureCount atomic.Int64
 	// CopyCount counts the copies, and ResyncCount the documented stops that needed `resync --table`.
 	CopyCount, ResyncCount atomic.Int64
 }
 
 func (s *Statistics) String() string {
-	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput, %d copies, %d resyncs",
+	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
+		"(which failed in %d rounds), %d copies, %d resyncs",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
-		s.CopyCount.Load(), s.ResyncCount.Load())
+		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load())
 }
 
 // Run runs all rounds, and returns an error that lists the seeds of those that failed.

@@ -13,6 +13,8 @@ func (s *script) changeSchema(ctx context.Context, session *session, t *table, c
 	switch percentile := s.random.IntN(100); {
 	case percentile < 45:
 		s.execute(ctx, session, s.generateColumnChange(t, columns))
+	case percentile < 55 && s.publishesSchema:
+		s.execute(ctx, session, "ALTER PUBLICATION schemas "+chooseItem(s.random, "ADD", "DROP")+" TABLES IN SCHEMA "+pg.QuoteIdentifier(s.namespace))
 	case percentile < 60:
 		s.execute(ctx, session, buildUnpublish(t)+chooseItem(s.random, "", s.generatePublish(t, columns), s.generatePublish(t, columns)))
 	case percentile < 67:

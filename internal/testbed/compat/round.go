@@ -75,7 +75,7 @@ func (r *round) run(ctx context.Context) (err error) {
 		err = r.runPhase(ctx, phase)
 	}
 	if err == nil {
-		err = r.log.compare(ctx, r.statistics)
+		err = errors.Join(r.log.compare(ctx, r.statistics), r.checkDaemonLogs())
 	}
 	if err != nil {
 		return r.describeFailure(err)
@@ -229,12 +229,21 @@ func (r *round) runPhase(ctx context.Context, phase int) error {
 		return err
 	}
 	if err = r.waitUntilApplied(ctx); err == nil {
-		err = r.top.CompareSlices(ctx)
+		err = errors.Join(r.top.CompareSlices(ctx), r.checkNothingPrepared(ctx))
 	}
 	if err != nil {
 		return fmt.Errorf("phase %d: %w", phase, err)
 	}
 	return r.log.readLog(ctx, r.top)
+}
+
+func (r *round) checkNothingPrepared(ctx context.Context) error {
+	for _, subscriber := range r.top.Subscribers {
+		if gids, err := subscriber.ListPreparedGIDs(ctx); err != nil || len(gids) > 0 {
+			return errors.Join(err, fmt.Errorf("subscriber %s: expected no prepared transactions, actual %q", subscriber.Name, gids))
+		}
+	}
+	return nil
 }
 
 func (r *round) renameColumns(ctx context.Context) error {
@@ -295,6 +304,18 @@ func (r *round) resyncTable(ctx context.Context, subscription, table string) err
 		err = fmt.Errorf("resync %s --table %s: exit code %d: %s", subscription, table, result.ExitCode, result.Stderr)
 	}
 	return err
+}
+
+// defectPattern matches a crash, and the errors of an invalid statement or value, which a retry can hide.
+var defectPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|^.*(SQLSTATE (08P01|0A|21|22|42|XX)|the relay sent).*`)
+
+func (r *round) checkDaemonLogs() error {
+	for _, daemon := range r.top.ListDaemons() {
+		if line := defectPattern.FindString(daemon.ReadLog()); line != "" {
+			return fmt.Errorf("%s logged: %s", daemon.Name, line)
+		}
+	}
+	return nil
 }
 
 var caseIndexPattern = regexp.MustCompile(`case_(\d+)_`)

@@ -31,6 +31,7 @@ const stepTimeout = time.Minute
 //	pgfanout ARGUMENT...                             runs a command
 //	converge                                         waits, and compares the subscriber with its slice
 //	stop FRAGMENT                                    waits for a stop whose error contains the fragment
+//	absent FRAGMENT                                  checks that the applier has not logged the fragment
 //	expect SQL => TEXT                               waits for the result of a query on the subscriber
 func TestScenarios(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
@@ -119,6 +120,10 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 			return err
 		}
 		return s.top.CompareSlices(ctx)
+	case "absent":
+		if log := subscriber.Applier.ReadLog(); strings.Contains(log, argument) {
+			return fmt.Errorf("the applier's log has the fragment:\n%s", log)
+		}
 	case "stop":
 		return topology.WaitUntil(ctx, func(ctx context.Context) error { return s.checkStop(ctx, argument) })
 	case "expect":
