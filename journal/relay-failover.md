@@ -19,7 +19,10 @@ bootstrap marks all slots lost in the same statement (`TestLostDataOfOnlyRelayLo
 | **Wait, and name the remedy** | Chosen. Removing the peer from the configuration ends the wait. |
 
 Only the last was built. A relay also waits while the publisher's table shows a running relay that its own
-file omits, so that a mistake in one file cannot lose the slots.
+file omits, so that a mistake in one file cannot lose the slots. The first version of that check read the
+configuration a second time. A reload between the two reads made the relay neither polled nor unknown, and
+`TestRelayThatKnowsNoPeerDoesNotBootstrapAgain` lost a slot in one of three runs. The check now compares
+with the peers that were polled.
 
 The claim is marked complete after the catalog is read. That row doubles as a check after a failover: a
 promoted standby that has it also has every transaction of the bootstrap's snapshot.

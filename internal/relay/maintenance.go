@@ -116,19 +116,13 @@ func (r *relay) renewRegistration(ctx context.Context) error {
 		if err := publisher.RegisterRelay(ctx, conn, r.name); err != nil {
 			return err
 		}
-		removed, err := r.listUnconfiguredRelays(ctx, conn, false)
-		r.hosts.SetRemovedRelays(removed)
+		stopped, err := publisher.ListRelays(ctx, conn, false)
+		r.hosts.SetRemovedRelays(slices.DeleteFunc(stopped, func(name string) bool {
+			_, err := r.config.getConfig().GetRelay(name)
+			return err == nil
+		}))
 		return err
 	})
-}
-
-// listUnconfiguredRelays returns the running, or else the stopped, relays that the configuration omits.
-func (r *relay) listUnconfiguredRelays(ctx context.Context, conn *pgx.Conn, isRunning bool) ([]string, error) {
-	names, err := publisher.ListRelays(ctx, conn, isRunning)
-	return slices.DeleteFunc(names, func(name string) bool {
-		_, err := r.config.getConfig().GetRelay(name)
-		return err == nil
-	}), err
 }
 
 func (r *relay) scrubLog(ctx context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -34,7 +35,8 @@ func (p *replicator) rebuild(ctx context.Context, primary hosts.Primary, claim p
 	}
 	var waitErr error
 	var source *peers.Peer
-	for _, candidate := range p.peers.Poll(ctx) {
+	polled := p.peers.Poll(ctx)
+	for _, candidate := range polled {
 		switch {
 		case candidate.Err != nil:
 			waitErr = fmt.Errorf("%w, whose data it needs: %w; if that relay is gone, remove it from the configuration", errWaitingForPeer, candidate.Err)
@@ -49,19 +51,21 @@ func (p *replicator) rebuild(ctx context.Context, primary hosts.Primary, claim p
 	if source != nil {
 		return p.clonePeer(ctx, primary, *source)
 	}
-	if err := errors.Join(waitErr, p.requireNoUnknownRelay(ctx)); err != nil {
+	if err := errors.Join(waitErr, p.requireNoUnknownRelay(ctx, polled)); err != nil {
 		return err
 	}
 	return p.bootstrap(ctx, primary, claim)
 }
 
 // requireNoUnknownRelay prevents a relay with an incomplete configuration from losing the slots that
-// another relay serves.
-func (p *replicator) requireNoUnknownRelay(ctx context.Context) error {
+// another relay serves. It compares with polled, because the configuration may have changed since.
+func (p *replicator) requireNoUnknownRelay(ctx context.Context, polled []peers.Peer) error {
 	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
-		names, err := p.listUnconfiguredRelays(ctx, conn, true)
-		if len(names) > 0 {
-			return fmt.Errorf("%w: relay %s uses this database, but is not in the configuration; add it there or stop it", errWaitingForPeer, names[0])
+		names, err := publisher.ListRelays(ctx, conn, true)
+		for _, name := range names {
+			if name != p.name && !slices.ContainsFunc(polled, func(known peers.Peer) bool { return known.Name == name }) {
+				return fmt.Errorf("%w: relay %s uses this database, but is not in the configuration; add it there or stop it", errWaitingForPeer, name)
+			}
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,15 +57,20 @@ func TestRoleWithoutSuperuser(t *testing.T) {
 	})
 }
 
-func TestPublisherWithoutSlotLimitIsRefused(t *testing.T) {
+func TestPublisherWithWrongSettingsIsRefused(t *testing.T) {
 	t.Parallel()
 	options := newItemOptions()
-	options.PublisherOptions.Settings = map[string]string{"max_slot_wal_keep_size": "-1"}
+	options.PublisherOptions.Settings = map[string]string{"max_slot_wal_keep_size": "-1", "full_page_writes": "off"}
 	top := topology.CreateForTest(t, options)
 	requireNoError(t, top.Relays[0].Start())
 	waitForError(t, top.Relays[0], "ALTER SYSTEM SET max_slot_wal_keep_size")
-	waitForQuery(t, top.Publisher, "0", "SELECT count(*) FROM pg_replication_slots")
 	alterSystem(t, top.Publisher, "max_slot_wal_keep_size", "1GB")
+	waitForStatus(t, top.Relays[0], "one finding", func(status *protocol.Status) bool {
+		return strings.Contains(status.Relay.Error, "full_page_writes") && !strings.Contains(status.Relay.Error, "max_slot_wal_keep_size")
+	})
+	waitForQuery(t, top.Publisher, "0", "SELECT count(*) FROM pg_replication_slots")
+	alterSystem(t, top.Publisher, "full_page_writes", "on")
+	top.Publisher.MustExec(t, "CHECKPOINT")
 	waitForCheckpoint(t, top, top.Relays[0])
 }
 

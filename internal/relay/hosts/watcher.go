@@ -87,6 +87,10 @@ func (w *watcher) maintainSlots(ctx context.Context, conn *pgx.Conn, observed Pr
 			return err
 		}
 	}
+	checkpoints := m.options.GetCheckpoints()
+	if len(checkpoints) == 0 {
+		return nil // a relay that has no data, perhaps because it refuses the publisher, retains no WAL
+	}
 	slot, err := w.getSlot(observed.Status)
 	if err != nil {
 		return err
@@ -97,7 +101,7 @@ func (w *watcher) maintainSlots(ctx context.Context, conn *pgx.Conn, observed Pr
 	}
 	// The host must retain the WAL from the latest checkpoint that would survive its promotion.
 	var targetLSN pg.LSN
-	for _, checkpoint := range m.options.GetCheckpoints() {
+	for _, checkpoint := range checkpoints {
 		if observed.History.Contains(checkpoint) || (!observed.Status.IsPrimary && checkpoint.LSN <= observed.Status.ReplayLSN) {
 			targetLSN = checkpoint.LSN
 		}

@@ -20,9 +20,14 @@ import (
 const snapshotTimeout = 20 * time.Second
 
 // postponedError reports a copy that has sent nothing and may succeed later without an operator.
-type postponedError struct{ cause error }
+type postponedError struct{ cause string }
 
-func (e *postponedError) Error() string { return "the copy cannot start yet: " + e.cause.Error() }
+func (e *postponedError) Error() string { return "the copy cannot start yet: " + e.cause }
+
+// newBlockedError returns a refusal for a cause whose text is in the server encoding.
+func (s *session) newBlockedError(cause error) error {
+	return &protocol.Error{Code: protocol.CodeBlocked, Message: s.convertToUTF8(cause.Error())}
+}
 
 // classifyStartError classifies an error that occurs before a copy has sent anything. The result
 // does not wrap a *ReadError or *GapError, because a later horizon avoids that part of the log.
@@ -32,10 +37,10 @@ func (s *session) classifyStartError(err error) error {
 		return err
 	}
 	if publisher.HasErrorCode(err, publisher.CodeInsufficientPrivilege) {
-		return protocol.NewError(protocol.CodeBlocked,
-			"%v; on the publisher, grant the relay's role SELECT on the table and USAGE on its schema, and BYPASSRLS if the table has row security", err)
+		return s.newBlockedError(fmt.Errorf(
+			"%w; on the publisher, grant the relay's role SELECT on the table and USAGE on its schema, and BYPASSRLS if the table has row security", err))
 	}
-	return &postponedError{cause: err}
+	return &postponedError{cause: s.convertToUTF8(err.Error())}
 }
 
 // snapshot is a transaction on the publisher that has locked the tables to copy.
@@ -72,7 +77,7 @@ func (s *session) fillSnapshot(ctx context.Context, taken *snapshot) error {
 		return err
 	}
 	if len(findings) > 0 {
-		return protocol.NewError(protocol.CodeBlocked, "%v", findings[0])
+		return s.newBlockedError(findings[0])
 	}
 	start, err := s.waitForPublisher(ctx, taken.conn)
 	if err != nil {
@@ -125,7 +130,7 @@ func (s *session) resolveTargets(state *schema.State) ([]publication.Target, err
 		err = targets[index].Check()
 	}
 	if err != nil {
-		return nil, protocol.NewError(protocol.CodeBlocked, "%v", err)
+		return nil, s.newBlockedError(err)
 	}
 	return targets, nil
 }

@@ -144,14 +144,19 @@ func (s *session) copyExcludedTables(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// formatNames converts table names to UTF-8 for the relay's log. It keeps a name that cannot be converted.
+// convertToUTF8 converts text in the server encoding for a log or an error. It returns text that cannot
+// be converted unchanged.
+func (s *session) convertToUTF8(text string) string {
+	if converted, err := datum.ToUTF8(s.Log.GetState().Database.Encoding, []byte(text)); err == nil {
+		return converted
+	}
+	return text
+}
+
 func (s *session) formatNames(names []schema.TableName) []string {
 	formatted := make([]string, len(names))
 	for index, name := range names {
-		var err error
-		if formatted[index], err = datum.ToUTF8(s.filter.GetState().Database.Encoding, []byte(name.String())); err != nil {
-			formatted[index] = name.String()
-		}
+		formatted[index] = s.convertToUTF8(name.String())
 	}
 	return formatted
 }
