@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
 )
 
 // startCopy empties the tables of a Copy entry, in the entry's transaction.
@@ -41,32 +42,36 @@ func (d *directWriter) startCopy(message entry.Message) error {
 	return nil
 }
 
-// requireReplaceable refuses to delete rows that the subscription has not written, unless an
-// operator asked for that.
+// requireReplaceable refuses a table with rows that the subscription has not written, unless an
+// operator asked to replace them.
 func (s *session) requireReplaceable(ctx context.Context, tables []*target.Table) error {
 	if s.state.Generation == 0 && s.store.MayReplaceRows {
 		return nil
 	}
-	replicated, err := s.store.ListTables(ctx)
-	if err != nil {
-		return err
-	}
 	for _, table := range tables {
-		var hasRows bool
-		if !slices.Contains(replicated, table.OID) {
-			if err := s.store.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+table.GetSQLName()+")").Scan(&hasRows); err != nil {
-				return err
-			}
+		isReplicated, err := s.store.HasTable(ctx, table.OID)
+		hasRows := false
+		if err == nil && !isReplicated {
+			hasRows, err = table.HasRows(ctx, s.store.Conn)
+		}
+		if err != nil {
+			return err
 		}
 		if hasRows {
-			command := "pgfanout resync " + s.subscription.Name
-			if s.state.Generation != 0 {
-				command += " --table " + table.Source.Name.String()
-			}
-			return newBlockedError("table %s is not empty on the subscriber; empty it, or run `%s` to replace its rows", table.Source.Name, command)
+			return newBlockedError("table %s is not empty on the subscriber; empty it, or run `%s` to replace its rows",
+				table.Source.Name, s.getResyncCommand(table.Source.Name))
 		}
 	}
 	return nil
+}
+
+// getResyncCommand returns the command that replaces the rows of a table.
+func (s *session) getResyncCommand(name schema.TableName) string {
+	command := "pgfanout resync " + s.subscription.Name
+	if s.state.Generation != 0 {
+		command += " --table " + name.String()
+	}
+	return command
 }
 
 // releaseOwedPrepares rolls back the prepared transactions that lack their changes to the copied
@@ -84,15 +89,23 @@ func (d *directWriter) releaseOwedPrepares(owed []pg.LSN) error {
 	if len(d.untracked) == 0 {
 		return nil
 	}
-	d.needsCompleteRecord = true
-	recorded := d.closeJob(nil)
 	return d.withTimeout(func(ctx context.Context) error {
-		if err := d.store.InsertRecord(ctx, recorded.sequence, recorded.record); err != nil {
+		if err := d.storeState(ctx); err != nil {
 			return err
 		}
-		d.retire(recorded)
 		return d.rollBackUntracked(ctx, d.header.EndLSN)
 	})
+}
+
+// storeState commits the session's state at the position before the current entry.
+func (d *directWriter) storeState(ctx context.Context) error {
+	d.needsCompleteRecord = true
+	recorded := d.closeJob(nil)
+	err := d.store.InsertRecord(ctx, recorded.sequence, recorded.record)
+	if err == nil {
+		d.retire(recorded)
+	}
+	return err
 }
 
 // finishCopy sets the state that commits with the copied rows.

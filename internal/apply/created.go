@@ -10,19 +10,24 @@ import (
 // applyCreated empties the subscriber's table for one that the publisher has created, since it may
 // hold the rows of a dropped table of that name. A missing table is reported at its first row.
 func (d *directWriter) applyCreated(message entry.Message) error {
-	name, err := entry.ParseCreated(message)
+	created, err := entry.ParseCreated(message)
 	if err != nil {
 		return err
 	}
 	return d.withTimeout(func(ctx context.Context) error {
-		table, err := target.Locate(ctx, d.store.Conn, name)
+		table, err := target.LocateRows(ctx, d.store.Conn, created.Table)
 		if table == nil {
 			return err
 		}
-		err = d.requireReplaceable(ctx, []*target.Table{table})
-		if err == nil {
-			d.writer.Conn.Queue("DELETE FROM " + table.GetSQLName())
+		if err = d.requireReplaceable(ctx, []*target.Table{table}); err != nil {
+			return err
 		}
-		return err
+		if !created.IsExact {
+			return newBlockedError("table %s is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
+				"because not all changes are published: move them to another table, or run `%s` to replace them",
+				created.Table, d.getResyncCommand(created.Table))
+		}
+		d.writer.Conn.Queue("DELETE FROM " + table.GetSQLName())
+		return nil
 	})
 }

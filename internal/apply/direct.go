@@ -123,6 +123,8 @@ func (d *directWriter) applyMessage(message entry.Message, isSkipped bool) error
 		return d.applyTruncate(message)
 	case kind == entry.MessageCreated:
 		return d.applyCreated(message)
+	case kind == entry.MessageRenamed:
+		return d.applyRenamed(message)
 	case kind == entry.MessageFill:
 		return d.applyFill(message)
 	case kind == entry.MessageCopyStart && d.header.Kind == entry.Copy:
@@ -142,7 +144,12 @@ func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
 	table, isFirstUse, err := d.activateTable(id)
 	// A copy records its tables in its own transaction, once it has seen that it may write them.
 	if isFirstUse && d.header.Kind != entry.Copy {
-		err = d.withTimeout(func(ctx context.Context) error { return d.store.AddTable(ctx, table.Source.Name) })
+		err = d.withTimeout(func(ctx context.Context) error {
+			if err := d.requireReplaceable(ctx, []*target.Table{table}); err != nil {
+				return err
+			}
+			return d.store.AddTable(ctx, table.Source.Name)
+		})
 	}
 	return table, err
 }

@@ -108,6 +108,7 @@ const (
 	typeInput
 	typeAlignment
 	typeBase
+	typeBaseModifier
 )
 
 // The fields of a pg_index row.
@@ -199,6 +200,7 @@ var definitions = [...]definition{
 		typeOID: {name: "oid"}, typeName: {name: "typname", kind: kindName}, typeNamespace: {name: "typnamespace"},
 		typeLength: {name: "typlen"}, typeKind: {name: "typtype"}, typeClass: {name: "typrelid"}, typeElement: {name: "typelem"},
 		typeInput: {name: "typinput"}, typeAlignment: {name: "typalign"}, typeBase: {name: "typbasetype"},
+		typeBaseModifier: {name: "typtypmod"},
 	}},
 	pgIndex: {name: "pg_index", oid: 2610, groupField: indexClass, keyField: indexOID, columns: []columnDefinition{
 		indexClass: {name: "indrelid"}, indexOID: {name: "indexrelid"}, indexKeyCount: {name: "indnkeyatts"},

@@ -69,7 +69,7 @@ func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {
 	case schema.KindArray:
 		descriptor.Element = includeType(source.getOID(typeElement))
 	case schema.KindDomain:
-		descriptor.Element = includeType(source.getOID(typeBase))
+		descriptor.Element, descriptor.BaseModifier = includeType(source.getOID(typeBase)), int32(source.getInteger(typeBaseModifier))
 	case schema.KindRange:
 		definition, _ := d.getObject(pgRange, oid)
 		descriptor.Element = includeType(definition.getOID(rangeSubtype))
@@ -85,7 +85,7 @@ func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {
 		for _, attribute := range d.listRows(pgAttribute, source.getOID(typeClass)) {
 			field := schema.Field{Name: attribute.getString(attributeName), Storage: attribute.getStorage(attributeLength, attributeAlignment)}
 			if !attribute.getBool(attributeIsDropped) {
-				field.Type = includeType(attribute.getOID(attributeType))
+				field.Type, field.TypeModifier = includeType(attribute.getOID(attributeType)), int32(attribute.getInteger(attributeTypeModifier))
 			}
 			descriptor.Fields = append(descriptor.Fields, field)
 		}

@@ -106,15 +106,45 @@ func ParseCopyRequired(message Message) (CopyRequired, error) {
 	})
 }
 
-// AppendCreated appends a Created message, which states that the entry creates a table of the slice.
-// The table starts empty, whatever rows an earlier table of that name had.
-func AppendCreated(dst []byte, name schema.TableName) []byte {
-	return FinishMessage(schema.AppendTableName(StartMessage(dst, MessageCreated), name), len(dst))
+// Created states that a table enters the slice without rows. It precedes the entry's row changes.
+type Created struct {
+	Table schema.TableName
+	// IsExact is false if the subscriber may be meant to keep rows that the publisher no longer has.
+	IsExact bool
+}
+
+// AppendCreated appends a Created message.
+func AppendCreated(dst []byte, created Created) []byte {
+	message := schema.AppendTableName(StartMessage(dst, MessageCreated), created.Table)
+	return FinishMessage(codec.AppendBool(message, created.IsExact), len(dst))
 }
 
 // ParseCreated decodes a Created message.
-func ParseCreated(message Message) (schema.TableName, error) {
-	return parseBody(message, schema.ReadTableName)
+func ParseCreated(message Message) (Created, error) {
+	return parseBody(message, func(r *codec.Reader) Created {
+		return Created{Table: schema.ReadTableName(r), IsExact: r.ReadBool()}
+	})
+}
+
+// Renamed states that a published column has a new name. It precedes the entry's row changes.
+type Renamed struct {
+	Table            schema.TableID // has NewName
+	OldName, NewName string
+	IsExact          bool // as in Created
+}
+
+// AppendRenamed appends a Renamed message.
+func AppendRenamed(dst []byte, renamed Renamed) []byte {
+	message := codec.AppendInteger(StartMessage(dst, MessageRenamed), renamed.Table)
+	message = codec.AppendBytes(codec.AppendBytes(message, renamed.OldName), renamed.NewName)
+	return FinishMessage(codec.AppendBool(message, renamed.IsExact), len(dst))
+}
+
+// ParseRenamed decodes a Renamed message.
+func ParseRenamed(message Message) (Renamed, error) {
+	return parseBody(message, func(r *codec.Reader) Renamed {
+		return Renamed{Table: codec.ReadInteger[schema.TableID](r), OldName: r.ReadString(), NewName: r.ReadString(), IsExact: r.ReadBool()}
+	})
 }
 
 // CopyStart precedes the rows of a Copy entry. The entry settles every required copy: a table that

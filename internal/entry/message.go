@@ -41,7 +41,8 @@ const (
 	MessageFailure      MessageKind = 'F' // Failure
 	MessageCopyRequired MessageKind = 'R' // CopyRequired; only to an applier
 	MessageCopyStart    MessageKind = 'C' // CopyStart; only to an applier
-	MessageCreated      MessageKind = 'N' // schema.TableName; only to an applier
+	MessageCreated      MessageKind = 'N' // Created; only to an applier
+	MessageRenamed      MessageKind = 'M' // Renamed; only to an applier
 )
 
 // MessageHeaderSize is the size of a message without its body.

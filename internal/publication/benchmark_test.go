@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/entry"
+	"pgfanout/internal/schema"
 )
 
 // BenchmarkProcess filters transactions of three rows with nine columns, from 12 regions in random order.
@@ -37,6 +38,33 @@ func BenchmarkProcess(b *testing.B) {
 				output = must(filter.Process(output[:0], log))
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*transactionCount*rowsPerTransaction), "ns/row")
+		})
+	}
+}
+
+// BenchmarkSchemaChange filters a transaction that alters one of 10,000 published tables.
+func BenchmarkSchemaChange(b *testing.B) {
+	const tableCount, partitionsPerRoot = 10000, 100
+	for _, layout := range []string{"plain", "partitioned"} {
+		b.Run(layout, func(b *testing.B) {
+			s := newScript()
+			for oid := 1; oid <= tableCount; oid++ {
+				line := fmt.Sprintf("table t%d %d id* a b c d e f g h i", oid, oid)
+				if rootOID := oid - (oid-1)%partitionsPerRoot; layout == "partitioned" && rootOID == oid {
+					line += " /partitioned"
+				} else if layout == "partitioned" {
+					line += fmt.Sprintf(" /parent=%d", rootOID)
+				}
+				runCommands(s, line)
+			}
+			runCommands(s, "publication p /all /via_root; start p")
+			filter := NewFilter([]string{"p"}, s.state, nil)
+			change := &schema.Change{Publications: s.state.Publications, Relations: []schema.Relation{s.state.Relations[2]}}
+			log := entry.AppendEnd(entry.AppendSchema(entry.AppendBegin(nil, &entry.Header{Kind: entry.Commit}), change))
+			b.ReportAllocs()
+			for b.Loop() {
+				must(filter.Process(nil, log))
+			}
 		})
 	}
 }

@@ -25,38 +25,65 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 	}
 }
 
-func (f *Filter) applySchema(message entry.Message) (*schema.Change, error) {
-	change, err := entry.ParseSchema(message)
-	if err != nil {
-		return nil, err
+// transition is the effect of a Schema message on the slice.
+type transition struct {
+	replaced *slice   // the earlier versions of targets, and the targets that left the slice
+	targets  []Target // those that the message may affect, sorted by name
+}
+
+func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effect transition, err error) {
+	if change, err = entry.ParseSchema(message); err != nil {
+		return nil, effect, err
 	}
 	clear(f.tables)
 	f.discardRoutes()
 	if !f.isFixed {
-		f.state = f.state.Apply(change)
-		f.slice = newSlice(f.state, f.publications)
+		previous := f.state
+		f.state = previous.Apply(change)
+		effect.replaced, effect.targets = f.slice.applyChange(previous, f.state, change, f.publications)
 	}
-	return change, nil
+	return change, effect, nil
 }
 
 func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error) {
-	previousSlice := f.slice
-	change, err := f.applySchema(message)
+	change, effect, err := f.applySchema(message)
 	if err != nil || f.isFixed {
 		return dst, err
 	}
 	f.details.isUsed, f.details.change = true, change
-	for index := range f.slice.targets {
-		target := &f.slice.targets[index]
-		previous := previousSlice.findPredecessor(target)
-		if reason := findCopyReason(previous, target, change); reason != "" {
-			isSafe := previous == nil || (previous.IsExact && target.IsExact)
-			dst = f.requireCopy(dst, target, reason, isSafe)
-		} else if previous == nil && target.IsExact && !f.excluded[target.Table.Name] {
-			dst = entry.AppendCreated(f.startEntry(dst), target.Table.Name)
+	for index := range effect.targets {
+		target := &effect.targets[index]
+		previous := effect.replaced.findPredecessor(target)
+		switch reason := findCopyReason(previous, target, change); {
+		case reason != "":
+			dst = f.requireCopy(dst, target, reason, previous == nil || (previous.IsExact && target.IsExact))
+		case f.excluded[target.Table.Name]:
+		case previous == nil:
+			dst = entry.AppendCreated(f.startEntry(dst), entry.Created{Table: target.Table.Name, IsExact: target.IsExact})
+		default:
+			dst = f.appendRenamedColumns(dst, previous, target)
 		}
 	}
 	return dst, nil
+}
+
+// appendRenamedColumns lets the applier check that the subscriber has renamed the columns too.
+func (f *Filter) appendRenamedColumns(dst []byte, previous, target *Target) []byte {
+	for _, column := range target.Table.Columns {
+		index := findColumnByNumber(previous.Table, column.Number)
+		if index < 0 || previous.Table.Columns[index].Name == column.Name {
+			continue
+		}
+		// The applier cannot wait for the subscriber's DDL before a verdict: the prepared transaction
+		// may hold a lock that blocks it.
+		if f.getEntryKind() != entry.Commit {
+			return f.requireCopy(dst, target, "a prepared transaction renamed one of its columns", target.IsExact)
+		}
+		dst = entry.AppendRenamed(entry.AppendTable(f.startEntry(dst), target.Table), entry.Renamed{
+			Table: target.Table.ID, OldName: previous.Table.Columns[index].Name, NewName: column.Name, IsExact: target.IsExact,
+		})
+	}
+	return dst
 }
 
 // requireCopy excludes the target until it is copied. A copy is not safe if the subscriber's table

@@ -1,53 +1,13 @@
 package publication
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
-
-// slice is the result of ResolveSlice with indexes.
-type slice struct {
-	targets    []Target
-	missingErr error // names the publications that do not exist
-	byName     map[schema.TableName]*Target
-	bySource   map[pg.OID]member
-}
-
-// member is a source with its target.
-type member struct {
-	target *Target
-	source Source
-}
-
-func newSlice(state *schema.State, publications []string) *slice {
-	s := &slice{byName: map[schema.TableName]*Target{}, bySource: map[pg.OID]member{}}
-	s.targets, s.missingErr = ResolveSlice(state, publications)
-	for index := range s.targets {
-		target := &s.targets[index]
-		s.byName[target.Table.Name] = target
-		for _, source := range target.Sources {
-			s.bySource[source.Table.OID] = member{target, source}
-		}
-	}
-	return s
-}
-
-// findPredecessor returns the target that has the name of a later target or one of its sources, or
-// nil if the later target is new to the slice.
-func (s *slice) findPredecessor(later *Target) *Target {
-	if target := s.byName[later.Table.Name]; target != nil {
-		return target
-	}
-	for _, source := range later.Sources {
-		if member, exists := s.bySource[source.Table.OID]; exists {
-			return member.target
-		}
-	}
-	return nil
-}
 
 // findCopyReason tells why change, which turned previous into target, makes a copy necessary. It
 // returns "" if the row changes suffice. previous is nil if the target is new to the slice.
@@ -70,6 +30,8 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 		return "its row filter changed"
 	case haveColumnsChanged(previous, target):
 		return "its published columns changed"
+	case hasOutdatedValues(previous.Table, target.Table):
+		return "a field of a composite type was replaced"
 	case target.IsExact && !previous.IsExact:
 		return "changes that were not published before are now"
 	}
@@ -97,6 +59,36 @@ func haveColumnsChanged(previous, target *Target) bool {
 		hasTakenName := isPublished && index >= 0 && previous.Table.Columns[index].Number != column.Number
 		return hasTakenName || isPublished != (findColumnByNumber(previous.Table, column.Number) >= 0)
 	})
+}
+
+// hasOutdatedValues reports whether a column of both versions of a table has an outdated type in earlier.
+func hasOutdatedValues(earlier, later *schema.Table) bool {
+	return slices.ContainsFunc(earlier.Columns, func(column schema.Column) bool {
+		index := findColumnByNumber(later, column.Number)
+		return index >= 0 && isTypeOutdated(column.Type, later.Columns[index].Type)
+	})
+}
+
+// isTypeOutdated reports whether a value of the earlier version of a type can differ from the same
+// stored value under the later version, in a way that the subscriber would accept: an enum label was
+// renamed, or a field was added that may take the position and the name of a dropped one.
+func isTypeOutdated(earlier, later *schema.Type) bool {
+	if earlier == nil || later == nil || earlier.OID != later.OID {
+		return false
+	}
+	for _, label := range earlier.Labels {
+		index, exists := slices.BinarySearchFunc(later.Labels, label.OID,
+			func(candidate schema.EnumLabel, oid pg.OID) int { return cmp.Compare(candidate.OID, oid) })
+		if exists && later.Labels[index].Name != label.Name {
+			return true
+		}
+	}
+	for index, field := range later.Fields[:min(len(earlier.Fields), len(later.Fields))] {
+		if field.Type == nil && len(later.Fields) > len(earlier.Fields) || isTypeOutdated(earlier.Fields[index].Type, field.Type) {
+			return true
+		}
+	}
+	return isTypeOutdated(earlier.Element, later.Element)
 }
 
 func areFiltersEqual(a, b []RowFilter) bool {

@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,9 +47,10 @@ type entryDetails struct {
 // excluded targets, which await a copy.
 func NewFilter(publications []string, state *schema.State, excluded []schema.TableName) *Filter {
 	f := &Filter{
-		publications: publications, state: state, slice: newSlice(state, publications),
+		publications: publications, state: state, slice: newSlice(),
 		tables: map[schema.TableID]*schema.Table{}, routes: map[schema.TableID]*route{},
 	}
+	f.slice.addTargets(state, publications)
 	f.SetExcluded(excluded)
 	return f
 }
@@ -108,7 +110,7 @@ func (f *Filter) Skip(messages []byte) error {
 		case entry.MessageTable:
 			err = f.defineTable(message)
 		case entry.MessageSchema:
-			_, err = f.applySchema(message)
+			_, _, err = f.applySchema(message)
 		default:
 		}
 		if err != nil {
@@ -124,7 +126,6 @@ func (f *Filter) Skip(messages []byte) error {
 //
 // A change that cannot be replicated becomes a Failure message. An error means malformed input.
 func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
-
 	for len(messages) > 0 {
 		message, rest, err := entry.CutMessage(messages)
 		if err != nil {
@@ -258,6 +259,10 @@ func (f *Filter) defineOutput(dst []byte, r *route) []byte {
 
 // failChange replaces a change with a Failure message, unless the entry already has one.
 func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
+	// A copy would resend a Prepare entry, which would then require the next copy.
+	if errors.Is(cause, errOutdatedValue) && r.target.IsExact && !f.isFixed && f.getEntryKind() == entry.Commit {
+		return f.requireCopy(dst, r.target, errOutdatedValue.Error(), true)
+	}
 	if f.details.hasFailed {
 		return dst
 	}

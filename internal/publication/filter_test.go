@@ -90,7 +90,10 @@ func (p printer) describeMessage(message entry.Message) string {
 	case entry.MessageFailure:
 		return "failure: " + must(entry.ParseFailure(message)).Text
 	case entry.MessageCreated:
-		return "created " + must(entry.ParseCreated(message)).Name
+		return "created " + must(entry.ParseCreated(message)).Table.Name
+	case entry.MessageRenamed:
+		renamed := must(entry.ParseRenamed(message))
+		return "renamed " + p[renamed.Table].Name.Name + " " + renamed.OldName + " " + renamed.NewName
 	case entry.MessageCopyRequired:
 		required := must(entry.ParseCopyRequired(message))
 		return "copy " + required.Table.Name + ": " + required.Reason

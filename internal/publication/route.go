@@ -13,6 +13,9 @@ import (
 	"pgfanout/internal/schema"
 )
 
+// errOutdatedValue occurs because ALTER TYPE does not wait for the transactions that write the type's values.
+var errOutdatedValue = errors.New("an enum label or a field of a composite type changed while a transaction that writes it was open")
+
 // route is the plan for the rows of one log descriptor under one state.
 type route struct {
 	id     schema.TableID
@@ -136,6 +139,9 @@ func (r *route) checkColumns() error {
 				pg.QuoteIdentifier(column.Name), r.target.describeResync())
 		}
 		names[column.Name] = true
+	}
+	if hasOutdatedValues(r.output, r.target.Table) {
+		return fmt.Errorf("%w: once the transaction has ended on the publisher, %s", errOutdatedValue, r.target.describeResync())
 	}
 	for _, column := range r.target.Table.Columns {
 		if r.target.hasColumnList && !names[column.Name] {

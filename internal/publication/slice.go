@@ -57,6 +57,11 @@ var rowActions = []schema.Action{schema.ActionInsert, schema.ActionUpdate, schem
 // ResolveSlice returns the targets of the named publications, sorted by name. If a publication does
 // not exist, it returns an error and the targets of the others. See also Target.Check.
 func ResolveSlice(state *schema.State, publications []string) ([]Target, error) {
+	selected, err := selectPublications(state, publications)
+	return resolveTargets(state, selected), err
+}
+
+func selectPublications(state *schema.State, publications []string) ([]*schema.Publication, error) {
 	var selected []*schema.Publication
 	var errs []error
 	for _, name := range publications {
@@ -68,11 +73,12 @@ func ResolveSlice(state *schema.State, publications []string) ([]Target, error) 
 		}
 		selected = append(selected, &state.Publications[index])
 	}
-	return resolveTargets(state, selected), errors.Join(errs...)
+	return selected, errors.Join(errs...)
 }
 
 func resolveTargets(state *schema.State, publications []*schema.Publication) []Target {
 	var targets []Target
+	database := state.Database // a copy, so that a target does not retain state
 	sources := map[pg.OID][]Source{}
 	for oid, relation := range state.Relations {
 		member := resolveMembership(state, publications, relation)
@@ -80,7 +86,7 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 			continue
 		}
 		if member.target == oid {
-			targets = append(targets, newTarget(state, relation, member.publications))
+			targets = append(targets, newTarget(&database, relation, member.publications))
 		}
 		if !relation.IsPartitioned {
 			sources[member.target] = append(sources[member.target], Source{relation.Table, member.actions})
@@ -162,10 +168,10 @@ func findEntry(publication *schema.Publication, relation schema.Relation) (schem
 	return publication.Tables[index], true
 }
 
-func newTarget(state *schema.State, relation schema.Relation, publications []*schema.Publication) Target {
+func newTarget(database *schema.Database, relation schema.Relation, publications []*schema.Publication) Target {
 	target := Target{
 		IsPartitioned: relation.IsPartitioned, CopyFilters: collectFilters(relation, publications),
-		relation: relation.Table, database: &state.Database, actionFilters: map[schema.Action][]RowFilter{},
+		relation: relation.Table, database: database, actionFilters: map[schema.Action][]RowFilter{},
 	}
 	for _, publication := range publications {
 		target.Actions |= publication.Actions

@@ -16,6 +16,8 @@ func readStorage(r *codec.Reader) Storage {
 	return Storage{Length: int16(codec.ReadInteger[uint16](r)), Alignment: codec.ReadInteger[uint8](r)}
 }
 
+func readModifier(r *codec.Reader) int32 { return int32(codec.ReadInteger[uint32](r)) }
+
 func appendType(dst []byte, t *Type) []byte {
 	dst = codec.AppendBool(dst, t != nil)
 	if t == nil {
@@ -24,9 +26,10 @@ func appendType(dst []byte, t *Type) []byte {
 	dst = codec.AppendInteger(dst, t.OID)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, t.Namespace), t.Name)
 	dst = appendStorage(codec.AppendInteger(dst, t.Kind), t.Storage)
-	dst = appendType(dst, t.Element)
+	dst = codec.AppendInteger(appendType(dst, t.Element), uint32(t.BaseModifier))
 	dst = codec.AppendList(dst, t.Fields, func(dst []byte, field Field) []byte {
-		return appendStorage(appendType(codec.AppendBytes(dst, field.Name), field.Type), field.Storage)
+		dst = appendType(codec.AppendBytes(dst, field.Name), field.Type)
+		return appendStorage(codec.AppendInteger(dst, uint32(field.TypeModifier)), field.Storage)
 	})
 	return codec.AppendList(dst, t.Labels, func(dst []byte, label EnumLabel) []byte {
 		return codec.AppendBytes(codec.AppendInteger(dst, label.OID), label.Name)
@@ -43,8 +46,9 @@ func readType(r *codec.Reader, depth int) *Type {
 	t := &Type{
 		OID: codec.ReadInteger[pg.OID](r), Namespace: r.ReadString(), Name: r.ReadString(),
 		Kind: codec.ReadInteger[TypeKind](r), Storage: readStorage(r), Element: readType(r, depth+1),
+		BaseModifier: readModifier(r),
 		Fields: codec.ReadList(r, func(r *codec.Reader) Field {
-			return Field{Name: r.ReadString(), Type: readType(r, depth+1), Storage: readStorage(r)}
+			return Field{Name: r.ReadString(), Type: readType(r, depth+1), TypeModifier: readModifier(r), Storage: readStorage(r)}
 		}),
 		Labels: codec.ReadList(r, func(r *codec.Reader) EnumLabel {
 			return EnumLabel{OID: codec.ReadInteger[pg.OID](r), Name: r.ReadString()}
@@ -84,7 +88,7 @@ func ReadTable(r *codec.Reader) *Table {
 		Columns: codec.ReadList(r, func(r *codec.Reader) Column {
 			column := Column{
 				Name: r.ReadString(), Number: codec.ReadInteger[int16](r), Type: readType(r, 0),
-				TypeModifier: int32(codec.ReadInteger[uint32](r)), IsKey: r.ReadBool(), Generated: codec.ReadInteger[uint8](r),
+				TypeModifier: readModifier(r), IsKey: r.ReadBool(), Generated: codec.ReadInteger[uint8](r),
 			}
 			if column.Type == nil {
 				r.Fail()

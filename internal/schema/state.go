@@ -79,10 +79,12 @@ type State struct {
 // Apply returns the state after change. The receiver is unmodified, and may be nil if the change
 // is complete.
 func (s *State) Apply(change *Change) *State {
-	next := &State{Database: change.Database, Publications: change.Publications, Relations: map[pg.OID]Relation{}}
+	next := &State{Database: change.Database, Publications: change.Publications}
 	if s != nil && !change.IsComplete {
-		next.Database = s.Database
-		maps.Copy(next.Relations, s.Relations)
+		next.Database, next.Relations = s.Database, maps.Clone(s.Relations)
+	}
+	if next.Relations == nil {
+		next.Relations = map[pg.OID]Relation{}
 	}
 	for _, oid := range change.Dropped {
 		delete(next.Relations, oid)

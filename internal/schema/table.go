@@ -39,16 +39,18 @@ type Type struct {
 	Storage   Storage
 	// Element is an array's element type, a domain's base type, a range's subtype or a multirange's
 	// range type.
-	Element *Type
-	Fields  []Field     // of a composite type, in attnum order, including dropped fields
-	Labels  []EnumLabel // of an enum type, sorted by OID
+	Element      *Type
+	BaseModifier int32       // of a domain: the type modifier that it gives to Element
+	Fields       []Field     // of a composite type, in attnum order, including dropped fields
+	Labels       []EnumLabel // of an enum type, sorted by OID
 }
 
 // Field is an attribute of a composite type.
 type Field struct {
-	Name    string
-	Type    *Type // nil if the field was dropped
-	Storage Storage
+	Name         string
+	Type         *Type // nil if the field was dropped
+	TypeModifier int32
+	Storage      Storage
 }
 
 // EnumLabel is a row of pg_enum.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/jackc/pgx/v5"
-
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
@@ -62,8 +60,9 @@ func (s *Store) AddTable(ctx context.Context, name schema.TableName) error {
 	return err
 }
 
-// ListTables returns the tables that the subscription has written.
-func (s *Store) ListTables(ctx context.Context) ([]pg.OID, error) {
-	rows, _ := s.Conn.Query(ctx, "SELECT table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = $1", s.ID)
-	return pgx.CollectRows(rows, pgx.RowTo[pg.OID])
+// HasTable reports whether the subscription has written a table.
+func (s *Store) HasTable(ctx context.Context, table pg.OID) (isReplicated bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::oid::regclass)",
+		s.ID, table).Scan(&isReplicated)
+	return isReplicated, err
 }

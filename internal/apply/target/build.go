@@ -46,7 +46,7 @@ func (t *Table) mapColumns(rows []columnRow) error {
 	for _, source := range t.Source.Columns {
 		index := slices.IndexFunc(rows, func(row columnRow) bool { return row.Name == source.Name })
 		if index < 0 {
-			return newSchemaError("column %q of table %s does not exist on the subscriber; if the publisher renamed a column, rename it there too; "+
+			return newSchemaError("column %q of table %s does not exist on the subscriber; if the publisher renamed a column, run RENAME COLUMN there too; "+
 				"otherwise add it with ALTER TABLE %s ADD COLUMN %s %s",
 				source.Name, t.Source.Name, t.Source.Name.Quote(), pg.QuoteIdentifier(source.Name), source.Type.Name)
 		}

@@ -49,6 +49,9 @@ type columnRow struct {
 	// IsComputedFrom is true if a partition key, a generated column, an index expression or a
 	// constraint of a single partition reads the column.
 	IsComputedFrom bool
+
+	columnType *typeNode // of TypeOID
+	isUTF8     bool      // a character of the column is one of UTF-8 on the connection
 }
 
 const columnsSQL = `
@@ -162,18 +165,6 @@ func queryRelation(ctx context.Context, conn *pgx.Conn, name schema.TableName) (
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[relationRow])
 }
 
-// Locate returns the subscriber's table with the given name, without its columns, or nil if there is
-// none or the role cannot write it.
-func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
-	relation, err := queryRelation(ctx, conn, name)
-	if errors.Is(err, pgx.ErrNoRows) || err == nil && !relation.IsWritable {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return newTable(&schema.Table{Name: name}, &relation), nil
-}
-
 // Load reads the subscriber's table for source. The connection's client_encoding must be that of
 // the names in source. A table that cannot receive the rows yields a *SchemaError.
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
@@ -185,6 +176,9 @@ func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, er
 	}
 	if err == nil {
 		d.columns, err = queryRows[columnRow](ctx, conn, columnsSQL, d.relation.OID)
+	}
+	if err == nil {
+		err = loadColumnTypes(ctx, conn, d.columns)
 	}
 	if err == nil {
 		d.indexes, err = queryRows[indexRow](ctx, conn, indexesSQL, d.relation.OID)

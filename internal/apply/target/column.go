@@ -1,9 +1,11 @@
 package target
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
@@ -17,9 +19,14 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		return Column{}, errors.New("is published, but is a generated column on the subscriber; run ALTER COLUMN ... DROP EXPRESSION there")
 	}
 	sourceType := source.Type.GetBaseType()
-	if isLossy(source, row) {
-		return Column{}, fmt.Errorf("has type %s on the subscriber, which would round or truncate the publisher's values of type %s; "+
-			"give it the publisher's type", row.DeclaredType, sourceType.Name)
+	// A varchar column rejects a longer value unless the excess is spaces, which checkLength detects.
+	modifier, maxLength := row.TypeModifier, 0
+	if row.TypeOID == datum.VarcharOID && modifier >= 0 {
+		modifier, maxLength = -1, int(modifier-varlenaHeaderSize)
+	}
+	if !isLossless(source.Type, source.TypeModifier, row.columnType, modifier) {
+		return Column{}, fmt.Errorf("has type %s on the subscriber, which would round or truncate, pad or reinterpret the publisher's values of type %s; "+
+			"give it the publisher's type, with the same modifiers and fields", row.DeclaredType, source.Type.Name)
 	}
 	isSameType := sourceType.OID == row.TypeOID
 	if sourceType.OID >= pg.FirstNormalOID {
@@ -41,55 +48,23 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 	if row.TypeOID >= pg.FirstNormalOID && row.ElementOID == 0 && schema.TypeKind(row.TypeKind[0]) == schema.KindBase {
 		column.equalityOperator = "OPERATOR(" + pg.QuoteIdentifier(row.TypeNamespace) + ".=)"
 	}
+	if isSameType && !hasOtherModifier {
+		maxLength = 0
+	}
+	column.maxLength, column.isUTF8 = maxLength, row.isUTF8
 	if column.isText {
 		column.parameterType = datum.TextOID
 	}
 	return column, nil
 }
 
-// lossyTargets lists, for a publisher's type, the types whose input function accepts its text but
-// discards part of the value.
-var lossyTargets = map[pg.OID][]pg.OID{
-	datum.Int4OID:        {datum.Float4OID},
-	datum.Int8OID:        {datum.Float4OID, datum.Float8OID},
-	datum.Float8OID:      {datum.Float4OID, datum.MoneyOID},
-	datum.NumericOID:     {datum.Float4OID, datum.Float8OID, datum.MoneyOID},
-	datum.TimestampOID:   {datum.DateOID, datum.TimeOID, datum.TimetzOID},
-	datum.TimestamptzOID: {datum.DateOID, datum.TimeOID, datum.TimetzOID},
-	datum.TimetzOID:      {datum.TimeOID},
-	datum.TextOID:        {datum.NameOID, datum.CharOID},
-	datum.VarcharOID:     {datum.NameOID, datum.CharOID},
-}
-
-// isLossy reports whether the subscriber's column would change values without an error.
-func isLossy(source *schema.Column, row *columnRow) bool {
-	sourceType, targetOID := source.Type.GetBaseType(), row.TypeOID
-	if sourceType.Kind == schema.KindArray && row.ElementOID != 0 {
-		sourceType, targetOID = sourceType.Element.GetBaseType(), row.ElementOID
+// checkLength refuses a text that the column would silently shorten by removing trailing spaces.
+func (t *Table) checkLength(index int, text []byte) error {
+	column := &t.Columns[index]
+	if column.maxLength == 0 || len(text) <= column.maxLength || !bytes.HasSuffix(text, []byte(" ")) ||
+		column.isUTF8 && utf8.RuneCount(text) <= column.maxLength {
+		return nil
 	}
-	if slices.Contains(lossyTargets[sourceType.OID], targetOID) {
-		return true
-	}
-	// A descriptor does not hold the type modifier of a domain, so that cannot be compared.
-	if source.Type.Kind == schema.KindDomain || row.TypeModifier < 0 {
-		return false
-	}
-	return getFractionDigits(targetOID, row.TypeModifier) < getFractionDigits(sourceType.OID, source.TypeModifier)
-}
-
-// getFractionDigits returns the number of digits after the decimal point that a type retains.
-func getFractionDigits(oid pg.OID, modifier int32) int {
-	const unlimited, microseconds = 1 << 20, 6
-	switch oid {
-	case datum.Int2OID, datum.Int4OID, datum.Int8OID:
-		return 0
-	case datum.NumericOID:
-		if modifier >= 0 {
-			// The scale is a signed 11-bit field of the modifier less the varlena header size.
-			return int((modifier - 4) << 21 >> 21)
-		}
-	case datum.TimeOID, datum.TimetzOID, datum.TimestampOID, datum.TimestamptzOID, datum.IntervalOID:
-		return min(int(uint16(modifier)), microseconds)
-	}
-	return unlimited
+	return newSchemaError("column %q of table %s has type %s on the subscriber, which would remove the trailing spaces of a value of %d bytes; "+
+		"give it the publisher's type", t.Source.Columns[index].Name, t.Source.Name, column.comparedType, len(text))
 }

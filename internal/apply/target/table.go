@@ -76,6 +76,8 @@ type Column struct {
 	parameterType    pg.OID // the base type, or text
 	isText           bool   // values are sent as text and cast to baseType
 	isIdentityAlways bool
+	maxLength        int  // in characters, of a varchar that may be narrower than the publisher's column; else 0
+	isUTF8           bool // otherwise maxLength is compared with bytes
 	isIndexed        bool // by a B-tree with the type's default equality operator
 }
 

@@ -180,7 +180,7 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 	}
 	data := value.GetData()
 	if !t.Columns[index].isText {
-		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), nil
+		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
 	}
 	start := len(dst)
 	dst, err := datum.AppendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
@@ -188,7 +188,7 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 		return nil, newSchemaError("convert column %q of table %s to text: %v", t.Source.Columns[index].Name, t.Source.Name, err)
 	}
 	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
-	return dst, nil
+	return dst, t.checkLength(index, dst[start+4:])
 }
 
 func (w *Writer) queueInputs(sql string, rowCount int) {

@@ -1,0 +1,39 @@
+package apply
+
+import (
+	"context"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/entry"
+)
+
+// applyRenamed checks that the subscriber's column of the new name has the values of the old one.
+// If it may not, the session restarts before the entry, with the table awaiting a copy.
+func (d *directWriter) applyRenamed(message entry.Message) error {
+	renamed, err := entry.ParseRenamed(message)
+	if err != nil {
+		return err
+	}
+	source := d.sources[renamed.Table]
+	if source == nil {
+		return newSequenceError("a renamed column of table %x without its descriptor", renamed.Table)
+	}
+	return d.withTimeout(func(ctx context.Context) error {
+		isComplete, err := target.CheckRenamedColumn(ctx, d.store.Conn, source, renamed.OldName, renamed.NewName)
+		if err != nil || isComplete {
+			return err
+		}
+		if !renamed.IsExact {
+			return newBlockedError("the publisher renamed column %q of table %s to %q, and the subscriber's column %[3]q may lack its values: "+
+				"drop that column and run RENAME COLUMN instead, or run `%s`, which also deletes the rows that only the subscriber has; "+
+				"if the column has the values, skip the transaction", renamed.OldName, source.Name, renamed.NewName, d.getResyncCommand(source.Name))
+		}
+		d.logger.Info("a table must be copied", "table", toUTF8(d.info.Encoding, source.Name.String()),
+			"reason", "a renamed column may lack its values on the subscriber")
+		d.state.AddCopyTable(source.Name)
+		if err = d.storeState(ctx); err != nil {
+			return err
+		}
+		return errRestart
+	})
+}

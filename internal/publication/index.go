@@ -1,0 +1,126 @@
+package publication
+
+import (
+	"reflect"
+	"slices"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// slice indexes the result of ResolveSlice.
+type slice struct {
+	missingErr error // names the publications that do not exist
+	byName     map[schema.TableName]*Target
+	bySource   map[pg.OID]member
+}
+
+// member is a source with its target.
+type member struct {
+	target *Target
+	source Source
+}
+
+func newSlice() *slice {
+	return &slice{byName: map[schema.TableName]*Target{}, bySource: map[pg.OID]member{}}
+}
+
+// addTargets adds the targets of state and returns them, sorted by name.
+func (s *slice) addTargets(state *schema.State, publications []string) (targets []Target) {
+	targets, s.missingErr = ResolveSlice(state, publications)
+	for index := range targets {
+		s.addTarget(&targets[index])
+	}
+	return targets
+}
+
+func (s *slice) addTarget(target *Target) {
+	s.byName[target.Table.Name] = target
+	for _, source := range target.Sources {
+		s.bySource[source.Table.OID] = member{target, source}
+	}
+}
+
+func (s *slice) removeTarget(target *Target) {
+	delete(s.byName, target.Table.Name)
+	for _, source := range target.Sources {
+		delete(s.bySource, source.Table.OID)
+	}
+}
+
+// applyChange updates the slice from the state previous to the state next. It returns the targets
+// that change may affect, in their earlier and their later version. Unless change modifies one of
+// the publications, it resolves only the partition trees of the changed relations.
+func (s *slice) applyChange(previous, next *schema.State, change *schema.Change, publications []string) (replaced *slice, targets []Target) {
+	replaced = newSlice()
+	before, _ := selectPublications(previous, publications)
+	if after, _ := selectPublications(next, publications); change.IsComplete || !reflect.DeepEqual(before, after) {
+		*s, *replaced = *replaced, *s
+		return replaced, s.addTargets(next, publications)
+	}
+	affected := &schema.State{Database: next.Database, Publications: next.Publications, Relations: map[pg.OID]schema.Relation{}}
+	for _, oid := range listAffectedOIDs(previous, next, change) {
+		if relation, exists := next.Relations[oid]; exists {
+			affected.Relations[oid] = relation
+		}
+		if relation, existed := previous.Relations[oid]; existed {
+			if target := s.byName[relation.Table.Name]; target != nil {
+				s.removeTarget(target)
+				replaced.addTarget(target)
+			}
+		}
+	}
+	return replaced, s.addTargets(affected, publications)
+}
+
+// listAffectedOIDs returns the relations of change, and all that share a partition tree with one of
+// them in either state. It may repeat an OID.
+func listAffectedOIDs(previous, next *schema.State, change *schema.Change) []pg.OID {
+	oids := slices.Concat(change.Dropped, change.Rewritten)
+	for _, relation := range change.Relations {
+		oids = append(oids, relation.Table.OID)
+	}
+	isAffectedRoot := map[pg.OID]bool{}
+	for _, oid := range oids {
+		for _, state := range []*schema.State{previous, next} {
+			if root := findRoot(state, state.Relations[oid]); root.IsPartitioned {
+				isAffectedRoot[root.Table.OID] = true
+			}
+		}
+	}
+	if len(isAffectedRoot) == 0 {
+		return oids
+	}
+	for oid, relation := range next.Relations {
+		if isAffectedRoot[findRoot(next, relation).Table.OID] {
+			oids = append(oids, oid)
+		}
+	}
+	return oids
+}
+
+// findRoot returns the last element of getLineage.
+func findRoot(state *schema.State, relation schema.Relation) schema.Relation {
+	for range len(state.Relations) {
+		parent, exists := state.Relations[relation.Parent]
+		if !exists {
+			break
+		}
+		relation = parent
+	}
+	return relation
+}
+
+// findPredecessor returns the target that has the name of a later target or one of its sources, or
+// nil if the later target is new to the slice.
+func (s *slice) findPredecessor(later *Target) *Target {
+	if target := s.byName[later.Table.Name]; target != nil {
+		return target
+	}
+	for _, source := range later.Sources {
+		if member, exists := s.bySource[source.Table.OID]; exists {
+			return member.target
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package publication
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// TestUpdatedSliceEqualsResolvedSlice creates, renames, attaches, detaches and drops random tables.
+func TestUpdatedSliceEqualsResolvedSlice(t *testing.T) {
+	const partitionedCount, tableCount, stepCount = 5, 14, 5000
+	random, publications := rand.New(rand.NewPCG(1, 2)), []string{"roots", "leaves"}
+	s := newScript()
+	runCommands(s, "publication roots 2 4 7 /via_root; publication leaves 9 /namespace=1; start roots")
+	filter := NewFilter(publications, s.state, nil)
+	for step := range stepCount {
+		for _, index := range random.Perm(tableCount)[:1+random.IntN(2)] {
+			oid := index + 1
+			if oid > partitionedCount && random.IntN(4) == 0 {
+				runCommands(s, fmt.Sprintf("drop_table %d", oid))
+				continue
+			}
+			line := fmt.Sprintf("table t%d_%d %d id* /namespace=%d", oid, random.IntN(2), oid, random.IntN(2))
+			if oid <= partitionedCount {
+				line += " /partitioned"
+			}
+			parent := random.IntN(min(oid, partitionedCount+1))
+			if _, exists := s.state.Relations[pg.OID(parent)]; exists {
+				line += fmt.Sprintf(" /parent=%d", parent)
+			}
+			runCommands(s, line)
+		}
+		if err := filter.Skip(entry.AppendSchema(nil, s.takeChange(command{}))); err != nil {
+			t.Fatal(err)
+		}
+		if expected := NewFilter(publications, s.state, nil).slice; !reflect.DeepEqual(filter.slice, expected) {
+			t.Fatalf("step %d: expected %v, actual %v", step, listSources(expected), listSources(filter.slice))
+		}
+	}
+}
+
+func listSources(s *slice) map[schema.TableName][]pg.OID {
+	sources := map[schema.TableName][]pg.OID{}
+	for name, target := range s.byName {
+		sources[name] = target.getSourceOIDs()
+	}
+	return sources
+}
