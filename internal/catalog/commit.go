@@ -46,6 +46,19 @@ func (m *Mirror) CommitPrepared(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 	return change
 }
 
+// ListRewrittenNames returns the committed names of the tables that an open transaction has rewritten.
+func (m *Mirror) ListRewrittenNames(xid pg.XID) (names []schema.TableName) {
+	if len(m.transactions) == 0 || m.transactions[xid] == nil {
+		return nil
+	}
+	for _, oid := range m.transactions[xid].listMarkers(rewrittenClasses) {
+		if relation := m.committed.relations[oid]; isTable(relation) {
+			names = append(names, relation.Table.Name)
+		}
+	}
+	return names
+}
+
 // Discard removes the catalog changes of a top-level transaction that aborted, or that the
 // bootstrap snapshot contains.
 func (m *Mirror) Discard(xid pg.XID) {

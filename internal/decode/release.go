@@ -67,6 +67,12 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 		}
 	}
 	var err error
+	if header.Kind == entry.Prepare {
+		err = d.writeRewrites(t)
+	}
+	if err != nil {
+		return err
+	}
 	if isPlain {
 		err = d.output.reserve(int(size))
 		d.output.pending = t.changes.appendMemoryTo(d.output.pending)
@@ -82,6 +88,18 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 		return err
 	}
 	return d.output.endEntry()
+}
+
+// writeRewrites names the tables that a prepared transaction has rewritten. Its Schema message comes
+// only with the verdict, but its row changes already refer to the rewritten values.
+func (d *Decoder) writeRewrites(t *transaction) error {
+	for _, name := range d.mirror.ListRewrittenNames(t.xid) {
+		required := entry.CopyRequired{Table: name, Reason: "a prepared schema change modified its values"}
+		if err := d.output.writeMessages(entry.AppendCopyRequired(nil, required)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // visitCommittedMessages calls visit for each message that t itself wrote, or one of the

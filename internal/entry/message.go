@@ -39,7 +39,7 @@ const (
 	MessageTruncate     MessageKind = 'X' // Truncate
 	MessageFill         MessageKind = 'L' // Fill
 	MessageFailure      MessageKind = 'F' // Failure
-	MessageCopyRequired MessageKind = 'R' // CopyRequired; only to an applier
+	MessageCopyRequired MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
 	MessageCopyStart    MessageKind = 'C' // CopyStart; only to an applier
 	MessageCreated      MessageKind = 'N' // Created; only to an applier
 	MessageRenamed      MessageKind = 'M' // Renamed; only to an applier

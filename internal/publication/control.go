@@ -18,6 +18,8 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 		return f.processTruncate(dst, message)
 	case entry.MessageFill:
 		return f.processFill(dst, message)
+	case entry.MessageCopyRequired:
+		return f.processCopyRequired(dst, message)
 	case entry.MessageFailure:
 		return f.processFailure(dst, message)
 	default:
@@ -103,6 +105,21 @@ func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe b
 	f.excluded[name] = true
 	f.discardRoutes()
 	return entry.AppendCopyRequired(dst, entry.CopyRequired{Table: name, Reason: reason})
+}
+
+// processCopyRequired excludes the target of a table that a prepared transaction has rewritten. A target
+// that is not copied automatically stops the subscription at the verdict instead.
+func (f *Filter) processCopyRequired(dst []byte, message entry.Message) ([]byte, error) {
+	required, err := entry.ParseCopyRequired(message)
+	if err != nil || f.isFixed {
+		return dst, err
+	}
+	for _, member := range f.slice.bySource {
+		if member.source.Table.Name == required.Table && member.target.IsExact {
+			return f.requireCopy(dst, member.target, required.Reason, true), nil
+		}
+	}
+	return dst, nil
 }
 
 func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, error) {
