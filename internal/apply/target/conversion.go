@@ -72,7 +72,7 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, columns []columnRow) e
 }
 
 // losslessTargets lists, for a publisher's type, the other built-in types whose input function either
-// preserves the value of its text or rejects it. Every type can also become text or varchar.
+// preserves the value of its text or rejects it. Every type can also become text, varchar or citext.
 var losslessTargets = map[pg.OID][]pg.OID{
 	datum.Int2OID:    {datum.Int4OID, datum.Int8OID, datum.NumericOID, datum.Float4OID, datum.Float8OID},
 	datum.Int4OID:    {datum.Int2OID, datum.Int8OID, datum.NumericOID, datum.Float8OID},
@@ -98,7 +98,7 @@ func isLossless(source *schema.Type, sourceModifier int32, target *typeNode, tar
 		return isLossless(source.Element, source.BaseModifier, target, targetModifier)
 	case target.Kind == schema.KindDomain:
 		return isLossless(source, sourceModifier, target.parts[0], target.PartModifiers[0])
-	case target.OID == datum.TextOID || target.OID == datum.VarcharOID && targetModifier < 0:
+	case target.OID == datum.TextOID || target.OID == datum.VarcharOID && targetModifier < 0 || target.Kind == schema.KindBase && target.Name == "citext":
 		return true
 	case target.Kind == schema.KindEnum:
 		return source.Kind == schema.KindEnum || source.OID == datum.TextOID || source.OID == datum.VarcharOID
