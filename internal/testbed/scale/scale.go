@@ -25,6 +25,8 @@ type Options struct {
 	Size config.ByteSize
 	// OpenCount is the number of transactions in "open".
 	OpenCount int
+	// SubscriberCount is the number of subscribers in "open" and "large".
+	SubscriberCount int
 	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
 	// passed and CommitCount transactions have committed.
 	Workload         string

@@ -45,9 +45,11 @@ func (r *runner) runLargeTransaction(ctx context.Context) error { return r.runTr
 func (r *runner) runTransactions(ctx context.Context, transactionCount int) error {
 	for _, size := range r.getSizes() {
 		options := topology.Options{
-			Schema:        "CREATE TABLE parcel (id bigint PRIMARY KEY, payload text NOT NULL)",
-			PublisherSQL:  "CREATE PUBLICATION parcels FOR TABLE parcel",
-			Subscriptions: []topology.Subscription{{Name: "analytics", Publications: []string{"parcels"}}},
+			Schema:       "CREATE TABLE parcel (id bigint PRIMARY KEY, payload text NOT NULL)",
+			PublisherSQL: "CREATE PUBLICATION parcels FOR TABLE parcel",
+		}
+		for index := range r.SubscriberCount {
+			options.Subscriptions = append(options.Subscriptions, topology.Subscription{Name: fmt.Sprint("copy_", index), Publications: []string{"parcels"}})
 		}
 		err := r.withCluster(ctx, options, transactionCount, func(c *cluster) error {
 			t := &transactionSet{
@@ -55,7 +57,7 @@ func (r *runner) runTransactions(ctx context.Context, transactionCount int) erro
 				statementRowCount: size/parcelRowSize/statementCount/int64(transactionCount) + 1,
 			}
 			defer t.closeConnections()
-			return runSteps(ctx, t.beginAll, t.writeAll, t.endAll, t.recordResources, t.checkContents)
+			return runSteps(ctx, t.beginAll, t.writeAll, t.endAll, t.checkContents, t.recordResources)
 		})
 		if err != nil {
 			return err
@@ -72,7 +74,7 @@ func (r *runner) runTransactions(ctx context.Context, transactionCount int) erro
 // transactionSet is a set of interleaved transactions of equal size, one on each connection.
 type transactionSet struct {
 	*cluster
-	subscriber        *topology.Subscriber
+	subscriber        *topology.Subscriber // the one that is timed
 	conns             []*pgx.Conn
 	statementRowCount int64
 }
