@@ -213,9 +213,20 @@ func (c *campaign) checkHistory(ctx context.Context, isHealthy bool) error {
 	err = errors.Join(coordinatorErr, record.Save(c.options.OutputDirectory),
 		os.WriteFile(filepath.Join(c.options.OutputDirectory, "lag.tsv"), []byte(history.FormatLag(record, 5*time.Second)), 0o644))
 	if isHealthy {
-		err = errors.Join(err, c.CompareSlices(ctx), c.comparePayments(ctx), c.checkLogs())
+		err = errors.Join(err, c.compareRows(ctx), c.comparePayments(ctx), c.checkLogs())
 	}
 	return err
+}
+
+// compareRows compares every table but the receipts, which lack the skipped transactions and which
+// the history covers.
+func (c *campaign) compareRows(ctx context.Context) error {
+	for publication := range history.Publications {
+		if err := c.Publisher.Exec(ctx, "ALTER PUBLICATION "+publication+" DROP TABLE history.receipt"); err != nil {
+			return err
+		}
+	}
+	return c.CompareSlices(ctx)
 }
 
 func (c *campaign) logf(format string, arguments ...any) {

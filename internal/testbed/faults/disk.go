@@ -108,12 +108,15 @@ func (a *actor) tearRelayTail() error {
 		body := codec.NewReader(manifest[manifestBodyOffset:])
 		codec.ReadInteger[int64](body) // the offset of the first segment
 		syncedOffset := codec.ReadInteger[int64](body)
-		for _, path := range listSegments(relay) {
-			if err := a.tearSegment(path, syncedOffset); err != nil {
-				return err
-			}
+		segments := listSegments(relay)
+		for _, path := range segments {
+			err = errors.Join(err, a.tearSegment(path, syncedOffset))
 		}
-		return nil
+		spills, _ := filepath.Glob(filepath.Join(relay.DataDirectory, "decoder", "spill-*")) // the pattern is valid
+		for _, path := range append(spills, segments[max(0, len(segments)-1):]...) {
+			err = errors.Join(err, a.appendGarbage(path))
+		}
+		return err
 	})
 }
 
@@ -123,17 +126,27 @@ func (a *actor) tearSegment(path string, syncedOffset int64) error {
 	if err != nil {
 		return fmt.Errorf("parse the name of %s: %w", path, err)
 	}
-	content, err := os.ReadFile(path)
-	syncedSize := int(max(0, syncedOffset-offset))
-	if err != nil || len(content) <= syncedSize {
+	info, err := os.Stat(path)
+	syncedSize := max(0, syncedOffset-offset)
+	if err != nil || info.Size() <= syncedSize {
 		return err
 	}
-	a.countEffect("segment had unsynced bytes")
-	content = content[:syncedSize+a.random.IntN(len(content)-syncedSize)]
-	for range a.random.IntN(2) * a.random.IntN(maxGarbageSize) {
-		content = append(content, byte(a.random.Uint32()))
+	a.countEffect("segment lost unsynced bytes")
+	return os.Truncate(path, syncedSize+a.random.Int64N(info.Size()-syncedSize))
+}
+
+// appendGarbage imitates a write that extended a file without storing its data.
+func (a *actor) appendGarbage(path string) error {
+	garbage := make([]byte, a.random.IntN(maxGarbageSize))
+	for index := range garbage[:len(garbage)*a.random.IntN(2)] {
+		garbage[index] = byte(a.random.Uint32())
 	}
-	return os.WriteFile(path, content, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(garbage)
+	return errors.Join(err, file.Close())
 }
 
 // permitLossOfRelayData is called before a relay's synced data is destroyed. No slot may be lost

@@ -152,6 +152,9 @@ func (c *campaign) requireRecovery(ctx context.Context) error {
 		}
 		for index, subscriber := range c.Subscribers {
 			subscription := current.GetSubscription(subscriber.Name)
+			if (subscription.State == "conflict" && !c.mayConflict[index]) || subscription.State == "blocked" {
+				return fmt.Errorf("%w: %s stopped without cause: %+v", errFatal, subscriber.Name, subscription)
+			}
 			if subscription.State == "lost" || !subscriber.Applier.IsRunning() {
 				err = errors.Join(err, c.handleLoss(ctx, index, subscription))
 			} else if subscription.State != "streaming" || subscription.ConfirmedLSN < lsn || !c.recorder.HasReached(index, id) {
