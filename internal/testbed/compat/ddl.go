@@ -57,7 +57,11 @@ func (s *script) changeEnum(ctx context.Context, session *session) {
 		if s.execute(ctx, session, fmt.Sprintf("ALTER TYPE %s ADD VALUE '%s'", s.quoteEnum(), label)) {
 			s.labels = append(s.labels, label)
 		}
-	} else if s.execute(ctx, s.sessions[0], fmt.Sprintf("ALTER TYPE %s RENAME VALUE '%s' TO '%s'", s.quoteEnum(), s.labels[0], label)) {
+		return
+	}
+	// A transaction that spans the rename of a label stops the subscription by design.
+	s.endTransactions(ctx, nil)
+	if s.execute(ctx, s.sessions[0], fmt.Sprintf("ALTER TYPE %s RENAME VALUE '%s' TO '%s'", s.quoteEnum(), s.labels[0], label)) {
 		s.labels[0] = label
 	}
 }

@@ -260,6 +260,9 @@ func (r *round) renameColumns(ctx context.Context) error {
 // documentedStopPattern matches the stops that scripts can cause by design, and their table.
 var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber).*`pgfanout resync \\w+ --table (.*)`")
 
+// transientStopPattern matches the stops that end at a retry.
+var transientStopPattern = regexp.MustCompile("lock timeout|because the publisher renamed it")
+
 // waitUntilApplied follows the remedy of a documented stop, and fails at any other stop.
 func (r *round) waitUntilApplied(ctx context.Context) error {
 	lsn, err := r.top.MarkPosition(ctx)
@@ -285,7 +288,7 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 			case match != nil && !repaired[stop]:
 				repaired[stop] = true
 				stopErr = r.resyncTable(ctx, name, match[1])
-			case match == nil && slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State) && !strings.Contains(actual.Error, "lock"):
+			case match == nil && slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State) && !transientStopPattern.MatchString(actual.Error):
 				stopErr = pendingErr
 			}
 			if stopErr != nil {
@@ -307,7 +310,8 @@ func (r *round) resyncTable(ctx context.Context, subscription, table string) err
 }
 
 // defectPattern matches a crash, and the errors of an invalid statement or value, which a retry can hide.
-var defectPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|^.*(SQLSTATE (08P01|0A|21|22|42|XX)|the relay sent).*`)
+// It omits 42P01, which a copy gets if its table has just been renamed or dropped.
+var defectPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*|^.*(SQLSTATE (08P01|0A|21|22|42[^P]|42P0[^1]|XX)|the relay sent).*`)
 
 func (r *round) checkDaemonLogs() error {
 	for _, daemon := range r.top.ListDaemons() {

@@ -81,7 +81,7 @@ func TestUnknownMajorVersionIsRefused(t *testing.T) {
 		}
 		return nil
 	}))
-	if schema := s.top.Publisher.MustQueryText(t, "SELECT to_regnamespace('pgfanout')"); schema != "" {
-		t.Fatalf("the relay created the schema %s on a refused publisher", schema)
+	if slotCount := s.top.Publisher.MustQueryText(t, "SELECT count(*) FROM pg_replication_slots"); slotCount != "0" {
+		t.Fatalf("physical slots: expected 0, actual %s", slotCount)
 	}
 }
