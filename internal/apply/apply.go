@@ -28,13 +28,14 @@ import (
 	"pgfanout/internal/credential"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/task"
 )
 
 const (
 	// DefaultMaxConnections is the default of max_connections.
-	DefaultMaxConnections = 2
+	DefaultMaxConnections = 20
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers.
-	ExtraConnectionCount = 2
+	ExtraConnectionCount = 3
 
 	reconnectInterval = 100 * time.Millisecond
 	stopRetryInterval = time.Second
@@ -52,10 +53,11 @@ type applier struct {
 	logger       *slog.Logger
 	progress     *progress
 
-	epoch         store.Epoch
-	relayIndex    int
-	exactUntil    pg.LSN // entries that end at or below it are replayed exactly
-	cautiousUntil time.Time
+	epoch      store.Epoch
+	relayIndex int
+	// Entries that end after exactFrom, and at or below exactUntil, are replayed exactly.
+	exactFrom, exactUntil pg.LSN
+	cautiousUntil         time.Time
 }
 
 // Run applies the named subscription until ctx ends, its slot is lost (ErrLost), or another applier
@@ -95,7 +97,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if replay, needsReplay := errors.AsType[*replayError](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.endLSN, "cause", describeCause(replay.cause))
 			a.progress.replayCount.Add(1)
-			a.exactUntil, a.cautiousUntil = max(a.exactUntil, replay.endLSN), time.Now().Add(cautionDuration)
+			a.exactFrom, a.exactUntil, a.cautiousUntil = replay.startLSN, replay.endLSN, time.Now().Add(cautionDuration)
 			continue
 		}
 		if errors.Is(err, errRestart) {
@@ -117,7 +119,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		} else if time.Since(lostSince) > lostTimeout {
 			return fmt.Errorf("%w: %s", ErrLost, message)
 		}
-		if !sleep(ctx, a.getRetryDelay(state, time.Since(start))) {
+		if task.Sleep(ctx, a.getRetryDelay(state, time.Since(start))) != nil {
 			return nil
 		}
 	}
@@ -132,15 +134,6 @@ func (a *applier) getRetryDelay(state protocol.State, sessionDuration time.Durat
 		return stopRetryInterval
 	default:
 		return min(max(stopRetryInterval, sessionDuration), time.Minute)
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

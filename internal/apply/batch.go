@@ -17,11 +17,10 @@ const (
 	minSubmitInterval = 4 * time.Millisecond
 	// heartbeatSubmitInterval replaces it for a batch that only advances the position.
 	heartbeatSubmitInterval = 100 * time.Millisecond
-	// When maxJobCount jobs are unfinished, the reader waits until half of them are done. It then
-	// starts many PREPAREs at once, which share their flushes.
+	// maxJobCount bounds the unfinished jobs, and so how far PREPAREs run ahead.
 	maxJobCount = 128
 	// maxQueuedSize bounds the total size of the unfinished jobs; a single job may exceed it.
-	maxQueuedSize = 32 << 20
+	maxQueuedSize = 24 << 20
 	// minRecordsPerCompaction exceeds maxJobCount, so that no job awaits a record that is deleted.
 	minRecordsPerCompaction = 8 * maxJobCount
 )
@@ -39,8 +38,8 @@ type batcher struct {
 	jobs       []*job // submitted, in order; a prefix may be done
 	queuedSize int
 	// verdicts holds the verdict of each unfinished job, by sequence number modulo its length.
-	verdicts             [2 * maxJobCount]*store.Verdict
-	unstarted, unretired chan *job
+	verdicts  [2 * maxJobCount]*store.Verdict
+	unstarted chan *job
 
 	// current and previous describe the records since the last complete one and since the one before.
 	current, previous cleanup
@@ -53,17 +52,16 @@ type cleanup struct {
 }
 
 func (s *session) startBatcher() {
-	s.unstarted, s.unretired = make(chan *job, maxJobCount+1), make(chan *job, maxJobCount+1)
+	s.unstarted = make(chan *job, maxJobCount+1)
 	s.current.firstSequence = s.state.Sequence
 	s.passed.Store(uint64(plan.GetVerdictPoint(s.state.Sequence)))
 	s.openJob(0)
-	s.startTask(s.startJobs)
-	s.startTask(s.retireJobs)
+	s.startTask(s.dispatchJobs)
 }
 
 func (s *session) openJob(capacity int) {
 	sequence := s.state.Sequence + 1
-	s.open = &job{sequence: sequence, batch: plan.NewBatch(sequence, false, capacity)}
+	s.open = &job{sequence: sequence, startLSN: s.state.Position.LSN, batch: plan.NewBatch(sequence, false, capacity)}
 	s.isBatchOpen = false
 }
 
@@ -147,7 +145,7 @@ func (s *session) getSubmitDelay() time.Duration {
 		interval = heartbeatSubmitInterval
 	}
 	delay := interval - time.Since(s.lastSubmitTime)
-	if delay <= 0 && (len(s.unstarted) > 0 || s.jobWriters.isExhausted()) {
+	if delay <= 0 && s.state.Sequence-s.getPassed().GetSequence() >= int64(s.maxJobLaneCount) {
 		return time.Millisecond
 	}
 	return delay
@@ -180,22 +178,19 @@ func (s *session) closeJob(verdict *store.Verdict) *job {
 // submit starts the open job, followed by verdict unless that is nil.
 func (s *session) submit(verdict *store.Verdict) error {
 	submitted := s.closeJob(verdict)
-	submitted.isArmed, submitted.isFinished, submitted.isRetired = make(chan struct{}), make(chan struct{}), make(chan struct{})
-	if len(s.jobs) > 0 {
-		submitted.isPreviousArmed = s.jobs[len(s.jobs)-1].isArmed
-	}
+	submitted.isRetired = make(chan struct{})
 	s.verdicts[submitted.sequence%int64(len(s.verdicts))] = verdict
 	s.jobs, s.queuedSize, s.lastSubmitTime = append(s.jobs, submitted), s.queuedSize+submitted.size, time.Now()
 	if verdict != nil {
 		s.queuedVerdictCount++
 	}
 	s.awaitCount.Add(1)
+	s.unretired.add(submitted)
 	s.unstarted <- submitted
-	s.unretired <- submitted
 
 	s.removeRetiredJobs()
 	if len(s.jobs) >= maxJobCount {
-		if err := s.waitForJobs(maxJobCount / 2); err != nil {
+		if err := s.waitForJobs(maxJobCount / 8); err != nil {
 			return err
 		}
 	}

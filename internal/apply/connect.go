@@ -3,7 +3,6 @@ package apply
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -93,70 +92,17 @@ func (s *session) openWriter() (*target.Writer, error) {
 	}
 	s.writerPIDs.Store(conn.PgConn().PID(), true)
 	pipelineConn, err := pipeline.New(s.ctx, conn.PgConn())
-	return &target.Writer{Conn: pipelineConn}, err
+	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &s.isPruningBlocked}, err
 }
 
-// writerPool opens connections as they are needed, and reuses the most recently released one, whose
-// backend has the warmest caches.
-type writerPool struct {
-	open   func() (*target.Writer, error)
-	tokens chan struct{} // one for each connection in use
-
-	mutex     sync.Mutex
-	idle      []*target.Writer
-	openCount int
+// limitConnections returns how many of limit connections the session may open. It leaves half of the
+// server's free connections to others.
+func (s *session) limitConnections(ctx context.Context, limit int) (int, error) {
+	var freeCount int
+	err := s.store.Conn.QueryRow(ctx, `SELECT least(
+		pg_catalog.current_setting('max_connections')::int - pg_catalog.current_setting('superuser_reserved_connections')::int
+			- (SELECT sum(numbackends) FROM pg_catalog.pg_stat_database),
+		(SELECT nullif(rolconnlimit, -1) FROM pg_catalog.pg_roles WHERE rolname = session_user),
+		(SELECT nullif(datconnlimit, -1) FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()))::int`).Scan(&freeCount)
+	return max(2, min(limit, freeCount/2)), err
 }
-
-func newWriterPool(size int, open func() (*target.Writer, error)) *writerPool {
-	return &writerPool{open: open, tokens: make(chan struct{}, size)}
-}
-
-func (p *writerPool) acquire(ctx context.Context) (*target.Writer, error) {
-	for {
-		select {
-		case p.tokens <- struct{}{}:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
-		p.mutex.Lock()
-		if last := len(p.idle) - 1; last >= 0 {
-			writer := p.idle[last]
-			p.idle = p.idle[:last]
-			p.mutex.Unlock()
-			return writer, nil
-		}
-		p.mutex.Unlock()
-		writer, err := p.open()
-		p.mutex.Lock()
-		hasOthers := p.openCount > 0
-		if err == nil {
-			p.openCount++
-		}
-		p.mutex.Unlock()
-		// If the server has no connection left, the token stays taken, which shrinks the pool.
-		if hasOthers && getSQLState(err) == sqlStateTooManyConnections {
-			continue
-		}
-		if err != nil {
-			<-p.tokens
-		}
-		return writer, err
-	}
-}
-
-func (p *writerPool) release(writer *target.Writer) {
-	p.mutex.Lock()
-	p.idle = append(p.idle, writer)
-	p.mutex.Unlock()
-	<-p.tokens
-}
-
-// discard replaces release for a connection that has failed.
-func (p *writerPool) discard() {
-	p.mutex.Lock()
-	p.openCount--
-	p.mutex.Unlock()
-	<-p.tokens
-}
-
-func (p *writerPool) isExhausted() bool { return len(p.tokens) == cap(p.tokens) }

@@ -57,7 +57,7 @@ func (s *session) applyDirectly(next entry.Message) error {
 	}
 	_, isServerError := errors.AsType[*pipeline.StatementError](err)
 	if isServerError && !d.isExactMode && s.header.Kind != entry.Copy {
-		return &replayError{endLSN: s.header.EndLSN, cause: err}
+		return &replayError{startLSN: s.header.LSN, endLSN: s.header.EndLSN, cause: err}
 	}
 	stop := newStopError(&s.header, d.describeStatement(err), err)
 	if getSQLState(err) == sqlStateLockNotAvailable {
@@ -72,9 +72,12 @@ func (d *directWriter) applyEntry(next entry.Message) (err error) {
 	isVerdict := header.Kind == entry.CommitPrepared || header.Kind == entry.RollbackPrepared
 	_, isPrepared := d.untracked[header.LSN]
 	if !isSkipped && !isVerdict && (!isPrepared || header.Kind != entry.Prepare) {
-		if d.writer, err = d.jobWriters.acquire(d.ctx); err != nil {
-			return err
+		if d.directConnection == nil {
+			if d.directConnection, err = d.openWriter(); err != nil {
+				return err
+			}
 		}
+		d.writer = d.directConnection
 		d.writer.Conn.Begin()
 		d.openPart()
 		for _, staged := range d.staged {
@@ -246,23 +249,22 @@ func (d *directWriter) sendPart() error {
 		return err
 	}
 	d.writer.Conn.QueueMark()
-	err := d.awaitServer(d.writer.Conn.Send)
-	if err == nil {
-		d.isPartSent, d.sent, d.queued = true, d.queued, map[int]plan.Statement{}
-	}
-	return err
+	return d.exchange(d.writer.Conn.Send)
 }
 
-// awaitServer calls send, then waits for the previous part.
-func (d *directWriter) awaitServer(send func() error) error {
+// exchange calls send, then waits for the result of what the previous call sent.
+func (d *directWriter) exchange(send func()) error {
 	d.awaitCount.Add(1)
 	defer d.awaitCount.Add(-1)
-	defer d.answerCount.Add(1)
-	if err := send(); err != nil || !d.isPartSent {
-		return err
+	send()
+	if d.isPartSent {
+		if err := d.writer.Conn.Await(); err != nil {
+			return err
+		}
 	}
-	d.isPartSent = false
-	return d.writer.Conn.Await()
+	d.answerCount.Add(1)
+	d.isPartSent, d.sent, d.queued = true, d.queued, map[int]plan.Statement{}
+	return nil
 }
 
 // finishWrites sends the end of the transaction, which queueEnd queues, and waits for it.
@@ -273,14 +275,10 @@ func (d *directWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 	}
 	conn := d.writer.Conn
 	queueEnd(conn)
-	if err := d.awaitServer(conn.SendSync); err != nil {
+	if err := d.exchange(conn.SendSync); err != nil {
 		return err
 	}
-	if err := d.awaitServer(conn.Await); err != nil {
-		return err
-	}
-	d.jobWriters.release(d.writer)
-	return nil
+	return d.exchange(func() {})
 }
 
 func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {

@@ -25,7 +25,6 @@ var (
 )
 
 const (
-	sqlStateTooManyConnections    = "53300"
 	sqlStateInsufficientPrivilege = "42501"
 	sqlStateLockNotAvailable      = "55P03"
 )
@@ -46,10 +45,10 @@ func newBlockedError(format string, arguments ...any) *stopError {
 }
 
 // replayError reports a failure of merged or reordered changes. It is a conflict only if it recurs
-// when the entries up to endLSN are replayed exactly.
+// when the entries between startLSN and endLSN are replayed exactly.
 type replayError struct {
-	endLSN pg.LSN
-	cause  error
+	startLSN, endLSN pg.LSN
+	cause            error
 }
 
 func (e *replayError) Error() string { return e.cause.Error() }

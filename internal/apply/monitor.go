@@ -17,6 +17,9 @@ const (
 	tableCheckInterval = time.Second
 	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
 	stallTimeout = 10 * time.Second
+	// maxHorizonAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
+	// counts as blocked. A row can have that many versions.
+	maxHorizonAge = 2000
 )
 
 // monitor does the session's periodic work on a connection of its own.
@@ -77,9 +80,21 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if hasChanged && !m.progress.isCopying() {
 			return errRestart
 		}
+		if err := m.checkHorizon(ctx); err != nil {
+			return err
+		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
 	return m.checkStall(ctx)
+}
+
+// checkHorizon covers long queries and, through the monitor's own snapshot, prepared transactions.
+func (m *monitor) checkHorizon(ctx context.Context) error {
+	var age int32
+	err := m.conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
+		WHERE datname = pg_catalog.current_database()`).Scan(&age)
+	m.isPruningBlocked.Store(age > maxHorizonAge)
+	return err
 }
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration.
@@ -90,7 +105,7 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	}
 	var isWorking bool
 	err := m.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
-		AND wait_event_type IS DISTINCT FROM 'Client' AND wait_event IS DISTINCT FROM 'advisory')`, m.listWriterPIDs()).Scan(&isWorking)
+		AND wait_event_type IS DISTINCT FROM 'Client' AND coalesce(wait_event, '') NOT IN ('advisory', 'PgSleep'))`, m.listWriterPIDs()).Scan(&isWorking)
 	if m.idleCheckCount++; isWorking {
 		m.idleCheckCount = 0
 	}

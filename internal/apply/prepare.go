@@ -3,6 +3,7 @@ package apply
 import (
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
 )
 
@@ -21,9 +22,29 @@ type preparer struct {
 
 // prepare is a PREPARE in progress.
 type prepare struct {
-	isFinished chan struct{} // closed after err is set
-	err        error
+	batch  *plan.Batch
+	header entry.Header
+	// The PREPARE runs after the job with the sequence number dependency, and before that with sequence.
+	dependency, sequence int64
+	isFinished           chan struct{} // closed when it has succeeded
 }
+
+func (p *prepare) queue(s *session, l *lane) error {
+	l.writer.Conn.Begin()
+	_, err := writeStatements(l.writer, p.batch.GetStatements(allPassed), allPassed)
+	p.batch = nil
+	s.store.ID.QueuePrepare(l.writer.Conn, p.header.LSN, p.header.GID)
+	return err
+}
+
+func (p *prepare) describeFailure(err error) error {
+	if isRejection(err) {
+		return &replayError{startLSN: p.header.LSN, endLSN: p.header.EndLSN, cause: err}
+	}
+	return err
+}
+
+func (p *prepare) finish(*session) { close(p.isFinished) }
 
 // planPrepare starts the current entry as soon as the jobs that wrote its rows are done. The open
 // job does not commit before it has succeeded.
@@ -34,17 +55,14 @@ func (s *session) planPrepare() error {
 	}
 	keys := append(s.preparePlanner.TakeKeys(make([]plan.Key, 0, len(s.staged)+1)), plan.GetGIDKey(s.header.GID))
 	if !s.adopt() {
-		isReady, err := s.scheduleDependency(keys, batch.NeedsHead())
+		dependency, err := s.scheduleDependency(keys, batch.NeedsHead())
 		if err != nil {
 			return err
 		}
-		started, lsn, gid := &prepare{isFinished: make(chan struct{})}, s.header.LSN, s.header.GID
+		started := &prepare{batch: batch, header: s.header, dependency: dependency, sequence: s.open.sequence, isFinished: make(chan struct{})}
 		s.open.prepares = append(s.open.prepares, started)
 		s.open.size += s.stagedSize
-		s.tasks.Go(func() {
-			started.err = s.runPrepare(isReady, batch, lsn, gid)
-			close(started.isFinished)
-		})
+		s.startPrepares(started)
 	}
 	if len(keys) <= maxPendingKeyCount {
 		s.pending[s.header.LSN] = keys
@@ -66,13 +84,13 @@ func (s *session) trackPrepared() {
 	s.open.prepared, s.isBatchOpen = append(s.open.prepared, prepared), true
 }
 
-// scheduleDependency returns a channel that is closed when a PREPARE with the given keys can run,
-// or nil if it can run now.
-func (s *session) scheduleDependency(keys []plan.Key, needsHead bool) (<-chan struct{}, error) {
+// scheduleDependency returns the sequence number of the job after which a PREPARE with the given keys
+// can run. If that is the open job, it submits it.
+func (s *session) scheduleDependency(keys []plan.Key, needsHead bool) (int64, error) {
 	// Running ahead must not exhaust max_prepared_transactions.
 	for s.queuedVerdictCount > 0 && len(s.state.Prepared)+len(s.untracked)+s.queuedVerdictCount >= s.maxPreparedCount {
 		if err := s.waitForJobs(1); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
 	sequence := s.planner.GetDependency(keys).GetSequence()
@@ -83,35 +101,11 @@ func (s *session) scheduleDependency(keys []plan.Key, needsHead bool) (<-chan st
 	}
 	if sequence == s.open.sequence {
 		if err := s.submit(nil); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
-	if len(s.jobs) == 0 || sequence < s.jobs[0].sequence {
-		return nil, nil
+	if len(s.jobs) > 0 && sequence >= s.jobs[0].sequence && s.open.sequence-sequence < prepareLead {
+		s.jobs[sequence-s.jobs[0].sequence].isAwaited.Store(true)
 	}
-	return s.jobs[sequence-s.jobs[0].sequence].isRetired, nil
-}
-
-func (s *session) runPrepare(isReady <-chan struct{}, batch *plan.Batch, lsn pg.LSN, gid string) error {
-	if isReady != nil {
-		if err := s.wait(isReady); err != nil {
-			return err
-		}
-	}
-	writer, err := s.prepareWriters.acquire(s.ctx)
-	if err != nil {
-		return err
-	}
-	writer.Conn.Begin()
-	if _, err = writeStatements(writer, batch.GetStatements(allPassed), allPassed); err == nil {
-		s.store.ID.QueuePrepare(writer.Conn, lsn, gid)
-		err = writer.Conn.Finish()
-	}
-	if err != nil {
-		// An earlier PREPARE may still need a connection.
-		s.prepareWriters.discard()
-		return err
-	}
-	s.prepareWriters.release(writer)
-	return nil
+	return sequence, nil
 }

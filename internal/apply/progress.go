@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/task"
 )
 
 const (
@@ -218,7 +219,7 @@ func listPrepared(state *store.State, maxCount int) []protocol.PreparedTransacti
 
 // sendReports reports to the current relay until ctx ends. A failure is left to the stream to detect.
 func (p *progress) sendReports(ctx context.Context) {
-	for sleep(ctx, reportInterval) {
+	for task.Sleep(ctx, reportInterval) == nil {
 		report := p.getReport()
 		reportContext, cancel := context.WithTimeout(ctx, reportTimeout)
 		err := p.getClient().SendReport(reportContext, report)

@@ -201,7 +201,8 @@ func newOperation(message entry.Message, row entry.Row) target.Operation {
 // isExact reports whether the current entry is replayed one row at a time. An owed PREPARE is too,
 // because it lies below the position.
 func (s *session) isExact() bool {
-	return s.header.Kind != entry.Copy && s.header.EndLSN <= max(s.exactUntil, s.state.Position.LSN)
+	endLSN := s.header.EndLSN
+	return s.header.Kind != entry.Copy && (s.exactFrom < endLSN && endLSN <= s.exactUntil || endLSN <= s.state.Position.LSN)
 }
 
 func (s *session) getEndPosition() pg.Position {

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
@@ -40,14 +42,18 @@ type session struct {
 	batcher
 	preparer
 
-	jobWriters, prepareWriters *writerPool
+	directConnection                     *target.Writer // opened at its first use
+	maxJobLaneCount, maxPrepareLaneCount int
 	// The following fields are shared between goroutines.
-	passed      atomic.Uint64 // the latest plan.Point that is known to have passed
-	writerPIDs  sync.Map
-	awaitCount  atomic.Int64 // of the jobs and direct statements that await the server
-	answerCount atomic.Int64 // of the server's answers to those
-	cleanups    chan cleanup
-	relayFailed atomic.Bool
+	passed           atomic.Uint64 // the latest plan.Point that is known to have passed
+	writerPIDs       sync.Map
+	awaitCount       atomic.Int64 // of the jobs and direct statements that await the server
+	answerCount      atomic.Int64 // of the server's answers to those
+	cleanups         chan cleanup
+	unretired        unretiredJobs
+	prepareLanes     prepareLanes
+	relayFailed      atomic.Bool
+	isPruningBlocked atomic.Bool // see target.Writer
 }
 
 func (a *applier) runSession(ctx context.Context) error {
@@ -109,6 +115,12 @@ func (s *session) recoverState(ctx context.Context) (err error) {
 	if err = s.store.Conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&s.maxPreparedCount); err != nil {
 		return err
 	}
+	connectionCount, err := s.limitConnections(ctx, cmp.Or(s.subscription.MaxConnections, DefaultMaxConnections))
+	if err != nil {
+		return err
+	}
+	s.maxPrepareLaneCount = max(1, connectionCount*2/5)
+	s.maxJobLaneCount = connectionCount - s.maxPrepareLaneCount
 	if s.state, s.untracked, err = s.store.Recover(ctx); err != nil {
 		return err
 	}
@@ -141,12 +153,6 @@ func (s *session) applyStream() error {
 	}
 	s.progress.startStream(s.info)
 
-	connectionCount := max(2, s.subscription.MaxConnections)
-	if s.subscription.MaxConnections == 0 {
-		connectionCount = DefaultMaxConnections
-	}
-	prepareCount := max(1, connectionCount*2/5)
-	s.jobWriters, s.prepareWriters = newWriterPool(connectionCount-prepareCount, s.openWriter), newWriterPool(prepareCount, s.openWriter)
 	s.initializeTables()
 	s.pending = map[pg.LSN][]plan.Key{}
 	s.planner.IsCautious = time.Now().Before(s.cautiousUntil)

@@ -39,7 +39,7 @@ type StatementError struct {
 
 func (e *StatementError) Unwrap() error { return e.PgError }
 
-// Conn is a connection that one goroutine uses at a time. After an error it can only be closed.
+// Conn is a connection on which one goroutine sends and one awaits. An error closes it.
 type Conn struct {
 	// Buffer holds the unsent messages. Callers append parameters and COPY data to it.
 	Buffer []byte
@@ -203,21 +203,13 @@ func (c *Conn) QueueMark() {
 	c.appendMessage('H', "")
 }
 
-// Send writes the queued messages.
-func (c *Conn) Send() error {
-	_, err := c.socket.Write(c.Buffer)
+// Send writes the queued messages. If that fails, so does receiving, and Await reports the cause.
+func (c *Conn) Send() {
+	_, _ = c.socket.Write(c.Buffer)
 	c.Buffer = c.Buffer[:0]
 	if cap(c.Buffer) > maxRetainedBufferSize {
 		c.Buffer = nil
 	}
-	if err == nil {
-		return nil
-	}
-	// The receiver's error takes precedence: it closes the socket after a statement fails.
-	for c.Await() == nil {
-		continue
-	}
-	return c.err
 }
 
 // Await waits for the acknowledgment of the oldest mark that has been sent and not awaited.
@@ -228,17 +220,9 @@ func (c *Conn) Await() error {
 	return nil
 }
 
-// SendSync ends the sequence and sends it. The next Await returns its result.
-func (c *Conn) SendSync() error {
+// SendSync ends the sequence and sends it. Its result is acknowledged like a mark.
+func (c *Conn) SendSync() {
 	c.appendMessage('S', "")
 	c.statementCount = 0
-	return c.Send()
-}
-
-// Finish ends the sequence, sends it and waits for its result. All marks must have been awaited.
-func (c *Conn) Finish() error {
-	if err := c.SendSync(); err != nil {
-		return err
-	}
-	return c.Await()
+	c.Send()
 }

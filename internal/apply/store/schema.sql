@@ -45,15 +45,30 @@ BEGIN
     RAISE EXCEPTION USING ERRCODE = 'integrity_constraint_violation', MESSAGE = cause;
 END $$;
 
--- A lock is also released when its holder fails, so each function checks the outcome after waiting.
+-- The batch's lock is also free before the batch starts and after it fails, so only its row ends the
+-- wait. After a failure the applier terminates the waiting backends.
 CREATE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+    distance bigint := 0;
 BEGIN
-    IF pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NULL THEN RETURN; END IF;
-    PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
-    IF NOT FOUND THEN
-        RAISE EXCEPTION 'batch % did not commit', expected_sequence;
-    END IF;
+    FOR attempt IN 1..30000 LOOP
+        IF pg_catalog.pg_advisory_lock_shared(lock_key - distance) IS NOT NULL AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance) THEN
+            PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
+            IF FOUND THEN RETURN; END IF;
+        END IF;
+        -- Until the batch starts, wait for the nearest earlier one that runs, or else poll.
+        distance := 0;
+        WHILE pg_catalog.pg_try_advisory_lock_shared(lock_key - distance) AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance) LOOP
+            distance := distance + 1;
+            IF distance >= least(16, expected_sequence) THEN
+                distance := 0;
+                IF attempt > 10 THEN PERFORM pg_catalog.pg_sleep(0.001); END IF;
+                EXIT;
+            END IF;
+        END LOOP;
+    END LOOP;
+    RAISE EXCEPTION 'batch % did not commit', expected_sequence USING ERRCODE = 'query_canceled';
 END $$;
 
 CREATE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint)
@@ -62,6 +77,7 @@ BEGIN
     IF pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NULL THEN RETURN; END IF;
     PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
     IF FOUND <> (expected_count = 1) THEN
-        RAISE EXCEPTION 'the transaction prepared at % ended with the wrong outcome', '0/0'::pg_lsn + lsn;
+        RAISE EXCEPTION 'the transaction prepared at % ended with the wrong outcome', '0/0'::pg_lsn + lsn
+            USING ERRCODE = 'query_canceled';
     END IF;
 END $$;

@@ -34,8 +34,8 @@ func (id ID) QueueRequirePrepared(conn *pipeline.Conn, lsn pg.LSN) {
 		WHERE pg_catalog.pg_try_advisory_xact_lock_shared($1::int8)`, id.getPrepareLockKey(lsn))
 }
 
-// QueueAwaitCommit queues a statement that waits for the batch that has taken the lock of sequence,
-// and fails unless it committed.
+// QueueAwaitCommit queues a statement that waits until the batch with the given sequence number has
+// committed.
 func (id ID) QueueAwaitCommit(conn *pipeline.Conn, sequence int64) {
 	conn.Queue("SELECT pgfanout.await_commit($1, $2, $3)", id.getLockKey(lockSequence, sequence), int64(id), sequence)
 }

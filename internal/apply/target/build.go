@@ -34,6 +34,8 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, err
 	}
 	t.chooseKey(d.indexes)
+	// A ctid does not select a partition, and ANY cannot take an array of arrays.
+	t.canScanBackward = t.Key != nil && !d.relation.IsPartitioned && !t.Columns[t.Key[0]].isArray
 	if err := t.addIndexes(d); err != nil {
 		return nil, err
 	}

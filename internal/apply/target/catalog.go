@@ -103,7 +103,8 @@ SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.i
       JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[k]
       WHERE NOT o.opcdefault OR a.attcollation <> i.indcollation[k]),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute
-    WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey[0:i.indnkeyatts - 1])),
+    WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
+    ORDER BY pg_catalog.array_position(i.indkey::int2[], attnum)),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum > 0
     AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL)
       AND EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::regclass

@@ -18,6 +18,7 @@ type shape struct {
 	isSingleRow bool
 	isExact     bool // changes one row with a plain UPDATE or DELETE instead of MERGE
 	hasOld      bool // the match columns have their own parameters
+	isBackward  bool // finds rows by getNewestVersionCondition
 	sizeClass   uint8
 	unchanged   []int // columns in which some row has an unchanged TOAST value
 	nullMatches []int // match columns that are NULL; only if isExact
@@ -34,6 +35,7 @@ func (t *Table) needsKindInput(s *shape) bool {
 func (s *shape) appendKey(dst []byte) []byte {
 	dst = append(dst, byte(s.kinds), s.sizeClass)
 	dst = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(dst, s.isSingleRow), s.isExact), s.hasOld)
+	dst = strconv.AppendBool(dst, s.isBackward)
 	for _, indexes := range [][]int{s.unchanged, s.nullMatches} {
 		for _, index := range indexes {
 			dst = append(dst, byte(index>>8), byte(index))
@@ -194,6 +196,22 @@ func (b *builder) getKeyCondition() string {
 	return strings.Join(conditions, " AND ")
 }
 
+// getNewestVersionCondition matches the same row as getKeyCondition, but visits the versions of a key
+// from the highest ctid, which is usually the newest, and stops at the visible one. ANY keeps the
+// planner from discarding the ORDER BY, as it does for a column that equals a value.
+func (b *builder) getNewestVersionCondition() string {
+	first := &b.Columns[b.Key[0]]
+	conditions := make([]string, len(b.matchColumns))
+	for position, index := range b.matchColumns {
+		value := b.oldValues[index]
+		if index == b.Key[0] {
+			value = "ANY (ARRAY[" + value + "])"
+		}
+		conditions[position] = b.Columns[index].compareEqual(value)
+	}
+	return fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY t.%s DESC LIMIT 1)", b.name, strings.Join(conditions, " AND "), first.name)
+}
+
 const raiseMissingRow = "pgfanout.raise_conflict('the row does not exist')"
 
 // buildMerge changes rows in parameter order. Its INSERT action makes the join an outer join, so
@@ -201,7 +219,11 @@ const raiseMissingRow = "pgfanout.raise_conflict('the row does not exist')"
 // would scan a table that was empty when analyzed, once for each statement, and compare all pairs.
 func (b *builder) buildMerge() string {
 	var sql strings.Builder
-	fmt.Fprintf(&sql, "MERGE INTO %s t USING %s ON %s", b.name, b.getSource(), b.getKeyCondition())
+	condition := b.getKeyCondition()
+	if b.shape.isBackward {
+		condition = b.getNewestVersionCondition()
+	}
+	fmt.Fprintf(&sql, "MERGE INTO %s t USING %s ON %s", b.name, b.getSource(), condition)
 	addAction := func(match string, kind OperationKind, conditions []string, action string) {
 		if b.shape.kinds&kind == 0 {
 			return

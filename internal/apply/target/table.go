@@ -47,6 +47,7 @@ type Table struct {
 	checks             []string // CHECK expressions on published columns only
 	unpublishedColumns []string // as SQL, without generated columns
 	canCopy            bool
+	canScanBackward    bool // see getNewestVersionCondition
 	insertedCount      atomic.Uint64
 	statementMutex     sync.Mutex
 	statements         map[string]string // SQL by encoded shape
@@ -75,6 +76,7 @@ type Column struct {
 	equalityOperator string // as SQL
 	parameterType    pg.OID // the base type, or text
 	isText           bool   // values are sent as text and cast to baseType
+	isArray          bool
 	isIdentityAlways bool
 	maxLength        int  // in characters, of a varchar that may be narrower than the publisher's column; else 0
 	isUTF8           bool // otherwise maxLength is compared with bytes

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/datum"
@@ -24,6 +25,9 @@ const (
 // Writer queues statements on one connection. It reuses its buffers.
 type Writer struct {
 	Conn *pipeline.Conn
+	// IsPruningBlocked is set while an old transaction keeps the subscriber from removing row versions.
+	// Lookups then cost about 1.5 µs more, and a fifth as much on hot rows (journal/scale-scenarios.md).
+	IsPruningBlocked *atomic.Bool
 
 	values []entry.Value
 	inputs []input
@@ -56,6 +60,7 @@ func (w *Writer) Write(t *Table, operations []Operation, isExact bool) error {
 	}
 	if s.kinds != Insert {
 		s.sizeClass = uint8(bits.Len64(t.insertedCount.Load()>>8) / 2)
+		s.isBackward = t.canScanBackward && w.IsPruningBlocked.Load()
 	}
 	w.resetInputs(t, &s)
 	for index := range operations {

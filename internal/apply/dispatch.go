@@ -1,0 +1,127 @@
+package apply
+
+import (
+	"slices"
+	"sync"
+)
+
+const (
+	// operationsPerLane is the average size of a job for which a further lane is used.
+	operationsPerLane = 20
+	// minLaneCount lets one backend write while another flushes a verdict.
+	minLaneCount = 2
+	// maxRunSize is the size of the jobs at which a run ends, so that large jobs report one by one.
+	maxRunSize = 64 << 10
+	// maxRunLength is the number of jobs at which a run ends.
+	maxRunLength = 8
+	// prepareLead is the number of jobs by which a PREPARE starts before it is needed.
+	prepareLead = 32
+)
+
+// dispatcher gives successive jobs to lanes in rotation. It uses only as many lanes as keep the
+// commits busy: a backend that runs rarely has cold caches, and has to be woken for each step.
+type dispatcher struct {
+	*session
+	lanes     []*lane
+	runs      [][]transaction // not yet passed to the lanes
+	size      int             // of the jobs in runs
+	laneIndex int             // of the last job
+	// averageCount is a moving average of the number of operations in a job.
+	averageCount float64
+}
+
+func (s *session) dispatchJobs() error {
+	d := &dispatcher{session: s}
+	return consume(s.ctx, s.unstarted, d.dispatch)
+}
+
+func (d *dispatcher) dispatch(j *job) error {
+	// No position passes a PREPARE that the subscriber has not acknowledged.
+	for _, p := range j.prepares {
+		select {
+		case <-p.isFinished:
+		default:
+			d.sendRuns()
+			if err := d.wait(p.isFinished); err != nil {
+				return err
+			}
+		}
+	}
+	index := d.chooseLane(j)
+	d.runs[index] = append(d.runs[index], j)
+	// A PREPARE that depends on the job should not wait for the results of later ones.
+	if d.size += j.size; d.size >= maxRunSize || len(d.runs[index]) >= maxRunLength || len(d.unstarted) == 0 || j.isAwaited.Load() {
+		d.sendRuns()
+	}
+	return nil
+}
+
+func (d *dispatcher) chooseLane(j *job) int {
+	d.averageCount += (float64(j.batch.GetOperationCount()) - d.averageCount) / 16
+	laneCount := min(minLaneCount+int(d.averageCount)/operationsPerLane, d.maxJobLaneCount)
+	if d.laneIndex++; d.laneIndex >= laneCount || d.getPassed().GetSequence() == j.sequence-1 {
+		d.laneIndex = 0
+	}
+	if d.laneIndex == len(d.lanes) {
+		d.lanes, d.runs = append(d.lanes, d.startLane()), append(d.runs, nil)
+	}
+	return d.laneIndex
+}
+
+func (d *dispatcher) sendRuns() {
+	for index, run := range d.runs {
+		if len(run) > 0 {
+			d.lanes[index].add(d.ctx, run)
+			d.runs[index] = nil
+		}
+	}
+	d.size = 0
+}
+
+// prepareLanes runs PREPAREs in groups, on as many connections as are busy. Every flush of a PREPARE
+// delays a verdict's, so they should be few and shared.
+type prepareLanes struct {
+	mutex   sync.Mutex
+	lanes   []*lane
+	waiting []*prepare // in stream order
+}
+
+// startPrepares adds a PREPARE to the waiting ones, unless it is nil. If one of them is needed soon,
+// it starts all whose dependencies have passed.
+func (s *session) startPrepares(added *prepare) {
+	pool := &s.prepareLanes
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if added != nil {
+		pool.waiting = append(pool.waiting, added)
+	}
+	passed := s.getPassed().GetSequence()
+	for _, p := range pool.waiting {
+		if p.sequence > passed+prepareLead {
+			return
+		}
+		if p.dependency <= passed {
+			break
+		}
+	}
+	pool.waiting = slices.DeleteFunc(pool.waiting, func(p *prepare) bool {
+		if p.dependency <= passed {
+			s.choosePrepareLane().add(s.ctx, []transaction{p})
+		}
+		return p.dependency <= passed
+	})
+}
+
+func (s *session) choosePrepareLane() (chosen *lane) {
+	pool := &s.prepareLanes
+	for _, candidate := range pool.lanes {
+		if chosen == nil || candidate.runCount.Load() < chosen.runCount.Load() {
+			chosen = candidate
+		}
+	}
+	if chosen == nil || chosen.runCount.Load() > 0 && len(pool.lanes) < s.maxPrepareLaneCount {
+		chosen = s.startLane()
+		pool.lanes = append(pool.lanes, chosen)
+	}
+	return chosen
+}
