@@ -28,10 +28,12 @@ const (
 	headerLengthOffset = 4 // the offset of t_hoff
 )
 
-// retainedPageCount is the number of pages that eviction keeps, about 16 MiB. A promoted standby
-// decides on page images by its last restartpoint, which can precede the last checkpoint in WAL, so
-// a page is evicted only when memory requires it.
-const retainedPageCount = 2048
+const (
+	// retainedPageCount is the number of pages that eviction always keeps, about 16 MiB.
+	retainedPageCount = 2048
+	// maxStandbyPageCount limits the pages that are kept for a standby, which may never return.
+	maxStandbyPageCount = 8 * retainedPageCount
+)
 
 // page holds the logged tuples of one block, indexed by line pointer - 1.
 type page struct {
@@ -146,8 +148,10 @@ func expandUpdate(update *wal.Update, oldTuple []byte) ([]byte, error) {
 }
 
 // EvictPages bounds the page cache. Call it with the redo LSN of each checkpoint record: the next
-// change to a page that was last changed before that LSN logs its image again.
-func (m *Mirror) EvictPages(redoLSN pg.LSN) {
+// change to a page that was last changed before that LSN logs its image again. A promoted
+// standby instead compares with the redo LSN of its last restartpoint, so standbyRedoLSN must be the
+// lowest of those, or at least redoLSN if there is no standby.
+func (m *Mirror) EvictPages(redoLSN, standbyRedoLSN pg.LSN) {
 	var lsns []pg.LSN
 	for _, file := range m.pages.files {
 		for _, cached := range file.pages {
@@ -158,7 +162,10 @@ func (m *Mirror) EvictPages(redoLSN pg.LSN) {
 		return
 	}
 	slices.Sort(lsns)
-	lastEvictedLSN := min(redoLSN, lsns[len(lsns)-m.pages.retainedCount-1])
+	if len(lsns) > maxStandbyPageCount {
+		standbyRedoLSN = max(standbyRedoLSN, lsns[len(lsns)-maxStandbyPageCount-1])
+	}
+	lastEvictedLSN := min(redoLSN, standbyRedoLSN, lsns[len(lsns)-m.pages.retainedCount-1])
 	for _, file := range m.pages.files {
 		maps.DeleteFunc(file.pages, func(_ uint32, cached *page) bool { return cached.lsn <= lastEvictedLSN })
 	}

@@ -131,7 +131,7 @@ func (p *publisher) applyRecord(record *wal.Record) {
 	case manager == wal.ManagerXLOG && opcode <= wal.OpcodeOnlineCheckpoint:
 		redoLSN, err := wal.ParseRedoLSN(record)
 		p.requireSuccess(err)
-		p.Mirror.EvictPages(redoLSN)
+		p.Mirror.EvictPages(redoLSN, redoLSN)
 		for _, xid := range p.Mirror.GetOpenXIDs() {
 			if opcode == wal.OpcodeShutdownCheckpoint && !p.isPrepared[xid] {
 				p.Mirror.Discard(xid)

@@ -14,12 +14,6 @@ import (
 	"pgfanout/internal/schema"
 )
 
-// The major versions whose catalogs and WAL the mirror understands.
-const (
-	firstMajorVersion = 15
-	lastMajorVersion  = 18
-)
-
 // LoadState reads the committed schema by SQL. It needs no privilege and waits for no transaction.
 // If conn is in a transaction, which should be REPEATABLE READ, the result is that of its snapshot.
 func LoadState(ctx context.Context, conn *pgx.Conn) (*schema.State, error) {
@@ -79,9 +73,9 @@ func queryDatabase(ctx context.Context, conn *pgx.Conn) (*Mirror, error) {
 	if err != nil {
 		return nil, fmt.Errorf("query pg_database: %w", err)
 	}
-	if database.MajorVersion < firstMajorVersion || database.MajorVersion > lastMajorVersion {
+	if database.MajorVersion < pg.MinMajorVersion || database.MajorVersion > pg.MaxMajorVersion {
 		return nil, fmt.Errorf("PostgreSQL %d is not supported: expected a major version from %d to %d",
-			database.MajorVersion, firstMajorVersion, lastMajorVersion)
+			database.MajorVersion, pg.MinMajorVersion, pg.MaxMajorVersion)
 	}
 	return newMirror(database, pg.OID(oid)), nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"pgfanout/internal/catalog"
 	"pgfanout/internal/entry"
@@ -47,9 +48,10 @@ type Decoder struct {
 	database pg.OID
 	// The bootstrap catalog contains the transactions that had ended in snapshot. All of them end at
 	// or below consistentLSN, and none is output.
-	snapshot      pg.Snapshot
-	consistentLSN pg.LSN
-	gap           gapCause
+	snapshot       pg.Snapshot
+	consistentLSN  pg.LSN
+	gap            gapCause
+	standbyRedoLSN pg.LSN
 
 	reader       *wal.Reader
 	mirror       *catalog.Mirror
@@ -76,7 +78,7 @@ type Statistics struct {
 }
 
 func newDecoder(options Options) *Decoder {
-	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}}
+	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64}
 	d.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
 	d.transactions.pages = map[uint32]*xidPage{}
 	d.output = output{write: options.Output, definedTables: map[schema.TableID]struct{}{}}
@@ -135,6 +137,9 @@ func (d *Decoder) Rewind() pg.LSN { return d.reader.Rewind() }
 
 // SetTimeline sets the timeline of the WAL that follows.
 func (d *Decoder) SetTimeline(timeline pg.TimelineID) { d.reader.SetTimeline(timeline) }
+
+// SetStandbyRedoLSN sets the argument of catalog.Mirror.EvictPages. It does not affect the output.
+func (d *Decoder) SetStandbyRedoLSN(lsn pg.LSN) { d.standbyRedoLSN = lsn }
 
 // Feed decodes the stream bytes that start at the given LSN, and outputs all entries that end in them.
 func (d *Decoder) Feed(start pg.LSN, data []byte) error {
@@ -241,7 +246,7 @@ func (d *Decoder) decodeControlRecord(record *wal.Record) error {
 	case wal.OpcodeShutdownCheckpoint, wal.OpcodeOnlineCheckpoint:
 		redoLSN, err := wal.ParseRedoLSN(record)
 		if err == nil {
-			d.mirror.EvictPages(redoLSN)
+			d.mirror.EvictPages(redoLSN, d.standbyRedoLSN)
 		}
 		return err
 	case wal.OpcodeParameterChange:

@@ -84,3 +84,9 @@ var literalEscaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
 
 // QuoteLiteral quotes a string constant, for any value of standard_conforming_strings.
 func QuoteLiteral(text string) string { return "E'" + literalEscaper.Replace(text) + "'" }
+
+// The major versions whose catalogs and WAL pgfanout can read.
+const (
+	MinMajorVersion = 15
+	MaxMajorVersion = 18
+)

@@ -5,12 +5,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
-)
 
-// The supported major versions.
-const (
-	minMajorVersion = 15
-	maxMajorVersion = 18
+	"pgfanout/internal/pg"
 )
 
 // SubjectWALLevel is the Subject of the finding that wal_level is not logical.
@@ -68,8 +64,8 @@ func (p *serverProperties) listFindings() []Finding {
 			findings = append(findings, Finding{Subject: subject, Problem: problem, Fix: fix})
 		}
 	}
-	require(p.MajorVersion >= minMajorVersion && p.MajorVersion <= maxMajorVersion, "server_version",
-		fmt.Sprintf("the publisher runs PostgreSQL %d", p.MajorVersion), fmt.Sprintf("use PostgreSQL %d to %d", minMajorVersion, maxMajorVersion))
+	require(p.MajorVersion >= pg.MinMajorVersion && p.MajorVersion <= pg.MaxMajorVersion, "server_version",
+		fmt.Sprintf("the publisher runs PostgreSQL %d", p.MajorVersion), fmt.Sprintf("use PostgreSQL %d to %d", pg.MinMajorVersion, pg.MaxMajorVersion))
 	require(p.BlockSize == 8192 && p.WALBlockSize == 8192, "block_size",
 		fmt.Sprintf("the publisher has block_size = %d and wal_block_size = %d", p.BlockSize, p.WALBlockSize), "use a build with 8192 for both")
 	require(p.WALLevel == "logical", SubjectWALLevel,

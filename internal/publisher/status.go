@@ -27,7 +27,9 @@ type HostStatus struct {
 	Timeline  pg.TimelineID // 0 on a standby
 	FlushLSN  pg.LSN        // 0 on a standby
 	// ReplayLSN is the end of the WAL that the host has replayed. It stays constant after a promotion.
-	ReplayLSN               pg.LSN
+	ReplayLSN pg.LSN
+	// RedoLSN is that of the last checkpoint, or on a standby of the last restartpoint.
+	RedoLSN                 pg.LSN
 	HasSlotLimit            bool // max_slot_wal_keep_size is set
 	SynchronousStandbyNames string
 }
@@ -38,12 +40,13 @@ func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 		SELECT (SELECT system_identifier FROM pg_control_system()), (SELECT oid::int8 FROM pg_database WHERE datname = current_database()),
 			NOT is_standby, CASE WHEN is_standby THEN 0 ELSE ` + timelineExpression + ` END,
 			CASE WHEN is_standby THEN 0 ELSE ` + flushLSNExpression + ` END, coalesce(pg_last_wal_replay_lsn() - '0/0', 0)::int8,
+			(SELECT redo_lsn - '0/0' FROM pg_control_checkpoint())::int8,
 			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names')
 		FROM pg_is_in_recovery() is_standby`
 	var status HostStatus
 	var systemID int64 // negative from 2038 on
 	err := conn.QueryRow(ctx, query).Scan(&systemID, &status.Database, &status.IsPrimary, &status.Timeline,
-		&status.FlushLSN, &status.ReplayLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames)
+		&status.FlushLSN, &status.ReplayLSN, &status.RedoLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames)
 	if err != nil {
 		return HostStatus{}, fmt.Errorf("read the server's status: %w", err)
 	}

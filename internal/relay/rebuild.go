@@ -128,6 +128,7 @@ func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*c
 	if err != nil {
 		return nil, err
 	}
+	p.hosts.RequestRestartpoints(ctx, primary, startLSN)
 	conn, err := primary.Host.Connect(ctx, nil)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,7 @@ type Primary struct {
 // Standby is the last observation of a host other than the primary.
 type Standby struct {
 	ReplayLSN   pg.LSN // 0 if unknown
+	RedoLSN     pg.LSN // 0 if unknown
 	IsFollowing bool   // reachable and in recovery
 }
 
@@ -140,7 +141,7 @@ func (m *Monitor) ListStandbys(primary Primary) []Standby {
 	var standbys []Standby
 	for _, w := range m.watchers {
 		if w.host != primary.Host {
-			standbys = append(standbys, Standby{ReplayLSN: w.status.ReplayLSN, IsFollowing: w.err == nil && !w.status.IsPrimary})
+			standbys = append(standbys, Standby{ReplayLSN: w.status.ReplayLSN, RedoLSN: w.status.RedoLSN, IsFollowing: w.err == nil && !w.status.IsPrimary})
 		}
 	}
 	return standbys

@@ -138,6 +138,7 @@ func (p *pipeline) decodeChunk(ctx context.Context, received chunk) error {
 			continue
 		}
 		p.decoder.SetTimeline(received.timeline)
+		p.decoder.SetStandbyRedoLSN(p.Hosts.GetStandbyRedoLSN(p.Primary))
 		if err := p.decoder.Feed(received.start, received.data[:size]); errors.Is(err, wal.ErrInvalid) {
 			return err
 		} else if err != nil {

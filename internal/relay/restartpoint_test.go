@@ -1,0 +1,63 @@
+package relay_test
+
+import (
+	"strconv"
+	"syscall"
+	"testing"
+
+	"pgfanout/internal/testbed/topology"
+)
+
+// pauseCheckpointer prevents restartpoints, and the checkpoint that follows a promotion. On a busy
+// standby, a spread restartpoint delays that checkpoint for minutes.
+func pauseCheckpointer(t *testing.T, standby topology.Database) {
+	t.Helper()
+	pid, err := strconv.Atoi(standby.MustQueryText(t, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"))
+	requireNoError(t, err)
+	requireNoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	t.Cleanup(func() { requireNoError(t, syscall.Kill(pid, syscall.SIGCONT)) })
+}
+
+// createWideTypes creates the types wide1, wide2 and so on. Each fills about 25 pages of pg_attribute.
+func createWideTypes(t *testing.T, top *topology.Topology, typeCount int) {
+	t.Helper()
+	top.Publisher.MustExec(t, `DO $$ BEGIN FOR number IN 1..`+strconv.Itoa(typeCount)+` LOOP EXECUTE format('CREATE TYPE wide%s AS (%s)', number,
+		(SELECT string_agg(format('c%s int', g), ', ') FROM generate_series(1, 1500) g)); END LOOP; END $$`)
+}
+
+// requireDDLAfterFailover changes a catalog page that describes only the type wide1.
+func requireDDLAfterFailover(t *testing.T, top *topology.Topology, standby topology.Database) {
+	t.Helper()
+	waitForCheckpoint(t, top, top.Relays...)
+	disconnectStandby(t, top, standby)
+	top.Publisher.Server.Kill()
+	promoteStandby(t, top, standby)
+	top.Publisher.MustExec(t, "ALTER TYPE wide1 RENAME ATTRIBUTE c750 TO renamed")
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, top.Subscribers...)
+}
+
+func TestFailoverNeedsPageFromBeforeFirstStart(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	standby := startStandby(t, top)
+	createWideTypes(t, top, 1)
+	top.Publisher.MustExec(t, "CHECKPOINT")
+	waitForQuery(t, standby, "true", "pg_last_wal_replay_lsn() >= '"+markPosition(t, top).String()+"'")
+	requireNoError(t, top.StartDaemons(t.Context()))
+	pauseCheckpointer(t, standby)
+	requireDDLAfterFailover(t, top, standby)
+}
+
+func TestFailoverNeedsPageFromBeforeCheckpoint(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	standby := startStandby(t, top)
+	requireNoError(t, top.StartDaemons(t.Context()))
+	pauseCheckpointer(t, standby)
+	// These fill more pages of pg_attribute than the mirror retains without a standby.
+	createWideTypes(t, top, 120)
+	top.Publisher.MustExec(t, "CHECKPOINT")
+	requireDDLAfterFailover(t, top, standby)
+}
