@@ -129,6 +129,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	}
 	var routes []*route // the first of each target
 	sourceOIDs := map[*Target]map[pg.OID]bool{}
+	hasExcluded := false
 	for _, id := range truncate.Tables {
 		r, err := f.getRoute(id)
 		switch {
@@ -136,6 +137,9 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 			return dst, err
 		case r.target == nil && r.insert.err != nil:
 			dst = f.failChange(dst, r, r.insert.err)
+		case r.target == nil:
+			member, isPublished := f.slice.bySource[r.input.OID]
+			hasExcluded = hasExcluded || isPublished && !f.isFixed && f.excluded[member.target.Table.Name]
 		case r.source.Actions&schema.ActionTruncate == 0:
 		case sourceOIDs[r.target] == nil:
 			routes, sourceOIDs[r.target] = append(routes, r), map[pg.OID]bool{r.input.OID: true}
@@ -148,6 +152,9 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		switch {
 		case len(sourceOIDs[r.target]) < len(r.target.Sources):
 			dst = f.requireCopy(dst, r.target, "only some of its partitions were truncated", r.target.IsExact)
+		case hasExcluded && r.target.IsExact:
+			// TRUNCATE without the excluded table fails if that has a foreign key to this one.
+			dst = f.requireCopy(dst, r.target, "it was truncated together with a table that awaits its copy", true)
 		case r.columnErr != nil:
 			dst = f.failChange(dst, r, r.columnErr)
 		default:
