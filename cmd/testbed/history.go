@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/history"
-	"pgfanout/internal/testbed/topology"
 )
 
 var publicationList = strings.Join(slices.Sorted(maps.Keys(history.Publications)), ", ")
@@ -86,7 +86,7 @@ func newHistoryRecordCommand() *cobra.Command {
 		}
 		defer recorder.Close()
 		fmt.Println("recording")
-		if err := topology.Sleep(command.Context(), *duration); err != nil {
+		if err := task.Sleep(command.Context(), *duration); err != nil {
 			return err
 		}
 		record, err := recorder.Finish(command.Context(), *catchUpTimeout)

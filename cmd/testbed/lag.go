@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/probe"
-	"pgfanout/internal/testbed/topology"
 )
 
 func newLagCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func newLagCommand() *cobra.Command {
 			return err
 		}
 		defer meter.Close()
-		if err := topology.Sleep(command.Context(), *duration); err != nil {
+		if err := task.Sleep(command.Context(), *duration); err != nil {
 			return err
 		}
 		samples, err := meter.Finish()

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 	"pgfanout/internal/wal"
 )
 
@@ -187,10 +188,8 @@ func pollUntil(ctx context.Context, isDone func() (bool, error)) error {
 		if done, err := isDone(); done || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pollInterval):
+		if err := task.Sleep(ctx, pollInterval); err != nil {
+			return err
 		}
 	}
 }

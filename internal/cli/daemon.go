@@ -17,6 +17,7 @@ import (
 	"pgfanout/internal/monitoring"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay"
+	"pgfanout/internal/task"
 )
 
 // daemon describes a long-running process.
@@ -111,7 +112,7 @@ func createTablesAndApply(ctx context.Context, cfg *config.Config, name string, 
 				return
 			}
 			logger.Warn("cannot create the missing tables; retrying", "error", err)
-			sleepUnlessCancelled(ctx, retryInterval)
+			_ = task.Sleep(ctx, retryInterval)
 		}
 	})
 	select {

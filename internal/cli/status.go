@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/config"
 	"pgfanout/internal/status"
+	"pgfanout/internal/task"
 )
 
 const clearScreen = "\x1b[H\x1b[2J"
@@ -64,7 +65,7 @@ func (a *application) showStatus(ctx context.Context, cfg *config.Config, names 
 	for needsSample := options.needsRates || options.shouldWatch; ; {
 		if needsSample {
 			previous := report
-			sleepUnlessCancelled(ctx, options.interval)
+			_ = task.Sleep(ctx, options.interval)
 			report = collector.Collect(ctx)
 			report.ComputeRates(previous)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"pgfanout/internal/config"
 	"pgfanout/internal/supervisor"
+	"pgfanout/internal/task"
 )
 
 const configPollInterval = 500 * time.Millisecond
@@ -59,7 +60,7 @@ func (a *application) superviseProcesses(ctx context.Context, cfg *config.Config
 	children := &supervisor.Supervisor{Executable: executable, Output: a.stderr, Logger: a.logger, FinalExitCodes: []int{exitSuperseded}}
 	defer children.SetProcesses(nil)
 	children.SetProcesses(processes)
-	for lastError := ""; sleepUnlessCancelled(ctx, configPollInterval); {
+	for lastError := ""; task.Sleep(ctx, configPollInterval) == nil; {
 		previous := processes
 		if processes, err = a.reloadProcesses(cfg.Path, options); err != nil {
 			if err.Error() != lastError {
@@ -116,14 +117,4 @@ func (a *application) listProcesses(cfg *config.Config, options upOptions) (proc
 		}
 	}
 	return processes, err
-}
-
-// sleepUnlessCancelled reports whether the whole duration passed.
-func sleepUnlessCancelled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/vfs"
 )
 
@@ -127,7 +128,7 @@ func (c *coordinator) runPhases(ctx, work context.Context) error {
 	defer requestStop()
 	defer context.AfterFunc(ctx, func() {
 		requestStop()
-		if sleepFor(work, shutdownTimeout) {
+		if task.Sleep(work, shutdownTimeout) == nil {
 			c.fail(fmt.Errorf("verdicts were not delivered within %v: run again with --recover-only", shutdownTimeout))
 		}
 	})()
@@ -163,7 +164,7 @@ func (c *coordinator) runPayments(ctx, stop context.Context) {
 	defer payments.Wait()
 	startTime := time.Now()
 	for sequence := 1; options.Count == 0 || sequence <= options.Count; sequence++ {
-		if !sleepFor(stop, time.Until(startTime)) || inDoubtSlots.Acquire(stop, 1) != nil || c.prepareSlots.Acquire(stop, 1) != nil {
+		if task.Sleep(stop, time.Until(startTime)) != nil || inDoubtSlots.Acquire(stop, 1) != nil || c.prepareSlots.Acquire(stop, 1) != nil {
 			return
 		}
 		if earliest := time.Now().Add(-maxBurst); startTime.Before(earliest) {
@@ -194,7 +195,7 @@ func (c *coordinator) retryOperation(ctx context.Context, operation func() error
 			return err
 		}
 		c.logFailure(err)
-		if !sleepFor(ctx, interval) {
+		if task.Sleep(ctx, interval) != nil {
 			return err
 		}
 	}
@@ -205,15 +206,4 @@ func (c *coordinator) logFailure(err error) {
 	if second := time.Now().Unix(); c.lastWarningSecond.Swap(second) != second {
 		c.logger.Warn("request failed", "error", err)
 	}
-}
-
-// sleepFor waits for duration or the end of ctx, and reports whether ctx has not ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
 }

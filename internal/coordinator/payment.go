@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"pgfanout/internal/task"
 )
 
 const publisherSetup = `SELECT FROM orders, payments, order_id_seq, payment_id_seq LIMIT 0`
@@ -67,11 +69,11 @@ func (c *coordinator) preparePayment(ctx context.Context, p payment) (participan
 func (c *coordinator) runPayment(ctx, stop context.Context, p payment) {
 	participants, isPrepared := c.preparePayment(ctx, p)
 	if !isPrepared {
-		sleepFor(stop, retryInterval) // limits the rate of attempts while a participant is down
+		_ = task.Sleep(stop, retryInterval) // limits the rate of attempts while a participant is down
 	}
 	c.prepareSlots.Release(1)
 	if isPrepared {
-		sleepFor(stop, p.verdictDelay)
+		_ = task.Sleep(stop, p.verdictDelay)
 	}
 	if !isPrepared || !p.shouldCommit {
 		c.deliverVerdict(ctx, p.key, OperationRollback, participants)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"pgfanout/internal/task"
 )
 
 // orphanInterval is the time between searches for orphans.
@@ -79,7 +81,7 @@ func (c *coordinator) rollBackOrphans(ctx context.Context, p *participant) error
 
 // watchOrphans rolls back the orphans of p at intervals, until ctx ends.
 func (c *coordinator) watchOrphans(ctx context.Context, p *participant) {
-	for sleepFor(ctx, orphanInterval) {
+	for task.Sleep(ctx, orphanInterval) == nil {
 		if err := c.rollBackOrphans(ctx, p); err != nil && ctx.Err() == nil {
 			c.logFailure(err)
 		}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"pgfanout/internal/task"
 )
 
 const (
@@ -97,10 +99,8 @@ func (s *Supervisor) superviseProcess(ctx context.Context, process Process) {
 			backoff = minimumBackoff
 		}
 		logger.Warn("process exited", "exit_code", exitCode, "error", err, "restart_delay", backoff)
-		select {
-		case <-ctx.Done():
+		if task.Sleep(ctx, backoff) != nil {
 			return
-		case <-time.After(backoff):
 		}
 	}
 }

@@ -10,16 +10,15 @@ import (
 // minLogInterval is the time for which an error is not logged again.
 const minLogInterval = 30 * time.Second
 
-// Sleep waits for duration, and returns the error of ctx if that is done first.
+// Sleep waits until duration has passed or ctx is done, and returns the error of ctx.
 func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
 	}
+	return ctx.Err()
 }
 
 // Repeat calls operation until ctx is done, and waits for interval after each call.

@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/credential"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/load"
 	"pgfanout/internal/testbed/probe"
 	"pgfanout/internal/testbed/proxy"
@@ -110,7 +111,7 @@ func (d *deployment) startRelay(ctx context.Context, lsn pg.LSN) (protocol.Relay
 		if status, err := client.GetStatus(ctx); err == nil && status.Relay.State == protocol.RelayStreaming && status.Relay.EndLSN >= lsn {
 			return status.Relay, nil
 		}
-		if err := topology.Sleep(ctx, 2*time.Millisecond); err != nil {
+		if err := task.Sleep(ctx, 2*time.Millisecond); err != nil {
 			return protocol.RelayStatus{}, fmt.Errorf("wait until the relay has reached %s: %w", lsn, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/load"
 	"pgfanout/internal/testbed/probe"
 	"pgfanout/internal/testbed/topology"
@@ -215,7 +216,7 @@ func runRestart(ctx context.Context, r *runner) error {
 		result, err := set.measureLag(ctx, options, func(ctx context.Context) error {
 			startTime := time.Now()
 			for index, restart := range []func(context.Context) error{set.restartSource, set.restartAppliers} {
-				if err := topology.Sleep(ctx, time.Until(startTime.Add(options.Duration*time.Duration(1+2*index)/5))); err != nil {
+				if err := task.Sleep(ctx, time.Until(startTime.Add(options.Duration*time.Duration(1+2*index)/5))); err != nil {
 					return err
 				}
 				killTimes = append(killTimes, time.Now())

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/probe"
 	"pgfanout/internal/testbed/process"
@@ -211,7 +212,7 @@ func (s *replicaSet) supervise(ctx context.Context, action func(context.Context)
 	go func() {
 		// A scenario may kill and restart a process, so one failed check is not conclusive.
 		var previousErr error
-		for topology.Sleep(ctx, 3*time.Second) == nil {
+		for task.Sleep(ctx, 3*time.Second) == nil {
 			err := s.checkHealth(ctx)
 			if err != nil && previousErr != nil {
 				cancel(err)

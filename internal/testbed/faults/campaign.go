@@ -26,8 +26,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/history"
-	"pgfanout/internal/testbed/topology"
 )
 
 const (
@@ -262,7 +262,7 @@ func (a *actor) lockTarget(name string) (unlock func()) {
 // sleepUpTo prefers short durations. If ctx ends, the next wait for a condition reports that.
 func (a *actor) sleepUpTo(limit time.Duration) {
 	share := a.random.Float64()
-	_ = topology.Sleep(a.ctx, time.Duration(share*share*float64(limit)))
+	_ = task.Sleep(a.ctx, time.Duration(share*share*float64(limit)))
 }
 
 func choose[T any](a *actor, choices []T) T { return choices[a.random.IntN(len(choices))] }

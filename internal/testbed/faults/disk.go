@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pgfanout/internal/codec"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/topology"
 )
 
@@ -62,7 +63,7 @@ func (a *actor) fillRelayDisk() error {
 	zeros := make([]byte, 1<<20)
 	for deadline := time.Now().Add(time.Duration(500+a.random.IntN(4000)) * time.Millisecond); err == nil && time.Now().Before(deadline); {
 		if _, err = filler.Write(zeros); errors.Is(err, unix.ENOSPC) {
-			err = topology.Sleep(a.ctx, 10*time.Millisecond)
+			err = task.Sleep(a.ctx, 10*time.Millisecond)
 		}
 	}
 	if err == nil && a.random.IntN(3) == 0 {
@@ -173,7 +174,7 @@ func (a *actor) corruptRelayFiles() error {
 	a.permitLossOfRelayData()
 	relay := choose(a, a.Relays)
 	return a.restartDaemon(choose(a, a.Subscribers).Applier, func() error {
-		_ = topology.Sleep(a.ctx, 2*time.Second) // the next wait reports the end of ctx
+		_ = task.Sleep(a.ctx, 2*time.Second) // the next wait reports the end of ctx
 		return a.restartDaemon(relay.Daemon, func() (err error) {
 			paths := listSegments(relay)
 			if a.random.IntN(4) == 0 {

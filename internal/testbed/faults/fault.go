@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/proxy"
 	"pgfanout/internal/testbed/topology"
@@ -92,7 +93,7 @@ func (a *actor) restartDaemon(daemon *topology.Daemon, whileDown func() error) e
 
 func (a *actor) stopDaemon(daemon *topology.Daemon) error {
 	defer a.lockTarget(daemon.Name)()
-	_ = topology.Sleep(a.ctx, maxDowntime/3) // a process that has just started does not handle SIGTERM yet
+	_ = task.Sleep(a.ctx, maxDowntime/3) // a process that has just started does not handle SIGTERM yet
 	return errors.Join(requireNoCrash(a.ctx, daemon), daemon.Stop(a.ctx), daemon.Start())
 }
 

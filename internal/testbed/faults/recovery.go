@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/topology"
 )
 
@@ -64,7 +65,7 @@ func (c *campaign) runCommand(ctx context.Context, arguments ...string) error {
 }
 
 func (c *campaign) readStatus(ctx context.Context) (current status, err error) {
-	if err := topology.Sleep(ctx, statusPollInterval); err != nil {
+	if err := task.Sleep(ctx, statusPollInterval); err != nil {
 		return current, err
 	}
 	result, err := c.RunCommand(ctx, "status", "--json")

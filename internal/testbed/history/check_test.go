@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
 )
@@ -28,7 +29,7 @@ func startRecorder(t *testing.T) (*topology.Topology, *Recorder) {
 
 func finishAfter(t *testing.T, recorder *Recorder, transactionCount int) *Record {
 	for !recorder.HasReached(0, transactionCount) {
-		topology.RequireNoError(t, topology.Sleep(t.Context(), retryInterval))
+		topology.RequireNoError(t, task.Sleep(t.Context(), retryInterval))
 	}
 	record, err := recorder.Finish(t.Context(), topology.DefaultTimeout)
 	topology.RequireNoError(t, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/topology"
 )
 
@@ -81,7 +82,7 @@ func (r *reader) runSampling(ctx context.Context, subscriber *subscriberRecorder
 		needsChecksums := start.After(nextChecksumTime)
 		sample, err := r.takeSample(ctx, needsChecksums)
 		if err != nil {
-			_ = topology.Sleep(ctx, retryInterval) // the loop checks ctx
+			_ = task.Sleep(ctx, retryInterval) // the loop checks ctx
 			continue
 		}
 		if needsChecksums {

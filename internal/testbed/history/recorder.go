@@ -16,6 +16,7 @@ import (
 
 	"pgfanout/internal/coordinator"
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/topology"
 )
 
@@ -297,7 +298,7 @@ func (r *Recorder) Finish(ctx context.Context, catchUpTimeout time.Duration) (*R
 	deadline := time.Now().Add(catchUpTimeout)
 	for index := range r.subscribers {
 		for !r.HasReached(index, id) && time.Now().Before(deadline) {
-			if err := topology.Sleep(ctx, retryInterval); err != nil {
+			if err := task.Sleep(ctx, retryInterval); err != nil {
 				return nil, err
 			}
 		}

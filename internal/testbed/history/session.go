@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/coordinator"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/task"
 )
 
 const (
@@ -30,7 +30,7 @@ func (s *session) run(ctx context.Context, timeout time.Duration, request func(c
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := s.connect(ctx); err != nil {
-		return errors.Join(err, topology.Sleep(ctx, retryInterval))
+		return errors.Join(err, task.Sleep(ctx, retryInterval))
 	}
 	err := request(ctx, s.conn)
 	if classifyOutcome(err) == coordinator.OutcomeUnknown {

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/topology"
 )
 
@@ -72,7 +73,7 @@ func readFlushLSN(ctx context.Context, conn *pgx.Conn) (lsn pg.LSN, err error) {
 
 // follow polls until ctx ends. A persistent error is reported by readToEnd.
 func (f *walFollower) follow(ctx context.Context) {
-	for topology.Sleep(ctx, walPollInterval) == nil {
+	for task.Sleep(ctx, walPollInterval) == nil {
 		f.mutex.Lock()
 		_ = f.run(ctx, walTimeout, f.poll)
 		f.mutex.Unlock()

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/workload"
 )
 
@@ -174,7 +174,7 @@ func (s *session) queueVerdict(v verdict) {
 // deliverVerdicts sends each delayed verdict when it is due, or at once after ctx has ended.
 func (s *session) deliverVerdicts(ctx context.Context) error {
 	for v := range s.generator.delayedVerdicts {
-		_ = topology.Sleep(ctx, time.Until(v.dueTime))
+		_ = task.Sleep(ctx, time.Until(v.dueTime))
 		s.queueVerdict(v)
 		if err := s.execute(); err != nil {
 			return err
@@ -194,7 +194,7 @@ func (s *session) openTransaction() error {
 // holdTransactions commits the open transaction after a random time and opens the next.
 func (s *session) holdTransactions(ctx context.Context) error {
 	for {
-		isStopped := topology.Sleep(ctx, time.Duration(s.random.Int64N(2*int64(s.generator.options.OpenDuration)))) != nil
+		isStopped := task.Sleep(ctx, time.Duration(s.random.Int64N(2*int64(s.generator.options.OpenDuration)))) != nil
 		s.queueQuery("COMMIT", s.countCommit)
 		if isStopped {
 			return s.execute()

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/task"
 )
 
 // commitInterval is the time between probe rows.
@@ -87,7 +87,7 @@ func (m *Meter) commitRows(ctx, writerCtx context.Context, conn *pgx.Conn) (err 
 		m.isWriterStopped = isStopped
 		m.changed.Broadcast()
 		m.mutex.Unlock()
-		_ = topology.Sleep(writerCtx, commitInterval)
+		_ = task.Sleep(writerCtx, commitInterval)
 	}
 	return err
 }

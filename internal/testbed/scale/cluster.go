@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/probe"
 	"pgfanout/internal/testbed/topology"
@@ -163,7 +164,7 @@ func (c *cluster) recordLag(ctx context.Context, name string, action func(contex
 }
 
 func (c *cluster) sleepForLagDuration(ctx context.Context) error {
-	return topology.Sleep(ctx, c.LagDuration)
+	return task.Sleep(ctx, c.LagDuration)
 }
 
 // recordPeakMemory records the peak RSS of the relay and of any applier since the cluster started.

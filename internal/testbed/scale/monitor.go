@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/task"
 	"pgfanout/internal/testbed/process"
 	"pgfanout/internal/testbed/topology"
 )
@@ -45,7 +46,7 @@ func startMonitor(ctx context.Context, top *topology.Topology) *monitor {
 		for ctx.Err() == nil {
 			m.sampleProcesses()
 			m.samplePinnedWAL(ctx)
-			_ = topology.Sleep(ctx, sampleInterval)
+			_ = task.Sleep(ctx, sampleInterval)
 		}
 	})
 	return m
