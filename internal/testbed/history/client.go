@@ -18,7 +18,9 @@ const (
 	insertReceiptSQL = "INSERT INTO history.receipt VALUES ($1, $2, $3)"
 	// maxDelayedCount bounds the transactions of one client that await a delayed verdict.
 	maxDelayedCount = 4
-	undefinedObject = "42704"
+	// gidReuseDistance is the number of a client's verdicts after which it normally reuses a GID.
+	gidReuseDistance = 20
+	undefinedObject  = "42704"
 )
 
 var selectDeltasSQL = "SELECT pg_current_xact_id()::xid, " + buildDeltaSQL()
@@ -114,9 +116,12 @@ func (c *client) runStatements(ctx context.Context, id int, p plan, transaction 
 }
 
 func (c *client) prepare(ctx context.Context, id int, p plan, transaction Transaction) error {
-	if count := len(c.freeGIDs); count > 0 {
+	switch count := len(c.freeGIDs); {
+	case count > 0 && p.reusesLastGID:
 		transaction.GID, c.freeGIDs = c.freeGIDs[count-1], c.freeGIDs[:count-1]
-	} else {
+	case count >= gidReuseDistance:
+		transaction.GID, c.freeGIDs = c.freeGIDs[0], c.freeGIDs[1:]
+	default:
 		transaction.GID = fmt.Sprintf("%s%d", gidPrefix, id)
 	}
 	transaction.PrepareOutcome = classifyOutcome(c.exec(ctx, "PREPARE TRANSACTION '"+transaction.GID+"'"))

@@ -13,6 +13,8 @@ const (
 	// The shares of operations and of prepared transactions.
 	savepointShare      = 0.15
 	delayedVerdictShare = 0.02
+	// A PREPARE that reuses the last GID cannot run ahead of that GID's verdict, so most must not.
+	lastGIDShare = 0.1
 
 	largeTransactionInterval = 4 * time.Second
 )
@@ -37,11 +39,12 @@ type statement struct {
 
 // plan is a transaction that a client has yet to run.
 type plan struct {
-	region       Region
-	statements   []statement // between the two receipts
-	isTwoPhase   bool
-	shouldCommit bool
-	verdictDelay time.Duration
+	region        Region
+	statements    []statement // between the two receipts
+	isTwoPhase    bool
+	shouldCommit  bool
+	verdictDelay  time.Duration
+	reusesLastGID bool
 }
 
 func (p *plan) add(sql string, arguments ...any) {
@@ -62,9 +65,10 @@ func (p *plan) addOperation(random *rand.Rand, name string) {
 // drawPlan returns a random transaction.
 func (r *Recorder) drawPlan(random *rand.Rand, isLarge bool) plan {
 	p := plan{
-		region:       Region1 << random.IntN(2),
-		isTwoPhase:   random.Float64() < r.options.TwoPhaseShare,
-		shouldCommit: random.Float64() >= rollbackShare,
+		region:        Region1 << random.IntN(2),
+		isTwoPhase:    random.Float64() < r.options.TwoPhaseShare,
+		shouldCommit:  random.Float64() >= rollbackShare,
+		reusesLastGID: random.Float64() < lastGIDShare,
 	}
 	if random.Float64() < bothRegionsShare {
 		p.region = BothRegions
