@@ -39,7 +39,8 @@ image has no tuple data at all.
   LSN. But a promoted standby decides on page images by its last restartpoint, which can be older than
   the last checkpoint record (read in `xlog.c`, not reproduced). A dropped page would then stop the
   relay just after a failover. The risk remains for a page beyond the 2,048 newest, or one last changed
-  before the bootstrap; the result is `ErrMissingTuple`, never a wrong descriptor.
+  before the bootstrap; the result is `ErrMissingTuple`, never a wrong descriptor. Both cases were later
+  reproduced and fixed: see [silent-differences.md](silent-differences.md).
 
 ## Measurements
 

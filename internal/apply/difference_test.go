@@ -102,6 +102,15 @@ func TestPreparedRenameCopiesTable(t *testing.T) {
 	requireEqualRows(t, top)
 }
 
+func TestPreparedTransactionRenamesItsNewColumn(t *testing.T) {
+	top, _ := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "CREATE TABLE item (id int PRIMARY KEY, draft int, price int)")
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+	top.Publisher.MustExec(t, `BEGIN; ALTER TABLE item ADD draft int; UPDATE item SET draft = 5; ALTER TABLE item RENAME draft TO price;
+		PREPARE TRANSACTION 'rename'`)
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'rename'")
+	requireEqualRows(t, top)
+}
+
 func TestAlteredTypeOutdatesValues(t *testing.T) {
 	top, subscriber := start(t, `CREATE TYPE mood AS ENUM ('old'); CREATE TYPE pair AS (a int, b int);
 		CREATE TABLE item (moods mood[]); CREATE TABLE point (position pair)`,
@@ -120,6 +129,12 @@ func TestAlteredTypeOutdatesValues(t *testing.T) {
 	top.Publisher.MustExec(t, "ALTER TYPE pair ADD ATTRIBUTE b int")
 	requireEqualRows(t, top)
 	requireText(t, subscriber.Database, "SELECT position FROM point", "(1,)")
+
+	top.Publisher.MustExec(t, "TRUNCATE point; INSERT INTO point VALUES ((1, 3))")
+	top.RequireConverged(t)
+	subscriber.MustExec(t, "ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE c int")
+	top.Publisher.MustExec(t, "ALTER TYPE pair RENAME ATTRIBUTE b TO c")
+	requireEqualRows(t, top)
 }
 
 func TestTrailingSpacesAreNotRemoved(t *testing.T) {

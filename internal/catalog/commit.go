@@ -46,6 +46,27 @@ func (m *Mirror) CommitPrepared(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 	return change
 }
 
+// Prepare must be called at a PREPARE record, after TakeAddedColumns. It marks a table as rewritten if
+// the transaction renamed a column that it had added: its changes keep the name that the column had
+// at each record, because no schema.State precedes them that would give the final one.
+func (m *Mirror) Prepare(xid pg.XID) {
+	if len(m.transactions) == 0 || m.transactions[xid] == nil {
+		return
+	}
+	open, names := m.transactions[xid], map[rowKey]string{}
+	for _, logged := range open.operations {
+		if logged.key.group.catalog != pgAttribute || logged.row == nil || m.committed.getRow(logged.key) != nil {
+			continue
+		}
+		attribute := logged.row.split()
+		name := attribute.getString(attributeName)
+		if previous, exists := names[logged.key]; exists && previous != name && !attribute.getBool(attributeIsDropped) {
+			open.setMarker(xid, rewrittenClasses, logged.key.group.oid)
+		}
+		names[logged.key] = name
+	}
+}
+
 // ListRewrittenNames returns the committed names of the tables that an open transaction has rewritten.
 func (m *Mirror) ListRewrittenNames(xid pg.XID) (names []schema.TableName) {
 	if len(m.transactions) == 0 || m.transactions[xid] == nil {

@@ -63,7 +63,8 @@ func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err e
 
 func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err error) {
 	t.prepareLSN, t.gid, t.isIncomplete = header.LSN, append(t.gid[:0], d.transactionEnd.GID...), d.gap != noGap
-	if err = d.bufferAddedColumns(t, t.xid); err == nil && !t.isIncomplete {
+	err = d.bufferAddedColumns(t, t.xid)
+	if d.mirror.Prepare(t.xid); err == nil && !t.isIncomplete {
 		err = d.releaseTransaction(t, header, nil)
 	}
 	d.resetBuffers(t)

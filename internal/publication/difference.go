@@ -31,7 +31,7 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 	case haveColumnsChanged(previous, target):
 		return "its published columns changed"
 	case hasOutdatedValues(previous.Table, target.Table):
-		return "a field of a composite type was replaced"
+		return "a field of a composite type was renamed or replaced"
 	case target.IsExact && !previous.IsExact:
 		return "changes that were not published before are now"
 	}
@@ -70,8 +70,8 @@ func hasOutdatedValues(earlier, later *schema.Table) bool {
 }
 
 // isTypeOutdated reports whether a value of the earlier version of a type can differ from the same
-// stored value under the later version, in a way that the subscriber would accept: an enum label was
-// renamed, or a field was added that may take the position and the name of a dropped one.
+// stored value under the later version, in a way that the subscriber would accept: a label or a field
+// was renamed, or a field was added that may take the position and the name of a dropped one.
 func isTypeOutdated(earlier, later *schema.Type) bool {
 	if earlier == nil || later == nil || earlier.OID != later.OID {
 		return false
@@ -84,7 +84,10 @@ func isTypeOutdated(earlier, later *schema.Type) bool {
 		}
 	}
 	for index, field := range later.Fields[:min(len(earlier.Fields), len(later.Fields))] {
-		if field.Type == nil && len(later.Fields) > len(earlier.Fields) || isTypeOutdated(earlier.Fields[index].Type, field.Type) {
+		before := earlier.Fields[index]
+		isRenamed := field.Type != nil && before.Type != nil && field.Name != before.Name
+		mayBeReplaced := field.Type == nil && len(later.Fields) > len(earlier.Fields)
+		if isRenamed || mayBeReplaced || isTypeOutdated(before.Type, field.Type) {
 			return true
 		}
 	}

@@ -1,0 +1,104 @@
+# Silent differences
+
+## Problem
+
+A subscriber that differs while it reports `streaming` is the worst failure. Row changes were already
+compared with `pgoutput`; the remaining cases all involve values that change, or fail to arrive, without
+a row change. They came from a review of `decode`, `catalog` and `publication`, and from the scenarios of
+`testbed compat`. The tests are `internal/apply/difference_test.go` and
+`internal/relay/restartpoint_test.go`. Each was also run without its fix and failed, although those of
+RENAME COLUMN failed already at the text of the stop.
+
+## A new table over existing rows
+
+After DROP TABLE and a later CREATE TABLE, the stream assumed an empty subscriber table.
+
+| Option | Result |
+|---|---|
+| Copy every new table | Not built. Each new partition would cost a snapshot, and would stop a subscriber that does not have the table yet. |
+| A `Created` message; the applier deletes the old rows in the same transaction | Chosen. An empty or absent table costs two queries at most. |
+
+The first version missed three cases: a subscription that does not receive every action (it now stops,
+since the rows may be an archive), a table that the role cannot write (it was treated as absent), and a
+table that appears on the subscriber later, with rows. The first write to a table now requires it to be
+empty or already replicated. The cost is that a table which an operator rebuilds under a new OID needs
+`resync --table`.
+
+## RENAME COLUMN
+
+The applier reported a missing column, and ADD COLUMN satisfied it.
+
+| Option | Result |
+|---|---|
+| Always copy | Not built. An ordinary rename of a large table would cost a copy. |
+| Copy if the old name still exists | Misses DROP COLUMN followed by ADD COLUMN. |
+| Store the subscriber's `attnum` of each published column | Not built. It is exact, but needs more durable state, which a dump and restore invalidates. |
+| A `Renamed` message, and evidence from the subscriber's catalog and rows | Chosen. |
+
+The column that holds the values is either the renamed one, or is now dropped or unpublished. If the table
+has no such column, the rename is proven. Otherwise the applier looks for two different values in the first
+million rows, which a column that was just added cannot have unless its default is volatile. In doubt it
+copies, or stops if the subscription does not receive every action. One operator error passes this test:
+dropping the column with the values while a stale, populated column already has the new name.
+
+A rename in a prepared transaction is always a copy. The applier cannot wait for the operator before the
+verdict, because the prepared transaction's locks block the operator's ALTER TABLE. If a prepared
+transaction adds a column and then renames it, no committed state ever has the first name; the mirror
+marks the table as rewritten at the PREPARE record.
+
+## ALTER TYPE
+
+ALTER TYPE does not lock the tables that use the type. A row that was decoded before a label was renamed
+can commit after the copy that the rename caused, and a subscriber with both labels or a `text` column
+accepts it. The filter now compares a row's descriptor with the state. A Commit entry requires another
+copy. A Prepare entry stops instead, because each copy would resend it and require the next.
+
+Composite values travel as text, by position. A field that is renamed, or added after one was dropped,
+now requires a copy, and the subscriber's fields must have the same names in the same order.
+
+## Lossy column types
+
+A list of lossy pairs had 9 source types. Of 20 lossy pairs that the review collected, it refused 3. It was
+replaced by a list of lossless pairs, applied recursively through domains, arrays, ranges and composites on
+both sides; descriptors gained the type modifiers of domains and fields.
+
+| Publisher, subscriber | Decision |
+|---|---|
+| `timestamptz`, `timestamp`, in either direction | Refused: a time zone is dropped or invented. |
+| `json`, `jsonb` | Refused: duplicate keys, key order and spacing are lost. The reverse is accepted. |
+| Any string, `character(n)` of another length | Refused: padding changes. |
+| `text`, `integer` or another parsed type | Refused: `007` becomes `7`. |
+| Any type, a narrower `varchar(n)` | Accepted, since PostgreSQL rejects a longer value. The exception is an excess of spaces, which the applier detects for each value. Inside an array or a composite it is refused. |
+
+## Page images after a promotion
+
+This one was explicit, but lost every slot. A promoted standby omits the image of a page that changed
+after the redo LSN of its last restartpoint, until its first checkpoint starts. That can take minutes if a
+spread restartpoint is in progress; the tests stop the checkpointer instead. Both suspected cases
+reproduced as `ErrMissingTuple`:
+
+- **An evicted page.** The relay now polls each standby's redo LSN and evicts only below the lowest. An
+  unreachable standby retains at most 16,384 pages. Never evicting was rejected because every decoder
+  checkpoint writes the whole cache, and a fixed delay because `checkpoint_timeout` can be a day.
+- **A page that changed before the relay's first start.** The relay runs CHECKPOINT on each standby that is
+  behind its start LSN. Without `pg_checkpoint` it logs a warning, and the risk lasts until the standby's
+  next restartpoint. Reading the missing WAL from the standby would need no privilege; it was not built.
+
+The first test of the second case passed without the fix: the relay's own CREATE TABLE had logged the image
+of the same catalog page. It now uses a type whose attributes fill pages of their own.
+
+## The cost of a schema change
+
+The suspect was `State.Apply`, which copies the relation map once for each slot. The larger cost was that
+each filter then resolved its whole slice again. It now resolves only the partition trees of the changed
+relations, unless one of its own publications changed. `BenchmarkSchemaChange` alters one of 10,000
+tables; three alternating runs, on 32 cores with a load average above 200:
+
+| For each slot | Before | After |
+|---|---|---|
+| Ordinary tables | 113, 183, 172 ms; 16 MB | 1.7, 1.3, 1.5 ms; 0.7 MB |
+| 100 trees of 99 partitions | 23, 19, 20 ms; 3.8 MB | 2.9, 3.3, 2.5 ms; 0.7 MB |
+
+An earlier single run on a less loaded machine gave 85 ms before and 0.64 ms after. Nearly all remaining
+allocation is the map copy, so a persistent map was not worth its code. A change to a subscribed
+publication still resolves the whole slice.
