@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/coordinator"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/task"
 )
 
 const (
@@ -53,7 +53,7 @@ func (c *client) runLoad(ctx, stop context.Context, index int) error {
 	options := c.recorder.options
 	random := rand.New(rand.NewPCG(options.Seed, uint64(index)))
 	nextTime, nextLargeTime := time.Now(), time.Now()
-	for topology.Sleep(stop, time.Until(nextTime)) == nil {
+	for task.Sleep(stop, time.Until(nextTime)) == nil {
 		if earliest := time.Now().Add(-time.Second); nextTime.Before(earliest) {
 			nextTime = earliest
 		}
@@ -165,7 +165,7 @@ func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) err
 			transaction.Outcome = coordinator.OutcomeUnknown
 			break
 		}
-		if topology.Sleep(ctx, retryInterval) != nil {
+		if task.Sleep(ctx, retryInterval) != nil {
 			return fmt.Errorf("end the prepared transaction %s: %w", transaction.GID, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/task"
 )
 
 const (
@@ -74,19 +75,9 @@ func WaitUntil(ctx context.Context, check func(context.Context) error) error {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if err := Sleep(ctx, pollInterval); err != nil {
+		if err := task.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%w: %w", err, lastErr)
 		}
-	}
-}
-
-// Sleep waits for the duration, and returns early with an error if ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
 	}
 }
 
