@@ -175,13 +175,23 @@ func (a *actor) restartServer(server *pgserver.Server) error {
 	return server.Restart(ctx)
 }
 
-// terminateBackend repeatedly ends one of the applier's connections, preferably in a transaction,
-// while the others continue.
+// terminateSQL ends the first of the applier's backends that is seen in a matching statement.
+const terminateSQL = `DO $$ BEGIN
+	WHILE clock_timestamp() < now() + '300 ms' LOOP
+		PERFORM pg_terminate_backend(pid) FROM (SELECT pid FROM pg_stat_get_activity(NULL)
+			WHERE starts_with(application_name, 'pgfanout') AND state = 'active' AND query LIKE '%s' LIMIT 1) matching;
+		EXIT WHEN FOUND;
+		PERFORM pg_stat_clear_snapshot();
+	END LOOP;
+END $$`
+
+// terminateBackend repeatedly ends one of the applier's connections while the others continue. It
+// selects statements that a random time would rarely hit, such as the COMMIT just before a verdict.
 func (a *actor) terminateBackend(server *pgserver.Server) (err error) {
 	for range 1 + a.random.IntN(4) {
-		err = errors.Join(err, server.Exec(a.ctx, "postgres", `SELECT pg_terminate_backend((SELECT pid FROM pg_stat_activity
-			WHERE starts_with(application_name, 'pgfanout') ORDER BY state = 'idle', random() LIMIT 1))`))
-		a.sleepUpTo(maxDowntime / 2)
+		pattern := choose(a, []string{"COMMIT", "COMMIT", "%PREPARED%", "PREPARE%", "%await%", "%"})
+		err = errors.Join(err, server.Exec(a.ctx, "postgres", fmt.Sprintf(terminateSQL, pattern)))
+		a.sleepUpTo(maxDowntime)
 	}
 	return err
 }
