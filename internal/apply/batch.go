@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"context"
 	"time"
 
 	"pgfanout/internal/apply/plan"
@@ -227,7 +228,10 @@ func (s *session) getPassed() plan.Point { return plan.Point(s.passed.Load()) }
 
 // drain returns when all entries before the current one are applied.
 func (s *session) drain() error {
-	if s.isBatchOpen && s.ctx.Err() == nil {
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
+	if s.isBatchOpen {
 		if err := s.submit(nil); err != nil {
 			return err
 		}

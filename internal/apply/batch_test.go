@@ -1,0 +1,18 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"testing"
+)
+
+// A directly applied entry commits the position of all entries before it, so drain must not
+// succeed while the open batch is unwritten.
+func TestDrainFailsAfterCancellation(t *testing.T) {
+	s := &session{batcher: batcher{isBatchOpen: true}}
+	s.ctx, s.cancel = context.WithCancelCause(t.Context())
+	s.cancel(errRestart)
+	if err := s.drain(); !errors.Is(err, errRestart) {
+		t.Fatalf("drain: expected %v, actual %v", errRestart, err)
+	}
+}
