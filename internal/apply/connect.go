@@ -70,7 +70,7 @@ func (s *session) join(settings string) (*pgx.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, connectTimeout)
 	defer cancel()
-	if err = store.Join(ctx, conn, s.store.ID, s.epoch); err == nil {
+	if err = s.store.Join(ctx, conn, s.epoch); err == nil {
 		err = store.SetEncoding(ctx, conn, s.info.Encoding)
 	}
 	if err == nil && settings != "" {

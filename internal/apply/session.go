@@ -100,7 +100,7 @@ func (s *session) recoverState(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err = store.Join(ctx, s.store.Conn, s.store.ID, s.epoch); err != nil {
+	if err = s.store.StartSession(ctx, s.epoch); err != nil {
 		return err
 	}
 	if err = s.store.Fence(ctx, s.epoch); err != nil {
@@ -141,12 +141,12 @@ func (s *session) applyStream() error {
 	for _, name := range s.state.CopyTables {
 		request.CopyTables = append(request.CopyTables, protocol.TableName{Namespace: []byte(name.Namespace), Name: []byte(name.Name)})
 	}
+	// The stream closes with s.ctx. Closing it earlier would count as a failure of the relay.
 	stream, err := s.progress.getClient().OpenStream(s.ctx, request)
 	if err != nil {
 		s.relayFailed.Store(true)
 		return err
 	}
-	defer stream.Close()
 	s.info = stream.Info
 	if err := s.withTimeout(func(ctx context.Context) error { return store.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
 		return err
@@ -200,9 +200,6 @@ func (s *session) stop(ctx context.Context, cause error) error {
 			return err
 		}
 		return errRestart
-	}
-	if err := store.SetEncoding(ctx, s.store.Conn, "UTF8"); err != nil {
-		return err
 	}
 	if err := s.store.SetStop(ctx, stop.lsn, toUTF8(s.info.Encoding, stop.text)); err != nil {
 		return err

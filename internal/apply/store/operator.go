@@ -4,16 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
 
 // SetStop records the transaction at which the subscription is stopped, which Skip then accepts.
-// The cause must be ASCII or in the connection's encoding.
+// The cause is stored quoted and in ASCII, because the subscriber's encoding may lack its characters.
 func (s *Store) SetStop(ctx context.Context, lsn pg.LSN, cause string) error {
 	_, err := s.Conn.Exec(ctx, `UPDATE pgfanout.subscriptions SET stop_lsn = $2::text::pg_lsn, stop_error = $3
-		WHERE id = $1 AND (stop_lsn, stop_error) IS DISTINCT FROM ($2::text::pg_lsn, $3)`, s.ID, lsn.String(), cause)
+		WHERE id = $1 AND (stop_lsn, stop_error) IS DISTINCT FROM ($2::text::pg_lsn, $3)`, s.ID, lsn.String(), strconv.QuoteToASCII(cause))
 	return err
 }
 

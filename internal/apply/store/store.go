@@ -13,8 +13,9 @@
 //
 //	subscription ID (7 bits) | kind (2 bits) | value (54 bits)
 //
-// Every connection of an applier shares the fence lock. A batch holds the lock of its sequence
-// number, and a prepared transaction that of its prepare LSN, which also identifies it in pg_locks.
+// Every connection of an applier shares the fence lock, and the one that read the state also holds a
+// session lock with a random value. A batch holds the lock of its sequence number, and a prepared
+// transaction that of its prepare LSN, which also identifies it in pg_locks.
 package store
 
 import (
@@ -22,6 +23,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -38,6 +40,8 @@ var schemaSQL string
 // ErrSuperseded reports that another applier has started for the subscription.
 var ErrSuperseded = errors.New("another applier has taken over the subscription")
 
+var errSessionEnded = errors.New("the connection that read the subscriber's state has ended")
+
 // ID identifies a subscription within one subscriber database.
 type ID int64
 
@@ -48,6 +52,7 @@ const (
 	lockFence = iota
 	lockSequence
 	lockPrepare
+	lockSession
 	lockValueBits = 54
 	// lsnAlignment is the alignment of WAL records, by which an LSN is divided to fit a lock key.
 	lsnAlignment = 8
@@ -70,6 +75,8 @@ type Store struct {
 	// MayReplaceRows permits the initial copy to delete existing rows.
 	MayReplaceRows bool
 	IsDropped      bool
+
+	sessionLockKey int64 // set by StartSession
 }
 
 // Find returns the subscription's store, or nil if it has none.
@@ -121,17 +128,33 @@ func Open(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	return Find(ctx, conn, name)
 }
 
-// Join takes the fence lock on a connection, then checks that no later applier has started.
-func Join(ctx context.Context, conn *pgx.Conn, id ID, epoch Epoch) error {
-	if _, err := conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_lock_shared($1)", id.getLockKey(lockFence, 0)); err != nil {
+// StartSession joins the store's own connection, and lets others join for as long as that lasts.
+func (s *Store) StartSession(ctx context.Context, epoch Epoch) error {
+	s.sessionLockKey = s.ID.getLockKey(lockSession, rand.Int64N(1<<lockValueBits))
+	if _, err := s.Conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_lock($1)", s.sessionLockKey); err != nil {
+		return err
+	}
+	return s.Join(ctx, s.Conn, epoch)
+}
+
+// Join takes the fence lock on a connection, then checks that no later applier has started and that
+// the store's own connection is still open. If it is not, an operator's command, a crash or a failover
+// may have changed the state that the session has read.
+func (s *Store) Join(ctx context.Context, conn *pgx.Conn, epoch Epoch) error {
+	if _, err := conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_lock_shared($1)", s.ID.getLockKey(lockFence, 0)); err != nil {
 		return err
 	}
 	var current Epoch
-	if err := conn.QueryRow(ctx, "SELECT epoch FROM pgfanout.subscriptions WHERE id = $1", id).Scan(&current); err != nil {
+	var isSessionLockFree bool
+	err := conn.QueryRow(ctx, "SELECT epoch, pg_catalog.pg_try_advisory_xact_lock_shared($2) FROM pgfanout.subscriptions WHERE id = $1",
+		s.ID, s.sessionLockKey).Scan(&current, &isSessionLockFree)
+	switch {
+	case err != nil:
 		return err
-	}
-	if current > epoch {
+	case current > epoch:
 		return ErrSuperseded
+	case isSessionLockFree && conn != s.Conn:
+		return errSessionEnded
 	}
 	return nil
 }
@@ -145,7 +168,7 @@ func (s *Store) ClaimEpoch(ctx context.Context) (epoch Epoch, err error) {
 // Fence terminates all other connections of the subscription's appliers and waits until they have
 // exited, after which the state is stable. It holds the fence lock exclusively until Unfence.
 //
-// An applier passes its epoch, after Join. The epoch is stored again, because a subscriber that was
+// An applier passes its epoch, after StartSession. The epoch is stored again, because a subscriber that was
 // restored from a backup has an older one. An operator's command passes 0.
 func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 	key := s.ID.getLockKey(lockFence, 0)
