@@ -29,6 +29,7 @@ type directWriter struct {
 	writer      *target.Writer // nil if the entry's changes are not to be written
 	isExactMode bool
 	copyStart   *entry.CopyStart
+	truncated   map[schema.TableName]*target.Table // locked by writer until the entry's end
 
 	partPlanner  plan.Planner
 	part         *plan.Batch
@@ -45,7 +46,8 @@ func (s *session) applyDirectly(next entry.Message) error {
 	if err := s.drain(); err != nil {
 		return err
 	}
-	d := &directWriter{session: s, isExactMode: s.isExact(), queued: map[int]plan.Statement{}}
+	s.planner.AddVerdict(nil, s.getPassed())
+	d := &directWriter{session: s, isExactMode: s.isExact(), queued: map[int]plan.Statement{}, truncated: map[schema.TableName]*target.Table{}}
 	err := d.applyEntry(next)
 	if err == nil {
 		return nil
@@ -144,7 +146,7 @@ func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
 	if err := d.sendPart(); err != nil {
 		return nil, err
 	}
-	table, isFirstUse, err := d.activateTable(id)
+	table, isFirstUse, err := d.activateTable(id, d.truncated)
 	// A copy records its tables in its own transaction, once it has seen that it may write them.
 	if isFirstUse && d.header.Kind != entry.Copy {
 		err = d.withTimeout(func(ctx context.Context) error {
@@ -186,7 +188,7 @@ func (d *directWriter) applyTruncate(message entry.Message) error {
 		if err != nil {
 			return err
 		}
-		names = append(names, table.GetSQLName())
+		names, d.truncated[table.Source.Name] = append(names, table.GetSQLName()), table
 	}
 	sql := "TRUNCATE " + strings.Join(slices.Compact(names), ", ")
 	if truncate.RestartIdentity {

@@ -33,15 +33,21 @@ func (t *tables) initializeTables() {
 	t.fingerprints = map[pg.OID]int64{}
 }
 
-// activateTable adds a descriptor to loaded. No planned change may be unsent.
-func (s *session) activateTable(id schema.TableID) (table *target.Table, isFirstUse bool, err error) {
+// activateTable adds a descriptor to loaded. No planned change may be unsent. locked holds the tables
+// that the applier has locked exclusively, so that reading their definitions would deadlock.
+func (s *session) activateTable(id schema.TableID, locked map[schema.TableName]*target.Table) (table *target.Table, isFirstUse bool, err error) {
 	table = s.inactive[id]
 	if table == nil {
 		source := s.sources[id]
 		if source == nil {
 			return nil, false, newSequenceError("a change of table %x without its descriptor", id)
 		}
-		if err = s.withTimeout(func(ctx context.Context) error { table, err = s.loadTable(ctx, source); return err }); err != nil {
+		if lockedTable := locked[source.Name]; lockedTable != nil {
+			table, err = lockedTable.MapDescriptor(source)
+		} else {
+			err = s.withTimeout(func(ctx context.Context) error { table, err = s.loadTable(ctx, source); return err })
+		}
+		if err != nil {
 			return nil, false, err
 		}
 	}

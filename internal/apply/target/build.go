@@ -19,6 +19,11 @@ func newTable(source *schema.Table, relation *relationRow) *Table {
 	return t
 }
 
+// MapDescriptor returns the model for another descriptor of the same table, without a query.
+func (t *Table) MapDescriptor(source *schema.Table) (*Table, error) {
+	return buildTable(source, t.definition)
+}
+
 func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	name := source.Name
 	switch {
@@ -30,6 +35,7 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, newSchemaError("table %s has a REPLICA or ALWAYS rule on the subscriber; disable it or use a trigger", name)
 	}
 	t := newTable(source, &d.relation)
+	t.definition = d
 	if err := t.mapColumns(d.columns); err != nil {
 		return nil, err
 	}

@@ -123,10 +123,12 @@ SELECT pg_catalog.pg_get_expr(conbin, conrelid), ARRAY(SELECT coalesce(attname::
   LEFT JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = k AND attnum > 0)
 FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'c'`
 
-// fingerprintSQL changes when DDL changes what Load would return for one of the tables $1.
+// fingerprintSQL changes when DDL changes what Load would return for one of the tables $1. It avoids
+// pg_partition_tree, which locks the partitions and so would wait for a transaction with TRUNCATE.
 const fingerprintSQL = `
 SELECT table_oid, (SELECT coalesce(sum(pg_catalog.hashtext(version)), 0) FROM
-  (SELECT table_oid UNION SELECT relid::oid FROM pg_catalog.pg_partition_tree(table_oid)) tree(member), LATERAL (
+  (WITH RECURSIVE tree(member) AS (SELECT table_oid UNION SELECT inhrelid FROM tree JOIN pg_catalog.pg_inherits ON inhparent = member)
+    TABLE tree) tree, LATERAL (
     SELECT relnamespace || relname FROM pg_catalog.pg_class WHERE oid = member
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_index WHERE indrelid = member

@@ -42,6 +42,7 @@ type Table struct {
 	// session_replication_role is replica.
 	DeferrableKeys []DeferrableKey
 
+	definition         *definition
 	name               string   // as SQL, with ONLY unless the table is partitioned
 	matchColumns       []int    // identify the row of an UPDATE or DELETE
 	checks             []string // CHECK expressions on published columns only
