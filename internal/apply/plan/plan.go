@@ -88,7 +88,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 		if isTracked && keepsKey && last.point == batch.point && !batch.isSequential && p.merge(batch, &batch.steps[last.index], &next) {
 			return nil
 		}
-		isNeutral = isNeutral || isTracked && keepsKey && last.uniqueHash == uniqueHash && uniqueHash != 0
+		isNeutral = isNeutral || last.point > p.tracker.barrier && keepsKey && last.uniqueHash == uniqueHash && uniqueHash != 0
 		batch.follow(&next, last)
 		if newKey != oldKey {
 			last, _ = p.tracker.get(newKey)
@@ -277,8 +277,8 @@ func (p *Planner) GetDependency(keys []Key) Point {
 	return dependency
 }
 
-// AddVerdict records that the keys of a prepared transaction are released at point. If the keys are
-// unknown, which nil denotes, every later operation depends on point.
+// AddVerdict records that the keys of a transaction that the planner has not seen are released at
+// point. If the keys are unknown, which nil denotes, every later operation depends on point.
 func (p *Planner) AddVerdict(keys []Key, point Point) {
 	if keys == nil {
 		p.tracker.barrier = point

@@ -1,0 +1,271 @@
+package plan
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/datum"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/testbed/pgserver"
+)
+
+// variant is a definition of the model's table.
+type variant struct {
+	name, alterSQL                                   string
+	isFull, isKeyless, hasUniqueCode, hasCheckedBody bool
+
+	table *target.Table
+}
+
+func (v *variant) evaluateChecks(version row) error {
+	if version[quantityColumn] == invalidValue || v.hasCheckedBody && version[bodyColumn] == invalidValue {
+		return errConflict
+	}
+	return nil
+}
+
+// loadVariants takes the tables from a server, so that they describe the constraints as in production.
+func loadVariants(t *testing.T) []*variant {
+	const key = "ADD PRIMARY KEY (id)"
+	variants := []*variant{
+		{name: "key", alterSQL: key},
+		{name: "checked_body", alterSQL: key + ", ADD CHECK (body <> 'invalid')", hasCheckedBody: true},
+		{name: "unique_code", alterSQL: key + ", ADD UNIQUE (code)", hasUniqueCode: true},
+		{name: "full_identity", alterSQL: key + ", ADD UNIQUE (code)", isFull: true, hasUniqueCode: true},
+		{name: "keyless", alterSQL: "ADD UNIQUE (code)", isFull: true, isKeyless: true, hasUniqueCode: true},
+		{name: "sequential", alterSQL: key + "; CREATE RULE unused AS ON INSERT TO sequential DO NOTHING"},
+	}
+	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
+	text := &schema.Type{OID: datum.TextOID, Namespace: "pg_catalog", Name: "text", Kind: schema.KindBase}
+	for _, v := range variants {
+		source := &schema.Table{Name: schema.TableName{Namespace: "public", Name: v.name}, Identity: schema.IdentityKey}
+		if v.isFull {
+			source.Identity = schema.IdentityFull
+		}
+		for index, name := range []string{"id", "code", "quantity", "body"} {
+			source.Columns = append(source.Columns, schema.Column{Name: name, Type: text, TypeModifier: -1, IsKey: v.isFull || index == idColumn})
+		}
+		_, err := conn.Exec(t.Context(), fmt.Sprintf(
+			"CREATE TABLE %s (id text, code text, quantity text NOT NULL CHECK (quantity <> 'invalid'), body text); ALTER TABLE %[1]s %s", v.name, v.alterSQL))
+		if err == nil {
+			v.table, err = target.Load(t.Context(), conn, source)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return variants
+}
+
+// job is a batch and the prepared transaction that commits after it, if any.
+type job struct {
+	batch      *Batch
+	prepared   []target.Operation
+	statements []Statement
+	tx         *transaction // nil until the job starts
+	// expected holds the rows after the batch and after the verdict in a serial execution. An element is
+	// nil if that execution has had a conflict.
+	expected [2]map[string]row
+}
+
+// simulation plans jobs and executes their statements in a random order that the plan permits.
+type simulation struct {
+	*generator
+	t                 *testing.T
+	planner           Planner
+	serial, parallel  *database
+	hasSerialConflict bool
+	hasFailed         bool
+	jobs              []*job // unfinished, in order
+	sequence          int64  // of the last planned job
+	passed            Point
+}
+
+func (s *simulation) executeSerially(operations []target.Operation) map[string]row {
+	tx := s.serial.beginTransaction()
+	for _, operation := range operations {
+		operation.HasUnchanged = true
+		s.hasSerialConflict = s.hasSerialConflict || tx.applyOperation(operation) != nil
+	}
+	if tx.commitRows(); s.hasSerialConflict {
+		return nil
+	}
+	return maps.Clone(s.serial.rows)
+}
+
+func (s *simulation) addOperations(planner *Planner, batch *Batch, operations []target.Operation) {
+	for _, operation := range operations {
+		if err := planner.Add(batch, s.variant.table, operation); err != nil {
+			s.t.Fatal(err)
+		}
+		// The applier forgets while a batch is open, too.
+		if planner == &s.planner {
+			planner.Forget(s.passed)
+		}
+	}
+	planner.FinishTransaction(batch)
+}
+
+func (s *simulation) planJob(maxOperationCount int) {
+	s.sequence++
+	next, operations := &job{batch: NewBatch(s.sequence, false, 0)}, s.generateOperations(maxOperationCount)
+	s.addOperations(&s.planner, next.batch, operations)
+	next.expected[0] = s.executeSerially(operations)
+	if next.expected[1] = next.expected[0]; s.IntN(3) == 0 {
+		var preparePlanner Planner
+		batch, operations := NewBatch(1, false, 0), s.generateOperations(3)
+		s.addOperations(&preparePlanner, batch, operations)
+		for _, statement := range batch.GetStatements(^Point(0)) {
+			next.prepared = append(next.prepared, statement.Operations...)
+		}
+		keys := preparePlanner.TakeKeys([]Key{})
+		if s.IntN(3) == 0 {
+			keys = nil
+		}
+		s.planner.AddVerdict(keys, GetVerdictPoint(s.sequence))
+		next.expected[1] = s.executeSerially(operations)
+	}
+	s.jobs = append(s.jobs, next)
+}
+
+// stepJob performs the next action of a job, unless that must wait.
+func (s *simulation) stepJob(index int) error {
+	j := s.jobs[index]
+	switch {
+	case j.tx == nil:
+		j.tx, j.statements = s.parallel.beginTransaction(), j.batch.GetStatements(s.passed)
+	case len(j.statements) > 0:
+		if statement := j.statements[0]; statement.After <= s.passed {
+			j.statements = j.statements[1:]
+			return j.tx.executeStatement(statement)
+		}
+	case index > 0:
+	case s.passed.IsVerdict():
+		s.commitJob(j)
+	default:
+		j.tx = s.parallel.beginTransaction()
+		if err := j.tx.applyOperations(j.prepared); err != nil {
+			return err
+		}
+		s.commitJob(j)
+		s.jobs = s.jobs[1:]
+	}
+	return nil
+}
+
+func (s *simulation) commitJob(j *job) {
+	j.tx.commitRows()
+	s.passed++
+	if expected := j.expected[s.passed%2]; expected == nil {
+		s.t.Fatalf("point %d has passed despite a conflict in the serial execution", s.passed)
+	} else if !maps.Equal(s.parallel.rows, expected) {
+		s.t.Fatalf("rows at point %d: expected %v, actual %v", s.passed, expected, s.parallel.rows)
+	}
+}
+
+// runJobs continues with the earlier jobs after one has failed, as the server does.
+func (s *simulation) runJobs(jobCount int64, maxOperationCount int) {
+	for !s.hasFailed && s.sequence < jobCount || len(s.jobs) > 0 {
+		if !s.hasFailed && s.sequence < jobCount && len(s.jobs) < 6 && (len(s.jobs) == 0 || s.IntN(2) == 0) {
+			s.planJob(maxOperationCount)
+			continue
+		}
+		index := s.IntN(len(s.jobs))
+		err := s.stepJob(index)
+		if err == nil {
+			continue
+		}
+		if mayInvent := s.variant.hasUniqueCode && !s.planner.IsCautious; !mayInvent && s.jobs[index].expected[1] != nil {
+			s.t.Fatalf("job %d fails without a conflict in the serial execution: %v", s.jobs[index].batch.point.GetSequence(), err)
+		}
+		for _, aborted := range s.jobs[index:] {
+			delete(s.parallel.open, aborted.tx)
+		}
+		s.jobs, s.hasFailed = s.jobs[:index], true
+	}
+}
+
+func newSimulation(t *testing.T, v *variant, seed uint64, idCount int) *simulation {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), variant: v, rows: map[string]row{}, idCount: idCount, releasedIDs: map[string]bool{}}
+	g.generateOperations(20)
+	s := &simulation{generator: g, t: t, passed: GetVerdictPoint(0)}
+	s.serial, s.parallel = newDatabase(t, v, g.rows), newDatabase(t, v, g.rows)
+	return s
+}
+
+// divergeRow removes a row from the subscriber, or adds one that the publisher lacks.
+func (s *simulation) divergeRow() {
+	id := s.chooseID()
+	for _, rows := range []map[string]row{s.serial.rows, s.parallel.rows} {
+		if _, exists := rows[id]; exists || s.variant.isKeyless {
+			delete(rows, id)
+		} else {
+			rows[id] = row{idColumn: id, quantityColumn: "local"}
+		}
+	}
+}
+
+// A transaction with unknown keys can have changed the unique values that the planner last saw.
+func TestBarrierInvalidatesUniqueValues(t *testing.T) {
+	table := loadVariants(t)[2].table
+	update := target.Operation{Kind: target.Update, New: row{"1", "a", "0"}.encode()}
+	var planner Planner
+	addOperation := func(batch *Batch, operation target.Operation) {
+		if err := planner.Add(batch, table, operation); err != nil {
+			t.Fatal(err)
+		}
+	}
+	addOperation(NewBatch(1, false, 0), update)
+	planner.AddVerdict(nil, GetVerdictPoint(1))
+	batch := NewBatch(2, false, 0)
+	addOperation(batch, target.Operation{Kind: target.Insert, New: row{"2", "b", "0"}.encode()})
+	addOperation(batch, target.Operation{Kind: target.Update, New: row{"2", "a", "0"}.encode()})
+	addOperation(batch, update)
+	addOperation(batch, target.Operation{Kind: target.Delete, Old: row{"2"}.encode()})
+	var order string
+	for _, statement := range batch.GetStatements(0) {
+		for _, operation := range statement.Operations {
+			order += decodeRow(t, operation.GetIdentity())[idColumn]
+		}
+	}
+	if order != "2212" {
+		t.Fatalf("order of the affected rows: expected 2212, actual %s", order)
+	}
+}
+
+func TestPlanEqualsSerialExecution(t *testing.T) {
+	const seedCount = 2000
+	variants := loadVariants(t)
+	for _, v := range variants {
+		t.Run(v.name, func(t *testing.T) {
+			var seed uint64
+			defer func() { t.Logf("last seed: %d", seed) }()
+			completedCount, conflictCount := 0, 0
+			for seed = range seedCount {
+				s := newSimulation(t, v, seed, 3+int(seed%10))
+				switch s.planner.IsCautious = s.IntN(2) == 0; s.IntN(4) {
+				case 0:
+					s.divergeRow()
+				case 1, 2:
+					s.violationRate = 0.02
+				}
+				if s.runJobs(10, 1+s.IntN(12)); !s.hasFailed {
+					completedCount++
+				} else if s.hasSerialConflict {
+					conflictCount++
+				}
+			}
+			if min(completedCount, conflictCount) < seedCount/10 {
+				t.Fatalf("expected %d seeds of each outcome, actual %d completed and %d with a conflict", seedCount/10, completedCount, conflictCount)
+			}
+		})
+	}
+	t.Run("tracker generations and waves", func(t *testing.T) {
+		for seed := range uint64(2) {
+			newSimulation(t, variants[0], seed, 2*minGenerationSize).runJobs(40, minGenerationSize)
+		}
+	})
+}
