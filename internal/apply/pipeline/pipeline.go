@@ -64,14 +64,14 @@ func New(ctx context.Context, source *pgconn.PgConn) (*Conn, error) {
 	conn := &Conn{socket: hijacked.Conn, statementNames: map[string]string{}, acknowledgments: make(chan struct{}, 4)}
 	context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
 	go func() {
-		conn.err = conn.receive(pgproto3.NewFrontend(conn.socket, nil))
+		conn.err = conn.receive(ctx, pgproto3.NewFrontend(conn.socket, nil))
 		close(conn.acknowledgments)
 		_ = conn.socket.Close()
 	}()
 	return conn, nil
 }
 
-func (c *Conn) receive(frontend *pgproto3.Frontend) error {
+func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
 	completedCount := 0
 	for {
 		message, err := frontend.Receive()
@@ -81,11 +81,15 @@ func (c *Conn) receive(frontend *pgproto3.Frontend) error {
 		switch message := message.(type) {
 		case *pgproto3.CommandComplete:
 			completedCount++
-		case *pgproto3.CloseComplete:
-			c.acknowledgments <- struct{}{}
-		case *pgproto3.ReadyForQuery:
-			completedCount = 0
-			c.acknowledgments <- struct{}{}
+		case *pgproto3.CloseComplete, *pgproto3.ReadyForQuery:
+			if _, isSync := message.(*pgproto3.ReadyForQuery); isSync {
+				completedCount = 0
+			}
+			select {
+			case c.acknowledgments <- struct{}{}:
+			case <-ctx.Done():
+				return fmt.Errorf("%w: %w", ErrConnection, ctx.Err())
+			}
 		case *pgproto3.ErrorResponse:
 			return &StatementError{PgError: pgconn.ErrorResponseToPgError(message), Index: completedCount}
 		}
