@@ -97,25 +97,16 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, name sc
 type Progress struct {
 	Generation protocol.Generation // 0 before the initial copy
 	AppliedLSN pg.LSN
-	Prepared   []protocol.PreparedTransaction
+	Prepared   []protocol.PreparedTransaction // including those prepared ahead of AppliedLSN
 }
 
 // ReadProgress reads the subscription's state from its subscriber.
 func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Progress, error) {
 	progress := &Progress{}
 	err := withStore(ctx, subscription, store.Find, func(s *store.Store) error {
-		state, verdict, err := s.ReadState(ctx)
+		state, err := s.ReadVisibleState(ctx)
 		if err != nil {
 			return err
-		}
-		if verdict != nil {
-			prepared, err := s.ListPrepared(ctx)
-			if err != nil {
-				return err
-			}
-			if _, isPrepared := prepared[verdict.PrepareLSN]; !isPrepared {
-				state.ApplyVerdict(verdict)
-			}
 		}
 		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: listPrepared(state, math.MaxInt)}
 		return nil

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -50,6 +51,39 @@ func (s *Store) ListPrepared(ctx context.Context) (map[pg.LSN]string, error) {
 		return nil
 	})
 	return gids, err
+}
+
+// ReadVisibleState returns the state for display, without changing anything. Its Prepared also has the
+// transactions that ran ahead of the position, with the subscriber's time of their PREPARE.
+func (s *Store) ReadVisibleState(ctx context.Context) (*State, error) {
+	state, verdict, err := s.ReadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err = SetEncoding(ctx, s.Conn, state.Encoding); err != nil {
+		return nil, err
+	}
+	gids, err := s.ListPrepared(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if verdict != nil {
+		if _, isPrepared := gids[verdict.PrepareLSN]; !isPrepared {
+			state.ApplyVerdict(verdict)
+		}
+	}
+	for lsn, gid := range gids {
+		if _, isTracked := state.Prepared[lsn]; isTracked {
+			continue
+		}
+		var preparedAt time.Time
+		err = s.Conn.QueryRow(ctx, "SELECT coalesce(min(prepared), now()) FROM pg_catalog.pg_prepared_xacts WHERE gid = $1 AND database = current_database()", gid).Scan(&preparedAt)
+		if err != nil {
+			return nil, err
+		}
+		state.Prepared[lsn] = Prepared{LSN: lsn, GID: gid, Time: pg.NewTimestamp(preparedAt)}
+	}
+	return state, nil
 }
 
 // GetVerdictSQL returns the statement that ends a prepared transaction.

@@ -1,0 +1,55 @@
+package apply_test
+
+import (
+	"testing"
+	"time"
+
+	"pgfanout/internal/apply"
+	"pgfanout/internal/config"
+	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/testbed/topology"
+)
+
+func TestApplierSurvivesRepeatedResync(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
+	top.MustRunCommand(t, "resync", "copy")
+	top.RequireConverged(t)
+	time.Sleep(3 * time.Second) // lostTimeout
+	top.MustRunCommand(t, "resync", "copy")
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+	top.RequireConverged(t)
+	if !subscriber.Applier.IsRunning() {
+		t.Fatalf("the applier exited:\n%s", subscriber.Applier.ReadLogTail())
+	}
+}
+
+func TestSkipOfTextOutsideSubscriberEncoding(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema: "CREATE TABLE item (id text PRIMARY KEY)", PublisherSQL: "CREATE PUBLICATION everything FOR ALL TABLES",
+		Subscriptions:     []topology.Subscription{{Name: "copy", Publications: []string{"everything"}}},
+		SubscriberOptions: pgserver.Options{InitdbArguments: []string{"--encoding=LATIN1"}},
+	})
+	commitBacklog(t, top, "INSERT INTO item VALUES ('€')", "INSERT INTO item VALUES ('next')")
+	status := requireStop(t, top, "conflict", "key (id)=(€)", "has no equivalent")
+	top.MustRunCommand(t, "skip", "copy", "--lsn", status.ErrorLSN.String())
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	requireText(t, top.Subscribers[0].Database, "SELECT string_agg(id, ' ') FROM item", "next")
+}
+
+func TestProgressListsTransactionPreparedAheadOfPosition(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'tracked'")
+	top.RequireConverged(t)
+	subscriber.Applier.Kill()
+	// The lock of subscription 1 for the prepare LSN 8/0.
+	subscriber.MustExec(t, "BEGIN; SELECT pg_advisory_xact_lock((1::int8 << 56) + (2::int8 << 54) + (1::int8 << 32)); PREPARE TRANSACTION 'ahead'")
+	cfg, err := config.Load(top.ConfigPath)
+	topology.RequireNoError(t, err)
+	progress, err := apply.ReadProgress(t.Context(), &cfg.Subscriptions[0])
+	topology.RequireNoError(t, err)
+	if list := progress.Prepared; len(list) != 2 || list[0].GID != "tracked" || list[1].GID != "ahead" ||
+		list[1].LSN.String() != "8/0" || list[1].PreparedAt.Before(list[0].PreparedAt) {
+		t.Fatalf("prepared transactions: expected tracked, then ahead at 8/0, actual %+v", list)
+	}
+}
