@@ -85,6 +85,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 
 func (a *applier) runSessions(ctx context.Context) error {
 	var lostSince time.Time
+	var lostGeneration protocol.Generation
 	for {
 		start := time.Now()
 		err := a.runSession(ctx)
@@ -114,8 +115,8 @@ func (a *applier) runSessions(ctx context.Context) error {
 		}
 		if state != protocol.StateLost {
 			lostSince = time.Time{}
-		} else if lostSince.IsZero() {
-			lostSince = time.Now()
+		} else if generation := a.progress.getReport().Generation; lostSince.IsZero() || generation != lostGeneration {
+			lostSince, lostGeneration = time.Now(), generation
 		} else if time.Since(lostSince) > lostTimeout {
 			return fmt.Errorf("%w: %s", ErrLost, message)
 		}
