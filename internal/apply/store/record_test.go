@@ -1,0 +1,76 @@
+package store
+
+import (
+	"encoding/hex"
+	"reflect"
+	"strings"
+	"testing"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// goldenRecords holds the bytes of FormatVersion 1, which subscribers store. A change of the
+// encoding needs a new version.
+var goldenRecords = []struct {
+	name, hexadecimal string
+	record            Record
+}{
+	{"position", "07 01 8001  00  00  00", Record{Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x80}}},
+	{"rollback", "07 01 20  00  01 10 00 07 02 28  00", Record{
+		Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x20},
+		Verdict:  &Verdict{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28}},
+	}},
+	{
+		"complete",
+		"ffffffffffffffffff01 03 8080808010  02 10 02 67e9 ac02 18 00 ffffffffffffffffff01  01 10 01 07 03 8880808010" +
+			"  01 05 06 4c4154494e31 01 02 08 30 01 01 73 01 74",
+		Record{
+			Position: pg.Position{SystemID: 1<<64 - 1, Timeline: 3, LSN: 1 << 32},
+			Prepared: []Prepared{{LSN: 0x10, GID: "g\xe9", Time: 300}, {LSN: 0x18, Time: -1}},
+			Verdict:  &Verdict{PrepareLSN: 0x10, IsCommit: true, Position: pg.Position{SystemID: 7, Timeline: 3, LSN: 1<<32 + 8}},
+			Settings: &Settings{
+				Generation: 5, Encoding: "LATIN1", IsTwoPhase: true,
+				OwedPrepares: []pg.LSN{0x08, 0x30}, CopyTables: []schema.TableName{{Namespace: "s", Name: "t"}},
+			},
+		},
+	},
+}
+
+func TestRecordFormat(t *testing.T) {
+	for _, golden := range goldenRecords {
+		t.Run(golden.name, func(t *testing.T) {
+			encoded := appendRecord(nil, &golden.record)
+			if expected, actual := strings.ReplaceAll(golden.hexadecimal, " ", ""), hex.EncodeToString(encoded); actual != expected {
+				t.Fatalf("bytes: expected %s, actual %s", expected, actual)
+			}
+			requireParsed(t, encoded, &golden.record)
+			for length := range encoded {
+				if _, err := parseRecord(encoded[:length]); err == nil {
+					t.Errorf("prefix of %d bytes: expected an error, actual nil", length)
+				}
+			}
+			if _, err := parseRecord(append(encoded, 0)); err == nil {
+				t.Error("trailing byte: expected an error, actual nil")
+			}
+		})
+	}
+}
+
+func requireParsed(t *testing.T, encoded []byte, expected *Record) {
+	t.Helper()
+	if actual, err := parseRecord(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("parse %x: expected %+v, actual %+v, %v", encoded, expected, actual, err)
+	}
+}
+
+func FuzzParseRecord(f *testing.F) {
+	for _, golden := range goldenRecords {
+		f.Add(appendRecord(nil, &golden.record))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if record, err := parseRecord(encoded); err == nil {
+			requireParsed(t, appendRecord(nil, record), record)
+		}
+	})
+}
