@@ -1,0 +1,56 @@
+# Random compatibility testing
+
+## Problem
+
+Each package had its own differential test, but nothing ran unknown schemas through the relay and the
+applier together. The worst defect, a subscriber that differs while it reports `streaming`, arises
+between packages: the decoder, the filter and the applier each do something defensible with a schema change.
+
+## Design
+
+| Decision | Alternative, and why it lost |
+|---|---|
+| A round of 100 cases shares three servers, a relay and two appliers. | Servers for each case: a one-case scenario takes 3 to 8 s on the loaded machine, against about 0.3 s for a case in a round. Not built: servers that outlive rounds, since one failure would then affect later seeds. |
+| Scripts predict nothing. Statements may fail, with `lock_timeout = 2ms`, and a session reads the columns that it sees before each statement. | A model of rows, locks and transactional DDL would be a second implementation to debug. The price is that 8% of the statements fail. |
+| Subscribers start with every table, column and label that a script may create. Columns are renamed between phases. | DDL on the subscriber in reaction to each stop costs a retry interval each. Scenarios cover those stops. |
+| Expected rows come from `pg_publication_tables` and plain SQL. | `pgfanout verify` shares the product's resolution of the slice. |
+| Only two documented stops are repaired, by the command in their message. Any other fails the round. | Repairing every stop would hide false conflicts. |
+
+A seed fixes the statements of a case as long as the same statements fail. Timing between cases, copies and
+kills is not reproducible. An automatic copy erases earlier differences in its table, so half of the
+phases of a case have no DDL, and every phase ends with a comparison.
+
+## Defects found
+
+"Silent" means that the subscriber differed while `streaming`. Each has a scenario in
+`internal/testbed/compat/testdata`.
+
+| Defect | Effect | Found by | Fix |
+|---|---|---|---|
+| A table that was dropped and created again kept its old rows. | Silent | 4 of the first 8 rounds | A Created message empties the table. |
+| A prepared transaction rewrote a table and then updated it. The rewrite was known only at the verdict. | False conflict | 1 of 24 rounds | The Prepare entry names the table, which is copied after the verdict. |
+| `resync --table` refused a table that the publisher had renamed or dropped since the stop. | The printed remedy failed | 1 of 24 rounds | The stop's table is accepted. |
+| Two descriptors gave the same SQL with different unused parameters. | Protocol error, hidden by the reconnect | Reading the log of a running round | The SQL names its descriptor. Rounds now fail on such errors in a log. |
+| `DROP price`, then `RENAME new_price TO price` | Silent | Scenario | A Renamed message |
+| A transaction that spanned `RENAME VALUE` delivered the old label after the copy. | Silent | Scenario | Stops |
+| Subscriber types rounded a domain's values, or dropped interval fields. | Silent | Review, then scenario | Only lossless conversions are accepted. |
+| Without a unique index, the subscriber's `citext` matched another row; a cast to text removed `bpchar` padding. | Silent | Review, then scenario | Rows are also compared by their output text. |
+| A table without columns received one row for each statement. | Silent | Review, then scenario | A parameter carries the row count. |
+| `=` was not found for extension types outside the search path. | Stop | Review, then scenario | The operator is qualified. |
+| `TRUNCATE` omitted a referencing table that awaited its copy. | Stop | Review, then scenario | The others are copied too. |
+| A refusal lost the non-ASCII characters of a LATIN1 name. | Unusable remedy | Scenario | The relay converts it. |
+
+The generator found fewer silent differences than reading the code did. Its subscribers mirror the publisher
+correctly, and most of these defects need a subscriber that does not. It found no wrong value from the decoder.
+
+## Wrong guess: pgoutput is always an oracle
+
+- It decodes a prepared transaction after its rollback without that transaction's own `ADD COLUMN` (seen on 15
+  and 16). The changes of rolled-back transactions are no longer compared.
+- It fails with `could not map filenumber` on the WAL of some rounds; the cause was not isolated. Such a round
+  is counted, and is compared only with its slices.
+- For a transaction that spanned `RENAME VALUE`, it sent the new label where the log has the old one. Scripts now
+  end their transactions first.
+
+`jsonpath` and XML declarations are not generated, because the server's own output changes them; see
+[value-format.md](value-format.md).
