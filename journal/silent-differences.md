@@ -58,13 +58,13 @@ now requires a copy, and the subscriber's fields must have the same names in the
 
 ## Lossy column types
 
-A list of lossy pairs had 9 source types. Of 19 lossy pairs that the review collected, it refused 3. It was
+A list of lossy pairs had 9 source types. Of 20 lossy pairs that the review collected, it refused 3. It was
 replaced by a list of lossless pairs, applied recursively through domains, arrays, ranges and composites on
 both sides; descriptors gained the type modifiers of domains and fields.
 
 | Publisher, subscriber | Decision |
 |---|---|
-| `timestamptz`, `timestamp` | Refused: the time zone is dropped. The reverse was refused at first, but loses nothing: the value is read as UTC, and `verify` compares it so. |
+| `timestamptz`, `timestamp`, in either direction | Refused. One direction drops the time zone. The other was briefly accepted on the wrong assumption that the applier runs in UTC; it uses the subscriber's time zone, which shifts a time inside a daylight saving gap. |
 | `json`, `jsonb` | Refused: duplicate keys, key order and spacing are lost. The reverse is accepted. |
 | Any string, `character(n)` of another length | Refused: padding changes. |
 | `text`, `integer` or another parsed type | Refused: `007` becomes `7`. |

@@ -156,11 +156,10 @@ func TestOnlyLosslessTypesAreAccepted(t *testing.T) {
 		"price > numeric(9, 3)", "nested_price > price", "cents[] > price[]", "fine > wide", "fine[] > fine[]", "int > numeric(12, 0)", "jsonb > json",
 		"mood > text", "varchar(2)[] > varchar(3)[]", "char(3) > char(3)", "interval day > interval", "interval day > interval day",
 		"int4range > int8range", "cent_range > price_range", "int4multirange > int4multirange", "timestamptz > text", "int2vector > int2vector",
-		"timestamp > timestamptz",
 	}
 	refused := []string{
 		"price > numeric(8, 2)", "nested_price > cents", "price[] > cents[]", "fine > coarse", "fine[] > coarse[]", "pair > swapped",
-		"timestamptz > timestamp", "timestamp > timestamp(3)", "json > jsonb", "text > char(3)", "char(4) > char(3)",
+		"timestamptz > timestamp", "timestamp > timestamptz", "timestamp > timestamp(3)", "json > jsonb", "text > char(3)", "char(4) > char(3)",
 		"varchar(3)[] > varchar(2)[]", "text > int", "text > name", "int8 > float8", "interval > interval day", "price_range > cent_range",
 		"numrange > int4range", "tstzrange > tsrange",
 	}

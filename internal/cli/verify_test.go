@@ -100,7 +100,7 @@ func TestVerifyComparesOnlyTheSliceAcrossTypesAndEncodings(t *testing.T) {
 			CREATE PUBLICATION inserts FOR TABLE archive WITH (publish = 'insert')`,
 		Subscriptions: []topology.Subscription{{Name: "replica", Publications: []string{"region_1", "inserts"}, Schema: `
 			CREATE EXTENSION citext;
-			CREATE TABLE "Café" (own int DEFAULT 7, at timestamptz, local timestamptz, price numeric(12, 4), ratio float8, name citext, region bigint, PRIMARY KEY (region, name));
+			CREATE TABLE "Café" (own int DEFAULT 7, at timestamptz, local timestamp, price numeric(12, 4), ratio float8, name citext, region bigint, PRIMARY KEY (region, name));
 			CREATE TABLE archive (id int)`}},
 	})
 	requireCommand(t, top, "verify", 0, "public.Café: equal, 9 rows", "public.archive: skipped")

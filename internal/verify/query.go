@@ -58,7 +58,7 @@ func (s *session) newComparison(ctx context.Context, target *publication.Target,
 	}
 	keys, err := s.publisher.ReadKeys(ctx, c.table)
 	for index, column := range c.left.columns {
-		c.left.expressions = append(c.left.expressions, s.buildConversion(column, c.right.columns[index]))
+		c.left.expressions = append(c.left.expressions, buildConversion(column, c.right.columns[index]))
 		c.right.expressions = append(c.right.expressions, pg.QuoteIdentifier(column.Name))
 		if len(keys) > 0 && slices.Contains(keys[0].Columns, column.Name) {
 			c.left.keyIndexes = append(c.left.keyIndexes, index)
@@ -70,13 +70,10 @@ func (s *session) newComparison(ctx context.Context, target *publication.Target,
 
 // buildConversion returns the publisher's value as the subscriber stores it: through its text form
 // if the types differ. A type that the publisher may lack is compared by its text form.
-func (s *session) buildConversion(publisher, subscriber slice.Column) string {
+func buildConversion(publisher, subscriber slice.Column) string {
 	name := pg.QuoteIdentifier(publisher.Name)
 	if publisher.BaseType == subscriber.BaseType || !subscriber.IsBuiltIn {
 		return name
-	}
-	if strings.HasSuffix(publisher.BaseType, " without time zone") && subscriber.BaseType == "timestamp with time zone" {
-		return name + " AT TIME ZONE " + pg.QuoteLiteral(s.timeZone)
 	}
 	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s)::%s END", name, subscriber.BaseType)
 }

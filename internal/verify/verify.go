@@ -89,7 +89,6 @@ type session struct {
 	Options
 	publisher  *slice.Publisher
 	subscriber *pgx.Conn
-	timeZone   string // the subscriber's default, in which the applier's values are read
 }
 
 // Run compares the tables of a subscription, and calls report after each.
@@ -107,7 +106,6 @@ func Run(ctx context.Context, options Options, report func(*Result) error) (err 
 		return err
 	}
 	defer s.subscriber.Close(ctx)
-	s.timeZone = s.subscriber.PgConn().ParameterStatus("TimeZone")
 	for _, conn := range []*pgx.Conn{s.publisher.Conn, s.subscriber} {
 		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
 			return err

@@ -74,21 +74,20 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, columns []columnRow) e
 // losslessTargets lists, for a publisher's type, the other built-in types whose input function either
 // preserves the value of its text or rejects it. Every type can also become text, varchar or citext.
 var losslessTargets = map[pg.OID][]pg.OID{
-	datum.Int2OID:      {datum.Int4OID, datum.Int8OID, datum.NumericOID, datum.Float4OID, datum.Float8OID},
-	datum.Int4OID:      {datum.Int2OID, datum.Int8OID, datum.NumericOID, datum.Float8OID},
-	datum.Int8OID:      {datum.Int2OID, datum.Int4OID, datum.NumericOID},
-	datum.OIDOID:       {datum.Int4OID, datum.Int8OID, datum.NumericOID},
-	datum.NumericOID:   {datum.Int2OID, datum.Int4OID, datum.Int8OID},
-	datum.Float4OID:    {datum.Float8OID, datum.NumericOID},
-	datum.Float8OID:    {datum.NumericOID},
-	datum.DateOID:      {datum.TimestampOID},
-	datum.TimestampOID: {datum.TimestamptzOID}, // the applier's time zone is UTC
-	datum.JSONBOID:     {datum.JSONOID},
-	datum.TextOID:      {datum.JSONOID},
-	datum.VarcharOID:   {datum.JSONOID},
-	datum.CIDROID:      {datum.InetOID},
-	datum.BitOID:       {datum.VarbitOID},
-	datum.VarbitOID:    {datum.BitOID},
+	datum.Int2OID:    {datum.Int4OID, datum.Int8OID, datum.NumericOID, datum.Float4OID, datum.Float8OID},
+	datum.Int4OID:    {datum.Int2OID, datum.Int8OID, datum.NumericOID, datum.Float8OID},
+	datum.Int8OID:    {datum.Int2OID, datum.Int4OID, datum.NumericOID},
+	datum.OIDOID:     {datum.Int4OID, datum.Int8OID, datum.NumericOID},
+	datum.NumericOID: {datum.Int2OID, datum.Int4OID, datum.Int8OID},
+	datum.Float4OID:  {datum.Float8OID, datum.NumericOID},
+	datum.Float8OID:  {datum.NumericOID},
+	datum.DateOID:    {datum.TimestampOID},
+	datum.JSONBOID:   {datum.JSONOID},
+	datum.TextOID:    {datum.JSONOID},
+	datum.VarcharOID: {datum.JSONOID},
+	datum.CIDROID:    {datum.InetOID},
+	datum.BitOID:     {datum.VarbitOID},
+	datum.VarbitOID:  {datum.BitOID},
 }
 
 // isLossless reports whether the subscriber's type either preserves or rejects each value of the
