@@ -32,7 +32,7 @@ phases of a case have no DDL, and every phase ends with a comparison.
 | `resync --table` refused a table that the publisher had renamed or dropped since the stop. | The printed remedy failed | 1 of 24 rounds | The stop's table is accepted. |
 | Two descriptors gave the same SQL with different unused parameters. | Protocol error, hidden by the reconnect | Reading the log of a running round | The SQL names its descriptor. Rounds now fail on such errors in a log. |
 | `DROP price`, then `RENAME new_price TO price` | Silent | Scenario | A Renamed message |
-| A transaction that spanned `RENAME VALUE` delivered the old label after the copy. | Silent | Scenario | Stops |
+| A transaction that spanned `RENAME VALUE` delivered the old label after the copy. | Silent | Scenario | Copies again, or stops if it is prepared |
 | Subscriber types rounded a domain's values, or dropped interval fields. | Silent | Review, then scenario | Only lossless conversions are accepted. |
 | Without a unique index, the subscriber's `citext` matched another row; a cast to text removed `bpchar` padding. | Silent | Review, then scenario | Rows are also compared by their output text. |
 | A table without columns received one row for each statement. | Silent | Review, then scenario | A parameter carries the row count. |
