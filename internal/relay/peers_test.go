@@ -189,3 +189,48 @@ func TestRelayThatKnowsNoPeerDoesNotBootstrapAgain(t *testing.T) {
 	waitForCheckpoint(t, top, added)
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
+
+// A relay returns with a copy of its data directory that predates its physical slot's position and a
+// verdict. The backlog of a stopped applier is finally served by that relay alone.
+func TestRelayReturnsWithOldDisk(t *testing.T) {
+	t.Parallel()
+	for name, isWALRemoved := range map[string]bool{"retained WAL": false, "removed WAL": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			top := startTwoRelays(t, newItemOptions("stopped", "current"))
+			restored, stopped := top.Relays[0], top.Subscribers[0]
+			if !isWALRemoved {
+				alterSystem(t, top.Publisher, "wal_keep_size", "1GB")
+			}
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'pending'")
+			stopApplier(t, top, stopped)
+			waitForCheckpoint(t, top, restored)
+			restored.Kill()
+			backupDirectory := filepath.Join(top.Directory, "old_disk")
+			requireNoError(t, os.CopyFS(backupDirectory, os.DirFS(restored.DataDirectory)))
+			requireNoError(t, restored.Start())
+
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
+			top.Publisher.MustExec(t, "ALTER TABLE extra ADD COLUMN note text")
+			insertItems(t, top.Publisher, 20)
+			recycleWAL(t, top)
+			waitForQuery(t, top.Publisher, "true", "SELECT bool_and(restart_lsn >= '"+markPosition(t, top).String()+"') FROM pg_replication_slots")
+			recycleWAL(t, top)
+
+			restored.Kill()
+			requireNoError(t, os.RemoveAll(restored.DataDirectory))
+			requireNoError(t, os.Rename(backupDirectory, restored.DataDirectory))
+			requireNoError(t, restored.Start())
+			waitForCheckpoint(t, top, restored)
+			if isWALRemoved && !strings.Contains(restored.ReadLog(), "copied the data of a peer") {
+				t.Fatalf("expected a copy from the peer, actual log:\n%s", restored.ReadLog())
+			}
+
+			top.Relays[1].Kill()
+			insertItems(t, top.Publisher, 1)
+			requireNoError(t, stopped.Applier.Start())
+			top.RequireConverged(t)
+			requireFirstGeneration(t, top, top.Subscribers...)
+		})
+	}
+}
