@@ -57,11 +57,12 @@ BEGIN
             PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
             IF FOUND THEN RETURN; END IF;
         END IF;
-        -- Until the batch starts, wait for the nearest earlier one that runs, or else poll.
+        -- Until the batch starts, wait for the nearest earlier one that runs, or else poll. After a second,
+        -- search all batches that can be unfinished, so that a slow one does not exhaust the attempts.
         distance := 0;
         WHILE pg_catalog.pg_try_advisory_lock_shared(lock_key - distance) AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance) LOOP
             distance := distance + 1;
-            IF distance >= least(16, expected_sequence) THEN
+            IF distance >= least(CASE WHEN attempt > 1000 THEN 1024 ELSE 16 END, expected_sequence) THEN
                 distance := 0;
                 IF attempt > 10 THEN PERFORM pg_catalog.pg_sleep(0.001); END IF;
                 EXIT;

@@ -1,33 +1,48 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"testing"
 
 	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/testbed/topology"
 )
 
 // A session opens connections lazily, and may not have noticed that its state is outdated.
 func TestJoinFailsAfterSessionIsFenced(t *testing.T) {
 	server, ctx := pgserver.StartForTest(t, pgserver.Options{}), t.Context()
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	applier, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
-	requireNoError(err)
+	topology.RequireNoError(t, err)
 	epoch, err := applier.ClaimEpoch(ctx)
-	requireNoError(err)
-	requireNoError(applier.StartSession(ctx, epoch))
-	requireNoError(applier.Join(ctx, server.ConnectForTest(t, "postgres"), epoch))
+	topology.RequireNoError(t, err)
+	topology.RequireNoError(t, applier.StartSession(ctx, epoch))
+	topology.RequireNoError(t, applier.Join(ctx, server.ConnectForTest(t, "postgres"), epoch))
 
 	operator, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
-	requireNoError(err)
-	requireNoError(operator.Fence(ctx, 0))
-	requireNoError(operator.Unfence(ctx))
+	topology.RequireNoError(t, err)
+	topology.RequireNoError(t, operator.Fence(ctx, 0))
+	topology.RequireNoError(t, operator.Unfence(ctx))
 	if err := applier.Join(ctx, server.ConnectForTest(t, "postgres"), epoch); !errors.Is(err, errSessionEnded) {
 		t.Fatalf("Join after Fence: expected %v, actual %v", errSessionEnded, err)
 	}
+}
+
+// A waiter that polls gives up after a while, which would restart a slow batch forever.
+func TestAwaitCommitBlocksOnDistantBatch(t *testing.T) {
+	server, ctx := pgserver.StartForTest(t, pgserver.Options{}), t.Context()
+	slow, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
+	topology.RequireNoError(t, err)
+	_, err = slow.Conn.Exec(ctx, "SELECT pg_advisory_lock($1)", slow.ID.getLockKey(lockSequence, 1))
+	topology.RequireNoError(t, err)
+	result := make(chan error, 1)
+	go func() {
+		result <- server.Exec(ctx, "postgres", "SELECT pgfanout.await_commit($1, $2, 128)", slow.ID.getLockKey(lockSequence, 128), slow.ID)
+	}()
+	topology.RequireNoError(t, topology.WaitUntil(ctx, func(ctx context.Context) error {
+		return slow.Conn.QueryRow(ctx, "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted").Scan()
+	}))
+	topology.RequireNoError(t, slow.InsertRecord(ctx, 128, &Record{}))
+	topology.RequireNoError(t, slow.Conn.Close(ctx))
+	topology.RequireNoError(t, <-result)
 }
