@@ -84,8 +84,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 }
 
 func (a *applier) runSessions(ctx context.Context) error {
-	var lostSince time.Time
-	var lostGeneration protocol.Generation
+	var loss lossTimer
 	for {
 		start := time.Now()
 		err := a.runSession(ctx)
@@ -114,16 +113,28 @@ func (a *applier) runSessions(ctx context.Context) error {
 			a.logger.Log(ctx, level, "the subscription is not streaming", "state", state, "error", message)
 		}
 		if state != protocol.StateLost {
-			lostSince = time.Time{}
-		} else if generation := a.progress.getReport().Generation; lostSince.IsZero() || generation != lostGeneration {
-			lostSince, lostGeneration = time.Now(), generation
-		} else if time.Since(lostSince) > lostTimeout {
+			loss = lossTimer{}
+		} else if loss.recordLoss(a.progress.getReport().Generation, time.Now()) > lostTimeout {
 			return fmt.Errorf("%w: %s", ErrLost, message)
 		}
 		if task.Sleep(ctx, a.getRetryDelay(state, time.Since(start))) != nil {
 			return nil
 		}
 	}
+}
+
+// lossTimer measures how long one generation of the slot has been lost.
+type lossTimer struct {
+	generation protocol.Generation
+	start      time.Time
+}
+
+// recordLoss returns the time since the first recorded loss of the generation.
+func (l *lossTimer) recordLoss(generation protocol.Generation, now time.Time) time.Duration {
+	if l.start.IsZero() || generation != l.generation {
+		*l = lossTimer{generation: generation, start: now}
+	}
+	return now.Sub(l.start)
 }
 
 // getRetryDelay spends at most about half of the time on a transaction that keeps failing.

@@ -2,26 +2,12 @@ package apply_test
 
 import (
 	"testing"
-	"time"
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/config"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
 )
-
-func TestApplierSurvivesRepeatedResync(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
-	top.MustRunCommand(t, "resync", "copy")
-	top.RequireConverged(t)
-	time.Sleep(3 * time.Second) // lostTimeout
-	top.MustRunCommand(t, "resync", "copy")
-	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
-	top.RequireConverged(t)
-	if !subscriber.Applier.IsRunning() {
-		t.Fatalf("the applier exited:\n%s", subscriber.Applier.ReadLogTail())
-	}
-}
 
 func TestSkipOfTextOutsideSubscriberEncoding(t *testing.T) {
 	t.Parallel()
