@@ -42,6 +42,8 @@ func (g *generator) chooseValue(column int) string {
 				return ""
 			}
 		}
+	case column == quantityColumn && g.variant.hasCheckedBody && g.isViolating():
+		return limitedValue
 	case column != codeColumn && g.isViolating():
 		return []string{"", invalidValue}[g.IntN(2)]
 	}

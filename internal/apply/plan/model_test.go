@@ -19,8 +19,10 @@ const (
 )
 
 const (
-	// invalidValue violates the CHECK constraint of the quantity column, and any of the body column.
+	// invalidValue violates the CHECK constraint of the quantity column.
 	invalidValue = "invalid"
+	// limitedValue is a quantity that a CHECK constraint of two columns rejects if the body is not NULL.
+	limitedValue = "limited"
 	// unchangedValue stands for an unchanged TOAST value.
 	unchangedValue = "unchanged"
 )

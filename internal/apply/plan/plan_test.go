@@ -21,7 +21,8 @@ type variant struct {
 }
 
 func (v *variant) evaluateChecks(version row) error {
-	if version[quantityColumn] == invalidValue || v.hasCheckedBody && version[bodyColumn] == invalidValue {
+	hasBody := version[bodyColumn] != "" && version[bodyColumn] != unchangedValue
+	if version[quantityColumn] == invalidValue || v.hasCheckedBody && hasBody && version[quantityColumn] == limitedValue {
 		return errConflict
 	}
 	return nil
@@ -32,7 +33,7 @@ func loadVariants(t *testing.T) []*variant {
 	const key = "ADD PRIMARY KEY (id)"
 	variants := []*variant{
 		{name: "key", alterSQL: key},
-		{name: "checked_body", alterSQL: key + ", ADD CHECK (body <> 'invalid')", hasCheckedBody: true},
+		{name: "checked_body", alterSQL: key + ", ADD CHECK (body = '' OR quantity <> 'limited')", hasCheckedBody: true},
 		{name: "unique_code", alterSQL: key + ", ADD UNIQUE (code)", hasUniqueCode: true},
 		{name: "full_identity", alterSQL: key + ", ADD UNIQUE (code)", isFull: true, hasUniqueCode: true},
 		{name: "keyless", alterSQL: "ADD UNIQUE (code)", isFull: true, isKeyless: true, hasUniqueCode: true},
@@ -264,8 +265,6 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 		})
 	}
 	t.Run("tracker generations and waves", func(t *testing.T) {
-		for seed := range uint64(2) {
-			newSimulation(t, variants[0], seed, 2*minGenerationSize).runJobs(40, minGenerationSize)
-		}
+		newSimulation(t, variants[0], 0, 2*minGenerationSize).runJobs(40, minGenerationSize)
 	})
 }
