@@ -102,3 +102,8 @@ tables; three alternating runs, on 32 cores with a load average above 200:
 An earlier single run on a less loaded machine gave 85 ms before and 0.64 ms after. Nearly all remaining
 allocation is the map copy, so a persistent map was not worth its code. A change to a subscribed
 publication still resolves the whole slice.
+
+## Fuzzing
+
+`FuzzParseControl` covers the control messages, including the two new ones and the descriptors. It ran for
+ten minutes (2.0 million inputs) without a failure.

@@ -25,7 +25,8 @@ func createWideTypes(t *testing.T, top *topology.Topology, typeCount int) {
 		(SELECT string_agg(format('c%s int', g), ', ') FROM generate_series(1, 1500) g)); END LOOP; END $$`)
 }
 
-// requireDDLAfterFailover changes a catalog page that describes only the type wide1.
+// requireDDLAfterFailover changes a catalog page that describes only the type wide1. The standby
+// must be synchronous, or the subscriber could pass WAL that the failover erases.
 func requireDDLAfterFailover(t *testing.T, top *topology.Topology, standby topology.Database) {
 	t.Helper()
 	waitForCheckpoint(t, top, top.Relays...)
@@ -42,6 +43,7 @@ func TestFailoverNeedsPageFromBeforeFirstStart(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("copy"))
 	standby := startStandby(t, top)
+	requireSynchronous(t, top)
 	createWideTypes(t, top, 1)
 	top.Publisher.MustExec(t, "CHECKPOINT")
 	waitForQuery(t, standby, "true", "pg_last_wal_replay_lsn() >= '"+markPosition(t, top).String()+"'")
@@ -54,6 +56,7 @@ func TestFailoverNeedsPageFromBeforeCheckpoint(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("copy"))
 	standby := startStandby(t, top)
+	requireSynchronous(t, top)
 	requireNoError(t, top.StartDaemons(t.Context()))
 	pauseCheckpointer(t, standby)
 	// These fill more pages of pg_attribute than the mirror retains without a standby.
