@@ -55,7 +55,7 @@ func (l *Log) Append(messages []byte) error {
 	if err := l.waitForWriter(); err != nil {
 		return err
 	}
-	if err := visitMessages(messages, l.appendMessage); err != nil {
+	if err := l.appendMessages(messages); err != nil {
 		return l.recordFailure(err)
 	}
 	l.mutex.Lock()
@@ -71,6 +71,68 @@ func (l *Log) waitForWriter() error {
 		l.blocksChanged.Wait()
 	}
 	return l.err
+}
+
+func (l *Log) appendMessages(messages []byte) error {
+	for len(messages) > 0 {
+		if size := l.appendPlainEntries(messages); size > 0 {
+			messages = messages[size:]
+			continue
+		}
+		message, rest, err := entry.CutMessage(messages)
+		if err == nil {
+			err = l.appendMessage(message)
+		}
+		if err != nil {
+			return err
+		}
+		messages = rest
+	}
+	return nil
+}
+
+// appendPlainEntries stores the whole entries at the start of messages with one copy, and returns their
+// size. It stops before any entry that appendMessage would do more with than store in the open block.
+func (l *Log) appendPlainEntries(messages []byte) (size int) {
+	a := &l.appender
+	if a.mode != modeBetweenEntries || a.heartbeat != nil {
+		return 0
+	}
+	messages = messages[:min(len(messages), cap(a.messages)-len(a.messages))]
+	for len(a.messages)+size < l.options.BlockSize {
+		entrySize := measurePlainEntry(messages[size:], &a.header)
+		if entrySize == 0 || a.header.EndLSN <= a.end.LSN {
+			break
+		}
+		size, a.end.Timeline, a.end.LSN = size+entrySize, a.header.Timeline, a.header.EndLSN
+	}
+	if size > 0 {
+		a.messages, a.lastLSN = append(a.messages, messages[:size]...), a.end.LSN
+		a.markEntryEnd()
+		l.sealFullBlock()
+	}
+	return size
+}
+
+// measurePlainEntry returns the size and header of the entry at the start of messages. The size is 0 if
+// the entry is incomplete, malformed or a heartbeat, or has a definition.
+func measurePlainEntry(messages []byte, header *entry.Header) int {
+	message, rest, err := entry.CutMessage(messages)
+	if err != nil || message.GetKind() != entry.MessageBegin || entry.ParseBegin(message, header) != nil || header.Kind == entry.Heartbeat {
+		return 0
+	}
+	for {
+		if message, rest, err = entry.CutMessage(rest); err != nil {
+			return 0
+		}
+		switch message.GetKind() {
+		case entry.MessageEnd:
+			return len(messages) - len(rest)
+		case entry.MessageBegin, entry.MessageSchema, entry.MessageTable:
+			return 0
+		default:
+		}
+	}
 }
 
 func (l *Log) appendMessage(message entry.Message) error {
@@ -130,7 +192,11 @@ func (l *Log) endEntry(message entry.Message) {
 		return
 	}
 	a.end.Timeline, a.end.LSN, a.endState = a.header.Timeline, a.header.EndLSN, a.tracker.state
-	if len(a.messages) >= l.options.BlockSize {
+	l.sealFullBlock()
+}
+
+func (l *Log) sealFullBlock() {
+	if len(l.appender.messages) >= l.options.BlockSize {
 		l.sealBlock()
 	}
 }
@@ -143,10 +209,26 @@ func (l *Log) storeMessages(messages []byte) {
 		if len(a.messages) > 0 {
 			l.sealBlock()
 		}
-		// With the extra eighth, most blocks are sealed at the end of an entry.
-		a.messages = make([]byte, 0, max(len(messages), l.options.BlockSize+l.options.BlockSize/8))
+		l.allocateBuffer(len(messages))
 	}
 	a.messages = append(a.messages, messages...)
+}
+
+// allocateBuffer gives the open block, which is empty, a capacity of at least size.
+func (l *Log) allocateBuffer(size int) {
+	// With the extra eighth, most blocks are sealed at the end of an entry.
+	a, bufferSize := &l.appender, l.options.BlockSize+l.options.BlockSize/8
+	if size > bufferSize {
+		a.messages, a.block.buffer = make([]byte, 0, size), nil
+		return
+	}
+	l.mutex.Lock()
+	a.messages = l.tail.takeFreeBuffer()
+	l.mutex.Unlock()
+	if a.messages == nil {
+		a.messages = make([]byte, 0, bufferSize)
+	}
+	a.block.buffer = a.messages
 }
 
 func (a *appender) markEntryEnd() {
@@ -168,6 +250,11 @@ func (l *Log) sealBlock() {
 			end: len(a.messages), flags: a.flags, lastLSN: a.lastLSN, definitions: a.tracker.definitions,
 		})
 	}
+	// A block that Sync seals early leaves the rest of its buffer to the next one.
+	var rest []byte
+	if cap(a.messages)-len(a.messages) > l.options.BlockSize/8 {
+		rest, sealed.buffer = a.messages[len(a.messages):], nil
+	}
 	sealed.encoded = make(chan struct{})
 	go encodeParts(a.messages, sealed.parts, sealed.encoded)
 	next := &tailBlock{sequence: sealed.sequence + 1, startLSN: a.lastLSN, definitions: a.tracker.definitions}
@@ -179,11 +266,7 @@ func (l *Log) sealBlock() {
 	l.blocksChanged.Broadcast()
 	l.mutex.Unlock()
 
-	// A block that Sync seals early leaves the rest of its buffer to the next one.
-	a.block, a.messages, a.complete, a.flags = next, a.messages[len(a.messages):], blockPart{}, 0
-	if cap(a.messages) <= l.options.BlockSize/8 {
-		a.messages = nil
-	}
+	a.block, a.messages, a.complete, a.flags = next, rest, blockPart{}, 0
 }
 
 // publishAppended shows the appender's state to readers. It requires both mutexes.

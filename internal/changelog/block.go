@@ -31,9 +31,28 @@ type blockHeader struct {
 	payloadChecksum uint32
 }
 
+// freeEncodings holds results of encodeBlock that have been written.
+var freeEncodings = make(chan []byte, 2*compressorCount)
+
+// recycleEncoding allows the reuse of a result of encodeBlock.
+func recycleEncoding(block []byte) {
+	if cap(block) <= 2*defaultBlockSize {
+		select {
+		case freeEncodings <- block:
+		default:
+		}
+	}
+}
+
 // encodeBlock returns a block whose header checksum is not yet set; see setBlockOffset.
 func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
-	block := compressMessages(make([]byte, blockHeaderSize, blockHeaderSize+len(messages)/2), messages)
+	var block []byte
+	select {
+	case block = <-freeEncodings:
+	default:
+		block = make([]byte, 0, blockHeaderSize+len(messages)/2)
+	}
+	block = compressMessages(block[:blockHeaderSize], messages)
 	payload := block[blockHeaderSize:]
 	block[4] = byte(flags)
 	binary.LittleEndian.PutUint32(block[5:], uint32(len(messages)))

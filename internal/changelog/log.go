@@ -27,7 +27,7 @@ type Options struct {
 const (
 	defaultSegmentSize = 64 << 20
 	defaultBlockSize   = 256 << 10
-	defaultTailSize    = 32 << 20
+	defaultTailSize    = 8 << 20
 )
 
 // Log is a change log. All methods are safe for concurrent use, but messages must be appended in

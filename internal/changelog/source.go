@@ -21,18 +21,30 @@ func (s *messageSource) seekBlock(after pg.LSN) (definitionTracker, error) {
 	l := s.log
 	l.mutex.Lock()
 	segments, tailOffset, block := l.segments, l.tail.offset, l.tail.findLSN(after)
+	s.moveToBlock(block)
 	l.mutex.Unlock()
 	index := segments.findLSN(after)
 	switch {
 	case index < 0:
 		return definitionTracker{}, fmt.Errorf("%w, %s", ErrBelowFloor, segments[0].lsn)
 	case block != nil:
-		s.block = block
 		return newDefinitionTracker(block.definitions), nil
 	}
 	s.offset = segments[index].offset
 	tracker, _, err := s.skipToLSN(after, tailOffset)
 	return tracker, err
+}
+
+// moveToBlock sets the position to the start of block, which may be nil. It requires Log.mutex. The
+// buffer of a block on which a reader is closed is left to the garbage collector.
+func (s *messageSource) moveToBlock(block *tailBlock) {
+	if s.block != nil {
+		s.block.readerCount--
+	}
+	if block != nil {
+		block.readerCount++
+	}
+	s.block, s.readSize = block, 0
 }
 
 // readMessages returns the next messages. At the log's end it returns a channel instead, which the
@@ -73,7 +85,7 @@ func (s *messageSource) readTail() ([]byte, <-chan struct{}, error) {
 		case s.block == nil && s.offset < l.tail.offset:
 			return nil, nil, nil
 		case s.block == nil:
-			s.block, s.readSize = l.tail.blocks[0], 0
+			s.moveToBlock(l.tail.blocks[0])
 		case s.readSize < len(s.block.messages):
 			messages := s.block.messages[s.readSize:]
 			s.readSize = len(s.block.messages)
@@ -83,7 +95,7 @@ func (s *messageSource) readTail() ([]byte, <-chan struct{}, error) {
 			if next == nil {
 				s.offset = s.block.endOffset
 			}
-			s.block, s.readSize = next, 0
+			s.moveToBlock(next)
 		case l.heartbeat != nil && &l.heartbeat[0] != s.heartbeat:
 			s.heartbeat = &l.heartbeat[0]
 			return l.heartbeat, nil, nil

@@ -6,8 +6,8 @@ import (
 	"pgfanout/internal/pg"
 )
 
-// tailBlock is a run of messages in memory. Its bytes are never modified or reused, so readers
-// share them without copying.
+// tailBlock is a run of messages in memory. Readers share its bytes without copying, so they are reused
+// only if the block is evicted while no reader is on it.
 type tailBlock struct {
 	sequence int64
 	// startLSN and definitions describe the log before the first message: no entry with an EndLSN
@@ -16,6 +16,9 @@ type tailBlock struct {
 	definitions definitions
 
 	messages []byte // guarded by Log.mutex until the block is sealed
+	// buffer is the allocation that holds messages, or nil if another block has a part of it.
+	buffer      []byte
+	readerCount int // guarded by Log.mutex
 
 	// The writer sets these before it counts the block as written.
 	entryEndOffset int64 // the log offset after the last End message
@@ -47,7 +50,8 @@ type tail struct {
 	offset int64 // the log offset of blocks[0]
 	// unwrittenSequence is that of the first block that is not in a file.
 	unwrittenSequence          int64
-	writtenSize, unwrittenSize int64 // of the sealed blocks
+	writtenSize, unwrittenSize int64    // of the sealed blocks
+	freeBuffers                [][]byte // of evicted blocks; at most maxUnwrittenBlockCount
 }
 
 func (t *tail) getOpenBlock() *tailBlock { return t.blocks[len(t.blocks)-1] }
@@ -78,7 +82,19 @@ func (t *tail) markWritten(maxSize int64) {
 	for t.writtenSize > maxSize {
 		t.writtenSize -= t.blocks[0].getSize()
 		t.offset = t.blocks[0].endOffset
+		if evicted := t.blocks[0]; evicted.buffer != nil && evicted.readerCount == 0 && len(t.freeBuffers) < maxUnwrittenBlockCount {
+			t.freeBuffers = append(t.freeBuffers, evicted.buffer)
+		}
 		t.blocks[0] = nil
 		t.blocks = t.blocks[1:]
 	}
+}
+
+// takeFreeBuffer returns the empty buffer of an evicted block, or nil if there is none.
+func (t *tail) takeFreeBuffer() (buffer []byte) {
+	if last := len(t.freeBuffers) - 1; last >= 0 {
+		buffer, t.freeBuffers[last] = t.freeBuffers[last], nil
+		t.freeBuffers = t.freeBuffers[:last]
+	}
+	return buffer
 }

@@ -80,6 +80,7 @@ func (w *segmentWriter) writeBlock(block *tailBlock) error {
 		if err := w.writeEncoding(part.encoding); err != nil {
 			return err
 		}
+		recycleEncoding(part.encoding)
 		w.lastLSN, w.definitions = part.lastLSN, part.definitions
 		if part.endsEntry {
 			block.entryEndOffset = w.offset
