@@ -104,7 +104,7 @@ func checkCheckpoint(contents []byte) ([]byte, error) {
 }
 
 func (d *Decoder) appendState(dst []byte) []byte {
-	cursor := d.reader.GetCursor()
+	cursor := d.cursor
 	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, d.cluster.SystemID), d.cluster.MajorVersion), d.cluster.SegmentSize)
 	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, cursor.Timeline), cursor.LSN), cursor.PreviousLSN)
 	dst = codec.AppendInteger(codec.AppendInteger(dst, d.snapshot.Xmin), d.snapshot.Xmax)
@@ -145,6 +145,7 @@ func (d *Decoder) readState(r *codec.Reader) (err error) {
 	if err := r.Finish(); err != nil {
 		return err
 	}
+	d.cursor = cursor
 	if d.reader, err = wal.NewReader(d.cluster, cursor); err != nil {
 		return err
 	}

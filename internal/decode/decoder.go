@@ -38,9 +38,9 @@ type Options struct {
 }
 
 // Decoder decodes the WAL of one database. It is not safe for concurrent use, except for
-// OpenCheckpointFiles and Checkpoint.Commit.
+// Parse, OpenCheckpointFiles and Checkpoint.Commit.
 //
-// After a Feed error that matches wal.ErrInvalid the caller may Rewind and feed the stream again.
+// After an error that matches wal.ErrInvalid the caller may Rewind and feed the stream again.
 // After any other error the output may end inside an entry, and every method fails: call Close,
 // then Restore.
 type Decoder struct {
@@ -53,7 +53,8 @@ type Decoder struct {
 	gap            gapCause
 	standbyRedoLSN pg.LSN
 
-	reader       *wal.Reader
+	reader       *wal.Reader // belongs to Parse, and may be ahead of cursor
+	cursor       wal.Cursor  // after the last decoded record
 	mirror       *catalog.Mirror
 	transactions transactionTable
 	buffers      bufferPool
@@ -62,6 +63,7 @@ type Decoder struct {
 	err          error
 
 	// The remaining fields are reused for each record.
+	batch          wal.Batch // of Feed
 	transactionEnd wal.TransactionEnd
 	multiInsert    wal.MultiInsert
 	message        []byte
@@ -91,7 +93,8 @@ func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) 
 	d := newDecoder(options)
 	d.cluster = wal.Cluster{SystemID: bootstrap.SystemID, MajorVersion: bootstrap.MajorVersion, SegmentSize: bootstrap.SegmentSize}
 	d.database, d.snapshot, d.consistentLSN, d.mirror = bootstrap.Database, bootstrap.Snapshot, bootstrap.ConsistentLSN, bootstrap.Mirror
-	if d.reader, err = wal.NewReader(d.cluster, wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}); err != nil {
+	d.cursor = wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}
+	if d.reader, err = wal.NewReader(d.cluster, d.cursor); err != nil {
 		return nil, err
 	}
 	if err = options.FS.MkdirAll(options.Directory); err == nil {
@@ -109,10 +112,9 @@ func (d *Decoder) Close() error {
 	return d.directory.closeFiles(d.buffers.listFiles())
 }
 
-// GetPosition returns the end of the last complete record.
+// GetPosition returns the end of the last decoded record.
 func (d *Decoder) GetPosition() pg.Position {
-	cursor := d.reader.GetCursor()
-	return pg.Position{SystemID: d.cluster.SystemID, Timeline: cursor.Timeline, LSN: cursor.LSN}
+	return pg.Position{SystemID: d.cluster.SystemID, Timeline: d.cursor.Timeline, LSN: d.cursor.LSN}
 }
 
 // GetStatistics returns the current counts and sizes.
@@ -131,27 +133,41 @@ func (d *Decoder) GetStatistics() Statistics {
 	return statistics
 }
 
-// Rewind discards any incomplete record and returns the LSN at which the stream must continue. Call
-// it for each new stream.
-func (d *Decoder) Rewind() pg.LSN { return d.reader.Rewind() }
+// Rewind discards all input that is not decoded and returns the LSN at which the stream must continue.
+// Call it for each new stream.
+func (d *Decoder) Rewind() pg.LSN { return d.reader.RewindTo(d.cursor) }
 
-// SetTimeline sets the timeline of the WAL that follows.
-func (d *Decoder) SetTimeline(timeline pg.TimelineID) { d.reader.SetTimeline(timeline) }
+// SetTimeline sets the timeline of the WAL that Feed receives next.
+func (d *Decoder) SetTimeline(timeline pg.TimelineID) { d.cursor.Timeline = timeline }
 
 // SetStandbyRedoLSN sets the argument of catalog.Mirror.EvictPages. It does not affect the output.
 func (d *Decoder) SetStandbyRedoLSN(lsn pg.LSN) { d.standbyRedoLSN = lsn }
 
-// Feed decodes the stream bytes that start at the given LSN, and outputs all entries that end in them.
+// Feed is Parse followed by Decode.
 func (d *Decoder) Feed(start pg.LSN, data []byte) error {
+	streamErr := d.Parse(&d.batch, d.cursor.Timeline, start, data)
+	return cmp.Or(d.Decode(&d.batch), streamErr)
+}
+
+// Parse stores in batch the records that end in the stream bytes at start; after an error, those that
+// precede it. One goroutine may call it while another decodes earlier batches, but not during Feed or
+// Rewind. data must not change until batch is decoded.
+func (d *Decoder) Parse(batch *wal.Batch, timeline pg.TimelineID, start pg.LSN, data []byte) error {
+	d.reader.SetTimeline(timeline)
+	return d.reader.ReadBatch(batch, start, data)
+}
+
+// Decode consumes the next batch of Parse, and outputs all entries that end in it.
+func (d *Decoder) Decode(batch *wal.Batch) error {
+	defer batch.Release()
 	if d.err != nil {
 		return d.err
 	}
-	streamErr := d.reader.Feed(start, data)
-	for streamErr == nil {
-		var record *wal.Record
-		if record, streamErr = d.reader.Next(); record == nil {
-			break
-		}
+	d.cursor.Timeline = batch.Timeline
+	records := batch.Records // batch may share a cache line with one that Parse is filling
+	for index := range records {
+		record := &records[index]
+		d.cursor.LSN, d.cursor.PreviousLSN = record.EndLSN, record.LSN
 		if err := d.decodeRecord(record); err != nil {
 			return d.fail(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
 		}
@@ -161,7 +177,7 @@ func (d *Decoder) Feed(start pg.LSN, data []byte) error {
 	if err := d.output.flush(); err != nil {
 		return d.fail(err)
 	}
-	return cmp.Or(d.fail(d.reclaimSpillSpace()), streamErr)
+	return d.fail(d.reclaimSpillSpace())
 }
 
 // fail makes err, unless it is nil, the result of all later calls.

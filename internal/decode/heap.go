@@ -171,7 +171,7 @@ func (d *Decoder) bufferAddedColumns(t *transaction, xid pg.XID) error {
 // encodeFailure returns the Failure message that replaces a change of the current record. It has an
 // effect only if the change commits. The table is nil if it is unknown.
 func (d *Decoder) encodeFailure(table *schema.Table, cause error) []byte {
-	failure := entry.Failure{Text: fmt.Sprintf("cannot decode the change at %s: %v; run pgfanout resync NAME", d.reader.GetCursor().PreviousLSN, cause)}
+	failure := entry.Failure{Text: fmt.Sprintf("cannot decode the change at %s: %v; run pgfanout resync NAME", d.cursor.PreviousLSN, cause)}
 	if table != nil {
 		failure.Table = table.OID
 		failure.Text += " --table " + table.Name.String()

@@ -45,7 +45,7 @@ func (d *Decoder) writeBuffer(b *buffer, data []byte) error {
 }
 
 func (d *Decoder) newHeader(kind entry.Kind, record *wal.Record) entry.Header {
-	return entry.Header{Kind: kind, Timeline: d.reader.GetCursor().Timeline, LSN: record.LSN, EndLSN: record.EndLSN}
+	return entry.Header{Kind: kind, Timeline: d.cursor.Timeline, LSN: record.LSN, EndLSN: record.EndLSN}
 }
 
 // releaseTransaction outputs the entry of the Commit or Prepare record that is in d.transactionEnd.

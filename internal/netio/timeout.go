@@ -1,4 +1,4 @@
-// Package netio detects silent network peers.
+// Package netio detects silent network peers, and pauses receiving without wake-ups.
 package netio
 
 import (

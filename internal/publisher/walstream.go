@@ -25,7 +25,7 @@ const (
 	// walSilenceTimeout is the time without any message after which the stream fails.
 	walSilenceTimeout = 2500 * time.Millisecond
 	// socketBufferSize bounds one read from the socket.
-	socketBufferSize = 1 << 20
+	socketBufferSize = 256 << 10
 	// maxControlMessageSize limits the messages that hold no WAL.
 	maxControlMessageSize = 64 << 10
 
@@ -42,11 +42,13 @@ var errServerStopped = errors.New("the publisher ended the WAL stream because it
 // WALStream receives the WAL of one timeline. It reports no flush position, so the server never
 // treats it as a synchronous standby, and a fast shutdown waits only until the WAL is received.
 type WALStream struct {
+	conn          net.Conn
 	reader        *bufio.Reader
 	writer        io.Writer
 	close         context.CancelFunc
 	nextLSN       atomic.Uint64 // the position of the next byte that Read returns
 	remainingSize int           // the unread WAL bytes of the current message
+	serverEndLSN  pg.LSN        // the end of the server's WAL, as of the current message
 }
 
 // StartWALStream starts physical replication at start. It returns once the server has sent the WAL
@@ -60,7 +62,7 @@ func (h *Host) StartWALStream(ctx context.Context, timeline pg.TimelineID, start
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	reader := bufio.NewReaderSize(netio.TimeoutReader{Conn: conn, Timeout: walSilenceTimeout}, socketBufferSize)
-	stream := &WALStream{reader: reader, writer: conn, close: cancel}
+	stream := &WALStream{conn: conn, reader: reader, writer: conn, close: cancel}
 	stream.nextLSN.Store(uint64(start))
 	if err := stream.startReplication(ctx, timeline, start); err != nil {
 		cancel()
@@ -128,6 +130,17 @@ func (s *WALStream) Read(dst []byte) (int, error) {
 	return size, nil
 }
 
+// IsCaughtUp reports whether Read has returned all WAL that the server had when it sent its last message.
+func (s *WALStream) IsCaughtUp() bool { return pg.LSN(s.nextLSN.Load()) >= s.serverEndLSN }
+
+// PauseUntil lets WAL accumulate in the socket until deadline, unless that has passed.
+func (s *WALStream) PauseUntil(ctx context.Context, deadline time.Time) error {
+	if duration := time.Until(deadline); duration > 0 {
+		return netio.PauseReceiving(ctx, s.conn, duration)
+	}
+	return nil
+}
+
 // readMessage consumes the header of a message that holds WAL, or the whole of any other message.
 func (s *WALStream) readMessage() error {
 	header, err := s.consumeBytes(messageHeaderSize)
@@ -177,7 +190,7 @@ func (s *WALStream) readWALHeader(messageSize int) error {
 	if header[0] != 'w' || actual != expected {
 		return fmt.Errorf("replication message: expected kind 'w' at %s, actual kind %q at %s", expected, header[0], actual)
 	}
-	s.remainingSize = messageSize - walHeaderSize
+	s.remainingSize, s.serverEndLSN = messageSize-walHeaderSize, pg.LSN(binary.BigEndian.Uint64(header[9:]))
 	return nil
 }
 

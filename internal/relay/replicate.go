@@ -21,6 +21,8 @@ const (
 	// The delay after a failed attempt doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
+	// firstContactDelay replaces that delay until every host has been polled once.
+	firstContactDelay = 2 * time.Millisecond
 	// reopenInterval is the least time between two attempts to open the store. Each attempt
 	// disconnects the appliers, so it must be rare while a failure persists.
 	reopenInterval = 3 * time.Second
@@ -59,7 +61,10 @@ func (p *replicator) run(ctx context.Context) {
 		if err == nil || time.Since(startedAt) > maxRetryDelay {
 			delay = minRetryDelay
 		}
-		if !errors.Is(err, hosts.ErrNotContacted) {
+		if errors.Is(err, hosts.ErrNotContacted) {
+			delay = firstContactDelay
+		} else {
+			delay = max(delay, minRetryDelay)
 			p.recordError(err)
 			failures.Record(err)
 		}
@@ -216,7 +221,7 @@ func (p *replicator) ingestWAL(ctx context.Context, primary hosts.Primary, warni
 	})
 	defer stop()
 	err := ingest.Run(ctx, ingest.Options{
-		Store: p.store, Hosts: p.hosts, Primary: primary,
+		Store: p.store, Hosts: p.hosts, Primary: primary, CountStreams: p.streams.countStreams,
 		OnStart: func() {
 			p.health.setState(protocol.RelayStreaming, warning, false)
 			p.logger.Info("receiving WAL", "host", primary.Host.String(), "timeline", primary.Status.Timeline, "lsn", p.store.GetLog().GetEnd().LSN)

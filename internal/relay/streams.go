@@ -55,6 +55,12 @@ func (r *streamRegistry) register(subscription *config.Subscription, cancel func
 	}
 }
 
+func (r *streamRegistry) countStreams() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.streams)
+}
+
 func (r *streamRegistry) unregister(active *activeStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -49,7 +49,7 @@ type Cursor struct {
 }
 
 // Reader assembles records from stream bytes that arrive in buffers of any size. Call Feed, then
-// Next until it returns nil. After an error or a new connection, call Rewind.
+// Next until it returns nil, or call ReadBatch. After an error or a new connection, call Rewind.
 type Reader struct {
 	cluster   Cluster
 	pageMagic uint16
@@ -90,9 +90,12 @@ func (r *Reader) GetCursor() Cursor { return r.cursor }
 func (r *Reader) SetTimeline(timeline pg.TimelineID) { r.cursor.Timeline = timeline }
 
 // Rewind discards any incomplete record and returns the LSN at which the stream must continue.
-func (r *Reader) Rewind() pg.LSN {
-	r.input, r.inputLSN, r.pageHeader, r.partial = nil, r.cursor.LSN, r.pageHeader[:0], r.partial[:0]
-	return r.cursor.LSN
+func (r *Reader) Rewind() pg.LSN { return r.RewindTo(r.cursor) }
+
+// RewindTo is like Rewind for the position after any record that was read.
+func (r *Reader) RewindTo(cursor Cursor) pg.LSN {
+	r.cursor, r.input, r.inputLSN, r.pageHeader, r.partial = cursor, nil, cursor.LSN, r.pageHeader[:0], r.partial[:0]
+	return cursor.LSN
 }
 
 // Feed supplies the stream bytes that start at the given LSN. The reader uses data until Next
@@ -108,6 +111,15 @@ func (r *Reader) Feed(start pg.LSN, data []byte) error {
 // Next returns the next record, or nil if that needs more input. The record and its slices are
 // valid until the next call.
 func (r *Reader) Next() (*Record, error) {
+	if isRead, err := r.readRecord(&r.record, nil); !isRead {
+		return nil, err
+	}
+	return &r.record, nil
+}
+
+// readRecord stores the next record, unless that needs more input. If batch is not nil, the record's
+// slices are valid as long as the input and batch.
+func (r *Reader) readRecord(record *Record, batch *Batch) (isRead bool, err error) {
 	for len(r.input) > 0 {
 		pageOffset := int(r.inputLSN % PageSize)
 		available := r.input[:min(len(r.input), PageSize-pageOffset)]
@@ -116,20 +128,21 @@ func (r *Reader) Next() (*Record, error) {
 			r.consumeInput(min(len(r.input), int(r.cursor.LSN-r.inputLSN)))
 		case pageOffset == len(r.pageHeader):
 			if err := r.readPageHeader(); err != nil {
-				return nil, err
+				return false, err
 			}
 		case len(r.partial) == 0 && len(available) >= recordHeaderSize && getRecordLength(available) <= len(available):
-			return r.finishRecord(r.inputLSN, available[:getRecordLength(available)], getRecordLength(available))
+			err = r.finishRecord(record, r.inputLSN, available[:getRecordLength(available)], getRecordLength(available))
+			return err == nil, err
 		default:
-			if record, err := r.readFragment(available); record != nil || err != nil {
-				return record, err
+			if isRead, err = r.readFragment(record, batch, available); isRead || err != nil {
+				return isRead, err
 			}
 		}
 	}
 	if len(r.partial) == 0 && cap(r.partial) > maxRetainedBufferSize {
 		r.partial = nil
 	}
-	return nil, nil
+	return false, nil
 }
 
 func getRecordLength(record []byte) int { return int(binary.LittleEndian.Uint32(record)) }
@@ -139,7 +152,7 @@ func (r *Reader) consumeInput(length int) {
 }
 
 // readFragment adds bytes of the current page to a record that spans pages or buffers.
-func (r *Reader) readFragment(available []byte) (*Record, error) {
+func (r *Reader) readFragment(record *Record, batch *Batch, available []byte) (isRead bool, err error) {
 	const lengthSize = 4 // never spans pages, because records are aligned
 	if len(r.partial) == 0 {
 		r.partialLSN = r.inputLSN
@@ -147,18 +160,22 @@ func (r *Reader) readFragment(available []byte) (*Record, error) {
 	length := lengthSize
 	if len(r.partial) >= lengthSize {
 		if length = getRecordLength(r.partial); length < recordHeaderSize || length > maxRecordSize {
-			return nil, newLengthError(r.partialLSN, length)
+			return false, newLengthError(r.partialLSN, length)
 		}
 	}
 	fragment := available[:min(len(available), length-len(r.partial))]
 	r.partial = append(r.partial, fragment...)
 	if length == lengthSize || len(r.partial) < length {
 		r.consumeInput(len(fragment))
-		return nil, nil
+		return false, nil
 	}
 	data := r.partial
 	r.partial = r.partial[:0]
-	return r.finishRecord(r.partialLSN, data, len(fragment))
+	if batch != nil {
+		data, r.partial = batch.retainRecord(data)
+	}
+	err = r.finishRecord(record, r.partialLSN, data, len(fragment))
+	return err == nil, err
 }
 
 func newLengthError(lsn pg.LSN, length int) error {
@@ -166,20 +183,19 @@ func newLengthError(lsn pg.LSN, length int) error {
 }
 
 // finishRecord checks and parses a whole record, whose last inputLength bytes start the input.
-func (r *Reader) finishRecord(lsn pg.LSN, data []byte, inputLength int) (*Record, error) {
+func (r *Reader) finishRecord(record *Record, lsn pg.LSN, data []byte, inputLength int) error {
 	if len(data) < recordHeaderSize {
-		return nil, newLengthError(lsn, len(data))
+		return newLengthError(lsn, len(data))
 	}
 	if expected, actual := binary.LittleEndian.Uint32(data[20:]), computeChecksum(data); expected != actual {
-		return nil, fmt.Errorf("%w: record at %s: checksum mismatch: expected 0x%08x, actual 0x%08x", ErrInvalid, lsn, expected, actual)
+		return fmt.Errorf("%w: record at %s: checksum mismatch: expected 0x%08x, actual 0x%08x", ErrInvalid, lsn, expected, actual)
 	}
 	if previous := pg.LSN(binary.LittleEndian.Uint64(data[8:])); previous != r.cursor.PreviousLSN && r.cursor.PreviousLSN != 0 {
-		return nil, fmt.Errorf("%w: record at %s follows the record at %s: expected %s", ErrInvalid, lsn, previous, r.cursor.PreviousLSN)
+		return fmt.Errorf("%w: record at %s follows the record at %s: expected %s", ErrInvalid, lsn, previous, r.cursor.PreviousLSN)
 	}
-	record := &r.record
 	record.LSN, record.XID, record.Info, record.ResourceManager = lsn, readXID(data[4:]), data[16], ResourceManager(data[17])
 	if !record.parseBody(data[recordHeaderSize:]) {
-		return nil, record.newMalformedError("header")
+		return record.newMalformedError("header")
 	}
 	alignment := pg.LSN(8)
 	if record.ResourceManager == ManagerXLOG && record.GetOpcode() == opcodeSwitch {
@@ -188,7 +204,7 @@ func (r *Reader) finishRecord(lsn pg.LSN, data []byte, inputLength int) (*Record
 	record.EndLSN = (r.inputLSN + pg.LSN(inputLength) + alignment - 1) &^ (alignment - 1)
 	r.cursor.LSN, r.cursor.PreviousLSN = record.EndLSN, lsn
 	r.consumeInput(min(len(r.input), int(record.EndLSN-r.inputLSN)))
-	return record, nil
+	return nil
 }
 
 // readPageHeader consumes bytes of a page header (XLogPageHeaderData), and checks a complete one.

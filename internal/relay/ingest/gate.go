@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -29,22 +30,26 @@ type gate struct {
 	polledAt  time.Time
 }
 
-// getReleasedSize returns the size of the part of received that may be decoded, which may be 0.
-func (g *gate) getReleasedSize(ctx context.Context, received chunk) (int, error) {
-	status := g.hosts.GetLastPrimary().Status
-	if status.Timeline != g.primary.Status.Timeline {
-		return 0, g.hosts.CheckPrimary(g.primary)
-	}
-	// An earlier timeline has already survived its failover.
-	if status.SynchronousStandbyNames == "" || received.timeline < status.Timeline {
-		return len(received.data), nil
-	}
-	if g.quorumLSN <= received.start {
-		if err := g.pollQuorum(ctx); err != nil {
+// waitForRelease waits until some of the size bytes at start may be decoded, and returns their count.
+func (g *gate) waitForRelease(ctx context.Context, timeline pg.TimelineID, start pg.LSN, size int) (int, error) {
+	for {
+		status := g.hosts.GetLastPrimary().Status
+		var err error
+		switch {
+		case status.Timeline != g.primary.Status.Timeline:
+			err = cmp.Or(g.hosts.CheckPrimary(g.primary), task.Sleep(ctx, quorumPollInterval))
+		case status.SynchronousStandbyNames == "" || timeline < status.Timeline:
+			// An earlier timeline has already survived its failover.
+			return size, nil
+		case g.quorumLSN > start:
+			return int(min(g.quorumLSN-start, pg.LSN(size))), nil
+		default:
+			err = g.pollQuorum(ctx)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
-	return int(min(max(g.quorumLSN, received.start)-received.start, pg.LSN(len(received.data)))), nil
 }
 
 func (g *gate) pollQuorum(ctx context.Context) (err error) {

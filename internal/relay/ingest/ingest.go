@@ -1,6 +1,6 @@
 // Package ingest moves WAL from the publisher through the decoder into the change log. One goroutine
-// receives, one decodes, and one commits checkpoints. WAL is decoded as soon as it arrives; timers
-// drive only heartbeats and checkpoints.
+// receives, one checks and parses records, one decodes, and one commits checkpoints. WAL is decoded as
+// soon as it arrives, unless the publisher flushes more often than readLimiter allows.
 package ingest
 
 import (
@@ -16,7 +16,6 @@ import (
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/task"
-	"pgfanout/internal/wal"
 )
 
 const (
@@ -52,6 +51,8 @@ type Options struct {
 	Store   *datastore.Store // open, and following the history of Primary
 	Hosts   *hosts.Monitor
 	Primary hosts.Primary
+	// CountStreams returns the number of subscriptions that are being served.
+	CountStreams func() int
 	// OnStart is called when the publisher has accepted the decoder's position.
 	OnStart func()
 	// OnStatistics is called at each checkpoint.
@@ -61,7 +62,6 @@ type Options struct {
 type pipeline struct {
 	Options
 	decoder *decode.Decoder
-	gate    gate
 
 	heartbeatLSN     pg.LSN
 	nextHeartbeatAt  time.Time
@@ -73,16 +73,14 @@ type pipeline struct {
 // Run ingests WAL until ctx is done or an error occurs, and then makes its progress durable.
 func Run(ctx context.Context, options Options) error {
 	decoder := options.Store.GetDecoder()
-	p := &pipeline{
-		Options: options, decoder: decoder, gate: gate{hosts: options.Hosts, primary: options.Primary},
-		checkpointLSN: options.Store.GetCheckpoint().LSN,
-	}
-	defer p.gate.close()
-	source := newReceiver(options.Primary, decoder.Rewind())
+	p := &pipeline{Options: options, decoder: decoder, checkpointLSN: options.Store.GetCheckpoint().LSN}
+	source := newReceiver(options, decoder.Rewind())
+	records := newParser(options, source, decoder)
 	receiverCtx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { source.run(receiverCtx, options.OnStart) })
-	err := p.decodeChunks(receiverCtx, source)
+	goroutines.Go(func() { records.run(receiverCtx) })
+	err := p.decodeChunks(receiverCtx, records)
 	if ctx.Err() != nil && !isStoreError(err) {
 		err = context.Cause(ctx)
 	}
@@ -103,18 +101,19 @@ func isStoreError(err error) bool {
 	return isMatch
 }
 
-func (p *pipeline) decodeChunks(ctx context.Context, source *receiver) error {
+func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		var err error
 		select {
-		case received, isOpen := <-source.chunks:
+		case parsed, isOpen := <-source.output:
 			if !isOpen {
 				return fmt.Errorf("receive WAL from publisher %s: %w", p.Primary.Host, source.err)
 			}
-			err = p.decodeChunk(ctx, received)
-			source.buffers <- received.data
+			p.decoder.SetStandbyRedoLSN(p.Hosts.GetStandbyRedoLSN(p.Primary))
+			err = newStoreError(p.decoder.Decode(parsed.batch))
+			source.recycleChunk(parsed)
 		case <-ticker.C:
 			err = p.runPeriodicTasks(ctx)
 		}
@@ -123,30 +122,6 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *receiver) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func (p *pipeline) decodeChunk(ctx context.Context, received chunk) error {
-	for len(received.data) > 0 {
-		size, err := p.gate.getReleasedSize(ctx, received)
-		if err != nil {
-			return err
-		}
-		if size == 0 {
-			if err := p.runPeriodicTasks(ctx); err != nil {
-				return err
-			}
-			continue
-		}
-		p.decoder.SetTimeline(received.timeline)
-		p.decoder.SetStandbyRedoLSN(p.Hosts.GetStandbyRedoLSN(p.Primary))
-		if err := p.decoder.Feed(received.start, received.data[:size]); errors.Is(err, wal.ErrInvalid) {
-			return err
-		} else if err != nil {
-			return newStoreError(err)
-		}
-		received.start, received.data = received.start+pg.LSN(size), received.data[size:]
-	}
-	return nil
 }
 
 func (p *pipeline) runPeriodicTasks(ctx context.Context) error {

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"time"
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publisher"
@@ -11,8 +12,8 @@ import (
 
 // The receiver reads ahead by at most chunkCount buffers of chunkSize bytes.
 const (
-	chunkSize  = 512 << 10
-	chunkCount = 32
+	chunkSize  = 256 << 10
+	chunkCount = 12
 )
 
 // chunk is contiguous WAL of one timeline.
@@ -24,16 +25,20 @@ type chunk struct {
 
 // receiver reads WAL on its own goroutine, across timeline switches.
 type receiver struct {
-	primary     hosts.Primary
-	next        pg.LSN
-	chunks      chan chunk  // closed after err is set
-	buffers     chan []byte // the consumer returns each chunk's data here
-	bufferCount int         // allocated so far; a relay that keeps up reuses few buffers
-	err         error
+	primary      hosts.Primary
+	next         pg.LSN
+	chunks       chan chunk    // closed after err is set; has room for every buffer
+	buffers      *pool[[]byte] // the consumer releases each chunk's data
+	limiter      readLimiter
+	countStreams func() int
+	err          error
 }
 
-func newReceiver(primary hosts.Primary, start pg.LSN) *receiver {
-	return &receiver{primary: primary, next: start, chunks: make(chan chunk, chunkCount), buffers: make(chan []byte, chunkCount)}
+func newReceiver(options Options, start pg.LSN) *receiver {
+	return &receiver{
+		primary: options.Primary, countStreams: options.CountStreams, next: start, chunks: make(chan chunk, chunkCount),
+		buffers: newPool(chunkCount, func() []byte { return make([]byte, chunkSize) }),
+	}
 }
 
 // run calls onStart whenever the publisher has accepted a position.
@@ -56,20 +61,20 @@ func (r *receiver) receiveTimeline(ctx context.Context, timeline pg.TimelineID, 
 	defer stream.Close()
 	onStart()
 	for err == nil {
-		if len(r.buffers) == 0 && r.bufferCount < chunkCount {
-			r.bufferCount++
-			r.buffers <- make([]byte, chunkSize)
-		}
 		var buffer []byte
-		select {
-		case buffer = <-r.buffers:
-		case <-ctx.Done():
-			return ctx.Err()
+		if buffer, err = r.buffers.acquire(ctx); err != nil {
+			return err
 		}
 		var size int
-		size, err = stream.Read(buffer[:chunkSize])
-		r.chunks <- chunk{timeline: timeline, start: r.next, data: buffer[:size]} // has room for every buffer
+		if size, err = stream.Read(buffer[:chunkSize]); size == 0 {
+			r.buffers.release(buffer)
+			return err
+		}
+		r.chunks <- chunk{timeline: timeline, start: r.next, data: buffer[:size]}
 		r.next += pg.LSN(size)
+		if err == nil && stream.IsCaughtUp() {
+			err = stream.PauseUntil(ctx, r.limiter.recordRead(time.Now(), r.countStreams()))
+		}
 	}
 	return err
 }

@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"context"
+
+	"pgfanout/internal/decode"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/wal"
+)
+
+// batchCount limits the batches that are parsed and not yet decoded.
+const batchCount = 6
+
+// parsedChunk holds the records of a chunk, or of the part of it that the gate has released.
+type parsedChunk struct {
+	batch  *wal.Batch
+	buffer []byte // the chunk's data, if batch is the last that refers to it
+}
+
+// parser turns the receiver's chunks into checked records, on its own goroutine.
+type parser struct {
+	source  *receiver
+	decoder *decode.Decoder // only for Parse
+	gate    gate
+	batches *pool[*wal.Batch]
+	output  chan parsedChunk // closed after err is set; has room for every batch
+	err     error
+}
+
+func newParser(options Options, source *receiver, decoder *decode.Decoder) *parser {
+	return &parser{
+		source: source, decoder: decoder, gate: gate{hosts: options.Hosts, primary: options.Primary},
+		batches: newPool(batchCount, func() *wal.Batch { return &wal.Batch{} }), output: make(chan parsedChunk, batchCount),
+	}
+}
+
+func (p *parser) run(ctx context.Context) {
+	defer close(p.output)
+	defer p.gate.close()
+	for received := range p.source.chunks {
+		if p.err = p.parseChunk(ctx, received); p.err != nil {
+			return
+		}
+	}
+	p.err = p.source.err
+}
+
+func (p *parser) parseChunk(ctx context.Context, received chunk) error {
+	for start, data := received.start, received.data; len(data) > 0; {
+		size, err := p.gate.waitForRelease(ctx, received.timeline, start, len(data))
+		if err != nil {
+			return err
+		}
+		var parsed parsedChunk
+		if parsed.batch, err = p.batches.acquire(ctx); err != nil {
+			return err
+		}
+		if size == len(data) {
+			parsed.buffer = received.data
+		}
+		err = p.decoder.Parse(parsed.batch, received.timeline, start, data[:size])
+		p.output <- parsed
+		if err != nil {
+			return err
+		}
+		start, data = start+pg.LSN(size), data[size:]
+	}
+	return nil
+}
+
+// recycleChunk allows the reuse of a chunk that has been decoded.
+func (p *parser) recycleChunk(parsed parsedChunk) {
+	p.batches.release(parsed.batch)
+	if parsed.buffer != nil {
+		p.source.buffers.release(parsed.buffer)
+	}
+}
