@@ -11,19 +11,20 @@ import (
 )
 
 const (
-	// maxBatchSize is the size at which a batch is submitted even though more input is ready.
-	maxBatchSize = 1 << 20
+	// minBatchSize and maxBatchSize bound the size at which a batch is submitted even though more input
+	// is ready.
+	minBatchSize, maxBatchSize = 96 << 10, 1 << 20
 	// minSubmitInterval is the least time between a batch and a next one that is not full. It bounds the
 	// subscriber's cost for each statement under load, and never delays the first change after a pause.
 	minSubmitInterval = 4 * time.Millisecond
 	// heartbeatSubmitInterval replaces it for a batch that only advances the position.
 	heartbeatSubmitInterval = 100 * time.Millisecond
 	// maxJobCount bounds the unfinished jobs, and so how far PREPAREs run ahead.
-	maxJobCount = 128
+	maxJobCount = 64
 	// maxQueuedSize bounds the total size of the unfinished jobs; a single job may exceed it.
 	maxQueuedSize = 24 << 20
 	// minRecordsPerCompaction exceeds maxJobCount, so that no job awaits a record that is deleted.
-	minRecordsPerCompaction = 8 * maxJobCount
+	minRecordsPerCompaction = 16 * maxJobCount
 )
 
 // batcher is the part of a session that merges entries into jobs.
@@ -35,6 +36,8 @@ type batcher struct {
 	needsCompleteRecord bool
 	resumeLSN           pg.LSN // see progressUpdate
 	lastSubmitTime      time.Time
+	// verdictDistance is the size of the jobs since the last verdict.
+	verdictDistance, averageVerdictDistance int
 
 	jobs       []*job // submitted, in order; a prefix may be done
 	queuedSize int
@@ -94,10 +97,16 @@ func (s *session) planEntry() error {
 		return newSequenceError("an entry of kind %q", s.header.Kind)
 	}
 	s.advance()
-	if s.open.size >= maxBatchSize {
+	if s.open.size >= s.getBatchSize() {
 		return s.submit(nil)
 	}
 	return nil
+}
+
+// getBatchSize returns the size of a full batch. Between frequent verdicts it is small: a batch that
+// is much larger than those before it is still being written when its turn to commit comes.
+func (s *session) getBatchSize() int {
+	return min(max(minBatchSize, s.averageVerdictDistance, s.verdictDistance/4), maxBatchSize)
 }
 
 func planChanges(planner *plan.Planner, batch *plan.Batch, changes []change) error {
@@ -182,7 +191,9 @@ func (s *session) submit(verdict *store.Verdict) error {
 	submitted.isRetired = make(chan struct{})
 	s.verdicts[submitted.sequence%int64(len(s.verdicts))] = verdict
 	s.jobs, s.queuedSize, s.lastSubmitTime = append(s.jobs, submitted), s.queuedSize+submitted.size, time.Now()
-	if verdict != nil {
+	if s.verdictDistance += submitted.size; verdict != nil {
+		s.averageVerdictDistance += (min(s.verdictDistance, maxBatchSize) - s.averageVerdictDistance) / 16
+		s.verdictDistance = 0
 		s.queuedVerdictCount++
 	}
 	s.awaitCount.Add(1)

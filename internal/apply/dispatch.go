@@ -15,7 +15,7 @@ const (
 	// maxRunLength is the number of jobs at which a run ends.
 	maxRunLength = 8
 	// prepareLead is the number of jobs by which a PREPARE starts before it is needed.
-	prepareLead = 32
+	prepareLead = 24
 )
 
 // dispatcher gives successive jobs to lanes in rotation. It uses only as many lanes as keep the

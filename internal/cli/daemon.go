@@ -84,6 +84,7 @@ if its slot is lost, and with code 4 if another applier takes over. SIGTERM stop
 				}
 				applier.run = createTablesAndApply
 			}
+			tuneApplierRuntime()
 			return a.runDaemon(ctx, cfg, applier)
 		}),
 	}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// minCopyRowCount is the number of rows from which COPY is faster than INSERT.
-	minCopyRowCount = 16
+	minCopyRowCount = 100
 	nullLength      = 0xffffffff
 	// maxRetainedInputSize bounds each parameter buffer that a Writer keeps between statements.
 	maxRetainedInputSize = 256 << 10
