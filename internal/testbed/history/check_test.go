@@ -209,3 +209,24 @@ func TestCheckReportsViolationsPlantedInSubscriber(t *testing.T) {
 		requireViolation(t, record, expected)
 	}
 }
+
+func TestWALFollowerContinuesAfterRestoreOfIdleServer(t *testing.T) {
+	t.Parallel()
+	server := pgserver.StartForTest(t, pgserver.Options{Settings: map[string]string{"wal_keep_size": "1GB", "autovacuum": "off"}})
+	topology.RequireNoError(t, server.Exec(t.Context(), "postgres", "CREATE EXTENSION pg_walinspect"))
+	follower, err := startWALFollower(t.Context(), server.GetDSN("postgres"))
+	topology.RequireNoError(t, err)
+	defer follower.close()
+	beforeBackup := slices.Clone(follower.records)
+	path, err := server.Backup(t.Context(), "idle")
+	topology.RequireNoError(t, err)
+	topology.RequireNoError(t, follower.readToEnd(t.Context()))
+	erased := follower.records[len(follower.records)-1]
+
+	topology.RequireNoError(t, server.Restore(t.Context(), path))
+	topology.RequireNoError(t, follower.readToEnd(t.Context()))
+	actual := follower.records
+	if len(actual) <= len(beforeBackup) || !slices.Equal(actual[:len(beforeBackup)], beforeBackup) || slices.Contains(actual, erased) {
+		t.Errorf("expected %+v and new records without %+v, actual %+v", beforeBackup, erased, actual)
+	}
+}

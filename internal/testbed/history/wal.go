@@ -37,6 +37,11 @@ SELECT (start_lsn - '0/0')::bigint,
 FROM pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
 WHERE resource_manager = 'Transaction' AND record_type = ANY ($3)`
 
+// oldestLSNSQL selects the start of the oldest segment. A name is the timeline and two halves of a number.
+const oldestLSNSQL = `
+SELECT min((('x' || substr(name, 9, 8))::bit(32)::bigint << 32) + ('x' || substr(name, 17, 8))::bit(32)::bigint * size)
+FROM pg_ls_waldir() WHERE length(name) = 24`
+
 // flushSQL writes and flushes a commit record, without waiting for a standby.
 const flushSQL = "BEGIN; SET LOCAL synchronous_commit = local; SELECT pg_logical_emit_message(true, 'history', ''); COMMIT"
 
@@ -116,8 +121,11 @@ func (f *walFollower) poll(ctx context.Context, conn *pgx.Conn) error {
 		return len(records) == 0 || records[0] != known
 	}
 	if count := len(f.records); count > 0 && isReplaced(count-1) {
-		if count = sort.Search(count, isReplaced); err == nil {
-			f.records = f.records[:count]
+		count = sort.Search(count, isReplaced)
+		// The WAL of a backup may start after the last record that remains.
+		var oldestLSN uint64
+		if err = errors.Join(err, conn.QueryRow(ctx, oldestLSNSQL).Scan(&oldestLSN)); err == nil {
+			f.records, f.startLSN = f.records[:count], max(f.startLSN, pg.LSN(oldestLSN))
 		}
 	}
 	if err != nil {
@@ -125,7 +133,7 @@ func (f *walFollower) poll(ctx context.Context, conn *pgx.Conn) error {
 	}
 	start := f.startLSN
 	if len(f.records) > 0 {
-		start = f.records[len(f.records)-1].LSN + 1
+		start = max(start, f.records[len(f.records)-1].LSN+1)
 	}
 	records, err := readWALRecords(ctx, conn, start, end)
 	f.records = append(f.records, records...)
