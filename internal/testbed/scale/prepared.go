@@ -29,6 +29,8 @@ const (
 	applierRestartFigure    = "applier restart"
 	subscriberRestartFigure = "resumption after the subscriber's recovery"
 	publisherRestartFigure  = "resumption after the publisher's recovery"
+	// underLoad is the suffix of a restart time that includes the commits during the restart.
+	underLoad = " under load"
 )
 
 var heldGIDs = []string{committedGID, rolledBackGID}
@@ -120,30 +122,42 @@ func (p *preparedRun) measureAtCurrentAge(ctx context.Context) error {
 		return err
 	}
 	p.report.addValue("commit rate", "txn/s", float64(p.getCommitCount()-commitCount)/time.Since(startTime).Seconds(), 0)
+	// The load stops before the publisher's crash, because it cannot recover its own prepared transactions.
 	subscriber := p.Subscribers[0]
-	for _, restart := range []struct {
-		name    string
-		count   int
-		measure func() (time.Duration, error)
-	}{
-		{relayRestartFigure, p.RestartCount, func() (time.Duration, error) { return p.timeDaemonRestart(ctx, p.relay.Daemon, subscriber) }},
-		{applierRestartFigure, p.RestartCount, func() (time.Duration, error) { return p.timeDaemonRestart(ctx, subscriber.Applier, subscriber) }},
-		{subscriberRestartFigure, 1, func() (time.Duration, error) { return p.timeSubscriberRestart(ctx, subscriber) }},
-		{publisherRestartFigure, 1, func() (time.Duration, error) { return p.timePublisherRestart(ctx, subscriber) }},
-	} {
-		if err := p.recordTimes(restart.name, restart.count, maxRestartSeconds, restart.measure); err != nil {
+	timeRelay := func(ctx context.Context) (time.Duration, error) {
+		return p.timeDaemonRestart(ctx, p.relay.Daemon, subscriber)
+	}
+	timeApplier := func(ctx context.Context) (time.Duration, error) {
+		return p.timeDaemonRestart(ctx, subscriber.Applier, subscriber)
+	}
+	return runSteps(ctx,
+		p.newRestartStep(relayRestartFigure+underLoad, p.RestartCount, timeRelay),
+		p.newRestartStep(applierRestartFigure+underLoad, p.RestartCount, timeApplier),
+		p.newRestartStep(subscriberRestartFigure, 1, p.timeSubscriberRestart),
+		p.stopLoad,
+		p.newRestartStep(relayRestartFigure, p.RestartCount, timeRelay),
+		p.newRestartStep(applierRestartFigure, p.RestartCount, timeApplier),
+		p.newRestartStep(publisherRestartFigure, 1, p.timePublisherRestart),
+		p.startLoad)
+}
+
+// newRestartStep returns a step that times count restarts, and checks that both transactions survive them.
+func (p *preparedRun) newRestartStep(name string, count int, measure func(context.Context) (time.Duration, error)) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if err := p.recordTimes(name, count, maxRestartSeconds, func() (time.Duration, error) { return measure(ctx) }); err != nil {
 			return err
 		}
 		if err := p.checkHeld(ctx, heldGIDs, ""); err != nil {
-			return fmt.Errorf("%s: %w", restart.name, err)
+			return fmt.Errorf("%s: %w", name, err)
 		}
+		return nil
 	}
-	return nil
 }
 
 // timeSubscriberRestart returns the time from the end of crash recovery until the subscriber shows a
 // commit that followed the crash.
-func (p *preparedRun) timeSubscriberRestart(ctx context.Context, subscriber *topology.Subscriber) (time.Duration, error) {
+func (p *preparedRun) timeSubscriberRestart(ctx context.Context) (time.Duration, error) {
+	subscriber := p.Subscribers[0]
 	subscriber.Server.Kill()
 	id, err := probe.Commit(ctx, p.Publisher.GetDSN())
 	if err != nil {
@@ -152,18 +166,9 @@ func (p *preparedRun) timeSubscriberRestart(ctx context.Context, subscriber *top
 	return timeAfterRecovery(ctx, subscriber.Server, func() error { return probe.WaitUntilVisible(ctx, subscriber.GetDSN(), id) })
 }
 
-// timePublisherRestart stops the load during the crash, because the load cannot recover its own
-// prepared transactions.
-func (p *preparedRun) timePublisherRestart(ctx context.Context, subscriber *topology.Subscriber) (time.Duration, error) {
-	if err := p.stopLoad(ctx); err != nil {
-		return 0, err
-	}
+func (p *preparedRun) timePublisherRestart(ctx context.Context) (time.Duration, error) {
 	p.Publisher.Server.Kill()
-	duration, err := timeAfterRecovery(ctx, p.Publisher.Server, func() error { return p.waitUntilCurrent(ctx, subscriber) })
-	if err != nil {
-		return 0, err
-	}
-	return duration, p.startLoad(ctx)
+	return timeAfterRecovery(ctx, p.Publisher.Server, func() error { return p.waitUntilCurrent(ctx, p.Subscribers[0]) })
 }
 
 // timeAfterRecovery starts a server, and then times wait.
@@ -224,7 +229,10 @@ func (p *preparedRun) deliverVerdicts(ctx context.Context) error {
 func (p *preparedRun) recordResults(ctx context.Context) error {
 	p.report.addValue("WAL pinned on the publisher, peak", "MiB", float64(p.monitor.getPeaks().pinnedWAL)/mebibyte, maxPinnedMebibytes)
 	p.recordPeakMemory()
-	for _, name := range []string{relayRestartFigure, applierRestartFigure, subscriberRestartFigure, publisherRestartFigure} {
+	for _, name := range []string{
+		relayRestartFigure, applierRestartFigure, relayRestartFigure + underLoad, applierRestartFigure + underLoad,
+		subscriberRestartFigure, publisherRestartFigure,
+	} {
 		p.report.addIncrease(name, maxRestartIncreaseSeconds)
 	}
 	p.report.addIncrease("lag, p50", maxLagIncreaseMilliseconds)
