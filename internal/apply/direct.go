@@ -29,13 +29,16 @@ type directWriter struct {
 	writer      *target.Writer // nil if the entry's changes are not to be written
 	isExactMode bool
 	copyStart   *entry.CopyStart
-	truncated   map[schema.TableName]*target.Table // locked by writer until the entry's end
+	locked      map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
 
-	partPlanner  plan.Planner
-	part         *plan.Batch
-	partSequence int64
-	partSize     int
-	isPartSent   bool
+	insertSequence insertSequence
+
+	leadingInserts plan.Statement // of the current part; they precede the operations of part
+	partPlanner    plan.Planner
+	part           *plan.Batch
+	partSequence   int64
+	partSize       int
+	isPartSent     bool
 	// queued and sent describe the statements of the last two parts, by their index in the sequence.
 	queued, sent map[int]plan.Statement
 }
@@ -47,7 +50,7 @@ func (s *session) applyDirectly(next entry.Message) error {
 		return err
 	}
 	s.planner.AddVerdict(nil, s.getPassed())
-	d := &directWriter{session: s, isExactMode: s.isExact(), queued: map[int]plan.Statement{}, truncated: map[schema.TableName]*target.Table{}}
+	d := &directWriter{session: s, isExactMode: s.isExact(), queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}}
 	err := d.applyEntry(next)
 	if err == nil {
 		return nil
@@ -83,7 +86,7 @@ func (d *directWriter) applyEntry(next entry.Message) (err error) {
 		d.writer.Conn.Begin()
 		d.openPart()
 		for _, staged := range d.staged {
-			if err = d.partPlanner.Add(d.part, staged.table, staged.Operation); err != nil {
+			if err = d.addOperation(staged.table, staged.Operation); err != nil {
 				return err
 			}
 		}
@@ -107,7 +110,13 @@ func (d *directWriter) applyEntry(next entry.Message) (err error) {
 }
 
 func (d *directWriter) applyMessage(message entry.Message, isSkipped bool) error {
-	switch kind := message.GetKind(); {
+	kind := message.GetKind()
+	if kind != entry.MessageInsert {
+		if err := d.finishInsertSequence(); err != nil {
+			return err
+		}
+	}
+	switch {
 	case kind == entry.MessageCopyRequired:
 		required, err := entry.ParseCopyRequired(message)
 		d.logger.Info("a table must be copied", "table", toUTF8(d.info.Encoding, required.Table.String()), "reason", toUTF8(d.info.Encoding, required.Reason))
@@ -146,7 +155,7 @@ func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
 	if err := d.sendPart(); err != nil {
 		return nil, err
 	}
-	table, isFirstUse, err := d.activateTable(id, d.truncated)
+	table, isFirstUse, err := d.activateTable(id, d.locked)
 	// A copy records its tables in its own transaction, once it has seen that it may write them.
 	if isFirstUse && d.header.Kind != entry.Copy {
 		err = d.withTimeout(func(ctx context.Context) error {
@@ -165,16 +174,34 @@ func (d *directWriter) applyRow(message entry.Message) error {
 		return err
 	}
 	table, err := d.getTable(row.Table)
+	if err == nil && d.copyStart != nil && message.GetKind() == entry.MessageInsert {
+		err = d.countCopiedRow(table)
+	}
 	if err != nil {
 		return err
 	}
-	if err = d.partPlanner.Add(d.part, table, newOperation(message, row)); err != nil {
+	if err = d.addOperation(table, newOperation(message, row)); err != nil {
 		return err
 	}
 	if d.partSize += getChangeSize(message); d.partSize >= maxPartSize {
 		return d.sendPart()
 	}
 	return nil
+}
+
+// addOperation adds a change to the part. INSERTs into one table at its start need no planning.
+func (d *directWriter) addOperation(table *target.Table, operation target.Operation) error {
+	inserts := &d.leadingInserts
+	if operation.Kind != target.Insert || d.isExactMode || table.IsSequential || d.part.GetOperationCount() > 0 ||
+		len(inserts.Operations) > 0 && inserts.Table != table {
+		return d.partPlanner.Add(d.part, table, operation)
+	}
+	inserts.Table, inserts.Operations = table, append(inserts.Operations, operation)
+	return nil
+}
+
+func (d *directWriter) getPartRowCount() int {
+	return len(d.leadingInserts.Operations) + d.part.GetOperationCount()
 }
 
 func (d *directWriter) applyTruncate(message entry.Message) error {
@@ -188,7 +215,7 @@ func (d *directWriter) applyTruncate(message entry.Message) error {
 		if err != nil {
 			return err
 		}
-		names, d.truncated[table.Source.Name] = append(names, table.GetSQLName()), table
+		names, d.locked[table.Source.Name] = append(names, table.GetSQLName()), table
 	}
 	sql := "TRUNCATE " + strings.Join(slices.Compact(names), ", ")
 	if truncate.RestartIdentity {
@@ -221,6 +248,8 @@ func (d *directWriter) applyFill(message entry.Message) error {
 func (d *directWriter) openPart() {
 	d.partPlanner.Forget(allPassed)
 	d.partSequence++
+	clear(d.leadingInserts.Operations)
+	d.leadingInserts.Operations = d.leadingInserts.Operations[:0]
 	capacity := 0
 	if d.part != nil {
 		capacity = d.part.GetOperationCount()
@@ -231,9 +260,13 @@ func (d *directWriter) openPart() {
 // queuePart queues the planned rows.
 func (d *directWriter) queuePart() error {
 	if d.header.Kind == entry.Copy {
-		d.progress.copiedRowCount.Add(int64(d.part.GetOperationCount()))
+		d.progress.copiedRowCount.Add(int64(d.getPartRowCount()))
 	}
-	for _, statement := range d.part.GetStatements(allPassed) {
+	statements := d.part.GetStatements(allPassed)
+	if len(d.leadingInserts.Operations) > 0 {
+		statements = slices.Insert(statements, 0, d.leadingInserts)
+	}
+	for _, statement := range statements {
 		d.queued[d.writer.Conn.GetStatementCount()] = statement
 		if err := d.writer.Write(statement.Table, statement.Operations, statement.IsExact); err != nil {
 			return err
@@ -244,7 +277,7 @@ func (d *directWriter) queuePart() error {
 }
 
 func (d *directWriter) sendPart() error {
-	if d.part.GetOperationCount() == 0 {
+	if d.getPartRowCount() == 0 {
 		return nil
 	}
 	if err := d.queuePart(); err != nil {
