@@ -45,6 +45,23 @@ for each, which is 1/10.8. One reader returned 3,600,000 to 3,760,000 of them a 
 Append reaches about 55% of the bound of four cores that only compress. The readers of that
 benchmark do not parse what they receive, so it shows only the cost of sharing and waking.
 
+## Memory and the cost of Append
+
+A relay that decodes 1,500,000 transactions, under the conditions in `decode-speed.md`:
+
+| Change | Page faults | Peak RSS, MiB | Time, s |
+|---|---|---|---|
+| Tail of 8 MiB instead of 32, and smaller receive buffers | 36,000 to 15,000 | 153 to 71 | 1.96-2.10 to 2.09-2.14 |
+| Buffers of evicted blocks and of encodings are reused | 18,000 to 12,500 | 82 to 59 | 1.74-2.05 to 1.61-1.79 |
+| Whole entries without definitions are stored with one copy | | | 1.59-1.95 to 1.39-1.73 |
+
+The first change alone was slightly slower on this machine, whose memory had all been touched before. The last
+cut Append from 14% to 7% of the decoding goroutine.
+
+A tail of 8 MiB holds about one second of the peak load. A reader that falls out of it pays about 0.3 µs for a
+transaction, or 1% of a core at that load. A block counts the readers that are on it, and its buffer is reused
+only if there is none at its eviction. Otherwise the garbage collector frees it, so nothing waits for a reader.
+
 ## The manifest is the commit point
 
 The usual recovery scans the last segment and keeps every valid block. It must guess whether a bad

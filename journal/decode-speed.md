@@ -40,10 +40,36 @@ that a short record needs. Other architectures and records from 1,024 bytes stil
 **Inlined conversions are not kept:** +5% when least disturbed and nothing at the median, for a second
 implementation of the commonest types.
 
-**A pipeline across cores was not built.** One core exceeds the target at the median, and is at 30% of the
-framing bound. Moving framing to another core could therefore gain at most 1.4x, less the handoff, and would
-put goroutines into a deterministic state machine. Compression and writes already run on other goroutines,
-in the change log. The worst runs, with two runnable threads for each core, miss the target.
+**A pipeline across cores was rejected at first,** because the decoder alone exceeded the target at the
+median. Inside the relay, with the log's append on the same goroutine, it did not.
+
+## Parsing on another goroutine
+
+`Parse` checks and parses records into a batch, and `Decode` consumes batches in order. The decoder still has
+no goroutine of its own: the relay runs the two halves concurrently, and `Feed` runs one after the other.
+
+A real relay decoded 1,500,000 freight transactions (1% two-phase) from the page cache, at a raised priority
+and a load average of 200 to 400 on 32 cores. The machine's speed drifted by 30% between series, so each row
+compares only its own alternating runs, three or four of each. Times are from streaming to the log's end.
+
+| Change | Before, s | After, s | Kept |
+|---|---|---|---|
+| Prefetch instructions in the checksum routine | 1.81 to 1.97 | 1.80 to 2.09 | no |
+| Parse on the receiving goroutine | 1.99 to 2.13 | 1.89 to 1.95 | no: that goroutine became the limit |
+| **Parse on its own goroutine** | 1.97 to 2.42 | 1.74 to 2.05 | yes |
+| **Decode reads the batch's header once** | 1.42 to 1.55 | 1.41 to 1.55 | yes, for the parser's share of CPU: 21% to 13% |
+| **A batch is cleared in bulk before reuse** | 1.41 to 1.55 | 1.19 to 1.45 | yes; 5% to 14% less CPU |
+| Loading 256 records ahead of decoding them | 1.59 to 1.62 | 1.60 to 1.65 | no |
+| Profile-guided optimization | 1.45 to 1.53 | 1.33 to 1.41 | no: a profile to maintain, and every package is recompiled for it |
+
+- I expected the gain of the pipeline at once, but parsing doubled in cost when it moved. It stored into cache
+  lines that the decoding core had just read, and the headers of two batches could share a line. The two rows
+  after it remove those costs.
+- I blamed cache misses on the WAL bytes twice. Neither way of fetching them early gained anything.
+
+The decoding goroutine is still the limit, with 24% of the relay's CPU time; parsing and receiving have 11% and
+10%. Its profile is flat, and 36% of it converts tuples. The next step would be to convert rows in parallel,
+which needs the catalog at each row's LSN on other goroutines. It was not tried.
 
 ## Fuzzing
 

@@ -7,8 +7,9 @@ is not, and never hold up the publisher.
 
 ## Design
 
-- **The replication socket is read directly.** One goroutine fills buffers of up to 512 KiB with whatever
-  has arrived, so batches grow with the backlog and no timer is on the data path.
+- **The replication socket is read directly.** One goroutine fills buffers of up to 256 KiB with whatever
+  has arrived, a second parses them and a third decodes them. No timer is on the data path unless the
+  publisher flushes several hundred times a second; see "Coalescing".
 - **The stream uses no slot and reports no flush position.** The slot is advanced by SQL to the last
   checkpoint. A walsender that is told a lower flush position blocks a fast shutdown.
 - **Heartbeats come from the log**, every 20 ms while WAL moves. Generating them for each stream would have
@@ -16,7 +17,7 @@ is not, and never hold up the publisher.
 - **A stream upgrades its HTTP connection**, so a frame is one write and the client sets a deadline on each
   read. A deadline on the whole response cannot tell backpressure from silence.
 
-## Measurements
+## First measurements
 
 `BenchmarkIngest` restarts a real relay before 2,000,000 freight transactions (1% two-phase, 547 bytes of
 WAL each, in the page cache). It ends when the log holds them, without the last sync. The machine has 32
@@ -31,6 +32,61 @@ cores that other jobs used.
 the decoding goroutine 28.5% and receiving 7%. At 4.7 µs in total that is 1.3 µs of decoding, so that one
 goroutine is the limit, and 99% of it is inside the decoder (see `decode-speed.md`, which measures 1,350,000
 txn/s for the decoder alone). The socket has a margin of more than 3x.
+
+## Catch-up
+
+The relay starts before 1,500,000 freight transactions and is stopped when it has them, so the rate includes
+the start and the last sync. Five alternating runs at a raised priority, load average 250 to 290 on 32 cores:
+
+| Version | txn/s | CPU, s | Page faults | Peak RSS, MiB | Start to streaming, ms |
+|---|---|---|---|---|---|
+| First | 652,000 to 686,000 | 5.9 to 6.3 | 35,000 to 36,000 | 150 to 154 | 68 to 100 |
+| Current | 890,000 to 940,000 | 6.0 to 6.4 | 12,000 to 13,000 | 58 to 60 | 56 to 68 |
+
+**On that machine the target is still missed.** The steps are in `decode-speed.md` and `change-log-format.md`.
+One more: the wait for the first poll of the publisher used the doubling retry delay, from 20 ms. It is now
+2 ms. Page faults were cut because 375,000 transactions had cost 5.5 µs each on an idle, freshly started
+virtual machine, against 4 µs here. That first-touch faults explain the difference is a guess.
+
+## Coalescing
+
+With 14 streams at the log's end and 25,000 txn/s, the relay used 24 to 35 µs of CPU for each transaction, six
+or more times its cost during catch-up. I expected the streams to be the cause, but with none it used 18 to
+22 µs: every flush of the publisher woke the receiver, the decoder and the runtime's threads. So reads are
+limited at the source, which also gives every stream one write for each read.
+
+The limit is a token bucket of 16 reads. It counts only reads that reach the end of the publisher's WAL, so it
+never slows a catch-up. The interval is 250 µs for each stream, from 2 ms to 10 ms; under sustained load a
+change waits half of that on average. The applier submits at most every 4 ms under load in any case.
+
+Runs of 3 s at 25,000 txn/s from 64 connections, with clients that discard their stream; same machine:
+
+| Streams | Before, µs/txn | After, µs/txn | Interval |
+|---|---|---|---|
+| 0 (one run) | 17.8 | 11.4 | 2 ms |
+| 1 (one run) | 18.8 | 12.2 | 2 ms |
+| 14 (three runs) | 23.7 to 26.3 | 13.9 to 14.7 | 3.5 ms |
+| 100 (one run) | 100.1 | 29.1 | 10 ms |
+
+Each option with 14 streams, against the runs that alternated with it:
+
+| Option | Without, µs/txn | With, µs/txn | Kept |
+|---|---|---|---|
+| **A sleep, at an interval of 2 ms** (one run) | 23.6 | 20.7 | yes |
+| **`SO_RCVLOWAT` during the sleep** | 17.7 to 18.2 | 14.9 to 15.4 | yes |
+| An interval of 4 ms instead of 2 ms | 18.2 to 19.0 | 13.7 to 14.0 | as the interval for each stream |
+| Socket calls that bypass the Go scheduler | 14.9 to 15.4 | 13.8 to 14.8 | no: unsafe code for 5% |
+| `GOMAXPROCS=4` (one run) | 18.7 | 19.4 | no |
+
+A plain sleep gains little, because the runtime's poller still wakes for each packet. **The aim of a cut by
+several times is missed for 14 streams.** Without streams, 42% of what remains is the runtime's scheduler and
+monitor threads, and 17% is compression.
+
+`BenchmarkLatency` gives a median of 0.3 ms from a commit to the stream, with 10 ms between commits. A client
+that commits again as soon as it receives its change exhausts the bucket, and then sees 1.8 ms.
+
+A stream that reads files costs 0.42 µs for each transaction of the log if it receives all tables (2,160,000
+txn/s), and 0.31 µs for one warehouse (3,020,000 txn/s); one run of each.
 
 ## Failures
 

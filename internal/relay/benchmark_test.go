@@ -94,6 +94,7 @@ func measureReceiveTime(b *testing.B, top *topology.Topology, startLSN, endLSN p
 }
 
 // BenchmarkLatency measures the time from the acknowledgment of a commit to its arrival on a stream.
+// The commits are too far apart for the relay to coalesce them.
 func BenchmarkLatency(b *testing.B) {
 	for _, name := range []string{"no standby", "synchronous standby"} {
 		b.Run(name, func(b *testing.B) {
@@ -110,6 +111,7 @@ func BenchmarkLatency(b *testing.B) {
 			conn := top.Publisher.ConnectForTest(b)
 			var latencies []time.Duration
 			for b.Loop() {
+				time.Sleep(10 * time.Millisecond)
 				payload := pgserver.MustQueryValue[[]byte](b, conn, "INSERT INTO item (payload) VALUES (gen_random_uuid()) RETURNING payload")
 				committedAt := time.Now()
 				for messages := []byte(nil); !bytes.Contains(messages, payload); {
