@@ -22,8 +22,8 @@ phases of a case have no DDL, and every phase ends with a comparison.
 
 ## Defects found
 
-"Silent" means that the subscriber differed while `streaming`. Each has a scenario in
-`internal/testbed/compat/testdata`.
+"Silent" means that the subscriber differed while `streaming`. The scenarios in
+`internal/testbed/compat/testdata` hold their regression tests.
 
 | Defect | Effect | Found by | Fix |
 |---|---|---|---|
@@ -54,3 +54,20 @@ correctly, and most of these defects need a subscriber that does not. It found n
 
 `jsonpath` and XML declarations are not generated, because the server's own output changes them; see
 [value-format.md](value-format.md).
+
+## Results
+
+On a shared machine with 32 cores and a load average near 280, with `max_connections = 20`:
+
+| Commit | Seeds | Parallel rounds | Time | Cases passed | Statements | Transactions and changes equal to pgoutput | Rounds that pgoutput could not decode | Copies | Documented stops |
+|---|---|---|---|---|---|---|---|---|---|
+| d9b26d8 | 0 to 71 | 5 | 10 min, then interrupted | 7,200 of 7,200 | 432,940 | 178,310 and 576,127 | 0 | 915 | 50 |
+| a1ead1e | 1000 to 1099 | 7 | 11 min 14 s | 9,900 of 10,000 | 581,586 | 227,667 and 737,044 | 7 | 1,376 | 78 |
+
+No subscriber differed from its slice in either run. Why pgoutput failed only in the second is not known.
+
+The round with seed 1009 stopped with a false conflict. A copy ends with the commits that its snapshot lacks,
+and one of them changed an identity column, which a set-based statement cannot do. Other entries are then
+replayed row by row, but a copy is not, so it failed as a whole. The remedy is to write a copy row by row from
+its first UPDATE or DELETE. The round depends on timing; an identity column in
+`TestCopyIncludesCommitsThatItsSnapshotLacks` reproduces the failure every time.
