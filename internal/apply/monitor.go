@@ -80,7 +80,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if hasChanged && !m.progress.isCopying() {
 			return errRestart
 		}
-		if err := m.checkHorizon(ctx); err != nil {
+		if err := m.checkHorizon(ctx, m.conn); err != nil {
 			return err
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
@@ -88,12 +88,12 @@ func (m *monitor) checkAll(ctx context.Context) error {
 	return m.checkStall(ctx)
 }
 
-// checkHorizon covers long queries and, through the monitor's own snapshot, prepared transactions.
-func (m *monitor) checkHorizon(ctx context.Context) error {
+// checkHorizon covers long queries and, through its own snapshot, prepared transactions.
+func (s *session) checkHorizon(ctx context.Context, conn *pgx.Conn) error {
 	var age int32
-	err := m.conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
+	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
 		WHERE datname = pg_catalog.current_database()`).Scan(&age)
-	m.isPruningBlocked.Store(age > maxHorizonAge)
+	s.isPruningBlocked.Store(age > maxHorizonAge)
 	return err
 }
 

@@ -109,6 +109,9 @@ func (s *session) recoverState(ctx context.Context) (err error) {
 	if s.store.IsDropped {
 		return &stopError{state: protocol.StateLost, text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", s.subscription.Name)}
 	}
+	if err = s.checkHorizon(ctx, s.store.Conn); err != nil {
+		return err
+	}
 	if s.skipLSN, err = s.store.ReadSkip(ctx); err != nil {
 		return err
 	}

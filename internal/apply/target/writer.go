@@ -18,8 +18,9 @@ const (
 	// minCopyRowCount is the number of rows from which COPY is faster than INSERT.
 	minCopyRowCount = 100
 	nullLength      = 0xffffffff
-	// maxRetainedInputSize bounds each parameter buffer that a Writer keeps between statements.
-	maxRetainedInputSize = 256 << 10
+	// maxRetainedInputSize bounds the sum of the parameter buffers that a Writer keeps between statements.
+	// It exceeds the size of a batch, because regrowing a buffer allocates five times its size.
+	maxRetainedInputSize = 2 << 20
 )
 
 // Writer queues statements on one connection. It reuses its buffers.
@@ -212,11 +213,19 @@ func (w *Writer) queueInputs(sql string, rowCount int) {
 			}
 		}
 		conn.Buffer = append(conn.Buffer, input.elements...)
-		if cap(input.elements) > maxRetainedInputSize {
-			input.elements = nil
-		}
 	}
 	conn.FinishStatement()
+	w.limitRetainedInputs()
+}
+
+func (w *Writer) limitRetainedInputs() {
+	size := 0
+	for _, input := range w.inputs[:cap(w.inputs)] {
+		size += cap(input.elements)
+	}
+	if size > maxRetainedInputSize {
+		w.inputs = nil
+	}
 }
 
 func (w *Writer) writeCopy(t *Table, operations []Operation) (err error) {
