@@ -57,6 +57,10 @@ type Conn struct {
 
 // New takes over an idle connection. The socket is closed when ctx ends.
 func New(ctx context.Context, source *pgconn.PgConn) (*Conn, error) {
+	// After a slow write, pgconn's background reader is still in Read, and would consume the first result.
+	if err := source.SyncConn(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
+	}
 	hijacked, err := source.Hijack()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
