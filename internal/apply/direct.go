@@ -180,6 +180,14 @@ func (d *directWriter) applyRow(message entry.Message) error {
 	if err != nil {
 		return err
 	}
+	// A copy is never replayed, so the commits that follow its rows must not cause a false conflict.
+	if d.header.Kind == entry.Copy && !d.isExactMode && message.GetKind() != entry.MessageInsert {
+		if err = d.sendPart(); err != nil {
+			return err
+		}
+		d.isExactMode = true
+		d.openPart()
+	}
 	if err = d.addOperation(table, newOperation(message, row)); err != nil {
 		return err
 	}

@@ -86,7 +86,11 @@ func TestChangedFilterWithdrawsPreparedRows(t *testing.T) {
 // A commit that waits for remote_apply on a paused standby is in the change log, but in no snapshot.
 func TestCopyIncludesCommitsThatItsSnapshotLacks(t *testing.T) {
 	t.Parallel()
-	top := topology.CreateForTest(t, newItemOptions("copy"))
+	options := newItemOptions("copy")
+	// No set-based statement can change the identity column of this table.
+	options.Schema += "; CREATE TABLE numbered (id int PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY)"
+	options.PublisherSQL += "; INSERT INTO numbered VALUES (1); ALTER PUBLICATION items ADD TABLE numbered"
+	top := topology.CreateForTest(t, options)
 	standby := startStandby(t, top)
 	requireSynchronous(t, top)
 	requireNoError(t, top.Relays[0].Start())
@@ -95,7 +99,7 @@ func TestCopyIncludesCommitsThatItsSnapshotLacks(t *testing.T) {
 	standby.MustExec(t, "SELECT pg_wal_replay_pause()")
 	waitForQuery(t, standby, "paused", "pg_get_wal_replay_pause_state()")
 	results := make(chan error)
-	for _, sql := range []string{"INSERT INTO item (payload) VALUES ('ordinary')", "COMMIT PREPARED 'late'"} {
+	for _, sql := range []string{"INSERT INTO item (payload) VALUES ('ordinary'); UPDATE numbered SET number = DEFAULT", "COMMIT PREPARED 'late'"} {
 		conn := top.Publisher.ConnectForTest(t)
 		pgserver.MustExec(t, conn, "SET synchronous_commit = remote_apply")
 		go func() {
