@@ -90,6 +90,9 @@ txn/s), and 0.31 µs for one warehouse (3,020,000 txn/s); one run of each.
 
 ## Failures
 
+- **One slow checkpoint postponed the next for minutes.** The interval was 50 times the decoder's pause, without
+  a limit. With the race detector, a large catalog took 0.3 to 0.8 s, and on an overloaded machine
+  `TestFailoverNeedsPageFromBeforeCheckpoint` saw no checkpoint for two minutes. The interval is now at most 20 s.
 - **A paused relay delayed a fast shutdown** until the server's `wal_sender_timeout`, which may be 0. The
   relay now sets that to 5 s on its own connection (`TestPausedRelayDoesNotBlockShutdown`).
 - **`resync` failed just after a restart of the publisher**, on a control connection that had died unnoticed.

@@ -25,8 +25,10 @@ const (
 	// restart decodes again.
 	checkpointInterval        = time.Second
 	checkpointDistance pg.LSN = 256 << 20
-	// checkpointCostRatio limits the decoder's pauses for checkpoints to one part in this many.
-	checkpointCostRatio = 50
+	// checkpointCostRatio limits the decoder's pauses for checkpoints to one part in this many. It extends
+	// the interval to at most maxCheckpointInterval, because a pause may include a stall of the process.
+	checkpointCostRatio   = 50
+	maxCheckpointInterval = 20 * time.Second
 	// standbyWaitTimeout is the time for which a checkpoint waits until the standbys have replayed it.
 	// After that, the previous checkpoint is copied as a fallback.
 	standbyWaitTimeout = time.Second
@@ -161,7 +163,7 @@ func (p *pipeline) startCheckpoint(ctx context.Context) error {
 		return newStoreError(err)
 	}
 	p.checkpointLSN = checkpoint.Position.LSN
-	p.nextCheckpointAt = startedAt.Add(max(checkpointInterval, checkpointCostRatio*time.Since(startedAt)))
+	p.nextCheckpointAt = startedAt.Add(min(max(checkpointInterval, checkpointCostRatio*time.Since(startedAt)), maxCheckpointInterval))
 	p.OnStatistics(p.decoder.GetStatistics())
 	result := make(chan error, 1)
 	p.commitResult = result
