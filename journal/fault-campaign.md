@@ -1,0 +1,79 @@
+# The history checker and the fault campaign
+
+## Problem
+
+Comparing tables after a run misses most violations of P1 to P4: a reordering, a partial transaction or a
+late PREPARE is gone by then. The pipelined applier commits on several connections, so a wrong order may
+last only microseconds.
+
+## Design of the checker
+
+| Option | Outcome |
+|---|---|
+| Commit order from a `test_decoding` slot | Not built. Before PostgreSQL 17 the slot does not survive a failover. |
+| Commit order from `pg_walinspect`, polled each second | Chosen. It needs only SQL and works on subscribers too. Each poll rereads the last record, and so detects a failover or a restore. |
+| A row for each client, updated by every transaction | Not built. Every batch would depend on the previous one, and the applier's dependency tracking would hide a wrong commit order. |
+| Checksums alone, matched against all prefixes | Not built. A mismatch names no transaction, and each sample scans every table. |
+| Insert-only receipts with the local xid, read as a difference of snapshots | Chosen. A sample is one index probe, the record grows with the transactions and not with the samples, and the xid links each transaction to the subscriber's WAL. |
+
+The last point matters most. Readers only sample, but the subscriber's WAL gives the order of every commit
+and every verdict, including rollbacks, which leave no row.
+
+## Can it fail?
+
+Besides the violations that the tests plant, four defects were put into the product.
+
+| Mutation | Result |
+|---|---|
+| A job does not wait for its predecessor before COMMIT | `P2 reordered`, in a snapshot 17.5 s after the start |
+| A copy omits the commits that its snapshot lacks | `P2 the rows differ from the prefix`, at the initial copy |
+| A conflict stop keeps the PREPAREs that ran ahead | `P4 inexact stop` at 2 of 6 stops |
+| Recovery commits an announced verdict even if it is a rollback | **Not detected** in two short runs that were stopped early. The state lasts from one statement of a pipeline to the next. A test of `store.Recover` that constructs it detects the mutation, and `terminate-applier-backend` now selects backends that are in COMMIT. |
+
+## Runs
+
+The machine's load average was 150 to 350 on 32 cores, so no duration here is a measure of the product.
+
+| Seeds | Product | Faults | Violations |
+|---|---|---|---|
+| 11 to 14, 22 | one connection for each job, `max_connections = 20`; publishers 15 and 18 | 657 | 0 |
+| 41 to 44, 51, 52 | pipelined applier (`416cd11`, `1da4371`) | 606 | 0 |
+| 71, 72 | `7bd962d` with the fix below | 119 | 0 |
+
+Seeds 11, 13 and 14 had a clean history but failed the final table comparison, by the third mistake below.
+Seed 3 timed out and seed 45 hung, by the first and the fourth. Other runs were stopped early to free the
+machine or to change the binary; they are not counted.
+
+## Defects in the product
+
+**A new writer connection lost its first response.** Four runs logged `a connection to the subscriber has
+been silent for 10s` although that link had no fault. The applier recovered each time, so no run failed. The
+first guess, a slow connect on the overloaded machine, was wrong. A build that dumped its goroutines during
+a stall showed every backend idle and one connection still waiting for a result. `pipeline.New` called
+pgconn's `Hijack` without `SyncConn`. After a slow write, pgconn starts a background reader, which stays
+blocked in `Read` and consumes the next response. With several requests in flight, later results would be
+attributed to earlier requests. `TestFirstResultArrivesAfterSlowWrite` reproduces it.
+
+**A PREPARE that ran ahead is adopted by its LSN alone** (found by reading, not reproduced). After a
+failover to an asynchronous standby, the new timeline could have another PREPARE at the same LSN. The remedy
+is to roll back such transactions when the timeline changes.
+
+Two properties cost only time. A PREPARE that reuses the GID of the previous verdict cannot run ahead. And
+the first swap of two unique values after an applier's start causes a false conflict and a new session.
+
+## Mistakes in the campaign
+
+1. A constant rate made an overloaded machine look like a hang: the subscribers advanced, but slower than
+   the load. A round now drops to a tenth of the rate after 20 s. The timeout is unchanged.
+2. Clients reused their last GID every time, which serialized all PREPAREs and left the run-ahead path
+   almost untested. Now 10% do, and the others reuse a GID after 20 verdicts.
+3. The final comparison included the receipts, which a skipped transaction rightly lacks. It now omits that
+   table, which the checker compares row by row.
+4. The WAL of a backup of an idle subscriber started after the last known record, and the recorder asked for
+   a removed segment forever. It now continues at the oldest segment, and has a regression test.
+5. The relay's log had unsynced bytes in only 1 of the first 7 torn tails, because it writes at each sync.
+   The fault now also appends garbage to the last segment and the spill files.
+
+The publisher overwrote an incomplete record in 11 of 11 attempts on a disk, but in only 1 of 7 in the later
+runs, most of them on a tmpfs, where the record is probably flushed before the kill. The report counts that
+effect separately.
