@@ -75,9 +75,6 @@ END $$;
 CREATE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
-    -- Poll for about 400 microseconds before sleeping.
-    PERFORM FROM (SELECT pg_catalog.generate_series(0, 20000) AS step) steps
-    WHERE CASE WHEN step & 63 = 0 THEN pg_catalog.pg_try_advisory_xact_lock_shared(lock_key) END LIMIT 1;
     IF pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NULL THEN RETURN; END IF;
     PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
     IF FOUND <> (expected_count = 1) THEN
