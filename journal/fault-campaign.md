@@ -55,8 +55,9 @@ blocked in `Read` and consumes the next response. With several requests in fligh
 attributed to earlier requests. `TestFirstResultArrivesAfterSlowWrite` reproduces it.
 
 **A PREPARE that ran ahead is adopted by its LSN alone** (found by reading, not reproduced). After a
-failover to an asynchronous standby, the new timeline could have another PREPARE at the same LSN. The remedy
-is to roll back such transactions when the timeline changes.
+failover to an asynchronous standby, the new timeline could have another PREPARE at the same LSN. The applier
+now rolls back such transactions when the timeline changes; `TestAsynchronousFailoverLosesOnlySubscribersAhead`
+plants one.
 
 Two properties cost only time. A PREPARE that reuses the GID of the previous verdict cannot run ahead. And
 the first swap of two unique values after an applier's start causes a false conflict and a new session.

@@ -11,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"pgfanout/internal/apply"
+	"pgfanout/internal/config"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
 )
@@ -154,7 +156,8 @@ func TestCopyUnderLoadIsInvisibleToOlderSnapshot(t *testing.T) {
 func TestCopyKeepsIndexesOfTableWithRows(t *testing.T) {
 	top, subscriber := createLargeCopy(t, 0, "")
 	subscriber.MustExec(t, "INSERT INTO item VALUES (0)")
-	top.MustRunCommand(t, "resync", "copy")
+	_, err := apply.Reset(t.Context(), &config.Subscription{Name: subscriber.Name, DSN: subscriber.GetDSN()})
+	topology.RequireNoError(t, err)
 	copyAndCompare(t, top, "")
 }
 

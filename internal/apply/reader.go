@@ -149,7 +149,12 @@ func (s *session) checkOrder() error {
 	if len(s.untracked) == 0 {
 		return nil
 	}
-	return s.withTimeout(func(ctx context.Context) error { return s.rollBackUntracked(ctx, header.LSN) })
+	endLSN := header.LSN
+	if header.Timeline != s.state.Position.Timeline {
+		// A failover has erased the rest of the old timeline, and its LSNs now belong to other transactions.
+		endLSN = ^pg.LSN(0)
+	}
+	return s.withTimeout(func(ctx context.Context) error { return s.rollBackUntracked(ctx, endLSN) })
 }
 
 // readEntry stages the rows of an ordinary entry and plans them at its end. It passes any other
@@ -158,6 +163,9 @@ func (s *session) readEntry() error {
 	clear(s.staged)
 	s.staged, s.stagedSize = s.staged[:0], 0
 	header := &s.header
+	if header.Kind == entry.Prepare && header.LSN != s.skipLSN && slices.Contains(s.committedByHand, header.LSN) {
+		return newStopError(header, "", errCommittedByHand)
+	}
 	if header.Kind != entry.Heartbeat && (header.Kind == entry.Copy || s.isExact() || header.LSN == s.skipLSN) {
 		return s.applyDirectly(nil)
 	}
