@@ -53,6 +53,13 @@ func TestMergingHidesNoConflict(t *testing.T) {
 	}
 }
 
+func TestMergingHidesNoOversizedIndexRow(t *testing.T) {
+	const schema = "CREATE TABLE item (id int PRIMARY KEY, code text);"
+	top, _ := start(t, schema, schema+"CREATE INDEX ON item (id) INCLUDE (code)")
+	commitBacklog(t, top, "INSERT INTO item VALUES (1)", "INSERT INTO item VALUES (2, "+longText+"); UPDATE item SET code = 'short'")
+	requireStop(t, top, "blocked", "key (id)=(2)", "index row")
+}
+
 func TestConflictResumesAfterRepairOrSkip(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, owner text)", "")
 	subscriber.MustExec(t, "INSERT INTO item VALUES (2, 'local'), (5, 'local')")

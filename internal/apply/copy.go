@@ -36,6 +36,7 @@ func (d *directWriter) startCopy(message entry.Message) error {
 	// Unlike TRUNCATE, DELETE leaves the old rows to readers whose snapshots precede the copy.
 	for _, table := range tables {
 		d.store.ID.QueueAddTable(d.writer.Conn, table.OID)
+		d.writer.Conn.Queue(d.getColumnNumbersSQL(table))
 		d.writer.WriteEmptinessCheck(table)
 		d.writer.Conn.Queue("DELETE FROM " + table.GetSQLName())
 	}

@@ -78,6 +78,7 @@ func TestRenamedColumnKeepsItsValues(t *testing.T) {
 		{"renamed beside a local column", "ALTER TABLE item ADD note text; ALTER TABLE item RENAME price TO cost", 0},
 		{"added", "ALTER TABLE item ADD cost int", 1},
 		{"dropped and added", "ALTER TABLE item DROP price, ADD cost int DEFAULT 3", 1},
+		{"dropped beside a stale column", "ALTER TABLE item ADD cost int; UPDATE item SET cost = id; ALTER TABLE item DROP price", 1},
 		{"dropped and added with a volatile default", "ALTER TABLE item DROP price, ADD cost serial", 1},
 	}
 	for _, c := range cases {
@@ -91,6 +92,33 @@ func TestRenamedColumnKeepsItsValues(t *testing.T) {
 			requireCopyCount(t, subscriber, c.expectedCopyCount)
 		})
 	}
+}
+
+func TestReplacedColumnStops(t *testing.T) {
+	const replacePrice = "ALTER TABLE item DROP price, ADD price int"
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, price int)", "")
+	// An empty table loses no value.
+	subscriber.MustExec(t, replacePrice)
+	commitBacklog(t, top, "INSERT INTO item VALUES (1, 10)")
+	top.RequireConverged(t)
+
+	subscriber.MustExec(t, replacePrice)
+	commitBacklog(t, top, "INSERT INTO item VALUES (2, 20)")
+	requireStop(t, top, "blocked", `column "price" of table public.item was replaced`, "resync copy --table public.item")
+	top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
+	requireEqualRows(t, top)
+
+	subscriber.MustExec(t, replacePrice+"; UPDATE item SET price = 10 * id")
+	commitBacklog(t, top, "INSERT INTO item VALUES (3, 30)")
+	_, remedy, _ := strings.Cut(requireStop(t, top, "blocked", "was replaced").Error, "on the subscriber: ")
+	subscriber.MustExec(t, remedy)
+	requireEqualRows(t, top)
+
+	// The publisher replaces the column too.
+	subscriber.MustExec(t, replacePrice)
+	commitBacklog(t, top, replacePrice+" DEFAULT 5", "INSERT INTO item VALUES (4, 40)")
+	top.RequireConverged(t)
+	requireCopyCount(t, subscriber, 1)
 }
 
 func TestPreparedRenameCopiesTable(t *testing.T) {

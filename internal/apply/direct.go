@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
+	"pgfanout/internal/protocol"
 	"pgfanout/internal/schema"
 )
 
@@ -66,6 +67,10 @@ func (s *session) applyDirectly(next entry.Message) error {
 	}
 	stop := newStopError(&s.header, d.describeStatement(err), err)
 	if getSQLState(err) == sqlStateLockNotAvailable {
+		if statement, _ := d.findStatement(err); statement.IsExact && statement.Operations[0].Kind == target.VerifyUnique {
+			stop.state = protocol.StateConflict
+			stop.text += "; a pending prepared transaction has written the same value of a deferrable unique constraint, or holds a lock"
+		}
 		stop.text += s.describeLockHolders()
 	}
 	return stop
@@ -157,15 +162,20 @@ func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
 	}
 	table, isFirstUse, err := d.activateTable(id, d.locked)
 	// A copy records its tables in its own transaction, once it has seen that it may write them.
-	if isFirstUse && d.header.Kind != entry.Copy {
-		err = d.withTimeout(func(ctx context.Context) error {
+	if err != nil || d.header.Kind == entry.Copy {
+		return table, err
+	}
+	return table, d.withTimeout(func(ctx context.Context) error {
+		if isFirstUse {
 			if err := d.requireReplaceable(ctx, []*target.Table{table}); err != nil {
 				return err
 			}
-			return d.store.AddTable(ctx, table.Source.Name)
-		})
-	}
-	return table, err
+			if err := d.store.AddTable(ctx, table.Source.Name); err != nil {
+				return err
+			}
+		}
+		return d.checkColumnNumbers(ctx, table)
+	})
 }
 
 func (d *directWriter) applyRow(message entry.Message) error {
@@ -386,16 +396,21 @@ var operationNames = map[target.OperationKind]string{
 	target.Insert: "INSERT", target.Update: "UPDATE", target.Delete: "DELETE", target.VerifyUnique: "uniqueness check",
 }
 
-// describeStatement names the change that caused err, if it is known.
-func (d *directWriter) describeStatement(err error) string {
+// findStatement returns the statement that caused err.
+func (d *directWriter) findStatement(err error) (statement plan.Statement, isKnown bool) {
 	statementError, isServerError := errors.AsType[*pipeline.StatementError](err)
 	if !isServerError {
-		return ""
+		return statement, false
 	}
-	statement, isKnown := d.sent[statementError.Index]
-	if !isKnown {
+	if statement, isKnown = d.sent[statementError.Index]; !isKnown {
 		statement, isKnown = d.queued[statementError.Index]
 	}
+	return statement, isKnown
+}
+
+// describeStatement names the change that caused err, if it is known.
+func (d *directWriter) describeStatement(err error) string {
+	statement, isKnown := d.findStatement(err)
 	switch {
 	case !isKnown:
 		return ""

@@ -2,9 +2,12 @@ package apply
 
 import (
 	"context"
+	"slices"
 
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
 )
 
 // applyRenamed checks that the subscriber's column of the new name has the values of the old one.
@@ -19,7 +22,7 @@ func (d *directWriter) applyRenamed(message entry.Message) error {
 		return newSequenceError("a renamed column of table %x without its descriptor", renamed.Table)
 	}
 	return d.withTimeout(func(ctx context.Context) error {
-		isComplete, err := target.CheckRenamedColumn(ctx, d.store.Conn, source, renamed.OldName, renamed.NewName)
+		isComplete, err := d.checkRenamedColumn(ctx, source, renamed)
 		if err != nil || isComplete {
 			return err
 		}
@@ -36,4 +39,26 @@ func (d *directWriter) applyRenamed(message entry.Message) error {
 		}
 		return errRestart
 	})
+}
+
+// checkRenamedColumn reports whether the subscriber's column of the new name is known to be the one
+// that received the values, or the table has no rows.
+func (s *session) checkRenamedColumn(ctx context.Context, source *schema.Table, renamed entry.Renamed) (isComplete bool, err error) {
+	table, err := target.LocateRows(ctx, s.store.Conn, source.Name)
+	if table == nil {
+		return err == nil, err
+	}
+	number, err := table.ReadColumnNumber(ctx, s.store.Conn, renamed.NewName)
+	if err != nil {
+		return false, err
+	}
+	if number == 0 {
+		return false, newBlockedError("column %q of table %s does not exist on the subscriber, because the publisher renamed it; "+
+			"run ALTER TABLE %s RENAME COLUMN %s TO %s",
+			renamed.NewName, source.Name, source.Name.Quote(), pg.QuoteIdentifier(renamed.OldName), pg.QuoteIdentifier(renamed.NewName))
+	}
+	recorded, err := s.store.ReadColumnNumbers(ctx, table.OID, source.OID)
+	return slices.ContainsFunc(source.Columns, func(column schema.Column) bool {
+		return column.Name == renamed.NewName && recorded[column.Number] == number
+	}), err
 }

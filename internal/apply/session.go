@@ -35,7 +35,9 @@ type session struct {
 	state *store.State
 	// untracked holds the GIDs of the transactions that an earlier session prepared ahead of its position.
 	untracked map[pg.LSN]string
-	skipLSN   pg.LSN
+	// committedByHand holds the prepare LSNs of the transactions that were committed before their verdict.
+	committedByHand []pg.LSN
+	skipLSN         pg.LSN
 
 	reader
 	tables
@@ -125,6 +127,9 @@ func (s *session) recoverState(ctx context.Context) (err error) {
 	s.maxPrepareLaneCount = max(1, connectionCount*2/5)
 	s.maxJobLaneCount = connectionCount - s.maxPrepareLaneCount
 	if s.state, s.untracked, err = s.store.Recover(ctx); err != nil {
+		return err
+	}
+	if s.committedByHand, err = s.store.ListCommitted(ctx); err != nil {
 		return err
 	}
 	s.progress.startSession(s.state.Clone())

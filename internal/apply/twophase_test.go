@@ -53,3 +53,41 @@ func TestPausedApplierExitsBesideItsReplacement(t *testing.T) {
 	}
 	top.RequireConverged(t)
 }
+
+func TestDeferrableConstraintCoversPreparedRows(t *testing.T) {
+	const columns = "CREATE TABLE item (id int PRIMARY KEY, code bigint, price numeric, name text"
+	top, subscriber := start(t, columns+")", columns+", UNIQUE (code) DEFERRABLE, UNIQUE (price, name) DEFERRABLE)")
+	top.Publisher.MustExec(t, `BEGIN; INSERT INTO item VALUES (1, 7, 1.0, 'a'), (2, NULL, NULL, 'a'); UPDATE item SET code = 1 WHERE id = 1;
+		PREPARE TRANSACTION 'pending'`)
+	// These values are NULL, were released, or only have the same hash as those of the prepared rows.
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (3, 7, -1, 'a'), (4, NULL, NULL, 'a'), (5, 1::bigint << 32, 1, 'b')")
+	top.RequireConverged(t)
+	subscriber.Server.Kill()
+	topology.RequireNoError(t, subscriber.Server.Start(t.Context()))
+
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (6, 6, 1.00, 'a')")
+	status := requireStop(t, top, "conflict", "deferrable unique constraint", "prepared transaction")
+	top.MustRunCommand(t, "skip", "copy", "--lsn", status.ErrorLSN.String())
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (7, 1)")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
+	requireStop(t, top, "conflict", "deferrable unique constraint")
+	requireText(t, subscriber.Database, "SELECT string_agg(id::text, ' ' ORDER BY id) FROM item", "3 4 5")
+	subscriber.RequirePreparedGIDs(t, "pending")
+}
+
+func TestUntrackedTransactionCommittedByHandIsConflict(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int)", "")
+	subscriber.MustExec(t, "CREATE TABLE earlier_positions AS TABLE pgfanout.positions")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'ahead'")
+	top.RequireConverged(t)
+	topology.RequireNoError(t, subscriber.Applier.Stop(t.Context()))
+	// This is the state after a PREPARE that ran ahead of the position.
+	subscriber.MustExec(t, "TRUNCATE pgfanout.positions; INSERT INTO pgfanout.positions TABLE earlier_positions")
+	subscriber.MustExec(t, "COMMIT PREPARED 'ahead'")
+	commitBacklog(t, top, "COMMIT PREPARED 'ahead'", "INSERT INTO item VALUES (2)")
+	status := requireStop(t, top, "conflict", `GID "ahead"`, "committed by hand")
+	top.MustRunCommand(t, "skip", "copy", "--lsn", status.ErrorLSN.String())
+	top.RequireConverged(t)
+}

@@ -109,3 +109,25 @@ func TestLoweredWALLevelLosesSlots(t *testing.T) {
 	waitForCheckpoint(t, top, top.Relays[0])
 	resyncSubscriber(t, top, top.Subscribers[0])
 }
+
+// The slot of a stopped applier stays active until its stream reaches the Gap entry.
+func TestStoppedApplierDoesNotPassLoweredWALLevel(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	server, subscriber := top.Publisher.Server, top.Subscribers[0]
+	stopApplier(t, top, subscriber)
+	for _, level := range []string{"replica", "logical"} {
+		server.SetSetting("wal_level", level)
+		requireNoError(t, server.Restart(t.Context()))
+		top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+	}
+	const countSQL = "SELECT count(*) FROM item"
+	expected := subscriber.MustQueryText(t, countSQL)
+	waitForCheckpoint(t, top, top.Relays[0])
+	top.RequireState(t, "copy", "disconnected")
+	requireLost(t, top, subscriber, "wal_level")
+	if actual := subscriber.MustQueryText(t, countSQL); actual != expected {
+		t.Fatalf("row count after the loss: expected %s, actual %s", expected, actual)
+	}
+	resyncSubscriber(t, top, subscriber)
+}

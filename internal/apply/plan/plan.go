@@ -53,6 +53,10 @@ func GetGIDKey(gid string) Key { return Key(maphash.String(seed, gid)) }
 // whole table.
 const maxDeferredCount = 10000
 
+// maxMergedIndexRowSize bounds the indexed values of a row version that is left unwritten. A B-tree
+// accepts 2,704 bytes, but the stored form of jsonb can be several times as large as its send format.
+const maxMergedIndexRowSize = 400
+
 // Planner adds operations to one batch after another.
 type Planner struct {
 	// IsCautious makes every operation that can acquire or release a unique value wait for all earlier
@@ -213,7 +217,8 @@ func (p *Planner) merge(batch *Batch, last, next *step) bool {
 			hasUnchanged = hasUnchanged || values[index].IsUnchanged()
 			continue
 		}
-		if column.IsRestricted || column.IsNotNull && values[index].IsNull() || column.IsChecked && last.HasUnchanged {
+		if column.IsRestricted || column.IsNotNull && values[index].IsNull() || column.IsChecked && last.HasUnchanged ||
+			column.IsInIndexRow && mayExceedIndexRow(last, values) {
 			return false
 		}
 		needsValidation = needsValidation || column.IsChecked
@@ -228,6 +233,22 @@ func (p *Planner) merge(batch *Batch, last, next *step) bool {
 		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.Validate, New: replaced}, table: table})
 	}
 	return true
+}
+
+// mayExceedIndexRow reports whether an index may reject the row version that s writes with values.
+func mayExceedIndexRow(s *step, values []entry.Value) bool {
+	if len(s.New) <= maxMergedIndexRowSize && !s.HasUnchanged {
+		return false
+	}
+	size := 0
+	for index, value := range values {
+		if s.table.Columns[index].IsInIndexRow {
+			if size += len(value); size > maxMergedIndexRowSize || value.IsUnchanged() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (p *Planner) deferVerification(change *step) {

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -145,12 +147,28 @@ func (s *Store) settleVerdict(ctx context.Context, state *State, verdict *Verdic
 	return err
 }
 
-// ReplaceState durably replaces all records by one. The store must be fenced.
+// ListCommitted returns the prepare LSNs that have a marker. After Recover, these transactions were
+// committed by hand.
+func (s *Store) ListCommitted(ctx context.Context) ([]pg.LSN, error) {
+	rows, _ := s.Conn.Query(ctx, "SELECT prepare_lsn FROM pgfanout.markers WHERE subscription_id = $1", s.ID)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (pg.LSN, error) {
+		lsn, err := pgx.RowTo[int64](row)
+		return pg.LSN(lsn), err
+	})
+}
+
+// ReplaceState durably replaces all records by one. It keeps the markers of the transactions whose
+// PREPARE can arrive again. The store must be fenced.
 func (s *Store) ReplaceState(ctx context.Context, state *State) error {
 	state.Sequence++
+	unresolvedLSNs := []int64{}
+	for _, lsn := range slices.AppendSeq(slices.Clone(state.OwedPrepares), maps.Keys(state.Prepared)) {
+		unresolvedLSNs = append(unresolvedLSNs, int64(lsn))
+	}
 	_, err := s.Conn.Exec(ctx, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
-		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1)
-		INSERT INTO pgfanout.positions VALUES ($1, $2, $3)`, s.ID, state.Sequence, appendRecord(nil, state.ToRecord()))
+		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn < $4 AND prepare_lsn <> ALL ($5))
+		INSERT INTO pgfanout.positions VALUES ($1, $2, $3)`,
+		s.ID, state.Sequence, appendRecord(nil, state.ToRecord()), int64(state.Position.LSN), unresolvedLSNs)
 	return err
 }
 

@@ -40,6 +40,30 @@ CREATE TABLE pgfanout.replicated_tables (
     PRIMARY KEY (subscription_id, table_oid)
 );
 
+-- A dump and restore changes attnums. It also changes table_oid, which then differs from recorded_oid.
+CREATE TABLE pgfanout.replicated_columns (
+    subscription_id  bigint NOT NULL,
+    table_oid        regclass NOT NULL,
+    recorded_oid     oid NOT NULL,
+    publisher_oid    oid NOT NULL,
+    publisher_attnum smallint NOT NULL,
+    attnum           smallint NOT NULL,
+    PRIMARY KEY (subscription_id, table_oid, publisher_oid, publisher_attnum)
+);
+
+-- No row is ever visible. The index entry of a deleted row still blocks an equal one until its
+-- transaction ends, so a claim is a lock that needs no space in the server's lock table.
+CREATE TABLE pgfanout.key_claims (digest bytea PRIMARY KEY);
+
+CREATE FUNCTION pgfanout.claim_key(key text) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    claimed_digest bytea := pg_catalog.sha256(pg_catalog.textsend(key));
+BEGIN
+    INSERT INTO pgfanout.key_claims VALUES (claimed_digest);
+    DELETE FROM pgfanout.key_claims WHERE digest = claimed_digest;
+    RETURN true;
+END $$;
+
 CREATE FUNCTION pgfanout.raise_conflict(cause text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     RAISE EXCEPTION USING ERRCODE = 'integrity_constraint_violation', MESSAGE = cause;

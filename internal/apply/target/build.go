@@ -133,6 +133,10 @@ func (t *Table) chooseKey(indexes []indexRow) {
 
 func (t *Table) addIndexes(d *definition) error {
 	for _, row := range d.indexes {
+		storedColumns, _ := t.findColumns(row.StoredColumns)
+		for _, index := range storedColumns {
+			t.Columns[index].IsInIndexRow = true
+		}
 		columns, areAllPublished := t.findColumns(row.KeyColumns)
 		if row.IsPlain {
 			for _, index := range columns {

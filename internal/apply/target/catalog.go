@@ -36,6 +36,7 @@ FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamesp
 WHERE n.nspname = $1 AND c.relname = $2 AND c.relkind IN ('r', 'p')`
 
 type columnRow struct {
+	Number                        int16
 	Name, DeclaredType            string
 	TypeOID                       pg.OID // of the base type
 	TypeNamespace, TypeName       string
@@ -74,7 +75,7 @@ WITH RECURSIVE typed AS (
     OR attrelid <> $1 AND EXISTS (SELECT FROM pg_catalog.pg_constraint
       WHERE conrelid = attrelid AND contype = 'c' AND coninhcount = 0 AND attnum = ANY (conkey)))
 )
-SELECT a.attname::text, pg_catalog.format_type(t.oid, typed.modifier), t.oid, n.nspname::text, t.typname::text,
+SELECT a.attnum, a.attname::text, pg_catalog.format_type(t.oid, typed.modifier), t.oid, n.nspname::text, t.typname::text,
   t.typtype::text, typed.modifier, CASE WHEN t.typcategory = 'A' THEN t.typelem ELSE 0 END,
   ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = t.oid), typed.is_constrained,
   EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid IN ` + treeSQL + ` AND attname = a.attname AND attnotnull),
@@ -91,6 +92,7 @@ type indexRow struct {
 	AreNullsDistinct        bool
 	IsPlain                 bool // a valid B-tree on columns of the whole table, with default operators and collations
 	KeyColumns, ReadColumns []string
+	StoredColumns           []string // the key columns and those of INCLUDE
 }
 
 // indexesSQL omits the indexes of partitions that are attached to an index of their parent.
@@ -108,7 +110,8 @@ SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.i
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum > 0
     AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL)
       AND EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::regclass
-        AND objid = i.indexrelid AND refobjid = i.indrelid AND refobjsubid IN (0, attnum))))
+        AND objid = i.indexrelid AND refobjid = i.indrelid AND refobjsubid IN (0, attnum)))),
+  ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey))
 FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid
 WHERE i.indrelid IN ` + treeSQL + ` AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`

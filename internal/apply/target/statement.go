@@ -326,15 +326,16 @@ func (b *builder) buildValidate() string {
 }
 
 // buildDuplicateSearch raises a conflict for duplicates in DeferrableKeys: of the given values, or
-// of any values if those are nil.
+// of any values if those are nil. The rows of a prepared transaction are invisible, so it also claims
+// the keys of the rows that its own transaction wrote, which waits for one that has claimed them.
 func (t *Table) buildDuplicateSearch(values []string) string {
 	var queries []string
 	for _, key := range t.DeferrableKeys {
 		conditions := []string{"true"}
-		var names []string
+		var names, claimedValues []string
 		for _, index := range key.Columns {
 			name := "t." + t.Columns[index].name
-			names = append(names, name)
+			names, claimedValues = append(names, name), append(claimedValues, t.Columns[index].getCanonicalValue(name))
 			switch {
 			case key.AreNullsDistinct && values == nil:
 				conditions = append(conditions, name+" IS NOT NULL")
@@ -347,6 +348,23 @@ func (t *Table) buildDuplicateSearch(values []string) string {
 		message := pg.QuoteLiteral(fmt.Sprintf("duplicate key value violates deferrable unique constraint \"%s\"", key.Name))
 		queries = append(queries, fmt.Sprintf("SELECT pgfanout.raise_conflict(%s) FROM %s t WHERE %s GROUP BY %s HAVING count(*) > 1",
 			message, t.name, strings.Join(conditions, " AND "), strings.Join(names, ", ")))
+		queries = append(queries, fmt.Sprintf("SELECT false FROM %s t WHERE %s AND t.xmin = pg_catalog.pg_current_xact_id()::pg_catalog.xid "+
+			"HAVING NOT pg_catalog.bool_and(pgfanout.claim_key(ROW(%d, %s, %s)::pg_catalog.text))",
+			t.name, strings.Join(conditions, " AND "), t.OID, pg.QuoteLiteral(key.Name), strings.Join(claimedValues, ", ")))
 	}
 	return strings.Join(queries, " UNION ALL ")
+}
+
+// getCanonicalValue returns an expression whose text is the same for equal values of the column. It
+// uses a hash only where their own text can differ: the hashes of numbers collide, as for 1 and -1.
+func (c *Column) getCanonicalValue(value string) string {
+	if c.typeName == "numeric" {
+		return "pg_catalog.trim_scale(" + value + ")"
+	}
+	switch strings.TrimPrefix(c.typeName, "_") {
+	case "text", "varchar", "bpchar", "citext", "float4", "float8", "interval", "jsonb", "numeric", "numrange", "nummultirange":
+		return "pg_catalog.hash_record_extended(ROW(" + value + "), 0)"
+	default:
+		return value
+	}
 }

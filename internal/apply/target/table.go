@@ -63,15 +63,19 @@ type DeferrableKey struct {
 
 // Column is the subscriber's column for one published column.
 type Column struct {
+	Number    int16 // the subscriber's attnum
 	IsNotNull bool
 	// IsUnique reports that a unique index or exclusion constraint other than Key reads the column.
 	IsUnique bool
 	// IsChecked reports that a CHECK constraint which Validate evaluates reads the column.
 	IsChecked bool
+	// IsInIndexRow reports that an index stores the column, and so limits the size of its values.
+	IsInIndexRow bool
 	// IsRestricted reports that only writing a value shows whether the subscriber accepts it.
 	IsRestricted bool
 
 	name             string // as SQL
+	typeName         string // of the base type, as in pg_type
 	baseType         string // as SQL, without domains and type modifier
 	comparedType     string // as SQL, without domains
 	equalityOperator string // as SQL
