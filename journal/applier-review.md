@@ -40,13 +40,27 @@ report a failed relay, and a conflict could move the applier and its reports to 
 - Running ahead with `max_prepared_transactions = 2` on PostgreSQL 15: 40 transactions with two reused
   GIDs needed no replay, and a third pending one stopped at its own LSN.
 
-## Known limits, found by reading
+## Wrong results found by reading
 
-- A deferrable unique constraint that only the subscriber has is checked against visible rows. A duplicate
-  between a pending prepared transaction and a later commit is not detected.
-- A transaction that was prepared ahead of the position, and committed by hand before the next session
-  adopts it, is applied again. Only a key makes that a conflict.
-- Merging can hide a value that is too large for an index that only the subscriber has.
+Each test failed on the code before the fix.
+
+| Effect | Fix | Test |
+|---|---|---|
+| A deferrable unique constraint was checked against visible rows, so a duplicate between a pending prepared transaction and a later commit passed. | The check also claims the keys that its transaction wrote. | `TestDeferrableConstraintCoversPreparedRows` |
+| A transaction that was prepared ahead of the position, and committed by hand before the next session adopted it, was applied again. | Recovery keeps the markers of the PREPAREs that can arrive again. Such a PREPARE is a conflict. | `TestUntrackedTransactionCommittedByHandIsConflict` |
+| Merging hid a value that is too large for an index of the subscriber. | A version is written if an indexed column changes and its indexed values exceed 400 bytes or include an unchanged TOAST value. A smaller row costs one comparison of its length. | `TestMergingHidesNoOversizedIndexRow` |
+
+A claim inserts and deletes a digest in `pgfanout.key_claims`, whose unique index then blocks an equal
+claim until the verdict, also after a restart. The alternatives were not built:
+
+- PostgreSQL's own check is a trigger that only a superuser can enable for replicas.
+- A check after COMMIT PREPARED would stop one transaction too late.
+- Advisory locks need an entry in the server's lock table for each row.
+
+The digest is of the key's text, because PostgreSQL's hashes collide for 1 and -1 as `numeric`, and for 1
+and 2^32 as `bigint`; a collision is a false conflict. Strings, floats, intervals and `jsonb` use their hash,
+since equal values can differ in text, and so do the types that contain one of them or `numeric`. A type
+without a hash function keeps its text, so `(1.0, $1)` and `(1.00, $1)` in a composite with `money` still pass.
 
 ## Unit tests
 

@@ -32,14 +32,18 @@ The applier reported a missing column, and ADD COLUMN satisfied it.
 |---|---|
 | Always copy | Not built. An ordinary rename of a large table would cost a copy. |
 | Copy if the old name still exists | Misses DROP COLUMN followed by ADD COLUMN. |
-| Store the subscriber's `attnum` of each published column | Not built. It is exact, but needs more durable state, which a dump and restore invalidates. |
-| A `Renamed` message, and evidence from the subscriber's catalog and rows | Chosen. |
+| A `Renamed` message, and evidence from the subscriber's catalog and rows | Built first. It looked for two different values in the column, and so accepted a stale, populated column of the new name once the right one was dropped. |
+| A `Renamed` message, and the subscriber's `attnum` of each published column | Chosen. It is exact and reads no values. |
 
-The column that holds the values is either the renamed one, or is now dropped or unpublished. If the table
-has no such column, the rename is proven. Otherwise the applier looks for two different values in the first
-million rows, which a column that was just added cannot have unless its default is volatile. In doubt it
-copies, or stops if the subscription does not receive every action. One operator error passes this test:
-dropping the column with the values while a stale, populated column already has the new name.
+`pgfanout.replicated_columns` maps the publisher's `attnum` to the subscriber's. A rename is proven if the
+column of the new name has the recorded number. Otherwise the applier copies, or stops if the subscription
+does not receive every action. A dump and restore renumbers columns, so a record counts only while the
+table has its recorded OID.
+
+The same record shows a column that was dropped and added again on the subscriber alone. It is compared
+when a session starts to use a descriptor, so the stop comes at the table's next change, and jobs pay
+nothing. The applier does not copy there, because the stream does not tell whether a copy would delete
+rows that only the subscriber has.
 
 A rename in a prepared transaction is always a copy. The applier cannot wait for the operator before the
 verdict, because the prepared transaction's locks block the operator's ALTER TABLE. If a prepared

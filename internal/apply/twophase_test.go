@@ -77,6 +77,16 @@ func TestDeferrableConstraintCoversPreparedRows(t *testing.T) {
 	subscriber.RequirePreparedGIDs(t, "pending")
 }
 
+func TestDeferrableConstraintComparesNestedValues(t *testing.T) {
+	const schema = `CREATE TYPE size AS (unit text, amounts numeric[]); CREATE TYPE fee AS (name text, amount money);
+		CREATE TABLE item (id int PRIMARY KEY, size size, fee fee);`
+	top, _ := start(t, schema, schema+"ALTER TABLE item ADD UNIQUE (size, fee) DEFERRABLE")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1, ('m', '{1.0}'), ('a', 1)); PREPARE TRANSACTION 'pending'")
+	top.RequireConverged(t)
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2, ('m', '{1.00}'), ('a', 1))")
+	requireStop(t, top, "conflict", "deferrable unique constraint")
+}
+
 func TestUntrackedTransactionCommittedByHandIsConflict(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int)", "")
 	subscriber.MustExec(t, "CREATE TABLE earlier_positions AS TABLE pgfanout.positions")

@@ -42,7 +42,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		IsRestricted: !isSameType || lacksLabel || hasOtherModifier || row.HasConstrainedDomain || row.IsComputedFrom || row.IsIdentityAlways,
 		name:         pg.QuoteIdentifier(row.Name), baseType: pg.QuoteIdentifier(row.TypeNamespace, row.TypeName),
 		comparedType: row.DeclaredType, parameterType: row.TypeOID, isText: !isBinary, isIdentityAlways: row.IsIdentityAlways,
-		isArray: row.ElementOID != 0, typeName: row.TypeName, Number: row.Number,
+		isArray: row.ElementOID != 0, columnType: row.columnType, Number: row.Number,
 	}
 	// The schema of an extension, which holds its operators, need not be in the search path.
 	column.equalityOperator = "="

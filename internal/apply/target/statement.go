@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
@@ -358,13 +359,21 @@ func (t *Table) buildDuplicateSearch(values []string) string {
 // getCanonicalValue returns an expression whose text is the same for equal values of the column. It
 // uses a hash only where their own text can differ: the hashes of numbers collide, as for 1 and -1.
 func (c *Column) getCanonicalValue(value string) string {
-	if c.typeName == "numeric" {
+	switch {
+	case c.columnType.OID == datum.NumericOID:
 		return "pg_catalog.trim_scale(" + value + ")"
-	}
-	switch strings.TrimPrefix(c.typeName, "_") {
-	case "text", "varchar", "bpchar", "citext", "float4", "float8", "interval", "jsonb", "numeric", "numrange", "nummultirange":
+	case c.columnType.containsType("text", "varchar", "bpchar", "citext", "float4", "float8", "interval", "jsonb", "numeric") &&
+		!c.columnType.containsType(unhashableTypes...):
 		return "pg_catalog.hash_record_extended(ROW(" + value + "), 0)"
 	default:
 		return value
 	}
+}
+
+// unhashableTypes have a B-tree operator class, but no hash function in some supported version.
+var unhashableTypes = []string{"bit", "varbit", "money", "tsvector", "tsquery", "cube", "ltree", "vector", "halfvec", "sparsevec"}
+
+// containsType reports whether the type or one of its nested parts has one of the names.
+func (n *typeNode) containsType(names ...string) bool {
+	return slices.Contains(names, n.Name) || slices.ContainsFunc(n.parts, func(part *typeNode) bool { return part.containsType(names...) })
 }

@@ -74,8 +74,9 @@ type Column struct {
 	// IsRestricted reports that only writing a value shows whether the subscriber accepts it.
 	IsRestricted bool
 
+	columnType *typeNode // the base type
+
 	name             string // as SQL
-	typeName         string // of the base type, as in pg_type
 	baseType         string // as SQL, without domains and type modifier
 	comparedType     string // as SQL, without domains
 	equalityOperator string // as SQL
