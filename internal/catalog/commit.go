@@ -200,5 +200,6 @@ func (m *Mirror) listRewrittenTables(committed *transaction) []pg.OID {
 func isTable(relation *Relation) bool { return relation != nil && relation.Kind == KindTable }
 
 func areRelationsEqual(a, b schema.Relation) bool {
-	return a.Table.ID == b.Table.ID && a.Namespace == b.Namespace && a.Parent == b.Parent && a.IsPartitioned == b.IsPartitioned
+	return a.Table.ID == b.Table.ID && a.Namespace == b.Namespace && a.Parent == b.Parent && a.IsPartitioned == b.IsPartitioned &&
+		a.IsNonHeap == b.IsNonHeap
 }

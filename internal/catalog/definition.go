@@ -79,6 +79,7 @@ const (
 	classIdentity
 	classIsPartition
 	classRewrite
+	classAccessMethod
 )
 
 // The fields of a pg_attribute row.
@@ -181,7 +182,7 @@ const (
 )
 
 // maxFieldCount is the number of fields of the widest row.
-const maxFieldCount = classRewrite + 1
+const maxFieldCount = classAccessMethod + 1
 
 var definitions = [...]definition{
 	pgClass: {name: "pg_class", oid: 1259, groupField: classOID, keyField: noField, columns: []columnDefinition{
@@ -189,6 +190,7 @@ var definitions = [...]definition{
 		classFileNode: {name: "relfilenode"}, classTablespace: {name: "reltablespace"}, classToast: {name: "reltoastrelid"},
 		classPersistence: {name: "relpersistence"}, classKind: {name: "relkind"}, classAttributeCount: {name: "relnatts"},
 		classIdentity: {name: "relreplident"}, classIsPartition: {name: "relispartition"}, classRewrite: {name: "relrewrite"},
+		classAccessMethod: {name: "relam"},
 	}},
 	pgAttribute: {name: "pg_attribute", oid: 1249, groupField: attributeClass, keyField: attributeNumber, columns: []columnDefinition{
 		attributeClass: {name: "attrelid"}, attributeNumber: {name: "attnum"}, attributeName: {name: "attname", kind: kindName},

@@ -16,6 +16,9 @@ var ErrUnknownRelation = errors.New("unknown relation")
 // privateNamespace is the schema of pgfanout's own tables, which is never published.
 const privateNamespace = "pgfanout"
 
+// heapAccessMethodOID is the row of pg_am named heap.
+const heapAccessMethodOID = 2
+
 // Values of relpersistence and relkind.
 const (
 	persistencePermanent = 'p'
@@ -161,6 +164,8 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 	relation.Relation = schema.Relation{
 		Table: table.Seal(), Namespace: namespace, Parent: d.findParent(class),
 		IsPartitioned: class.getByte(classKind) == classKindPartitioned,
+		// The access method of a partitioned table is only a default for new partitions.
+		IsNonHeap: class.getByte(classKind) == classKindTable && class.getOID(classAccessMethod) != heapAccessMethodOID,
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 func findCopyReason(previous, target *Target, change *schema.Change) string {
 	existingOIDs := slices.DeleteFunc(target.getSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
 	switch {
+	case target.findNonHeapSource() != nil:
+		// No row change would report the table. Target.Check refuses the copy until the cause is removed.
+		return "its table access method is not heap"
 	case previous == nil && len(existingOIDs) == 0:
 		return ""
 	case previous == nil:
@@ -26,6 +29,8 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 		return "a partition was attached, detached or dropped"
 	case slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool { return slices.Contains(existingOIDs, oid) }):
 		return "a schema change modified its values"
+	case previous.findNonHeapSource() != nil:
+		return "its table access method was not heap"
 	case !areFiltersEqual(previous.CopyFilters, target.CopyFilters):
 		return "its row filter changed"
 	case haveColumnsChanged(previous, target):

@@ -44,6 +44,8 @@ type Target struct {
 type Source struct {
 	Table   *schema.Table
 	Actions schema.Action
+
+	isNonHeap bool
 }
 
 // RowFilter is the WHERE clause that one publication has for a target.
@@ -89,7 +91,7 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 			targets = append(targets, newTarget(&database, relation, member.publications))
 		}
 		if !relation.IsPartitioned {
-			sources[member.target] = append(sources[member.target], Source{relation.Table, member.actions})
+			sources[member.target] = append(sources[member.target], Source{relation.Table, member.actions, relation.IsNonHeap})
 		}
 	}
 	for index := range targets {
@@ -269,7 +271,21 @@ func (t *Target) setSources(sources []Source) {
 
 // Check returns the reason why the target cannot be replicated, with the remedy, or nil.
 func (t *Target) Check() error {
-	return t.newRoute(Source{t.relation, t.Actions}, t.relation, false).getError()
+	if table := t.findNonHeapSource(); table != nil {
+		return fmt.Errorf("table %s has a table access method other than heap, whose changes cannot be decoded: on the publisher, "+
+			"run ALTER TABLE %s SET ACCESS METHOD heap, or remove the table from the publication", table.Name, table.Name.Quote())
+	}
+	return t.newRoute(Source{Table: t.relation, Actions: t.Actions}, t.relation, false).getError()
+}
+
+// findNonHeapSource returns a source whose table access method is not heap, or nil.
+func (t *Target) findNonHeapSource() *schema.Table {
+	for _, source := range t.Sources {
+		if source.isNonHeap {
+			return source.Table
+		}
+	}
+	return nil
 }
 
 // CheckIdentity returns the reason why a published UPDATE or DELETE would stop the subscription,

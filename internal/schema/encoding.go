@@ -130,7 +130,7 @@ func AppendChange(dst []byte, change *Change) []byte {
 	dst = codec.AppendList(dst, change.Publications, appendPublication)
 	dst = codec.AppendList(dst, change.Relations, func(dst []byte, relation Relation) []byte {
 		dst = codec.AppendInteger(AppendTable(dst, relation.Table), relation.Namespace)
-		return codec.AppendBool(codec.AppendInteger(dst, relation.Parent), relation.IsPartitioned)
+		return codec.AppendBool(codec.AppendBool(codec.AppendInteger(dst, relation.Parent), relation.IsPartitioned), relation.IsNonHeap)
 	})
 	for _, oids := range [][]pg.OID{change.Dropped, change.Created, change.Rewritten} {
 		dst = codec.AppendList(dst, oids, codec.AppendInteger)
@@ -150,7 +150,7 @@ func ReadChange(r *codec.Reader) *Change {
 		Relations: codec.ReadList(r, func(r *codec.Reader) Relation {
 			return Relation{
 				Table: ReadTable(r), Namespace: codec.ReadInteger[pg.OID](r),
-				Parent: codec.ReadInteger[pg.OID](r), IsPartitioned: r.ReadBool(),
+				Parent: codec.ReadInteger[pg.OID](r), IsPartitioned: r.ReadBool(), IsNonHeap: r.ReadBool(),
 			}
 		}),
 		Dropped:   codec.ReadList(r, codec.ReadInteger[pg.OID]),

@@ -44,6 +44,7 @@ type Relation struct {
 	Namespace     pg.OID
 	Parent        pg.OID // the partitioned table of which this is a partition, or 0
 	IsPartitioned bool
+	IsNonHeap     bool // has another table access method than heap, so WAL may lack its changes
 }
 
 // Database holds the properties of the publisher's database that never change.
