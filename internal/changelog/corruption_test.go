@@ -9,6 +9,7 @@ import (
 
 	"pgfanout/internal/entry"
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 func modifyFile(t testing.TB, filesystem vfs.FS, path string, modify func([]byte) []byte) {
@@ -18,7 +19,7 @@ func modifyFile(t testing.TB, filesystem vfs.FS, path string, modify func([]byte
 }
 
 func TestDamagedSegmentIsNamedAndNeverServed(t *testing.T) {
-	original := vfs.NewMemory()
+	original := vfstest.NewMemory()
 	l, entries := createFilledLog(t, original)
 	segments := l.getSyncedSegments()
 	for seed := range 200 {
@@ -57,7 +58,7 @@ func TestDamagedSegmentIsNamedAndNeverServed(t *testing.T) {
 }
 
 func TestMissingSegmentIsCorruption(t *testing.T) {
-	original := vfs.NewMemory()
+	original := vfstest.NewMemory()
 	l, entries := createFilledLog(t, original)
 	for _, missing := range l.getSyncedSegments() {
 		filesystem := original.CloneAfterCrash(nil)
@@ -71,7 +72,7 @@ func TestMissingSegmentIsCorruption(t *testing.T) {
 }
 
 func TestDamagedManifest(t *testing.T) {
-	original := vfs.NewMemory()
+	original := vfstest.NewMemory()
 	l, _ := createFilledLog(t, original)
 	openAfterIncrement := func(indexes ...int) (*Log, error) {
 		filesystem := original.CloneAfterCrash(nil)
@@ -114,7 +115,7 @@ func drainLog(t *testing.T, l *Log) error {
 func FuzzAppend(f *testing.F) {
 	visitModelSeeds(func(messages []byte) { f.Add(messages, uint8(len(messages))) })
 	f.Fuzz(func(t *testing.T, messages []byte, size uint8) {
-		filesystem := vfs.NewMemory()
+		filesystem := vfstest.NewMemory()
 		l := createTestLog(t, filesystem, Options{SegmentSize: int64(size), BlockSize: int(size), TailSize: 1})
 		if l.Append(messages) != nil {
 			return
@@ -132,7 +133,7 @@ func FuzzOpen(f *testing.F) {
 	visitModelSeeds(func(messages []byte) { f.Add(messages, []byte{}, []byte(manifestMagic), true) })
 	f.Add(encodeEmptyEntry(entry.Commit, 2000), []byte("tail"), (&manifest{syncedOffset: 50}).encodeCopy()[:40], false)
 	f.Fuzz(func(t *testing.T, messages, suffix, manifestPrefix []byte, hasDefinitions bool) {
-		filesystem, first, flags := vfs.NewMemory(), segment{lsn: testStart.LSN}, blockFlags(0)
+		filesystem, first, flags := vfstest.NewMemory(), segment{lsn: testStart.LSN}, blockFlags(0)
 		if hasDefinitions {
 			flags = flagDefinitions
 		}
@@ -167,7 +168,7 @@ func FuzzDecompress(f *testing.F) {
 }
 
 func TestOpenRepairsTheDamagedManifestCopy(t *testing.T) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	requireNoError(t, createTestLog(t, filesystem, Options{}).Close())
 	for _, copyIndex := range []int{0, 1, 0} {
 		modifyFile(t, filesystem, filepath.Join(testDirectory, manifestName), func(data []byte) []byte {

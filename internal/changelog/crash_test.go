@@ -10,12 +10,12 @@ import (
 	"testing"
 
 	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 // crashPoint is a filesystem after a power loss, with what the log had promised by then.
 type crashPoint struct {
-	filesystem *vfs.Memory
+	filesystem *vfstest.Memory
 	syncedLSN  pg.LSN // the end must be at or above it
 	maxFloor   pg.LSN // the floor must be at or below it
 }
@@ -27,10 +27,10 @@ type crashRecorder struct {
 	points  []crashPoint
 }
 
-func startCrashRecorder(filesystem *vfs.Memory, seed int, promise crashPoint) *crashRecorder {
+func startCrashRecorder(filesystem *vfstest.Memory, seed int, promise crashPoint) *crashRecorder {
 	recorder, random := &crashRecorder{promise: promise}, newRandom(seed)
-	filesystem.SetHook(func(operation vfs.Operation, _ string) error {
-		if operation != vfs.OperationRead && operation != vfs.OperationOpen {
+	filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
+		if operation != vfstest.OperationRead && operation != vfstest.OperationOpen {
 			recorder.updatePromise(func(promise *crashPoint) {
 				promise.filesystem = filesystem.CloneAfterCrash(random)
 				recorder.points = append(recorder.points, *promise)
@@ -100,7 +100,7 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 	var pointCount atomic.Int64
 	t.Cleanup(func() { t.Logf("%d crash points", pointCount.Load()) })
 	runSeeds(t, 16, func(t *testing.T, seed int, random *rand.Rand) {
-		filesystem, entries := vfs.NewMemory(), generateModel(random, 25)
+		filesystem, entries := vfstest.NewMemory(), generateModel(random, 25)
 		requireNoError(t, createTestLog(t, filesystem, Options{}).Close())
 		promise := initialPromise
 		// The second round starts from a crash, so that recovery is interrupted too.
@@ -121,11 +121,11 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 
 func TestFailedOperationsLoseNothingSynced(t *testing.T) {
 	runSeeds(t, 250, func(t *testing.T, _ int, random *rand.Rand) {
-		filesystem, entries := vfs.NewMemory(), generateModel(random, 25)
+		filesystem, entries := vfstest.NewMemory(), generateModel(random, 25)
 		l := createTestLog(t, filesystem, generateOptions(random))
 		var operationCount atomic.Int64
 		failedIndex := 1 + random.Int64N(60)
-		filesystem.SetHook(func(vfs.Operation, string) error {
+		filesystem.SetHook(func(vfstest.Operation, string) error {
 			if operationCount.Add(1) == failedIndex {
 				return syscall.EIO
 			}
@@ -136,7 +136,7 @@ func TestFailedOperationsLoseNothingSynced(t *testing.T) {
 			requireErrorIs(t, err, syscall.EIO)
 		}
 		filesystem.SetHook(nil)
-		for _, recorder.promise.filesystem = range []*vfs.Memory{filesystem.CloneAfterCrash(random), filesystem} {
+		for _, recorder.promise.filesystem = range []*vfstest.Memory{filesystem.CloneAfterCrash(random), filesystem} {
 			entries.requireRecovery(t, recorder.promise, random)
 		}
 	})
@@ -144,7 +144,7 @@ func TestFailedOperationsLoseNothingSynced(t *testing.T) {
 
 func TestFullDiskStopsOnlyIngestion(t *testing.T) {
 	runSeeds(t, 80, func(t *testing.T, _ int, random *rand.Rand) {
-		filesystem, entries := vfs.NewMemory(), generateModel(random, 60)
+		filesystem, entries := vfstest.NewMemory(), generateModel(random, 60)
 		l := createTestLog(t, filesystem, Options{SegmentSize: 1 << 20, BlockSize: 32 << random.IntN(6), TailSize: 1})
 		filesystem.SetCapacity(2*manifestCopySize + l.GetSize() + random.Int64N(2000))
 		recorder := &crashRecorder{promise: initialPromise}
@@ -165,7 +165,7 @@ func TestFullDiskStopsOnlyIngestion(t *testing.T) {
 
 func TestPowerLossDuringCreateLeavesAWholeLogOrNone(t *testing.T) {
 	runSeeds(t, 15, func(t *testing.T, seed int, random *rand.Rand) {
-		filesystem := vfs.NewMemory()
+		filesystem := vfstest.NewMemory()
 		old, entries := createFilledLog(t, filesystem)
 		requireNoError(t, old.Close())
 		recorder := startCrashRecorder(filesystem, seed, initialPromise)
@@ -181,7 +181,7 @@ func TestPowerLossDuringCreateLeavesAWholeLogOrNone(t *testing.T) {
 
 func TestTruncateAfterIsExactAndAtomic(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, seed int, random *rand.Rand) {
-		filesystem, entries := vfs.NewMemory(), generateModel(random, 25)
+		filesystem, entries := vfstest.NewMemory(), generateModel(random, 25)
 		l := createTestLog(t, filesystem, generateOptions(random))
 		appendBuffers(t, l, entries.splitBuffers(random, 12))
 		requireNoError(t, l.Close())

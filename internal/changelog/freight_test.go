@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"pgfanout/internal/entry"
+	"pgfanout/internal/entry/entrytest"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
@@ -80,13 +81,13 @@ func (g *freightGenerator) appendOrder(dst []byte, kind entry.MessageKind, id, t
 	tuple = entry.AppendValue(tuple, []byte([]string{"created", "picked", "in_transit", "delivered"}[min(order.eventCount-1, 3)]))
 	tuple = appendMoneyValue(appendMoneyValue(tuple, 2000+id%100_000), order.paidAmount)
 	tuple = appendIntegerValue(appendHashValue(appendIntegerValue(tuple, order.eventCount, 4), id), time, 8)
-	return entry.AppendRow(dst, kind, entry.Row{Table: ordersID, Old: old, New: tuple})
+	return entrytest.AppendRow(dst, kind, entry.Row{Table: ordersID, Old: old, New: tuple})
 }
 
 func (g *freightGenerator) appendEvent(dst []byte, id, time int64, detail string) []byte {
 	tuple := appendIntegerValue(appendIntegerValue(appendIntegerValue(nil, g.orders[id].region, 2), id, 8), g.orders[id].eventCount, 4)
 	tuple = appendIntegerValue(entry.AppendValue(tuple, []byte(detail)), time, 8)
-	return entry.AppendRow(dst, entry.MessageInsert, entry.Row{Table: eventsID, New: tuple})
+	return entrytest.AppendRow(dst, entry.MessageInsert, entry.Row{Table: eventsID, New: tuple})
 }
 
 func (g *freightGenerator) appendBegin(dst []byte, header *entry.Header, recordSize pg.LSN) []byte {
@@ -112,7 +113,7 @@ func (g *freightGenerator) appendTransaction(dst []byte) []byte {
 		dock, region := 1+int64(g.docks.Uint64()), g.orders[id].region
 		g.reserved[dock*16+region]++
 		tuple := appendIntegerValue(appendIntegerValue(appendIntegerValue(nil, region, 2), dock, 4), g.reserved[dock*16+region], 8)
-		dst = entry.AppendRow(dst, entry.MessageUpdate, entry.Row{Table: docksID, New: tuple})
+		dst = entrytest.AppendRow(dst, entry.MessageUpdate, entry.Row{Table: docksID, New: tuple})
 	case draw < 94:
 		g.orders[id].eventCount++
 		dst = g.appendOrder(g.appendBegin(dst, &header, 40), entry.MessageUpdate, id, time, nil)
@@ -128,7 +129,7 @@ func (g *freightGenerator) appendTransaction(dst []byte) []byte {
 		dst = g.appendOrder(g.appendBegin(dst, &header, 296), entry.MessageUpdate, id, time, nil)
 		tuple := appendIntegerValue(appendIntegerValue(appendIntegerValue(nil, g.orders[id].region, 2), g.paymentID, 8), id, 8)
 		tuple = appendIntegerValue(appendHashValue(appendMoneyValue(tuple, 1000), age), nextTime, 8)
-		dst = entry.AppendRow(dst, entry.MessageInsert, entry.Row{Table: paymentsID, New: tuple})
+		dst = entrytest.AppendRow(dst, entry.MessageInsert, entry.Row{Table: paymentsID, New: tuple})
 		g.verdicts = append(g.verdicts, entry.Header{Kind: entry.CommitPrepared, XID: header.XID, PrepareLSN: header.LSN, GID: header.GID})
 	}
 	dst = entry.AppendEnd(dst)

@@ -14,8 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/entry"
+	"pgfanout/internal/entry/entrytest"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 func requireErrorIs(t testing.TB, actual, expected error) {
@@ -47,7 +49,7 @@ func createFilledLog(t *testing.T, filesystem vfs.FS) (*Log, model) {
 
 func TestSizesAndRestartsDoNotChangeContents(t *testing.T) {
 	for seed := range 80 {
-		random, filesystem := newRandom(seed), vfs.NewMemory()
+		random, filesystem := newRandom(seed), vfstest.NewMemory()
 		entries, l := generateModel(random, 80), createTestLog(t, filesystem, generateOptions(random))
 		for count := 20; count <= len(entries); count += 20 {
 			// Each round repeats earlier entries, as a restored decoder does.
@@ -72,7 +74,7 @@ func TestSizesAndRestartsDoNotChangeContents(t *testing.T) {
 func TestConcurrentReadersReceiveEveryEntry(t *testing.T) {
 	for seed := range 8 {
 		random := newRandom(seed)
-		entries, l := generateModel(random, 600), createTestLog(t, vfs.NewMemory(), generateOptions(random))
+		entries, l := generateModel(random, 600), createTestLog(t, vfstest.NewMemory(), generateOptions(random))
 		var group errgroup.Group
 		for range 20 {
 			after := entries[random.IntN(len(entries)/2)].header.EndLSN
@@ -110,14 +112,14 @@ func (m model) followLog(ctx context.Context, l *Log, after pg.LSN) error {
 }
 
 func TestEntryLargerThanAllBuffersSpansSegments(t *testing.T) {
-	random, filesystem, table := newRandom(1), vfs.NewMemory(), newTestTable(0, 0)
+	random, filesystem, table := newRandom(1), vfstest.NewMemory(), newTestTable(0, 0)
 	header := entry.Header{Kind: entry.Commit, Timeline: 1, LSN: 1500, EndLSN: 1600}
 	large := modelEntry{header: header, state: testState, messages: [][]byte{entry.AppendBegin(nil, &header), entry.AppendTable(nil, table)}}
 	for range 5000 {
 		large.messages = append(large.messages, generateRow(random, table.ID))
 	}
 	largeRow := entry.Row{Table: table.ID, New: entry.AppendValue(nil, make([]byte, 2*maxRetainedBufferSize))}
-	large.messages = append(large.messages, entry.AppendRow(nil, entry.MessageInsert, largeRow), entry.AppendEnd(nil))
+	large.messages = append(large.messages, entrytest.AppendRow(nil, entry.MessageInsert, largeRow), entry.AppendEnd(nil))
 	entries, options := model{large}, Options{SegmentSize: 4000, BlockSize: 1000, TailSize: 2000}
 	buffers := entries.splitBuffers(random, 10)
 
@@ -141,7 +143,7 @@ func TestEntryLargerThanAllBuffersSpansSegments(t *testing.T) {
 }
 
 func TestIdleHeartbeatsDoNotGrowTheLog(t *testing.T) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	l := createTestLog(t, filesystem, Options{})
 	initialSize := l.GetSize()
 	reader, err := l.NewReader(t.Context(), testStart.LSN)
@@ -168,12 +170,12 @@ func TestIdleHeartbeatsDoNotGrowTheLog(t *testing.T) {
 }
 
 func TestStalledDiskReaderDelaysNobody(t *testing.T) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	l, entries := createFilledLog(t, filesystem)
 	stalled, resumed := make(chan struct{}), make(chan struct{})
 	var readCount atomic.Int64
-	filesystem.SetHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationRead && readCount.Add(1) == 1 {
+	filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
+		if operation == vfstest.OperationRead && readCount.Add(1) == 1 {
 			close(stalled)
 			<-resumed
 		}
@@ -190,7 +192,7 @@ func TestStalledDiskReaderDelaysNobody(t *testing.T) {
 }
 
 func TestReadersShareTheTail(t *testing.T) {
-	l := createTestLog(t, vfs.NewMemory(), Options{})
+	l := createTestLog(t, vfstest.NewMemory(), Options{})
 	requireNoError(t, l.Append(encodeEmptyEntry(entry.Commit, 2000)))
 	var addresses [2]*byte
 	for index := range addresses {
@@ -204,7 +206,7 @@ func TestReadersShareTheTail(t *testing.T) {
 }
 
 func TestDeleteBeforeRaisesTheFloorDurably(t *testing.T) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	l, entries := createFilledLog(t, filesystem)
 	reader, err := l.NewReader(t.Context(), testStart.LSN)
 	requireNoError(t, err)
@@ -236,12 +238,12 @@ func TestDeleteBeforeRaisesTheFloorDurably(t *testing.T) {
 }
 
 func TestOpenAndSeekReadOneSegment(t *testing.T) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	l, entries := createFilledLog(t, filesystem)
 	requireNoError(t, l.Close())
 	var opened []string
-	filesystem.SetHook(func(operation vfs.Operation, path string) error {
-		if operation == vfs.OperationOpen && strings.HasSuffix(path, segmentSuffix) && !slices.Contains(opened, path) {
+	filesystem.SetHook(func(operation vfstest.Operation, path string) error {
+		if operation == vfstest.OperationOpen && strings.HasSuffix(path, segmentSuffix) && !slices.Contains(opened, path) {
 			opened = append(opened, path)
 		}
 		return nil
@@ -255,7 +257,7 @@ func TestOpenAndSeekReadOneSegment(t *testing.T) {
 }
 
 func TestWaitingEndsWithCancellationOrClose(t *testing.T) {
-	l := createTestLog(t, vfs.NewMemory(), Options{})
+	l := createTestLog(t, vfstest.NewMemory(), Options{})
 	reader, err := l.NewReader(t.Context(), testStart.LSN)
 	requireNoError(t, err)
 	canceled, cancel := context.WithCancel(t.Context())
@@ -282,7 +284,7 @@ func TestAppendRejectsMalformedSequences(t *testing.T) {
 		"row in a heartbeat":    slices.Concat(heartbeat[:len(heartbeat)-entry.MessageHeaderSize], row),
 		"partial message":       begin[:10],
 	} {
-		l := createTestLog(t, vfs.NewMemory(), Options{})
+		l := createTestLog(t, vfstest.NewMemory(), Options{})
 		if l.Append(messages) == nil || l.Append(commit) == nil || l.Sync() == nil {
 			t.Errorf("%s: expected Append and later calls to fail", name)
 		}
@@ -314,7 +316,7 @@ func TestReadOnlyLogModifiesNothing(t *testing.T) {
 }
 
 func TestSeekBelowARestoredHeartbeatInANewSegment(t *testing.T) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	l := createTestLog(t, filesystem, Options{})
 	appendBuffers(t, l, [][]byte{encodeEmptyEntry(entry.Commit, 2000), encodeEmptyEntry(entry.Heartbeat, 3000)})
 	requireNoError(t, l.Close())

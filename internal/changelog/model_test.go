@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/entry"
+	"pgfanout/internal/entry/entrytest"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 	"pgfanout/internal/vfs"
@@ -90,9 +91,9 @@ func generateRow(random *rand.Rand, table schema.TableID) []byte {
 		tuple = entry.AppendValue(tuple, data)
 	}
 	if random.IntN(2) == 0 {
-		return entry.AppendRow(nil, entry.MessageUpdate, entry.Row{Table: table, Old: tuple[:random.IntN(2)*len(tuple)], New: tuple})
+		return entrytest.AppendRow(nil, entry.MessageUpdate, entry.Row{Table: table, Old: tuple[:random.IntN(2)*len(tuple)], New: tuple})
 	}
-	return entry.AppendRow(nil, entry.MessageInsert, entry.Row{Table: table, New: tuple})
+	return entrytest.AppendRow(nil, entry.MessageInsert, entry.Row{Table: table, New: tuple})
 }
 
 // splitBuffers returns the entries as buffers of up to maxCount messages.

@@ -6,11 +6,11 @@ import (
 
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 func TestEvictedBufferIsReusedOnlyWithoutReaders(t *testing.T) {
-	l := createTestLog(t, vfs.NewMemory(), Options{BlockSize: 500, TailSize: 1})
+	l := createTestLog(t, vfstest.NewMemory(), Options{BlockSize: 500, TailSize: 1})
 	lsn := l.GetEnd().LSN
 	reader, err := l.NewReader(t.Context(), lsn)
 	requireNoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 func openTestLog(t *testing.T, filesystem vfs.FS, compactionSize int) *decisionLog {
@@ -34,10 +35,10 @@ func mustRecordCommit(t *testing.T, log *decisionLog, key string) {
 
 func TestRecordedCommitsSurvivePowerLossAtEveryOperation(t *testing.T) {
 	const compactionSize, pendingCount = 200, 5
-	filesystem, random := vfs.NewMemory(), rand.New(rand.NewPCG(1, 0))
+	filesystem, random := vfstest.NewMemory(), rand.New(rand.NewPCG(1, 0))
 	log := openTestLog(t, filesystem, compactionSize)
 	var pending []string
-	filesystem.SetHook(func(operation vfs.Operation, _ string) error {
+	filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
 		recovered := openTestLog(t, filesystem.CloneAfterCrash(random), compactionSize)
 		for _, key := range pending {
 			if !slices.Contains(recovered.listCommitted(), key) || recovered.id != log.id {
@@ -67,11 +68,11 @@ func TestRecordedCommitsSurvivePowerLossAtEveryOperation(t *testing.T) {
 
 func TestConcurrentCommitsShareOneSync(t *testing.T) {
 	const commitCount = 50
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	log := openTestLog(t, filesystem, defaultCompactionSize)
 	syncCount := 0
-	filesystem.SetHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationSync {
+	filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
+		if operation == vfstest.OperationSync {
 			syncCount++
 			waitUntil(t, "all commits are queued", func() bool { return len(log.listCommitted()) == commitCount })
 		}
@@ -89,7 +90,7 @@ func TestConcurrentCommitsShareOneSync(t *testing.T) {
 }
 
 func TestFailedWriteIsPermanent(t *testing.T) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	log := openTestLog(t, filesystem, defaultCompactionSize)
 	for _, capacity := range []int64{0, 1 << 20} {
 		filesystem.SetCapacity(capacity)

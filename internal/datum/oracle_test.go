@@ -102,7 +102,8 @@ func (o *oracle) createSample(t testing.TB, typeName string, expressions ...stri
 func (o *oracle) readPayload(t testing.TB, tuple []byte, storage schema.Storage) []byte {
 	t.Helper()
 	var reader datum.TupleReader
-	resetErr := reader.Reset(tuple)
+	const loggedTupleOffset = 18 // of xl_heap_header's fields in HeapTupleHeaderData
+	resetErr := reader.ResetLogged(tuple[loggedTupleOffset:])
 	_, _, prefixErr := reader.Next(schema.Storage{Length: -1, Alignment: 4})
 	data, form, valueErr := reader.Next(storage)
 	suffix, _, suffixErr := reader.Next(schema.Storage{Length: 2, Alignment: 2})

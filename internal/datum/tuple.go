@@ -43,11 +43,6 @@ func (r *TupleReader) ResetLogged(tuple []byte) error {
 	return nil
 }
 
-// Reset starts reading a tuple as a page holds it, with a whole HeapTupleHeaderData.
-func (r *TupleReader) Reset(tuple []byte) error {
-	return r.ResetLogged(tuple[min(len(tuple), tupleHeaderSize-loggedHeaderSize):])
-}
-
 // GetAttributeCount returns the number of attributes that the tuple was written with.
 func (r *TupleReader) GetAttributeCount() int { return r.count }
 

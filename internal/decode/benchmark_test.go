@@ -9,7 +9,7 @@ import (
 
 	"pgfanout/internal/entry"
 	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 // recordFreight records the freight workload with the given number of pgbench clients.
@@ -52,7 +52,7 @@ func BenchmarkFreight(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		b.StopTimer()
-		r := f.startRun(vfs.NewMemory(), 0)
+		r := f.startRun(vfstest.NewMemory(), 0)
 		r.output.write = func([]byte) error { return nil }
 		b.StartTimer()
 		requireNoError(b, r.feedRemainder())

@@ -11,7 +11,7 @@ import (
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 const itemsTable = "CREATE TABLE items (id text PRIMARY KEY)"
@@ -100,7 +100,7 @@ func TestPublisherCrashInsideRecord(t *testing.T) {
 		lastSegment := pgserver.MustQueryValue[string](t, f.getConnection("main"), "SELECT pg_walfile_name(pg_current_wal_insert_lsn())")
 		f.readWAL()
 		f.server.Kill()
-		r := f.startRun(vfs.NewMemory(), 0)
+		r := f.startRun(vfstest.NewMemory(), 0)
 		requireNoError(t, r.feedBytes(len(f.wal)-int((f.startLSN+pg.LSN(len(f.wal)))%(1<<20))))
 		if statistics := r.GetStatistics(); statistics.OpenTransactionCount != 1 || statistics.PreparedTransactionCount != 1 {
 			t.Fatalf("before the crash: %+v", statistics)
@@ -222,7 +222,7 @@ func TestFillAndSchemaMessages(t *testing.T) {
 func TestHeartbeatNamesOldestPrepare(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, pgserver.Options{}, itemsTable)
-	r := f.startRun(vfs.NewMemory(), 0)
+	r := f.startRun(vfstest.NewMemory(), 0)
 	for _, script := range []string{
 		"BEGIN; PREPARE TRANSACTION 'a'\nBEGIN; PREPARE TRANSACTION 'b'", "COMMIT PREPARED 'a'", "ROLLBACK PREPARED 'b'",
 	} {

@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/testbed/oracle"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 const (
@@ -182,7 +183,7 @@ func (r *run) parseOutput() []oracle.Transaction {
 // decodeAll decodes everything that was recorded so far.
 func (f *fixture) decodeAll() *run {
 	f.readWAL()
-	r := f.startRun(vfs.NewMemory(), 0)
+	r := f.startRun(vfstest.NewMemory(), 0)
 	requireNoError(f.t, r.feedRemainder())
 	return r
 }

@@ -9,7 +9,7 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/testbed/oracle"
 	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 	"pgfanout/internal/wal"
 )
 
@@ -40,7 +40,7 @@ func mutateRecord(record *wal.Record, field byte, offset int, value byte) {
 func FuzzRecords(f *testing.F) {
 	recording := recordMixedWorkload(f, pgserver.Options{})
 	recording.readWAL()
-	counter, recordCount := recording.startRun(vfs.NewMemory(), 0), 0
+	counter, recordCount := recording.startRun(vfstest.NewMemory(), 0), 0
 	requireNoError(f, counter.reader.Feed(counter.streamLSN, recording.wal))
 	for record, _ := counter.reader.Next(); record != nil; record, _ = counter.reader.Next() {
 		recordCount++
@@ -52,7 +52,7 @@ func FuzzRecords(f *testing.F) {
 		for ; len(input) >= 5; input = input[5:] {
 			changesByIndex[int(binary.LittleEndian.Uint16(input))%recordCount] = input[2:5]
 		}
-		r := reference{fixture: recording}.withTest(t).startRun(vfs.NewMemory(), 1<<20)
+		r := reference{fixture: recording}.withTest(t).startRun(vfstest.NewMemory(), 1<<20)
 		requireNoError(t, r.reader.Feed(r.streamLSN, recording.wal))
 		for index := 0; ; index++ {
 			record, err := r.reader.Next()
@@ -75,7 +75,7 @@ func FuzzRecords(f *testing.F) {
 // FuzzCheckpoint reads a checkpoint body, without the mirror, which has its own fuzz target. A body
 // that is accepted must be usable.
 func FuzzCheckpoint(f *testing.F) {
-	r := startSpilledRun(recordSpillingWorkload(f), vfs.NewMemory())
+	r := startSpilledRun(recordSpillingWorkload(f), vfstest.NewMemory())
 	encodedMirror := codec.AppendBytes(nil, r.mirror.AppendCheckpoint(nil))
 	f.Add(bytes.TrimSuffix(r.appendState(nil), encodedMirror))
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/entry"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 	"pgfanout/internal/wal"
 )
 
@@ -17,7 +17,7 @@ func TestUndecodableRowBecomesFailure(t *testing.T) {
 		"the tuple has 2 attributes": func(block *wal.Block) { block.Data[0]++ },
 		"--table public.items":       func(block *wal.Block) { block.Data = block.Data[:len(block.Data)-1] },
 	} {
-		l := startSyntheticLoad(f, vfs.NewMemory(), 0)
+		l := startSyntheticLoad(f, vfstest.NewMemory(), 0)
 		l.output.write = l.collectOutput
 		damage(&l.insert.Blocks[0])
 		l.insertRow(firstSyntheticXID, firstSyntheticXID+1)

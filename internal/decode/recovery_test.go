@@ -14,6 +14,7 @@ import (
 
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 	"pgfanout/internal/wal"
 )
 
@@ -50,7 +51,7 @@ func TestOutputIsIndependentOfFeedsBuffersAndRestarts(t *testing.T) {
 	f := newReference(recordMixedWorkload(t, pgserver.Options{}))
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		r, maxExponent := f.startRun(vfs.NewMemory(), int64(drawSize(random, 20))), 6+int(seed)
+		r, maxExponent := f.startRun(vfstest.NewMemory(), int64(drawSize(random, 20))), 6+int(seed)
 		for len(r.getRemainingWAL()) > 0 {
 			requireNoError(t, r.feedBytes(drawSize(random, maxExponent)))
 			if usage := r.GetStatistics().BufferedBytes; usage > r.options.BufferSize {
@@ -151,10 +152,10 @@ func startCheckpointedRun(f reference, filesystem vfs.FS, random *rand.Rand) *ch
 
 func checkPowerLoss(f reference) {
 	for seed, crashCount := uint64(0), 0; crashCount < 2000; seed++ {
-		random, filesystem := rand.New(rand.NewPCG(seed, 1)), vfs.NewMemory()
+		random, filesystem := rand.New(rand.NewPCG(seed, 1)), vfstest.NewMemory()
 		r := startCheckpointedRun(f, filesystem, random)
-		filesystem.SetHook(func(operation vfs.Operation, _ string) error {
-			if operation != vfs.OperationRead {
+		filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
+			if operation != vfstest.OperationRead {
 				crashCount++
 				r.requireRecovery(f, filesystem.CloneAfterCrash(random))
 			}
@@ -172,9 +173,9 @@ func checkPowerLoss(f reference) {
 
 func checkFailedOperation(f reference) {
 	for seed := range uint64(150) {
-		random, filesystem := rand.New(rand.NewPCG(seed, 2)), vfs.NewMemory()
+		random, filesystem := rand.New(rand.NewPCG(seed, 2)), vfstest.NewMemory()
 		r, remainingCount := startCheckpointedRun(f, filesystem, random), random.IntN(300)
-		filesystem.SetHook(func(vfs.Operation, string) error {
+		filesystem.SetHook(func(vfstest.Operation, string) error {
 			if remainingCount--; remainingCount == -1 {
 				return syscall.ENOSPC
 			}
@@ -200,7 +201,7 @@ func startSpilledRun(f reference, filesystem vfs.FS) *run {
 }
 
 func checkCorruption(f reference) {
-	original := vfs.NewMemory()
+	original := vfstest.NewMemory()
 	offset := len(startSpilledRun(f, original).messages)
 	names, _ := original.List(testDirectory)
 	detectedCounts := map[string]int{}
@@ -242,13 +243,13 @@ func checkCorruption(f reference) {
 }
 
 func checkPeerCopy(f reference) {
-	source := startSpilledRun(f, vfs.NewMemory())
+	source := startSpilledRun(f, vfstest.NewMemory())
 	offset := len(source.messages)
 	position, files, err := source.OpenCheckpointFiles()
 	requireNoError(f.t, err)
 	requireNoError(f.t, errors.Join(source.feedRemainder(), source.commitCheckpoint()))
 
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	requireNoError(f.t, filesystem.MkdirAll(testDirectory))
 	for _, file := range files {
 		requireNoError(f.t, vfs.WriteFile(filesystem, filepath.Join(testDirectory, file.Name), func(w io.Writer) error {
@@ -265,7 +266,7 @@ func checkPeerCopy(f reference) {
 }
 
 func checkInvalidStream(f reference) {
-	r := f.startRun(vfs.NewMemory(), 0)
+	r := f.startRun(vfstest.NewMemory(), 0)
 	damaged := bytes.Clone(f.wal)
 	clear(damaged[len(damaged)/2:][:1000])
 	if err := r.Feed(r.streamLSN, damaged); !errors.Is(err, wal.ErrInvalid) {
@@ -276,7 +277,7 @@ func checkInvalidStream(f reference) {
 }
 
 func checkCheckpointOrder(f reference) {
-	filesystem := vfs.NewMemory()
+	filesystem := vfstest.NewMemory()
 	r := startSpilledRun(f, filesystem)
 	older, err := r.StartCheckpoint()
 	requireNoError(f.t, errors.Join(err, r.feedRemainder(), r.commitCheckpoint(), older.Commit(), r.Close(), r.restore()))

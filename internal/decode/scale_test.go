@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 	"pgfanout/internal/wal"
 )
 
@@ -132,7 +133,7 @@ func TestSpilledTransactionsShareOneFileAndSurviveRestart(t *testing.T) {
 	t.Parallel()
 	f := recordOneInsert(t)
 	for _, scenario := range []scaleScenario{{5000, 8, false}, {1, 20000, false}, {1, 20000, true}} {
-		filesystem := vfs.NewMemory()
+		filesystem := vfstest.NewMemory()
 		l := startSyntheticLoad(f, filesystem, 4<<20)
 		scenario.insertRows(l)
 		requireNoError(t, l.commitCheckpoint())
@@ -151,7 +152,7 @@ func TestSpilledTransactionsShareOneFileAndSurviveRestart(t *testing.T) {
 func TestOpenTransactionDoesNotPinSpillSpace(t *testing.T) {
 	t.Parallel()
 	const bufferSize, openXID = 64 << 10, firstSyntheticXID
-	l := startSyntheticLoad(recordOneInsert(t), vfs.NewMemory(), bufferSize)
+	l := startSyntheticLoad(recordOneInsert(t), vfstest.NewMemory(), bufferSize)
 	for xid := pg.XID(openXID + 1); xid < openXID+50; xid++ {
 		for index := range 200 {
 			if l.insertRow(xid, xid); index%20 == 0 {

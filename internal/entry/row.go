@@ -129,16 +129,6 @@ func FinishOldTuple(dst []byte, start int) {
 	binary.LittleEndian.PutUint32(dst[offset:], uint32(len(dst)-offset-4))
 }
 
-// AppendRow appends a row message. An Insert has no Old tuple, and a Delete has no New tuple.
-func AppendRow(dst []byte, kind MessageKind, row Row) []byte {
-	start := len(dst)
-	dst = append(StartRow(dst, kind, row.Table), row.Old...)
-	if kind == MessageUpdate {
-		FinishOldTuple(dst, start)
-	}
-	return FinishMessage(append(dst, row.New...), start)
-}
-
 // ParseRow decodes an Insert, Update or Delete message. The tuples alias the message.
 func ParseRow(message Message) (Row, error) {
 	body := message.GetBody()

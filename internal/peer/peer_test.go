@@ -20,6 +20,7 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 const (
@@ -41,8 +42,8 @@ func requireNoError(t testing.TB, errs ...error) {
 
 // createRelay returns a data directory with one entry for each LSN up to endLSN, and a checkpoint
 // that holds endLSN as text.
-func createRelay(t testing.TB, endLSN pg.LSN) (*vfs.Memory, *changelog.Log) {
-	filesystem := vfs.NewMemory()
+func createRelay(t testing.TB, endLSN pg.LSN) (*vfstest.Memory, *changelog.Log) {
+	filesystem := vfstest.NewMemory()
 	log, err := changelog.Create(filesystem, testLogDirectory, pg.Position{SystemID: testSystemID, LSN: startLSN}, &schema.State{},
 		changelog.Options{SegmentSize: 200, BlockSize: 200})
 	requireNoError(t, err)
@@ -54,7 +55,7 @@ func createRelay(t testing.TB, endLSN pg.LSN) (*vfs.Memory, *changelog.Log) {
 	return filesystem, log
 }
 
-func createOldRelay(t testing.TB) *vfs.Memory {
+func createOldRelay(t testing.TB) *vfstest.Memory {
 	filesystem, _ := createRelay(t, oldLSN)
 	return filesystem.CloneAfterCrash(nil)
 }
@@ -110,11 +111,11 @@ func requireRelayLSN(t *testing.T, filesystem vfs.FS, expected ...pg.LSN) {
 func TestPowerLossLeavesOldOrNewData(t *testing.T) {
 	request := startNewSource(t)
 	for seed := range uint64(30) {
-		random, filesystem, initialLSN := rand.New(rand.NewPCG(seed, 0)), vfs.NewMemory(), pg.LSN(0)
+		random, filesystem, initialLSN := rand.New(rand.NewPCG(seed, 0)), vfstest.NewMemory(), pg.LSN(0)
 		if seed%3 != 0 {
 			filesystem, initialLSN = createOldRelay(t), oldLSN
 		}
-		filesystem.SetHook(func(vfs.Operation, string) error {
+		filesystem.SetHook(func(vfstest.Operation, string) error {
 			requireRelayLSN(t, filesystem.CloneAfterCrash(random), initialLSN, newLSN)
 			return nil
 		})
@@ -128,7 +129,7 @@ func TestFailedOperationLeavesOldOrNewData(t *testing.T) {
 	request := startNewSource(t)
 	for failedIndex, err := 0, error(syscall.EIO); err != nil; failedIndex++ {
 		filesystem, index := createOldRelay(t), -1
-		filesystem.SetHook(func(vfs.Operation, string) error {
+		filesystem.SetHook(func(vfstest.Operation, string) error {
 			if index++; index == failedIndex {
 				return syscall.EIO
 			}
@@ -183,13 +184,13 @@ func TestOldDataIsDeletedForSpaceOnlyIfRedundant(t *testing.T) {
 func TestSourceRetainsSegmentsWhileItIsCopied(t *testing.T) {
 	source, log := createRelay(t, newLSN)
 	request := startSource(t, source, log)
-	source.SetHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationRead {
+	source.SetHook(func(operation vfstest.Operation, _ string) error {
+		if operation == vfstest.OperationRead {
 			return log.DeleteBefore(newLSN)
 		}
 		return nil
 	})
-	request.FS = vfs.NewMemory()
+	request.FS = vfstest.NewMemory()
 	requireNoError(t, Fetch(t.Context(), request))
 	requireRelayLSN(t, request.FS, newLSN)
 }

@@ -45,9 +45,6 @@ func NewClient(cfg *config.Config, relay *config.Relay, identity credential.Iden
 	return client, nil
 }
 
-// GetRelayName returns the name of the client's relay.
-func (c *Client) GetRelayName() string { return c.relay.Name }
-
 // Close closes the idle connections. Open streams continue.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

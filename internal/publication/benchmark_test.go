@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/entry"
+	"pgfanout/internal/entry/entrytest"
 	"pgfanout/internal/schema"
 )
 
@@ -28,7 +29,7 @@ func BenchmarkProcess(b *testing.B) {
 					"%d,%d,7,created,twelve_bytes,eight_b.,1,a_destination_of_some_length,eight_b.", 1+random.IntN(12), id))}
 				log = entry.AppendBegin(log, &entry.Header{Kind: entry.Commit})
 				for _, kind := range [rowsPerTransaction]entry.MessageKind{entry.MessageUpdate, entry.MessageInsert, entry.MessageUpdate} {
-					log = entry.AppendRow(log, kind, row)
+					log = entrytest.AppendRow(log, kind, row)
 				}
 				log = entry.AppendEnd(log)
 			}

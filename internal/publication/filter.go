@@ -24,13 +24,12 @@ type Filter struct {
 	routes     map[schema.TableID]*route
 	routeCache [256]*route // indexed by the low byte of the ID; saves a map lookup for each row
 
-	// begin and lastBegin are the Begin messages of the open entry and of the last complete entry.
-	// They alias the input during Process, and beginStorage between calls.
-	begin, lastBegin entry.Message
-	beginStorage     [2][]byte
-	isStarted        bool // the output has the Begin message of the open entry
-	isLastDropped    bool
-	details          entryDetails
+	// begin is the Begin message of the open entry, or nil. It aliases the input during Process, and
+	// beginStorage between calls.
+	begin        entry.Message
+	beginStorage []byte
+	isStarted    bool // the output has the Begin message of the open entry
+	details      entryDetails
 
 	mergedTuple entry.Tuple // scratch space
 }
@@ -90,37 +89,6 @@ func (f *Filter) SetExcluded(names []schema.TableName) {
 // IsInEntry reports whether the input so far ends inside an entry.
 func (f *Filter) IsInEntry() bool { return f.begin != nil }
 
-// GetLastEntry returns the header of the last complete entry of the input, and whether the output
-// omits that entry. The header is zero before the first entry.
-func (f *Filter) GetLastEntry() (header entry.Header, isDropped bool) {
-	if f.lastBegin == nil || entry.ParseBegin(f.lastBegin, &header) != nil {
-		return entry.Header{}, false
-	}
-	return header, f.isLastDropped
-}
-
-// Skip consumes messages like Process, but produces no output and requires no copy.
-func (f *Filter) Skip(messages []byte) error {
-	for len(messages) > 0 {
-		message, rest, err := entry.CutMessage(messages)
-		if err != nil {
-			return err
-		}
-		switch message.GetKind() {
-		case entry.MessageTable:
-			err = f.defineTable(message)
-		case entry.MessageSchema:
-			_, _, err = f.applySchema(message)
-		default:
-		}
-		if err != nil {
-			return err
-		}
-		messages = rest
-	}
-	return nil
-}
-
 // Process appends the subscription's part of messages to dst. The input holds whole messages and may
 // end inside an entry. A Commit or Prepare entry of which nothing remains is omitted.
 //
@@ -150,18 +118,11 @@ func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
 		}
 		messages = rest
 	}
-	// lastBegin may alias the storage of begin, so it is saved first.
-	f.lastBegin = saveMessage(&f.beginStorage[0], f.lastBegin)
-	f.begin = saveMessage(&f.beginStorage[1], f.begin)
-	return dst, nil
-}
-
-func saveMessage(storage *[]byte, message entry.Message) entry.Message {
-	if message == nil {
-		return nil
+	if f.begin != nil {
+		f.beginStorage = append(f.beginStorage[:0], f.begin...)
+		f.begin = f.beginStorage
 	}
-	*storage = append((*storage)[:0], message...)
-	return *storage
+	return dst, nil
 }
 
 func newUnexpectedError(message entry.Message) error {
@@ -197,7 +158,7 @@ func (f *Filter) processEnd(dst []byte) []byte {
 	if f.details.isUsed {
 		f.details = entryDetails{}
 	}
-	f.begin, f.lastBegin, f.isLastDropped, f.isStarted = nil, f.begin, !f.isStarted, false
+	f.begin, f.isStarted = nil, false
 	return dst
 }
 

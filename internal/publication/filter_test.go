@@ -13,6 +13,7 @@ import (
 
 	"pgfanout/internal/codec"
 	"pgfanout/internal/entry"
+	"pgfanout/internal/entry/entrytest"
 	"pgfanout/internal/schema"
 )
 
@@ -169,8 +170,8 @@ func runScript(t testing.TB, text string, visit func(filter *Filter, log []byte)
 				if actual := (printer{}).describeMessages(must(resumed.Process(nil, s.log))); !slices.Equal(actual, lines) {
 					t.Errorf("%s: a filter that resumes here gave %q, expected %q", line, actual, lines)
 				}
-				if header, isDropped := filter.GetLastEntry(); header.EndLSN != s.lsn || isDropped != (lines == nil) || filter.IsInEntry() {
-					t.Errorf("%s: unexpected last entry %+v, isDropped %t", line, header, isDropped)
+				if filter.IsInEntry() {
+					t.Errorf("%s: expected the filter between entries", line)
 				}
 				if s.log = nil; lines != nil {
 					lines = []string{strings.Join(lines, "; ")}
@@ -206,18 +207,6 @@ func runCommands(s *script, commands string) (log []byte) {
 	return log
 }
 
-func TestSkipKeepsDescriptorsAndState(t *testing.T) {
-	s := newScript()
-	runCommands(s, "table a 1 id*; publication p; start p")
-	filter := NewFilter([]string{"p"}, s.state, nil)
-	must(0, filter.Skip(runCommands(s, "publication p 1; begin commit; schema; insert a 1; end")))
-	log := entry.AppendRow(runCommands(s, "begin commit"), entry.MessageInsert, entry.Row{Table: s.tables["a"].ID, New: parseTuple("2")})
-	actual := printer{}.describeMessages(must(filter.Process(nil, log)))
-	if expected := []string{"begin", "insert a(id*) 2"}; !slices.Equal(actual, expected) || !filter.IsInEntry() {
-		t.Errorf("expected %q inside an entry, actual %q", expected, actual)
-	}
-}
-
 func TestMalformedInput(t *testing.T) {
 	s := newScript()
 	runCommands(s, "table a 1 id* b c; publication p 1:1,2?2=1; start p")
@@ -227,7 +216,7 @@ func TestMalformedInput(t *testing.T) {
 		"truncated message":    runCommands(s, "begin commit")[:10],
 		"short tuple":          runCommands(s, "begin commit; insert a 1,1"),
 		"wrong value size":     runCommands(s, "begin commit; insert a 1,x,1"),
-		"undefined descriptor": entry.AppendRow(runCommands(s, "begin commit"), entry.MessageInsert, entry.Row{Table: 1}),
+		"undefined descriptor": entrytest.AppendRow(runCommands(s, "begin commit"), entry.MessageInsert, entry.Row{Table: 1}),
 	} {
 		if _, err := NewFilter([]string{"p"}, s.state, nil).Process(nil, log); !errors.Is(err, codec.ErrMalformed) {
 			t.Errorf("%s: expected ErrMalformed, actual %v", name, err)

@@ -35,7 +35,7 @@ func TestUpdatedSliceEqualsResolvedSlice(t *testing.T) {
 			}
 			runCommands(s, line)
 		}
-		if err := filter.Skip(entry.AppendSchema(nil, s.takeChange(command{}))); err != nil {
+		if _, _, err := filter.applySchema(entry.AppendSchema(nil, s.takeChange(command{}))); err != nil {
 			t.Fatal(err)
 		}
 		if expected := NewFilter(publications, s.state, nil).slice; !reflect.DeepEqual(filter.slice, expected) {

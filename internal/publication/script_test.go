@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/datum"
 	"pgfanout/internal/entry"
+	"pgfanout/internal/entry/entrytest"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
@@ -237,7 +238,7 @@ func (s *script) appendMessage(c command) {
 		if c.name != "delete" {
 			row.New = parseTuple(c.arguments[len(c.arguments)-1])
 		}
-		s.log = entry.AppendRow(s.log, entry.MessageKind(strings.ToUpper(c.name)[0]), row)
+		s.log = entrytest.AppendRow(s.log, entry.MessageKind(strings.ToUpper(c.name)[0]), row)
 	case "truncate":
 		var truncate entry.Truncate
 		for _, handle := range c.arguments {

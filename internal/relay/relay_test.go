@@ -16,6 +16,7 @@ import (
 	"pgfanout/internal/testbed/proxy"
 	"pgfanout/internal/testbed/topology"
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 // runInProcess runs relay1 until the test ends, and returns its metrics.
@@ -161,7 +162,7 @@ func TestFullDiskOnlyStopsIngestion(t *testing.T) {
 	requireNoError(t, top.WriteConfig())
 	cfg, err := config.Load(top.ConfigPath)
 	requireNoError(t, err)
-	filesystem, subscriber := vfs.NewMemory(), top.Subscribers[0]
+	filesystem, subscriber := vfstest.NewMemory(), top.Subscribers[0]
 	registry := runInProcess(t, cfg, filesystem)
 	requireNoError(t, subscriber.Applier.Start())
 	stopApplier(t, top, subscriber)

@@ -1,5 +1,5 @@
 // Package vfs is the filesystem interface of the change log, the decoder and the peer copy. OS is
-// the real filesystem. Memory loses unsynced data, fails chosen operations and has a capacity.
+// the real filesystem. Package vfstest has one for fault injection.
 //
 // Durability follows POSIX: a file's contents are durable after File.Sync, and the creation, removal
 // or renaming of a directory entry is durable after SyncDirectory. An open file stays readable

@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 func TestEveryDamagedByteIsDetected(t *testing.T) {
-	filesystem, expected := vfs.NewMemory(), []int{1, 2, 3}
+	filesystem, expected := vfstest.NewMemory(), []int{1, 2, 3}
 	var actual []int
 	if err := errors.Join(Load(filesystem, "state", &actual), Save(filesystem, "state", expected), Load(filesystem, "state", &actual)); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("expected %v, actual %v, error %v", expected, actual, err)

@@ -10,9 +10,10 @@ import (
 
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/entry"
+	"pgfanout/internal/entry/entrytest"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/vfs/vfstest"
 )
 
 var itemTable = (&schema.Table{
@@ -35,13 +36,13 @@ func buildEntry(kind entry.Kind, lsn, prepareLSN pg.LSN, contents ...[]byte) []b
 }
 
 func buildInsert(payload string) []byte {
-	return entry.AppendRow(nil, entry.MessageInsert, entry.Row{Table: itemTable.ID, New: entry.AppendValue(nil, []byte(payload))})
+	return entrytest.AppendRow(nil, entry.MessageInsert, entry.Row{Table: itemTable.ID, New: entry.AppendValue(nil, []byte(payload))})
 }
 
 // createLog returns a log that has every case of two-phase transaction, and ends with a Gap entry.
 func createLog(t *testing.T) *changelog.Log {
 	t.Helper()
-	log, err := changelog.Create(vfs.NewMemory(), "log", pg.Position{SystemID: 1, Timeline: 1, LSN: 1}, itemState, changelog.Options{})
+	log, err := changelog.Create(vfstest.NewMemory(), "log", pg.Position{SystemID: 1, Timeline: 1, LSN: 1}, itemState, changelog.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

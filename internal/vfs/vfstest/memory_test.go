@@ -1,4 +1,4 @@
-package vfs
+package vfstest
 
 import (
 	"errors"
@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"pgfanout/internal/vfs"
 )
 
 func requireNoError(t *testing.T, errs ...error) {
@@ -18,26 +20,26 @@ func requireNoError(t *testing.T, errs ...error) {
 	}
 }
 
-func requireContents(t *testing.T, filesystem FS, path, expected string) {
+func requireContents(t *testing.T, filesystem vfs.FS, path, expected string) {
 	t.Helper()
-	if actual, err := ReadFile(filesystem, path); err != nil || string(actual) != expected {
+	if actual, err := vfs.ReadFile(filesystem, path); err != nil || string(actual) != expected {
 		t.Fatalf("%s: expected %q, actual %q, error %v", path, expected, actual, err)
 	}
 }
 
 func TestMemoryBehavesLikeOS(t *testing.T) {
-	for name, filesystem := range map[string]FS{"OS": OS, "Memory": NewMemory()} {
+	for name, filesystem := range map[string]vfs.FS{"OS": vfs.OS, "Memory": NewMemory()} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "a", "b")
 			first, second := filepath.Join(directory, "first"), filepath.Join(directory, "second")
 			if _, err := filesystem.Create(first); !errors.Is(err, fs.ErrNotExist) {
 				t.Fatalf("Create without a directory: %v", err)
 			}
-			requireNoError(t, filesystem.MkdirAll(directory), filesystem.MkdirAll(directory), ReplaceFile(filesystem, first, []byte("abcdef")))
+			requireNoError(t, filesystem.MkdirAll(directory), filesystem.MkdirAll(directory), vfs.ReplaceFile(filesystem, first, []byte("abcdef")))
 			file, err := filesystem.OpenReadWrite(first)
 			requireNoError(t, err, file.Truncate(2))
 			_, err = file.WriteAt([]byte("z"), 3)
-			requireNoError(t, err, RenameDurably(filesystem, first, second))
+			requireNoError(t, err, vfs.RenameDurably(filesystem, first, second))
 			requireContents(t, filesystem, second, "ab\x00z")
 			if names, _ := filesystem.List(directory); !slices.Equal(names, []string{"second"}) || filesystem.Remove(directory) == nil {
 				t.Fatalf("expected a directory with one file, actual %v", names)
@@ -46,7 +48,7 @@ func TestMemoryBehavesLikeOS(t *testing.T) {
 				t.Fatalf("space %+v, error %v", space, err)
 			}
 			requireNoError(t, filesystem.RemoveAll(filepath.Dir(directory)), filesystem.RemoveAll(directory))
-			if exists, err := PathExists(filesystem, directory); exists || err != nil {
+			if exists, err := vfs.PathExists(filesystem, directory); exists || err != nil {
 				t.Fatalf("after RemoveAll: exists %t, error %v", exists, err)
 			}
 			size, _ := file.GetSize()
@@ -60,7 +62,7 @@ func TestMemoryBehavesLikeOS(t *testing.T) {
 
 func TestCrashLosesOnlyUnsyncedChanges(t *testing.T) {
 	filesystem := NewMemory()
-	requireNoError(t, ReplaceFile(filesystem, "/synced", []byte("ab")))
+	requireNoError(t, vfs.ReplaceFile(filesystem, "/synced", []byte("ab")))
 	file, err := filesystem.OpenReadWrite("/synced")
 	requireNoError(t, err)
 	_, err = file.WriteAt([]byte("cd"), 2)
@@ -75,7 +77,7 @@ func TestCrashLosesOnlyUnsyncedChanges(t *testing.T) {
 		if err != nil || len(names) != 1 {
 			t.Fatalf("the rename is not atomic: names %v, error %v", names, err)
 		}
-		data, err := ReadFile(clone, names[0])
+		data, err := vfs.ReadFile(clone, names[0])
 		requireNoError(t, err)
 		outcomes[names[0]], outcomes[string(data)] = true, true
 	}
@@ -88,7 +90,7 @@ func TestCrashLosesOnlyUnsyncedChanges(t *testing.T) {
 func TestCapacityAndHookFailOperations(t *testing.T) {
 	filesystem := NewMemory()
 	filesystem.SetCapacity(3)
-	if err := ReplaceFile(filesystem, "/file", []byte("abcde")); !errors.Is(err, syscall.ENOSPC) {
+	if err := vfs.ReplaceFile(filesystem, "/file", []byte("abcde")); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("expected ENOSPC, actual %v", err)
 	}
 	filesystem.SetHook(func(operation Operation, _ string) error {
@@ -97,8 +99,8 @@ func TestCapacityAndHookFailOperations(t *testing.T) {
 		}
 		return nil
 	})
-	if err := filesystem.Remove("/file" + TemporarySuffix); !errors.Is(err, syscall.EIO) {
+	if err := filesystem.Remove("/file" + vfs.TemporarySuffix); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("expected EIO, actual %v", err)
 	}
-	requireContents(t, filesystem, "/file"+TemporarySuffix, "abc")
+	requireContents(t, filesystem, "/file"+vfs.TemporarySuffix, "abc")
 }

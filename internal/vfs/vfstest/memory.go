@@ -1,4 +1,6 @@
-package vfs
+// Package vfstest provides a vfs.FS for tests that loses unsynced data, fails chosen operations and has
+// a capacity.
+package vfstest
 
 import (
 	"io/fs"
@@ -8,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"pgfanout/internal/vfs"
 )
 
 // Operation names a filesystem call for fault injection.
@@ -159,7 +163,7 @@ func (m *Memory) setLinks(links ...link) {
 }
 
 // Create implements FS.
-func (m *Memory) Create(path string) (file File, err error) {
+func (m *Memory) Create(path string) (file vfs.File, err error) {
 	err = m.runOperation(OperationCreate, path, func() error {
 		entry, err := m.findLink(path)
 		switch {
@@ -180,12 +184,12 @@ func (m *Memory) Create(path string) (file File, err error) {
 }
 
 // Open implements FS.
-func (m *Memory) Open(path string) (File, error) { return m.openFile(path, false) }
+func (m *Memory) Open(path string) (vfs.File, error) { return m.openFile(path, false) }
 
 // OpenReadWrite implements FS.
-func (m *Memory) OpenReadWrite(path string) (File, error) { return m.openFile(path, true) }
+func (m *Memory) OpenReadWrite(path string) (vfs.File, error) { return m.openFile(path, true) }
 
-func (m *Memory) openFile(path string, isWritable bool) (file File, err error) {
+func (m *Memory) openFile(path string, isWritable bool) (file vfs.File, err error) {
 	err = m.runOperation(OperationOpen, path, func() error {
 		target := m.findNode(path)
 		if target == nil {
@@ -311,10 +315,10 @@ func (m *Memory) syncLinks(directory *node) {
 }
 
 // GetSpace implements FS.
-func (m *Memory) GetSpace(string) (Space, error) {
+func (m *Memory) GetSpace(string) (vfs.Space, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return Space{Total: m.capacity, Available: m.getAvailableSize()}, nil
+	return vfs.Space{Total: m.capacity, Available: m.getAvailableSize()}, nil
 }
 
 func (m *Memory) getAvailableSize() int64 { return max(0, m.capacity-m.root.getTreeSize()) }
