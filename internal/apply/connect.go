@@ -2,19 +2,15 @@ package apply
 
 import (
 	"context"
-	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/pipeline"
-	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/config"
 	"pgfanout/internal/datum"
+	"pgfanout/internal/sqlconn"
 )
-
-const connectTimeout = 10 * time.Second
 
 // commonSettings overrides the server's and role's defaults that would end or change a transaction.
 // The keepalives make the server release the locks of an applier whose machine has failed.
@@ -32,52 +28,27 @@ SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_b
 SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off; SET max_parallel_workers_per_gather = 0;
 SET extra_float_digits = 3; SET row_security = off;` + datum.TextSettings
 
-// connect opens a connection to the subscriber, with client_encoding UTF8.
-func connect(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
-	connConfig, err := pgx.ParseConfig(subscription.DSN)
-	if err != nil {
-		return nil, config.CheckDSN(subscription.DSN)
-	}
-	connConfig.RuntimeParams["client_encoding"] = "UTF8"
-	if connConfig.RuntimeParams["application_name"] == "" {
-		connConfig.RuntimeParams["application_name"] = "pgfanout apply " + subscription.Name
-	}
-	ctx, cancel := context.WithTimeout(ctx, max(connectTimeout, connConfig.ConnectTimeout))
-	defer cancel()
-	conn, err := pgx.ConnectConfig(ctx, connConfig)
-	if err == nil {
-		if _, err = conn.Exec(ctx, commonSettings); err != nil {
-			closeConn(conn)
-		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("connect to the subscriber: %w", err)
-	}
-	return conn, nil
-}
-
-func closeConn(conn *pgx.Conn) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	_ = conn.Close(ctx)
+// connectSubscriber opens a connection with client_encoding UTF8 and commonSettings.
+func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
+	return sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, commonSettings)
 }
 
 // join opens a further connection of the session.
 func (s *session) join(settings string) (*pgx.Conn, error) {
-	conn, err := connect(s.ctx, s.subscription)
+	conn, err := connectSubscriber(s.ctx, s.subscription)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, sqlconn.ConnectTimeout)
 	defer cancel()
 	if err = s.store.Join(ctx, conn, s.epoch); err == nil {
-		err = store.SetEncoding(ctx, conn, s.info.Encoding)
+		err = sqlconn.SetEncoding(ctx, conn, s.info.Encoding)
 	}
 	if err == nil && settings != "" {
 		_, err = conn.Exec(ctx, settings)
 	}
 	if err != nil {
-		closeConn(conn)
+		sqlconn.Close(conn)
 		return nil, err
 	}
 	return conn, nil
@@ -85,7 +56,7 @@ func (s *session) join(settings string) (*pgx.Conn, error) {
 
 func (s *session) openWriter() (*target.Writer, error) {
 	conn, err := s.join(writerSettings)
-	if getSQLState(err) == sqlStateInsufficientPrivilege {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return nil, newBlockedError("%v; run GRANT SET ON PARAMETER session_replication_role TO the subscriber's role", err)
 	} else if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/schema"
+	"pgfanout/internal/sqlconn"
 )
 
 const (
@@ -66,7 +67,7 @@ func (s *session) applyDirectly(next entry.Message) error {
 		return &replayError{startLSN: s.header.LSN, endLSN: s.header.EndLSN, cause: err}
 	}
 	stop := newStopError(&s.header, d.describeStatement(err), err)
-	if getSQLState(err) == sqlStateLockNotAvailable {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		if statement, _ := d.findStatement(err); statement.IsExact && statement.Operations[0].Kind == target.VerifyUnique {
 			stop.state = protocol.StateConflict
 			stop.text += "; a pending prepared transaction has written the same value of a deferrable unique constraint, or holds a lock"

@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/sqlconn"
 )
 
 var (
@@ -25,11 +26,6 @@ var (
 	// errCommittedByHand is the conflict at a PREPARE whose rows the subscriber already has.
 	errCommittedByHand = &stopError{state: protocol.StateConflict, text: "it was committed by hand on the subscriber; " +
 		"skip it, and then resync its tables if the publisher rolls it back or they were copied in the meantime"}
-)
-
-const (
-	sqlStateInsufficientPrivilege = "42501"
-	sqlStateLockNotAvailable      = "55P03"
 )
 
 // stopError stops the subscription until its cause is removed.
@@ -56,13 +52,6 @@ type replayError struct {
 
 func (e *replayError) Error() string { return e.cause.Error() }
 
-func getSQLState(err error) string {
-	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		return serverError.Code
-	}
-	return ""
-}
-
 // classify returns the state in which err leaves a subscription.
 func classify(err error) protocol.State {
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
@@ -79,7 +68,7 @@ func classify(err error) protocol.State {
 			return protocol.StateBlocked
 		}
 	}
-	sqlState := getSQLState(err)
+	sqlState := sqlconn.GetErrorCode(err)
 	if len(sqlState) < 2 {
 		return protocol.StateDisconnected
 	}

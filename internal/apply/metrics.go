@@ -8,10 +8,6 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-var allStates = []protocol.State{
-	protocol.StateCopying, protocol.StateStreaming, protocol.StateDisconnected, protocol.StateConflict, protocol.StateBlocked, protocol.StateLost,
-}
-
 // registerMetrics registers metrics that are computed from the progress at each scrape.
 func registerMetrics(registry prometheus.Registerer, p *progress) error {
 	labels := prometheus.Labels{"subscription": p.subscription}
@@ -21,7 +17,7 @@ func registerMetrics(registry prometheus.Registerer, p *progress) error {
 			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("pgfanout_apply_"+name, help, nil, labels), valueType, value)
 		}
 		stateDescription := prometheus.NewDesc("pgfanout_apply_state", "1 for the subscription's current state.", []string{"state"}, labels)
-		for _, state := range allStates {
+		for _, state := range protocol.States {
 			value := 0.0
 			if state == report.State {
 				value = 1

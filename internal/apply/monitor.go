@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/sqlconn"
 )
 
 const (
@@ -28,7 +29,7 @@ func (s *session) monitor() error {
 	if err != nil {
 		return err
 	}
-	defer closeConn(conn)
+	defer sqlconn.Close(conn)
 	ticker := time.NewTicker(confirmInterval)
 	defer ticker.Stop()
 	m := monitor{session: s, conn: conn}

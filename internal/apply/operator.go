@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/schema"
+	"pgfanout/internal/sqlconn"
 )
 
 var errNotStarted = errors.New("the subscription has not finished its initial copy")
@@ -23,11 +24,11 @@ var errNotStarted = errors.New("the subscription has not finished its initial co
 func withStore(ctx context.Context, subscription *config.Subscription,
 	open func(context.Context, *pgx.Conn, string) (*store.Store, error), run func(*store.Store) error,
 ) error {
-	conn, err := connect(ctx, subscription)
+	conn, err := connectSubscriber(ctx, subscription)
 	if err != nil {
 		return err
 	}
-	defer closeConn(conn)
+	defer sqlconn.Close(conn)
 	subscriberStore, err := open(ctx, conn, subscription.Name)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/sqlconn"
 )
 
 // controlTimeout bounds a query on a connection that writes no rows.
@@ -59,11 +60,11 @@ type session struct {
 }
 
 func (a *applier) runSession(ctx context.Context) error {
-	conn, err := connect(ctx, a.subscription)
+	conn, err := connectSubscriber(ctx, a.subscription)
 	if err != nil {
 		return err
 	}
-	defer closeConn(conn)
+	defer sqlconn.Close(conn)
 	s := &session{applier: a, processContext: ctx, cleanups: make(chan cleanup, 16)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	err = s.withTimeout(func(ctx context.Context) (err error) {
@@ -156,7 +157,7 @@ func (s *session) applyStream() error {
 		return err
 	}
 	s.info = stream.Info
-	if err := s.withTimeout(func(ctx context.Context) error { return store.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
+	if err := s.withTimeout(func(ctx context.Context) error { return sqlconn.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
 		return err
 	}
 	s.progress.startStream(s.info)

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"pgfanout/internal/publisher"
+	"pgfanout/internal/sqlconn"
 )
 
 // server holds the properties of a publisher or a subscriber. Role and Database are quoted.
@@ -52,7 +52,7 @@ func (c *checker) checkReplicationAccess(ctx context.Context, conn *pgx.Conn) er
 			c.add(SeverityError, "a physical replication connection fails: "+err.Error(),
 				fmt.Sprintf("add `host replication %s RELAY_ADDRESS/32 scram-sha-256` to pg_hba.conf and reload; max_wal_senders must have a free entry", c.primary.Role))
 		} else {
-			publisher.Close(replication)
+			sqlconn.Close(replication)
 		}
 	}
 	const query = `SELECT current_setting('max_replication_slots')::int, count(*) FILTER (WHERE slot_name NOT LIKE 'pgfanout%') FROM pg_replication_slots`

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/schema"
 	"pgfanout/internal/slice"
+	"pgfanout/internal/sqlconn"
 )
 
 // checkSlice examines the publisher's side of a subscription, and sets its targets.
@@ -46,7 +47,7 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Targe
 	if err == nil {
 		_, err = publisher.EstimateRowCount(ctx, c.publisher.Conn, query)
 	}
-	if !publisher.HasErrorCode(err, publisher.CodeInsufficientPrivilege) {
+	if !sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return err
 	}
 	c.addEncoded(SeverityError, fmt.Sprintf("the relay cannot copy table %s: %v", target.Table.Name, err),

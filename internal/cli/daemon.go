@@ -44,7 +44,7 @@ relay rereads the configuration file when it changes. SIGTERM stops it cleanly.`
 			if err != nil {
 				return err
 			}
-			if err := requireRelayKeys(cfg, selected); err != nil {
+			if err := cfg.RequireRelayKeys(selected); err != nil {
 				return err
 			}
 			return a.runDaemon(ctx, cfg, daemon{
@@ -53,10 +53,6 @@ relay rereads the configuration file when it changes. SIGTERM stops it cleanly.`
 			})
 		}),
 	}
-}
-
-func requireRelayKeys(cfg *config.Config, selected *config.Relay) error {
-	return errors.Join(cfg.RequirePublisherDSN(), cfg.RequireDataDirectory(selected))
 }
 
 func (a *application) newApplyCommand() *cobra.Command {

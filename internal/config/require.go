@@ -51,3 +51,8 @@ func CheckDSN(dsn string) error {
 	return errors.New("dsn is not a valid connection string (check its port, sslmode and quotes, and the PG* environment variables): write " +
 		example + " or a postgres:// URL with special characters percent-encoded")
 }
+
+// RequireRelayKeys returns an error unless the file has every key that the relay's process needs.
+func (c *Config) RequireRelayKeys(relay *Relay) error {
+	return errors.Join(c.RequirePublisherDSN(), c.RequireDataDirectory(relay))
+}

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/korean"
 	"golang.org/x/text/encoding/simplifiedchinese"
+
+	"pgfanout/internal/schema"
 )
 
 // serverEncodings maps values of server_encoding to their conversions. SQL_ASCII declares no
@@ -45,6 +47,15 @@ func ToUTF8(encodingName string, text []byte) (string, error) {
 		return "", fmt.Errorf("%w: text in encoding %s has no equivalent in UTF8", ErrMalformed, encodingName)
 	}
 	return converted, nil
+}
+
+// DecodeText converts text from the encoding of state for display. It returns text that has no
+// conversion unchanged.
+func DecodeText(state *schema.State, text string) string {
+	if decoded, err := ToUTF8(state.Database.Encoding, []byte(text)); err == nil {
+		return decoded
+	}
+	return text
 }
 
 // FromUTF8 converts text to a server encoding. ASCII text converts to any encoding.

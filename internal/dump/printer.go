@@ -10,7 +10,6 @@ import (
 	"pgfanout/internal/logreader"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
-	"pgfanout/internal/slice"
 )
 
 // line is one line of output. Every line has the LSN and XID of its entry.
@@ -50,7 +49,7 @@ type printer struct {
 	encoder *json.Encoder
 }
 
-func (p *printer) decodeText(text string) string { return slice.DecodeText(p.State, text) }
+func (p *printer) decodeText(text string) string { return datum.DecodeText(p.State, text) }
 
 func (p *printer) printMessage(message entry.Message) (err error) {
 	output := &line{Type: messageTypes[message.GetKind()], LSN: p.Header.LSN, XID: p.Header.XID}

@@ -111,7 +111,11 @@ func (t Tuple) Split(values []Value) (err error) {
 	return nil
 }
 
-const tableIDSize = 8
+// The sizes of the fields that precede the tuples of a Row.
+const (
+	TableIDSize   = 8
+	OldLengthSize = 4
+)
 
 // StartRow appends the start of a row message. For an Update, append the old tuple and call
 // FinishOldTuple. Then append the remaining tuple and call FinishMessage.
@@ -125,29 +129,29 @@ func StartRow(dst []byte, kind MessageKind, table schema.TableID) []byte {
 
 // FinishOldTuple ends the old tuple of the Update message that occupies dst[start:].
 func FinishOldTuple(dst []byte, start int) {
-	offset := start + MessageHeaderSize + tableIDSize
-	binary.LittleEndian.PutUint32(dst[offset:], uint32(len(dst)-offset-4))
+	offset := start + MessageHeaderSize + TableIDSize
+	binary.LittleEndian.PutUint32(dst[offset:], uint32(len(dst)-offset-OldLengthSize))
 }
 
 // ParseRow decodes an Insert, Update or Delete message. The tuples alias the message.
 func ParseRow(message Message) (Row, error) {
 	body := message.GetBody()
-	if len(body) < tableIDSize {
+	if len(body) < TableIDSize {
 		return Row{}, newMalformedError(message)
 	}
 	row := Row{Table: schema.TableID(binary.LittleEndian.Uint64(body))}
-	body = body[tableIDSize:]
+	body = body[TableIDSize:]
 	switch message.GetKind() {
 	case MessageInsert:
 		row.New = body
 	case MessageDelete:
 		row.Old = body
 	default:
-		if len(body) < 4 || int(binary.LittleEndian.Uint32(body)) > len(body)-4 {
+		if len(body) < OldLengthSize || int(binary.LittleEndian.Uint32(body)) > len(body)-OldLengthSize {
 			return Row{}, newMalformedError(message)
 		}
-		oldEnd := 4 + int(binary.LittleEndian.Uint32(body))
-		row.Old, row.New = body[4:oldEnd], body[oldEnd:]
+		oldEnd := OldLengthSize + int(binary.LittleEndian.Uint32(body))
+		row.Old, row.New = body[OldLengthSize:oldEnd], body[oldEnd:]
 	}
 	return row, nil
 }

@@ -90,3 +90,11 @@ const (
 	MinMajorVersion = 15
 	MaxMajorVersion = 18
 )
+
+// The delimiters of the binary COPY format.
+const (
+	// CopyHeader is the signature, the flags and the extension length.
+	CopyHeader = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00"
+	// CopyTrailer is a column count of -1.
+	CopyTrailer = "\xff\xff"
+)

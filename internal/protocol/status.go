@@ -18,6 +18,9 @@ const (
 	RelayStalled       RelayState = "stalled" // serves its change log, but receives no WAL
 )
 
+// RelayStates lists every state of a relay.
+var RelayStates = []RelayState{RelayStarting, RelayBootstrapping, RelayRebuilding, RelayStreaming, RelayStalled}
+
 // Status is one relay's view of itself and of all slots. Only the relay that an applier reports to
 // has its Report, so the most accurate SlotStatus is the one with the lowest ReportAge.
 type Status struct {

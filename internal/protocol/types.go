@@ -19,6 +19,9 @@ const (
 	StateLost         State = "lost"
 )
 
+// States lists every state of a subscription.
+var States = []State{StateCopying, StateStreaming, StateDisconnected, StateConflict, StateBlocked, StateLost}
+
 // Generation distinguishes successive slots of one name.
 type Generation int64
 

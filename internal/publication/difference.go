@@ -60,7 +60,7 @@ func haveColumnsChanged(previous, target *Target) bool {
 			return isPublished != previous.isNewColumnPublished(column)
 		}
 		// The subscriber's column of this name holds the values of another column.
-		index := findColumnByName(previous.Table, column.Name)
+		index := previous.Table.FindColumn(column.Name)
 		hasTakenName := isPublished && index >= 0 && previous.Table.Columns[index].Number != column.Number
 		return hasTakenName || isPublished != (findColumnByNumber(previous.Table, column.Number) >= 0)
 	})

@@ -77,10 +77,6 @@ func findColumnByNumber(table *schema.Table, number int16) int {
 	return index
 }
 
-func findColumnByName(table *schema.Table, name string) int {
-	return slices.IndexFunc(table.Columns, func(column schema.Column) bool { return column.Name == name })
-}
-
 func getLastNumber(table *schema.Table) int16 {
 	if len(table.Columns) == 0 {
 		return 0
@@ -91,7 +87,7 @@ func getLastNumber(table *schema.Table) int16 {
 // findInputIndex returns the index in input of a column of the target's relation, or -1. A partition
 // and its ancestor share column names, and two versions of one table share column numbers.
 func (r *route) findInputIndex(name string) int {
-	index := findColumnByName(r.source.Table, name)
+	index := r.source.Table.FindColumn(name)
 	if index < 0 {
 		return -1
 	}

@@ -12,20 +12,14 @@ import (
 	"pgfanout/internal/schema"
 )
 
-// The sizes of the fields that precede the tuples of an entry.Row.
-const (
-	tableIDSize   = 8
-	oldLengthSize = 4
-)
-
 // processRow runs for every row and every subscription. It reads the fields of entry.Row itself,
 // because returning that structure costs more than the rest of the work on a rejected row.
 func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err error) {
 	body := message.GetBody()
-	if len(body) < tableIDSize {
+	if len(body) < entry.TableIDSize {
 		return dst, newUnexpectedError(message)
 	}
-	id, tuple := schema.TableID(binary.LittleEndian.Uint64(body)), body[tableIDSize:]
+	id, tuple := schema.TableID(binary.LittleEndian.Uint64(body)), body[entry.TableIDSize:]
 	r := f.routeCache[uint8(id)]
 	if r == nil || r.id != id {
 		if r, err = f.getRoute(id); err != nil {
@@ -48,10 +42,10 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	case rule.predicate == nil:
 		return f.passRow(dst, r, message)
 	case kind == entry.MessageUpdate:
-		if len(tuple) < oldLengthSize || binary.LittleEndian.Uint32(tuple) > 0 {
+		if len(tuple) < entry.OldLengthSize || binary.LittleEndian.Uint32(tuple) > 0 {
 			return f.processIdentityUpdate(dst, r, message)
 		}
-		tuple = tuple[oldLengthSize:]
+		tuple = tuple[entry.OldLengthSize:]
 	}
 	isMatch, err := rule.predicate.Evaluate(tuple)
 	if err != nil {

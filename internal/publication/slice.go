@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
@@ -61,6 +62,19 @@ var rowActions = []schema.Action{schema.ActionInsert, schema.ActionUpdate, schem
 func ResolveSlice(state *schema.State, publications []string) ([]Target, error) {
 	selected, err := selectPublications(state, publications)
 	return resolveTargets(state, selected), err
+}
+
+// EncodeNames converts the names of publications from UTF-8 to the encoding of state.
+func EncodeNames(state *schema.State, publications []string) ([]string, error) {
+	names := make([]string, len(publications))
+	for index, name := range publications {
+		encoded, err := datum.FromUTF8(state.Database.Encoding, name)
+		if err != nil {
+			return nil, fmt.Errorf("publication name %q: %w", name, err)
+		}
+		names[index] = string(encoded)
+	}
+	return names, nil
 }
 
 func selectPublications(state *schema.State, publications []string) ([]*schema.Publication, error) {

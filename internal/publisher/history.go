@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/sqlconn"
 )
 
 // Branch is one timeline of a History.
@@ -63,9 +64,9 @@ func (h *Host) ReadHistory(ctx context.Context, timeline pg.TimelineID) (History
 	if err != nil {
 		return nil, err
 	}
-	defer Close(conn)
+	defer sqlconn.Close(conn)
 	results, err := conn.Exec(ctx, fmt.Sprintf("TIMELINE_HISTORY %d", timeline)).ReadAll()
-	if HasErrorCode(err, CodeUndefinedFile) {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
 		return parseHistory("", timeline) // pg_resetwal and manual cleanup remove history files
 	}
 	if err != nil {

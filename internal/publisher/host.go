@@ -7,7 +7,6 @@ package publisher
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -19,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/config"
+	"pgfanout/internal/sqlconn"
 )
 
 const defaultConnectTimeout = 3 * time.Second
@@ -117,31 +117,8 @@ func (h *Host) connectForReplication(ctx context.Context) (*pgconn.PgConn, error
 	connConfig := h.config.Config.Copy()
 	connConfig.RuntimeParams["replication"] = "true"
 	conn, err := pgconn.ConnectConfig(ctx, connConfig)
-	if HasErrorCode(err, codeInvalidAuthorization) {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeInvalidAuthorization) {
 		return nil, fmt.Errorf("%w; add a line for the database \"replication\" and this role to the publisher's pg_hba.conf", err)
 	}
 	return conn, err
-}
-
-// Close closes conn without waiting for a silent server.
-func Close(conn interface{ Close(context.Context) error }) {
-	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
-	defer cancel()
-	_ = conn.Close(ctx) // the socket is closed in any case
-}
-
-// The SQLSTATE codes that pgfanout distinguishes.
-const (
-	CodeInsufficientPrivilege = "42501"
-	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
-	CodeUndefinedFile         = "58P01" // a WAL segment was removed
-	CodeUndefinedTable        = "42P01"
-
-	codeInvalidAuthorization = "28000"
-)
-
-// HasErrorCode reports whether err is a server error with the given SQLSTATE.
-func HasErrorCode(err error, code string) bool {
-	serverErr, isServerError := errors.AsType[*pgconn.PgError](err)
-	return isServerError && serverErr.Code == code
 }

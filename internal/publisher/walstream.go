@@ -16,6 +16,7 @@ import (
 
 	"pgfanout/internal/netio"
 	"pgfanout/internal/pg"
+	"pgfanout/internal/sqlconn"
 	"pgfanout/internal/task"
 )
 
@@ -53,7 +54,7 @@ type WALStream struct {
 
 // StartWALStream starts physical replication at start. It returns once the server has sent the WAL
 // at start, or has confirmed that there is none yet. The stream lasts until Close or until ctx is
-// done. The error has CodeUndefinedFile if the server has removed that WAL.
+// done. The error has sqlconn.CodeUndefinedFile if the server has removed that WAL.
 func (h *Host) StartWALStream(ctx context.Context, timeline pg.TimelineID, start pg.LSN) (*WALStream, error) {
 	conn, err := h.openReplicationSocket(ctx)
 	if err != nil {
@@ -86,7 +87,7 @@ func (h *Host) openReplicationSocket(ctx context.Context) (net.Conn, error) {
 			return hijacked.Conn, nil
 		}
 	}
-	Close(conn)
+	sqlconn.Close(conn)
 	return nil, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/slot"
+	"pgfanout/internal/sqlconn"
 )
 
 const (
@@ -107,7 +108,7 @@ func (r *relay) renewRegistration(ctx context.Context) error {
 	lineage := r.store.GetMetadata().Lineage
 	return r.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
 		claim, err := publisher.ReadClaim(ctx, conn)
-		if publisher.HasErrorCode(err, publisher.CodeUndefinedTable) || (err == nil && claim.Lineage != lineage) {
+		if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) || (err == nil && claim.Lineage != lineage) {
 			r.isClaimReplaced.Store(true)
 		}
 		if err != nil {

@@ -8,15 +8,6 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-var (
-	relayStates = []protocol.RelayState{
-		protocol.RelayStarting, protocol.RelayBootstrapping, protocol.RelayRebuilding, protocol.RelayStreaming, protocol.RelayStalled,
-	}
-	slotStates = []protocol.State{
-		protocol.StateCopying, protocol.StateStreaming, protocol.StateDisconnected, protocol.StateConflict, protocol.StateBlocked, protocol.StateLost,
-	}
-)
-
 // collector derives the relay's metrics from its status at each scrape.
 type collector struct{ relay *relay }
 
@@ -58,7 +49,7 @@ func writeStates[State ~string](w gaugeWriter, name, help string, states []State
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	status, statistics := c.relay.getStatus(), c.relay.statistics.Load()
 	local, w := status.Relay, gaugeWriter{metrics: metrics}
-	writeStates(w, relayStateName, relayStateHelp, relayStates, local.State)
+	writeStates(w, relayStateName, relayStateHelp, protocol.RelayStates, local.State)
 	w.writeGauge("pgfanout_relay_publisher_lsn", "The end of the publisher's flushed WAL.", float64(local.PublisherLSN))
 	w.writeGauge("pgfanout_relay_end_lsn", "The end of the change log.", float64(local.EndLSN))
 	w.writeGauge("pgfanout_relay_checkpoint_lsn", "The position of the latest checkpoint.", float64(local.CheckpointLSN))
@@ -77,7 +68,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func writeSlotMetrics(w gaugeWriter, status *protocol.SlotStatus) {
-	writeStates(w, "pgfanout_slot_state", "1 for the slot's state as this relay sees it, otherwise 0.", slotStates, status.State)
+	writeStates(w, "pgfanout_slot_state", "1 for the slot's state as this relay sees it, otherwise 0.", protocol.States, status.State)
 	w.writeGauge("pgfanout_slot_lag_bytes", "The WAL that the subscriber has not applied.", float64(status.LagBytes))
 	w.writeGauge("pgfanout_slot_remaining_lag_bytes", "The further WAL after which the slot exceeds max_slot_lag.", float64(status.RemainingLagBytes))
 	w.writeGauge("pgfanout_slot_remaining_log_bytes", "The further log after which the slot exceeds max_log_size.", float64(status.RemainingLogBytes))

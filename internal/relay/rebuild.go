@@ -19,6 +19,7 @@ import (
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
 	"pgfanout/internal/relay/peers"
+	"pgfanout/internal/sqlconn"
 )
 
 var errWaitingForPeer = errors.New("waiting for another relay")
@@ -133,7 +134,7 @@ func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*c
 	if err != nil {
 		return nil, err
 	}
-	defer publisher.Close(conn)
+	defer sqlconn.Close(conn)
 	loaded, err := catalog.Load(ctx, conn, startLSN, p.logger)
 	if err == nil {
 		loaded.Timeline = primary.History.FindTimeline(startLSN) // the latest checkpoint may precede a promotion

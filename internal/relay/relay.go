@@ -91,7 +91,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(cfg.RequireDataDirectory(settings), cfg.RequirePublisherDSN()); err != nil {
+	if err := cfg.RequireRelayKeys(settings); err != nil {
 		return nil, err
 	}
 	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher}

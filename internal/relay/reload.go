@@ -53,7 +53,7 @@ func (w *configWatcher) reload() error {
 	if err != nil {
 		return fmt.Errorf("%w; stop this process to remove the relay", err)
 	}
-	if err := errors.Join(cfg.RequireDataDirectory(settings), cfg.RequirePublisherDSN()); err != nil {
+	if err := cfg.RequireRelayKeys(settings); err != nil {
 		return err
 	}
 	if w.text != nil {

@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
+	"pgfanout/internal/sqlconn"
 	"pgfanout/internal/task"
 	"pgfanout/internal/wal"
 )
@@ -168,7 +169,7 @@ func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, 
 	if err != nil {
 		return inspected, err
 	}
-	defer publisher.Close(conn)
+	defer sqlconn.Close(conn)
 	findings, err := publisher.Check(ctx, conn)
 	for _, finding := range findings {
 		if finding.Subject == publisher.SubjectWALLevel && p.unusableErr == nil {
@@ -228,7 +229,7 @@ func (p *replicator) ingestWAL(ctx context.Context, primary hosts.Primary, warni
 		},
 		OnStatistics: func(statistics decode.Statistics) { p.statistics.Store(&statistics) },
 	})
-	if publisher.HasErrorCode(err, publisher.CodeUndefinedFile) {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
 		return fmt.Errorf("%w: the publisher has removed WAL that it needs; consider a larger max_slot_wal_keep_size: %w", datastore.ErrUnusable, err)
 	}
 	if errors.Is(err, wal.ErrInvalid) {

@@ -11,9 +11,9 @@ import (
 
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
-	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
@@ -112,12 +112,9 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 		Log: s.log, Relay: s, Logger: s.logger.With("subscription", s.subscription.Name),
 		IsTwoPhase: s.subscription.IsTwoPhase(), Send: output.SendMessages, OnCorruption: s.recordCorruption,
 	}
-	for _, name := range s.subscription.Publications {
-		encoded, err := datum.FromUTF8(s.log.GetState().Database.Encoding, name)
-		if err != nil {
-			return options, protocol.NewError(protocol.CodeBlocked, "publication name %q: %v", name, err)
-		}
-		options.Publications = append(options.Publications, string(encoded))
+	var err error
+	if options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications); err != nil {
+		return options, protocol.NewError(protocol.CodeBlocked, "%v", err)
 	}
 	if s.request.Generation == 0 {
 		return options, nil

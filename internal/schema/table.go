@@ -5,6 +5,7 @@ package schema
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"pgfanout/internal/pg"
 )
@@ -108,6 +109,11 @@ type Table struct {
 	Name     TableName
 	Identity Identity
 	Columns  []Column // in attnum order
+}
+
+// FindColumn returns the index in Columns of the named column, or -1.
+func (t *Table) FindColumn(name string) int {
+	return slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name })
 }
 
 // Seal computes ID and returns the table, which must not be modified afterwards.

@@ -68,7 +68,7 @@ func (p *Publisher) ReadKeys(ctx context.Context, table *schema.Table) ([]Key, e
 	keys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Key])
 	return slices.DeleteFunc(keys, func(key Key) bool {
 		return slices.ContainsFunc(key.Columns, func(name string) bool {
-			return !slices.ContainsFunc(table.Columns, func(column schema.Column) bool { return column.Name == name })
+			return table.FindColumn(name) < 0
 		})
 	}), err
 }

@@ -3,10 +3,8 @@
 package slice
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -17,6 +15,7 @@ import (
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/schema"
+	"pgfanout/internal/sqlconn"
 )
 
 // Publisher is a connection to the publisher, with the schema that it had when the connection was
@@ -43,7 +42,7 @@ func OpenPublisher(ctx context.Context, cfg *config.Config) (*Publisher, error) 
 	}
 	p := &Publisher{Conn: conn}
 	if p.State, err = catalog.LoadState(ctx, conn); err == nil {
-		err = setEncoding(ctx, conn, p.State.Database.Encoding)
+		err = sqlconn.SetEncoding(ctx, conn, p.State.Database.Encoding)
 	}
 	if err != nil {
 		_ = conn.Close(ctx)
@@ -55,51 +54,18 @@ func OpenPublisher(ctx context.Context, cfg *config.Config) (*Publisher, error) 
 // Close closes the connection.
 func (p *Publisher) Close(ctx context.Context) { _ = p.Conn.Close(ctx) }
 
-func setEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
-	_, err := conn.Exec(ctx, "SET client_encoding = "+pg.QuoteLiteral(encoding))
-	return err
-}
-
 // ConnectSubscriber opens a connection to a subscriber, on which text is in the publisher's encoding.
 func (p *Publisher) ConnectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
 	return connectSubscriber(ctx, subscription, p.State.Database.Encoding)
 }
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription, encoding string) (*pgx.Conn, error) {
-	const connectTimeout = 10 * time.Second
-	connConfig, err := pgx.ParseConfig(subscription.DSN)
-	if err != nil {
-		return nil, config.CheckDSN(subscription.DSN)
-	}
-	connectCtx, cancel := context.WithTimeout(ctx, cmp.Or(connConfig.ConnectTimeout, connectTimeout))
-	defer cancel()
-	conn, err := pgx.ConnectConfig(connectCtx, connConfig)
-	if err != nil {
-		return nil, fmt.Errorf("connect to the subscriber: %w", err)
-	}
-	if err := setEncoding(ctx, conn, encoding); err != nil {
-		_ = conn.Close(ctx)
-		return nil, fmt.Errorf("select the publisher's encoding on the subscriber: %w", err)
-	}
-	return conn, nil
-}
-
-// EncodePublications converts a subscription's publication names to the publisher's encoding.
-func EncodePublications(subscription *config.Subscription, state *schema.State) ([]string, error) {
-	names := make([]string, len(subscription.Publications))
-	for index, name := range subscription.Publications {
-		encoded, err := datum.FromUTF8(state.Database.Encoding, name)
-		if err != nil {
-			return nil, fmt.Errorf("publication %q: %w", name, err)
-		}
-		names[index] = string(encoded)
-	}
-	return names, nil
+	return sqlconn.ConnectSubscriber(ctx, subscription, "", "SET client_encoding = "+pg.QuoteLiteral(encoding))
 }
 
 // ResolveTargets returns the tables of a subscription, like publication.ResolveSlice.
 func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publication.Target, error) {
-	names, err := EncodePublications(subscription, p.State)
+	names, err := publication.EncodeNames(p.State, subscription.Publications)
 	if err != nil {
 		return nil, err
 	}
@@ -107,16 +73,7 @@ func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publica
 }
 
 // DecodeText converts text from the publisher's encoding for display.
-func (p *Publisher) DecodeText(text string) string { return DecodeText(p.State, text) }
-
-// DecodeText converts text from the encoding of state for display. Text that has no conversion is
-// returned unchanged.
-func DecodeText(state *schema.State, text string) string {
-	if decoded, err := datum.ToUTF8(state.Database.Encoding, []byte(text)); err == nil {
-		return decoded
-	}
-	return text
-}
+func (p *Publisher) DecodeText(text string) string { return datum.DecodeText(p.State, text) }
 
 // ReadCurrentLSN returns a position at or after every commit that the publisher has acknowledged.
 // It commits an empty transaction, so that a complete record follows the position and is flushed.

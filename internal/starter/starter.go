@@ -12,9 +12,9 @@ import (
 	"text/template"
 
 	"pgfanout/internal/config"
+	"pgfanout/internal/datum"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/schema"
-	"pgfanout/internal/slice"
 )
 
 //go:embed pgfanout.toml.tmpl
@@ -42,7 +42,7 @@ type subscription struct {
 func BuildFile(state *schema.State, options Options) (string, error) {
 	var names []string
 	for _, published := range state.Publications {
-		names = append(names, slice.DecodeText(state, published.Name))
+		names = append(names, datum.DecodeText(state, published.Name))
 	}
 	selected, err := selectPublications(names, options)
 	if err != nil {
@@ -94,14 +94,14 @@ var invalidNamePattern = regexp.MustCompile(`[^A-Za-z0-9_]+`)
 func (s *subscription) describeSlice(state *schema.State) error {
 	const maxListedCount = 6
 	s.Name = fmt.Sprintf("%.40s", invalidNamePattern.ReplaceAllString(s.Publications[0], "_"))
-	names, err := slice.EncodePublications(&s.Subscription, state)
+	names, err := publication.EncodeNames(state, s.Publications)
 	if err != nil {
 		return err
 	}
 	targets, err := publication.ResolveSlice(state, names)
 	tables := []string{}
 	for _, target := range targets[:min(len(targets), maxListedCount)] {
-		tables = append(tables, slice.DecodeText(state, target.Table.Name.String()))
+		tables = append(tables, datum.DecodeText(state, target.Table.Name.String()))
 	}
 	if s.Tables = quoteValue(tables); len(targets) > maxListedCount {
 		s.Tables += fmt.Sprintf(" and %d more", len(targets)-maxListedCount)

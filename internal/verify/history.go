@@ -134,7 +134,7 @@ func (h *history) addTuple(ctx context.Context, table *schema.Table, tuple entry
 	}
 	texts := make([]*string, len(h.table.Columns))
 	for index, published := range h.table.Columns {
-		match := slices.IndexFunc(table.Columns, func(column schema.Column) bool { return column.Name == published.Name })
+		match := table.FindColumn(published.Name)
 		switch {
 		case match < 0:
 			return errors.New("the table was altered meanwhile")

@@ -194,12 +194,12 @@ func (c *Conn) QueueUnnamed() {
 func (c *Conn) StartCopy(sql string) {
 	c.Queue(sql)
 	c.startMessage('d')
-	c.Buffer = append(c.Buffer, "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"...)
+	c.Buffer = append(c.Buffer, pg.CopyHeader...)
 }
 
 // FinishCopy ends the COPY that StartCopy began.
 func (c *Conn) FinishCopy() {
-	c.Buffer = append(c.Buffer, 0xff, 0xff)
+	c.Buffer = append(c.Buffer, pg.CopyTrailer...)
 	c.finishMessage()
 	c.appendMessage('c', "")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/sqlconn"
 )
 
 // ReadState returns the stored state, and the verdict that its last record announces, if any.
@@ -62,7 +63,7 @@ func (s *Store) ReadVisibleState(ctx context.Context) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = SetEncoding(ctx, s.Conn, state.Encoding); err != nil {
+	if err = sqlconn.SetEncoding(ctx, s.Conn, state.Encoding); err != nil {
 		return nil, err
 	}
 	gids, err := s.ListPrepared(ctx)
@@ -109,7 +110,7 @@ func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN
 	if err != nil {
 		return nil, nil, err
 	}
-	if err = SetEncoding(ctx, s.Conn, state.Encoding); err != nil {
+	if err = sqlconn.SetEncoding(ctx, s.Conn, state.Encoding); err != nil {
 		return nil, nil, err
 	}
 	if untracked, err = s.ListPrepared(ctx); err != nil {

@@ -207,12 +207,3 @@ const (
 		AND l.database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())`
 	lockKeyExpression = `(l.classid::int8 << 32 | l.objid::int8)`
 )
-
-// SetEncoding makes the connection exchange text in the publisher's encoding, if that is known.
-func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
-	if encoding == "" {
-		return nil
-	}
-	_, err := conn.Exec(ctx, "SELECT pg_catalog.set_config('client_encoding', $1, false)", encoding)
-	return err
-}

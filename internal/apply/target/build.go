@@ -67,7 +67,7 @@ func (t *Table) mapColumns(rows []columnRow) error {
 	}
 	t.canCopy = t.canCopy && len(t.Columns) > 0
 	for _, row := range rows {
-		if row.IsGenerated || t.findColumn(row.Name) >= 0 {
+		if row.IsGenerated || t.Source.FindColumn(row.Name) >= 0 {
 			continue
 		}
 		t.unpublishedColumns = append(t.unpublishedColumns, pg.QuoteIdentifier(row.Name))
@@ -79,14 +79,10 @@ func (t *Table) mapColumns(rows []columnRow) error {
 	return nil
 }
 
-func (t *Table) findColumn(name string) int {
-	return slices.IndexFunc(t.Source.Columns, func(column schema.Column) bool { return column.Name == name })
-}
-
 // findColumns returns the indexes of the named columns that are published, and whether all are.
 func (t *Table) findColumns(names []string) (indexes []int, areAllPublished bool) {
 	for _, name := range names {
-		if index := t.findColumn(name); index >= 0 {
+		if index := t.Source.FindColumn(name); index >= 0 {
 			indexes = append(indexes, index)
 		}
 	}

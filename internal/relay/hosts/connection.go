@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/sqlconn"
 )
 
 // operationTimeout limits one use of a connection, so that a silent host is detected.
@@ -42,7 +43,7 @@ func (c *connection) use(ctx context.Context, host *publisher.Host, operation fu
 				return err
 			}
 		}
-		publisher.Close(c.conn)
+		sqlconn.Close(c.conn)
 	}
 	if c.conn, err = host.Connect(ctx, controlSettings); err != nil {
 		return err
@@ -55,7 +56,7 @@ func (c *connection) close() {
 	c.lock <- struct{}{}
 	defer func() { <-c.lock }()
 	if c.conn != nil {
-		publisher.Close(c.conn)
+		sqlconn.Close(c.conn)
 	}
 }
 

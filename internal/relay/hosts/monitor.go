@@ -13,6 +13,7 @@ import (
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/sqlconn"
 	"pgfanout/internal/task"
 )
 
@@ -128,7 +129,7 @@ func (m *Monitor) CheckPrimary(primary Primary) error {
 	if m.lastPrimary.Status.Timeline > primary.Status.Timeline {
 		return fmt.Errorf("publisher %s has been promoted to timeline %d", m.lastPrimary.Host, m.lastPrimary.Status.Timeline)
 	}
-	if err := m.findWatcher(primary.Host).err; publisher.HasErrorCode(err, publisher.CodeCannotConnectNow) {
+	if err := m.findWatcher(primary.Host).err; sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) {
 		return err
 	}
 	return nil

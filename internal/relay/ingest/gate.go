@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/pg"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/sqlconn"
 	"pgfanout/internal/task"
 )
 
@@ -70,6 +71,6 @@ func (g *gate) pollQuorum(ctx context.Context) (err error) {
 
 func (g *gate) close() {
 	if g.conn != nil {
-		publisher.Close(g.conn)
+		sqlconn.Close(g.conn)
 	}
 }

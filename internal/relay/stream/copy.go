@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/schema"
+	"pgfanout/internal/sqlconn"
 )
 
 // copyPlan is everything that a Copy entry needs, apart from its rows.
@@ -32,7 +33,7 @@ func (s *session) copyTables(ctx context.Context) error {
 	if err != nil {
 		return s.classifyStartError(err)
 	}
-	defer publisher.Close(taken.conn)
+	defer sqlconn.Close(taken.conn)
 
 	if s.Position == 0 {
 		err = s.classifyStartError(s.startAt(ctx, taken.end.LSN, nil))
@@ -147,7 +148,7 @@ func (s *session) sendCopyEntry(ctx context.Context, taken *snapshot, plan *copy
 			return fmt.Errorf("table %s: %w", target.Table.Name, err)
 		}
 	}
-	publisher.Close(taken.conn) // releases the locks
+	sqlconn.Close(taken.conn) // releases the locks
 
 	filter := publication.NewFixedFilter(s.Publications, s.filter.GetState(), plan.names)
 	selectMissing := newSelector(func(header *entry.Header) bool {

@@ -7,14 +7,8 @@ import (
 
 	"pgfanout/internal/codec"
 	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
-)
-
-const (
-	// copyHeader is the signature, the flags and the extension length of the binary COPY format.
-	copyHeader = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00"
-	// copyTrailer is a column count of -1.
-	copyTrailer = "\xff\xff"
 )
 
 // rowWriter converts the output of a binary COPY into Insert messages. Both hold values in the send
@@ -29,11 +23,11 @@ type rowWriter struct {
 func (w *rowWriter) Write(data []byte) (int, error) {
 	rest := data
 	if !w.hasHeader {
-		if rest, w.hasHeader = bytes.CutPrefix(data, []byte(copyHeader)); !w.hasHeader {
+		if rest, w.hasHeader = bytes.CutPrefix(data, []byte(pg.CopyHeader)); !w.hasHeader {
 			return 0, w.newMalformedError()
 		}
 	}
-	for len(rest) > 0 && string(rest) != copyTrailer {
+	for len(rest) > 0 && string(rest) != pg.CopyTrailer {
 		var isValid bool
 		if rest, isValid = w.convertRow(rest); !isValid {
 			return 0, w.newMalformedError()

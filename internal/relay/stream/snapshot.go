@@ -9,11 +9,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/schema"
+	"pgfanout/internal/sqlconn"
 )
 
 // snapshotTimeout limits the steps of a copy up to its snapshot and position.
@@ -26,7 +28,7 @@ func (e *postponedError) Error() string { return "the copy cannot start yet: " +
 
 // newBlockedError returns a refusal for a cause whose text is in the server encoding.
 func (s *session) newBlockedError(cause error) error {
-	return &protocol.Error{Code: protocol.CodeBlocked, Message: s.convertToUTF8(cause.Error())}
+	return &protocol.Error{Code: protocol.CodeBlocked, Message: datum.DecodeText(s.Log.GetState(), cause.Error())}
 }
 
 // classifyStartError classifies an error that occurs before a copy has sent anything. The result
@@ -36,11 +38,11 @@ func (s *session) classifyStartError(err error) error {
 	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal || err == nil {
 		return err
 	}
-	if publisher.HasErrorCode(err, publisher.CodeInsufficientPrivilege) {
+	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return s.newBlockedError(fmt.Errorf(
 			"%w; on the publisher, grant the relay's role SELECT on the table and USAGE on its schema, and BYPASSRLS if the table has row security", err))
 	}
-	return &postponedError{cause: s.convertToUTF8(err.Error())}
+	return &postponedError{cause: datum.DecodeText(s.Log.GetState(), err.Error())}
 }
 
 // snapshot is a transaction on the publisher that has locked the tables to copy.
@@ -65,7 +67,7 @@ func (s *session) takeSnapshot(ctx context.Context) (*snapshot, error) {
 		return nil, err
 	}
 	if err := s.fillSnapshot(ctx, taken); err != nil {
-		publisher.Close(taken.conn)
+		sqlconn.Close(taken.conn)
 		return nil, err
 	}
 	return taken, nil

@@ -144,19 +144,10 @@ func (s *session) copyExcludedTables(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// convertToUTF8 converts text in the server encoding for a log or an error. It returns text that cannot
-// be converted unchanged.
-func (s *session) convertToUTF8(text string) string {
-	if converted, err := datum.ToUTF8(s.Log.GetState().Database.Encoding, []byte(text)); err == nil {
-		return converted
-	}
-	return text
-}
-
 func (s *session) formatNames(names []schema.TableName) []string {
 	formatted := make([]string, len(names))
 	for index, name := range names {
-		formatted[index] = s.convertToUTF8(name.String())
+		formatted[index] = datum.DecodeText(s.Log.GetState(), name.String())
 	}
 	return formatted
 }

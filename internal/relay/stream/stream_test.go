@@ -124,7 +124,7 @@ func TestReadPreparesRefusesOtherEntries(t *testing.T) {
 }
 
 func FuzzRowWriter(f *testing.F) {
-	f.Add([]byte("\x00\x01\x00\x00\x00\x02ab\x00\x01\xff\xff\xff\xff" + copyTrailer))
+	f.Add([]byte("\x00\x01\x00\x00\x00\x02ab\x00\x01\xff\xff\xff\xff" + pg.CopyTrailer))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		writer := &rowWriter{table: itemTable, next: func(message []byte) error {
 			row, err := entry.ParseRow(message)
@@ -133,6 +133,6 @@ func FuzzRowWriter(f *testing.F) {
 			}
 			return nil
 		}}
-		_, _ = writer.Write(append([]byte(copyHeader), data...)) // any input may be refused
+		_, _ = writer.Write(append([]byte(pg.CopyHeader), data...)) // any input may be refused
 	})
 }

@@ -1,0 +1,82 @@
+// Package sqlconn holds the connection helpers that the publisher's and the subscribers' clients share.
+package sqlconn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/config"
+)
+
+const (
+	// ConnectTimeout limits ConnectSubscriber, unless the DSN has a longer connect_timeout.
+	ConnectTimeout = 10 * time.Second
+	closeTimeout   = 100 * time.Millisecond
+)
+
+// ConnectSubscriber opens a connection with client_encoding UTF8, and runs setupSQL on it.
+// applicationName applies unless the DSN has one.
+func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, applicationName, setupSQL string) (*pgx.Conn, error) {
+	connConfig, err := pgx.ParseConfig(subscription.DSN)
+	if err != nil {
+		return nil, config.CheckDSN(subscription.DSN)
+	}
+	connConfig.RuntimeParams["client_encoding"] = "UTF8"
+	if connConfig.RuntimeParams["application_name"] == "" {
+		connConfig.RuntimeParams["application_name"] = applicationName
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(ConnectTimeout, connConfig.ConnectTimeout))
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, connConfig)
+	if err == nil {
+		if _, err = conn.Exec(ctx, setupSQL); err != nil {
+			Close(conn)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("connect to the subscriber: %w", err)
+	}
+	return conn, nil
+}
+
+// Close closes conn without waiting for a silent server.
+func Close(conn interface{ Close(context.Context) error }) {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_ = conn.Close(ctx) // the socket is closed in any case
+}
+
+// SetEncoding sets client_encoding, unless encoding is empty.
+func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
+	if encoding == "" {
+		return nil
+	}
+	_, err := conn.Exec(ctx, "SELECT pg_catalog.set_config('client_encoding', $1, false)", encoding)
+	return err
+}
+
+// The SQLSTATE codes that pgfanout distinguishes.
+const (
+	CodeInvalidAuthorization  = "28000"
+	CodeInsufficientPrivilege = "42501"
+	CodeUndefinedTable        = "42P01"
+	CodeLockNotAvailable      = "55P03"
+	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
+	CodeUndefinedFile         = "58P01" // a WAL segment was removed
+)
+
+// GetErrorCode returns the SQLSTATE of a server's error, or "" for any other error.
+func GetErrorCode(err error) string {
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		return serverError.Code
+	}
+	return ""
+}
+
+// HasErrorCode reports whether err is a server's error with the given SQLSTATE.
+func HasErrorCode(err error, code string) bool { return GetErrorCode(err) == code }
