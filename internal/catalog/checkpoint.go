@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -13,8 +11,6 @@ import (
 )
 
 const checkpointVersion = 1
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // AppendCheckpoint appends the mirror's whole state, including that of open and prepared
 // transactions. Equal mirrors give equal bytes.
@@ -34,16 +30,16 @@ func (m *Mirror) AppendCheckpoint(dst []byte) []byte {
 	dst = codec.AppendList(dst, slices.Sorted(maps.Keys(m.pages.files)), func(dst []byte, fileNode pg.OID) []byte {
 		return appendPages(codec.AppendInteger(dst, fileNode), m.pages.files[fileNode].pages)
 	})
-	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], checksumTable))
+	return codec.AppendChecksum(dst, start)
 }
 
 // ReadCheckpoint returns the mirror that AppendCheckpoint encoded. It does not retain src.
 func ReadCheckpoint(src []byte) (*Mirror, error) {
-	end := len(src) - crc32.Size
-	if end < 0 || crc32.Checksum(src[:end], checksumTable) != binary.LittleEndian.Uint32(src[end:]) {
-		return nil, fmt.Errorf("read catalog checkpoint of %d bytes: checksum mismatch: %w", len(src), codec.ErrMalformed)
+	body, err := codec.CutChecksum(src)
+	if err != nil {
+		return nil, fmt.Errorf("read catalog checkpoint of %d bytes: %w: %w", len(src), err, codec.ErrMalformed)
 	}
-	reader := codec.NewReader(src[:end])
+	reader := codec.NewReader(body)
 	if version := codec.ReadInteger[int](reader); version != checkpointVersion {
 		return nil, fmt.Errorf("read catalog checkpoint: expected format version %d, actual %d", checkpointVersion, version)
 	}

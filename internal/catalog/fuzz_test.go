@@ -101,7 +101,7 @@ func FuzzReadCheckpoint(f *testing.F) {
 	sample := newSampleMirror().AppendCheckpoint(nil)
 	f.Add(sample[:len(sample)-crc32.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		m, err := ReadCheckpoint(binary.LittleEndian.AppendUint32(bytes.Clone(body), crc32.Checksum(body, checksumTable)))
+		m, err := ReadCheckpoint(binary.LittleEndian.AppendUint32(bytes.Clone(body), codec.ComputeChecksum(body)))
 		if err != nil {
 			return
 		}

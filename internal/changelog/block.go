@@ -3,12 +3,10 @@ package changelog
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 
+	"pgfanout/internal/codec"
 	"pgfanout/internal/pg"
 )
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 const (
 	blockHeaderSize = 25
@@ -58,7 +56,7 @@ func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
 	binary.LittleEndian.PutUint32(block[5:], uint32(len(messages)))
 	binary.LittleEndian.PutUint32(block[9:], uint32(len(payload)))
 	binary.LittleEndian.PutUint64(block[13:], uint64(lastLSN))
-	binary.LittleEndian.PutUint32(block[21:], crc32.Checksum(payload, castagnoliTable))
+	binary.LittleEndian.PutUint32(block[21:], codec.ComputeChecksum(payload))
 	return block
 }
 
@@ -68,8 +66,8 @@ func setBlockOffset(block []byte, offset int64) {
 }
 
 func computeHeaderChecksum(block []byte, offset int64) uint32 {
-	checksum := crc32.Checksum(binary.LittleEndian.AppendUint64(nil, uint64(offset)), castagnoliTable)
-	return crc32.Update(checksum, castagnoliTable, block[4:blockHeaderSize])
+	checksum := codec.ComputeChecksum(binary.LittleEndian.AppendUint64(nil, uint64(offset)))
+	return codec.UpdateChecksum(checksum, block[4:blockHeaderSize])
 }
 
 // parseBlockHeader decodes the first blockHeaderSize bytes of the block at offset.
@@ -81,8 +79,8 @@ func parseBlockHeader(block []byte, offset int64) (blockHeader, error) {
 }
 
 func compareChecksums(subject string, expected, actual uint32) error {
-	if expected != actual {
-		return fmt.Errorf("%s checksum mismatch: expected %#08x, actual %#08x", subject, expected, actual)
+	if err := codec.CompareChecksums(expected, actual); err != nil {
+		return fmt.Errorf("%s %w", subject, err)
 	}
 	return nil
 }

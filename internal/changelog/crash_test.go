@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/vfs/vfstest"
 )
@@ -155,7 +156,7 @@ func TestFullDiskStopsOnlyIngestion(t *testing.T) {
 		requireNoError(t, err)
 		for checker := newStreamChecker(testStart.LSN); checker.endLSN < l.GetEnd().LSN; {
 			messages, err := reader.Next(t.Context())
-			requireNoError(t, errors.Join(err, visitMessages(messages, checker.checkMessage)))
+			requireNoError(t, errors.Join(err, entry.ForEachMessage(messages, checker.checkMessage)))
 		}
 		requireErrorIs(t, l.Close(), syscall.ENOSPC)
 		recorder.promise.filesystem = filesystem

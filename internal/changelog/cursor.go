@@ -3,11 +3,12 @@ package changelog
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
 
+	"pgfanout/internal/codec"
+	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/vfs"
 )
@@ -77,7 +78,7 @@ func (c *cursor) readPayload() error {
 	if _, err := c.file.ReadAt(c.payload, c.offset-c.segment.offset+blockHeaderSize); err != nil {
 		return c.classifyReadError(err)
 	}
-	if err := compareChecksums("payload", c.header.payloadChecksum, crc32.Checksum(c.payload, castagnoliTable)); err != nil {
+	if err := compareChecksums("payload", c.header.payloadChecksum, codec.ComputeChecksum(c.payload)); err != nil {
 		return c.newCorruptionError(err)
 	}
 	return nil
@@ -114,7 +115,7 @@ func (c *cursor) skipToLSN(after pg.LSN, endOffset int64) (tracker definitionTra
 			if err != nil {
 				return tracker, 0, err
 			}
-			if err := visitMessages(messages, tracker.observeMessage); err != nil {
+			if err := entry.ForEachMessage(messages, tracker.observeMessage); err != nil {
 				return tracker, 0, c.newCorruptionError(err)
 			}
 		}

@@ -45,7 +45,7 @@ func (t *definitionTracker) observeMessage(message entry.Message) error {
 	case entry.MessageTable:
 		if t.knownTables == nil {
 			t.knownTables = map[string]struct{}{}
-			if err := visitMessages(t.tables, t.markKnown); err != nil {
+			if err := entry.ForEachMessage(t.tables, t.markKnown); err != nil {
 				return err
 			}
 		}
@@ -61,15 +61,4 @@ func (t *definitionTracker) observeMessage(message entry.Message) error {
 func (t *definitionTracker) markKnown(message entry.Message) error {
 	t.knownTables[string(message)] = struct{}{}
 	return nil
-}
-
-// visitMessages calls visit for each message until it fails.
-func visitMessages(messages []byte, visit func(entry.Message) error) (err error) {
-	for len(messages) > 0 && err == nil {
-		var message entry.Message
-		if message, messages, err = entry.CutMessage(messages); err == nil {
-			err = visit(message)
-		}
-	}
-	return err
 }

@@ -102,7 +102,7 @@ func (m model) followLog(ctx context.Context, l *Log, after pg.LSN) error {
 	for err == nil && checker.endLSN <= m.getEndLSN() {
 		var messages []byte
 		if messages, err = reader.Next(ctx); err == nil {
-			err = visitMessages(messages, checker.checkMessage)
+			err = entry.ForEachMessage(messages, checker.checkMessage)
 		}
 	}
 	if err == nil && (!bytes.Equal(checker.normalized, m.encodeRange(after, m.getEndLSN())) || !isSameState(reader.GetState(), m.getStateAt(after))) {

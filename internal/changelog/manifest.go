@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -34,14 +33,13 @@ type manifest struct {
 // encodeCopy returns one of the two copies in the manifest file.
 func (m *manifest) encodeCopy() []byte {
 	body := codec.AppendInteger(codec.AppendInteger(nil, m.floorOffset), m.syncedOffset)
-	body = codec.AppendInteger(codec.AppendInteger(body, m.end.SystemID), m.end.Timeline)
-	body = codec.AppendBytes(codec.AppendInteger(body, m.end.LSN), m.heartbeat)
+	body = codec.AppendBytes(codec.AppendPosition(body, m.end), m.heartbeat)
 	data := make([]byte, manifestCopySize)
 	copy(data, manifestMagic)
 	binary.LittleEndian.PutUint32(data[8:], formatVersion)
 	binary.LittleEndian.PutUint32(data[16:], uint32(len(body)))
 	copy(data[manifestHeaderSize:], body)
-	binary.LittleEndian.PutUint32(data[12:], crc32.Checksum(data[16:manifestHeaderSize+len(body)], castagnoliTable))
+	binary.LittleEndian.PutUint32(data[12:], codec.ComputeChecksum(data[16:manifestHeaderSize+len(body)]))
 	return data
 }
 
@@ -55,16 +53,13 @@ func parseManifestCopy(data []byte) (m manifest, version uint32, isValid bool) {
 	version = binary.LittleEndian.Uint32(data[8:])
 	end := manifestHeaderSize + int(binary.LittleEndian.Uint32(data[16:]))
 	if version != formatVersion || end > manifestCopySize ||
-		crc32.Checksum(data[16:end], castagnoliTable) != binary.LittleEndian.Uint32(data[12:]) {
+		codec.ComputeChecksum(data[16:end]) != binary.LittleEndian.Uint32(data[12:]) {
 		return m, version, false
 	}
 	r := codec.NewReader(data[manifestHeaderSize:end])
 	m = manifest{
 		floorOffset: codec.ReadInteger[int64](r), syncedOffset: codec.ReadInteger[int64](r),
-		end: pg.Position{
-			SystemID: codec.ReadInteger[pg.SystemID](r), Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r),
-		},
-		heartbeat: slices.Clone(r.ReadBytes()),
+		end: r.ReadPosition(), heartbeat: slices.Clone(r.ReadBytes()),
 	}
 	return m, version, r.Finish() == nil && m.floorOffset >= 0 && m.floorOffset < m.syncedOffset
 }

@@ -202,7 +202,7 @@ func (m model) compareRead(t testing.TB, l *Log, after pg.LSN) error {
 		if len(messages) == 0 {
 			break
 		}
-		if err := visitMessages(messages, checker.checkMessage); err != nil {
+		if err := entry.ForEachMessage(messages, checker.checkMessage); err != nil {
 			return err
 		}
 	}

@@ -1,10 +1,12 @@
 // Package codec encodes the structured values of pgfanout's formats: unsigned varints and
-// length-prefixed byte strings. Strings are bytes in any encoding.
+// length-prefixed byte strings, and their checksums. Strings are bytes in any encoding.
 package codec
 
 import (
 	"encoding/binary"
 	"errors"
+
+	"pgfanout/internal/pg"
 )
 
 // ErrMalformed reports input that is truncated or contains an impossible value.
@@ -105,4 +107,14 @@ func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
 		items = append(items, readItem(r))
 	}
 	return items
+}
+
+// AppendPosition appends the fields of position in their order.
+func AppendPosition(dst []byte, position pg.Position) []byte {
+	return AppendInteger(AppendInteger(AppendInteger(dst, position.SystemID), position.Timeline), position.LSN)
+}
+
+// ReadPosition reads a value written by AppendPosition.
+func (r *Reader) ReadPosition() pg.Position {
+	return pg.Position{SystemID: ReadInteger[pg.SystemID](r), Timeline: ReadInteger[pg.TimelineID](r), LSN: ReadInteger[pg.LSN](r)}
 }

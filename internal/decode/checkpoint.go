@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -44,7 +43,7 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 		}
 	}
 	contents := d.appendState(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), checkpointVersion))
-	contents = binary.LittleEndian.AppendUint32(contents, crc32.Checksum(contents, castagnoliTable))
+	contents = codec.AppendChecksum(contents, 0)
 	return d.directory.newCheckpoint(d.GetPosition(), contents, d.buffers.listFiles()), nil
 }
 
@@ -94,8 +93,8 @@ func checkCheckpoint(contents []byte) ([]byte, error) {
 	if bodyEnd < bodyStart || !bytes.HasPrefix(contents, []byte(checkpointMagic)) {
 		return nil, fmt.Errorf("%w: the checkpoint file does not start with %q", ErrCorrupt, checkpointMagic)
 	}
-	if expected, actual := binary.LittleEndian.Uint32(contents[bodyEnd:]), crc32.Checksum(contents[:bodyEnd], castagnoliTable); expected != actual {
-		return nil, fmt.Errorf("%w: checksum mismatch in the checkpoint file: expected 0x%08x, actual 0x%08x", ErrCorrupt, expected, actual)
+	if _, err := codec.CutChecksum(contents); err != nil {
+		return nil, fmt.Errorf("%w: the checkpoint file: %w", ErrCorrupt, err)
 	}
 	if version := binary.LittleEndian.Uint32(contents[len(checkpointMagic):]); version != checkpointVersion {
 		return nil, fmt.Errorf("the checkpoint has format version %d: expected %d; run the release of pgfanout that wrote it", version, checkpointVersion)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pgfanout/internal/codec"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/vfs"
 	"pgfanout/internal/vfs/vfstest"
@@ -237,7 +237,7 @@ func checkCorruption(f reference) {
 	contents, _ := vfs.ReadFile(original, filepath.Join(testDirectory, checkpointFileName))
 	contents[len(checkpointMagic)]++
 	contents = contents[:len(contents)-4]
-	if _, err := checkCheckpoint(binary.LittleEndian.AppendUint32(contents, crc32.Checksum(contents, castagnoliTable))); err == nil || errors.Is(err, ErrCorrupt) {
+	if _, err := checkCheckpoint(binary.LittleEndian.AppendUint32(contents, codec.ComputeChecksum(contents))); err == nil || errors.Is(err, ErrCorrupt) {
 		f.t.Fatalf("expected an error for an unknown format version, actual %v", err)
 	}
 }

@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
+	"pgfanout/internal/codec"
 	"pgfanout/internal/vfs"
 )
 
@@ -18,8 +18,6 @@ const (
 	extentHeaderSize = 20
 	maxExtentLength  = 1 << 20
 )
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // spillFile is an append-only file of extents that many buffers share.
 type spillFile struct {
@@ -73,13 +71,13 @@ func (f *spillFile) reopen(filesystem vfs.FS, directory string) (err error) {
 }
 
 func computeHeaderChecksum(header []byte, offset int64) uint32 {
-	return crc32.Update(uint32(offset), castagnoliTable, header[4:extentHeaderSize])
+	return codec.UpdateChecksum(uint32(offset), header[4:extentHeaderSize])
 }
 
 // appendExtent writes encoded, which is room for a header followed by the data, and returns its offset.
 func (f *spillFile) appendExtent(encoded []byte, previousOffset int64) (int64, error) {
 	offset, data := f.size, encoded[extentHeaderSize:]
-	binary.LittleEndian.PutUint32(encoded[4:], crc32.Checksum(data, castagnoliTable))
+	binary.LittleEndian.PutUint32(encoded[4:], codec.ComputeChecksum(data))
 	binary.LittleEndian.PutUint32(encoded[8:], uint32(len(data)))
 	binary.LittleEndian.PutUint64(encoded[12:], uint64(previousOffset))
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(encoded, offset))
@@ -120,7 +118,7 @@ func (f *spillFile) readExtent(dst []byte, source extent) error {
 	if err := f.readAt(dst, source.offset+extentHeaderSize); err != nil {
 		return err
 	}
-	return f.compareChecksums(source.offset, source.checksum, crc32.Checksum(dst, castagnoliTable))
+	return f.compareChecksums(source.offset, source.checksum, codec.ComputeChecksum(dst))
 }
 
 func (f *spillFile) readAt(dst []byte, offset int64) error {
@@ -135,8 +133,8 @@ func (f *spillFile) readAt(dst []byte, offset int64) error {
 }
 
 func (f *spillFile) compareChecksums(offset int64, expected, actual uint32) error {
-	if expected != actual {
-		return fmt.Errorf("%w: %s: checksum mismatch at offset %d: expected 0x%08x, actual 0x%08x", ErrCorrupt, f.path, offset, expected, actual)
+	if err := codec.CompareChecksums(expected, actual); err != nil {
+		return fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, f.path, offset, err)
 	}
 	return nil
 }

@@ -67,6 +67,21 @@ func CutMessage(src []byte) (message Message, rest []byte, err error) {
 	return nil, nil, errTruncatedMessage
 }
 
+// ForEachMessage calls visit for each message until it returns an error.
+func ForEachMessage(messages []byte, visit func(Message) error) error {
+	for len(messages) > 0 {
+		message, rest, err := CutMessage(messages)
+		if err == nil {
+			err = visit(message)
+		}
+		if err != nil {
+			return err
+		}
+		messages = rest
+	}
+	return nil
+}
+
 var errTruncatedMessage = fmt.Errorf("message exceeds its buffer: %w", codec.ErrMalformed)
 
 // StartMessage appends the start of a message. Append the body, then call FinishMessage with the

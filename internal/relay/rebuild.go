@@ -200,7 +200,7 @@ func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error
 		if errors.Is(err, errWaitingForPeer) {
 			p.corruption.Store(corruption)
 		}
-		if _, isStoreError := errors.AsType[*ingest.StoreError](err); err == nil || isStoreError || errors.Is(err, errWaitingForPeer) {
+		if err == nil || ingest.IsStoreError(err) || errors.Is(err, errWaitingForPeer) {
 			return err
 		}
 		p.logger.Warn("cannot repair the change log", "error", err)

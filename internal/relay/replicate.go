@@ -76,7 +76,7 @@ func (p *replicator) run(ctx context.Context) {
 }
 
 func (p *replicator) recordError(err error) {
-	if _, isStoreError := errors.AsType[*ingest.StoreError](err); isStoreError {
+	if ingest.IsStoreError(err) {
 		p.storeErr = err
 	}
 	if errors.Is(err, datastore.ErrUnusable) {

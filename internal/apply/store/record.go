@@ -103,23 +103,13 @@ func (s *State) Clone() *State {
 	return &clone
 }
 
-func appendPosition(dst []byte, position pg.Position) []byte {
-	return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, position.SystemID), position.Timeline), position.LSN)
-}
-
-func readPosition(r *codec.Reader) pg.Position {
-	return pg.Position{
-		SystemID: codec.ReadInteger[pg.SystemID](r), Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r),
-	}
-}
-
 func appendRecord(dst []byte, record *Record) []byte {
-	dst = codec.AppendList(appendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared Prepared) []byte {
+	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared Prepared) []byte {
 		return codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, prepared.LSN), prepared.GID), prepared.Time)
 	})
 	dst = codec.AppendBool(dst, record.Verdict != nil)
 	if verdict := record.Verdict; verdict != nil {
-		dst = appendPosition(codec.AppendBool(codec.AppendInteger(dst, verdict.PrepareLSN), verdict.IsCommit), verdict.Position)
+		dst = codec.AppendPosition(codec.AppendBool(codec.AppendInteger(dst, verdict.PrepareLSN), verdict.IsCommit), verdict.Position)
 	}
 	dst = codec.AppendBool(dst, record.Settings != nil)
 	if settings := record.Settings; settings != nil {
@@ -132,11 +122,11 @@ func appendRecord(dst []byte, record *Record) []byte {
 
 func parseRecord(src []byte) (*Record, error) {
 	r := codec.NewReader(src)
-	record := &Record{Position: readPosition(r), Prepared: codec.ReadList(r, func(r *codec.Reader) Prepared {
+	record := &Record{Position: r.ReadPosition(), Prepared: codec.ReadList(r, func(r *codec.Reader) Prepared {
 		return Prepared{LSN: codec.ReadInteger[pg.LSN](r), GID: r.ReadString(), Time: codec.ReadInteger[pg.Timestamp](r)}
 	})}
 	if r.ReadBool() {
-		record.Verdict = &Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: readPosition(r)}
+		record.Verdict = &Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: r.ReadPosition()}
 	}
 	if r.ReadBool() {
 		record.Settings = &Settings{

@@ -83,14 +83,14 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { source.run(receiverCtx, options.OnStart) })
 	goroutines.Go(func() { records.run(receiverCtx) })
 	err := p.decodeChunks(receiverCtx, records)
-	if ctx.Err() != nil && !isStoreError(err) {
+	if ctx.Err() != nil && !IsStoreError(err) {
 		err = context.Cause(ctx)
 	}
 	cancel()
 	goroutines.Wait()
 
 	storeErr := p.waitForCommit()
-	if storeErr == nil && !isStoreError(err) {
+	if storeErr == nil && !IsStoreError(err) {
 		if storeErr = p.startCheckpoint(receiverCtx); storeErr == nil {
 			storeErr = p.waitForCommit()
 		}
@@ -98,7 +98,8 @@ func Run(ctx context.Context, options Options) error {
 	return errors.Join(err, storeErr)
 }
 
-func isStoreError(err error) bool {
+// IsStoreError reports whether err wraps a *StoreError.
+func IsStoreError(err error) bool {
 	_, isMatch := errors.AsType[*StoreError](err)
 	return isMatch
 }

@@ -9,9 +9,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 
+	"pgfanout/internal/codec"
 	"pgfanout/internal/vfs"
 )
 
@@ -23,15 +23,13 @@ const (
 // ErrCorrupt reports a file whose contents do not match its checksum.
 var ErrCorrupt = errors.New("corrupt state file")
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
-
 // Save durably replaces the file with value.
 func Save(filesystem vfs.FS, path string, value any) error {
 	body, err := json.MarshalIndent(value, "", "\t")
 	if err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(filesystem, path, fmt.Appendf(nil, headerFormat+"\n%s", version, crc32.Checksum(body, checksumTable), body))
+	return vfs.ReplaceFile(filesystem, path, fmt.Appendf(nil, headerFormat+"\n%s", version, codec.ComputeChecksum(body), body))
 }
 
 // Load reads the file into value. A missing file leaves value unchanged.
@@ -45,7 +43,7 @@ func Load(filesystem vfs.FS, path string, value any) error {
 	}
 	header, body, _ := bytes.Cut(data, []byte("\n"))
 	var actualVersion, checksum uint32
-	if _, err := fmt.Sscanf(string(header), headerFormat, &actualVersion, &checksum); err != nil || checksum != crc32.Checksum(body, checksumTable) {
+	if _, err := fmt.Sscanf(string(header), headerFormat, &actualVersion, &checksum); err != nil || checksum != codec.ComputeChecksum(body) {
 		return fmt.Errorf("read %s: %w", path, ErrCorrupt)
 	}
 	if actualVersion != version {

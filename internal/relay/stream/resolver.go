@@ -38,7 +38,7 @@ type resolver struct {
 func newResolver(ctx context.Context, log *changelog.Log, next stage) stage {
 	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, availableSize: resolverCacheSize}
 	return func(messages []byte) error {
-		if err := forEachMessage(messages, r.processMessage); err != nil {
+		if err := entry.ForEachMessage(messages, r.processMessage); err != nil {
 			return err
 		}
 		return r.output.flush()

@@ -8,21 +8,6 @@ import (
 // stage consumes whole messages, which are valid only during the call.
 type stage func(messages []byte) error
 
-// forEachMessage calls visit for each message until it returns an error.
-func forEachMessage(messages []byte, visit func(entry.Message) error) error {
-	for len(messages) > 0 {
-		message, rest, err := entry.CutMessage(messages)
-		if err == nil {
-			err = visit(message)
-		}
-		if err != nil {
-			return err
-		}
-		messages = rest
-	}
-	return nil
-}
-
 // newTransform returns a stage that passes the output of transform, if there is any, to next.
 func newTransform(transform func(dst, messages []byte) ([]byte, error), next stage) stage {
 	var buffer []byte
@@ -49,7 +34,7 @@ func newFilterStage(filter *publication.Filter, next stage) stage {
 // newMessageFilter returns a stage that passes the messages for which isSelected returns true.
 func newMessageFilter(isSelected func(entry.Message) (bool, error), next stage) stage {
 	return newTransform(func(dst, messages []byte) ([]byte, error) {
-		err := forEachMessage(messages, func(message entry.Message) error {
+		err := entry.ForEachMessage(messages, func(message entry.Message) error {
 			shouldPass, err := isSelected(message)
 			if shouldPass {
 				dst = append(dst, message...)

@@ -90,7 +90,7 @@ func TestStreamEntries(t *testing.T) {
 			options := test.options
 			options.Log, options.Publications = createLog(t), []string{"items"}
 			options.Send = func(messages []byte) error {
-				return forEachMessage(messages, func(message entry.Message) (err error) {
+				return entry.ForEachMessage(messages, func(message entry.Message) (err error) {
 					var header entry.Header
 					var row entry.Row
 					switch message.GetKind() {
