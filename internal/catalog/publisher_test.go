@@ -103,13 +103,11 @@ func (p *publisher) replayWAL() {
 		_, err = file.ReadAt(data, int64(p.readLSN%segmentSize))
 		p.requireSuccess(err)
 		p.requireSuccess(file.Close())
-		p.requireSuccess(p.reader.Feed(p.readLSN, data))
+		var batch wal.Batch
+		p.requireSuccess(p.reader.ReadBatch(&batch, p.readLSN, data))
 		p.readLSN += pg.LSN(len(data))
-		for {
-			record, err := p.reader.Next()
-			if p.requireSuccess(err); record == nil {
-				break
-			}
+		for index := range batch.Records {
+			record := &batch.Records[index]
 			if p.applyRecord(record); p.onRecord != nil {
 				p.onRecord(record)
 			}

@@ -195,7 +195,7 @@ func (m model) compareRead(t testing.TB, l *Log, after pg.LSN) error {
 	defer reader.Close()
 	checker := newStreamChecker(after)
 	for {
-		messages, err := reader.Poll()
+		messages, _, err := reader.readMessages()
 		if err != nil {
 			return err
 		}

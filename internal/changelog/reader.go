@@ -103,12 +103,6 @@ func (r *Reader) Next(ctx context.Context) ([]byte, error) {
 	return nil, ctx.Err()
 }
 
-// Poll is like Next, but returns nil instead of waiting.
-func (r *Reader) Poll() ([]byte, error) {
-	messages, _, err := r.readMessages()
-	return messages, err
-}
-
 func (r *Reader) readMessages() (messages []byte, appended <-chan struct{}, err error) {
 	if messages, r.unread = r.unread, nil; len(messages) == 0 {
 		messages, appended, err = r.source.readMessages()

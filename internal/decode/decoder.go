@@ -63,7 +63,6 @@ type Decoder struct {
 	err          error
 
 	// The remaining fields are reused for each record.
-	batch          wal.Batch // of Feed
 	transactionEnd wal.TransactionEnd
 	multiInsert    wal.MultiInsert
 	message        []byte
@@ -137,20 +136,11 @@ func (d *Decoder) GetStatistics() Statistics {
 // Call it for each new stream.
 func (d *Decoder) Rewind() pg.LSN { return d.reader.RewindTo(d.cursor) }
 
-// SetTimeline sets the timeline of the WAL that Feed receives next.
-func (d *Decoder) SetTimeline(timeline pg.TimelineID) { d.cursor.Timeline = timeline }
-
 // SetStandbyRedoLSN sets the argument of catalog.Mirror.EvictPages. It does not affect the output.
 func (d *Decoder) SetStandbyRedoLSN(lsn pg.LSN) { d.standbyRedoLSN = lsn }
 
-// Feed is Parse followed by Decode.
-func (d *Decoder) Feed(start pg.LSN, data []byte) error {
-	streamErr := d.Parse(&d.batch, d.cursor.Timeline, start, data)
-	return cmp.Or(d.Decode(&d.batch), streamErr)
-}
-
 // Parse stores in batch the records that end in the stream bytes at start; after an error, those that
-// precede it. One goroutine may call it while another decodes earlier batches, but not during Feed or
+// precede it. One goroutine may call it while another decodes earlier batches, but not during
 // Rewind. data must not change until batch is decoded.
 func (d *Decoder) Parse(batch *wal.Batch, timeline pg.TimelineID, start pg.LSN, data []byte) error {
 	d.reader.SetTimeline(timeline)

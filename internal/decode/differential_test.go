@@ -141,7 +141,7 @@ func TestTimelineSwitch(t *testing.T) {
 		requireNoError(t, f.server.Promote(t.Context()))
 		f.runScript("SELECT pg_switch_wal()\nCOMMIT PREPARED 'survivor'")
 		f.readWAL()
-		r.SetTimeline(2)
+		r.cursor.Timeline = 2
 		r.streamLSN = r.Rewind()
 		requireNoError(t, r.feedRemainder())
 		r.requireSummary(`p survivor I id="prepared"`, "k survivor")

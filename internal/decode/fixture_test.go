@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/vfs"
 	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/wal"
 )
 
 const (
@@ -104,6 +105,19 @@ type run struct {
 	options   Options
 	messages  []byte
 	streamLSN pg.LSN
+	batch     wal.Batch
+}
+
+// feedData parses and decodes the stream bytes at start, on the decoder's current timeline.
+func (r *run) feedData(start pg.LSN, data []byte) error {
+	streamErr := r.Parse(&r.batch, r.cursor.Timeline, start, data)
+	return cmp.Or(r.Decode(&r.batch), streamErr)
+}
+
+// parseRecords returns all records of the recording without decoding them.
+func (r *run) parseRecords() []wal.Record {
+	requireNoError(r.fixture.t, r.Parse(&r.batch, r.cursor.Timeline, r.streamLSN, r.fixture.wal))
+	return r.batch.Records
 }
 
 func (f *fixture) newRun(filesystem vfs.FS, bufferSize int64) *run {
@@ -154,7 +168,7 @@ func (r *run) feedBytes(length int) error {
 	start, data := r.streamLSN, r.getRemainingWAL()
 	data = data[:min(length, len(data))]
 	r.streamLSN += pg.LSN(len(data))
-	return r.Feed(start, data)
+	return r.feedData(start, data)
 }
 
 func (r *run) feedRemainder() error {

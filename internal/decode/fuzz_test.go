@@ -40,11 +40,7 @@ func mutateRecord(record *wal.Record, field byte, offset int, value byte) {
 func FuzzRecords(f *testing.F) {
 	recording := recordMixedWorkload(f, pgserver.Options{})
 	recording.readWAL()
-	counter, recordCount := recording.startRun(vfstest.NewMemory(), 0), 0
-	requireNoError(f, counter.reader.Feed(counter.streamLSN, recording.wal))
-	for record, _ := counter.reader.Next(); record != nil; record, _ = counter.reader.Next() {
-		recordCount++
-	}
+	recordCount := len(recording.startRun(vfstest.NewMemory(), 0).parseRecords())
 	f.Add([]byte{})
 	f.Add([]byte("\x10\x00\x0c\x07\xff\x40\x01\x02\x00\xfe\x00\x02\x01\x00\x01"))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -53,12 +49,9 @@ func FuzzRecords(f *testing.F) {
 			changesByIndex[int(binary.LittleEndian.Uint16(input))%recordCount] = input[2:5]
 		}
 		r := reference{fixture: recording}.withTest(t).startRun(vfstest.NewMemory(), 1<<20)
-		requireNoError(t, r.reader.Feed(r.streamLSN, recording.wal))
-		for index := 0; ; index++ {
-			record, err := r.reader.Next()
-			if requireNoError(t, err); record == nil {
-				break
-			}
+		records := r.parseRecords()
+		for index := range records {
+			record := &records[index]
 			if change := changesByIndex[index]; change != nil {
 				mutateRecord(record, change[0], int(change[1]), change[2])
 			}

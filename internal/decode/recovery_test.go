@@ -269,7 +269,7 @@ func checkInvalidStream(f reference) {
 	r := f.startRun(vfstest.NewMemory(), 0)
 	damaged := bytes.Clone(f.wal)
 	clear(damaged[len(damaged)/2:][:1000])
-	if err := r.Feed(r.streamLSN, damaged); !errors.Is(err, wal.ErrInvalid) {
+	if err := r.feedData(r.streamLSN, damaged); !errors.Is(err, wal.ErrInvalid) {
 		f.t.Fatalf("expected wal.ErrInvalid, actual %v", err)
 	}
 	r.streamLSN = r.Rewind()

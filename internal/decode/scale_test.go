@@ -42,10 +42,8 @@ func recordOneInsert(t testing.TB) *fixture {
 func startSyntheticLoad(f *fixture, filesystem vfs.FS, bufferSize int64) *syntheticLoad {
 	l := &syntheticLoad{run: f.startRun(filesystem, bufferSize), t: f.t, rowCountsByXID: map[pg.XID]uint32{}}
 	l.options.Output, l.output.write = l.checkOutput, l.checkOutput
-	requireNoError(f.t, l.reader.Feed(l.streamLSN, f.wal))
-	for {
-		record, err := l.reader.Next()
-		requireNoError(f.t, err)
+	for records := l.parseRecords(); ; records = records[1:] {
+		record := &records[0]
 		if block := record.GetBlock(0); block != nil && bytes.HasSuffix(block.Data, bytes.Repeat([]byte{'x'}, syntheticRowSize)) {
 			l.insert = wal.Record{ResourceManager: wal.ManagerHeap, MainData: bytes.Clone(record.MainData), Blocks: []wal.Block{{File: block.File, Data: bytes.Clone(block.Data)}}}
 			return l

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"fmt"
 	"slices"
 
 	"pgfanout/internal/pg"
@@ -41,9 +42,10 @@ func (b *Batch) reset() {
 func (r *Reader) ReadBatch(batch *Batch, start pg.LSN, data []byte) error {
 	batch.reset()
 	batch.Timeline = r.cursor.Timeline
-	if err := r.Feed(start, data); err != nil {
-		return err
+	if start != r.inputLSN || len(r.input) > 0 {
+		return fmt.Errorf("WAL stream is not contiguous: expected LSN %s, actual %s", r.inputLSN+pg.LSN(len(r.input)), start)
 	}
+	r.input = data
 	for {
 		record := batch.prepareRecord()
 		if isRead, err := r.readRecord(record, batch); !isRead {

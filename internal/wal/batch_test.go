@@ -43,7 +43,7 @@ func TestBatchesStayValidWhileTheReaderContinues(t *testing.T) {
 			}
 		}
 		if !slices.Equal(actual, expected) {
-			t.Errorf("maxFeedSize %d: the %d records of ReadBatch differ from the %d of Next", maxFeedSize, len(actual), len(expected))
+			t.Errorf("maxFeedSize %d: the %d records differ from the %d that were read in large buffers", maxFeedSize, len(actual), len(expected))
 		}
 	}
 }

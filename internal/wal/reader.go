@@ -48,8 +48,8 @@ type Cursor struct {
 	PreviousLSN pg.LSN
 }
 
-// Reader assembles records from stream bytes that arrive in buffers of any size. Call Feed, then
-// Next until it returns nil, or call ReadBatch. After an error or a new connection, call Rewind.
+// Reader assembles records from stream bytes that arrive in buffers of any size. After an error or
+// a new connection, call RewindTo.
 type Reader struct {
 	cluster   Cluster
 	pageMagic uint16
@@ -61,8 +61,6 @@ type Reader struct {
 	pageHeader []byte // the received part of an incomplete page header
 	partial    []byte // the received part of an incomplete record
 	partialLSN pg.LSN
-
-	record Record
 }
 
 // NewReader returns a reader that expects the stream to start at cursor.LSN.
@@ -78,47 +76,21 @@ func NewReader(cluster Cluster, cursor Cursor) (*Reader, error) {
 	if cursor.LSN%8 != 0 || (offset > 0 && int(offset) < cluster.getPageHeaderSize(cursor.LSN-offset)) {
 		return nil, fmt.Errorf("LSN %s is not a record boundary", cursor.LSN)
 	}
-	reader := &Reader{cluster: cluster, pageMagic: pageMagic, cursor: cursor, inputLSN: cursor.LSN}
-	reader.record.Blocks = make([]Block, 0, maxBlockID+1)
-	return reader, nil
+	return &Reader{cluster: cluster, pageMagic: pageMagic, cursor: cursor, inputLSN: cursor.LSN}, nil
 }
-
-// GetCursor returns the position after the last record that Next returned.
-func (r *Reader) GetCursor() Cursor { return r.cursor }
 
 // SetTimeline sets the timeline of the following bytes. A page of a later timeline is invalid.
 func (r *Reader) SetTimeline(timeline pg.TimelineID) { r.cursor.Timeline = timeline }
 
-// Rewind discards any incomplete record and returns the LSN at which the stream must continue.
-func (r *Reader) Rewind() pg.LSN { return r.RewindTo(r.cursor) }
-
-// RewindTo is like Rewind for the position after any record that was read.
+// RewindTo discards all input after cursor, which is the position after any record that was read. It
+// returns the LSN at which the stream must continue.
 func (r *Reader) RewindTo(cursor Cursor) pg.LSN {
 	r.cursor, r.input, r.inputLSN, r.pageHeader, r.partial = cursor, nil, cursor.LSN, r.pageHeader[:0], r.partial[:0]
 	return cursor.LSN
 }
 
-// Feed supplies the stream bytes that start at the given LSN. The reader uses data until Next
-// returns nil.
-func (r *Reader) Feed(start pg.LSN, data []byte) error {
-	if start != r.inputLSN || len(r.input) > 0 {
-		return fmt.Errorf("WAL stream is not contiguous: expected LSN %s, actual %s", r.inputLSN+pg.LSN(len(r.input)), start)
-	}
-	r.input = data
-	return nil
-}
-
-// Next returns the next record, or nil if that needs more input. The record and its slices are
-// valid until the next call.
-func (r *Reader) Next() (*Record, error) {
-	if isRead, err := r.readRecord(&r.record, nil); !isRead {
-		return nil, err
-	}
-	return &r.record, nil
-}
-
-// readRecord stores the next record, unless that needs more input. If batch is not nil, the record's
-// slices are valid as long as the input and batch.
+// readRecord stores the next record, unless that needs more input. The record's slices
+// are valid as long as the input and batch.
 func (r *Reader) readRecord(record *Record, batch *Batch) (isRead bool, err error) {
 	for len(r.input) > 0 {
 		pageOffset := int(r.inputLSN % PageSize)
@@ -169,11 +141,8 @@ func (r *Reader) readFragment(record *Record, batch *Batch, available []byte) (i
 		r.consumeInput(len(fragment))
 		return false, nil
 	}
-	data := r.partial
-	r.partial = r.partial[:0]
-	if batch != nil {
-		data, r.partial = batch.retainRecord(data)
-	}
+	var data []byte
+	data, r.partial = batch.retainRecord(r.partial)
 	err = r.finishRecord(record, r.partialLSN, data, len(fragment))
 	return err == nil, err
 }

@@ -63,14 +63,12 @@ var mixedQueries = []string{
 func (r recording) visitRecords(maxFeedSize int, visit func(*wal.Record)) error {
 	reader, err := wal.NewReader(r.cluster, r.cursor)
 	random := rand.New(rand.NewPCG(0, 0))
+	var batch wal.Batch
 	for offset := 0; offset < len(r.data) && err == nil; {
 		size := min(1+random.IntN(maxFeedSize), len(r.data)-offset)
-		for err = reader.Feed(r.cursor.LSN+pg.LSN(offset), r.data[offset:offset+size]); err == nil; {
-			var record *wal.Record
-			if record, err = reader.Next(); record == nil {
-				break
-			}
-			visit(record)
+		err = reader.ReadBatch(&batch, r.cursor.LSN+pg.LSN(offset), r.data[offset:offset+size])
+		for index := range batch.Records {
+			visit(&batch.Records[index])
 		}
 		offset += size
 	}
@@ -183,7 +181,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 	_, boundaryErr := wal.NewReader(cluster, wal.Cursor{LSN: 1<<24 + 24})
 	reader, err := wal.NewReader(cluster, wal.Cursor{LSN: 1 << 24})
 	requireNoError(t, err)
-	if feedErr := reader.Feed(1<<24+8, nil); versionErr == nil || sizeErr == nil || boundaryErr == nil || feedErr == nil {
+	if feedErr := reader.ReadBatch(&wal.Batch{}, 1<<24+8, nil); versionErr == nil || sizeErr == nil || boundaryErr == nil || feedErr == nil {
 		t.Fatalf("expected four errors, actual %v, %v, %v, %v", versionErr, sizeErr, boundaryErr, feedErr)
 	}
 }
