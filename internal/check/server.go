@@ -3,8 +3,6 @@ package check
 import (
 	"context"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -84,27 +82,4 @@ func (c *checker) checkLogicalSlots(ctx context.Context, conn *pgx.Conn) error {
 
 func formatRestartFix(setting string, value int) string {
 	return fmt.Sprintf("ALTER SYSTEM SET %s = %d; then restart the server", setting, value)
-}
-
-// measureFlushTime returns the median time that a WAL flush adds to a commit. Each sample commits
-// an empty logical message, which writes WAL but no data.
-func measureFlushTime(ctx context.Context, conn *pgx.Conn) (time.Duration, error) {
-	const sampleCount = 21
-	var medians [2]time.Duration
-	for index, mode := range []string{"off", "local"} {
-		if _, err := conn.Exec(ctx, "SET synchronous_commit = "+mode); err != nil {
-			return 0, err
-		}
-		samples := make([]time.Duration, sampleCount)
-		for sample := range samples {
-			start := time.Now()
-			if _, err := conn.Exec(ctx, "SELECT pg_logical_emit_message(true, 'pgfanout check', '')"); err != nil {
-				return 0, err
-			}
-			samples[sample] = time.Since(start)
-		}
-		slices.Sort(samples)
-		medians[index] = samples[sampleCount/2]
-	}
-	return max(medians[1]-medians[0], 10*time.Microsecond), nil
 }

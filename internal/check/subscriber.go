@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/config"
@@ -122,17 +119,4 @@ func (c *checker) checkSharedCluster(s *subscriber) {
 
 func (s *subscriber) hasTarget(target publication.Target) bool {
 	return slices.ContainsFunc(s.targets, func(own publication.Target) bool { return own.Table.Name == target.Table.Name })
-}
-
-// describeFlushLimit returns the end of the summary. Each verdict costs one flush, in series.
-func (c *checker) describeFlushLimit(ctx context.Context, conn *pgx.Conn, s *subscriber) string {
-	if !s.IsTwoPhase() {
-		return ""
-	}
-	flushTime, err := measureFlushTime(ctx, conn)
-	if err != nil {
-		c.addEncoded(SeverityWarning, "cannot measure the subscriber's flush time: "+err.Error(), "")
-		return ""
-	}
-	return fmt.Sprintf("; a flush takes %.2f ms, which allows %d two-phase commits a second", flushTime.Seconds()*1000, time.Second/flushTime)
 }

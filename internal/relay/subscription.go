@@ -7,15 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
-	"pgfanout/internal/publisher"
-	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
@@ -221,45 +217,3 @@ func (s *subscriptionStream) handleLogError(ctx context.Context, err error) erro
 	}
 	return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, "no relay can serve it: "+unreadable.Error(), unreadable.LSN)
 }
-
-// getHorizon returns the horizon if a slot may start there.
-func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) {
-	metadata, endLSN := s.store.GetMetadata(), s.log.GetEnd().LSN
-	switch horizon := metadata.Horizon.LSN; {
-	case metadata.History.GetTimeline() != timeline || s.store.GetLog() != s.log || s.health.getState().needsRebuild:
-		return 0, s.newNotReadyError()
-	case horizon < s.log.GetFloor() || (horizon < endLSN && uint64(endLSN-horizon) > uint64(s.config.getConfig().MaxSlotLag)):
-		return 0, errors.New("a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
-	default:
-		return horizon, nil
-	}
-}
-
-// GetPrimary implements stream.Relay.
-func (s *subscriptionStream) GetPrimary() (*publisher.Host, error) {
-	primary, err := s.hosts.GetPrimary()
-	return primary.Host, err
-}
-
-// FlushWAL implements stream.Relay.
-func (s *subscriptionStream) FlushWAL(ctx context.Context) error {
-	return s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
-		return publisher.RegisterRelay(ctx, conn, s.name)
-	})
-}
-
-// PinHorizon implements stream.Relay.
-func (s *subscriptionStream) PinHorizon(ctx context.Context, timeline pg.TimelineID) (horizon pg.LSN, err error) {
-	_, err = s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
-		if horizon, err = s.getHorizon(timeline); err != nil {
-			return current, err
-		}
-		s.slots.Pin(current.Name, horizon)
-		current.RestartLSN = min(current.RestartLSN, horizon)
-		return current, current.CheckGeneration(s.generation)
-	})
-	return horizon, err
-}
-
-// ReleaseHorizon implements stream.Relay.
-func (s *subscriptionStream) ReleaseHorizon(lsn pg.LSN) { s.slots.ReleasePin(s.subscription.Name, lsn) }

@@ -1,0 +1,31 @@
+package store
+
+import (
+	"pgfanout/internal/pg"
+)
+
+const (
+	lockFence = iota
+	lockSequence
+	lockPrepare
+	lockSession
+	lockValueBits = 54
+	// lsnAlignment is the alignment of WAL records, by which an LSN is divided to fit a lock key.
+	lsnAlignment = 8
+	// installLockKey serializes the creation of the schema and of subscription rows.
+	installLockKey = 3<<lockValueBits | 0x706766616e6f
+)
+
+func (id ID) getLockKey(kind, value int64) int64 {
+	return int64(id)<<(lockValueBits+2) | kind<<lockValueBits | value
+}
+
+func (id ID) getPrepareLockKey(lsn pg.LSN) int64 {
+	return id.getLockKey(lockPrepare, int64(lsn/lsnAlignment))
+}
+
+const (
+	advisoryLockCondition = `l.locktype = 'advisory' AND l.objsubid = 1
+		AND l.database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())`
+	lockKeyExpression = `(l.classid::int8 << 32 | l.objid::int8)`
+)

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/apply"
+	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/relayset"
+	"pgfanout/internal/slice"
+)
+
+func (a *application) newResyncCommand() *cobra.Command {
+	var tables []string
+	command := &cobra.Command{
+		Use:   "resync NAME",
+		Short: "Copy a subscription, or some of its tables, again",
+		Long: `Replace the subscriber's rows with a new copy of the slice, under a new slot.
+
+Prepared transactions that await a verdict on the subscriber are rolled back and reported; those
+still pending on the publisher are prepared again. With --table, only those tables are copied, and
+the slot is kept. The applier performs the copy, in one transaction; pgfanout wait awaits it.`,
+		Example: "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders",
+		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
+		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+			if len(tables) > 0 {
+				return a.resyncTables(ctx, cfg, subscription, tables)
+			}
+			return a.resyncSubscription(ctx, cfg, subscription)
+		}),
+	}
+	command.Flags().StringArrayVar(&tables, "table", nil, "copy only `SCHEMA.TABLE`; may be repeated")
+	return command
+}
+
+func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+	// Resetting the slot cannot be undone, so the subscriber must be reachable first.
+	if _, err := apply.ReadProgress(ctx, subscription); err != nil {
+		return err
+	}
+	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{subscription.Name}))
+	if err != nil {
+		return err
+	}
+	defer relays.Close()
+	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
+		return fmt.Errorf("reset the slot: %w", err)
+	}
+	gids, err := apply.Reset(ctx, subscription)
+	a.printRollbacks(gids)
+	if err != nil {
+		return fmt.Errorf("the slot is reset but the subscriber is not; run the command again: %w", err)
+	}
+	a.printf("%s has a new slot; its applier copies the slice again (start it if it has exited)\n", subscription.Name)
+	return nil
+}
+
+func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subscription *config.Subscription, tables []string) error {
+	collector, err := newCollector(cfg, []string{subscription.Name})
+	if err != nil {
+		return err
+	}
+	defer collector.Relays.Close()
+	current := collector.Collect(ctx).GetSubscription(subscription.Name)
+	if current.State == protocol.StateLost {
+		return &exitError{code: exitLost, cause: fmt.Errorf("%s; run resync without --table", current.DescribeState())}
+	}
+	names, err := slice.ResolveTableNames(ctx, cfg, subscription, tables, current.Error)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := apply.RequestCopy(ctx, subscription, name); err != nil {
+			return err
+		}
+		a.printf("requested a copy of table %s; `pgfanout wait %s` awaits it\n", name, subscription.Name)
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package decode
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/catalog"
+	"pgfanout/internal/codec"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+	"pgfanout/internal/wal"
+)
+
+func (d *Decoder) appendState(dst []byte) []byte {
+	cursor := d.cursor
+	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, d.cluster.SystemID), d.cluster.MajorVersion), d.cluster.SegmentSize)
+	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, cursor.Timeline), cursor.LSN), cursor.PreviousLSN)
+	dst = codec.AppendInteger(codec.AppendInteger(dst, d.snapshot.Xmin), d.snapshot.Xmax)
+	dst = codec.AppendList(dst, d.snapshot.InProgress, codec.AppendInteger)
+	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, d.database), d.consistentLSN), d.gap)
+	dst = codec.AppendList(dst, slices.Sorted(maps.Keys(d.output.definedTables)), codec.AppendInteger)
+	dst = codec.AppendInteger(appendSpillFile(appendSpillFile(dst, d.buffers.previousFile), d.buffers.currentFile), d.buffers.nextFileNumber)
+
+	var tables tableSet
+	for _, t := range d.transactions.list {
+		for _, table := range t.tables.list {
+			tables.add(table)
+		}
+	}
+	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
+	return codec.AppendBytes(d.appendSubtransactions(dst), d.mirror.AppendCheckpoint(nil))
+}
+
+func (d *Decoder) readState(r *codec.Reader) (err error) {
+	d.cluster = wal.Cluster{SystemID: codec.ReadInteger[pg.SystemID](r), MajorVersion: codec.ReadInteger[int](r), SegmentSize: codec.ReadInteger[int64](r)}
+	cursor := wal.Cursor{Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r), PreviousLSN: codec.ReadInteger[pg.LSN](r)}
+	d.snapshot = pg.Snapshot{Xmin: codec.ReadInteger[pg.XID](r), Xmax: codec.ReadInteger[pg.XID](r), InProgress: codec.ReadList(r, codec.ReadInteger[pg.XID])}
+	d.database, d.consistentLSN, d.gap = codec.ReadInteger[pg.OID](r), codec.ReadInteger[pg.LSN](r), codec.ReadInteger[gapCause](r)
+	for _, id := range codec.ReadList(r, codec.ReadInteger[schema.TableID]) {
+		d.output.definedTables[id] = struct{}{}
+	}
+	d.buffers.previousFile, d.buffers.currentFile, d.buffers.nextFileNumber = readSpillFile(r), readSpillFile(r), codec.ReadInteger[int64](r)
+
+	tables := map[schema.TableID]*schema.Table{}
+	for _, table := range codec.ReadList(r, schema.ReadTable) {
+		tables[table.ID] = table
+	}
+	for count := r.ReadCount(); count > 0 && d.readTransaction(r, tables); {
+		count--
+	}
+	d.readSubtransactions(r)
+	encodedMirror := r.ReadBytes()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	d.cursor = cursor
+	if d.reader, err = wal.NewReader(d.cluster, cursor); err != nil {
+		return err
+	}
+	d.mirror, err = catalog.ReadCheckpoint(encodedMirror)
+	return err
+}
+
+func appendSpillFile(dst []byte, file *spillFile) []byte {
+	if dst = codec.AppendBool(dst, file != nil); file == nil {
+		return dst
+	}
+	return codec.AppendInteger(codec.AppendInteger(dst, file.number), file.size)
+}
+
+func readSpillFile(r *codec.Reader) *spillFile {
+	if !r.ReadBool() {
+		return nil
+	}
+	return &spillFile{number: codec.ReadInteger[int64](r), size: readSize(r)}
+}
+
+func readSize(r *codec.Reader) int64 {
+	size := codec.ReadInteger[int64](r)
+	if size < 0 {
+		r.Fail()
+		return 0
+	}
+	return size
+}
+
+func appendTransaction(dst []byte, t *transaction) []byte {
+	dst = codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, t.xid), t.writerXID), t.hasWriterMessages)
+	dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, t.prepareLSN), t.gid), t.isIncomplete)
+	dst = codec.AppendList(dst, t.tables.list, func(dst []byte, table *schema.Table) []byte { return codec.AppendInteger(dst, table.ID) })
+	for _, b := range t.listBuffers() {
+		if dst = codec.AppendInteger(dst, b.spilledSize); b.spilledSize > 0 {
+			dst = codec.AppendInteger(codec.AppendInteger(dst, b.file.number), b.lastOffset)
+		}
+		dst = b.appendMemoryTo(codec.AppendInteger(dst, b.memorySize))
+	}
+	return codec.AppendList(dst, t.toastValues, func(dst []byte, value toastValue) []byte {
+		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, value.oid), value.chunkCount), value.start), value.end)
+	})
+}
+
+// readTransaction adds a transaction that appendTransaction wrote. It returns false for a duplicate,
+// which is also what a failed reader yields.
+func (d *Decoder) readTransaction(r *codec.Reader, tables map[schema.TableID]*schema.Table) bool {
+	xid := codec.ReadInteger[pg.XID](r)
+	if d.transactions.find(xid) != nil {
+		r.Fail()
+		return false
+	}
+	t := d.transactions.findOrCreate(xid)
+	t.writerXID, t.hasWriterMessages = codec.ReadInteger[pg.XID](r), r.ReadBool()
+	t.prepareLSN, t.gid, t.isIncomplete = codec.ReadInteger[pg.LSN](r), bytes.Clone(r.ReadBytes()), r.ReadBool()
+	for _, id := range codec.ReadList(r, codec.ReadInteger[schema.TableID]) {
+		if table := tables[id]; table != nil {
+			t.tables.add(table)
+		} else {
+			r.Fail()
+		}
+	}
+	for _, b := range t.listBuffers() {
+		d.readBuffer(r, b)
+	}
+	t.toastValues = codec.ReadList(r, func(r *codec.Reader) toastValue {
+		value := toastValue{oid: codec.ReadInteger[pg.OID](r), chunkCount: codec.ReadInteger[uint32](r), start: readSize(r), end: readSize(r)}
+		if value.start > value.end || value.end > t.toastData.getSize() {
+			r.Fail()
+		}
+		return value
+	})
+	return true
+}
+
+func (d *Decoder) readBuffer(r *codec.Reader, b *buffer) {
+	if b.spilledSize = readSize(r); b.spilledSize > 0 {
+		number, files := codec.ReadInteger[int64](r), d.buffers.listFiles()
+		index := slices.IndexFunc(files, func(file *spillFile) bool { return file.number == number })
+		if b.lastOffset = readSize(r); index < 0 || b.spilledSize > files[index].size {
+			r.Fail()
+			return
+		}
+		b.file = files[index]
+		b.file.liveSize += b.spilledSize
+	}
+	d.buffers.writeMemory(b, r.ReadBytes())
+}
+
+// appendSubtransactions appends, for each subtransaction, the differences of its XID and of its
+// top-level XID from the previous ones: typically two bytes. A difference of 0 for the XID ends the list.
+func (d *Decoder) appendSubtransactions(dst []byte) []byte {
+	var previousXID, previousOwnerXID pg.XID
+	d.transactions.visitSubtransactions(func(xid pg.XID, owner *transaction) {
+		dst = codec.AppendInteger(codec.AppendInteger(dst, xid-previousXID), owner.xid-previousOwnerXID)
+		previousXID, previousOwnerXID = xid, owner.xid
+	})
+	return codec.AppendInteger(dst, 0)
+}
+
+func (d *Decoder) readSubtransactions(r *codec.Reader) {
+	var xid, ownerXID pg.XID
+	for difference := codec.ReadInteger[pg.XID](r); difference != 0; difference = codec.ReadInteger[pg.XID](r) {
+		xid, ownerXID = xid+difference, ownerXID+codec.ReadInteger[pg.XID](r)
+		if owner := d.transactions.find(ownerXID); owner != nil && d.transactions.find(xid) == nil {
+			d.transactions.addXID(xid, owner)
+		} else {
+			r.Fail()
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/pg"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/slot"
+)
+
+// getHorizon returns the horizon if a slot may start there.
+func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) {
+	metadata, endLSN := s.store.GetMetadata(), s.log.GetEnd().LSN
+	switch horizon := metadata.Horizon.LSN; {
+	case metadata.History.GetTimeline() != timeline || s.store.GetLog() != s.log || s.health.getState().needsRebuild:
+		return 0, s.newNotReadyError()
+	case horizon < s.log.GetFloor() || (horizon < endLSN && uint64(endLSN-horizon) > uint64(s.config.getConfig().MaxSlotLag)):
+		return 0, errors.New("a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
+	default:
+		return horizon, nil
+	}
+}
+
+// GetPrimary implements stream.Relay.
+func (s *subscriptionStream) GetPrimary() (*publisher.Host, error) {
+	primary, err := s.hosts.GetPrimary()
+	return primary.Host, err
+}
+
+// FlushWAL implements stream.Relay.
+func (s *subscriptionStream) FlushWAL(ctx context.Context) error {
+	return s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		return publisher.RegisterRelay(ctx, conn, s.name)
+	})
+}
+
+// PinHorizon implements stream.Relay.
+func (s *subscriptionStream) PinHorizon(ctx context.Context, timeline pg.TimelineID) (horizon pg.LSN, err error) {
+	_, err = s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
+		if horizon, err = s.getHorizon(timeline); err != nil {
+			return current, err
+		}
+		s.slots.Pin(current.Name, horizon)
+		current.RestartLSN = min(current.RestartLSN, horizon)
+		return current, current.CheckGeneration(s.generation)
+	})
+	return horizon, err
+}
+
+// ReleaseHorizon implements stream.Relay.
+func (s *subscriptionStream) ReleaseHorizon(lsn pg.LSN) { s.slots.ReleasePin(s.subscription.Name, lsn) }
