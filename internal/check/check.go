@@ -57,17 +57,17 @@ type checker struct {
 // Run returns the findings, ordered by subject. A server that cannot be examined is a finding.
 func Run(ctx context.Context, cfg *config.Config, options Options) []Finding {
 	c := &checker{Options: options, config: cfg}
-	c.examine("publisher", func() (string, error) { return c.checkPublisher(ctx) })
+	c.checkSubject("publisher", func() (string, error) { return c.checkPublisher(ctx) })
 	for index := range cfg.Relays {
 		relay := &cfg.Relays[index]
-		c.examine("relay "+relay.Name, func() (string, error) { return c.checkRelay(relay) })
+		c.checkSubject("relay "+relay.Name, func() (string, error) { return c.checkRelay(relay) })
 	}
 	if c.publisher == nil {
 		return c.findings
 	}
 	defer c.publisher.Close(ctx)
 	for _, subscription := range options.Subscriptions {
-		c.examine("subscription "+subscription.Name, func() (string, error) { return c.checkSubscription(ctx, subscription) })
+		c.checkSubject("subscription "+subscription.Name, func() (string, error) { return c.checkSubscription(ctx, subscription) })
 	}
 	return c.findings
 }
@@ -77,26 +77,26 @@ func CountErrors(findings []Finding) int {
 	return len(slices.DeleteFunc(slices.Clone(findings), func(finding Finding) bool { return finding.Severity != SeverityError }))
 }
 
-// examine runs the checks of one subject, and adds their summary unless they found an error.
-func (c *checker) examine(subject string, run func() (summary string, err error)) {
+// checkSubject runs the checks of one subject, and adds their summary unless they found an error.
+func (c *checker) checkSubject(subject string, run func() (summary string, err error)) {
 	c.subject = subject
 	start := len(c.findings)
 	summary, err := run()
 	if err != nil {
-		c.add(SeverityError, err.Error(), "")
+		c.addFinding(SeverityError, err.Error(), "")
 	}
 	if CountErrors(c.findings[start:]) == 0 {
-		c.add(SeverityOK, summary, "")
+		c.addFinding(SeverityOK, summary, "")
 	}
 }
 
-func (c *checker) add(severity Severity, message, fix string) {
+func (c *checker) addFinding(severity Severity, message, fix string) {
 	c.findings = append(c.findings, Finding{Severity: severity, Subject: c.subject, Message: message, Fix: fix})
 }
 
-// addEncoded is add for text in the publisher's encoding.
-func (c *checker) addEncoded(severity Severity, message, fix string) {
-	c.add(severity, c.publisher.DecodeText(message), c.publisher.DecodeText(fix))
+// addEncodedFinding is addFinding for text in the publisher's encoding.
+func (c *checker) addEncodedFinding(severity Severity, message, fix string) {
+	c.addFinding(severity, c.publisher.DecodeText(message), c.publisher.DecodeText(fix))
 }
 
 func (c *checker) checkPublisher(ctx context.Context) (summary string, err error) {
@@ -110,7 +110,7 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 		return "", err
 	}
 	for _, finding := range findings {
-		c.add(SeverityError, finding.Problem, finding.Fix)
+		c.addFinding(SeverityError, finding.Problem, finding.Fix)
 	}
 	if c.primary, err = readServer(ctx, conn); err != nil {
 		return "", err
@@ -142,7 +142,7 @@ func (c *checker) checkRelay(relay *config.Relay) (summary string, err error) {
 		info, err = os.Stat(directory)
 	}
 	if err != nil || !info.IsDir() || unix.Access(directory, unix.W_OK) != nil {
-		c.add(SeverityError, fmt.Sprintf("this user cannot write to the directory %s", directory),
+		c.addFinding(SeverityError, fmt.Sprintf("this user cannot write to the directory %s", directory),
 			fmt.Sprintf("run check as the relay's user, or create %s with that user as its owner", relay.DataDirectory))
 	}
 	return "stores its change log in " + relay.DataDirectory, nil

@@ -39,7 +39,7 @@ func (c *checker) describeFlushLimit(ctx context.Context, conn *pgx.Conn, s *sub
 	}
 	flushTime, err := measureFlushTime(ctx, conn)
 	if err != nil {
-		c.addEncoded(SeverityWarning, "cannot measure the subscriber's flush time: "+err.Error(), "")
+		c.addEncodedFinding(SeverityWarning, "cannot measure the subscriber's flush time: "+err.Error(), "")
 		return ""
 	}
 	return fmt.Sprintf("; a flush takes %.2f ms, which allows %d two-phase commits a second", flushTime.Seconds()*1000, time.Second/flushTime)

@@ -47,7 +47,7 @@ func (c *checker) checkReplicationAccess(ctx context.Context, conn *pgx.Conn) er
 		replicationConfig.RuntimeParams = map[string]string{"replication": "true", "application_name": "pgfanout check"}
 		replication, err := pgconn.ConnectConfig(ctx, replicationConfig)
 		if err != nil {
-			c.add(SeverityError, "a physical replication connection fails: "+err.Error(),
+			c.addFinding(SeverityError, "a physical replication connection fails: "+err.Error(),
 				fmt.Sprintf("add `host replication %s RELAY_ADDRESS/32 scram-sha-256` to pg_hba.conf and reload; max_wal_senders must have a free entry", c.primary.Role))
 		} else {
 			sqlconn.Close(replication)
@@ -59,7 +59,7 @@ func (c *checker) checkReplicationAccess(ctx context.Context, conn *pgx.Conn) er
 		return err
 	}
 	if required := otherCount + len(c.config.Relays); limit > 0 && limit < required {
-		c.add(SeverityError, fmt.Sprintf("max_replication_slots is %d, but the relays and %d other slots need %d", limit, otherCount, required),
+		c.addFinding(SeverityError, fmt.Sprintf("max_replication_slots is %d, but the relays and %d other slots need %d", limit, otherCount, required),
 			formatRestartFix("max_replication_slots", required))
 	}
 	return nil
@@ -73,7 +73,7 @@ func (c *checker) checkLogicalSlots(ctx context.Context, conn *pgx.Conn) error {
 	var slots string
 	err := conn.QueryRow(ctx, query).Scan(&slots)
 	if slots != "" {
-		c.add(SeverityWarning, "a built-in subscription to a FOR ALL TABLES publication stops at the relays' tables in the schema pgfanout; "+
+		c.addFinding(SeverityWarning, "a built-in subscription to a FOR ALL TABLES publication stops at the relays' tables in the schema pgfanout; "+
 			"this database has such a publication, and the logical slots "+slots,
 			"before the first relay starts, drop those subscriptions or move them to a publication FOR TABLES IN SCHEMA")
 	}

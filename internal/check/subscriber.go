@@ -29,7 +29,7 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 		return "", err
 	}
 	if subscription.DSN == "" {
-		c.add(SeverityWarning, "it has no dsn, so its subscriber is not examined", "run check with a file that has the dsn")
+		c.addFinding(SeverityWarning, "it has no dsn, so its subscriber is not examined", "run check with a file that has the dsn")
 		return fmt.Sprintf("tables: %d", len(s.targets)), nil
 	}
 	if err := c.config.RequireSubscriberDSN(subscription); err != nil {
@@ -70,23 +70,23 @@ func (c *checker) checkSettings(s *subscriber) {
 		if s.MaxPreparedCount == 0 {
 			severity = SeverityError
 		}
-		c.add(severity, fmt.Sprintf("max_prepared_transactions is %d on the subscriber and %d on the publisher", s.MaxPreparedCount, c.primary.MaxPreparedCount),
+		c.addFinding(severity, fmt.Sprintf("max_prepared_transactions is %d on the subscriber and %d on the publisher", s.MaxPreparedCount, c.primary.MaxPreparedCount),
 			formatRestartFix("max_prepared_transactions", c.primary.MaxPreparedCount))
 	}
 	if !s.CanSetReplicationRole {
-		c.addEncoded(SeverityError, "role "+s.Role+" cannot set session_replication_role on the subscriber",
+		c.addEncodedFinding(SeverityError, "role "+s.Role+" cannot set session_replication_role on the subscriber",
 			"GRANT SET ON PARAMETER session_replication_role TO "+s.Role+";")
 	}
 	if !s.CanWriteOwnSchema {
-		c.addEncoded(SeverityError, "role "+s.Role+" cannot create tables in the subscriber's schema pgfanout",
+		c.addEncodedFinding(SeverityError, "role "+s.Role+" cannot create tables in the subscriber's schema pgfanout",
 			"CREATE SCHEMA IF NOT EXISTS pgfanout; GRANT ALL ON SCHEMA pgfanout TO "+s.Role+";")
 	}
 	if !s.HasFsync {
-		c.add(SeverityWarning, "the subscriber has fsync = off, so a power loss can erase confirmed transactions",
+		c.addFinding(SeverityWarning, "the subscriber has fsync = off, so a power loss can erase confirmed transactions",
 			"ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();")
 	}
 	if s.HasEnabledNativeSubscriber {
-		c.add(SeverityWarning, "the subscriber's database has an enabled built-in subscription",
+		c.addFinding(SeverityWarning, "the subscriber's database has an enabled built-in subscription",
 			"if it writes to the same tables: ALTER SUBSCRIPTION NAME DISABLE;")
 	}
 }
@@ -95,7 +95,7 @@ func (c *checker) checkSettings(s *subscriber) {
 func (c *checker) checkSharedCluster(s *subscriber) {
 	const fix = "move the subscriber to its own cluster, or set two_phase = false to deliver prepared transactions at their commit"
 	if c.receivesPrepares(s) && s.Instance == c.primary.Instance {
-		c.add(SeverityError, "the subscriber is in the publisher's cluster, where the GID of a prepared transaction is already in use", fix)
+		c.addFinding(SeverityError, "the subscriber is in the publisher's cluster, where the GID of a prepared transaction is already in use", fix)
 	}
 	connectionCount := s.countConnections()
 	for _, other := range c.subscribers {
@@ -104,15 +104,15 @@ func (c *checker) checkSharedCluster(s *subscriber) {
 		}
 		connectionCount += other.countConnections()
 		if c.receivesPrepares(s) && c.receivesPrepares(other) {
-			c.add(SeverityError, fmt.Sprintf("it shares a cluster with subscription %s, and only one of them can prepare a given GID", other.Name), fix)
+			c.addFinding(SeverityError, fmt.Sprintf("it shares a cluster with subscription %s, and only one of them can prepare a given GID", other.Name), fix)
 		}
 		if other.Database == s.Database && slices.ContainsFunc(s.targets, other.hasTarget) {
-			c.add(SeverityError, fmt.Sprintf("it writes to the same tables as subscription %s, and the copy of one would replace the rows of the other", other.Name),
+			c.addFinding(SeverityError, fmt.Sprintf("it writes to the same tables as subscription %s, and the copy of one would replace the rows of the other", other.Name),
 				"list the publications of both in one subscription")
 		}
 	}
 	if connectionCount > s.MaxConnectionCount {
-		c.add(SeverityError, fmt.Sprintf("the appliers of this cluster need up to %d connections, but it permits %d", connectionCount, s.MaxConnectionCount),
+		c.addFinding(SeverityError, fmt.Sprintf("the appliers of this cluster need up to %d connections, but it permits %d", connectionCount, s.MaxConnectionCount),
 			"lower the subscription's max_connections, or "+formatRestartFix("max_connections", connectionCount+s.MaxConnectionCount))
 	}
 }

@@ -21,19 +21,19 @@ import (
 // checkSlice examines the publisher's side of a subscription, and sets its targets.
 func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 	if s.targets, err = c.publisher.ResolveTargets(s.Subscription); err != nil {
-		c.addEncoded(SeverityError, err.Error(), "")
+		c.addEncodedFinding(SeverityError, err.Error(), "")
 	} else if len(s.targets) == 0 {
-		c.add(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")
+		c.addFinding(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")
 	}
 	for index := range s.targets {
 		target := &s.targets[index]
 		if err := target.Check(); err != nil {
-			c.addEncoded(SeverityError, err.Error(), "")
+			c.addEncodedFinding(SeverityError, err.Error(), "")
 			continue
 		}
 		// PostgreSQL rejects such an UPDATE or DELETE itself, so a table that only receives inserts works.
 		if err := target.CheckIdentity(); err != nil {
-			c.addEncoded(SeverityWarning, err.Error(), "")
+			c.addEncodedFinding(SeverityWarning, err.Error(), "")
 		}
 		if err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target)); err != nil {
 			return err
@@ -50,7 +50,7 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Targe
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return err
 	}
-	c.addEncoded(SeverityError, fmt.Sprintf("the relay cannot copy table %s: %v", target.Table.Name, err),
+	c.addEncodedFinding(SeverityError, fmt.Sprintf("the relay cannot copy table %s: %v", target.Table.Name, err),
 		fmt.Sprintf("on the publisher: GRANT pg_read_all_data TO %s; and for a table with row security: ALTER ROLE %[1]s BYPASSRLS;", c.primary.Role))
 	return nil
 }
@@ -67,7 +67,7 @@ func (c *checker) checkToastValues(ctx context.Context, target *publication.Targ
 			return err
 		}
 		if hasToastValues && source.Table.Identity != schema.IdentityFull {
-			c.addEncoded(SeverityWarning,
+			c.addEncodedFinding(SeverityWarning,
 				fmt.Sprintf("table %s has a row filter and TOAST values, so an UPDATE that moves such a row into the filter stops the subscription", source.Table.Name),
 				fmt.Sprintf("on the publisher, if the table is in no column list: ALTER TABLE %s REPLICA IDENTITY FULL;", source.Table.Name.Quote()))
 		}
@@ -81,7 +81,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 		return err
 	}
 	if len(plan.Tables) > 0 && !c.WillCreateTables {
-		c.addEncoded(SeverityError, fmt.Sprintf("the subscriber lacks the tables %v", plan.Tables),
+		c.addEncodedFinding(SeverityError, fmt.Sprintf("the subscriber lacks the tables %v", plan.Tables),
 			"pass --create-tables to check, apply and up, or run on the subscriber:\n"+strings.Join(plan.Statements, ";\n")+";")
 	}
 	progress, err := apply.ReadProgress(ctx, s.Subscription)
@@ -93,7 +93,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 			continue
 		}
 		if err := apply.CheckTable(ctx, conn, target.Table); err != nil {
-			c.addEncoded(SeverityError, err.Error(), "")
+			c.addEncodedFinding(SeverityError, err.Error(), "")
 		} else if progress.Generation == 0 {
 			if err := c.checkEmptiness(ctx, conn, target.Table.Name); err != nil {
 				return err
@@ -113,7 +113,7 @@ func (c *checker) checkEmptiness(ctx context.Context, conn *pgx.Conn, name schem
 		return err
 	}
 	if hasRows {
-		c.addEncoded(SeverityError, fmt.Sprintf("table %s has rows on the subscriber, but the first copy needs empty tables", name),
+		c.addEncodedFinding(SeverityError, fmt.Sprintf("table %s has rows on the subscriber, but the first copy needs empty tables", name),
 			fmt.Sprintf("on the subscriber: TRUNCATE %s; or let `pgfanout resync NAME` replace the rows", name.Quote()))
 	}
 	return nil

@@ -71,15 +71,15 @@ func (p *planner) addStatement(format string, arguments ...any) {
 	p.Statements = append(p.Statements, fmt.Sprintf(format, arguments...))
 }
 
-// visit reports whether object is met for the first time.
-func (p *planner) visit(object any) bool {
+// markVisited records object, and reports whether it was new.
+func (p *planner) markVisited(object any) bool {
 	isFirst := !p.visited[object]
 	p.visited[object] = true
 	return isFirst
 }
 
 func (p *planner) addNamespace(ctx context.Context, name string) error {
-	if !p.visit(name) {
+	if !p.markVisited(name) {
 		return nil
 	}
 	var exists bool
@@ -91,7 +91,7 @@ func (p *planner) addNamespace(ctx context.Context, name string) error {
 }
 
 func (p *planner) addTable(ctx context.Context, table *schema.Table) error {
-	if !p.visit(table.Name) {
+	if !p.markVisited(table.Name) {
 		return nil
 	}
 	for _, column := range table.Columns {

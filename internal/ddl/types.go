@@ -9,7 +9,7 @@ import (
 	"pgfanout/internal/slice"
 )
 
-// typeDefinition holds what the publisher's catalog says about a type beyond schema.Type.
+// typeDefinition holds the properties of a publisher's type that schema.Type lacks.
 type typeDefinition struct {
 	extension, extensionNamespace string // empty unless an extension owns the type
 	baseType                      string // of a domain, or a range's subtype
@@ -37,7 +37,7 @@ func (p *planner) readTypeDefinition(ctx context.Context, oid pg.OID) (d typeDef
 
 // addType plans a type that the subscriber lacks, after the types that it contains.
 func (p *planner) addType(ctx context.Context, t *schema.Type) error {
-	if t == nil || t.OID < pg.FirstNormalOID || !p.visit(t.OID) {
+	if t == nil || t.OID < pg.FirstNormalOID || !p.markVisited(t.OID) {
 		return nil
 	}
 	if t.Kind == schema.KindArray || t.Kind == schema.KindMultirange {
@@ -67,7 +67,7 @@ func (p *planner) addType(ctx context.Context, t *schema.Type) error {
 }
 
 func (p *planner) addExtension(ctx context.Context, name, namespace string) error {
-	if !p.visit(extensionName(name)) {
+	if !p.markVisited(extensionName(name)) {
 		return nil
 	}
 	err := p.addNamespace(ctx, namespace)

@@ -72,7 +72,7 @@ func (p *bufferPool) write(b *buffer, data []byte) error {
 	for b.memorySize+int64(len(data)) > p.maxMemorySize {
 		length := max(0, p.maxMemorySize-b.memorySize)
 		p.writeMemory(b, data[:length])
-		if err := p.spill(b); err != nil {
+		if err := p.spillBuffer(b); err != nil {
 			return err
 		}
 		data = data[length:]
@@ -125,8 +125,8 @@ func (p *bufferPool) reset(b *buffer) {
 	}
 }
 
-// spill moves the bytes of a buffer that are in memory to its file.
-func (p *bufferPool) spill(b *buffer) error {
+// spillBuffer moves the bytes of a buffer that are in memory to its file.
+func (p *bufferPool) spillBuffer(b *buffer) error {
 	for c := b.head; c != nil; c = c.next {
 		if err := p.stageBytes(b, b.getData(c)); err != nil {
 			return err
@@ -210,7 +210,7 @@ func (p *bufferPool) isOverBudget() bool { return p.memoryUsage > p.memoryBudget
 func (p *bufferPool) evictBuffers(buffers []*buffer) error {
 	slices.SortStableFunc(buffers, func(a, b *buffer) int { return cmp.Compare(b.memorySize, a.memorySize) })
 	for ; len(buffers) > 0 && p.memoryUsage > p.memoryBudget/2; buffers = buffers[1:] {
-		if err := p.spill(buffers[0]); err != nil {
+		if err := p.spillBuffer(buffers[0]); err != nil {
 			return err
 		}
 	}

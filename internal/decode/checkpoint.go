@@ -26,12 +26,12 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	if err := d.fail(d.reclaimSpillSpace()); err != nil {
+	if err := d.recordFailure(d.reclaimSpillSpace()); err != nil {
 		return nil, err
 	}
 	for _, b := range d.transactions.listBuffers() {
 		if b.memorySize > maxInlineSize {
-			if err := d.fail(d.buffers.spill(b)); err != nil {
+			if err := d.recordFailure(d.buffers.spillBuffer(b)); err != nil {
 				return nil, err
 			}
 		}
@@ -72,7 +72,7 @@ func (d *Decoder) restoreFiles() error {
 	}
 	usedNames := []string{checkpointFileName}
 	for _, file := range d.buffers.listFiles() {
-		if err := file.reopen(filesystem, path); err != nil {
+		if err := file.reopenFile(filesystem, path); err != nil {
 			return err
 		}
 		usedNames = append(usedNames, getSpillFileName(file.number))

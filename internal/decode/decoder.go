@@ -159,19 +159,19 @@ func (d *Decoder) Decode(batch *wal.Batch) error {
 		record := &records[index]
 		d.cursor.LSN, d.cursor.PreviousLSN = record.EndLSN, record.LSN
 		if err := d.decodeRecord(record); err != nil {
-			return d.fail(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
+			return d.recordFailure(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
 		}
 	}
 	d.message, d.toastScratch, d.valueScratch = trimScratch(d.message), trimScratch(d.toastScratch), trimScratch(d.valueScratch)
 	d.transactionEnd.SubXIDs = trimScratch(d.transactionEnd.SubXIDs)
 	if err := d.output.flush(); err != nil {
-		return d.fail(err)
+		return d.recordFailure(err)
 	}
-	return d.fail(d.reclaimSpillSpace())
+	return d.recordFailure(d.reclaimSpillSpace())
 }
 
-// fail makes err, unless it is nil, the result of all later calls.
-func (d *Decoder) fail(err error) error {
+// recordFailure makes err, unless it is nil, the result of all later calls.
+func (d *Decoder) recordFailure(err error) error {
 	if errors.Is(err, wal.ErrInvalid) {
 		// The record passed its checksum, so feeding it again cannot help.
 		err = errors.New(err.Error())
@@ -209,7 +209,7 @@ func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
 		}
 	}
 	d.output.pending = entry.AppendEnd(entry.AppendBegin(d.output.pending, &header))
-	return d.fail(d.output.flush())
+	return d.recordFailure(d.output.flush())
 }
 
 func (d *Decoder) decodeRecord(record *wal.Record) error {

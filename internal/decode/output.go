@@ -30,8 +30,8 @@ func (o *output) flush() error {
 	return err
 }
 
-// reserve flushes unless size more bytes fit.
-func (o *output) reserve(size int) error {
+// reserveSpace flushes unless size more bytes fit.
+func (o *output) reserveSpace(size int) error {
 	if len(o.pending)+size > maxPendingSize {
 		return o.flush()
 	}
@@ -40,7 +40,7 @@ func (o *output) reserve(size int) error {
 
 // writeMessages outputs one message of any size, or several of at most maxPendingSize bytes.
 func (o *output) writeMessages(messages []byte) error {
-	if err := o.reserve(len(messages)); err != nil {
+	if err := o.reserveSpace(len(messages)); err != nil {
 		return err
 	}
 	if len(messages) > maxPendingSize {
@@ -74,5 +74,5 @@ func (o *output) beginEntry(header *entry.Header, gid []byte, change *schema.Cha
 
 func (o *output) endEntry() error {
 	o.pending = entry.AppendEnd(o.pending)
-	return o.reserve(0)
+	return o.reserveSpace(0)
 }

@@ -74,7 +74,7 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 		return err
 	}
 	if isPlain {
-		err = d.output.reserve(int(size))
+		err = d.output.reserveSpace(int(size))
 		d.output.pending = t.changes.appendMemoryTo(d.output.pending)
 	} else {
 		err = d.visitCommittedMessages(t, func(message entry.Message) error {

@@ -50,8 +50,8 @@ func createSpillFile(filesystem vfs.FS, directory string, number int64) (*spillF
 	return &spillFile{file: file, path: path, number: number}, nil
 }
 
-// reopen opens a file that a checkpoint refers to, and removes what was appended after it.
-func (f *spillFile) reopen(filesystem vfs.FS, directory string) (err error) {
+// reopenFile opens a file that a checkpoint refers to, and removes what was appended after it.
+func (f *spillFile) reopenFile(filesystem vfs.FS, directory string) (err error) {
 	f.path = filepath.Join(directory, getSpillFileName(f.number))
 	file, err := filesystem.OpenReadWrite(f.path)
 	if errors.Is(err, fs.ErrNotExist) {

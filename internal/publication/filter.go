@@ -55,7 +55,7 @@ func NewFilter(publications []string, state *schema.State, excluded []schema.Tab
 }
 
 // NewFixedFilter returns a filter that passes only the given targets and applies state to every
-// entry, whatever Schema messages it meets. It replays entries that precede a copy.
+// entry, ignoring Schema messages. It replays entries that precede a copy.
 func NewFixedFilter(publications []string, state *schema.State, tables []schema.TableName) *Filter {
 	f := NewFilter(publications, state, nil)
 	f.isFixed = true

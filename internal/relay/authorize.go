@@ -18,7 +18,7 @@ type caller struct {
 
 type connectionKey struct{}
 
-// attachConnection makes a TLS connection available to authenticate.
+// attachConnection makes a TLS connection available to authenticateRequest.
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	if secure, isSecure := conn.(*tls.Conn); isSecure {
 		return context.WithValue(ctx, connectionKey{}, secure.NetConn())
@@ -26,9 +26,9 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	return ctx
 }
 
-// authenticate identifies the sender of a request. Removing a relay or a subscription from the
+// authenticateRequest identifies the sender of a request. Removing a relay or a subscription from the
 // configuration revokes its credential.
-func (r *relay) authenticate(request *http.Request) (caller, error) {
+func (r *relay) authenticateRequest(request *http.Request) (caller, error) {
 	conn, isSecure := request.Context().Value(connectionKey{}).(*countedConn)
 	if !isSecure {
 		return caller{isLocal: true}, nil

@@ -24,15 +24,15 @@ import (
 
 var errWaitingForPeer = errors.New("waiting for another relay")
 
-// rebuild replaces data that cannot continue. It copies a peer's if it can. It bootstraps, which loses
+// rebuildData replaces data that cannot continue. It copies a peer's if it can. It bootstraps, which loses
 // every slot, only if no relay has ever completed a bootstrap or every peer states that it cannot
 // continue either; an unreachable peer may hold the only copy of a subscriber's changes.
-func (p *replicator) rebuild(ctx context.Context, primary hosts.Primary, claim publisher.Claim) error {
+func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, claim publisher.Claim) error {
 	if !claim.IsComplete {
 		if claim.IsRelayRunning && claim.Relay != p.name {
 			return fmt.Errorf("%w: relay %s is loading the catalog", errWaitingForPeer, claim.Relay)
 		}
-		return p.bootstrap(ctx, primary, claim)
+		return p.bootstrapData(ctx, primary, claim)
 	}
 	var waitErr error
 	var source *peers.Peer
@@ -55,7 +55,7 @@ func (p *replicator) rebuild(ctx context.Context, primary hosts.Primary, claim p
 	if err := errors.Join(waitErr, p.requireNoUnknownRelay(ctx, polled)); err != nil {
 		return err
 	}
-	return p.bootstrap(ctx, primary, claim)
+	return p.bootstrapData(ctx, primary, claim)
 }
 
 // requireNoUnknownRelay prevents a relay with an incomplete configuration from losing the slots that
@@ -83,7 +83,7 @@ func (p *replicator) finishRebuild() error {
 	return p.openStore()
 }
 
-func (p *replicator) bootstrap(ctx context.Context, primary hosts.Primary, previous publisher.Claim) error {
+func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, previous publisher.Claim) error {
 	claim := publisher.Claim{Lineage: 1 + rand.Int64N(math.MaxInt64), Relay: p.name}
 	if err := p.replaceClaim(ctx, previous, claim); err != nil {
 		return err

@@ -143,7 +143,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	repeat := func(interval time.Duration, description string, operation func(context.Context) error) {
 		goroutines.Go(func() { task.Repeat(runCtx, interval, r.logger, description, operation) })
 	}
-	goroutines.Go(func() { stop(r.serve(runCtx, listener)) })
+	goroutines.Go(func() { stop(r.serveRequests(runCtx, listener)) })
 	goroutines.Go(func() { r.hosts.Run(runCtx) })
 	goroutines.Go(func() { replication.run(runCtx) })
 	repeat(pollInterval, "maintain the slots", (&maintainer{relay: r}).maintainSlots)
@@ -152,7 +152,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	repeat(scrubInterval, "verify the change log", r.scrubLog)
 	repeat(pollInterval, "reach a peer", r.pollPeers)
 	repeat(pollInterval, "reload the configuration", func(context.Context) error {
-		err := r.config.reload()
+		err := r.config.reloadFile()
 		if changeErr := r.config.checkUnchanged(startConfig); changeErr != nil {
 			stop(changeErr)
 		}

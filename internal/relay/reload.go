@@ -20,7 +20,7 @@ type configWatcher struct {
 	logger    *slog.Logger
 	current   atomic.Pointer[config.Config]
 
-	mutex sync.Mutex // serializes reload and guards text
+	mutex sync.Mutex // serializes reloadFile and guards text
 	text  []byte     // nil before the first reload
 }
 
@@ -32,9 +32,9 @@ func newConfigWatcher(cfg *config.Config, relayName string, logger *slog.Logger)
 
 func (w *configWatcher) getConfig() *config.Config { return w.current.Load() }
 
-// reload keeps the previous configuration if the file is invalid for this relay, as it is while an
+// reloadFile keeps the previous configuration if the file is invalid for this relay, as it is while an
 // editor writes it.
-func (w *configWatcher) reload() error {
+func (w *configWatcher) reloadFile() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	path := w.getConfig().Path

@@ -55,7 +55,7 @@ func (p *replicator) run(ctx context.Context) {
 	failures := task.NewFailureLog(p.logger, "receive WAL")
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		startedAt := time.Now()
-		err := p.replicate(ctx)
+		err := p.attemptReplication(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -113,8 +113,8 @@ func (p *replicator) reopenStore() error {
 	return p.openStore()
 }
 
-// replicate makes one attempt, and returns nil only after it has replaced the relay's data.
-func (p *replicator) replicate(ctx context.Context) error {
+// attemptReplication makes one attempt, and returns nil only after it has replaced the relay's data.
+func (p *replicator) attemptReplication(ctx context.Context) error {
 	if p.storeErr != nil && p.unusableErr == nil {
 		if err := p.reopenStore(); err != nil {
 			return err
@@ -126,7 +126,7 @@ func (p *replicator) replicate(ctx context.Context) error {
 	}
 	primary, claim := inspected.primary, inspected.claim
 	if p.unusableErr != nil {
-		return p.rebuild(ctx, primary, claim)
+		return p.rebuildData(ctx, primary, claim)
 	}
 	if !claim.IsComplete || claim.Lineage != p.store.GetMetadata().Lineage {
 		p.store.Close()
@@ -139,7 +139,7 @@ func (p *replicator) replicate(ctx context.Context) error {
 		// The server was restored from a copy of its files. Its new WAL reuses the positions of subscribers,
 		// so a peer that has not noticed is of no use.
 		p.recordError(fmt.Errorf("%w: the change log ends at %s, but the publisher's WAL ends at %s", datastore.ErrUnusable, end.LSN, primary.Status.FlushLSN))
-		return p.bootstrap(ctx, primary, claim)
+		return p.bootstrapData(ctx, primary, claim)
 	}
 	if p.corruption.Load() != nil {
 		return p.repairLog(ctx, primary)

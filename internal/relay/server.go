@@ -29,8 +29,8 @@ const (
 // handler answers an authenticated request. If it returns an error, it has written nothing.
 type handler func(writer http.ResponseWriter, request *http.Request, sender caller) error
 
-// serve returns when ctx is done and all requests have ended.
-func (r *relay) serve(ctx context.Context, listener net.Listener) error {
+// serveRequests returns when ctx is done and all requests have ended.
+func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error {
 	var activeRequests sync.RWMutex // read-locked by each request; Server.Close waits for none
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
@@ -45,7 +45,7 @@ func (r *relay) serve(ctx context.Context, listener net.Listener) error {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			activeRequests.RLock()
 			defer activeRequests.RUnlock()
-			sender, err := r.authenticate(request)
+			sender, err := r.authenticateRequest(request)
 			if err = errors.Join(err, ctx.Err()); err == nil {
 				err = handle(writer, request, sender)
 			}

@@ -17,7 +17,7 @@ const refreshTimeout = time.Second
 // findSubscription rereads the configuration before it refuses, so that a new applier need not retry.
 func (r *relay) findSubscription(name string) (*config.Subscription, error) {
 	subscription, err := r.config.getConfig().GetSubscription(name)
-	if err != nil && r.config.reload() == nil {
+	if err != nil && r.config.reloadFile() == nil {
 		subscription, err = r.config.getConfig().GetSubscription(name)
 	}
 	if err != nil {

@@ -39,8 +39,8 @@ type streamRegistry struct {
 	failures *task.FailureLog
 }
 
-// register ends the subscription's previous stream and waits for it.
-func (r *streamRegistry) register(subscription *config.Subscription, cancel func(error)) *activeStream {
+// registerStream ends the subscription's previous stream and waits for it.
+func (r *streamRegistry) registerStream(subscription *config.Subscription, cancel func(error)) *activeStream {
 	for {
 		r.mutex.Lock()
 		previous := r.streams[subscription.Name]
@@ -61,7 +61,7 @@ func (r *streamRegistry) countStreams() int {
 	return len(r.streams)
 }
 
-func (r *streamRegistry) unregister(active *activeStream) {
+func (r *streamRegistry) unregisterStream(active *activeStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.streams, active.subscription.Name)
@@ -118,7 +118,7 @@ func (r *relay) checkStream(active *activeStream) error {
 }
 
 // checkPreferredRelay returns an error if this relay has fallen behind a peer that can serve the slot,
-// because it is cut off from the publisher or its disk is slow or full. Such a relay still answers, so
+// because it cannot reach the publisher or its disk is slow or full. Such a relay still answers, so
 // the applier would not leave it by itself.
 func (r *relay) checkPreferredRelay(name string) error {
 	restartLSN := r.slots.GetSlot(name).RestartLSN

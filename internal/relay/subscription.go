@@ -46,8 +46,8 @@ func (r *relay) newNotReadyError() error {
 	return fmt.Errorf("relay %s %w: it is %s", r.name, errNotReady, current.state)
 }
 
-// waitForLog returns the log, or nil if it is still closed after startTimeout. The wait spares the
-// appliers an error while a relay starts.
+// waitForLog returns the log, or nil if it is still closed after startTimeout. The wait prevents
+// an error on the appliers while a relay starts.
 func (r *relay) waitForLog(ctx context.Context) *changelog.Log {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -81,8 +81,8 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 		return err
 	}
 
-	registered := r.streams.register(subscription, output.Cancel)
-	defer r.streams.unregister(registered)
+	registered := r.streams.registerStream(subscription, output.Cancel)
+	defer r.streams.unregisterStream(registered)
 	defer r.slots.ReleasePin(subscription.Name, 0)
 	if request.Generation == 0 {
 		err = s.createSlot(ctx)

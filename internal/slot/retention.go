@@ -16,9 +16,9 @@ type RelayLog struct {
 	MaxLogSize int64  `json:"max_log_size"`
 }
 
-// outranks orders relays by MaxLogSize, then by Name. A relay leaves a range only to a peer that
-// outranks it, so two relays never delete a range because each saw the other hold it.
-func (r RelayLog) outranks(other RelayLog) bool {
+// hasPriorityOver orders relays by MaxLogSize, then by Name. A relay leaves a range only to a peer that
+// has priority over it, so two relays never delete a range because each saw the other hold it.
+func (r RelayLog) hasPriorityOver(other RelayLog) bool {
 	return cmp.Or(cmp.Compare(r.MaxLogSize, other.MaxLogSize), cmp.Compare(r.Name, other.Name)) > 0
 }
 
@@ -71,7 +71,7 @@ func PlanRetention(input RetentionInput) RetentionPlan {
 // isHeldByPeer reports whether a peer durably holds the part of the slot's log below SizeFloor.
 func (input *RetentionInput) isHeldByPeer(current Slot) bool {
 	return slices.ContainsFunc(input.Peers, func(peer RelayLog) bool {
-		return peer.outranks(input.Local) && peer.Floor <= current.RestartLSN && peer.SyncedLSN >= input.SizeFloor
+		return peer.hasPriorityOver(input.Local) && peer.Floor <= current.RestartLSN && peer.SyncedLSN >= input.SizeFloor
 	})
 }
 

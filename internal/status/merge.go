@@ -76,7 +76,7 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscri
 		RemainingLagBytes: slot.RemainingLagBytes, RemainingLogBytes: slot.RemainingLogBytes,
 	}
 	if s.AppliedLSN != 0 && publisherLSN > s.AppliedLSN {
-		s.LagBytes = max(s.LagBytes, int64(publisherLSN-s.AppliedLSN)) // the slot's relay may be cut off from the publisher
+		s.LagBytes = max(s.LagBytes, int64(publisherLSN-s.AppliedLSN)) // the slot's relay may be unable to reach the publisher
 	}
 	var errorLSN pg.LSN
 	if report := slot.Report; report != nil {

@@ -27,8 +27,8 @@ const (
 	tupleKindCount
 )
 
-// evidence is what the change log shows about the subscriber's version of a hot row.
-type evidence struct {
+// historyMatch is what the change log shows about the subscriber's version of a hot row.
+type historyMatch struct {
 	*candidate
 	isMatched, hasPartialTuple bool
 }
@@ -36,7 +36,7 @@ type evidence struct {
 // history converts the logged versions of a table's rows to keys and hashes, on the publisher.
 type history struct {
 	*comparison
-	rows    map[string]*evidence
+	rows    map[string]*historyMatch
 	batches [tupleKindCount]tupleBatch
 }
 
@@ -53,12 +53,12 @@ type tupleBatch struct {
 // startLSN. The subscriber's version is that of the last round's first read, which it did not match,
 // or that of a later writer, whose entry must then follow startLSN even if it was prepared.
 func (c *comparison) checkHistory(ctx context.Context, pending []*candidate, startLSN pg.LSN) {
-	h := &history{comparison: c, rows: map[string]*evidence{}}
+	h := &history{comparison: c, rows: map[string]*historyMatch{}}
 	for _, row := range pending {
-		h.rows[row.key] = &evidence{candidate: row}
+		h.rows[row.key] = &historyMatch{candidate: row}
 	}
 	err := errors.New("the table has no key")
-	if c.left.hasKey() {
+	if c.publisherSide.hasKey() {
 		err = h.readLog(ctx, startLSN)
 	}
 	for _, row := range pending {
@@ -76,7 +76,7 @@ func (c *comparison) checkHistory(ctx context.Context, pending []*candidate, sta
 }
 
 func (h *history) readLog(ctx context.Context, startLSN pg.LSN) error {
-	endLSN, err := slice.ReadCurrentLSN(ctx, h.left.conn)
+	endLSN, err := slice.ReadCurrentLSN(ctx, h.publisherSide.conn)
 	if err != nil {
 		return err
 	}
@@ -167,8 +167,8 @@ func (h *history) flushBatch(ctx context.Context, kind tupleKind) error {
 		return nil
 	}
 	h.batches[kind] = tupleBatch{}
-	list, arguments := buildValueList(h.left.columns, values)
-	return h.left.forEachRow(ctx, h.left.buildQuery("'0'::xid", "''", list+" AS logged"), arguments, func(logged row) {
+	list, arguments := buildValueList(h.publisherSide.columns, values)
+	return h.publisherSide.forEachRow(ctx, h.publisherSide.buildQuery("'0'::xid", "''", list+" AS logged"), arguments, func(logged row) {
 		found := h.rows[logged.key]
 		if found == nil {
 			return

@@ -20,11 +20,11 @@ const maxRowTextLength = 300
 // comparison is the state for one table.
 type comparison struct {
 	*session
-	table        *schema.Table
-	sources      []publication.Source
-	hasRowFilter bool
-	result       *Result
-	left, right  side // the publisher and the subscriber
+	table                         *schema.Table
+	sources                       []publication.Source
+	hasRowFilter                  bool
+	result                        *Result
+	publisherSide, subscriberSide side
 }
 
 // side builds the queries for one server. A key is the record literal of the key columns, or for a
@@ -40,31 +40,31 @@ type side struct {
 func (s *session) newComparison(ctx context.Context, target *publication.Target, result *Result) (c *comparison, err error) {
 	c = &comparison{
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, result: result,
-		left: side{conn: s.publisher.Conn}, right: side{conn: s.subscriber},
+		publisherSide: side{conn: s.publisher.Conn}, subscriberSide: side{conn: s.subscriber},
 	}
-	if c.left.source, err = target.BuildSource(ctx, c.left.conn); err != nil {
+	if c.publisherSide.source, err = target.BuildSource(ctx, c.publisherSide.conn); err != nil {
 		return nil, err
 	}
-	if c.left.columns, err = slice.ReadPublishedColumns(ctx, c.left.conn, c.table.OID, c.table); err != nil {
+	if c.publisherSide.columns, err = slice.ReadPublishedColumns(ctx, c.publisherSide.conn, c.table.OID, c.table); err != nil {
 		return nil, fmt.Errorf("publisher: %w", err)
 	}
-	oid, source, err := slice.FindSubscriberTable(ctx, c.right.conn, c.table.Name)
+	oid, source, err := slice.FindSubscriberTable(ctx, c.subscriberSide.conn, c.table.Name)
 	if err != nil {
 		return nil, err
 	}
-	c.right.source = source + " WHERE true"
-	if c.right.columns, err = slice.ReadPublishedColumns(ctx, c.right.conn, oid, c.table); err != nil {
+	c.subscriberSide.source = source + " WHERE true"
+	if c.subscriberSide.columns, err = slice.ReadPublishedColumns(ctx, c.subscriberSide.conn, oid, c.table); err != nil {
 		return nil, fmt.Errorf("subscriber: %w", err)
 	}
 	keys, err := s.publisher.ReadKeys(ctx, c.table)
-	for index, column := range c.left.columns {
-		c.left.expressions = append(c.left.expressions, buildConversion(column, c.right.columns[index]))
-		c.right.expressions = append(c.right.expressions, pg.QuoteIdentifier(column.Name))
+	for index, column := range c.publisherSide.columns {
+		c.publisherSide.expressions = append(c.publisherSide.expressions, buildConversion(column, c.subscriberSide.columns[index]))
+		c.subscriberSide.expressions = append(c.subscriberSide.expressions, pg.QuoteIdentifier(column.Name))
 		if len(keys) > 0 && slices.Contains(keys[0].Columns, column.Name) {
-			c.left.keyIndexes = append(c.left.keyIndexes, index)
+			c.publisherSide.keyIndexes = append(c.publisherSide.keyIndexes, index)
 		}
 	}
-	c.right.keyIndexes = c.left.keyIndexes
+	c.subscriberSide.keyIndexes = c.publisherSide.keyIndexes
 	return c, err
 }
 

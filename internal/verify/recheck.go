@@ -44,10 +44,10 @@ func (s *side) readVersions(ctx context.Context, keys []string) (map[string]vers
 }
 
 func (s *side) forEachRow(ctx context.Context, query string, arguments []any, visit func(row)) error {
-	rows, _ := s.conn.Query(ctx, query, arguments...) // advance receives the error
+	rows, _ := s.conn.Query(ctx, query, arguments...) // advanceRow receives the error
 	defer rows.Close()
 	reader := cursor{rows: rows}
-	for reader.advance(); reader.current.count > 0; reader.advance() {
+	for reader.advanceRow(); reader.current.count > 0; reader.advanceRow() {
 		visit(reader.current)
 	}
 	return reader.err
@@ -55,11 +55,11 @@ func (s *side) forEachRow(ctx context.Context, query string, arguments []any, vi
 
 // recheckRows decides a batch of candidates.
 func (c *comparison) recheckRows(ctx context.Context, keys []string) error {
-	startLSN, err := slice.ReadCurrentLSN(ctx, c.left.conn)
+	startLSN, err := slice.ReadCurrentLSN(ctx, c.publisherSide.conn)
 	if err != nil {
 		return err
 	}
-	expected, err := c.left.readVersions(ctx, keys)
+	expected, err := c.publisherSide.readVersions(ctx, keys)
 	if err != nil {
 		return err
 	}
@@ -80,20 +80,20 @@ func (c *comparison) recheckRows(ctx context.Context, keys []string) error {
 
 // runRound returns the candidates that remain undecided.
 func (c *comparison) runRound(ctx context.Context, pending []*candidate) ([]*candidate, error) {
-	if err := c.synchronize(ctx); err != nil {
+	if err := c.waitForSubscriber(ctx); err != nil {
 		return nil, err
 	}
 	keys := listKeys(pending)
-	actual, err := c.right.readVersions(ctx, keys)
+	actual, err := c.subscriberSide.readVersions(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	expected, err := c.left.readVersions(ctx, keys)
+	expected, err := c.publisherSide.readVersions(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(pending, func(row *candidate) bool {
-		isEqual := row.observe(expected[row.key], actual[row.key])
+		isEqual := row.recordRound(expected[row.key], actual[row.key])
 		if !isEqual && row.stableRoundCount >= requiredStableRoundCount {
 			c.addDifference(row)
 			return true
@@ -102,8 +102,8 @@ func (c *comparison) runRound(ctx context.Context, pending []*candidate) ([]*can
 	}), nil
 }
 
-// observe takes in the reads of one round, and reports whether they show the row to be equal.
-func (c *candidate) observe(expected, actual version) (isEqual bool) {
+// recordRound records the reads of one round, and reports whether they show the row to be equal.
+func (c *candidate) recordRound(expected, actual version) (isEqual bool) {
 	if actual.content == c.expected.content || actual.content == expected.content {
 		return true
 	}
@@ -134,8 +134,8 @@ func (c *comparison) addDifference(row *candidate) {
 	} else if row.expected.count == 0 {
 		difference.Kind = Extra
 	}
-	if c.left.hasKey() {
-		names := strings.ReplaceAll(c.left.formatKeyNames(), `"`, "")
+	if c.publisherSide.hasKey() {
+		names := strings.ReplaceAll(c.publisherSide.formatKeyNames(), `"`, "")
 		difference.Key = c.publisher.DecodeText(fmt.Sprintf("(%s)=%s", names, row.key))
 	}
 	c.result.Differences = append(c.result.Differences, difference)

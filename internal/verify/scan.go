@@ -49,7 +49,7 @@ type cursor struct {
 	err     error
 }
 
-func (c *cursor) advance() {
+func (c *cursor) advanceRow() {
 	c.current = row{}
 	if c.rows.Next() {
 		c.current, c.err = scanRow(c.rows)
@@ -61,7 +61,7 @@ func (c *cursor) advance() {
 func (c *cursor) takeRows(key string) (sum version) {
 	for c.current.count > 0 && c.current.key == key {
 		sum = sum.add(c.current.version)
-		c.advance()
+		c.advanceRow()
 	}
 	return sum
 }
@@ -74,11 +74,11 @@ func (c *comparison) scanRows(ctx context.Context, candidates *keyFile) error {
 	started := make(chan struct{})
 	go func() {
 		defer close(started)
-		right.rows, _ = c.right.conn.Query(ctx, c.right.buildScan()) // advance receives the error
-		right.advance()
+		right.rows, _ = c.subscriberSide.conn.Query(ctx, c.subscriberSide.buildScan()) // advanceRow receives the error
+		right.advanceRow()
 	}()
-	left.rows, _ = c.left.conn.Query(ctx, c.left.buildScan())
-	left.advance()
+	left.rows, _ = c.publisherSide.conn.Query(ctx, c.publisherSide.buildScan())
+	left.advanceRow()
 	<-started
 	defer left.rows.Close()
 	defer right.rows.Close()

@@ -135,8 +135,8 @@ func (s *session) selectTargets() ([]publication.Target, error) {
 	return s.publisher.SelectTargets(targets, s.Tables)
 }
 
-// synchronize waits until the subscriber has everything that the publisher has committed.
-func (s *session) synchronize(ctx context.Context) error {
+// waitForSubscriber waits until the subscriber has everything that the publisher has committed.
+func (s *session) waitForSubscriber(ctx context.Context) error {
 	lsn, err := slice.ReadCurrentLSN(ctx, s.publisher.Conn)
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (s *session) synchronize(ctx context.Context) error {
 }
 
 func (s *session) compareTable(ctx context.Context, target *publication.Target, result *Result) (err error) {
-	if err := s.synchronize(ctx); err != nil {
+	if err := s.waitForSubscriber(ctx); err != nil {
 		return err
 	}
 	c, err := s.newComparison(ctx, target, result)

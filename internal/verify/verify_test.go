@@ -65,7 +65,7 @@ func TestTransientRowsAreNotStable(t *testing.T) {
 		"updated back and forth": {[3]version{newVersion(1, 1), newVersion(1, 3), newVersion(1, 5)}, [3]version{absent, newVersion(2, 7), newVersion(2, 8)}, false},
 	} {
 		row := &candidate{expected: test.expected[0]}
-		isEqual := row.observe(test.expected[1], test.actual[1]) || row.observe(test.expected[2], test.actual[2])
+		isEqual := row.recordRound(test.expected[1], test.actual[1]) || row.recordRound(test.expected[2], test.actual[2])
 		if isEqual || (row.stableRoundCount >= requiredStableRoundCount) != test.isDifferent {
 			t.Errorf("%s: actual isEqual %v, stableRoundCount %d", name, isEqual, row.stableRoundCount)
 		}

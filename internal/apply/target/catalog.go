@@ -126,7 +126,7 @@ SELECT pg_catalog.pg_get_expr(conbin, conrelid), ARRAY(SELECT coalesce(attname::
   LEFT JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = k AND attnum > 0)
 FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'c'`
 
-// definition is what the subscriber's catalogs say about one table.
+// definition holds the subscriber's catalog rows for one table.
 type definition struct {
 	relation relationRow
 	columns  []columnRow

@@ -246,8 +246,8 @@ func (w *Writer) writeCopy(t *Table, operations []Operation) (err error) {
 	return nil
 }
 
-// WriteFill queues a statement that gives a column the same value in all rows. It leaves rows alone
-// that have the value, which is all of them if the subscriber added the column with the same default.
+// WriteFill queues a statement that gives a column the same value in all rows. It does not update
+// rows that have the value, which is all of them if the subscriber added the column with the same default.
 func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
 	column := &t.Columns[index]
 	b := &builder{Table: t, shape: &shape{isSingleRow: true}}

@@ -26,9 +26,9 @@ type connection struct {
 
 func newConnection() connection { return connection{lock: make(chan struct{}, 1)} }
 
-// use repeats operation on a new connection if the previous one turns out to be broken, as it is after
+// runOperation repeats operation on a new connection if the previous one is broken, as it is after
 // a restart of the host.
-func (c *connection) use(ctx context.Context, host *publisher.Host, operation func(context.Context, *pgx.Conn) error) (err error) {
+func (c *connection) runOperation(ctx context.Context, host *publisher.Host, operation func(context.Context, *pgx.Conn) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	select {
@@ -67,7 +67,7 @@ func (m *Monitor) UsePrimary(ctx context.Context, operation func(context.Context
 	if err != nil {
 		return err
 	}
-	return m.control.use(ctx, primary.Host, func(ctx context.Context, conn *pgx.Conn) error {
+	return m.control.runOperation(ctx, primary.Host, func(ctx context.Context, conn *pgx.Conn) error {
 		// A call that has waited for the connection must not return to a former primary.
 		if err := m.CheckPrimary(primary); err != nil {
 			return err

@@ -31,7 +31,7 @@ func (m *Monitor) RequestRestartpoints(ctx context.Context, primary Primary, sta
 			continue
 		}
 		connection := newConnection()
-		err := connection.use(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error { return requestRestartpoint(ctx, conn, startLSN) })
+		err := connection.runOperation(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error { return requestRestartpoint(ctx, conn, startLSN) })
 		if connection.close(); err != nil && !errors.Is(err, context.Canceled) {
 			m.options.Logger.Warn("until this standby's next restartpoint, DDL just after its promotion can lose all slots; "+
 				"run CHECKPOINT on it", "host", w.host.String(), "error", err)

@@ -29,7 +29,7 @@ func (w *watcher) run(ctx context.Context) {
 	defer w.connection.close()
 	task.Repeat(ctx, pollInterval, w.monitor.options.Logger.With("host", w.host.String()), "poll the publisher", func(ctx context.Context) error {
 		isObserved := false
-		err := w.connection.use(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error {
+		err := w.connection.runOperation(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error {
 			observed, err := w.observeHost(ctx, conn)
 			if isObserved = err == nil; isObserved {
 				w.recordObservation(observed)
@@ -123,7 +123,7 @@ func (w *watcher) getSlot(status publisher.HostStatus) (publisher.PhysicalSlot, 
 // creates the slot anew, so that the result is the redo LSN of the latest checkpoint.
 func (m *Monitor) ReserveSlot(ctx context.Context, primary Primary, isFresh bool) (restartLSN pg.LSN, err error) {
 	w := m.findWatcher(primary.Host)
-	err = w.connection.use(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error {
+	err = w.connection.runOperation(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error {
 		slot, err := w.getSlot(primary.Status)
 		if err == nil && isFresh {
 			err = slot.Drop(ctx, conn)

@@ -21,9 +21,9 @@ const (
 	quorumQueryTimeout = 3 * time.Second
 )
 
-// gate withholds the WAL that the synchronous standbys have not flushed. The publisher streams such
+// quorumGate withholds the WAL that the synchronous standbys have not flushed. The publisher streams such
 // WAL, but has acknowledged no commit in it, and a failover may erase it.
-type gate struct {
+type quorumGate struct {
 	hosts     *hosts.Monitor
 	primary   hosts.Primary
 	conn      *pgx.Conn // nil until a standby is synchronous
@@ -32,7 +32,7 @@ type gate struct {
 }
 
 // waitForRelease waits until some of the size bytes at start may be decoded, and returns their count.
-func (g *gate) waitForRelease(ctx context.Context, timeline pg.TimelineID, start pg.LSN, size int) (int, error) {
+func (g *quorumGate) waitForRelease(ctx context.Context, timeline pg.TimelineID, start pg.LSN, size int) (int, error) {
 	for {
 		status := g.hosts.GetLastPrimary().Status
 		var err error
@@ -53,7 +53,7 @@ func (g *gate) waitForRelease(ctx context.Context, timeline pg.TimelineID, start
 	}
 }
 
-func (g *gate) pollQuorum(ctx context.Context) (err error) {
+func (g *quorumGate) pollQuorum(ctx context.Context) (err error) {
 	if err := task.Sleep(ctx, quorumPollInterval-time.Since(g.polledAt)); err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (g *gate) pollQuorum(ctx context.Context) (err error) {
 	return err
 }
 
-func (g *gate) close() {
+func (g *quorumGate) close() {
 	if g.conn != nil {
 		sqlconn.Close(g.conn)
 	}

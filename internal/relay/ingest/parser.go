@@ -11,7 +11,7 @@ import (
 // batchCount limits the batches that are parsed and not yet decoded.
 const batchCount = 6
 
-// parsedChunk holds the records of a chunk, or of the part of it that the gate has released.
+// parsedChunk holds the records of a chunk, or of the part of it that the quorum gate has released.
 type parsedChunk struct {
 	batch  *wal.Batch
 	buffer []byte // the chunk's data, if batch is the last that refers to it
@@ -19,24 +19,24 @@ type parsedChunk struct {
 
 // parser turns the receiver's chunks into checked records, on its own goroutine.
 type parser struct {
-	source  *receiver
-	decoder *decode.Decoder // only for Parse
-	gate    gate
-	batches *pool[*wal.Batch]
-	output  chan parsedChunk // closed after err is set; has room for every batch
-	err     error
+	source     *receiver
+	decoder    *decode.Decoder // only for Parse
+	quorumGate quorumGate
+	batches    *pool[*wal.Batch]
+	output     chan parsedChunk // closed after err is set; has room for every batch
+	err        error
 }
 
 func newParser(options Options, source *receiver, decoder *decode.Decoder) *parser {
 	return &parser{
-		source: source, decoder: decoder, gate: gate{hosts: options.Hosts, primary: options.Primary},
+		source: source, decoder: decoder, quorumGate: quorumGate{hosts: options.Hosts, primary: options.Primary},
 		batches: newPool(batchCount, func() *wal.Batch { return &wal.Batch{} }), output: make(chan parsedChunk, batchCount),
 	}
 }
 
 func (p *parser) run(ctx context.Context) {
 	defer close(p.output)
-	defer p.gate.close()
+	defer p.quorumGate.close()
 	for received := range p.source.chunks {
 		if p.err = p.parseChunk(ctx, received); p.err != nil {
 			return
@@ -47,7 +47,7 @@ func (p *parser) run(ctx context.Context) {
 
 func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 	for start, data := received.start, received.data; len(data) > 0; {
-		size, err := p.gate.waitForRelease(ctx, received.timeline, start, len(data))
+		size, err := p.quorumGate.waitForRelease(ctx, received.timeline, start, len(data))
 		if err != nil {
 			return err
 		}

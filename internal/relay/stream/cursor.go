@@ -80,7 +80,7 @@ func (c *cursor) read(ctx context.Context, limit pg.LSN) ([]byte, error) {
 	}
 	messages := c.unread[:size]
 	c.unread = c.unread[size:]
-	return messages, nil // the next call meets err again
+	return messages, nil // the next call returns err
 }
 
 // scanMessages advances over unread, and returns the size of the prefix that precedes the first
