@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"time"
 
 	"pgfanout/internal/pg"
 )
@@ -14,6 +13,18 @@ const microsecondsPerSecond = 1_000_000
 
 // postgresEpoch is the origin of dates and timestamps.
 var postgresEpoch = pg.Timestamp(0).ToTime().UTC()
+
+// MicrosecondsPerDay is the length of a day in a timestamp or an interval.
+const MicrosecondsPerDay = 24 * 60 * 60 * microsecondsPerSecond
+
+// SplitDays divides microseconds into whole days and a remainder that is not negative.
+func SplitDays(microseconds int64) (days, remainder int64) {
+	days, remainder = microseconds/MicrosecondsPerDay, microseconds%MicrosecondsPerDay
+	if remainder < 0 {
+		return days - 1, remainder + MicrosecondsPerDay
+	}
+	return days, remainder
+}
 
 // findInfinity returns the text of an infinite value, or "". Each field of an infinite value has
 // the extreme of its size, and maximum is that of value.
@@ -75,16 +86,12 @@ func appendTimetzText(dst, data []byte) ([]byte, error) {
 }
 
 func newTimestampFormatter(zone string) formatter {
-	const microsecondsPerDay = int64(24 * time.Hour / time.Microsecond)
 	return func(dst, data []byte) ([]byte, error) {
 		value := decodeSigned(data)
 		if infinity := findInfinity(value, math.MaxInt64); infinity != "" {
 			return append(dst, infinity...), nil
 		}
-		days, microseconds := value/microsecondsPerDay, value%microsecondsPerDay
-		if microseconds < 0 {
-			days, microseconds = days-1, microseconds+microsecondsPerDay
-		}
+		days, microseconds := SplitDays(value)
 		dst, era := appendDay(dst, days)
 		return append(append(appendClock(append(dst, ' '), uint64(microseconds)), zone...), era...), nil
 	}

@@ -2,11 +2,11 @@ package datum
 
 // The values of a numeric's sign in send format.
 const (
-	numericPositive         = 0x0000
-	numericNegative         = 0x4000
-	numericNaN              = 0xc000
-	numericPositiveInfinity = 0xd000
-	numericNegativeInfinity = 0xf000
+	NumericPositive         = 0x0000
+	NumericNegative         = 0x4000
+	NumericNaN              = 0xc000
+	NumericPositiveInfinity = 0xd000
+	NumericNegativeInfinity = 0xf000
 )
 
 const (
@@ -25,10 +25,10 @@ func convertNumeric(dst, data []byte) ([]byte, error) {
 	word, digits := diskOrder.Uint16(data), data[2:]
 	sign, scale, weight := word&0x2000<<1, word>>7&0x3f, uint16(int16(word<<9)>>9)
 	switch {
-	case word >= numericNaN:
+	case word >= NumericNaN:
 		sign = word & 0xf000
 	case word < 0x8000:
-		sign, scale, weight, digits = word&numericNegative, word&numericScaleMask, diskOrder.Uint16(digits), digits[2:]
+		sign, scale, weight, digits = word&NumericNegative, word&numericScaleMask, diskOrder.Uint16(digits), digits[2:]
 	}
 	dst = sendOrder.AppendUint64(dst, uint64(len(digits)/2)<<48|uint64(weight)<<32|uint64(sign)<<16|uint64(scale))
 	for ; len(digits) >= 2; digits = digits[2:] {
@@ -42,15 +42,15 @@ func appendNumericText(dst, data []byte) ([]byte, error) {
 	digitCount, weight, sign, scale := c.readSent(2), int(int16(c.readSent(2))), c.readSent(2), c.readSent(2)
 	digits := c.readBytes(2 * digitCount)
 	switch sign {
-	case numericNaN:
+	case NumericNaN:
 		return c.finish(append(dst, "NaN"...), "numeric")
-	case numericPositiveInfinity:
+	case NumericPositiveInfinity:
 		return c.finish(append(dst, "Infinity"...), "numeric")
-	case numericNegativeInfinity:
+	case NumericNegativeInfinity:
 		return c.finish(append(dst, "-Infinity"...), "numeric")
-	case numericNegative:
+	case NumericNegative:
 		dst = append(dst, '-')
-	case numericPositive:
+	case NumericPositive:
 	default:
 		c.fail()
 	}

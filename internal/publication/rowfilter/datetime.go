@@ -6,6 +6,8 @@ import (
 	"math"
 	"strings"
 	"time"
+
+	"pgfanout/internal/datum"
 )
 
 // A date counts days, and a timestamp microseconds, from 2000-01-01. The extreme values of the integer
@@ -35,11 +37,11 @@ func makeDate(year int, month time.Month, day int) int64 {
 
 // makeTimestamp returns the finite timestamp at a number of microseconds from the start of a date.
 func makeTimestamp(date, microseconds int64) (int64, error) {
-	days, remainder := splitDays(microseconds)
+	days, remainder := datum.SplitDays(microseconds)
 	if date += days; date < minDate || date >= endTimestampDay {
 		return 0, errOutOfRange
 	}
-	return date*microsecondsPerDay + remainder, nil
+	return date*datum.MicrosecondsPerDay + remainder, nil
 }
 
 func convertDateToTimestamp(date int64) (int64, error) {
@@ -57,7 +59,7 @@ func splitTimestamp(timestamp int64) (date, microseconds int64) {
 	if !isFiniteTimestamp(timestamp) {
 		return timestamp >> 32, 0
 	}
-	return splitDays(timestamp)
+	return datum.SplitDays(timestamp)
 }
 
 func compareDateWithTimestamp(date, timestamp int64) int {
@@ -151,13 +153,13 @@ func buildTimestampSum(c *call) (function, error) {
 // addInterval adds months, then days, then time. Each intermediate result must be in range, and a
 // day beyond the end of the resulting month becomes its last day.
 func addInterval(timestamp int64, span interval) (int64, error) {
-	date, microseconds := splitDays(timestamp)
+	date, microseconds := datum.SplitDays(timestamp)
 	year, month, day := convertDateToTime(date).Date()
 	month += time.Month(span.months)
 	date = min(makeDate(year, month, day), makeDate(year, month+1, 0))
 	_, monthErr := makeTimestamp(date, 0)
 	_, dayErr := makeTimestamp(date+span.days, 0)
-	days, remainder := splitDays(span.microseconds)
+	days, remainder := datum.SplitDays(span.microseconds)
 	timestamp, err := makeTimestamp(date+span.days+days, microseconds+remainder)
 	return timestamp, cmp.Or(monthErr, dayErr, err)
 }

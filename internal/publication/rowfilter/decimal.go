@@ -8,6 +8,8 @@ import (
 	"math/big"
 	"strconv"
 	"strings"
+
+	"pgfanout/internal/datum"
 )
 
 // numeric is a value of type numeric in send format, with big-endian fields:
@@ -21,19 +23,15 @@ const (
 	numericHeaderSize = 8
 	maxNumericScale   = 16383
 	decimalsPerDigit  = 4
-
-	signPositive         = 0x0000
-	signNegative         = 0x4000
-	signNaN              = 0xC000
-	signPositiveInfinity = 0xD000
-	signNegativeInfinity = 0xF000
 )
 
 func (n numeric) getDigitCount() int { return int(binary.BigEndian.Uint16(n)) }
 func (n numeric) getWeight() int     { return int(int16(binary.BigEndian.Uint16(n[2:]))) }
 func (n numeric) getSign() uint16    { return binary.BigEndian.Uint16(n[4:]) }
 func (n numeric) getScale() int      { return int(binary.BigEndian.Uint16(n[6:]) & maxNumericScale) }
-func (n numeric) isFinite() bool     { return n.getSign() == signPositive || n.getSign() == signNegative }
+func (n numeric) isFinite() bool {
+	return n.getSign() == datum.NumericPositive || n.getSign() == datum.NumericNegative
+}
 
 func (n numeric) isValid() bool {
 	if len(n) < numericHeaderSize || len(n) != numericHeaderSize+2*n.getDigitCount() {
@@ -55,15 +53,15 @@ func (n numeric) getDigit(index int) int {
 // getSignum returns NaN or an infinity as such, and otherwise -1, 0 or 1.
 func (n numeric) getSignum() float64 {
 	switch sign := n.getSign(); {
-	case sign == signPositiveInfinity:
+	case sign == datum.NumericPositiveInfinity:
 		return math.Inf(1)
-	case sign == signNegativeInfinity:
+	case sign == datum.NumericNegativeInfinity:
 		return math.Inf(-1)
 	case !n.isFinite():
 		return math.NaN()
 	case n.getDigitCount() == 0:
 		return 0
-	case sign == signNegative:
+	case sign == datum.NumericNegative:
 		return -1
 	}
 	return 1
@@ -86,11 +84,11 @@ func newSpecialNumeric(number float64) value {
 	data := make([]byte, numericHeaderSize)
 	switch {
 	case math.IsNaN(number):
-		binary.BigEndian.PutUint16(data[4:], signNaN)
+		binary.BigEndian.PutUint16(data[4:], datum.NumericNaN)
 	case math.IsInf(number, 1):
-		binary.BigEndian.PutUint16(data[4:], signPositiveInfinity)
+		binary.BigEndian.PutUint16(data[4:], datum.NumericPositiveInfinity)
 	case math.IsInf(number, -1):
-		binary.BigEndian.PutUint16(data[4:], signNegativeInfinity)
+		binary.BigEndian.PutUint16(data[4:], datum.NumericNegativeInfinity)
 	}
 	return value{data: data}
 }
@@ -113,7 +111,7 @@ func (n numeric) toDecimal() decimal {
 	for index := range n.getDigitCount() {
 		coefficient.Mul(coefficient, base).Add(coefficient, digit.SetInt64(int64(n.getDigit(index))))
 	}
-	if n.getSign() == signNegative {
+	if n.getSign() == datum.NumericNegative {
 		coefficient.Neg(coefficient)
 	}
 	return decimal{coefficient, decimalsPerDigit * (n.getDigitCount() - n.getWeight() - 1)}.rescale(n.getScale(), roundTowardZero)
@@ -132,9 +130,9 @@ func (d decimal) toValue() (value, error) {
 	for strings.HasSuffix(text, "0000") {
 		text = text[:len(text)-decimalsPerDigit]
 	}
-	header := [...]int{len(text) / decimalsPerDigit, weight, signPositive, d.scale}
+	header := [...]int{len(text) / decimalsPerDigit, weight, datum.NumericPositive, d.scale}
 	if d.coefficient.Sign() < 0 {
-		header[2] = signNegative
+		header[2] = datum.NumericNegative
 	}
 	var data []byte
 	for _, field := range header {

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
-)
 
-const microsecondsPerDay = 24 * 60 * 60 * 1000000
+	"pgfanout/internal/datum"
+)
 
 // interval is a value of type interval, whose send format is microseconds i64 | days i32 | months i32.
 type interval struct{ microseconds, days, months int64 }
@@ -33,20 +33,11 @@ func (i interval) toValue(buffer *[16]byte) value {
 	return value{data: buffer[:]}
 }
 
-// splitDays returns whole days, rounded down, and the remaining microseconds.
-func splitDays(microseconds int64) (days, remainder int64) {
-	days, remainder = microseconds/microsecondsPerDay, microseconds%microsecondsPerDay
-	if remainder < 0 {
-		return days - 1, remainder + microsecondsPerDay
-	}
-	return days, remainder
-}
-
 // compareIntervals counts a month as 30 days and a day as 24 hours.
 func compareIntervals(a, b []byte) int {
 	x, y := decodeInterval(a), decodeInterval(b)
-	xDays, xRemainder := splitDays(x.microseconds)
-	yDays, yRemainder := splitDays(y.microseconds)
+	xDays, xRemainder := datum.SplitDays(x.microseconds)
+	yDays, yRemainder := datum.SplitDays(y.microseconds)
 	return cmp.Or(cmp.Compare(xDays+x.days+30*x.months, yDays+y.days+30*y.months), cmp.Compare(xRemainder, yRemainder))
 }
 
@@ -95,7 +86,7 @@ func buildTimestampDifference(c *call) (function, error) {
 			if err != nil {
 				return null, errIntervalRange
 			}
-			return interval{difference % microsecondsPerDay, difference / microsecondsPerDay, 0}.toValue(&buffer), nil
+			return interval{difference % datum.MicrosecondsPerDay, difference / datum.MicrosecondsPerDay, 0}.toValue(&buffer), nil
 		case a == b || c.database.MajorVersion < 17:
 			return null, errOutOfRange
 		case a > b:
