@@ -103,7 +103,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if errors.Is(err, errRestart) {
 			continue
 		}
-		state := classify(err)
+		state := classifyError(err)
 		message, isNew := a.progress.setError(state, err)
 		if isNew {
 			level := slog.LevelError

@@ -96,7 +96,7 @@ func (s *session) planEntry() error {
 	default:
 		return newSequenceError("an entry of kind %q", s.header.Kind)
 	}
-	s.advance()
+	s.advancePosition()
 	if s.open.size >= s.getBatchSize() {
 		return s.submit(nil)
 	}
@@ -126,8 +126,8 @@ func (s *session) setResumeLSN() {
 	}
 }
 
-// advance moves the position past the current entry, unless that is an owed PREPARE.
-func (s *session) advance() {
+// advancePosition moves the position past the current entry, unless that is an owed PREPARE.
+func (s *session) advancePosition() {
 	if s.header.EndLSN > s.state.Position.LSN {
 		s.state.Position, s.open.time, s.isBatchOpen = s.getEndPosition(), s.header.Time, true
 	}

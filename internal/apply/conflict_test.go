@@ -22,7 +22,7 @@ func requireStop(t *testing.T, top *topology.Topology, state string, fragments .
 func TestMergingHidesNoConflict(t *testing.T) {
 	const schema = `CREATE TABLE item (id int PRIMARY KEY, quantity int, code text); CREATE TABLE progress (step int PRIMARY KEY);`
 	cases := []struct {
-		name, subscriberSQL, conflicting, healing, cause string
+		name, subscriberSQL, conflicting, repairing, cause string
 	}{
 		{"insert and delete of an existing key", "INSERT INTO item VALUES (9, 0, 'z')",
 			"INSERT INTO item VALUES (9, 1, 'y')", "DELETE FROM item WHERE id = 9", "key (id)=(9): duplicate key"},
@@ -46,7 +46,7 @@ func TestMergingHidesNoConflict(t *testing.T) {
 			top.RequireConverged(t)
 			subscriber.MustExec(t, c.subscriberSQL)
 			commitBacklog(t, top, "INSERT INTO progress VALUES (1); UPDATE item SET quantity = 2 WHERE id = 2", "INSERT INTO progress VALUES (2)",
-				"INSERT INTO progress VALUES (3); "+c.conflicting, "INSERT INTO progress VALUES (4); "+c.healing)
+				"INSERT INTO progress VALUES (3); "+c.conflicting, "INSERT INTO progress VALUES (4); "+c.repairing)
 			requireStop(t, top, "conflict", c.cause)
 			requireText(t, subscriber.Database, "SELECT string_agg(step::text, ' ' ORDER BY step) FROM progress", "1 2")
 		})

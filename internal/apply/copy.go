@@ -25,7 +25,7 @@ func (d *directWriter) startCopy(message entry.Message) error {
 		}
 		tables = append(tables, table)
 	}
-	if err = d.withTimeout(func(ctx context.Context) error { return d.requireReplaceable(ctx, tables) }); err != nil {
+	if err = d.runWithTimeout(func(ctx context.Context) error { return d.requireReplaceable(ctx, tables) }); err != nil {
 		return err
 	}
 	d.logger.Info("copying tables", "table_count", len(tables), "estimated_row_count", start.EstimatedRowCount)
@@ -91,7 +91,7 @@ func (d *directWriter) releaseOwedPrepares(owed []pg.LSN) error {
 	if len(d.untracked) == 0 {
 		return nil
 	}
-	return d.withTimeout(func(ctx context.Context) error {
+	return d.runWithTimeout(func(ctx context.Context) error {
 		if err := d.storeState(ctx); err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func (d *directWriter) storeState(ctx context.Context) error {
 	recorded := d.closeJob(nil)
 	err := d.store.InsertRecord(ctx, recorded.sequence, recorded.record)
 	if err == nil {
-		d.retire(recorded)
+		d.retireJob(recorded)
 	}
 	return err
 }

@@ -14,7 +14,7 @@ func (d *directWriter) applyCreated(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	return d.withTimeout(func(ctx context.Context) error {
+	return d.runWithTimeout(func(ctx context.Context) error {
 		table, err := target.LocateRows(ctx, d.store.Conn, created.Table)
 		if table == nil {
 			return err

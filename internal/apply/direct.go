@@ -165,7 +165,7 @@ func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
 	if err != nil || d.header.Kind == entry.Copy {
 		return table, err
 	}
-	return table, d.withTimeout(func(ctx context.Context) error {
+	return table, d.runWithTimeout(func(ctx context.Context) error {
 		if isFirstUse {
 			if err := d.requireReplaceable(ctx, []*target.Table{table}); err != nil {
 				return err
@@ -259,7 +259,7 @@ func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
 	case isSkipped:
 		d.state.OwedPrepares = slices.DeleteFunc(slices.Clone(d.state.OwedPrepares), func(lsn pg.LSN) bool { return lsn == header.LSN })
 		d.needsCompleteRecord, d.isBatchOpen = true, true
-		d.advance()
+		d.advancePosition()
 		return d.drain()
 	case header.Kind == entry.Prepare:
 		if !d.adopt() {
@@ -268,7 +268,7 @@ func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
 			}
 		}
 		d.trackPrepared()
-		d.advance()
+		d.advancePosition()
 		return nil
 	case header.Kind == entry.Copy:
 		if err := d.finishCopy(); err != nil {
@@ -277,14 +277,14 @@ func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
 	default:
 		d.open.transactionCount++
 	}
-	d.advance()
+	d.advancePosition()
 	committed := d.closeJob(nil)
 	err := d.finishWrites(func(conn *pipeline.Conn) {
 		d.store.ID.QueueRecord(conn, committed.sequence, committed.record)
 		conn.Queue("COMMIT")
 	})
 	if err == nil {
-		d.retire(committed)
+		d.retireJob(committed)
 	}
 	return err
 }
@@ -292,7 +292,7 @@ func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
 // skipVerdict stops tracking a transaction that was ended by hand. One that is still prepared, as
 // when the entry was stopped for its schema change, gets its verdict.
 func (d *directWriter) skipVerdict() error {
-	err := d.withTimeout(func(ctx context.Context) error {
+	err := d.runWithTimeout(func(ctx context.Context) error {
 		prepared, err := d.store.ListPrepared(ctx)
 		if _, isPrepared := prepared[d.header.PrepareLSN]; err == nil && !isPrepared {
 			delete(d.state.Prepared, d.header.PrepareLSN)

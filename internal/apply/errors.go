@@ -52,8 +52,8 @@ type replayError struct {
 
 func (e *replayError) Error() string { return e.cause.Error() }
 
-// classify returns the state in which err leaves a subscription.
-func classify(err error) protocol.State {
+// classifyError returns the state in which err leaves a subscription.
+func classifyError(err error) protocol.State {
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
 		return stop.state
 	}
@@ -84,7 +84,7 @@ func classify(err error) protocol.State {
 
 // isRejection reports whether err is the subscriber's answer to a change, not a loss of connection.
 func isRejection(err error) bool {
-	state := classify(err)
+	state := classifyError(err)
 	return state == protocol.StateConflict || state == protocol.StateBlocked
 }
 
@@ -112,5 +112,5 @@ func newStopError(header *entry.Header, subject string, cause error) *stopError 
 	if header.Kind != entry.Commit {
 		text += fmt.Sprintf(" with GID %q", header.GID)
 	}
-	return &stopError{state: classify(cause), lsn: header.LSN, isAtEntry: true, text: text + ": " + subject + describeCause(cause)}
+	return &stopError{state: classifyError(cause), lsn: header.LSN, isAtEntry: true, text: text + ": " + subject + describeCause(cause)}
 }

@@ -136,15 +136,15 @@ func (j *job) finish(s *session) {
 	defer u.mutex.Unlock()
 	for len(u.jobs) > 0 && u.jobs[0].sequence <= j.sequence {
 		s.awaitCount.Add(-1)
-		s.retire(u.jobs[0])
+		s.retireJob(u.jobs[0])
 		close(u.jobs[0].isRetired)
 		u.jobs[0], u.jobs = nil, u.jobs[1:]
 	}
 	s.startPrepares(nil)
 }
 
-// retire publishes the effects of a job that has succeeded.
-func (s *session) retire(j *job) {
+// retireJob publishes the effects of a job that has succeeded.
+func (s *session) retireJob(j *job) {
 	s.progress.applyRecord(j.sequence, j.record, j.progressUpdate)
 	s.passed.Store(uint64(plan.GetVerdictPoint(j.sequence)))
 	if j.cleanup.endSequence != 0 {

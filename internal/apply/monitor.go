@@ -67,7 +67,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if err := store.Flush(ctx, m.conn); err != nil {
 			return err
 		}
-		m.progress.confirm(mark)
+		m.progress.confirmMark(mark)
 	}
 	if err := m.progress.takeLossReport(); err != nil {
 		return err
@@ -126,7 +126,7 @@ func (s *session) listWriterPIDs() (pids []int64) {
 // describeLockHolders lists other transactions that hold locks on the replicated tables.
 func (s *session) describeLockHolders() string {
 	var holders string
-	err := s.withTimeout(func(ctx context.Context) error {
+	err := s.runWithTimeout(func(ctx context.Context) error {
 		return s.store.Conn.QueryRow(ctx, `SELECT string_agg(holder, ', ') FROM (
 			SELECT DISTINCT coalesce('process ' || pid, 'a prepared transaction') AS holder FROM pg_catalog.pg_locks
 			WHERE relation = ANY ($1::oid[]) AND (pid <> ALL ($2::int8[])) IS NOT FALSE

@@ -65,11 +65,11 @@ func (d *directWriter) sendPart() error {
 		return err
 	}
 	d.writer.Conn.QueueMark()
-	return d.exchange(d.writer.Conn.Send)
+	return d.sendAndAwait(d.writer.Conn.Send)
 }
 
-// exchange calls send, then waits for the result of what the previous call sent.
-func (d *directWriter) exchange(send func()) error {
+// sendAndAwait calls send, then waits for the result of what the previous call sent.
+func (d *directWriter) sendAndAwait(send func()) error {
 	d.awaitCount.Add(1)
 	defer d.awaitCount.Add(-1)
 	send()
@@ -91,10 +91,10 @@ func (d *directWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 	}
 	conn := d.writer.Conn
 	queueEnd(conn)
-	if err := d.exchange(conn.SendSync); err != nil {
+	if err := d.sendAndAwait(conn.SendSync); err != nil {
 		return err
 	}
-	return d.exchange(func() {})
+	return d.sendAndAwait(func() {})
 }
 
 var operationNames = map[target.OperationKind]string{

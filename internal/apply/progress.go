@@ -161,7 +161,7 @@ func (p *progress) getApplied() (mark progressMark, isConfirmed bool) {
 	return mark, mark == p.confirmed
 }
 
-func (p *progress) confirm(mark progressMark) {
+func (p *progress) confirmMark(mark progressMark) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.confirmed = mark

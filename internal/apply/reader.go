@@ -154,7 +154,7 @@ func (s *session) checkOrder() error {
 		// A failover has erased the rest of the old timeline, and its LSNs now belong to other transactions.
 		endLSN = ^pg.LSN(0)
 	}
-	return s.withTimeout(func(ctx context.Context) error { return s.rollBackUntracked(ctx, endLSN) })
+	return s.runWithTimeout(func(ctx context.Context) error { return s.rollBackUntracked(ctx, endLSN) })
 }
 
 // readEntry stages the rows of an ordinary entry and plans them at its end. It passes any other

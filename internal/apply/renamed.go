@@ -21,7 +21,7 @@ func (d *directWriter) applyRenamed(message entry.Message) error {
 	if source == nil {
 		return newSequenceError("a renamed column of table %x without its descriptor", renamed.Table)
 	}
-	return d.withTimeout(func(ctx context.Context) error {
+	return d.runWithTimeout(func(ctx context.Context) error {
 		isComplete, err := d.checkRenamedColumn(ctx, source, renamed)
 		if err != nil || isComplete {
 			return err

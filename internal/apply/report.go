@@ -64,7 +64,7 @@ func (p *progress) sendReports(ctx context.Context) {
 		err := p.getClient().SendReport(reportContext, report)
 		cancel()
 		p.mutex.Lock()
-		if classify(err) == protocol.StateLost && report.Generation != 0 && report.Generation == p.info.Generation {
+		if classifyError(err) == protocol.StateLost && report.Generation != 0 && report.Generation == p.info.Generation {
 			p.lossReport = err
 		}
 		p.mutex.Unlock()

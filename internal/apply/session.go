@@ -67,7 +67,7 @@ func (a *applier) runSession(ctx context.Context) error {
 	defer sqlconn.Close(conn)
 	s := &session{applier: a, processContext: ctx, cleanups: make(chan cleanup, 16)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	err = s.withTimeout(func(ctx context.Context) (err error) {
+	err = s.runWithTimeout(func(ctx context.Context) (err error) {
 		if s.store, err = store.Open(ctx, conn, a.subscription.Name); err != nil {
 			return err
 		}
@@ -83,15 +83,15 @@ func (a *applier) runSession(ctx context.Context) error {
 	if s.relayFailed.Load() {
 		a.switchRelay()
 	}
-	if s.state == nil || classify(err) == protocol.StateDisconnected {
+	if s.state == nil || classifyError(err) == protocol.StateDisconnected {
 		return err
 	}
-	return s.withTimeout(func(ctx context.Context) error { return s.stop(ctx, err) })
+	return s.runWithTimeout(func(ctx context.Context) error { return s.recordStop(ctx, err) })
 }
 
-// withTimeout runs queries on the control connection. They outlast the session's cancellation,
-// which would close the connection that stop needs.
-func (s *session) withTimeout(run func(context.Context) error) error {
+// runWithTimeout runs queries on the control connection. They outlast the session's cancellation,
+// which would close the connection that recordStop needs.
+func (s *session) runWithTimeout(run func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(s.processContext, controlTimeout)
 	defer cancel()
 	return run(ctx)
@@ -157,7 +157,7 @@ func (s *session) applyStream() error {
 		return err
 	}
 	s.info = stream.Info
-	if err := s.withTimeout(func(ctx context.Context) error { return sqlconn.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
+	if err := s.runWithTimeout(func(ctx context.Context) error { return sqlconn.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
 		return err
 	}
 	s.progress.startStream(s.info)
@@ -197,9 +197,9 @@ func (s *session) wait(done <-chan struct{}) error {
 	}
 }
 
-// stop leaves the subscriber exactly before the transaction that failed. The transactions that were
+// recordStop leaves the subscriber exactly before the transaction that failed. The transactions that were
 // prepared ahead of it are rolled back; since one of them may be the cause, it is then tried again.
-func (s *session) stop(ctx context.Context, cause error) error {
+func (s *session) recordStop(ctx context.Context, cause error) error {
 	stop, isStop := errors.AsType[*stopError](cause)
 	if !isStop || stop.lsn == 0 {
 		return cause

@@ -45,7 +45,7 @@ func (s *session) activateTable(id schema.TableID, locked map[schema.TableName]*
 		if lockedTable := locked[source.Name]; lockedTable != nil {
 			table, err = lockedTable.MapDescriptor(source)
 		} else {
-			err = s.withTimeout(func(ctx context.Context) error { table, err = s.loadTable(ctx, source); return err })
+			err = s.runWithTimeout(func(ctx context.Context) error { table, err = s.loadTable(ctx, source); return err })
 		}
 		if err != nil {
 			return nil, false, err

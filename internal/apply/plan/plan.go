@@ -89,7 +89,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 		uniqueHash = p.getUniqueHash(table, &operation)
 		last, isTracked := p.tracker.get(oldKey)
 		keepsKey := operation.Kind == target.Update && oldKey == newKey
-		if isTracked && keepsKey && last.point == batch.point && !batch.isSequential && p.merge(batch, &batch.steps[last.index], &next) {
+		if isTracked && keepsKey && last.point == batch.point && !batch.isSequential && p.mergeUpdate(batch, &batch.steps[last.index], &next) {
 			return nil
 		}
 		isNeutral = isNeutral || last.point > p.tracker.barrier && keepsKey && last.uniqueHash == uniqueHash && uniqueHash != 0
@@ -114,14 +114,14 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	return nil
 }
 
-func resize(values []entry.Value, count int) []entry.Value {
+func resizeValues(values []entry.Value, count int) []entry.Value {
 	return slices.Grow(values[:0], count)[:count]
 }
 
 // splitTuples sets oldValues and newValues. It takes unchanged TOAST values from the old tuple where
 // that has them, and drops an old tuple that adds nothing to the new one.
 func (p *Planner) splitTuples(table *target.Table, operation *target.Operation) error {
-	p.oldValues, p.newValues = resize(p.oldValues, len(table.Columns)), resize(p.newValues, len(table.Columns))
+	p.oldValues, p.newValues = resizeValues(p.oldValues, len(table.Columns)), resizeValues(p.newValues, len(table.Columns))
 	hasOld := len(operation.Old) > 0
 	if hasOld {
 		if err := operation.Old.Split(p.oldValues); err != nil {
@@ -199,13 +199,13 @@ func (p *Planner) getUniqueHash(table *target.Table, operation *target.Operation
 	return uint32(maphash.Bytes(seed, p.keyBuffer)) | 1
 }
 
-// merge replaces the row version that last writes with that of next, if that hides no conflict.
-func (p *Planner) merge(batch *Batch, last, next *step) bool {
+// mergeUpdate replaces the row version that last writes with that of next, if that hides no conflict.
+func (p *Planner) mergeUpdate(batch *Batch, last, next *step) bool {
 	table := next.table
 	if last.table != table || last.Kind == target.Delete || len(next.Old) > 0 {
 		return false
 	}
-	p.mergedValues = resize(p.mergedValues, len(table.Columns))
+	p.mergedValues = resizeValues(p.mergedValues, len(table.Columns))
 	values := p.mergedValues
 	if last.New.Split(values) != nil || !areEqual(values, p.newValues, table.GetMatchColumns()) {
 		return false
