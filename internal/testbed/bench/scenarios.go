@@ -65,6 +65,10 @@ var scenarios = []scenario{
 	newWorkloadScenario("documents", "wide rows, jsonb and TOAST", 200_000),
 	newWorkloadScenario("events", "partitions, uuid keys, unique indexes", 300_000),
 	newWorkloadScenario("queue", "insert, claim and delete", 800_000),
+	newCatchUpScenario("pgbench-two-phase", workloadGroup, catchUp{
+		layout: layout{workloadName: "pgbench", subscriberCount: 1}, title: "Catch-up, pgbench: 10% two-phase, on the hot rows",
+		transactionCount: 100_000, twoPhaseShare: 0.1, targetRatio: 2,
+	}),
 
 	newCatchUpScenario("hot-rows", extendedGroup, catchUp{
 		layout: analytics, title: "Catch-up under a long prepared transaction, 1% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.01,
