@@ -49,8 +49,7 @@ func (d *dispatcher) dispatch(j *job) error {
 	}
 	index := d.chooseLane(j)
 	d.runs[index] = append(d.runs[index], j)
-	// A PREPARE that depends on the job should not wait for the results of later ones.
-	if d.size += j.size; d.size >= maxRunSize || len(d.runs[index]) >= maxRunLength || len(d.unstarted) == 0 || j.isAwaited.Load() {
+	if d.size += j.size; d.size >= maxRunSize || len(d.runs[index]) >= maxRunLength || len(d.unstarted) == 0 {
 		d.sendRuns()
 	}
 	return nil
@@ -95,9 +94,9 @@ func (s *session) startPrepares(added *prepare) {
 	if added != nil {
 		pool.waiting = append(pool.waiting, added)
 	}
-	passed := s.getPassed().GetSequence()
+	passed := s.getPassed()
 	for _, p := range pool.waiting {
-		if p.sequence > passed+prepareLead {
+		if p.sequence > passed.GetSequence()+prepareLead {
 			return
 		}
 		if p.dependency <= passed {

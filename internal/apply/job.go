@@ -2,7 +2,6 @@ package apply
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
@@ -28,15 +27,15 @@ type job struct {
 	batch    *plan.Batch
 	size     int
 	prepared []store.Prepared // the PREPAREs that the job's position passes
-	prepares []*prepare       // those of them that are in progress
-	record   *store.Record
-	gid      string // of the verdict
-	cleanup  cleanup
+	// Of those, prepares run ahead on other lanes, and inlinePrepares directly before the job.
+	prepares, inlinePrepares []*prepare
+	record                   *store.Record
+	gid                      string // of the verdict
+	cleanup                  cleanup
 	// exactHeader is the verdict's entry if that is replayed exactly, so that its failure is a conflict.
 	exactHeader *entry.Header
 	progressUpdate
 
-	isAwaited atomic.Bool   // by a PREPARE
 	isRetired chan struct{} // closed when the job has succeeded
 }
 
@@ -57,17 +56,20 @@ func (j *job) describeFailure(err error) error {
 
 func (j *job) queue(s *session, l *lane) (err error) {
 	conn, verdict, head := l.writer.Conn, j.record.Verdict, plan.GetVerdictPoint(j.sequence-1)
-	conn.Begin()
-	s.store.ID.QueueRecord(conn, j.sequence, j.record)
+	certain := s.getPassed()
+	if l.isPassedCertain {
+		certain = max(certain, l.passed)
+	}
+	if certain, err = j.queueStart(s, l, certain); err != nil {
+		return err
+	}
 	if verdict != nil {
-		s.store.ID.QueueRequirePrepared(conn, verdict.PrepareLSN)
 		conn.ParseUnnamed(store.GetVerdictSQL(j.gid, verdict.IsCommit))
 	}
 	// If the lane's last job fails, rows may be written too early. That is harmless, because this job
 	// cannot commit then: every job checks its predecessor.
-	certain := s.getPassed()
 	passed := max(certain, l.passed)
-	if passed == head && certain < head && !l.isPassedCertain {
+	if passed == head {
 		s.queueAwait(conn, certain, head)
 	}
 	statements := j.batch.GetStatements(passed)
@@ -78,6 +80,11 @@ func (j *job) queue(s *session, l *lane) (err error) {
 			return err
 		}
 	}
+	if verdict != nil {
+		// The PREPARE may be inline in any earlier job.
+		passed = s.queueAwait(conn, passed, plan.GetCommitPoint(j.sequence-1))
+		s.store.ID.QueueRequirePrepared(conn, verdict.PrepareLSN)
+	}
 	s.queueAwait(conn, passed, head)
 	conn.Queue("COMMIT")
 	if verdict != nil {
@@ -85,6 +92,29 @@ func (j *job) queue(s *session, l *lane) (err error) {
 	}
 	l.passed, l.isPassedCertain = plan.GetVerdictPoint(j.sequence), true
 	return nil
+}
+
+// queueStart queues the inline PREPAREs and the start of the job's transaction. It returns the point
+// that has passed by then, given that passed has.
+func (j *job) queueStart(s *session, l *lane, passed plan.Point) (plan.Point, error) {
+	conn, id := l.writer.Conn, s.store.ID
+	for index, p := range j.inlinePrepares {
+		conn.Begin()
+		if index == 0 {
+			// The next job must find a lock to wait for.
+			id.QueueHoldSequence(conn, j.sequence)
+		}
+		passed = s.queueAwait(conn, passed, p.dependency)
+		if err := p.queueChanges(s, l); err != nil {
+			return 0, err
+		}
+	}
+	conn.Begin()
+	id.QueueRecord(conn, j.sequence, j.record)
+	if len(j.inlinePrepares) > 0 {
+		id.QueueReleaseSequence(conn, j.sequence)
+	}
+	return passed, nil
 }
 
 // writeStatements queues the statements that can run once passed has passed, and returns the rest.

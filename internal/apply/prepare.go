@@ -11,6 +11,11 @@ import (
 // Without its keys, everything after the verdict waits for it.
 const maxPendingKeyCount = 256
 
+// maxInlineDistance is the number of jobs within which a dependency makes a PREPARE run on the lane
+// of its own job, where it waits on the server. On another lane it would stall the commits for two
+// round trips.
+const maxInlineDistance = 8
+
 // preparer is the part of a session that runs PREPAREs ahead of the commits before them.
 type preparer struct {
 	preparePlanner plan.Planner
@@ -24,13 +29,18 @@ type preparer struct {
 type prepare struct {
 	batch  *plan.Batch
 	header entry.Header
-	// The PREPARE runs after the job with the sequence number dependency, and before that with sequence.
-	dependency, sequence int64
-	isFinished           chan struct{} // closed when it has succeeded
+	// The PREPARE runs after the point dependency, and before the job with sequence commits.
+	dependency plan.Point
+	sequence   int64
+	isFinished chan struct{} // closed when it has succeeded
 }
 
 func (p *prepare) queue(s *session, l *lane) error {
 	l.writer.Conn.Begin()
+	return p.queueChanges(s, l)
+}
+
+func (p *prepare) queueChanges(s *session, l *lane) error {
 	_, err := writeStatements(l.writer, p.batch.GetStatements(allPassed), allPassed)
 	p.batch = nil
 	s.store.ID.QueuePrepare(l.writer.Conn, p.header.LSN, p.header.GID)
@@ -60,9 +70,13 @@ func (s *session) planPrepare() error {
 			return err
 		}
 		started := &prepare{batch: batch, header: s.header, dependency: dependency, sequence: s.open.sequence, isFinished: make(chan struct{})}
-		s.open.prepares = append(s.open.prepares, started)
 		s.open.size += s.stagedSize
-		s.startPrepares(started)
+		if dependency > s.getPassed() && s.open.sequence-dependency.GetSequence() <= maxInlineDistance {
+			s.open.inlinePrepares = append(s.open.inlinePrepares, started)
+		} else {
+			s.open.prepares = append(s.open.prepares, started)
+			s.startPrepares(started)
+		}
 	}
 	if len(keys) <= maxPendingKeyCount {
 		s.pending[s.header.LSN] = keys
@@ -84,28 +98,23 @@ func (s *session) trackPrepared() {
 	s.open.prepared, s.isBatchOpen = append(s.open.prepared, prepared), true
 }
 
-// scheduleDependency returns the sequence number of the job after which a PREPARE with the given keys
-// can run. If that is the open job, it submits it.
-func (s *session) scheduleDependency(keys []plan.Key, needsHead bool) (int64, error) {
+// scheduleDependency returns the point after which a PREPARE with the given keys can run. If that is
+// the commit of the open job, it submits the job.
+func (s *session) scheduleDependency(keys []plan.Key, needsHead bool) (plan.Point, error) {
 	// Running ahead must not exhaust max_prepared_transactions.
 	for s.queuedVerdictCount > 0 && len(s.state.Prepared)+len(s.untracked)+s.queuedVerdictCount >= s.maxPreparedCount {
 		if err := s.waitForJobs(1); err != nil {
 			return 0, err
 		}
 	}
-	sequence := s.planner.GetDependency(keys).GetSequence()
-	if needsHead {
-		if sequence = s.open.sequence; !s.isBatchOpen {
-			sequence--
-		}
+	dependency := s.planner.GetDependency(keys)
+	if needsHead && s.isBatchOpen {
+		dependency = plan.GetCommitPoint(s.open.sequence)
+	} else if needsHead {
+		dependency = plan.GetVerdictPoint(s.open.sequence - 1)
 	}
-	if sequence == s.open.sequence {
-		if err := s.submit(nil); err != nil {
-			return 0, err
-		}
+	if dependency.GetSequence() == s.open.sequence {
+		return dependency, s.submit(nil)
 	}
-	if len(s.jobs) > 0 && sequence >= s.jobs[0].sequence && s.open.sequence-sequence < prepareLead {
-		s.jobs[sequence-s.jobs[0].sequence].isAwaited.Store(true)
-	}
-	return sequence, nil
+	return dependency, nil
 }

@@ -41,7 +41,7 @@ func (s *Store) ListPrepared(ctx context.Context) (map[pg.LSN]string, error) {
 		WITH locks AS MATERIALIZED (SELECT * FROM pg_catalog.pg_locks WHERE pid IS NULL AND locktype IN ('advisory', 'transactionid'))
 		SELECT max(key) - $1, max(gid) FROM (
 			SELECT virtualtransaction, `+lockKeyExpression+` AS key, NULL AS gid FROM locks l
-			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` BETWEEN $1 AND $2
+			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` BETWEEN $1 AND $2 AND mode = 'ExclusiveLock'
 			UNION ALL
 			SELECT virtualtransaction, NULL, gid FROM locks JOIN pg_catalog.pg_prepared_xacts ON transaction = transactionid
 		) parts GROUP BY virtualtransaction HAVING count(key) > 0 AND count(gid) > 0`,

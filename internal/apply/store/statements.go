@@ -19,6 +19,17 @@ func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
 	conn.FinishStatement()
 }
 
+// QueueHoldSequence queues a statement that takes the lock of a sequence number beyond the end of
+// the transaction, until QueueReleaseSequence.
+func (id ID) QueueHoldSequence(conn *pipeline.Conn, sequence int64) {
+	conn.Queue("SELECT pg_catalog.pg_advisory_lock($1::int8)", id.getLockKey(lockSequence, sequence))
+}
+
+// QueueReleaseSequence queues a statement that leaves the lock to the transaction of QueueRecord.
+func (id ID) QueueReleaseSequence(conn *pipeline.Conn, sequence int64) {
+	conn.Queue("SELECT pg_catalog.pg_advisory_unlock($1::int8)", id.getLockKey(lockSequence, sequence))
+}
+
 // QueuePrepare queues the end of a transaction that is to be prepared: its marker, its lock and
 // PREPARE TRANSACTION.
 func (id ID) QueuePrepare(conn *pipeline.Conn, lsn pg.LSN, gid string) {
