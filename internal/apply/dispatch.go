@@ -10,6 +10,8 @@ const (
 	operationsPerLane = 20
 	// minLaneCount lets one backend write while another flushes a verdict.
 	minLaneCount = 2
+	// minChainLaneCount also lets a chained PREPARE start before its turn.
+	minChainLaneCount = 3
 	// maxRunSize is the size of the jobs at which a run ends, so that large jobs report one by one.
 	maxRunSize = 64 << 10
 	// maxRunLength is the number of jobs at which a run ends.
@@ -28,10 +30,12 @@ type dispatcher struct {
 	laneIndex int             // of the last job
 	// averageCount is a moving average of the number of operations in a job.
 	averageCount float64
+	// lastChainSequence is the sequence number of the last job with a chained PREPARE.
+	lastChainSequence int64
 }
 
 func (s *session) dispatchJobs() error {
-	d := &dispatcher{session: s}
+	d := &dispatcher{session: s, laneIndex: -1, lastChainSequence: -maxJobCount}
 	return consume(s.ctx, s.unstarted, d.dispatch)
 }
 
@@ -47,23 +51,35 @@ func (d *dispatcher) dispatch(j *job) error {
 			}
 		}
 	}
-	index := d.chooseLane(j)
-	d.runs[index] = append(d.runs[index], j)
+	d.averageCount += (float64(j.batch.GetOperationCount()) - d.averageCount) / 16
+	if d.getPassed().GetSequence() == j.sequence-1 {
+		d.laneIndex = -1
+	}
+	if len(j.chainedPrepares) > 0 {
+		d.lastChainSequence = j.sequence
+	}
+	for _, p := range j.chainedPrepares {
+		d.addToNextLane(p, j.sequence)
+	}
+	index := d.addToNextLane(j, j.sequence)
 	if d.size += j.size; d.size >= maxRunSize || len(d.runs[index]) >= maxRunLength || len(d.unstarted) == 0 {
 		d.sendRuns()
 	}
 	return nil
 }
 
-func (d *dispatcher) chooseLane(j *job) int {
-	d.averageCount += (float64(j.batch.GetOperationCount()) - d.averageCount) / 16
-	laneCount := min(minLaneCount+int(d.averageCount)/operationsPerLane, d.maxJobLaneCount)
-	if d.laneIndex++; d.laneIndex >= laneCount || d.getPassed().GetSequence() == j.sequence-1 {
+func (d *dispatcher) addToNextLane(next transaction, sequence int64) int {
+	laneCount := minLaneCount + int(d.averageCount)/operationsPerLane
+	if sequence-d.lastChainSequence < maxJobCount {
+		laneCount = max(laneCount, minChainLaneCount)
+	}
+	if d.laneIndex++; d.laneIndex >= min(laneCount, d.maxJobLaneCount) {
 		d.laneIndex = 0
 	}
 	if d.laneIndex == len(d.lanes) {
 		d.lanes, d.runs = append(d.lanes, d.startLane()), append(d.runs, nil)
 	}
+	d.runs[d.laneIndex] = append(d.runs[d.laneIndex], next)
 	return d.laneIndex
 }
 

@@ -27,11 +27,11 @@ type job struct {
 	batch    *plan.Batch
 	size     int
 	prepared []store.Prepared // the PREPAREs that the job's position passes
-	// Of those, prepares run ahead on other lanes, and inlinePrepares directly before the job.
-	prepares, inlinePrepares []*prepare
-	record                   *store.Record
-	gid                      string // of the verdict
-	cleanup                  cleanup
+	// Of those, the applier awaits prepares before it sends the job, and the server chainedPrepares.
+	prepares, chainedPrepares []*prepare
+	record                    *store.Record
+	gid                       string // of the verdict
+	cleanup                   cleanup
 	// exactHeader is the verdict's entry if that is replayed exactly, so that its failure is a conflict.
 	exactHeader *entry.Header
 	progressUpdate
@@ -56,21 +56,16 @@ func (j *job) describeFailure(err error) error {
 
 func (j *job) queue(s *session, l *lane) (err error) {
 	conn, verdict, head := l.writer.Conn, j.record.Verdict, plan.GetVerdictPoint(j.sequence-1)
-	certain := s.getPassed()
-	if l.isPassedCertain {
-		certain = max(certain, l.passed)
-	}
-	if certain, err = j.queueStart(s, l, certain); err != nil {
-		return err
-	}
+	conn.Begin()
+	s.store.ID.QueueRecord(conn, j.sequence, j.record)
 	if verdict != nil {
 		conn.ParseUnnamed(store.GetVerdictSQL(j.gid, verdict.IsCommit))
 	}
 	// If the lane's last job fails, rows may be written too early. That is harmless, because this job
 	// cannot commit then: every job checks its predecessor.
-	passed := max(certain, l.passed)
+	passed := max(s.getPassed(), l.passed)
 	if passed == head {
-		s.queueAwait(conn, certain, head)
+		s.queueAwait(conn, l.getCertainPoint(s), head)
 	}
 	statements := j.batch.GetStatements(passed)
 	j.batch = nil
@@ -80,9 +75,12 @@ func (j *job) queue(s *session, l *lane) (err error) {
 			return err
 		}
 	}
+	// Once the previous job has committed, all PREPAREs before this job have succeeded.
+	passed = s.queueAwait(conn, passed, plan.GetCommitPoint(j.sequence-1))
+	for _, p := range j.chainedPrepares {
+		s.store.ID.QueueAwaitPrepare(conn, p.header.LSN)
+	}
 	if verdict != nil {
-		// The PREPARE may be inline in any earlier job.
-		passed = s.queueAwait(conn, passed, plan.GetCommitPoint(j.sequence-1))
 		s.store.ID.QueueRequirePrepared(conn, verdict.PrepareLSN)
 	}
 	s.queueAwait(conn, passed, head)
@@ -92,29 +90,6 @@ func (j *job) queue(s *session, l *lane) (err error) {
 	}
 	l.passed, l.isPassedCertain = plan.GetVerdictPoint(j.sequence), true
 	return nil
-}
-
-// queueStart queues the inline PREPAREs and the start of the job's transaction. It returns the point
-// that has passed by then, given that passed has.
-func (j *job) queueStart(s *session, l *lane, passed plan.Point) (plan.Point, error) {
-	conn, id := l.writer.Conn, s.store.ID
-	for index, p := range j.inlinePrepares {
-		conn.Begin()
-		if index == 0 {
-			// The next job must find a lock to wait for.
-			id.QueueHoldSequence(conn, j.sequence)
-		}
-		passed = s.queueAwait(conn, passed, p.dependency)
-		if err := p.queueChanges(s, l); err != nil {
-			return 0, err
-		}
-	}
-	conn.Begin()
-	id.QueueRecord(conn, j.sequence, j.record)
-	if len(j.inlinePrepares) > 0 {
-		id.QueueReleaseSequence(conn, j.sequence)
-	}
-	return passed, nil
 }
 
 // writeStatements queues the statements that can run once passed has passed, and returns the rest.

@@ -80,6 +80,14 @@ func send[T any](ctx context.Context, values chan<- T, value T) {
 	}
 }
 
+// getCertainPoint returns the latest point that has passed if the next queued statement runs.
+func (l *lane) getCertainPoint(s *session) plan.Point {
+	if l.isPassedCertain {
+		return max(s.getPassed(), l.passed)
+	}
+	return s.getPassed()
+}
+
 func (l *lane) add(ctx context.Context, transactions []transaction) {
 	l.runCount.Add(1)
 	send(ctx, l.runs, transactions)

@@ -11,10 +11,10 @@ import (
 // Without its keys, everything after the verdict waits for it.
 const maxPendingKeyCount = 256
 
-// maxInlineDistance is the number of jobs within which a dependency makes a PREPARE run on the lane
-// of its own job, where it waits on the server. On another lane it would stall the commits for two
-// round trips.
-const maxInlineDistance = 8
+// maxChainDistance is the number of jobs within which a dependency chains a PREPARE: it takes a lane
+// among the jobs, and both its wait for the dependency and its job's wait for it are on the server.
+// Waiting in the applier would stall the commits for two round trips.
+const maxChainDistance = 8
 
 // preparer is the part of a session that runs PREPAREs ahead of the commits before them.
 type preparer struct {
@@ -32,18 +32,23 @@ type prepare struct {
 	// The PREPARE runs after the point dependency, and before the job with sequence commits.
 	dependency plan.Point
 	sequence   int64
+	isChained  bool          // see maxChainDistance
 	isFinished chan struct{} // closed when it has succeeded
 }
 
 func (p *prepare) queue(s *session, l *lane) error {
-	l.writer.Conn.Begin()
-	return p.queueChanges(s, l)
-}
-
-func (p *prepare) queueChanges(s *session, l *lane) error {
+	conn, id, lsn := l.writer.Conn, s.store.ID, p.header.LSN
+	conn.Begin()
+	if p.isChained {
+		id.QueueStartPreparing(conn, lsn)
+		s.queueAwait(conn, l.getCertainPoint(s), p.dependency)
+	}
 	_, err := writeStatements(l.writer, p.batch.GetStatements(allPassed), allPassed)
 	p.batch = nil
-	s.store.ID.QueuePrepare(l.writer.Conn, p.header.LSN, p.header.GID)
+	id.QueuePrepare(conn, lsn, p.header.GID)
+	if p.isChained {
+		id.QueueFinishPreparing(conn, lsn)
+	}
 	return err
 }
 
@@ -71,8 +76,8 @@ func (s *session) planPrepare() error {
 		}
 		started := &prepare{batch: batch, header: s.header, dependency: dependency, sequence: s.open.sequence, isFinished: make(chan struct{})}
 		s.open.size += s.stagedSize
-		if dependency > s.getPassed() && s.open.sequence-dependency.GetSequence() <= maxInlineDistance {
-			s.open.inlinePrepares = append(s.open.inlinePrepares, started)
+		if dependency > s.getPassed() && s.open.sequence-dependency.GetSequence() <= maxChainDistance {
+			started.isChained, s.open.chainedPrepares = true, append(s.open.chainedPrepares, started)
 		} else {
 			s.open.prepares = append(s.open.prepares, started)
 			s.startPrepares(started)

@@ -20,7 +20,7 @@ type Epoch int64
 
 // StartSession joins the store's own connection, and lets others join for as long as that lasts.
 func (s *Store) StartSession(ctx context.Context, epoch Epoch) error {
-	s.sessionLockKey = s.ID.getLockKey(lockSession, rand.Int64N(1<<lockValueBits))
+	s.sessionLockKey = s.ID.getLockKey(lockFence, 1+rand.Int64N(1<<lockValueBits-1))
 	if _, err := s.Conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_lock($1)", s.sessionLockKey); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ const (
 	lockFence = iota
 	lockSequence
 	lockPrepare
-	lockSession
+	lockPreparing // the last kind that fits two bits
 	lockValueBits = 54
 	// lsnAlignment is the alignment of WAL records, by which an LSN is divided to fit a lock key.
 	lsnAlignment = 8
@@ -22,6 +22,10 @@ func (id ID) getLockKey(kind, value int64) int64 {
 
 func (id ID) getPrepareLockKey(lsn pg.LSN) int64 {
 	return id.getLockKey(lockPrepare, int64(lsn/lsnAlignment))
+}
+
+func (id ID) getPreparingLockKey(lsn pg.LSN) int64 {
+	return id.getLockKey(lockPreparing, int64(lsn/lsnAlignment))
 }
 
 const (

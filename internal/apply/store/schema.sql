@@ -96,6 +96,21 @@ BEGIN
     RAISE EXCEPTION 'batch % did not commit', expected_sequence USING ERRCODE = 'query_canceled';
 END $$;
 
+-- While no connection is preparing the transaction, its own lock is held exactly if it is prepared.
+CREATE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_key bigint)
+RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+    is_prepared boolean;
+BEGIN
+    FOR attempt IN 1..30000 LOOP
+        is_prepared := pg_catalog.pg_advisory_lock_shared(preparing_key) IS NOT NULL
+            AND NOT (pg_catalog.pg_try_advisory_lock_shared(prepare_key) AND pg_catalog.pg_advisory_unlock_shared(prepare_key));
+        IF pg_catalog.pg_advisory_unlock_shared(preparing_key) AND is_prepared THEN RETURN; END IF;
+        IF attempt > 100 THEN PERFORM pg_catalog.pg_sleep(0.001); END IF;
+    END LOOP;
+    RAISE EXCEPTION 'a transaction was not prepared' USING ERRCODE = 'query_canceled';
+END $$;
+
 CREATE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN

@@ -19,15 +19,19 @@ func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
 	conn.FinishStatement()
 }
 
-// QueueHoldSequence queues a statement that takes the lock of a sequence number beyond the end of
-// the transaction, until QueueReleaseSequence.
-func (id ID) QueueHoldSequence(conn *pipeline.Conn, sequence int64) {
-	conn.Queue("SELECT pg_catalog.pg_advisory_lock($1::int8)", id.getLockKey(lockSequence, sequence))
+// QueueStartPreparing queues a statement that makes QueueAwaitPrepare wait until QueueFinishPreparing.
+func (id ID) QueueStartPreparing(conn *pipeline.Conn, lsn pg.LSN) {
+	conn.Queue("SELECT pg_catalog.pg_advisory_lock($1::int8)", id.getPreparingLockKey(lsn))
 }
 
-// QueueReleaseSequence queues a statement that leaves the lock to the transaction of QueueRecord.
-func (id ID) QueueReleaseSequence(conn *pipeline.Conn, sequence int64) {
-	conn.Queue("SELECT pg_catalog.pg_advisory_unlock($1::int8)", id.getLockKey(lockSequence, sequence))
+// QueueFinishPreparing queues the statement that follows PREPARE TRANSACTION after QueueStartPreparing.
+func (id ID) QueueFinishPreparing(conn *pipeline.Conn, lsn pg.LSN) {
+	conn.Queue("SELECT pg_catalog.pg_advisory_unlock($1::int8)", id.getPreparingLockKey(lsn))
+}
+
+// QueueAwaitPrepare queues a statement that waits until the transaction is prepared.
+func (id ID) QueueAwaitPrepare(conn *pipeline.Conn, lsn pg.LSN) {
+	conn.Queue("SELECT pgfanout.await_prepare($1, $2)", id.getPreparingLockKey(lsn), id.getPrepareLockKey(lsn))
 }
 
 // QueuePrepare queues the end of a transaction that is to be prepared: its marker, its lock and

@@ -13,9 +13,10 @@
 //
 //	subscription ID (7 bits) | kind (2 bits) | value (54 bits)
 //
-// Every connection of an applier shares the fence lock, and the one that read the state also holds a
-// session lock with a random value. A batch holds the lock of its sequence number, and a prepared
+// Every connection of an applier shares the fence lock with value 0, and the one that read the state
+// holds one with a random value. A batch holds the lock of its sequence number, and a prepared
 // transaction that of its prepare LSN, which also identifies it in pg_locks.
+// A connection whose PREPARE a batch awaits holds the fourth kind until the transaction is prepared.
 package store
 
 import (

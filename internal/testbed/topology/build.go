@@ -40,7 +40,7 @@ func buildBinary(name string) (string, error) {
 	hasRaceDetector := ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path := filepath.Join(moduleDirectory, "bin", "test", name)
 	if hasRaceDetector {
-		path += "-race"
+		path = filepath.Join(moduleDirectory, "bin", "test-race", name)
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
