@@ -101,7 +101,23 @@ the applier's CPU time by 35%. The defaults are now 3 threads and `GOGC=300` und
 - Waves of at least 48 rows were expected to save statements. Waves of 6 to 8 were as fast or faster,
   because a postponed row is written on the critical path.
 
-## Known limit
+## PREPAREs that cannot run ahead
 
-A PREPARE that depends on the preceding verdict, as when every prepared transaction updates one row,
-waits for two client round trips and two flushes. No benchmark covers that case.
+In `testbed bench pgbench-two-phase`, a tenth of the transactions are prepared and all of them write
+one of ten rows. Each PREPARE depends on the batch just before it, so we pay two serial flushes, as
+built-in replication does, and two handovers besides. Runs of 3 to 5 s, in txn/s:
+
+| Design | Runs |
+|---|---|
+| Built-in | 10,000 to 14,100 (seven runs) |
+| The applier awaits the dependency, then the PREPARE | 6,000, 6,500 |
+| The PREPARE runs on its job's lane, directly before the job | 7,400 to 8,600 (four runs) |
+| The same, and the job stays on the previous job's lane | 6,800, 7,900 |
+| The PREPARE takes a lane among the jobs; both waits are on the server | 8,900 to 10,600 (five runs) |
+| The same with five lanes instead of three | 9,700, 10,000 |
+| Three lanes, and the PREPARE's independent rows and marker are written before its wait | 9,400, 10,900, 11,000 |
+
+The last design is the default for a PREPARE whose dependency is within eight jobs. It beat the one
+without early rows in each of three alternating pairs, and is still about 0.87 times built-in. The
+second design is in the commit "Run a PREPARE with a near dependency directly before its job", and the
+next commit replaces it.

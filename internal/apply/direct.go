@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
@@ -263,7 +264,7 @@ func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
 		return d.drain()
 	case header.Kind == entry.Prepare:
 		if !d.adopt() {
-			if err := d.finishWrites(func(conn *pipeline.Conn) { d.store.ID.QueuePrepare(conn, header.LSN, header.GID) }); err != nil {
+			if err := d.finishWrites(d.queuePrepare); err != nil {
 				return err
 			}
 		}
@@ -287,6 +288,12 @@ func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
 		d.retireJob(committed)
 	}
 	return err
+}
+
+func (d *directWriter) queuePrepare(conn *pipeline.Conn) {
+	d.store.ID.QueueMarker(conn, d.header.LSN)
+	conn.ParseUnnamed(store.GetPrepareSQL(d.header.GID))
+	conn.QueueUnnamed()
 }
 
 // skipVerdict stops tracking a transaction that was ended by hand. One that is still prepared, as

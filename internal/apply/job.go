@@ -67,14 +67,10 @@ func (j *job) queue(s *session, l *lane) (err error) {
 	if passed == head {
 		s.queueAwait(conn, l.getCertainPoint(s), head)
 	}
-	statements := j.batch.GetStatements(passed)
-	j.batch = nil
-	for len(statements) > 0 {
-		passed = s.queueAwait(conn, passed, statements[0].After)
-		if statements, err = writeStatements(l.writer, statements, passed); err != nil {
-			return err
-		}
+	if passed, err = s.queueBatch(l.writer, j.batch, passed, head); err != nil {
+		return err
 	}
+	j.batch = nil
 	// Once the previous job has committed, all PREPAREs before this job have succeeded.
 	passed = s.queueAwait(conn, passed, plan.GetCommitPoint(j.sequence-1))
 	for _, p := range j.chainedPrepares {
@@ -92,14 +88,16 @@ func (j *job) queue(s *session, l *lane) (err error) {
 	return nil
 }
 
-// writeStatements queues the statements that can run once passed has passed, and returns the rest.
-func writeStatements(writer *target.Writer, statements []plan.Statement, passed plan.Point) ([]plan.Statement, error) {
-	for ; len(statements) > 0 && statements[0].After <= passed; statements = statements[1:] {
-		if err := writer.Write(statements[0].Table, statements[0].Operations, statements[0].IsExact); err != nil {
-			return nil, err
+// queueBatch queues a batch's statements, each after a wait for its dependency or for limit, whichever
+// is earlier. It returns the point that has passed afterwards, given that passed has passed.
+func (s *session) queueBatch(writer *target.Writer, batch *plan.Batch, passed, limit plan.Point) (plan.Point, error) {
+	for _, statement := range batch.GetStatements(passed) {
+		passed = s.queueAwait(writer.Conn, passed, min(statement.After, limit))
+		if err := writer.Write(statement.Table, statement.Operations, statement.IsExact); err != nil {
+			return 0, err
 		}
 	}
-	return statements, nil
+	return passed, nil
 }
 
 // queueAwait queues a wait for point, given that passed has passed, and returns the point that has

@@ -41,11 +41,13 @@ func (p *prepare) queue(s *session, l *lane) error {
 	conn.Begin()
 	if p.isChained {
 		id.QueueStartPreparing(conn, lsn)
-		s.queueAwait(conn, l.getCertainPoint(s), p.dependency)
 	}
-	_, err := writeStatements(l.writer, p.batch.GetStatements(allPassed), allPassed)
+	id.QueueMarker(conn, lsn)
+	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
+	passed, err := s.queueBatch(l.writer, p.batch, l.getCertainPoint(s), p.dependency)
 	p.batch = nil
-	id.QueuePrepare(conn, lsn, p.header.GID)
+	s.queueAwait(conn, passed, p.dependency)
+	conn.QueueUnnamed()
 	if p.isChained {
 		id.QueueFinishPreparing(conn, lsn)
 	}
@@ -64,7 +66,7 @@ func (p *prepare) finish(*session) { close(p.isFinished) }
 // planPrepare starts the current entry as soon as the jobs that wrote its rows are done. The open
 // job does not commit before it has succeeded.
 func (s *session) planPrepare() error {
-	batch := plan.NewBatch(1, false, len(s.staged))
+	batch := plan.NewBatch(s.open.sequence+1, false, len(s.staged))
 	if err := planChanges(&s.preparePlanner, batch, s.staged); err != nil {
 		return err
 	}

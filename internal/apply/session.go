@@ -165,7 +165,7 @@ func (s *session) applyStream() error {
 	s.initializeTables()
 	s.pending = map[pg.LSN][]plan.Key{}
 	s.planner.IsCautious = time.Now().Before(s.cautiousUntil)
-	s.preparePlanner.IsCautious = s.planner.IsCautious
+	s.preparePlanner = plan.Planner{IsCautious: s.planner.IsCautious, Earlier: &s.planner}
 	s.startBatcher()
 	s.startReader(stream)
 	s.startTask(s.monitor)

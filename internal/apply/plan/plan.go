@@ -62,6 +62,8 @@ type Planner struct {
 	// IsCautious makes every operation that can acquire or release a unique value wait for all earlier
 	// batches. It avoids the false conflicts of values that move between rows.
 	IsCautious bool
+	// Earlier, if not nil, has planned the batches that precede all of this planner's.
+	Earlier *Planner
 
 	tracker     tracker
 	deferred    []step          // VerifyUnique operations for the end of the transaction
@@ -97,6 +99,9 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 		if newKey != oldKey {
 			last, _ = p.tracker.get(newKey)
 			batch.follow(&next, last)
+		}
+		if p.Earlier != nil {
+			next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{oldKey, newKey}))
 		}
 	}
 	if !isNeutral && p.IsCautious {

@@ -34,14 +34,14 @@ func (id ID) QueueAwaitPrepare(conn *pipeline.Conn, lsn pg.LSN) {
 	conn.Queue("SELECT pgfanout.await_prepare($1, $2)", id.getPreparingLockKey(lsn), id.getPrepareLockKey(lsn))
 }
 
-// QueuePrepare queues the end of a transaction that is to be prepared: its marker, its lock and
-// PREPARE TRANSACTION.
-func (id ID) QueuePrepare(conn *pipeline.Conn, lsn pg.LSN, gid string) {
+// QueueMarker queues a statement that gives a transaction that is to be prepared its marker and lock.
+func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN) {
 	conn.Queue("INSERT INTO pgfanout.markers SELECT $1::int8, $2::int8 WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL",
 		int64(id), int64(lsn), id.getPrepareLockKey(lsn))
-	conn.ParseUnnamed("PREPARE TRANSACTION " + pg.QuoteLiteral(gid))
-	conn.QueueUnnamed()
 }
+
+// GetPrepareSQL returns the statement that prepares a transaction.
+func GetPrepareSQL(gid string) string { return "PREPARE TRANSACTION " + pg.QuoteLiteral(gid) }
 
 // QueueRequirePrepared queues a statement that fails unless the transaction is still prepared.
 func (id ID) QueueRequirePrepared(conn *pipeline.Conn, lsn pg.LSN) {
