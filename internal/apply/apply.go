@@ -42,8 +42,8 @@ const (
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
 	// before it resets the subscriber, which a running applier must survive.
 	lostTimeout = 3 * time.Second
-	// cautionDuration is how long a false conflict keeps plan.Planner.IsCautious set.
-	cautionDuration = 5 * time.Minute
+	// serializationDuration is how long a false conflict keeps plan.Planner.SerializesUniqueChanges set.
+	serializationDuration = 5 * time.Minute
 )
 
 // applier holds what outlasts a session.
@@ -57,7 +57,7 @@ type applier struct {
 	relayIndex int
 	// Entries that end after exactFrom, and at or below exactUntil, are replayed exactly.
 	exactFrom, exactUntil pg.LSN
-	cautiousUntil         time.Time
+	serializeUntil        time.Time
 }
 
 // Run applies the named subscription until ctx ends, its slot is lost (ErrLost), or another applier
@@ -97,7 +97,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if replay, needsReplay := errors.AsType[*replayError](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.endLSN, "cause", describeCause(replay.cause))
 			a.progress.replayCount.Add(1)
-			a.exactFrom, a.exactUntil, a.cautiousUntil = replay.startLSN, replay.endLSN, time.Now().Add(cautionDuration)
+			a.exactFrom, a.exactUntil, a.serializeUntil = replay.startLSN, replay.endLSN, time.Now().Add(serializationDuration)
 			continue
 		}
 		if errors.Is(err, errRestart) {

@@ -98,7 +98,7 @@ func (s *session) planEntry() error {
 	}
 	s.advancePosition()
 	if s.open.size >= s.getBatchSize() {
-		return s.submit(nil)
+		return s.submitJob(nil)
 	}
 	return nil
 }
@@ -145,7 +145,7 @@ func (s *session) planVerdict() error {
 	if s.isExact() {
 		s.open.exactHeader = &header
 	}
-	return s.submit(&store.Verdict{PrepareLSN: header.PrepareLSN, IsCommit: header.Kind == entry.CommitPrepared, Position: s.getEndPosition()})
+	return s.submitJob(&store.Verdict{PrepareLSN: header.PrepareLSN, IsCommit: header.Kind == entry.CommitPrepared, Position: s.getEndPosition()})
 }
 
 // getSubmitDelay returns how long the open batch should collect further entries.
@@ -185,8 +185,8 @@ func (s *session) closeJob(verdict *store.Verdict) *job {
 	return closed
 }
 
-// submit starts the open job, followed by verdict unless that is nil.
-func (s *session) submit(verdict *store.Verdict) error {
+// submitJob starts the open job, followed by verdict unless that is nil.
+func (s *session) submitJob(verdict *store.Verdict) error {
 	submitted := s.closeJob(verdict)
 	submitted.isRetired = make(chan struct{})
 	s.verdicts[submitted.sequence%int64(len(s.verdicts))] = verdict
@@ -216,7 +216,7 @@ func (s *session) submit(verdict *store.Verdict) error {
 
 // waitForJobs waits until the oldest count jobs are done.
 func (s *session) waitForJobs(count int) error {
-	if err := s.wait(s.jobs[count-1].isRetired); err != nil {
+	if err := s.waitUntilClosed(s.jobs[count-1].isRetired); err != nil {
 		return err
 	}
 	s.removeRetiredJobs()
@@ -237,13 +237,13 @@ func (s *session) removeRetiredJobs() {
 
 func (s *session) getPassed() plan.Point { return plan.Point(s.passed.Load()) }
 
-// drain returns when all entries before the current one are applied.
-func (s *session) drain() error {
+// drainJobs returns when all entries before the current one are applied.
+func (s *session) drainJobs() error {
 	if s.ctx.Err() != nil {
 		return context.Cause(s.ctx)
 	}
 	if s.isBatchOpen {
-		if err := s.submit(nil); err != nil {
+		if err := s.submitJob(nil); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ func TestDrainFailsAfterCancellation(t *testing.T) {
 	s := &session{batcher: batcher{isBatchOpen: true}}
 	s.ctx, s.cancel = context.WithCancelCause(t.Context())
 	s.cancel(errRestart)
-	if err := s.drain(); !errors.Is(err, errRestart) {
+	if err := s.drainJobs(); !errors.Is(err, errRestart) {
 		t.Fatalf("drain: expected %v, actual %v", errRestart, err)
 	}
 }

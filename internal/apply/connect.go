@@ -33,8 +33,8 @@ func connectSubscriber(ctx context.Context, subscription *config.Subscription) (
 	return sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, commonSettings)
 }
 
-// join opens a further connection of the session.
-func (s *session) join(settings string) (*pgx.Conn, error) {
+// joinSession opens a further connection of the session.
+func (s *session) joinSession(settings string) (*pgx.Conn, error) {
 	conn, err := connectSubscriber(s.ctx, s.subscription)
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (s *session) join(settings string) (*pgx.Conn, error) {
 }
 
 func (s *session) openWriter() (*target.Writer, error) {
-	conn, err := s.join(writerSettings)
+	conn, err := s.joinSession(writerSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return nil, newBlockedError("%v; run GRANT SET ON PARAMETER session_replication_role TO the subscriber's role", err)
 	} else if err != nil {

@@ -48,7 +48,7 @@ type directWriter struct {
 // applyDirectly applies the current entry alone. It continues after the staged rows with next,
 // unless that is nil.
 func (s *session) applyDirectly(next entry.Message) error {
-	if err := s.drain(); err != nil {
+	if err := s.drainJobs(); err != nil {
 		return err
 	}
 	s.planner.AddVerdict(nil, s.getPassed())
@@ -256,14 +256,14 @@ func (d *directWriter) finishEntry(isSkipped, isVerdict bool) error {
 		if err := d.planEntry(); err != nil {
 			return err
 		}
-		return d.drain()
+		return d.drainJobs()
 	case isSkipped:
 		d.state.OwedPrepares = slices.DeleteFunc(slices.Clone(d.state.OwedPrepares), func(lsn pg.LSN) bool { return lsn == header.LSN })
 		d.needsCompleteRecord, d.isBatchOpen = true, true
 		d.advancePosition()
-		return d.drain()
+		return d.drainJobs()
 	case header.Kind == entry.Prepare:
-		if !d.adopt() {
+		if !d.adoptPrepared() {
 			if err := d.finishWrites(d.queuePrepare); err != nil {
 				return err
 			}

@@ -36,17 +36,17 @@ type dispatcher struct {
 
 func (s *session) dispatchJobs() error {
 	d := &dispatcher{session: s, laneIndex: -1, lastChainSequence: -maxJobCount}
-	return consume(s.ctx, s.unstarted, d.dispatch)
+	return consume(s.ctx, s.unstarted, d.dispatchJob)
 }
 
-func (d *dispatcher) dispatch(j *job) error {
+func (d *dispatcher) dispatchJob(j *job) error {
 	// No position passes a PREPARE that the subscriber has not acknowledged.
 	for _, p := range j.prepares {
 		select {
 		case <-p.isFinished:
 		default:
 			d.sendRuns()
-			if err := d.wait(p.isFinished); err != nil {
+			if err := d.waitUntilClosed(p.isFinished); err != nil {
 				return err
 			}
 		}

@@ -23,9 +23,9 @@ const (
 	maxHorizonAge = 2000
 )
 
-// monitor does the session's periodic work on a connection of its own.
-func (s *session) monitor() error {
-	conn, err := s.join("")
+// runMonitor does the session's periodic work on a connection of its own.
+func (s *session) runMonitor() error {
+	conn, err := s.joinSession("")
 	if err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (s *session) planPrepare() error {
 		return err
 	}
 	keys := append(s.preparePlanner.TakeKeys(make([]plan.Key, 0, len(s.staged)+1)), plan.GetGIDKey(s.header.GID))
-	if !s.adopt() {
+	if !s.adoptPrepared() {
 		dependency, err := s.scheduleDependency(keys, batch.NeedsHead())
 		if err != nil {
 			return err
@@ -92,8 +92,8 @@ func (s *session) planPrepare() error {
 	return nil
 }
 
-// adopt reports whether an earlier session has prepared the current entry.
-func (s *session) adopt() bool {
+// adoptPrepared reports whether an earlier session has prepared the current entry.
+func (s *session) adoptPrepared() bool {
 	_, isPrepared := s.untracked[s.header.LSN]
 	delete(s.untracked, s.header.LSN)
 	return isPrepared
@@ -121,7 +121,7 @@ func (s *session) scheduleDependency(keys []plan.Key, needsHead bool) (plan.Poin
 		dependency = plan.GetVerdictPoint(s.open.sequence - 1)
 	}
 	if dependency.GetSequence() == s.open.sequence {
-		return dependency, s.submit(nil)
+		return dependency, s.submitJob(nil)
 	}
 	return dependency, nil
 }

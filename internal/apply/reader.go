@@ -86,7 +86,7 @@ func (s *session) receiveBuffer() error {
 	if len(s.buffers) == 0 && s.isBatchOpen {
 		delay := s.getSubmitDelay()
 		if delay <= 0 {
-			return s.submit(nil)
+			return s.submitJob(nil)
 		}
 		s.timer.Reset(delay)
 		due = s.timer.C

@@ -164,15 +164,15 @@ func (s *session) applyStream() error {
 
 	s.initializeTables()
 	s.pending = map[pg.LSN][]plan.Key{}
-	s.planner.IsCautious = time.Now().Before(s.cautiousUntil)
-	s.preparePlanner = plan.Planner{IsCautious: s.planner.IsCautious, Earlier: &s.planner}
+	s.planner.SerializesUniqueChanges = time.Now().Before(s.serializeUntil)
+	s.preparePlanner = plan.Planner{SerializesUniqueChanges: s.planner.SerializesUniqueChanges, Earlier: &s.planner}
 	s.startBatcher()
 	s.startReader(stream)
-	s.startTask(s.monitor)
+	s.startTask(s.runMonitor)
 
 	err = s.readEntries()
 	// Everything before the entry that failed is applied first.
-	if drainErr := s.drain(); drainErr != nil {
+	if drainErr := s.drainJobs(); drainErr != nil {
 		return drainErr
 	}
 	return err
@@ -187,8 +187,8 @@ func (s *session) startTask(task func() error) {
 	})
 }
 
-// wait waits until a channel is closed or the session ends.
-func (s *session) wait(done <-chan struct{}) error {
+// waitUntilClosed waits until a channel is closed or the session ends.
+func (s *session) waitUntilClosed(done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil

@@ -52,8 +52,8 @@ func (b *Batch) NeedsHead() bool {
 	return slices.ContainsFunc(b.steps, func(s step) bool { return s.dependency == b.getHead() })
 }
 
-// follow orders next after the last write of one of its keys.
-func (b *Batch) follow(next *step, last write) {
+// orderAfter orders next after the last write of one of its keys.
+func (b *Batch) orderAfter(next *step, last write) {
 	if last.point != b.point {
 		next.dependency = max(next.dependency, last.point)
 		return

@@ -59,9 +59,9 @@ const maxMergedIndexRowSize = 400
 
 // Planner adds operations to one batch after another.
 type Planner struct {
-	// IsCautious makes every operation that can acquire or release a unique value wait for all earlier
+	// SerializesUniqueChanges makes every operation that can acquire or release a unique value wait for all earlier
 	// batches. It avoids the false conflicts of values that move between rows.
-	IsCautious bool
+	SerializesUniqueChanges bool
 	// Earlier, if not nil, has planned the batches that precede all of this planner's.
 	Earlier *Planner
 
@@ -95,16 +95,16 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 			return nil
 		}
 		isNeutral = isNeutral || last.point > p.tracker.barrier && keepsKey && last.uniqueHash == uniqueHash && uniqueHash != 0
-		batch.follow(&next, last)
+		batch.orderAfter(&next, last)
 		if newKey != oldKey {
 			last, _ = p.tracker.get(newKey)
-			batch.follow(&next, last)
+			batch.orderAfter(&next, last)
 		}
 		if p.Earlier != nil {
 			next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{oldKey, newKey}))
 		}
 	}
-	if !isNeutral && p.IsCautious {
+	if !isNeutral && p.SerializesUniqueChanges {
 		next.dependency = batch.getHead()
 	}
 	batch.add(next, isNeutral)

@@ -179,7 +179,7 @@ func (s *simulation) runJobs(jobCount int64, maxOperationCount int) {
 		if err == nil {
 			continue
 		}
-		if mayInvent := s.variant.hasUniqueCode && !s.planner.IsCautious; !mayInvent && s.jobs[index].expected[1] != nil {
+		if mayInvent := s.variant.hasUniqueCode && !s.planner.SerializesUniqueChanges; !mayInvent && s.jobs[index].expected[1] != nil {
 			s.t.Fatalf("job %d fails without a conflict in the serial execution: %v", s.jobs[index].batch.point.GetSequence(), err)
 		}
 		for _, aborted := range s.jobs[index:] {
@@ -247,7 +247,7 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 			completedCount, conflictCount := 0, 0
 			for seed = range seedCount {
 				s := newSimulation(t, v, seed, 3+int(seed%10))
-				switch s.planner.IsCautious = s.IntN(2) == 0; s.IntN(4) {
+				switch s.planner.SerializesUniqueChanges = s.IntN(2) == 0; s.IntN(4) {
 				case 0:
 					s.divergeRow()
 				case 1, 2:
