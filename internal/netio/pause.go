@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -26,20 +27,30 @@ func PauseReceiving(ctx context.Context, conn net.Conn, duration time.Duration) 
 
 // setLowWaterMark sets SO_RCVLOWAT if conn is a TCP connection, with or without TLS.
 func setLowWaterMark(conn net.Conn, size int) error {
+	err := controlSocket(conn, func(descriptor int) error {
+		return syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, size)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// controlSocket calls control with the file descriptor of a TCP connection, with or without TLS. For
+// any other connection it returns errors.ErrUnsupported.
+func controlSocket(conn net.Conn, control func(descriptor int) error) error {
 	if secure, isTLS := conn.(*tls.Conn); isTLS {
 		conn = secure.NetConn()
 	}
 	tcpConn, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
-		return nil
+		return errors.ErrUnsupported
 	}
 	rawConn, err := tcpConn.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var optionErr error
-	err = rawConn.Control(func(descriptor uintptr) {
-		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, size)
-	})
-	return cmp.Or(err, optionErr)
+	var controlErr error
+	err = rawConn.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })
+	return cmp.Or(err, controlErr)
 }

@@ -62,7 +62,9 @@ func (h *Host) StartWALStream(ctx context.Context, timeline pg.TimelineID, start
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	reader := bufio.NewReaderSize(netio.TimeoutReader{Conn: conn, Timeout: walSilenceTimeout}, socketBufferSize)
+	// Without coalescing, IsCaughtUp would hold after each TLS record of a backlog in the socket.
+	source := netio.CoalescingReader{TimeoutReader: netio.TimeoutReader{Conn: conn, Timeout: walSilenceTimeout}}
+	reader := bufio.NewReaderSize(source, socketBufferSize)
 	stream := &WALStream{conn: conn, reader: reader, writer: conn, close: cancel}
 	stream.nextLSN.Store(uint64(start))
 	if err := stream.startReplication(ctx, timeline, start); err != nil {
