@@ -118,6 +118,8 @@ func (p *progress) setError(state protocol.State, err error) (text string, isNew
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
 		failure.lsn, failure.isAtEntry, failure.text = stop.lsn, stop.isAtEntry, toUTF8(p.info.Encoding, stop.text)
 	}
+	// A relay refuses a copy only after the stream has opened.
+	failure.isAtEntry = failure.isAtEntry || state == protocol.StateBlocked && p.isStreaming && p.needsCopy()
 	isNew = p.failure == nil || *p.failure != *failure
 	p.failure, p.isStreaming = failure, false
 	return failure.text, isNew

@@ -1,0 +1,27 @@
+package apply
+
+import (
+	"testing"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/protocol"
+)
+
+func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
+	p := newProgress("copy")
+	for attempt := range 2 {
+		p.startSession(&store.State{})
+		p.startStream(protocol.StreamInfo{Generation: 1})
+		if state := p.getReport().State; attempt > 0 && state != protocol.StateBlocked {
+			t.Fatalf("state during a retry: expected blocked, actual %s", state)
+		}
+		if _, isNew := p.setError(protocol.StateBlocked, protocol.NewError(protocol.CodeBlocked, "refused")); isNew != (attempt == 0) {
+			t.Fatalf("attempt %d: unexpected isNew = %t", attempt, isNew)
+		}
+	}
+	p.startStream(protocol.StreamInfo{Generation: 1})
+	p.startCopy(0)
+	if state := p.getReport().State; state != protocol.StateCopying {
+		t.Fatalf("state after the start of the copy: expected copying, actual %s", state)
+	}
+}
