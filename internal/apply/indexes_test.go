@@ -175,6 +175,55 @@ func TestFailedIndexBuildLeavesNothing(t *testing.T) {
 	copyAndCompare(t, top, "item_code_key item_pkey")
 }
 
+// blockingIndexSchema adds an index, the last to be built, whose build waits for advisory lock 1.
+const blockingIndexSchema = `CREATE FUNCTION compare_codes(a int, b int) RETURNS int LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+	BEGIN
+		IF current_query() LIKE 'DO %' THEN PERFORM pg_advisory_xact_lock_shared(1); END IF;
+		RETURN btint4cmp(a, b);
+	END $$;
+	CREATE OPERATOR CLASS blocking_ops FOR TYPE int USING btree AS OPERATOR 1 <, OPERATOR 3 =, FUNCTION 1 compare_codes(int, int);
+	CREATE INDEX blocking ON item (code blocking_ops)`
+
+// waitForIndexBuild returns the PID of a backend other than excludedPID that waits inside an index build.
+func waitForIndexBuild(t *testing.T, subscriber *topology.Subscriber, excludedPID int) (pid int) {
+	t.Helper()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) (err error) {
+		pid, err = topology.QueryValue[int](ctx, subscriber.GetDSN(),
+			"SELECT pid FROM pg_stat_progress_create_index JOIN pg_locks USING (pid) WHERE NOT granted AND pid <> $1", excludedPID)
+		return err
+	}))
+	return pid
+}
+
+func TestKillsDuringIndexBuild(t *testing.T) {
+	top, subscriber := createLargeCopy(t, 0, largeTableSchema+blockingIndexSchema)
+	definitions := subscriber.MustQueryText(t, indexDefinitionsSQL)
+	openSession(t, subscriber.Database, "SELECT pg_advisory_lock(1)")
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	firstPID := waitForIndexBuild(t, subscriber, 0)
+
+	// The backend outlives its applier with an exclusive lock on the table, so the next applier must terminate it.
+	subscriber.Applier.Kill()
+	top.Publisher.MustExec(t, "UPDATE item SET label = 'changed' WHERE id = 7")
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	waitForIndexBuild(t, subscriber, firstPID)
+
+	// The checkpoint makes the uncommitted rows and catalog changes durable.
+	subscriber.MustExec(t, "CHECKPOINT")
+	subscriber.Applier.Pause()
+	subscriber.Server.Kill()
+	topology.RequireNoError(t, subscriber.Server.Start(t.Context()))
+	requireText(t, subscriber.Database, "SELECT count(*) FROM item", "0")
+	requireText(t, subscriber.Database, indexDefinitionsSQL, definitions)
+	requireRebuiltIndexes(t, subscriber, "")
+
+	subscriber.Applier.Resume()
+	top.Publisher.MustExec(t, "DELETE FROM item WHERE id = 8")
+	top.RequireConverged(t)
+	requireText(t, subscriber.Database, indexDefinitionsSQL, definitions)
+	requireRebuiltIndexes(t, subscriber, "blocking item_pkey")
+}
+
 func TestLargeTransactionOrdersInsertsAndOtherChanges(t *testing.T) {
 	top, subscriber := start(t, largeTableSchema+"CREATE TABLE other (id int PRIMARY KEY)", "")
 	top.RequireConverged(t)
