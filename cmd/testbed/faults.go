@@ -29,6 +29,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&options.PublisherVersion, "publisher-version", 0, "major version of the publisher (default: the newest)")
 	flags.IntVar(&options.SubscriberVersion, "subscriber-version", 0, "major version of the subscribers (default: the newest)")
 	flags.Float64Var(&options.Rate, "rate", 1000, "offered transactions a second")
+	flags.IntVar(&options.ClientCount, "clients", 8, "number of connections that run the transactions")
 	flags.StringVar(&options.Binary, "pgfanout", "", "`path` of the binary to test (default: the one beside this program)")
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "`directory` for the record and the logs (default: a new temporary one)")
 	only := flags.String("only", "", "inject only the faults whose names match this `regexp`")

@@ -50,8 +50,10 @@ type Options struct {
 	HasStandby bool
 	// PublisherVersion and SubscriberVersion are major versions; 0 selects the newest.
 	PublisherVersion, SubscriberVersion int
-	// Rate is the offered number of transactions a second.
-	Rate float64
+	// Rate is the offered number of transactions a second, and ClientCount that of their connections.
+	// A client runs one transaction at a time, so ClientCount also limits the committed rate.
+	Rate        float64
+	ClientCount int
 	// Only, if not nil, selects faults and scenarios by name.
 	Only *regexp.Regexp
 	// Binary is the path of pgfanout; the default is that of topology.GetBinary.

@@ -7,7 +7,7 @@ import (
 
 func TestCampaignFindsNoViolation(t *testing.T) {
 	result, err := Run(t.Context(), Options{
-		Seed: 1, FaultCount: 25, Duration: 40 * time.Second, RelayCount: 2, Rate: 300, OutputDirectory: t.TempDir(), Log: t.Output(),
+		Seed: 1, FaultCount: 25, Duration: 40 * time.Second, RelayCount: 2, Rate: 300, ClientCount: 8, OutputDirectory: t.TempDir(), Log: t.Output(),
 	})
 	t.Log(result)
 	if err != nil {

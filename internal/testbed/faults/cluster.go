@@ -235,8 +235,8 @@ func (c *cluster) writeConfigs() error {
 
 func (c *cluster) getHistoryOptions(options Options, twoPhaseShare float64) history.Options {
 	historyOptions := history.Options{
-		PublisherDSN: c.publisherDSN, Rate: options.Rate, ClientCount: 8, TwoPhaseShare: twoPhaseShare, MaxVerdictDelay: 4 * time.Second,
-		Seed: options.Seed, CoordinatorHistoryPath: c.getPaymentHistoryPath(),
+		PublisherDSN: c.publisherDSN, Rate: options.Rate, ClientCount: options.ClientCount, TwoPhaseShare: twoPhaseShare,
+		MaxVerdictDelay: 4 * time.Second, Seed: options.Seed, CoordinatorHistoryPath: c.getPaymentHistoryPath(),
 	}
 	for index, subscriber := range c.Subscribers {
 		historyOptions.Subscribers = append(historyOptions.Subscribers,
