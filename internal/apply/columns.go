@@ -32,8 +32,11 @@ func (d *directWriter) checkColumnNumbers(ctx context.Context, table *target.Tab
 			continue
 		}
 		hasChanged = true
+		// A record for an added column is that of a rolled-back PREPARE, whose attnums the publisher reuses.
+		firstAddedNumber, hasAddedColumns := d.firstAddedNumbers[source.OID]
+		isAdded := hasAddedColumns && column.Number >= firstAddedNumber
 		// The current entry has truncated a locked table.
-		if !isRecorded || d.locked[source.Name] != nil {
+		if !isRecorded || isAdded || d.locked[source.Name] != nil {
 			continue
 		}
 		if hasRows, err := table.HasRows(ctx, d.store.Conn); err != nil {

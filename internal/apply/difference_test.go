@@ -121,6 +121,44 @@ func TestReplacedColumnStops(t *testing.T) {
 	requireCopyCount(t, subscriber, 1)
 }
 
+// The publisher reuses the attnums of the columns that a rolled-back transaction had added.
+func TestColumnsAddedAfterRolledBackPrepare(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "CREATE TABLE item (id int PRIMARY KEY, a int, b int, c int, x int, y int, z int)")
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+	for _, columns := range []string{"ADD x int, ADD y int, ADD z int", "ADD z int, ADD x int, ADD y int"} {
+		top.Publisher.MustExec(t, "BEGIN; ALTER TABLE item "+columns+"; PREPARE TRANSACTION 'add'")
+		top.Publisher.MustExec(t, "ROLLBACK PREPARED 'add'")
+	}
+	top.Publisher.MustExec(t, "ALTER TABLE item ADD a int DEFAULT 2, ADD b int; UPDATE item SET b = 3; ALTER TABLE item ADD c int DEFAULT 4")
+	top.RequireConverged(t)
+	requireCopyCount(t, subscriber, 0)
+
+	// An added column does not hide an older one that the subscriber has replaced.
+	subscriber.MustExec(t, "ALTER TABLE item DROP c, ADD c int")
+	commitBacklog(t, top, "ALTER TABLE item ADD x int")
+	requireStop(t, top, "blocked", `column "c" of table public.item was replaced`)
+}
+
+// After a dropped column, the attnum of a new column is not the successor of the last published one.
+func TestPreparedTransactionAddsColumnsAfterDroppedColumn(t *testing.T) {
+	for name, partitionSQL := range map[string]string{
+		"ordinary": "", "partitioned": "PARTITION BY HASH (id); CREATE TABLE part PARTITION OF item FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, old int) "+partitionSQL,
+				"CREATE TABLE item (id int PRIMARY KEY, old int, a int, b int); CREATE TABLE part (LIKE item INCLUDING ALL)")
+			top.Publisher.MustExec(t, "ALTER PUBLICATION everything SET (publish_via_partition_root)")
+			top.RequireConverged(t)
+			top.Publisher.MustExec(t, "INSERT INTO item VALUES (1, 1); ALTER TABLE item DROP old")
+			top.Publisher.MustExec(t, "BEGIN; ALTER TABLE item ADD a int DEFAULT 2, ADD b int DEFAULT 3; PREPARE TRANSACTION 'add'")
+			subscriber.RequirePreparedGIDs(t, "add")
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'add'")
+			top.Publisher.MustExec(t, "INSERT INTO item VALUES (2, 4, 5)")
+			top.RequireConverged(t)
+		})
+	}
+}
+
 func TestPreparedRenameCopiesTable(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, price int)", "")
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1, 10); ALTER TABLE item RENAME price TO cost; PREPARE TRANSACTION 'rename'")

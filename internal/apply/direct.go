@@ -32,6 +32,8 @@ type directWriter struct {
 	isExactMode bool
 	copyStart   *entry.CopyStart
 	locked      map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
+	// firstAddedNumbers holds the lowest attnum that the entry has added, by the publisher's table OID.
+	firstAddedNumbers map[pg.OID]int16
 
 	insertSequence insertSequence
 
@@ -52,7 +54,10 @@ func (s *session) applyDirectly(next entry.Message) error {
 		return err
 	}
 	s.planner.AddVerdict(nil, s.getPassed())
-	d := &directWriter{session: s, isExactMode: s.isExact(), queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}}
+	d := &directWriter{
+		session: s, isExactMode: s.isExact(), queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{},
+		firstAddedNumbers: map[pg.OID]int16{},
+	}
 	err := d.applyEntry(next)
 	if err == nil {
 		return nil
@@ -236,12 +241,17 @@ func (d *directWriter) applyFill(message entry.Message) error {
 	if err != nil {
 		return err
 	}
+	source := d.sources[fill.Table]
+	if source == nil || int(fill.ColumnIndex) >= len(source.Columns) {
+		return newSequenceError("a value for unknown column %d of table %x", fill.ColumnIndex, fill.Table)
+	}
+	// The Fill messages of a table arrive in ascending order of attnum.
+	if d.firstAddedNumbers[source.OID] == 0 {
+		d.firstAddedNumbers[source.OID] = source.Columns[fill.ColumnIndex].Number
+	}
 	table, err := d.getTable(fill.Table)
 	if err != nil {
 		return err
-	}
-	if int(fill.ColumnIndex) >= len(table.Columns) {
-		return newSequenceError("a value for column %d of table %s", fill.ColumnIndex, table.Source.Name)
 	}
 	if err = d.sendPart(); err != nil {
 		return err

@@ -114,7 +114,8 @@ type AddedColumn struct {
 // before each of the transaction's row changes, with the XID of that change as currentXID, and at
 // its end. If currentXID aborts and the columns remain, a later call returns them again.
 //
-// It omits generated columns, partitioned tables, and tables that the transaction has rewritten.
+// The columns of a table are in ascending order of attnum. It omits generated columns, partitioned
+// tables, and tables that the transaction has rewritten.
 func (m *Mirror) TakeAddedColumns(topLevelXID, currentXID pg.XID) []AddedColumn {
 	if len(m.transactions) == 0 {
 		return nil

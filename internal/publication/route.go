@@ -13,6 +13,9 @@ import (
 	"pgfanout/internal/schema"
 )
 
+// maxAttributeNumber is the highest attnum that PostgreSQL gives a column of a table.
+const maxAttributeNumber = 1600
+
 // errOutdatedValue occurs because ALTER TYPE does not wait for the transactions that write the type's values.
 var errOutdatedValue = errors.New("an enum label or a field of a composite type changed while a transaction that writes it was open")
 
@@ -112,11 +115,16 @@ func (r *route) mapColumns(isPrepare bool) {
 			appendColumn(inputIndex, column.Name, column.Number)
 		}
 	}
-	lastNumber := getLastNumber(r.target.relation)
+	provisionalNumber := int16(maxAttributeNumber)
 	for inputIndex, column := range r.input.Columns {
 		if isPrepare && column.Number > getLastNumber(r.source.Table) && r.target.isNewColumnPublished(column) {
-			lastNumber++
-			appendColumn(inputIndex, column.Name, lastNumber)
+			// The applier records numbers. A partition does not tell the attnum in its ancestor, so the
+			// column has a number that no committed column can have.
+			if r.target.IsPartitioned {
+				provisionalNumber++
+				column.Number = provisionalNumber
+			}
+			appendColumn(inputIndex, column.Name, column.Number)
 		}
 	}
 	r.output = r.target.newDescriptor(columns, r.input)
