@@ -1,0 +1,44 @@
+# Gains against the baseline
+
+The baseline is the tag `baseline` (09b6133), whose default was one job connection. All figures are catch-up rates of
+the freight workload in txn/s, on the VM of [performance.md](../docs/performance.md#method).
+
+## Total
+
+Each commit ran its own `testbed bench 'catchup-*' fanout-1 --scale 0.1 --skip-built-in` three times, alternately.
+The timed intervals last 0.7 to 3.8 s and include the applier's start. No two ranges in a row overlap.
+
+| Scenario | Baseline | 9992e38 | Ratio of medians |
+|---|---|---|---|
+| No two-phase | 77,704; 77,085; 76,253 | 179,880; 216,408; 185,876 | 2.41x |
+| 1% two-phase | 41,766; 39,390; 39,803 | 87,254; 106,249; 98,207 | 2.47x |
+| 5% | 17,452; 17,130; 17,021 | 28,628; 33,373; 34,784 | 1.95x |
+| 30% | 3,942; 4,011; 4,195 | 6,210; 7,363; 6,478 | 1.62x |
+| All 14 subscribers, 1% | 30,755; 37,905; 35,362 | 56,616; 61,286; 54,941 | 1.60x |
+| Decode | 469,709; 412,044; 468,983 | 490,356; 618,887; 661,662 | 1.32x |
+
+## Each change by itself
+
+A build of 84f2b22 with temporary switches disabled one change at a time. The variants applied one backlog in turn
+(`--scale 0.15 --repeat 3 --skip-built-in --publisher-setting synchronous_commit=off`). A gain in parentheses is the
+median with everything enabled over the variant's, and is given only where the two ranges do not overlap.
+
+| Variant | No two-phase | 1% | 5% |
+|---|---|---|---|
+| Everything enabled | 227,177; 243,374; 224,657 | 55,115; 66,035; 73,039 | 22,883; 18,194; 19,523 |
+| No waves: every row with a dependency waits for the head | 75,307; 75,162; 62,508 (**3.02x**) | 22,088; 23,683 (**2.89x**) | 9,503; 10,206 (**1.98x**) |
+| `max_connections = 2`: one job connection | 97,207; 97,098; 92,298 (**2.34x**) | 22,255; 26,909; 36,030 (**2.45x**) | 14,550; 14,986 (**1.32x**) |
+| No COPY | 205,918; 191,475; 174,631 (**1.19x**) | 61,234; 79,543 | 18,499; 20,681 |
+| No merging of updates | 220,743; 201,178; 190,601 (**1.13x**) | 61,981; 63,413 | 21,961; 16,935 |
+| Always all connections | 243,441; 217,344; 211,584 | 57,816; 73,855 | 14,979; 16,513 (**1.24x**) |
+| Always batches of 1 MiB | 238,061; 229,060; 213,749 | 56,459; 59,577 | 21,629; 14,357 |
+| PREPAREs not grouped | | 67,193; 70,713 | 19,512; 19,914 |
+| No run-ahead of PREPAREs | | 61,515; 63,798 | 17,303; 20,603 |
+
+Waves and parallel connections account for most of the gain. These runs show no gain from the adaptive batch size,
+the grouping of PREPAREs or their run-ahead, and are too noisy to exclude one of about 20%.
+
+The 1% and 5% columns are weak evidence. A timeout ended both during the third round, so most variants have two runs,
+and the last run's comparison with the publisher may not have finished. Their rates are also 30 to 40% below those of
+the first table. The host was contended during the 1% column, and asynchronous commit puts more transactions between
+a PREPARE and its verdict; the two causes were not separated.
