@@ -75,6 +75,8 @@ func createCluster(ctx context.Context, options Options) (_ *cluster, err error)
 		RelayKeys:        topology.Keys{"segment_size": "128KiB", "buffer_size": "1MiB"},
 		PublisherOptions: getServerOptions(options.PublisherVersion), SubscriberOptions: getServerOptions(options.SubscriberVersion),
 	}
+	// A resync can write WAL faster than the recorder reads it.
+	topologyOptions.SubscriberOptions.Settings["wal_keep_size"] = "8GB"
 	for _, s := range subscriptions {
 		subscription := topology.Subscription{
 			Name: s.Name, Publications: []string{s.Publication}, Schema: freight.Schema + history.GetSchema(s.Publication),
