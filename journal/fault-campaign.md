@@ -44,6 +44,39 @@ Seeds 11, 13 and 14 had a clean history but failed the final table comparison, b
 Seed 3 timed out and seed 45 hung, by the first and the fourth. Other runs were stopped early to free the
 machine or to change the binary; they are not counted.
 
+### The repeat at higher rates
+
+After chained PREPAREs and index rebuilding were added, on an otherwise quiet machine (30 cores, one disk):
+
+| Seed | Product | Publisher, subscribers | Relays | Standby | Clients | Offered, committed a second | Faults | Longest recovery | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 901 | `875f99d` | 18, 18 | 2 | yes | 8 | 5,000, 601 | 90 | 7.0 s | 0 |
+| 902 | `875f99d` | 17, 15 | 1 | no | 8 | 3,000, 1,090 | 90 | 8.3 s | 0 |
+| 903 | `875f99d` | 15, 16 | 2 | yes | 8 | 2,000, 609 | 90 | 7.7 s | 0 |
+| 904 | `875f99d` | 16, 17 | 1 | yes | 8 | 2,000, 733 | 91 | 9.4 s | 0 |
+| 905 | `875f99d` | 15, 18 | 2 | no | 8 | 3,000, 718 | 94 | 5.3 s | 0 |
+| 906 | `875f99d` | 17, 17 | 2 | yes | 8 | 2,000, 621 | 91 | 2.8 s | 0 |
+| 911 | `eea5815` | 18, 15 | 2 | yes | 32 | 5,000, 2,090 | 92 | 5.0 s | 0 |
+| 913 | `eea5815` | 17, 16 | 2 | no | 32 | 3,000, 2,009 | 92 | 28.6 s | 0 |
+| 912 | `eea5815` | 16, 18 | 1 | no | 32 | 5,000, not recorded | 91 | 12.8 s | not checked |
+| 912, alone | `eea5815` | 16, 18 | 1 | no | 32 | 5,000, 3,744 | 91 | 11.7 s | 0 |
+
+The first six ran side by side, and so did the next three. Raising `--rate` changed little, because the eight
+clients each wait for their commit; `--clients` was added for that. The first run of seed 912 ended by the
+sixth mistake below, and is not counted.
+
+- **Timeouts.** No applier logged a silent connection or an exhausted wait for a job or a PREPARE. 16 batches
+  failed by a lock timeout or a deadlock, after a second. Every lock timeout in the servers' logs was on
+  `account_code_key`, the index whose values move between rows. In two that were examined, the replay timed
+  out too and the applier continued without a stop. That is the path that rolls back the PREPAREs that ran
+  ahead, which the documents had omitted.
+- **Lag.** In seed 913, with 29% prepared transactions, the subscriber of all rows fell up to 36 s behind at
+  about 2,400 commits a second, and gained only when the load dropped. Three campaigns shared the disk, and
+  each verdict needs its own flush; the cause was not isolated.
+- **Coverage.** The subscribers' logs show backends that were ended inside `await_prepare`, so faults reach
+  chained PREPAREs. The campaign copies no large table into an empty one. `TestKillsDuringIndexBuild` holds a
+  build inside a comparison function, and kills the applier and then the subscriber; it passed unchanged.
+
 ## Defects in the product
 
 **A new writer connection lost its first response.** Four runs logged `a connection to the subscriber has
@@ -74,6 +107,8 @@ the first swap of two unique values after an applier's start causes a false conf
    a removed segment forever. It now continues at the oldest segment, and has a regression test.
 5. The relay's log had unsynced bytes in only 1 of the first 7 torn tails, because it writes at each sync.
    The fault now also appends garbage to the last segment and the spill files.
+6. After 3 minutes at a high rate, a `resync` wrote more WAL on a subscriber than its `wal_keep_size` of 512 MB
+   before the recorder had read it, so the history could not be checked. Subscribers now keep 8 GB.
 
 The publisher overwrote an incomplete record in 11 of 11 attempts on a disk, but in only 1 of 7 in the later
 runs, most of them on a tmpfs, where the record is probably flushed before the kill. The report counts that

@@ -71,3 +71,25 @@ and one of them changed an identity column, which a set-based statement cannot d
 replayed row by row, but a copy is not, so it failed as a whole. The remedy is to write a copy row by row from
 its first UPDATE or DELETE. The round depends on timing; an identity column in
 `TestCopyIncludesCommitsThatItsSnapshotLacks` reproduces the failure every time.
+
+### The repeat after the check for replaced columns
+
+On an otherwise quiet machine, with 30 cores and 16 parallel rounds:
+
+| Commit | Seeds | Time | Cases passed | Statements | Transactions and changes equal to pgoutput | Rounds that pgoutput could not decode | Copies | Documented stops |
+|---|---|---|---|---|---|---|---|---|
+| 875f99d | 0 to 99 | 2 min 49 s | 9,500 of 10,000 | 579,284 | 234,534 and 759,188 | 0 | 1,143 | 63 |
+| eea5815 | 0 to 99 | 2 min 52 s | 10,000 of 10,000 | 582,709 | 246,896 and 797,197 | 0 | 1,211 | 64 |
+
+Five rounds (seeds 21, 24, 42, 62 and 91) stopped with "was replaced on the subscriber", although no column was.
+`pgfanout.replicated_columns` maps the publisher's `attnum` to the subscriber's. A Prepare entry records its
+columns outside its transaction, which would otherwise keep those rows locked. That had two defects:
+
+| Defect | Fix | Test |
+|---|---|---|
+| After `ROLLBACK PREPARED`, the publisher gives the `attnum` of an added column to the next one, and the record remained. | A Fill message writes every row, so the records of an entry's added columns are overwritten without a check. | `TestColumnsAddedAfterRolledBackPrepare` |
+| The filter numbered a prepared transaction's new columns from the last existing one, which is wrong after a dropped column. Found while reading the code for the first; the first fix alone did not pass its test. | They have their own `attnum`. Under a partition root, where it is unknown, they have numbers above 1,600. | `TestPreparedTransactionAddsColumnsAfterDroppedColumn` |
+
+Not recording a prepared transaction's new columns would be simpler. But their descriptor stays loaded after the
+commit, so they would have no record, and a real replacement would pass. That gap remains under a partition root,
+from the verdict until the table's next change.
