@@ -91,5 +91,14 @@ columns outside its transaction, which would otherwise keep those rows locked. T
 | The filter numbered a prepared transaction's new columns from the last existing one, which is wrong after a dropped column. Found while reading the code for the first; the first fix alone did not pass its test. | They have their own `attnum`. Under a partition root, where it is unknown, they have numbers above 1,600. | `TestPreparedTransactionAddsColumnsAfterDroppedColumn` |
 
 Not recording a prepared transaction's new columns would be simpler. But their descriptor stays loaded after the
-commit, so they would have no record, and a real replacement would pass. That gap remains under a partition root,
-from the verdict until the table's next change.
+commit, so they would have no record, and a real replacement would pass.
+
+Under a partition root that gap remained at first, from the verdict until the table's next change, because only
+the provisional number had a record. `TestColumnReplacedAfterPreparedAddStops` shows a subscriber that stayed
+`streaming` without the column's values.
+
+| Option | Result |
+|---|---|
+| Record a provisional column by its name | Not built. A rename before the next change would need its own rule, and records of rolled-back names would remain. |
+| Put the root's uncommitted descriptor into the Prepare entry | Not built. It changes the mirror, the log and the filter's cache of routes. |
+| An `Added` message in the CommitPrepared entry, whose schema change has the real `attnum` | Chosen. The applier records the column before it runs the verdict, while the prepared transaction still locks the table. The lookup takes no table lock, since that lock can be exclusive. |

@@ -6,7 +6,37 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/entry"
+	"pgfanout/internal/schema"
 )
+
+// getSourceColumn returns the descriptor and the column that a message refers to.
+func (s *session) getSourceColumn(id schema.TableID, columnIndex uint16) (*schema.Table, *schema.Column, error) {
+	source := s.sources[id]
+	if source == nil || int(columnIndex) >= len(source.Columns) {
+		return nil, nil, newSequenceError("a message for unknown column %d of table %x", columnIndex, id)
+	}
+	return source, &source.Columns[columnIndex], nil
+}
+
+// applyAdded records the column that received a prepared transaction's values. The verdict has not
+// run yet, so that transaction's lock on the table has kept the column from being replaced.
+func (s *session) applyAdded(message entry.Message) error {
+	added, err := entry.ParseAdded(message)
+	if err != nil {
+		return err
+	}
+	source, column, err := s.getSourceColumn(added.Table, added.ColumnIndex)
+	if err != nil {
+		return err
+	}
+	return s.runWithTimeout(func(ctx context.Context) error {
+		tableOID, number, err := target.LocateColumn(ctx, s.store.Conn, source.Name, column.Name)
+		if number != 0 {
+			_, err = s.store.Conn.Exec(ctx, s.store.ID.GetColumnNumbersSQL(tableOID, source.OID, store.ColumnNumbers{column.Number: number}))
+		}
+		return err
+	})
+}
 
 // getColumnNumbersSQL returns the statement that records which columns receive a table's values.
 func (s *session) getColumnNumbersSQL(table *target.Table) string {

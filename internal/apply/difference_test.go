@@ -159,6 +159,33 @@ func TestPreparedTransactionAddsColumnsAfterDroppedColumn(t *testing.T) {
 	}
 }
 
+// A Prepare entry does not have the attnums of a partition root's new columns.
+func TestColumnReplacedAfterPreparedAddStops(t *testing.T) {
+	const partitionSQL = " PARTITION BY HASH (id); CREATE TABLE part PARTITION OF item FOR VALUES WITH (MODULUS 1, REMAINDER 0)"
+	for name, firstSQL := range map[string]string{
+		"existing rows": "",
+		// The prepared transaction locks the subscriber's table exclusively until its verdict.
+		"truncated": "TRUNCATE item; INSERT INTO item VALUES (1);",
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)"+partitionSQL,
+				"CREATE TABLE item (id int PRIMARY KEY, b int, a int)"+partitionSQL)
+			top.Publisher.MustExec(t, "ALTER PUBLICATION everything SET (publish_via_partition_root)")
+			top.RequireConverged(t)
+			top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+			top.Publisher.MustExec(t, "BEGIN; "+firstSQL+"ALTER TABLE item ADD a int DEFAULT 2, ADD b int DEFAULT 3; PREPARE TRANSACTION 'add'")
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'add'")
+			top.RequireConverged(t)
+
+			subscriber.MustExec(t, "ALTER TABLE item DROP b, ADD b int")
+			commitBacklog(t, top, "INSERT INTO item VALUES (2, 4, 5)")
+			requireStop(t, top, "blocked", `column "b" of table public.item was replaced`)
+			top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
+			requireEqualRows(t, top)
+		})
+	}
+}
+
 func TestPreparedRenameCopiesTable(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, price int)", "")
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1, 10); ALTER TABLE item RENAME price TO cost; PREPARE TRANSACTION 'rename'")

@@ -140,6 +140,8 @@ func (d *directWriter) applyMessage(message entry.Message, isSkipped bool) error
 			return err
 		}
 		return newBlockedError("%s", failure.Text)
+	case kind == entry.MessageAdded:
+		return d.applyAdded(message)
 	case d.writer == nil:
 		return nil
 	case kind == entry.MessageInsert || kind == entry.MessageUpdate || kind == entry.MessageDelete:
@@ -241,13 +243,13 @@ func (d *directWriter) applyFill(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	source := d.sources[fill.Table]
-	if source == nil || int(fill.ColumnIndex) >= len(source.Columns) {
-		return newSequenceError("a value for unknown column %d of table %x", fill.ColumnIndex, fill.Table)
+	source, column, err := d.getSourceColumn(fill.Table, fill.ColumnIndex)
+	if err != nil {
+		return err
 	}
 	// The Fill messages of a table arrive in ascending order of attnum.
 	if d.firstAddedNumbers[source.OID] == 0 {
-		d.firstAddedNumbers[source.OID] = source.Columns[fill.ColumnIndex].Number
+		d.firstAddedNumbers[source.OID] = column.Number
 	}
 	table, err := d.getTable(fill.Table)
 	if err != nil {

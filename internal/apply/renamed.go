@@ -48,7 +48,7 @@ func (s *session) checkRenamedColumn(ctx context.Context, source *schema.Table, 
 	if table == nil {
 		return err == nil, err
 	}
-	number, err := table.ReadColumnNumber(ctx, s.store.Conn, renamed.NewName)
+	_, number, err := target.LocateColumn(ctx, s.store.Conn, source.Name, renamed.NewName)
 	if err != nil {
 		return false, err
 	}

@@ -147,6 +147,25 @@ func ParseRenamed(message Message) (Renamed, error) {
 	})
 }
 
+// Added gives the attnum of a column that the committing prepared transaction added to a partitioned
+// table. Its Prepare entry had only a provisional number.
+type Added struct {
+	Table       schema.TableID
+	ColumnIndex uint16 // index into the descriptor's Columns
+}
+
+// AppendAdded appends an Added message.
+func AppendAdded(dst []byte, added Added) []byte {
+	return FinishMessage(codec.AppendInteger(codec.AppendInteger(StartMessage(dst, MessageAdded), added.Table), added.ColumnIndex), len(dst))
+}
+
+// ParseAdded decodes an Added message.
+func ParseAdded(message Message) (Added, error) {
+	return parseBody(message, func(r *codec.Reader) Added {
+		return Added{Table: codec.ReadInteger[schema.TableID](r), ColumnIndex: codec.ReadInteger[uint16](r)}
+	})
+}
+
 // CopyStart precedes the rows of a Copy entry. The entry settles every required copy: a table that
 // is absent from Tables has left the slice.
 type CopyStart struct {

@@ -31,6 +31,7 @@ func FuzzParseControl(f *testing.F) {
 		AppendTable(nil, table), AppendSchema(nil, &schema.Change{Relations: []schema.Relation{{Table: table}}}),
 		AppendCreated(nil, Created{Table: name, IsExact: true}), AppendRenamed(nil, Renamed{Table: 1, OldName: "a", NewName: "b"}),
 		AppendFill(nil, Fill{Value: AppendNull(nil)}), AppendCopyStart(nil, CopyStart{Tables: []schema.TableID{1}}),
+		AppendAdded(nil, Added{Table: 1, ColumnIndex: 2}),
 	} {
 		f.Add(message.GetBody())
 	}
@@ -45,5 +46,6 @@ func FuzzParseControl(f *testing.F) {
 		requireStableEncoding(t, message, ParseCopyStart, AppendCopyStart)
 		requireStableEncoding(t, message, ParseCreated, AppendCreated)
 		requireStableEncoding(t, message, ParseRenamed, AppendRenamed)
+		requireStableEncoding(t, message, ParseAdded, AppendAdded)
 	})
 }

@@ -43,6 +43,7 @@ const (
 	MessageCopyStart    MessageKind = 'C' // CopyStart; only to an applier
 	MessageCreated      MessageKind = 'N' // Created; only to an applier
 	MessageRenamed      MessageKind = 'M' // Renamed; only to an applier
+	MessageAdded        MessageKind = 'A' // Added; only to an applier, in a CommitPrepared entry
 )
 
 // MessageHeaderSize is the size of a message without its body.

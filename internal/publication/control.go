@@ -63,7 +63,7 @@ func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error
 		case previous == nil:
 			dst = entry.AppendCreated(f.startEntry(dst), entry.Created{Table: target.Table.Name, IsExact: target.IsExact})
 		default:
-			dst = f.appendRenamedColumns(dst, previous, target)
+			dst = f.appendAddedColumns(f.appendRenamedColumns(dst, previous, target), previous, target)
 		}
 	}
 	return dst, nil
@@ -84,6 +84,20 @@ func (f *Filter) appendRenamedColumns(dst []byte, previous, target *Target) []by
 		dst = entry.AppendRenamed(entry.AppendTable(f.startEntry(dst), target.Table), entry.Renamed{
 			Table: target.Table.ID, OldName: previous.Table.Columns[index].Name, NewName: column.Name, IsExact: target.IsExact,
 		})
+	}
+	return dst
+}
+
+// appendAddedColumns gives the applier the attnums of the columns that had provisional numbers in the
+// Prepare entry.
+func (f *Filter) appendAddedColumns(dst []byte, previous, target *Target) []byte {
+	if !target.IsPartitioned || f.getEntryKind() != entry.CommitPrepared {
+		return dst
+	}
+	for index, column := range target.Table.Columns {
+		if findColumnByNumber(previous.Table, column.Number) < 0 {
+			dst = entry.AppendAdded(entry.AppendTable(dst, target.Table), entry.Added{Table: target.Table.ID, ColumnIndex: uint16(index)})
+		}
 	}
 	return dst
 }

@@ -119,7 +119,7 @@ func (r *route) mapColumns(isPrepare bool) {
 	for inputIndex, column := range r.input.Columns {
 		if isPrepare && column.Number > getLastNumber(r.source.Table) && r.target.isNewColumnPublished(column) {
 			// The applier records numbers. A partition does not tell the attnum in its ancestor, so the
-			// column has a number that no committed column can have.
+			// column has a number that no committed column can have, until the verdict's Added message.
 			if r.target.IsPartitioned {
 				provisionalNumber++
 				column.Number = provisionalNumber

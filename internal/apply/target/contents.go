@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
 
@@ -31,9 +32,14 @@ func LocateRows(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Ta
 	return table, nil
 }
 
-// ReadColumnNumber returns the subscriber's attnum of the named column, or 0 if it does not exist.
-func (t *Table) ReadColumnNumber(ctx context.Context, conn *pgx.Conn, name string) (number int16, err error) {
-	err = conn.QueryRow(ctx, "SELECT coalesce(max(attnum), 0)::int2 FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attname = $2",
-		t.OID, name).Scan(&number)
-	return number, err
+// LocateColumn returns the subscriber's OID of a table and attnum of its column, or zeros if either
+// does not exist. It takes no lock on the table.
+func LocateColumn(ctx context.Context, conn *pgx.Conn, table schema.TableName, column string) (tableOID pg.OID, number int16, err error) {
+	err = conn.QueryRow(ctx, `SELECT attrelid, attnum FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid
+		JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = $2 AND attname = $3`,
+		table.Namespace, table.Name, column).Scan(&tableOID, &number)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return 0, 0, nil
+	}
+	return tableOID, number, err
 }
