@@ -57,10 +57,26 @@ claim until the verdict, also after a restart. The alternatives were not built:
 - A check after COMMIT PREPARED would stop one transaction too late.
 - Advisory locks need an entry in the server's lock table for each row.
 
-The digest is of the key's text, because PostgreSQL's hashes collide for 1 and -1 as `numeric`, and for 1
-and 2^32 as `bigint`; a collision is a false conflict. Strings, floats, intervals and `jsonb` use their hash,
-since equal values can differ in text, and so do the types that contain one of them or `numeric`. A type
-without a hash function keeps its text, so `(1.0, $1)` and `(1.00, $1)` in a composite with `money` still pass.
+The digest must be equal exactly for equal keys. A collision is a false conflict, and one that never clears,
+because the verdict that would release the claim comes later in the stream. PostgreSQL's hashes collide for 1
+and -1 as `numeric`, and for 1 and 2^32 as `bigint`. The first version therefore used a column's text, or its
+hash if equal values can differ in text and a hash function exists. `TestDeferrableConstraintComparesByEquality`
+shows that this was wrong in both directions:
+
+| Key | Effect |
+|---|---|
+| `(1.0, $1)` and `(1.00, $1)` in a composite with `money`, which has no hash function | A hidden duplicate |
+| One `timestamptz`, claimed before and after a change of the subscriber's `TimeZone` | A hidden duplicate |
+| `[1]` and `[-1]` as `jsonb`, whose hash is built from those of its numbers | A false conflict |
+
+| Option | Result |
+|---|---|
+| A table of claims for each constraint, with the key's own types and a unique index | Not built. It is exact by construction, but needs DDL at run time, and would block the operator's `DROP TYPE`. |
+| A canonical text, built recursively from the subscriber's type | Chosen. The set of supported types is closed. Only strings and enum values still use a hash, of 64 bits for each value. |
+
+`TestCanonicalTextMatchesIndexEquality` compares it with the sort order of 31 types. The same
+reading found that the search of a whole table used `IS NOT NULL`, which is false for a composite value with a
+NULL field, and so missed its duplicates (`TestDeferrableConstraintOfWholeTableCoversNullFields`).
 
 ## Unit tests
 

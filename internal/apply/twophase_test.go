@@ -87,6 +87,43 @@ func TestDeferrableConstraintComparesNestedValues(t *testing.T) {
 	requireStop(t, top, "conflict", "deferrable unique constraint")
 }
 
+func TestDeferrableConstraintComparesByEquality(t *testing.T) {
+	const schema = `CREATE TYPE fee AS (rate numeric, amount money);
+		CREATE TABLE item (id int PRIMARY KEY, fee fee, document jsonb, created_at timestamptz);`
+	for name, c := range map[string]struct {
+		column, prepared, committed string
+		isConflict                  bool
+	}{
+		"equal values without a hash function": {"fee", "(1.0,1)", "(1.00,1)", true},
+		"equal values in another time zone":    {"created_at", "2020-01-01 00:00+00", "2020-01-01 00:00+00", true},
+		"distinct values with one hash":        {"document", "[1]", "[-1]", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, schema, schema+"ALTER TABLE item ADD UNIQUE ("+c.column+") DEFERRABLE")
+			insert := "INSERT INTO item (id, " + c.column + ") VALUES "
+			top.Publisher.MustExec(t, "BEGIN; "+insert+"(1, '"+c.prepared+"'); PREPARE TRANSACTION 'pending'")
+			subscriber.RequirePreparedGIDs(t, "pending")
+			subscriber.MustExec(t, "ALTER ROLE CURRENT_USER SET TimeZone = 'UTC+5'")
+			commitBacklog(t, top, insert+"(2, '"+c.committed+"')", "ROLLBACK PREPARED 'pending'")
+			if c.isConflict {
+				requireStop(t, top, "conflict", "deferrable unique constraint")
+				return
+			}
+			subscriber.RequirePreparedGIDs(t)
+			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+			requireText(t, subscriber.Database, "SELECT string_agg(id::text, ' ') FROM item", "2")
+		})
+	}
+}
+
+// A composite value with a NULL field is neither NULL nor NOT NULL in SQL, but a unique index compares it.
+func TestDeferrableConstraintOfWholeTableCoversNullFields(t *testing.T) {
+	const schema = "CREATE TYPE pair AS (a int, b int); CREATE TABLE item (id int PRIMARY KEY, pair pair);"
+	top, _ := start(t, schema, schema+"ALTER TABLE item ADD UNIQUE (pair) DEFERRABLE")
+	top.Publisher.MustExec(t, "INSERT INTO item SELECT g, ROW(least(g, 10500), NULL)::pair FROM generate_series(1, 10501) g")
+	requireStop(t, top, "conflict", "deferrable unique constraint")
+}
+
 func TestUntrackedTransactionCommittedByHandIsConflict(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int)", "")
 	subscriber.MustExec(t, "CREATE TABLE earlier_positions AS TABLE pgfanout.positions")

@@ -16,9 +16,9 @@ const varlenaHeaderSize = 4
 
 // typeNode is a type of the subscriber.
 type typeNode struct {
-	OID  pg.OID
-	Name string
-	Kind schema.TypeKind
+	OID             pg.OID
+	Namespace, Name string
+	Kind            schema.TypeKind
 	// The parts of a composite type are its fields. Any other type has at most one, as schema.Type.Element.
 	PartOIDs      []pg.OID
 	PartNames     []string
@@ -28,7 +28,8 @@ type typeNode struct {
 }
 
 const typesSQL = `
-SELECT t.oid, t.typname::text, pg_catalog.ascii(CASE WHEN is_array THEN 'a' ELSE t.typtype::text END), oids, names, modifiers
+SELECT t.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = t.typnamespace), t.typname::text,
+  pg_catalog.ascii(CASE WHEN is_array THEN 'a' ELSE t.typtype::text END), oids, names, modifiers
 FROM pg_catalog.pg_type t, LATERAL (SELECT t.typinput = 'pg_catalog.array_in'::regproc) kind(is_array), LATERAL (
   SELECT array_agg(part ORDER BY number), array_agg(name ORDER BY number), array_agg(modifier ORDER BY number) FROM (
     SELECT atttypid, attname::text, atttypmod, attnum FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped

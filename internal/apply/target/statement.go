@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"pgfanout/internal/datum"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
 )
@@ -281,10 +280,10 @@ func (t *Table) buildDuplicateSearch(values []string) string {
 		var names, claimedValues []string
 		for _, index := range key.Columns {
 			name := "t." + t.Columns[index].name
-			names, claimedValues = append(names, name), append(claimedValues, t.Columns[index].getCanonicalValue(name))
+			names, claimedValues = append(names, name), append(claimedValues, t.Columns[index].columnType.getCanonicalText(name))
 			switch {
 			case key.AreNullsDistinct && values == nil:
-				conditions = append(conditions, name+" IS NOT NULL")
+				conditions = append(conditions, name+" IS DISTINCT FROM NULL") // IS NOT NULL tests the fields of a composite value
 			case key.AreNullsDistinct:
 				conditions = append(conditions, t.Columns[index].compareEqual(values[index]))
 			case values != nil:
@@ -299,26 +298,4 @@ func (t *Table) buildDuplicateSearch(values []string) string {
 			t.name, strings.Join(conditions, " AND "), t.OID, pg.QuoteLiteral(key.Name), strings.Join(claimedValues, ", ")))
 	}
 	return strings.Join(queries, " UNION ALL ")
-}
-
-// getCanonicalValue returns an expression whose text is the same for equal values of the column. It
-// uses a hash only where their own text can differ: the hashes of numbers collide, as for 1 and -1.
-func (c *Column) getCanonicalValue(value string) string {
-	switch {
-	case c.columnType.OID == datum.NumericOID:
-		return "pg_catalog.trim_scale(" + value + ")"
-	case c.columnType.containsType("text", "varchar", "bpchar", "citext", "float4", "float8", "interval", "jsonb", "numeric") &&
-		!c.columnType.containsType(unhashableTypes...):
-		return "pg_catalog.hash_record_extended(ROW(" + value + "), 0)"
-	default:
-		return value
-	}
-}
-
-// unhashableTypes have a B-tree operator class, but no hash function in some supported version.
-var unhashableTypes = []string{"bit", "varbit", "money", "tsvector", "tsquery", "cube", "ltree", "vector", "halfvec", "sparsevec"}
-
-// containsType reports whether the type or one of its nested parts has one of the names.
-func (n *typeNode) containsType(names ...string) bool {
-	return slices.Contains(names, n.Name) || slices.ContainsFunc(n.parts, func(part *typeNode) bool { return part.containsType(names...) })
 }
