@@ -78,6 +78,18 @@ shows that this was wrong in both directions:
 reading found that the search of a whole table used `IS NOT NULL`, which is false for a composite value with a
 NULL field, and so missed its duplicates (`TestDeferrableConstraintOfWholeTableCoversNullFields`).
 
+## The emptiness check had a timeout
+
+Before it first writes a table, and for a created table, a renamed column or a replaced one, the applier asks
+whether the table has a row. That query ran under the 30 s timeout of the control connection. It visits every dead
+row before the first live one, and "empty it", the remedy for a table that is not empty, produces such a table if
+the operator uses DELETE. Each retry started at the first page, and the status showed only `disconnected`. Vacuum
+would end that, but not while a pending prepared transaction, whose verdict is later in the stream, retains the rows.
+
+The scan now has no timeout, and the monitor watches its backend as it does a writer's. A wait for a lock still
+ends, after 10 s, and names the table. An index scan was not tried: a table may have no index, and a bloated one is
+no faster. In `TestEmptinessCheckHasNoTimeout`, a foreign partition that takes 32 s stands for the dead rows.
+
 ## Unit tests
 
 `TestPlanEqualsSerialExecution` plans random changes for six table definitions, 2,000 seeds each, and runs

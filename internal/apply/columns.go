@@ -49,9 +49,13 @@ func (s *session) getColumnNumbersSQL(table *target.Table) string {
 
 // checkColumnNumbers refuses a column that has taken the name of the one with the replicated values,
 // and records the columns that are new.
-func (d *directWriter) checkColumnNumbers(ctx context.Context, table *target.Table) error {
+func (d *directWriter) checkColumnNumbers(table *target.Table) (err error) {
 	source := table.Source
-	recorded, err := d.store.ReadColumnNumbers(ctx, table.OID, source.OID)
+	var recorded store.ColumnNumbers
+	err = d.runWithTimeout(func(ctx context.Context) error {
+		recorded, err = d.store.ReadColumnNumbers(ctx, table.OID, source.OID)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -69,7 +73,7 @@ func (d *directWriter) checkColumnNumbers(ctx context.Context, table *target.Tab
 		if !isRecorded || isAdded || d.locked[source.Name] != nil {
 			continue
 		}
-		if hasRows, err := table.HasRows(ctx, d.store.Conn); err != nil {
+		if hasRows, err := d.hasRows(table); err != nil {
 			return err
 		} else if hasRows {
 			return newBlockedError("column %q of table %s was replaced on the subscriber, so existing rows may lack its values; run `%s`, "+
@@ -81,7 +85,10 @@ func (d *directWriter) checkColumnNumbers(ctx context.Context, table *target.Tab
 	case !hasChanged:
 	case d.header.Kind == entry.Prepare:
 		// A prepared transaction would keep the rows locked.
-		_, err = d.store.Conn.Exec(ctx, d.getColumnNumbersSQL(table))
+		err = d.runWithTimeout(func(ctx context.Context) error {
+			_, err := d.store.Conn.Exec(ctx, d.getColumnNumbersSQL(table))
+			return err
+		})
 	default:
 		// If the entry fails, the operator may still replace a column that it adds.
 		d.writer.Conn.Queue(d.getColumnNumbersSQL(table))

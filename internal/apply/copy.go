@@ -25,8 +25,10 @@ func (d *directWriter) startCopy(message entry.Message) error {
 		}
 		tables = append(tables, table)
 	}
-	if err = d.runWithTimeout(func(ctx context.Context) error { return d.requireReplaceable(ctx, tables) }); err != nil {
-		return err
+	for _, table := range tables {
+		if err = d.requireReplaceable(table); err != nil {
+			return err
+		}
 	}
 	d.logger.Info("copying tables", "table_count", len(tables), "estimated_row_count", start.EstimatedRowCount)
 	d.progress.startCopy(start.EstimatedRowCount)
@@ -46,25 +48,20 @@ func (d *directWriter) startCopy(message entry.Message) error {
 
 // requireReplaceable refuses a table with rows that the subscription has not written, unless an
 // operator asked to replace them.
-func (s *session) requireReplaceable(ctx context.Context, tables []*target.Table) error {
+func (s *session) requireReplaceable(table *target.Table) (err error) {
 	if s.state.Generation == 0 && s.store.MayReplaceRows {
 		return nil
 	}
-	for _, table := range tables {
-		isReplicated, err := s.store.HasTable(ctx, table.OID)
-		hasRows := false
-		if err == nil && !isReplicated {
-			hasRows, err = table.HasRows(ctx, s.store.Conn)
-		}
-		if err != nil {
-			return err
-		}
-		if hasRows {
-			return newBlockedError("table %s is not empty on the subscriber; empty it, or run `%s` to replace its rows",
-				table.Source.Name, s.getResyncCommand(table.Source.Name))
-		}
+	var isReplicated bool
+	err = s.runWithTimeout(func(ctx context.Context) error { isReplicated, err = s.store.HasTable(ctx, table.OID); return err })
+	if err != nil || isReplicated {
+		return err
 	}
-	return nil
+	if hasRows, err := s.hasRows(table); !hasRows {
+		return err
+	}
+	return newBlockedError("table %s is not empty on the subscriber; empty it, or run `%s` to replace its rows",
+		table.Source.Name, s.getResyncCommand(table.Source.Name))
 }
 
 // getResyncCommand returns the command that replaces the rows of a table.

@@ -1,11 +1,6 @@
 package apply
 
-import (
-	"context"
-
-	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
-)
+import "pgfanout/internal/entry"
 
 // applyCreated empties the subscriber's table for one that the publisher has created, since it may
 // hold the rows of a dropped table of that name. A missing table is reported at its first row.
@@ -14,20 +9,18 @@ func (d *directWriter) applyCreated(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	return d.runWithTimeout(func(ctx context.Context) error {
-		table, err := target.LocateRows(ctx, d.store.Conn, created.Table)
-		if table == nil {
-			return err
-		}
-		if err = d.requireReplaceable(ctx, []*target.Table{table}); err != nil {
-			return err
-		}
-		if !created.IsExact {
-			return newBlockedError("table %s is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
-				"because not all changes are published: move them to another table, or run `%s` to replace them",
-				created.Table, d.getResyncCommand(created.Table))
-		}
-		d.writer.Conn.Queue("DELETE FROM " + table.GetSQLName())
-		return nil
-	})
+	table, err := d.locateRows(created.Table)
+	if table == nil {
+		return err
+	}
+	if err = d.requireReplaceable(table); err != nil {
+		return err
+	}
+	if !created.IsExact {
+		return newBlockedError("table %s is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
+			"because not all changes are published: move them to another table, or run `%s` to replace them",
+			created.Table, d.getResyncCommand(created.Table))
+	}
+	d.writer.Conn.Queue("DELETE FROM " + table.GetSQLName())
+	return nil
 }

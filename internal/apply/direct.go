@@ -173,17 +173,15 @@ func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
 	if err != nil || d.header.Kind == entry.Copy {
 		return table, err
 	}
-	return table, d.runWithTimeout(func(ctx context.Context) error {
-		if isFirstUse {
-			if err := d.requireReplaceable(ctx, []*target.Table{table}); err != nil {
-				return err
-			}
-			if err := d.store.AddTable(ctx, table.Source.Name); err != nil {
-				return err
-			}
+	if isFirstUse {
+		if err = d.requireReplaceable(table); err != nil {
+			return nil, err
 		}
-		return d.checkColumnNumbers(ctx, table)
-	})
+		if err = d.runWithTimeout(func(ctx context.Context) error { return d.store.AddTable(ctx, table.Source.Name) }); err != nil {
+			return nil, err
+		}
+	}
+	return table, d.checkColumnNumbers(table)
 }
 
 func (d *directWriter) applyRow(message entry.Message) error {

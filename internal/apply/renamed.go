@@ -21,6 +21,10 @@ func (d *directWriter) applyRenamed(message entry.Message) error {
 	if source == nil {
 		return newSequenceError("a renamed column of table %x without its descriptor", renamed.Table)
 	}
+	// A table without rows lacks no value.
+	if table, err := d.locateRows(source.Name); table == nil {
+		return err
+	}
 	return d.runWithTimeout(func(ctx context.Context) error {
 		isComplete, err := d.checkRenamedColumn(ctx, source, renamed)
 		if err != nil || isComplete {
@@ -42,13 +46,9 @@ func (d *directWriter) applyRenamed(message entry.Message) error {
 }
 
 // checkRenamedColumn reports whether the subscriber's column of the new name is known to be the one
-// that received the values, or the table has no rows.
+// that received the values.
 func (s *session) checkRenamedColumn(ctx context.Context, source *schema.Table, renamed entry.Renamed) (isComplete bool, err error) {
-	table, err := target.LocateRows(ctx, s.store.Conn, source.Name)
-	if table == nil {
-		return err == nil, err
-	}
-	_, number, err := target.LocateColumn(ctx, s.store.Conn, source.Name, renamed.NewName)
+	tableOID, number, err := target.LocateColumn(ctx, s.store.Conn, source.Name, renamed.NewName)
 	if err != nil {
 		return false, err
 	}
@@ -57,7 +57,7 @@ func (s *session) checkRenamedColumn(ctx context.Context, source *schema.Table, 
 			"run ALTER TABLE %s RENAME COLUMN %s TO %s",
 			renamed.NewName, source.Name, source.Name.Quote(), pg.QuoteIdentifier(renamed.OldName), pg.QuoteIdentifier(renamed.NewName))
 	}
-	recorded, err := s.store.ReadColumnNumbers(ctx, table.OID, source.OID)
+	recorded, err := s.store.ReadColumnNumbers(ctx, tableOID, source.OID)
 	return slices.ContainsFunc(source.Columns, func(column schema.Column) bool {
 		return column.Name == renamed.NewName && recorded[column.Number] == number
 	}), err

@@ -10,26 +10,24 @@ import (
 	"pgfanout/internal/schema"
 )
 
-// HasRows reports whether the subscriber's table has a row.
+// HasRows reports whether the subscriber's table has a row. It waits at most ten seconds for a lock,
+// whose holder can be a prepared transaction that awaits a later entry of the stream.
 func (t *Table) HasRows(ctx context.Context, conn *pgx.Conn) (hasRows bool, err error) {
-	err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+t.name+")", pgx.QueryExecModeExec).Scan(&hasRows)
-	return hasRows, err
+	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '10s'"}, func(pgx.Tx) error {
+		return conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+t.name+")", pgx.QueryExecModeExec).Scan(&hasRows)
+	})
+	return hasRows && err == nil, err
 }
 
-// LocateRows returns the subscriber's table with the given name, without its columns, or nil if it
-// does not exist or is empty.
-func LocateRows(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
+// Locate returns the subscriber's table with the given name, without its columns, or nil if it does not exist.
+func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
 	relation, err := queryRelation(ctx, conn, name)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	table := newTable(&schema.Table{Name: name}, &relation)
-	if hasRows, err := table.HasRows(ctx, conn); err != nil || !hasRows {
-		return nil, err
-	}
-	return table, nil
+	return newTable(&schema.Table{Name: name}, &relation), nil
 }
 
 // LocateColumn returns the subscriber's OID of a table and attnum of its column, or zeros if either
