@@ -83,7 +83,7 @@ NULL field, and so missed its duplicates (`TestDeferrableConstraintOfWholeTableC
 Before it first writes a table, and for a created table, a renamed column or a replaced one, the applier asks
 whether the table has a row. That query ran under the 30 s timeout of the control connection. It visits every dead
 row before the first live one, and "empty it", the remedy for a table that is not empty, produces such a table if
-the operator uses DELETE. Each retry started at the first page, and the status showed only `disconnected`. Vacuum
+the operator uses DELETE. Each retry started at the first page, and between the retries the status was `streaming`. Vacuum
 would end that, but not while a pending prepared transaction, whose verdict is later in the stream, retains the rows.
 
 The scan now has no timeout, and the monitor watches its backend as it does a writer's. A wait for a lock still

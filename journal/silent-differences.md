@@ -84,9 +84,13 @@ reproduced as `ErrMissingTuple`:
 - **An evicted page.** The relay now polls each standby's redo LSN and evicts only below the lowest. An
   unreachable standby retains at most 16,384 pages. Never evicting was rejected because every decoder
   checkpoint writes the whole cache, and a fixed delay because `checkpoint_timeout` can be a day.
-- **A page that changed before the relay's first start.** The relay runs CHECKPOINT on each standby that is
-  behind its start LSN. Without `pg_checkpoint` it logs a warning, and the risk lasts until the standby's
-  next restartpoint. Reading the missing WAL from the standby would need no privilege; it was not built.
+- **A page that changed before the relay's first start.** The relay first ran CHECKPOINT on each standby that was
+  behind its start LSN. That needed `pg_checkpoint`, and had to finish in 5 s, which a busy standby does not;
+  otherwise the risk lasted until the standby's next restartpoint. The bootstrap now streams the WAL from the
+  standby's redo LSN to its own start LSN into the page cache. It reads from the standby, which always retains
+  that WAL, and needs no further privilege. Waiting for the restartpoint instead would delay the first start by up
+  to `checkpoint_timeout`. A partial read is discarded, because a stale page could give a wrong descriptor. The
+  warning remains for a standby that is down, or has not received the start LSN.
 
 The first test of the second case passed without the fix: the relay's own CREATE TABLE had logged the image
 of the same catalog page. It now uses a type whose attributes fill pages of their own.

@@ -61,6 +61,32 @@ func Load(ctx context.Context, conn *pgx.Conn, startLSN pg.LSN, logger *slog.Log
 	return bootstrap, nil
 }
 
+// GetCluster returns the properties of the publisher's WAL.
+func (b *Bootstrap) GetCluster() wal.Cluster {
+	return wal.Cluster{SystemID: b.SystemID, MajorVersion: b.MajorVersion, SegmentSize: b.SegmentSize}
+}
+
+// LoadEarlierPages replaces the mirror's page cache with the pages that changed between an earlier
+// checkpoint and StartLSN. readRecords must return the successive records from that checkpoint's redo
+// LSN. After an error the cache is as before, since pages that lack their last changes would be stale.
+func (b *Bootstrap) LoadEarlierPages(readRecords func() ([]wal.Record, error)) (err error) {
+	m, previous := b.Mirror, b.Mirror.pages
+	m.pages.files = nil
+	m.selectFiles()
+	for err == nil {
+		var records []wal.Record
+		records, err = readRecords()
+		for index := 0; err == nil && index < len(records); index++ {
+			if records[index].LSN >= b.StartLSN {
+				return nil
+			}
+			err = m.Observe(&records[index], 0)
+		}
+	}
+	m.pages = previous
+	return err
+}
+
 func (b *Bootstrap) queryCluster(ctx context.Context, conn *pgx.Conn) error {
 	var systemID int64
 	var hasFullPageWrites bool

@@ -90,7 +90,7 @@ func newDecoder(options Options) *Decoder {
 // It removes any earlier checkpoint from the directory.
 func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) {
 	d := newDecoder(options)
-	d.cluster = wal.Cluster{SystemID: bootstrap.SystemID, MajorVersion: bootstrap.MajorVersion, SegmentSize: bootstrap.SegmentSize}
+	d.cluster = bootstrap.GetCluster()
 	d.database, d.snapshot, d.consistentLSN, d.mirror = bootstrap.Database, bootstrap.Snapshot, bootstrap.ConsistentLSN, bootstrap.Mirror
 	d.cursor = wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}
 	if d.reader, err = wal.NewReader(d.cluster, d.cursor); err != nil {

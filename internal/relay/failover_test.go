@@ -12,12 +12,16 @@ import (
 // startStandby starts a standby of the publisher and lists both in publisher.dsn.
 func startStandby(t testing.TB, top *topology.Topology) topology.Database {
 	t.Helper()
-	primary := top.Publisher.Server
-	server, err := primary.StartStandby(t.Context(), "standby", pgserver.Options{})
+	server, err := top.Publisher.Server.StartStandby(t.Context(), "standby", pgserver.Options{})
 	requireNoError(t, err)
 	server.CloseAfterTest(t)
-	setPublisherDSN(t, top, fmt.Sprintf("%s host=%s,%s port=%d,%d", top.Publisher.GetDSN(), primary.Host, server.Host, primary.Port, server.Port))
+	setPublisherDSN(t, top, getFailoverDSN(top, server))
 	return topology.Database{Server: server, DatabaseName: top.Publisher.DatabaseName}
+}
+
+func getFailoverDSN(top *topology.Topology, standby *pgserver.Server) string {
+	primary := top.Publisher.Server
+	return fmt.Sprintf("%s host=%s,%s port=%d,%d", top.Publisher.GetDSN(), primary.Host, standby.Host, primary.Port, standby.Port)
 }
 
 func requireSynchronous(t testing.TB, top *topology.Topology) {

@@ -129,17 +129,17 @@ func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*c
 	if err != nil {
 		return nil, err
 	}
-	p.hosts.RequestRestartpoints(ctx, primary, startLSN)
 	conn, err := primary.Host.Connect(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer sqlconn.Close(conn)
 	loaded, err := catalog.Load(ctx, conn, startLSN, p.logger)
-	if err == nil {
-		loaded.Timeline = primary.History.FindTimeline(startLSN) // the latest checkpoint may precede a promotion
+	if err != nil {
+		return nil, err
 	}
-	return loaded, err
+	loaded.Timeline = primary.History.FindTimeline(startLSN) // the latest checkpoint may precede a promotion
+	return loaded, p.loadStandbyPages(ctx, primary, loaded)
 }
 
 func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, source peers.Peer) error {

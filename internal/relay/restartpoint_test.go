@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
 )
 
@@ -39,17 +40,36 @@ func requireDDLAfterFailover(t *testing.T, top *topology.Topology, standby topol
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
 
+// The relay's role cannot run CHECKPOINT, and the standby completes no restartpoint by itself.
 func TestFailoverNeedsPageFromBeforeFirstStart(t *testing.T) {
+	t.Parallel()
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		options := newItemOptions("copy")
+		options.PublisherOptions.Version = version
+		options.PublisherSQL += `; CREATE ROLE relay LOGIN REPLICATION IN ROLE pg_read_all_data, pg_read_all_stats;
+			CREATE SCHEMA pgfanout AUTHORIZATION relay`
+		top := topology.CreateForTest(t, options)
+		standby := startStandby(t, top)
+		setPublisherDSN(t, top, getFailoverDSN(top, standby.Server)+" user=relay")
+		requireSynchronous(t, top)
+		pauseCheckpointer(t, standby)
+		createWideTypes(t, top, 1)
+		recycleWAL(t, top) // only the standby retains the images
+		requireNoError(t, top.StartDaemons(t.Context()))
+		requireDDLAfterFailover(t, top, standby)
+	})
+}
+
+func TestFirstStartWarnsOfStandbyThatLacksWAL(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("copy"))
 	standby := startStandby(t, top)
-	requireSynchronous(t, top)
-	createWideTypes(t, top, 1)
+	disconnectStandby(t, top, standby)
 	top.Publisher.MustExec(t, "CHECKPOINT")
-	waitForQuery(t, standby, "true", "pg_last_wal_replay_lsn() >= '"+markPosition(t, top).String()+"'")
 	requireNoError(t, top.StartDaemons(t.Context()))
-	pauseCheckpointer(t, standby)
-	requireDDLAfterFailover(t, top, standby)
+	requireContains(t, top.Relays[0].ReadLog(), "run CHECKPOINT on it")
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
 }
 
 func TestFailoverNeedsPageFromBeforeCheckpoint(t *testing.T) {

@@ -2,8 +2,6 @@ package hosts
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math"
 
 	"github.com/jackc/pgx/v5"
@@ -23,32 +21,23 @@ func (m *Monitor) GetStandbyRedoLSN(primary Primary) pg.LSN {
 	return redoLSN
 }
 
-// RequestRestartpoints advances the RedoLSN of each standby to startLSN, below which the relay has
-// no page images. A failure is only logged, because the standby's next restartpoint has the same effect.
-func (m *Monitor) RequestRestartpoints(ctx context.Context, primary Primary, startLSN pg.LSN) {
+// ListOtherHosts returns the hosts other than primary.
+func (m *Monitor) ListOtherHosts(primary Primary) (others []*publisher.Host) {
 	for _, w := range m.watchers {
-		if w.host == primary.Host {
-			continue
-		}
-		connection := newConnection()
-		err := connection.runOperation(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error { return requestRestartpoint(ctx, conn, startLSN) })
-		if connection.close(); err != nil && !errors.Is(err, context.Canceled) {
-			m.options.Logger.Warn("until this standby's next restartpoint, DDL just after its promotion can lose all slots; "+
-				"run CHECKPOINT on it", "host", w.host.String(), "error", err)
+		if w.host != primary.Host {
+			others = append(others, w.host)
 		}
 	}
+	return others
 }
 
-func requestRestartpoint(ctx context.Context, conn *pgx.Conn, startLSN pg.LSN) error {
-	status, err := publisher.ReadHostStatus(ctx, conn)
-	if err != nil || status.IsPrimary || status.RedoLSN >= startLSN {
+// ReadStatus reads the current status of a host on a new connection.
+func ReadStatus(ctx context.Context, host *publisher.Host) (status publisher.HostStatus, err error) {
+	connection := newConnection()
+	defer connection.close()
+	err = connection.runOperation(ctx, host, func(ctx context.Context, conn *pgx.Conn) error {
+		status, err = publisher.ReadHostStatus(ctx, conn)
 		return err
-	}
-	if _, err = conn.Exec(ctx, "CHECKPOINT"); err != nil {
-		return err
-	}
-	if status, err = publisher.ReadHostStatus(ctx, conn); err == nil && status.RedoLSN < startLSN {
-		err = fmt.Errorf("the standby has not replayed the checkpoint with redo LSN %s", startLSN)
-	}
-	return err
+	})
+	return status, err
 }
