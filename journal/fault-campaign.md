@@ -109,6 +109,9 @@ the first swap of two unique values after an applier's start causes a false conf
    The fault now also appends garbage to the last segment and the spill files.
 6. After 3 minutes at a high rate, a `resync` wrote more WAL on a subscriber than its `wal_keep_size` of 512 MB
    before the recorder had read it, so the history could not be checked. Subscribers now keep 8 GB.
+   An independent review of that change (`9b26559`) found the test as strict as before. It changes no check, timeout,
+   workload or seed, and not the publisher's settings; the product reads no subscriber's WAL; and WAL that the recorder
+   misses still fails the run. The repeat of seed 912 ran alone, so it does not show that 8 GB suffice beside other campaigns.
 
 The publisher overwrote an incomplete record in 11 of 11 attempts on a disk, but in only 1 of 7 in the later
 runs, most of them on a tmpfs, where the record is probably flushed before the kill. The report counts that
