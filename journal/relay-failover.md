@@ -53,6 +53,16 @@ Two traps appeared while designing it:
 
 A subscriber counts as ahead if its position is past the fork, even if only heartbeats took it there.
 
+## Returning with an old disk
+
+An old log and checkpoint need no rule of their own: the relay decodes the WAL again if the publisher has it, and
+otherwise copies a peer (`TestRelayReturnsWithOldDisk`). The old local copy of the slots did. While the publisher
+was down, a relay reported a slot as lost if that copy had the subscriber's generation or a later one and refused
+it. But `drop` restarts the generations, and a copy saved just after `resync` shows a slot that awaits its copy. The
+applier would have exited although its slot was intact. The local copy now proves a loss only to a subscriber
+that is not ahead of the relay's log (`TestOldDiskDoesNotReportCurrentSlotAsLost`). Never trusting it would be
+simpler, but would show a lost slot as `disconnected` for as long as the publisher is down.
+
 ## Synchronous standbys
 
 The relay decodes only up to the quorum's `flush_lsn`, which it polls at most every 2 ms and only while it

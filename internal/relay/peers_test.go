@@ -1,12 +1,15 @@
 package relay_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"pgfanout/internal/config"
+	"pgfanout/internal/credential"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/testbed/proxy"
 	"pgfanout/internal/testbed/topology"
@@ -204,11 +207,7 @@ func TestRelayReturnsWithOldDisk(t *testing.T) {
 			}
 			top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'pending'")
 			stopApplier(t, top, stopped)
-			waitForCheckpoint(t, top, restored)
-			restored.Kill()
-			backupDirectory := filepath.Join(top.Directory, "old_disk")
-			requireNoError(t, os.CopyFS(backupDirectory, os.DirFS(restored.DataDirectory)))
-			requireNoError(t, restored.Start())
+			restoreDisk := saveDisk(t, top, restored)
 
 			top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
 			top.Publisher.MustExec(t, "ALTER TABLE extra ADD COLUMN note text")
@@ -217,10 +216,7 @@ func TestRelayReturnsWithOldDisk(t *testing.T) {
 			waitForQuery(t, top.Publisher, "true", "SELECT bool_and(restart_lsn >= '"+markPosition(t, top).String()+"') FROM pg_replication_slots")
 			recycleWAL(t, top)
 
-			restored.Kill()
-			requireNoError(t, os.RemoveAll(restored.DataDirectory))
-			requireNoError(t, os.Rename(backupDirectory, restored.DataDirectory))
-			requireNoError(t, restored.Start())
+			restoreDisk()
 			waitForCheckpoint(t, top, restored)
 			if isWALRemoved && !strings.Contains(restored.ReadLog(), "copied the data of a peer") {
 				t.Fatalf("expected a copy from the peer, actual log:\n%s", restored.ReadLog())
@@ -232,5 +228,53 @@ func TestRelayReturnsWithOldDisk(t *testing.T) {
 			top.RequireConverged(t)
 			requireFirstGeneration(t, top, top.Subscribers...)
 		})
+	}
+}
+
+// The old disk's copy of the slots has a higher generation than a slot that was dropped and created again.
+func TestOldDiskDoesNotReportCurrentSlotAsLost(t *testing.T) {
+	t.Parallel()
+	top := startTwoRelays(t, newItemOptions("copy"))
+	restored, subscriber := top.Relays[0], top.Subscribers[0]
+	resyncSubscriber(t, top, subscriber)
+	waitForConfirmation(t, top, subscriber)
+	restoreDisk := saveDisk(t, top, restored)
+	requireNoError(t, subscriber.Applier.Stop(t.Context()))
+	top.MustRunCommand(t, "drop", subscriber.Name)
+	resyncSubscriber(t, top, subscriber)
+	stopApplier(t, top, subscriber)
+	request := protocol.StreamRequest{Subscription: subscriber.Name, Generation: 1}
+	request.Position.LSN = top.RequireState(t, subscriber.Name, "disconnected").ConfirmedLSN
+	insertItems(t, top.Publisher, 1)
+
+	top.Publisher.Server.Kill()
+	restoreDisk()
+	waitForError(t, restored, "publisher")
+	_, err := newClient(t, &config.Config{}, restored.Address, credential.Identity{}).OpenStream(t.Context(), request)
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code == protocol.CodeLost {
+		t.Fatalf("expected a temporary refusal, actual %v", err)
+	}
+
+	requireNoError(t, top.Publisher.Server.Start(t.Context()))
+	waitForCheckpoint(t, top, restored)
+	top.Relays[1].Kill()
+	requireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+	requireFirstGeneration(t, top, subscriber)
+}
+
+// saveDisk copies a relay's data directory, and returns a function that restarts the relay with that copy.
+func saveDisk(t *testing.T, top *topology.Topology, relay *topology.Relay) (restoreDisk func()) {
+	t.Helper()
+	waitForCheckpoint(t, top, relay)
+	relay.Kill()
+	backupDirectory := filepath.Join(top.Directory, "old_disk")
+	requireNoError(t, os.CopyFS(backupDirectory, os.DirFS(relay.DataDirectory)))
+	requireNoError(t, relay.Start())
+	return func() {
+		relay.Kill()
+		requireNoError(t, os.RemoveAll(relay.DataDirectory))
+		requireNoError(t, os.Rename(backupDirectory, relay.DataDirectory))
+		requireNoError(t, relay.Start())
 	}
 }

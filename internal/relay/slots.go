@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pgfanout/internal/config"
+	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/slot"
 )
@@ -28,16 +29,21 @@ func (r *relay) findSubscription(name string) (*config.Subscription, error) {
 
 // checkSlot returns a *slot.LostError unless a subscriber of the given generation may use the slot. It
 // refuses only after it has read the table, unless the local copy proves the loss.
-func (r *relay) checkSlot(ctx context.Context, name string, generation int64) error {
+func (r *relay) checkSlot(ctx context.Context, name string, generation int64, appliedLSN pg.LSN) error {
 	local := r.slots.GetSlot(name)
-	localErr := local.CheckGeneration(generation)
+	localErr := local.CheckStarted(generation)
 	if localErr == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	_, err := r.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) { return current, current.CheckGeneration(generation) })
-	if _, isLost := errors.AsType[*slot.LostError](err); err != nil && !isLost && local.Generation >= generation {
+	_, err := r.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) { return current, current.CheckStarted(generation) })
+	if _, isLost := errors.AsType[*slot.LostError](err); err == nil || isLost {
+		return err
+	}
+	// If the subscriber is ahead of the log, as after the return of an old disk, the local copy may
+	// describe an earlier slot of that name, or the time before the subscriber's copy.
+	if log := r.store.GetLog(); local.Generation >= generation && log != nil && appliedLSN <= log.GetEnd().LSN {
 		return localErr
 	}
 	return err
@@ -52,7 +58,7 @@ func (r *relay) acceptReport(ctx context.Context, report protocol.Report) error 
 	if report.Generation == 0 {
 		return nil
 	}
-	return r.checkSlot(ctx, report.Subscription, int64(report.Generation))
+	return r.checkSlot(ctx, report.Subscription, int64(report.Generation), report.AppliedLSN)
 }
 
 func (r *relay) resetSlot(ctx context.Context, name string) error {

@@ -66,7 +66,7 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 	s := &subscriptionStream{relay: r, subscription: subscription, request: request, log: r.waitForLog(ctx), generation: int64(request.Generation)}
 	// A lost slot is reported even without a log, because a bootstrap can wait for minutes.
 	if s.generation != 0 {
-		if err := r.checkSlot(ctx, subscription.Name, s.generation); err != nil {
+		if err := r.checkSlot(ctx, subscription.Name, s.generation, request.Position.LSN); err != nil {
 			return err
 		}
 	}
@@ -141,9 +141,6 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 
 func (s *subscriptionStream) resumeSlot(ctx context.Context) error {
 	name, position := s.subscription.Name, s.request.Position
-	if s.slots.GetSlot(name).RestartLSN == 0 {
-		return &slot.LostError{Name: name, Reason: "the slot awaits a new copy"}
-	}
 	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
 		return err
 	}

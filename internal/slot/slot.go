@@ -68,6 +68,15 @@ func (s Slot) CheckGeneration(generation int64) error {
 	return nil
 }
 
+// CheckStarted is CheckGeneration for a subscriber that has a stream or a position, which a slot
+// between Reset and StartCopy cannot serve.
+func (s Slot) CheckStarted(generation int64) error {
+	if err := s.CheckGeneration(generation); err != nil || s.RestartLSN != 0 {
+		return err
+	}
+	return &LostError{Name: s.Name, Reason: "the slot awaits a new copy"}
+}
+
 // StartCopy admits a subscriber that has no position, and retains the log from horizon. It creates
 // an absent slot. It returns a *LostError if the slot is lost or has confirmed a position.
 func (s Slot) StartCopy(publications []string, horizon pg.LSN) (Slot, error) {
