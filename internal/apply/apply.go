@@ -52,6 +52,7 @@ type applier struct {
 	subscription *config.Subscription
 	logger       *slog.Logger
 	progress     *progress
+	pollTime     time.Duration // see busyWaitTime
 
 	epoch      store.Epoch
 	relayIndex int
@@ -68,7 +69,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		return err
 	}
 	a := &applier{
-		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name),
+		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name), pollTime: getPollTime(subscription),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
 	if err := registerMetrics(registry, a.progress); err != nil {

@@ -3,7 +3,6 @@ package apply
 import (
 	"sync"
 
-	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
@@ -59,30 +58,32 @@ func (j *job) queue(s *session, l *lane) (err error) {
 	conn.Begin()
 	s.store.ID.QueueRecord(conn, j.sequence, j.record)
 	if verdict != nil {
+		s.store.ID.QueueStartJob(conn, j.sequence)
 		conn.ParseUnnamed(store.GetVerdictSQL(j.gid, verdict.IsCommit))
 	}
 	// If the lane's last job fails, rows may be written too early. That is harmless, because this job
 	// cannot commit then: every job checks its predecessor.
 	passed := max(s.getPassed(), l.passed)
 	if passed == head {
-		s.queueAwait(conn, l.getCertainPoint(s), head)
+		s.queueAwait(conn, l.getCertainPoint(s), head, head)
 	}
 	if passed, err = s.queueBatch(l.writer, j.batch, passed, head); err != nil {
 		return err
 	}
 	j.batch = nil
 	// Once the previous job has committed, all PREPAREs before this job have succeeded.
-	passed = s.queueAwait(conn, passed, plan.GetCommitPoint(j.sequence-1))
+	passed = s.queueAwait(conn, passed, plan.GetCommitPoint(j.sequence-1), head)
 	for _, p := range j.chainedPrepares {
-		s.store.ID.QueueAwaitPrepare(conn, p.header.LSN)
+		s.store.ID.QueueAwaitPrepare(conn, p.header.LSN, s.pollTime)
 	}
 	if verdict != nil {
 		s.store.ID.QueueRequirePrepared(conn, verdict.PrepareLSN)
 	}
-	s.queueAwait(conn, passed, head)
+	s.queueAwait(conn, passed, head, head)
 	conn.Queue("COMMIT")
 	if verdict != nil {
 		conn.QueueUnnamed()
+		s.store.ID.QueueFinishJob(conn, j.sequence)
 	}
 	l.passed, l.isPassedCertain = plan.GetVerdictPoint(j.sequence), true
 	return nil
@@ -92,32 +93,12 @@ func (j *job) queue(s *session, l *lane) (err error) {
 // is earlier. It returns the point that has passed afterwards, given that passed has passed.
 func (s *session) queueBatch(writer *target.Writer, batch *plan.Batch, passed, limit plan.Point) (plan.Point, error) {
 	for _, statement := range batch.GetStatements(passed) {
-		passed = s.queueAwait(writer.Conn, passed, min(statement.After, limit))
+		passed = s.queueAwait(writer.Conn, passed, min(statement.After, limit), limit)
 		if err := writer.Write(statement.Table, statement.Operations, statement.IsExact); err != nil {
 			return 0, err
 		}
 	}
 	return passed, nil
-}
-
-// queueAwait queues a wait for point, given that passed has passed, and returns the point that has
-// passed afterwards.
-func (s *session) queueAwait(conn *pipeline.Conn, passed, point plan.Point) plan.Point {
-	if point <= passed {
-		return passed
-	}
-	sequence := point.GetSequence()
-	if plan.GetCommitPoint(sequence) > passed {
-		s.store.ID.QueueAwaitCommit(conn, sequence)
-	}
-	verdict := s.verdicts[sequence%int64(len(s.verdicts))]
-	if verdict == nil {
-		return plan.GetVerdictPoint(sequence)
-	}
-	if point.IsVerdict() {
-		s.store.ID.QueueAwaitVerdict(conn, verdict)
-	}
-	return point
 }
 
 // unretiredJobs holds the submitted jobs whose success is not yet known, in order.

@@ -46,7 +46,7 @@ func (p *prepare) queue(s *session, l *lane) error {
 	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
 	passed, err := s.queueBatch(l.writer, p.batch, l.getCertainPoint(s), p.dependency)
 	p.batch = nil
-	s.queueAwait(conn, passed, p.dependency)
+	s.queueAwait(conn, passed, p.dependency, p.dependency)
 	conn.QueueUnnamed()
 	if p.isChained {
 		id.QueueFinishPreparing(conn, lsn)

@@ -8,8 +8,10 @@ const (
 	lockFence = iota
 	lockSequence
 	lockPrepare
-	lockPreparing // the last kind that fits two bits
-	lockValueBits = 54
+	lockPreparing
+	lockJob
+	lockKindBits  = 3
+	lockValueBits = 53
 	// lsnAlignment is the alignment of WAL records, by which an LSN is divided to fit a lock key.
 	lsnAlignment = 8
 	// installLockKey serializes the creation of the schema and of subscription rows.
@@ -17,7 +19,7 @@ const (
 )
 
 func (id ID) getLockKey(kind, value int64) int64 {
-	return int64(id)<<(lockValueBits+2) | kind<<lockValueBits | value
+	return int64(id)<<(lockValueBits+lockKindBits) | kind<<lockValueBits | value
 }
 
 func (id ID) getPrepareLockKey(lsn pg.LSN) int64 {

@@ -69,18 +69,32 @@ BEGIN
     RAISE EXCEPTION USING ERRCODE = 'integrity_constraint_violation', MESSAGE = cause;
 END $$;
 
+-- Waking a sleeping backend delays both the lock's holder and the waiter, so a wait polls at first.
+CREATE FUNCTION pgfanout.await_lock(lock_key bigint, poll_microseconds bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    deadline timestamptz := pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond';
+BEGIN
+    WHILE NOT pg_catalog.pg_try_advisory_lock_shared(lock_key) LOOP
+        EXIT WHEN pg_catalog.clock_timestamp() >= deadline AND pg_catalog.pg_advisory_lock_shared(lock_key) IS NOT NULL;
+        -- The pause leaves the lock table free for the holder.
+        FOR step IN 1..300 LOOP END LOOP;
+    END LOOP;
+    RETURN pg_catalog.pg_advisory_unlock_shared(lock_key);
+END $$;
+
 -- The batch's lock is also free before the batch starts and after it fails, so only its row ends the
--- wait. After a failure the applier terminates the waiting backends.
-CREATE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint)
+-- wait. After a failure the applier terminates the waiting backends. The wait for job_key, which
+-- comes first, only determines when the backend wakes.
+CREATE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint, job_key bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE
     distance bigint := 0;
+    is_released boolean := pgfanout.await_lock(job_key, 0);
 BEGIN
     FOR attempt IN 1..30000 LOOP
-        IF pg_catalog.pg_advisory_lock_shared(lock_key - distance) IS NOT NULL AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance) THEN
-            PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
-            IF FOUND THEN RETURN; END IF;
-        END IF;
+        is_released := pgfanout.await_lock(lock_key - distance, CASE WHEN attempt = 1 THEN poll_microseconds ELSE 0 END);
+        PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
+        IF FOUND THEN RETURN; END IF;
         -- Until the batch starts, wait for the nearest earlier one that runs, or else poll. After a second,
         -- search all batches that can be unfinished, so that a slow one does not exhaust the attempts.
         distance := 0;
@@ -97,13 +111,13 @@ BEGIN
 END $$;
 
 -- While no connection is preparing the transaction, its own lock is held exactly if it is prepared.
-CREATE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_key bigint)
+CREATE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_key bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE
     is_prepared boolean;
 BEGIN
     FOR attempt IN 1..30000 LOOP
-        is_prepared := pg_catalog.pg_advisory_lock_shared(preparing_key) IS NOT NULL
+        is_prepared := pgfanout.await_lock(preparing_key, poll_microseconds) AND pg_catalog.pg_advisory_lock_shared(preparing_key) IS NOT NULL
             AND NOT (pg_catalog.pg_try_advisory_lock_shared(prepare_key) AND pg_catalog.pg_advisory_unlock_shared(prepare_key));
         IF pg_catalog.pg_advisory_unlock_shared(preparing_key) AND is_prepared THEN RETURN; END IF;
         IF attempt > 100 THEN PERFORM pg_catalog.pg_sleep(0.001); END IF;
@@ -111,11 +125,19 @@ BEGIN
     RAISE EXCEPTION 'a transaction was not prepared' USING ERRCODE = 'query_canceled';
 END $$;
 
-CREATE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint)
+-- It reads the marker at every poll, so that the last read, which delays all commits, finds warm caches.
+CREATE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+    deadline timestamptz := pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond';
+    has_ended boolean;
 BEGIN
-    IF pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NULL THEN RETURN; END IF;
-    PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
+    LOOP
+        has_ended := pg_catalog.pg_try_advisory_xact_lock_shared(lock_key)
+            OR pg_catalog.clock_timestamp() >= deadline AND pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NOT NULL;
+        PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
+        EXIT WHEN has_ended;
+    END LOOP;
     IF FOUND <> (expected_count = 1) THEN
         RAISE EXCEPTION 'the transaction prepared at % ended with the wrong outcome', '0/0'::pg_lsn + lsn
             USING ERRCODE = 'query_canceled';

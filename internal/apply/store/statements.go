@@ -2,9 +2,15 @@ package store
 
 import (
 	"encoding/binary"
+	"time"
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/pg"
+)
+
+const (
+	lockSQL   = "SELECT pg_catalog.pg_advisory_lock($1::int8)"
+	unlockSQL = "SELECT pg_catalog.pg_advisory_unlock($1::int8)"
 )
 
 // QueueRecord queues the insertion of a record, and takes the lock of its sequence number.
@@ -19,19 +25,30 @@ func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
 	conn.FinishStatement()
 }
 
+// QueueStartJob queues a statement that makes QueueAwaitCommit sleep until QueueFinishJob.
+func (id ID) QueueStartJob(conn *pipeline.Conn, sequence int64) {
+	conn.Queue(lockSQL, id.getLockKey(lockJob, sequence))
+}
+
+// QueueFinishJob queues the statement that follows a verdict after QueueStartJob.
+func (id ID) QueueFinishJob(conn *pipeline.Conn, sequence int64) {
+	conn.Queue(unlockSQL, id.getLockKey(lockJob, sequence))
+}
+
 // QueueStartPreparing queues a statement that makes QueueAwaitPrepare wait until QueueFinishPreparing.
 func (id ID) QueueStartPreparing(conn *pipeline.Conn, lsn pg.LSN) {
-	conn.Queue("SELECT pg_catalog.pg_advisory_lock($1::int8)", id.getPreparingLockKey(lsn))
+	conn.Queue(lockSQL, id.getPreparingLockKey(lsn))
 }
 
 // QueueFinishPreparing queues the statement that follows PREPARE TRANSACTION after QueueStartPreparing.
 func (id ID) QueueFinishPreparing(conn *pipeline.Conn, lsn pg.LSN) {
-	conn.Queue("SELECT pg_catalog.pg_advisory_unlock($1::int8)", id.getPreparingLockKey(lsn))
+	conn.Queue(unlockSQL, id.getPreparingLockKey(lsn))
 }
 
-// QueueAwaitPrepare queues a statement that waits until the transaction is prepared.
-func (id ID) QueueAwaitPrepare(conn *pipeline.Conn, lsn pg.LSN) {
-	conn.Queue("SELECT pgfanout.await_prepare($1, $2)", id.getPreparingLockKey(lsn), id.getPrepareLockKey(lsn))
+// QueueAwaitPrepare queues a statement that waits until the transaction is prepared. Like the other
+// waits, it polls for pollTime before it sleeps.
+func (id ID) QueueAwaitPrepare(conn *pipeline.Conn, lsn pg.LSN, pollTime time.Duration) {
+	conn.Queue("SELECT pgfanout.await_prepare($1, $2, $3)", id.getPreparingLockKey(lsn), id.getPrepareLockKey(lsn), pollTime.Microseconds())
 }
 
 // QueueMarker queues a statement that gives a transaction that is to be prepared its marker and lock.
@@ -50,19 +67,21 @@ func (id ID) QueueRequirePrepared(conn *pipeline.Conn, lsn pg.LSN) {
 }
 
 // QueueAwaitCommit queues a statement that waits until the batch with the given sequence number has
-// committed.
-func (id ID) QueueAwaitCommit(conn *pipeline.Conn, sequence int64) {
-	conn.Queue("SELECT pgfanout.await_commit($1, $2, $3)", id.getLockKey(lockSequence, sequence), int64(id), sequence)
+// committed. It first sleeps until the job wakeSequence, which must not be later, has finished.
+func (id ID) QueueAwaitCommit(conn *pipeline.Conn, sequence, wakeSequence int64, pollTime time.Duration) {
+	conn.Queue("SELECT pgfanout.await_commit($1, $2, $3, $4, $5)",
+		id.getLockKey(lockSequence, sequence), int64(id), sequence, id.getLockKey(lockJob, wakeSequence), pollTime.Microseconds())
 }
 
 // QueueAwaitVerdict queues a statement that waits until a prepared transaction has ended, and fails
 // unless it has the verdict's outcome.
-func (id ID) QueueAwaitVerdict(conn *pipeline.Conn, verdict *Verdict) {
+func (id ID) QueueAwaitVerdict(conn *pipeline.Conn, verdict *Verdict, pollTime time.Duration) {
 	markerCount := int64(0)
 	if verdict.IsCommit {
 		markerCount = 1
 	}
-	conn.Queue("SELECT pgfanout.await_verdict($1, $2, $3, $4)", id.getPrepareLockKey(verdict.PrepareLSN), int64(id), int64(verdict.PrepareLSN), markerCount)
+	conn.Queue("SELECT pgfanout.await_verdict($1, $2, $3, $4, $5)",
+		id.getPrepareLockKey(verdict.PrepareLSN), int64(id), int64(verdict.PrepareLSN), markerCount, pollTime.Microseconds())
 }
 
 // QueueAddTable queues a statement that records a table as replicated, so that a copy may replace
