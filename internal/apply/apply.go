@@ -33,7 +33,7 @@ import (
 
 const (
 	// DefaultMaxConnections is the default of max_connections.
-	DefaultMaxConnections = 20
+	DefaultMaxConnections = 32
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers.
 	ExtraConnectionCount = 3
 

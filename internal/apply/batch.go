@@ -13,7 +13,7 @@ import (
 const (
 	// minBatchSize and maxBatchSize bound the size at which a batch is submitted even though more input
 	// is ready.
-	minBatchSize, maxBatchSize = 96 << 10, 1 << 20
+	minBatchSize, maxBatchSize = 192 << 10, 1 << 20
 	// minSubmitInterval is the least time between a batch and a next one that is not full. It bounds the
 	// subscriber's cost for each statement under load, and never delays the first change after a pause.
 	minSubmitInterval = 4 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 
 const (
 	// operationsPerLane is the average size of a job for which a further lane is used.
-	operationsPerLane = 20
+	operationsPerLane = 14
 	// minLaneCount lets one backend write while another flushes a verdict.
 	minLaneCount = 2
 	// minChainLaneCount also lets a chained PREPARE start before its turn.

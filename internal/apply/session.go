@@ -125,7 +125,7 @@ func (s *session) recoverState(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.maxPrepareLaneCount = max(1, connectionCount*2/5)
+	s.maxPrepareLaneCount = connectionCount / 2
 	s.maxJobLaneCount = connectionCount - s.maxPrepareLaneCount
 	if s.state, s.untracked, err = s.store.Recover(ctx); err != nil {
 		return err

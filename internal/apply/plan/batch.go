@@ -9,7 +9,7 @@ import (
 
 // minWaveSize is the number of operations that justifies a wait and statements of their own. Fewer
 // are postponed to the next wave.
-const minWaveSize = 8
+const minWaveSize = 2
 
 type step struct {
 	target.Operation
