@@ -117,7 +117,7 @@ func (r *round) start(ctx context.Context) (err error) {
 		}
 		subscriber, err := r.top.AddSubscriber(ctx, topology.Subscription{
 			Name: subscriptionNames[index], Publications: publications, Server: server,
-			Keys:   topology.Keys{"max_connections": 20, "two_phase": drawPercent(r.random, 80)},
+			Keys:   topology.Keys{"two_phase": drawPercent(r.random, 80)},
 			Schema: values.Setup + "; CREATE TABLE anchor (id int PRIMARY KEY); " + subscriberSetup,
 		})
 		for scripts := range slices.Chunk(r.scripts, 20) {

@@ -60,7 +60,7 @@ type scenario struct {
 
 // createScenario consumes the server steps, and returns the others.
 func createScenario(t *testing.T, steps []string) (*scenario, []string) {
-	options := topology.Options{Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"p"}, Keys: topology.Keys{"max_connections": 20}}}}
+	options := topology.Options{Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"p"}}}}
 	servers := map[string]*pgserver.Options{"publisher": &options.PublisherOptions, "subscriber": &options.SubscriberOptions}
 	for ; len(steps) > 0 && strings.HasPrefix(steps[0], "server "); steps = steps[1:] {
 		fields := strings.Fields(steps[0])

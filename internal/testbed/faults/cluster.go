@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"pgfanout/internal/apply"
 	"pgfanout/internal/testbed/history"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/proxy"
@@ -28,10 +29,10 @@ var subscriptions = []struct {
 	history.Subscriber
 	connectionCount int
 }{
-	{history.Subscriber{Name: "everything", Publication: history.PublicationAll, IsTwoPhase: true, HasPayments: true}, 20},
-	{history.Subscriber{Name: "region_1", Publication: history.PublicationRegion1, IsTwoPhase: true}, 20},
+	{history.Subscriber{Name: "everything", Publication: history.PublicationAll, IsTwoPhase: true, HasPayments: true}, apply.DefaultMaxConnections},
+	{history.Subscriber{Name: "region_1", Publication: history.PublicationRegion1, IsTwoPhase: true}, apply.DefaultMaxConnections},
 	{history.Subscriber{Name: "region_2", Publication: history.PublicationRegion2, IsTwoPhase: true}, 2},
-	{history.Subscriber{Name: "columns", Publication: history.PublicationColumns}, 20},
+	{history.Subscriber{Name: "columns", Publication: history.PublicationColumns}, apply.DefaultMaxConnections},
 }
 
 // cluster is a topology in which every connection of a daemon passes through a proxy of its own.
