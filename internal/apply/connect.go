@@ -20,13 +20,11 @@ SET jit = off; SET client_min_messages = error; SET tcp_keepalives_idle = 10; SE
 SELECT pg_catalog.set_config('transaction_timeout', '0', false) WHERE pg_catalog.current_setting('transaction_timeout', true) IS NOT NULL;
 SELECT pg_catalog.set_config('synchronous_commit', 'on', false) WHERE pg_catalog.current_setting('synchronous_commit') = 'off';`
 
-// writerSettings leaves durability to store.Flush, and the planner only index lookups in nested
-// loops. A lock wait ends after a second, because the holder can be a later transaction of the same
-// stream, which waits in the applier, where the server's deadlock detection cannot see it.
+// writerSettings leaves durability to store.Flush. A lock wait ends after a second, because the holder
+// can be a later transaction of the same stream, which waits in the applier, where the server's
+// deadlock detection cannot see it.
 const writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = '1s';
-SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off;
-SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off; SET max_parallel_workers_per_gather = 0;
-SET extra_float_digits = 3; SET row_security = off;` + datum.TextSettings
+SET extra_float_digits = 3; SET row_security = off;` + target.LookupSettings + datum.TextSettings
 
 // connectSubscriber opens a connection with client_encoding UTF8 and commonSettings.
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {

@@ -60,22 +60,18 @@ func (s *session) activateTable(id schema.TableID, locked map[schema.TableName]*
 	return table, previous == nil, nil
 }
 
-// loadTable reads a model and its fingerprint from one snapshot.
-func (s *session) loadTable(ctx context.Context, source *schema.Table) (table *target.Table, err error) {
-	conn := s.store.Conn
-	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
-		if table, err = target.Load(ctx, conn, source); err != nil {
-			return err
-		}
-		fingerprints, err := target.ReadFingerprints(ctx, conn, []pg.OID{table.OID})
-		s.fingerprintMutex.Lock()
-		defer s.fingerprintMutex.Unlock()
-		if _, isKnown := s.fingerprints[table.OID]; !isKnown {
-			maps.Copy(s.fingerprints, fingerprints)
-		}
-		return err
-	})
-	return table, err
+// loadTable reads a model and records its fingerprint.
+func (s *session) loadTable(ctx context.Context, source *schema.Table) (*target.Table, error) {
+	table, err := target.Load(ctx, s.store.Conn, source)
+	if err != nil {
+		return nil, err
+	}
+	s.fingerprintMutex.Lock()
+	defer s.fingerprintMutex.Unlock()
+	if _, isKnown := s.fingerprints[table.OID]; !isKnown {
+		s.fingerprints[table.OID] = table.GetFingerprint()
+	}
+	return table, nil
 }
 
 // hasTableChanged reports whether DDL on the subscriber has outdated a model.

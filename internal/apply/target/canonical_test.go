@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
 	"pgfanout/internal/testbed/pgserver"
 )
 
@@ -66,17 +67,14 @@ func TestCanonicalTextMatchesIndexEquality(t *testing.T) {
 			for _, value := range values {
 				pgserver.MustExec(t, conn, "INSERT INTO sample VALUES ("+pg.QuoteLiteral(value)+")")
 			}
-			columns, err := queryRows[columnRow](t.Context(), conn, columnsSQL, pgserver.MustQueryValue[pg.OID](t, conn, "SELECT 'sample'::regclass::oid"))
-			if err == nil {
-				err = loadColumnTypes(t.Context(), conn, columns)
-			}
+			d, err := readDefinition(t.Context(), conn, schema.TableName{Namespace: "public", Name: "sample"})
 			if err != nil {
 				t.Fatal(err)
 			}
 			mismatches := pgserver.MustQueryValue[[]string](t, conn, fmt.Sprintf(`
 				WITH ranked AS (SELECT ROW(value)::text COLLATE "C" AS label, rank() OVER (ORDER BY value), ROW(%s)::text COLLATE "C" AS canonical FROM sample t)
 				SELECT array_agg(format('%%s as %%s, %%s as %%s', a.label, a.canonical, b.label, b.canonical))
-				FROM ranked a, ranked b WHERE (a.rank = b.rank) <> (a.canonical = b.canonical)`, columns[0].columnType.getCanonicalText("t.value")))
+				FROM ranked a, ranked b WHERE (a.rank = b.rank) <> (a.canonical = b.canonical)`, d.columns[0].columnType.getCanonicalText("t.value")))
 			if mismatches != nil {
 				t.Errorf("type %s: expected equal texts exactly for equal values, actual %q", typeName, mismatches)
 			}

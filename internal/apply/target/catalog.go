@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -11,11 +12,33 @@ import (
 	"pgfanout/internal/schema"
 )
 
-// treeSQL selects the table $1 and its partitions.
-const treeSQL = `(SELECT $1::oid UNION SELECT relid::oid FROM pg_catalog.pg_partition_tree($1::oid))`
+// LookupSettings leaves the planner only index lookups in nested loops, planned once for each statement.
+// The statistics of a catalog or of a new table can be arbitrarily wrong.
+const LookupSettings = `SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
+SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off;
+SET max_parallel_workers_per_gather = 0; SET jit = off;`
+
+var catalogTransaction = pgx.TxOptions{
+	BeginQuery: "BEGIN ISOLATION LEVEL REPEATABLE READ;" + strings.ReplaceAll(LookupSettings, "SET ", "SET LOCAL "),
+}
+
+// readCatalog runs queries with LookupSettings and one snapshot. They use subqueries in place of joins,
+// which leaves the planner no join order to search or to get wrong.
+func readCatalog(ctx context.Context, conn *pgx.Conn, runQueries func() error) error {
+	return pgx.BeginTxFunc(ctx, conn, catalogTransaction, func(pgx.Tx) error { return runQueries() })
+}
+
+// membersSQL selects the table c and its partitions. pg_partition_tree would lock the partitions, and
+// so wait for a transaction with TRUNCATE.
+const membersSQL = `WITH RECURSIVE tree(member) AS (SELECT c.oid UNION ALL
+  SELECT unnest(ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = member)) FROM tree WHERE c.relkind = 'p') TABLE tree`
+
+// tableNameSQL is the condition that c is the table $2 of the schema $1. The index of pg_class starts with relname.
+const tableNameSQL = `c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)`
 
 type relationRow struct {
 	OID            pg.OID
+	MemberOIDs     []pg.OID // see membersSQL
 	IsPartitioned  bool
 	IsWritable     bool
 	HasRowSecurity bool
@@ -25,15 +48,14 @@ type relationRow struct {
 }
 
 const relationSQL = `
-SELECT c.oid, c.relkind = 'p',
+SELECT c.oid, members, c.relkind = 'p',
   (SELECT bool_and(pg_catalog.has_table_privilege(c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) p),
   pg_catalog.row_security_active(c.oid),
-  EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgenabled IN ('R', 'A')
-    AND (tgrelid = c.oid OR tgrelid IN (SELECT relid FROM pg_catalog.pg_partition_tree(c.oid)))),
+  EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (members) AND tgenabled IN ('R', 'A')),
   c.relhasrules AND EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('R', 'A')),
   c.relhasrules
-FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-WHERE n.nspname = $1 AND c.relname = $2 AND c.relkind IN ('r', 'p')`
+FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
+WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 
 type columnRow struct {
 	Number                        int16
@@ -55,35 +77,38 @@ type columnRow struct {
 	isUTF8     bool      // a character of the column is one of UTF-8 on the connection
 }
 
+// columnsSQL takes the table as $1 and its MemberOIDs as $2.
 const columnsSQL = `
 WITH RECURSIVE typed AS (
-  SELECT attnum, atttypid AS type, atttypmod AS modifier, false AS is_constrained
+  SELECT attnum, attname, atthasdef OR attidentity <> '' AS has_default, attidentity, attgenerated,
+    atttypid AS type, atttypmod AS modifier, false AS is_constrained
   FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
   UNION ALL
-  SELECT attnum, typbasetype, typtypmod,
-    is_constrained OR typnotnull OR EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE contypid = t.oid)
-  FROM typed JOIN pg_catalog.pg_type t ON t.oid = type AND typtype = 'd'
+  SELECT attnum, attname, true, attidentity, attgenerated, typbasetype, typtypmod,
+    is_constrained OR typnotnull OR (SELECT count(*) > 0 FROM pg_catalog.pg_constraint WHERE contypid = type)
+  FROM typed, LATERAL (SELECT typbasetype, typtypmod, typnotnull FROM pg_catalog.pg_type WHERE oid = type AND typtype = 'd' OFFSET 0) t
 ), computed AS (
-  SELECT attname FROM pg_catalog.pg_attribute p WHERE attrelid IN ` + treeSQL + ` AND attnum > 0 AND (
-    EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::regclass
-      AND objid = attrelid AND objsubid = attnum AND refobjid = attrelid)
-    OR EXISTS (SELECT FROM pg_catalog.pg_depend d WHERE refclassid = 'pg_catalog.pg_class'::regclass
-      AND refobjid = attrelid AND refobjsubid = attnum AND (
-        classid = 'pg_catalog.pg_attrdef'::regclass AND deptype = 'n'
-        OR classid = 'pg_catalog.pg_class'::regclass AND EXISTS (SELECT FROM pg_catalog.pg_index
-          WHERE indexrelid = d.objid AND (indexprs IS NOT NULL OR indpred IS NOT NULL) AND NOT attnum = ANY (indkey))))
-    OR attrelid <> $1 AND EXISTS (SELECT FROM pg_catalog.pg_constraint
-      WHERE conrelid = attrelid AND contype = 'c' AND coninhcount = 0 AND attnum = ANY (conkey)))
+  SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = number)
+  FROM unnest($2::oid[]) member, LATERAL (
+    SELECT objsubid FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::regclass
+      AND objid = member AND objsubid > 0 AND (refobjid = member) IS TRUE
+    UNION ALL
+    SELECT refobjsubid FROM pg_catalog.pg_depend d WHERE refclassid = 'pg_catalog.pg_class'::regclass
+      AND refobjid = member AND refobjsubid > 0 AND CASE classid
+        WHEN 'pg_catalog.pg_attrdef'::regclass THEN deptype = 'n'
+        WHEN 'pg_catalog.pg_class'::regclass THEN (SELECT (indexprs IS NOT NULL OR indpred IS NOT NULL) AND NOT refobjsubid = ANY (indkey)
+          FROM pg_catalog.pg_index WHERE indexrelid = d.objid) END
+    UNION ALL
+    SELECT unnest(conkey) FROM pg_catalog.pg_constraint WHERE conrelid = member AND member <> $1 AND contype = 'c' AND coninhcount = 0
+  ) used(number)
 )
-SELECT a.attnum, a.attname::text, pg_catalog.format_type(t.oid, typed.modifier), t.oid, n.nspname::text, t.typname::text,
-  t.typtype::text, typed.modifier, CASE WHEN t.typcategory = 'A' THEN t.typelem ELSE 0 END,
-  ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = t.oid), typed.is_constrained,
-  EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid IN ` + treeSQL + ` AND attname = a.attname AND attnotnull),
-  a.atthasdef OR a.attidentity <> '' OR a.atttypid <> t.oid, a.attidentity = 'a', a.attgenerated <> '',
-  a.attname IN (SELECT attname FROM computed)
-FROM typed JOIN pg_catalog.pg_attribute a ON a.attrelid = $1 AND a.attnum = typed.attnum
-JOIN pg_catalog.pg_type t ON t.oid = typed.type AND t.typtype <> 'd'
-JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace`
+SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
+  (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = typnamespace), typname::text,
+  typtype::text, modifier, CASE WHEN typcategory = 'A' THEN typelem ELSE 0 END,
+  ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = type), is_constrained,
+  attname = ANY (ARRAY(SELECT DISTINCT attname FROM pg_catalog.pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND attnotnull)),
+  has_default, attidentity = 'a', attgenerated <> '', (attname IN (TABLE computed)) IS TRUE
+FROM typed, LATERAL (SELECT typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
 
 type indexRow struct {
 	Name                    string
@@ -95,25 +120,24 @@ type indexRow struct {
 	StoredColumns           []string // the key columns and those of INCLUDE
 }
 
-// indexesSQL omits the indexes of partitions that are attached to an index of their parent.
+// indexesSQL has the parameters of columnsSQL. It omits the indexes of partitions that are attached to an index of their parent.
 const indexesSQL = `
 SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.indnullsnotdistinct,
   i.indrelid = $1 AND i.indisvalid AND i.indexprs IS NULL AND i.indpred IS NULL
     AND c.relam = (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'btree')
     AND NOT EXISTS (SELECT FROM generate_series(0, i.indnkeyatts - 1) k
-      JOIN pg_catalog.pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = i.indkey[k]
-      JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[k]
-      WHERE NOT o.opcdefault OR a.attcollation <> i.indcollation[k]),
+      WHERE NOT (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = i.indclass[k])
+        OR i.indcollation[k] <> (SELECT attcollation FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[k])),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute
     WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey[0:i.indnkeyatts - 1])
     ORDER BY pg_catalog.array_position(i.indkey::int2[], attnum)),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum > 0
     AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL)
-      AND EXISTS (SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::regclass
-        AND objid = i.indexrelid AND refobjid = i.indrelid AND refobjsubid IN (0, attnum)))),
+      AND (SELECT bool_or(refobjid = i.indrelid AND refobjsubid IN (0, attnum)) FROM pg_catalog.pg_depend
+        WHERE classid = 'pg_catalog.pg_class'::regclass AND objid = i.indexrelid))),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey))
-FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid
-WHERE i.indrelid IN ` + treeSQL + ` AND (i.indrelid = $1 OR NOT c.relispartition)
+FROM pg_catalog.pg_index i, LATERAL (SELECT relname, relam, relispartition FROM pg_catalog.pg_class WHERE oid = i.indexrelid OFFSET 0) c
+WHERE i.indrelid = ANY ($2::oid[]) AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`
 
 type checkRow struct {
@@ -122,21 +146,25 @@ type checkRow struct {
 }
 
 const checksSQL = `
-SELECT pg_catalog.pg_get_expr(conbin, conrelid), ARRAY(SELECT coalesce(attname::text, '') FROM unnest(conkey) k
-  LEFT JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = k AND attnum > 0)
+SELECT pg_catalog.pg_get_expr(conbin, conrelid), ARRAY(SELECT coalesce(
+  (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = conrelid AND attnum = k AND k > 0), '') FROM unnest(conkey) k)
 FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'c'`
 
 // definition holds the subscriber's catalog rows for one table.
 type definition struct {
-	relation relationRow
-	columns  []columnRow
-	indexes  []indexRow
-	checks   []checkRow
+	relation    relationRow
+	columns     []columnRow
+	indexes     []indexRow
+	checks      []checkRow
+	fingerprint int64
 }
 
-func queryRows[T any](ctx context.Context, conn *pgx.Conn, sql string, oid pg.OID) ([]T, error) {
-	rows, _ := conn.Query(ctx, sql, oid)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[T])
+// queueRows adds a query to batch, whose result is stored in destination.
+func queueRows[T any](batch *pgx.Batch, destination *[]T, sql string, arguments ...any) {
+	batch.Queue(sql, arguments...).Query(func(rows pgx.Rows) (err error) {
+		*destination, err = pgx.CollectRows(rows, pgx.RowToStructByPos[T])
+		return err
+	})
 }
 
 // queryRelation returns pgx.ErrNoRows if the table does not exist.
@@ -145,29 +173,34 @@ func queryRelation(ctx context.Context, conn *pgx.Conn, name schema.TableName) (
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[relationRow])
 }
 
-// Load reads the subscriber's table for source. The connection's client_encoding must be that of
-// the names in source. A table that cannot receive the rows yields a *SchemaError.
+// readDefinition returns pgx.ErrNoRows if the table does not exist.
+func readDefinition(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*definition, error) {
+	d := &definition{}
+	return d, readCatalog(ctx, conn, func() (err error) {
+		if d.relation, err = queryRelation(ctx, conn, name); err != nil {
+			return err
+		}
+		var batch pgx.Batch
+		oid := d.relation.OID
+		queueRows(&batch, &d.columns, columnsSQL, oid, d.relation.MemberOIDs)
+		queueRows(&batch, &d.indexes, indexesSQL, oid, d.relation.MemberOIDs)
+		queueRows(&batch, &d.checks, checksSQL, oid)
+		batch.Queue(fingerprintSQL, []pg.OID{oid}).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &d.fingerprint) })
+		if err = conn.SendBatch(ctx, &batch).Close(); err != nil {
+			return err
+		}
+		return loadColumnTypes(ctx, conn, d.columns)
+	})
+}
+
+// Load reads the subscriber's table for source. The connection must be outside a transaction, and its
+// client_encoding that of the names in source. A table that cannot receive the rows yields a *SchemaError.
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
-	var d definition
-	var err error
-	d.relation, err = queryRelation(ctx, conn, source.Name)
+	d, err := readDefinition(ctx, conn, source.Name)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, newSchemaError("table %s does not exist on the subscriber; create it there", source.Name)
-	}
-	if err == nil {
-		d.columns, err = queryRows[columnRow](ctx, conn, columnsSQL, d.relation.OID)
-	}
-	if err == nil {
-		err = loadColumnTypes(ctx, conn, d.columns)
-	}
-	if err == nil {
-		d.indexes, err = queryRows[indexRow](ctx, conn, indexesSQL, d.relation.OID)
-	}
-	if err == nil {
-		d.checks, err = queryRows[checkRow](ctx, conn, checksSQL, d.relation.OID)
-	}
-	if err != nil {
+	} else if err != nil {
 		return nil, fmt.Errorf("read the definition of table %s: %w", source.Name, err)
 	}
-	return buildTable(source, &d)
+	return buildTable(source, d)
 }

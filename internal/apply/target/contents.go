@@ -21,7 +21,8 @@ func (t *Table) HasRows(ctx context.Context, conn *pgx.Conn) (hasRows bool, err 
 
 // Locate returns the subscriber's table with the given name, without its columns, or nil if it does not exist.
 func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
-	relation, err := queryRelation(ctx, conn, name)
+	var relation relationRow
+	err := readCatalog(ctx, conn, func() (err error) { relation, err = queryRelation(ctx, conn, name); return err })
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
 	} else if err != nil {
@@ -33,8 +34,8 @@ func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table,
 // LocateColumn returns the subscriber's OID of a table and attnum of its column, or zeros if either
 // does not exist. It takes no lock on the table.
 func LocateColumn(ctx context.Context, conn *pgx.Conn, table schema.TableName, column string) (tableOID pg.OID, number int16, err error) {
-	err = conn.QueryRow(ctx, `SELECT attrelid, attnum FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid
-		JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = $2 AND attname = $3`,
+	err = conn.QueryRow(ctx, `SELECT attrelid, attnum FROM pg_catalog.pg_attribute
+		WHERE attrelid = (SELECT oid FROM pg_catalog.pg_class c WHERE `+tableNameSQL+`) AND attname = $3`,
 		table.Namespace, table.Name, column).Scan(&tableOID, &number)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return 0, 0, nil
