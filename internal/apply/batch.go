@@ -14,10 +14,13 @@ const (
 	// minBatchSize and maxBatchSize bound the size at which a batch is submitted even though more input
 	// is ready.
 	minBatchSize, maxBatchSize = 192 << 10, 1 << 20
-	// minSubmitInterval is the least time between a batch and a next one that is not full. It bounds the
-	// subscriber's cost for each statement under load, and never delays the first change after a pause.
-	minSubmitInterval = 4 * time.Millisecond
-	// heartbeatSubmitInterval replaces it for a batch that only advances the position.
+	// minSubmitInterval and maxSubmitInterval bound the least time between a batch and a next one that is
+	// not full. It is twice the duration of a job, so that a busy subscriber gets fewer and larger
+	// statements. It never delays the first change after a pause.
+	minSubmitInterval, maxSubmitInterval = 4 * time.Millisecond, 20 * time.Millisecond
+	// maxPartialJobCount is the number of unfinished jobs at which a batch that is not full waits.
+	maxPartialJobCount = 3
+	// heartbeatSubmitInterval replaces the interval for a batch that only advances the position.
 	heartbeatSubmitInterval = 100 * time.Millisecond
 	// maxJobCount bounds the unfinished jobs, and so how far PREPAREs run ahead.
 	maxJobCount = 64
@@ -150,15 +153,20 @@ func (s *session) planVerdict() error {
 
 // getSubmitDelay returns how long the open batch should collect further entries.
 func (s *session) getSubmitDelay() time.Duration {
-	interval := minSubmitInterval
+	interval := max(minSubmitInterval, 2*time.Duration(s.averageJobDuration.Load()))
 	if s.open.size == 0 && len(s.open.prepared) == 0 {
 		interval = heartbeatSubmitInterval
 	}
 	delay := interval - time.Since(s.lastSubmitTime)
-	if delay <= 0 && s.state.Sequence-s.getPassed().GetSequence() >= int64(s.maxJobLaneCount) {
+	if delay <= 0 && s.state.Sequence-s.getPassed().GetSequence() >= maxPartialJobCount {
 		return time.Millisecond
 	}
 	return delay
+}
+
+// addJobDuration updates averageJobDuration, which therefore stays below half of maxSubmitInterval.
+func (s *session) addJobDuration(duration time.Duration) {
+	s.averageJobDuration.Add((int64(min(duration, maxSubmitInterval/2)) - s.averageJobDuration.Load()) / 4)
 }
 
 // closeJob gives the open job its record, and opens the next.
@@ -188,9 +196,9 @@ func (s *session) closeJob(verdict *store.Verdict) *job {
 // submitJob starts the open job, followed by verdict unless that is nil.
 func (s *session) submitJob(verdict *store.Verdict) error {
 	submitted := s.closeJob(verdict)
-	submitted.isRetired = make(chan struct{})
+	submitted.submitTime, submitted.isRetired = time.Now(), make(chan struct{})
 	s.verdicts[submitted.sequence%int64(len(s.verdicts))] = verdict
-	s.jobs, s.queuedSize, s.lastSubmitTime = append(s.jobs, submitted), s.queuedSize+submitted.size, time.Now()
+	s.jobs, s.queuedSize, s.lastSubmitTime = append(s.jobs, submitted), s.queuedSize+submitted.size, submitted.submitTime
 	if s.verdictDistance += submitted.size; verdict != nil {
 		s.averageVerdictDistance += (min(s.verdictDistance, maxBatchSize) - s.averageVerdictDistance) / 16
 		s.verdictDistance = 0

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"sync"
+	"time"
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
@@ -35,7 +36,8 @@ type job struct {
 	exactHeader *entry.Header
 	progressUpdate
 
-	isRetired chan struct{} // closed when the job has succeeded
+	submitTime time.Time
+	isRetired  chan struct{} // closed when the job has succeeded
 }
 
 func (j *job) describeFailure(err error) error {
@@ -120,6 +122,7 @@ func (j *job) finish(s *session) {
 	defer u.mutex.Unlock()
 	for len(u.jobs) > 0 && u.jobs[0].sequence <= j.sequence {
 		s.awaitCount.Add(-1)
+		s.addJobDuration(time.Since(u.jobs[0].submitTime))
 		s.retireJob(u.jobs[0])
 		close(u.jobs[0].isRetired)
 		u.jobs[0], u.jobs = nil, u.jobs[1:]

@@ -48,15 +48,16 @@ type session struct {
 	directConnection                     *target.Writer // opened at its first use
 	maxJobLaneCount, maxPrepareLaneCount int
 	// The following fields are shared between goroutines.
-	passed           atomic.Uint64 // the latest plan.Point that is known to have passed
-	writerPIDs       sync.Map
-	awaitCount       atomic.Int64 // of the jobs and direct statements that await the server
-	answerCount      atomic.Int64 // of the server's answers to those
-	cleanups         chan cleanup
-	unretired        unretiredJobs
-	prepareLanes     prepareLanes
-	relayFailed      atomic.Bool
-	isPruningBlocked atomic.Bool // see target.Writer
+	passed             atomic.Uint64 // the latest plan.Point that is known to have passed
+	writerPIDs         sync.Map
+	awaitCount         atomic.Int64 // of the jobs and direct statements that await the server
+	answerCount        atomic.Int64 // of the server's answers to those
+	averageJobDuration atomic.Int64 // in nanoseconds, from submission to success
+	cleanups           chan cleanup
+	unretired          unretiredJobs
+	prepareLanes       prepareLanes
+	relayFailed        atomic.Bool
+	isPruningBlocked   atomic.Bool // see target.Writer
 }
 
 func (a *applier) runSession(ctx context.Context) error {
