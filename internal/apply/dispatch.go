@@ -98,7 +98,8 @@ func (d *dispatcher) sendRuns() {
 type prepareLanes struct {
 	mutex   sync.Mutex
 	lanes   []*lane
-	waiting []*prepare // in stream order
+	waiting []*prepare    // in stream order
+	group   *prepareGroup // whose rows are being written
 }
 
 // startPrepares adds a PREPARE to the waiting ones, unless it is nil. If one of them is needed soon,
@@ -110,6 +111,9 @@ func (s *session) startPrepares(added *prepare) {
 	if added != nil {
 		pool.waiting = append(pool.waiting, added)
 	}
+	if pool.group != nil {
+		return
+	}
 	passed := s.getPassed()
 	for _, p := range pool.waiting {
 		if p.sequence > passed.GetSequence()+prepareLead {
@@ -119,22 +123,29 @@ func (s *session) startPrepares(added *prepare) {
 			break
 		}
 	}
+	group := &prepareGroup{}
 	pool.waiting = slices.DeleteFunc(pool.waiting, func(p *prepare) bool {
-		if p.dependency <= passed {
-			s.choosePrepareLane().add(s.ctx, []transaction{p})
+		if p.dependency > passed {
+			return false
 		}
-		return p.dependency <= passed
+		if p.lane = s.choosePrepareLane(); p.lane == nil {
+			return false
+		}
+		p.group, pool.group, p.lane.isReserved = group, group, true
+		group.writingCount++
+		p.lane.add(s.ctx, []transaction{p})
+		return true
 	})
 }
 
 func (s *session) choosePrepareLane() (chosen *lane) {
 	pool := &s.prepareLanes
 	for _, candidate := range pool.lanes {
-		if chosen == nil || candidate.runCount.Load() < chosen.runCount.Load() {
+		if !candidate.isReserved && (chosen == nil || candidate.runCount.Load() < chosen.runCount.Load()) {
 			chosen = candidate
 		}
 	}
-	if chosen == nil || chosen.runCount.Load() > 0 && len(pool.lanes) < s.maxPrepareLaneCount {
+	if (chosen == nil || chosen.runCount.Load() > 0) && len(pool.lanes) < s.maxPrepareLaneCount {
 		chosen = s.startLane()
 		pool.lanes = append(pool.lanes, chosen)
 	}
