@@ -98,8 +98,7 @@ func (d *dispatcher) sendRuns() {
 type prepareLanes struct {
 	mutex   sync.Mutex
 	lanes   []*lane
-	waiting []*prepare    // in stream order
-	group   *prepareGroup // whose rows are being written
+	waiting []*prepare // in stream order
 }
 
 // startPrepares adds a PREPARE to the waiting ones, unless it is nil. If one of them is needed soon,
@@ -111,9 +110,6 @@ func (s *session) startPrepares(added *prepare) {
 	if added != nil {
 		pool.waiting = append(pool.waiting, added)
 	}
-	if pool.group != nil {
-		return
-	}
 	passed := s.getPassed()
 	for _, p := range pool.waiting {
 		if p.sequence > passed.GetSequence()+prepareLead {
@@ -123,29 +119,22 @@ func (s *session) startPrepares(added *prepare) {
 			break
 		}
 	}
-	group := &prepareGroup{}
 	pool.waiting = slices.DeleteFunc(pool.waiting, func(p *prepare) bool {
-		if p.dependency > passed {
-			return false
+		if p.dependency <= passed {
+			s.choosePrepareLane().add(s.ctx, []transaction{p})
 		}
-		if p.lane = s.choosePrepareLane(); p.lane == nil {
-			return false
-		}
-		p.group, pool.group, p.lane.isReserved = group, group, true
-		group.writingCount++
-		p.lane.add(s.ctx, []transaction{p})
-		return true
+		return p.dependency <= passed
 	})
 }
 
 func (s *session) choosePrepareLane() (chosen *lane) {
 	pool := &s.prepareLanes
 	for _, candidate := range pool.lanes {
-		if !candidate.isReserved && (chosen == nil || candidate.runCount.Load() < chosen.runCount.Load()) {
+		if chosen == nil || candidate.runCount.Load() < chosen.runCount.Load() {
 			chosen = candidate
 		}
 	}
-	if (chosen == nil || chosen.runCount.Load() > 0) && len(pool.lanes) < s.maxPrepareLaneCount {
+	if chosen == nil || chosen.runCount.Load() > 0 && len(pool.lanes) < s.maxPrepareLaneCount {
 		chosen = s.startLane()
 		pool.lanes = append(pool.lanes, chosen)
 	}

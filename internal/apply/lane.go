@@ -24,10 +24,9 @@ type transaction interface {
 // lane is a connection that runs transactions in the order in which it gets them. It sends a run of transactions
 // in one write with one Sync, and sends the next run without waiting for the result.
 type lane struct {
-	writer     *target.Writer
-	runs       chan []transaction
-	runCount   atomic.Int32 // of the runs that have not finished
-	isReserved bool         // by a prepareGroup
+	writer   *target.Writer
+	runs     chan []transaction
+	runCount atomic.Int32 // of the runs that have not finished
 
 	// passed is the point that the lane's last job reaches.
 	passed plan.Point

@@ -32,8 +32,6 @@ type prepare struct {
 	// The PREPARE runs after the point dependency, and before the job with sequence commits.
 	dependency plan.Point
 	sequence   int64
-	group      *prepareGroup // nil if isChained
-	lane       *lane
 	isChained  bool          // see maxChainDistance
 	isFinished chan struct{} // closed when it has succeeded
 }
@@ -49,8 +47,8 @@ func (p *prepare) queue(s *session, l *lane) error {
 	passed, err := s.queueBatch(l.writer, p.batch, l.getCertainPoint(s), p.dependency)
 	p.batch = nil
 	s.queueAwait(conn, passed, p.dependency, p.dependency)
+	conn.QueueUnnamed()
 	if p.isChained {
-		conn.QueueUnnamed()
 		id.QueueFinishPreparing(conn, lsn)
 	}
 	return err
@@ -63,13 +61,7 @@ func (p *prepare) describeFailure(err error) error {
 	return err
 }
 
-func (p *prepare) finish(s *session) {
-	if p.isChained {
-		close(p.isFinished)
-	} else {
-		s.addWritten(p)
-	}
-}
+func (p *prepare) finish(*session) { close(p.isFinished) }
 
 // planPrepare starts the current entry as soon as the jobs that wrote its rows are done. The open
 // job does not commit before it has succeeded.
