@@ -29,6 +29,7 @@ func (s *session) applyAdded(message entry.Message) error {
 	if err != nil {
 		return err
 	}
+	clear(s.prefetched) // isRecorded may change
 	return s.runWithTimeout(func(ctx context.Context) error {
 		tableOID, number, err := target.LocateColumn(ctx, s.store.Conn, source.Name, column.Name)
 		if number != 0 {
@@ -47,21 +48,22 @@ func (s *session) getColumnNumbersSQL(table *target.Table) string {
 	return s.store.ID.GetColumnNumbersSQL(table.OID, table.Source.OID, numbers)
 }
 
+func (s *session) readTableRecord(table *target.Table) (record store.TableRecord, err error) {
+	err = s.runWithTimeout(func(ctx context.Context) error { record, err = s.store.ReadTableRecord(ctx, table.OID); return err })
+	return record, err
+}
+
 // checkColumnNumbers refuses a column that has taken the name of the one with the replicated values,
 // and records the columns that are new.
-func (d *directWriter) checkColumnNumbers(table *target.Table) (err error) {
+func (d *directWriter) checkColumnNumbers(table *target.Table) error {
 	source := table.Source
-	var recorded store.ColumnNumbers
-	err = d.runWithTimeout(func(ctx context.Context) error {
-		recorded, err = d.store.ReadColumnNumbers(ctx, table.OID, source.OID)
-		return err
-	})
+	record, err := d.readTableRecord(table)
 	if err != nil {
 		return err
 	}
 	hasChanged := false
 	for index, column := range source.Columns {
-		number, isRecorded := recorded[column.Number]
+		number, isRecorded := record.Columns[source.OID][column.Number]
 		if number == table.Columns[index].Number {
 			continue
 		}

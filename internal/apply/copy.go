@@ -17,6 +17,9 @@ func (d *directWriter) startCopy(message entry.Message) error {
 	if err != nil {
 		return err
 	}
+	if err = d.prefetchTables(start.Tables); err != nil {
+		return err
+	}
 	var tables []*target.Table
 	for _, id := range start.Tables {
 		table, err := d.getTable(id)
@@ -48,13 +51,11 @@ func (d *directWriter) startCopy(message entry.Message) error {
 
 // requireReplaceable refuses a table with rows that the subscription has not written, unless an
 // operator asked to replace them.
-func (s *session) requireReplaceable(table *target.Table) (err error) {
+func (s *session) requireReplaceable(table *target.Table) error {
 	if s.state.Generation == 0 && s.store.MayReplaceRows {
 		return nil
 	}
-	var isReplicated bool
-	err = s.runWithTimeout(func(ctx context.Context) error { isReplicated, err = s.store.HasTable(ctx, table.OID); return err })
-	if err != nil || isReplicated {
+	if record, err := s.readTableRecord(table); err != nil || record.IsReplicated {
 		return err
 	}
 	if hasRows, err := s.hasRows(table); !hasRows {

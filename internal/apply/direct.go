@@ -177,7 +177,7 @@ func (d *directWriter) getTable(id schema.TableID) (*target.Table, error) {
 		if err = d.requireReplaceable(table); err != nil {
 			return nil, err
 		}
-		if err = d.runWithTimeout(func(ctx context.Context) error { return d.store.AddTable(ctx, table.Source.Name) }); err != nil {
+		if err = d.runWithTimeout(func(ctx context.Context) error { return d.store.AddTables(ctx, table.Source.Name) }); err != nil {
 			return nil, err
 		}
 	}

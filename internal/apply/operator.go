@@ -66,10 +66,10 @@ func clearStore(ctx context.Context, subscription *config.Subscription, isDroppe
 	return gids, err
 }
 
-// RequestCopy makes the applier replace the rows of one table, whose name is in UTF-8.
-func RequestCopy(ctx context.Context, subscription *config.Subscription, name schema.TableName) error {
+// RequestCopy makes the applier replace the rows of tables, whose names are in UTF-8.
+func RequestCopy(ctx context.Context, subscription *config.Subscription, names []schema.TableName) error {
 	return withStore(ctx, subscription, store.Find, func(s *store.Store) error {
-		if err := s.AddTable(ctx, name); err != nil {
+		if err := s.AddTables(ctx, names...); err != nil {
 			return err
 		}
 		if err := s.Fence(ctx, 0); err != nil {
@@ -82,14 +82,16 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, name sc
 		if state.Generation == 0 {
 			return errNotStarted
 		}
-		for _, part := range []*string{&name.Namespace, &name.Name} {
-			converted, err := datum.FromUTF8(state.Encoding, *part)
-			if err != nil {
-				return err
+		for _, name := range names {
+			for _, part := range []*string{&name.Namespace, &name.Name} {
+				converted, err := datum.FromUTF8(state.Encoding, *part)
+				if err != nil {
+					return err
+				}
+				*part = string(converted)
 			}
-			*part = string(converted)
+			state.AddCopyTable(name)
 		}
-		state.AddCopyTable(name)
 		return s.ReplaceState(ctx, state)
 	})
 }

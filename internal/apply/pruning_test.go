@@ -18,14 +18,13 @@ func TestRowsAreFoundWhilePruningIsBlocked(t *testing.T) {
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO dock VALUES (0, 0, 0); PREPARE TRANSACTION 'held'")
 	subscriber.RequirePreparedGIDs(t, "held")
 	subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); COMMIT AND CHAIN; END LOOP; END $$")
-	subscriber.MustExec(t, "ALTER SYSTEM SET log_statement = 'all'")
-	subscriber.MustExec(t, "SELECT pg_reload_conf()")
+	countText := enableStatementLog(t, subscriber)
 	top.Publisher.MustExec(t, `INSERT INTO dock SELECT g % 3, g / 3, 0 FROM generate_series(3, 20) g;
 		INSERT INTO by_text SELECT g, -g FROM generate_series(1, 3) g; INSERT INTO by_enum SELECT g::text::color, 0 FROM generate_series(1, 3) g;
 		INSERT INTO by_pair SELECT (g, NULL)::pair, 0 FROM generate_series(1, 3) g; INSERT INTO by_array SELECT ARRAY[g], 0 FROM generate_series(1, 3) g`)
 	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
 		top.Publisher.MustExec(t, "UPDATE dock SET count = count + 1")
-		if subscriber.MustQueryText(t, "SELECT strpos(pg_read_file($1), 'DESC LIMIT ' || '1)')", subscriber.Server.LogPath) == "0" {
+		if countText("DESC LIMIT 1)") == 0 {
 			return fmt.Errorf("no statement in %s scans backward", subscriber.Server.LogPath)
 		}
 		return nil

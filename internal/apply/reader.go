@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/entry"
 	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/schema"
 )
 
 const (
@@ -71,12 +72,19 @@ func (s *session) readMessage() (message entry.Message, err error) {
 		if message, s.buffer, err = entry.CutMessage(s.buffer); err != nil || message.GetKind() != entry.MessageTable {
 			return message, err
 		}
-		source, err := entry.ParseTable(message)
-		if err != nil {
+		if _, err = s.addSource(message); err != nil {
 			return nil, err
 		}
-		s.sources[source.ID] = source
 	}
+}
+
+func (s *session) addSource(message entry.Message) (schema.TableID, error) {
+	source, err := entry.ParseTable(message)
+	if err != nil {
+		return 0, err
+	}
+	s.sources[source.ID] = source
+	return source.ID, nil
 }
 
 // receiveBuffer waits for more of the stream. If it has to wait, it submits the open batch when
@@ -182,7 +190,13 @@ func (s *session) readEntry() error {
 			if err != nil {
 				return err
 			}
-			if table := s.loaded[row.Table]; table != nil && s.stagedSize < maxStagedSize {
+			table := s.loaded[row.Table]
+			if table == nil {
+				if table, err = s.activateRecordedTable(row.Table); err != nil {
+					return err
+				}
+			}
+			if table != nil && s.stagedSize < maxStagedSize {
 				s.staged = append(s.staged, change{table: table, Operation: newOperation(message, row)})
 				s.stagedSize += getChangeSize(message)
 				continue

@@ -57,8 +57,8 @@ func (s *session) checkRenamedColumn(ctx context.Context, source *schema.Table, 
 			"run ALTER TABLE %s RENAME COLUMN %s TO %s",
 			renamed.NewName, source.Name, source.Name.Quote(), pg.QuoteIdentifier(renamed.OldName), pg.QuoteIdentifier(renamed.NewName))
 	}
-	recorded, err := s.store.ReadColumnNumbers(ctx, tableOID, source.OID)
+	record, err := s.store.ReadTableRecord(ctx, tableOID)
 	return slices.ContainsFunc(source.Columns, func(column schema.Column) bool {
-		return column.Name == renamed.NewName && recorded[column.Number] == number
+		return column.Name == renamed.NewName && record.Columns[source.OID][column.Number] == number
 	}), err
 }

@@ -22,6 +22,8 @@ type tables struct {
 	active map[pg.OID]*target.Table
 	// inactive keeps the models that were replaced in loaded.
 	inactive map[schema.TableID]*target.Table
+	// prefetched has a key for each descriptor that prefetchTables has tried and that was never in loaded.
+	prefetched map[schema.TableID]prefetchedTable
 
 	fingerprintMutex sync.Mutex
 	fingerprints     map[pg.OID]int64 // of the tables as they were first loaded
@@ -30,11 +32,12 @@ type tables struct {
 func (t *tables) initializeTables() {
 	t.sources, t.loaded = map[schema.TableID]*schema.Table{}, map[schema.TableID]*target.Table{}
 	t.active, t.inactive = map[pg.OID]*target.Table{}, map[schema.TableID]*target.Table{}
-	t.fingerprints = map[pg.OID]int64{}
+	t.prefetched, t.fingerprints = map[schema.TableID]prefetchedTable{}, map[pg.OID]int64{}
 }
 
-// activateTable adds a descriptor to loaded. No planned change may be unsent. locked holds the tables
-// that the applier has locked exclusively, so that reading their definitions would deadlock.
+// activateTable adds a descriptor to loaded. No planned change of another descriptor of its table may
+// be unsent. locked holds the tables that the applier has locked exclusively, so that reading their
+// definitions would deadlock.
 func (s *session) activateTable(id schema.TableID, locked map[schema.TableName]*target.Table) (table *target.Table, isFirstUse bool, err error) {
 	table = s.inactive[id]
 	if table == nil {
@@ -44,12 +47,14 @@ func (s *session) activateTable(id schema.TableID, locked map[schema.TableName]*
 		}
 		if lockedTable := locked[source.Name]; lockedTable != nil {
 			table, err = lockedTable.MapDescriptor(source)
-		} else {
-			err = s.runWithTimeout(func(ctx context.Context) error { table, err = s.loadTable(ctx, source); return err })
+		} else if table = s.prefetched[id].table; table == nil {
+			err = s.runWithTimeout(func(ctx context.Context) error { table, err = target.Load(ctx, s.store.Conn, source); return err })
 		}
 		if err != nil {
 			return nil, false, err
 		}
+		s.recordFingerprint(table)
+		delete(s.prefetched, id)
 	}
 	previous := s.active[table.OID]
 	if previous != nil {
@@ -60,18 +65,12 @@ func (s *session) activateTable(id schema.TableID, locked map[schema.TableName]*
 	return table, previous == nil, nil
 }
 
-// loadTable reads a model and records its fingerprint.
-func (s *session) loadTable(ctx context.Context, source *schema.Table) (*target.Table, error) {
-	table, err := target.Load(ctx, s.store.Conn, source)
-	if err != nil {
-		return nil, err
+func (t *tables) recordFingerprint(table *target.Table) {
+	t.fingerprintMutex.Lock()
+	defer t.fingerprintMutex.Unlock()
+	if _, isKnown := t.fingerprints[table.OID]; !isKnown {
+		t.fingerprints[table.OID] = table.GetFingerprint()
 	}
-	s.fingerprintMutex.Lock()
-	defer s.fingerprintMutex.Unlock()
-	if _, isKnown := s.fingerprints[table.OID]; !isKnown {
-		s.fingerprints[table.OID] = table.GetFingerprint()
-	}
-	return table, nil
 }
 
 // hasTableChanged reports whether DDL on the subscriber has outdated a model.

@@ -72,10 +72,10 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 	if err != nil {
 		return err
 	}
+	if err := apply.RequestCopy(ctx, subscription, names); err != nil {
+		return err
+	}
 	for _, name := range names {
-		if err := apply.RequestCopy(ctx, subscription, name); err != nil {
-			return err
-		}
 		a.printf("requested a copy of table %s; `pgfanout wait %s` awaits it\n", name, subscription.Name)
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	"pgfanout/internal/config"
+	"pgfanout/internal/pg"
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
 	"pgfanout/internal/verify"
@@ -109,4 +111,18 @@ func TestVerifyComparesOnlyTheSliceAcrossTypesAndEncodings(t *testing.T) {
 	requireCommand(t, top, "resync replica --table Café", 0)
 	requireCommand(t, top, "verify", 0)
 	requireCommand(t, top, "resync replica --table cafe", 1, `table "cafe" is not in the subscription`)
+}
+
+func TestVerifyWaitsOnceForEqualTables(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newOptions("CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (LIKE a); CREATE TABLE c (LIKE a)"))
+	top.RequireConverged(t)
+	cfg, err := config.Load(top.ConfigPath)
+	topology.RequireNoError(t, err)
+	waitCount, tableCount := 0, 0
+	options := verify.Options{Config: cfg, Subscription: &cfg.Subscriptions[0], WaitForLSN: func(context.Context, pg.LSN) error { waitCount++; return nil }}
+	topology.RequireNoError(t, verify.Run(t.Context(), options, func(*verify.Result) error { tableCount++; return nil }))
+	if waitCount != 1 || tableCount != 3 {
+		t.Errorf("expected 1 wait for 3 tables, actual %d for %d", waitCount, tableCount)
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/config"
+	"pgfanout/internal/schema"
 	"pgfanout/internal/slice"
 )
 
@@ -48,10 +49,9 @@ func requestCopies(ctx context.Context, publisher *slice.Publisher, subscription
 	if err != nil || progress.Generation == 0 {
 		return err
 	}
-	for _, table := range plan.Tables {
-		if err := apply.RequestCopy(ctx, subscription, publisher.DecodeName(table)); err != nil {
-			return err
-		}
+	names := make([]schema.TableName, len(plan.Tables))
+	for index, table := range plan.Tables {
+		names[index] = publisher.DecodeName(table)
 	}
-	return nil
+	return apply.RequestCopy(ctx, subscription, names)
 }

@@ -89,6 +89,7 @@ type session struct {
 	Options
 	publisher  *slice.Publisher
 	subscriber *pgx.Conn
+	hasWaited  bool // before the first table
 }
 
 // Run compares the tables of a subscription, and calls report after each.
@@ -145,8 +146,12 @@ func (s *session) waitForSubscriber(ctx context.Context) error {
 }
 
 func (s *session) compareTable(ctx context.Context, target *publication.Target, result *Result) (err error) {
-	if err := s.waitForSubscriber(ctx); err != nil {
-		return err
+	// Only a recheck depends on the subscriber's position, and waits itself. A wait takes about 100 ms.
+	if !s.hasWaited {
+		if err := s.waitForSubscriber(ctx); err != nil {
+			return err
+		}
+		s.hasWaited = true
 	}
 	c, err := s.newComparison(ctx, target, result)
 	if err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -14,17 +15,41 @@ import (
 // its values.
 type ColumnNumbers map[int16]int16
 
-// ReadColumnNumbers returns the recorded columns of a table that replicates publisherTable.
-func (s *Store) ReadColumnNumbers(ctx context.Context, table, publisherTable pg.OID) (ColumnNumbers, error) {
-	rows, _ := s.Conn.Query(ctx, `SELECT publisher_attnum, attnum FROM pgfanout.replicated_columns
-		WHERE subscription_id = $1 AND table_oid = $2::oid::regclass AND recorded_oid = $2 AND publisher_oid = $3`, s.ID, table, publisherTable)
-	numbers := ColumnNumbers{}
-	var publisherNumber, number int16
-	_, err := pgx.ForEachRow(rows, []any{&publisherNumber, &number}, func() error {
-		numbers[publisherNumber] = number
+// TableRecord is what a subscription has recorded about one table of its subscriber.
+type TableRecord struct {
+	IsReplicated bool                     // the subscription has written the table
+	Columns      map[pg.OID]ColumnNumbers // by the OID of the publisher's table
+}
+
+// ReadTableRecords returns a record for each of the tables.
+func (s *Store) ReadTableRecords(ctx context.Context, tables ...pg.OID) (map[pg.OID]TableRecord, error) {
+	rows, _ := s.Conn.Query(ctx, `SELECT listed, (SELECT count(*) > 0 FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = listed),
+		ARRAY(SELECT unnest(ARRAY[publisher_oid::int8, publisher_attnum, attnum]) FROM pgfanout.replicated_columns
+			WHERE subscription_id = $1 AND table_oid = listed AND recorded_oid = listed)
+		FROM unnest($2::oid[]) listed`, s.ID, tables)
+	records := make(map[pg.OID]TableRecord, len(tables))
+	var table pg.OID
+	var isReplicated bool
+	var triples []int64
+	_, err := pgx.ForEachRow(rows, []any{&table, &isReplicated, &triples}, func() error {
+		columns := map[pg.OID]ColumnNumbers{}
+		for triple := range slices.Chunk(triples, 3) {
+			publisherTable := pg.OID(triple[0])
+			if columns[publisherTable] == nil {
+				columns[publisherTable] = ColumnNumbers{}
+			}
+			columns[publisherTable][int16(triple[1])] = int16(triple[2])
+		}
+		records[table] = TableRecord{IsReplicated: isReplicated, Columns: columns}
 		return nil
 	})
-	return numbers, err
+	return records, err
+}
+
+// ReadTableRecord is ReadTableRecords for one table.
+func (s *Store) ReadTableRecord(ctx context.Context, table pg.OID) (TableRecord, error) {
+	records, err := s.ReadTableRecords(ctx, table)
+	return records[table], err
 }
 
 // GetColumnNumbersSQL returns the statement that records numbers.

@@ -54,16 +54,13 @@ func (s *Store) ReadSkip(ctx context.Context) (pg.LSN, error) {
 	return pg.ParseLSN(text)
 }
 
-// AddTable records a table as replicated, if it exists, so that a copy may replace its rows.
-func (s *Store) AddTable(ctx context.Context, name schema.TableName) error {
-	_, err := s.Conn.Exec(ctx, `INSERT INTO pgfanout.replicated_tables SELECT $1, table_oid FROM pg_catalog.to_regclass($2) table_oid
-		WHERE table_oid IS NOT NULL ON CONFLICT DO NOTHING`, s.ID, name.Quote())
+// AddTables records the tables that exist as replicated, so that a copy may replace their rows.
+func (s *Store) AddTables(ctx context.Context, names ...schema.TableName) error {
+	quotedNames := make([]string, len(names))
+	for index, name := range names {
+		quotedNames[index] = name.Quote()
+	}
+	_, err := s.Conn.Exec(ctx, `INSERT INTO pgfanout.replicated_tables SELECT $1, table_oid
+		FROM unnest($2::text[]) name, pg_catalog.to_regclass(name) table_oid WHERE table_oid IS NOT NULL ON CONFLICT DO NOTHING`, s.ID, quotedNames)
 	return err
-}
-
-// HasTable reports whether the subscription has written a table.
-func (s *Store) HasTable(ctx context.Context, table pg.OID) (isReplicated bool, err error) {
-	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::oid::regclass)",
-		s.ID, table).Scan(&isReplicated)
-	return isReplicated, err
 }

@@ -27,6 +27,8 @@ func (t *Table) MapDescriptor(source *schema.Table) (*Table, error) {
 func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	name := source.Name
 	switch {
+	case d.relation.OID == 0:
+		return nil, newSchemaError("table %s does not exist on the subscriber; create it there", name)
 	case !d.relation.IsWritable:
 		return nil, newSchemaError("the subscriber's role lacks privileges on table %s; run GRANT ALL ON %s TO that role", name, name.Quote())
 	case d.relation.HasRowSecurity:

@@ -67,14 +67,14 @@ func TestCanonicalTextMatchesIndexEquality(t *testing.T) {
 			for _, value := range values {
 				pgserver.MustExec(t, conn, "INSERT INTO sample VALUES ("+pg.QuoteLiteral(value)+")")
 			}
-			d, err := readDefinition(t.Context(), conn, schema.TableName{Namespace: "public", Name: "sample"})
+			definitions, err := readDefinitions(t.Context(), conn, []schema.TableName{{Namespace: "public", Name: "sample"}}, 0)
 			if err != nil {
 				t.Fatal(err)
 			}
 			mismatches := pgserver.MustQueryValue[[]string](t, conn, fmt.Sprintf(`
 				WITH ranked AS (SELECT ROW(value)::text COLLATE "C" AS label, rank() OVER (ORDER BY value), ROW(%s)::text COLLATE "C" AS canonical FROM sample t)
 				SELECT array_agg(format('%%s as %%s, %%s as %%s', a.label, a.canonical, b.label, b.canonical))
-				FROM ranked a, ranked b WHERE (a.rank = b.rank) <> (a.canonical = b.canonical)`, d.columns[0].columnType.getCanonicalText("t.value")))
+				FROM ranked a, ranked b WHERE (a.rank = b.rank) <> (a.canonical = b.canonical)`, definitions[0].columns[0].columnType.getCanonicalText("t.value")))
 			if mismatches != nil {
 				t.Errorf("type %s: expected equal texts exactly for equal values, actual %q", typeName, mismatches)
 			}

@@ -2,14 +2,16 @@ package target
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/pg"
 	"pgfanout/internal/schema"
+	"pgfanout/internal/sqlconn"
 )
 
 // LookupSettings leaves the planner only index lookups in nested loops, planned once for each statement.
@@ -167,40 +169,78 @@ func queueRows[T any](batch *pgx.Batch, destination *[]T, sql string, arguments 
 	})
 }
 
-// queryRelation returns pgx.ErrNoRows if the table does not exist.
-func queryRelation(ctx context.Context, conn *pgx.Conn, name schema.TableName) (relationRow, error) {
-	rows, _ := conn.Query(ctx, relationSQL, name.Namespace, name.Name)
-	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[relationRow])
+// queueRelation adds a query to batch that sets destination if the table exists.
+func queueRelation(batch *pgx.Batch, destination *relationRow, name schema.TableName) {
+	batch.Queue(relationSQL, name.Namespace, name.Name).Query(func(rows pgx.Rows) (err error) {
+		if rows.Next() {
+			*destination, err = pgx.RowToStructByPos[relationRow](rows)
+		}
+		return err
+	})
 }
 
-// readDefinition returns pgx.ErrNoRows if the table does not exist.
-func readDefinition(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*definition, error) {
-	d := &definition{}
-	return d, readCatalog(ctx, conn, func() (err error) {
-		if d.relation, err = queryRelation(ctx, conn, name); err != nil {
+// readDefinitions returns a definition for each name, whose OID is 0 if the table does not exist. The
+// number of round trips does not depend on the number of tables.
+func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableName, lockTimeout time.Duration) ([]*definition, error) {
+	definitions := make([]*definition, len(names))
+	return definitions, readCatalog(ctx, conn, func() error {
+		batch := &pgx.Batch{}
+		batch.Queue("SELECT pg_catalog.set_config('lock_timeout', $1, true)", strconv.FormatInt(lockTimeout.Milliseconds(), 10))
+		for index, name := range names {
+			definitions[index] = &definition{}
+			queueRelation(batch, &definitions[index].relation, name)
+		}
+		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
-		var batch pgx.Batch
-		oid := d.relation.OID
-		queueRows(&batch, &d.columns, columnsSQL, oid, d.relation.MemberOIDs)
-		queueRows(&batch, &d.indexes, indexesSQL, oid, d.relation.MemberOIDs)
-		queueRows(&batch, &d.checks, checksSQL, oid)
-		batch.Queue(fingerprintSQL, []pg.OID{oid}).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &d.fingerprint) })
-		if err = conn.SendBatch(ctx, &batch).Close(); err != nil {
+		batch = &pgx.Batch{}
+		var oids []pg.OID
+		for _, d := range definitions {
+			if oid := d.relation.OID; oid != 0 {
+				oids = append(oids, oid)
+				queueRows(batch, &d.columns, columnsSQL, oid, d.relation.MemberOIDs)
+				queueRows(batch, &d.indexes, indexesSQL, oid, d.relation.MemberOIDs)
+				queueRows(batch, &d.checks, checksSQL, oid)
+			}
+		}
+		fingerprints := queueFingerprints(batch, oids)
+		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
-		return loadColumnTypes(ctx, conn, d.columns)
+		for _, d := range definitions {
+			d.fingerprint = fingerprints[d.relation.OID]
+		}
+		return loadColumnTypes(ctx, conn, definitions)
 	})
 }
 
 // Load reads the subscriber's table for source. The connection must be outside a transaction, and its
 // client_encoding that of the names in source. A table that cannot receive the rows yields a *SchemaError.
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
-	d, err := readDefinition(ctx, conn, source.Name)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return nil, newSchemaError("table %s does not exist on the subscriber; create it there", source.Name)
-	} else if err != nil {
+	definitions, err := readDefinitions(ctx, conn, []schema.TableName{source.Name}, 0)
+	if err != nil {
 		return nil, fmt.Errorf("read the definition of table %s: %w", source.Name, err)
 	}
-	return buildTable(source, d)
+	return buildTable(source, definitions[0])
+}
+
+// Prefetch is Load for several tables, but omits those that cannot receive the rows. It returns none
+// if one is locked exclusively, since the holder can be a prepared transaction that awaits its verdict.
+func Prefetch(ctx context.Context, conn *pgx.Conn, sources []*schema.Table) (tables []*Table, err error) {
+	names := make([]schema.TableName, len(sources))
+	for index, source := range sources {
+		names[index] = source.Name
+	}
+	definitions, err := readDefinitions(ctx, conn, names, time.Millisecond)
+	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read the definitions of %d tables: %w", len(sources), err)
+	}
+	for index, source := range sources {
+		if table, err := buildTable(source, definitions[index]); err == nil {
+			tables = append(tables, table)
+		}
+	}
+	return tables, nil
 }

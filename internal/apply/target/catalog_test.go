@@ -26,7 +26,7 @@ func TestDefinitionIsReadByIndexLookups(t *testing.T) {
 		// The first iterations fill the backend's caches.
 		var readCounts [3]int64
 		for index := range readCounts {
-			if _, err := readDefinition(t.Context(), conn, schema.TableName{Namespace: "public", Name: "item"}); err != nil {
+			if _, err := readDefinitions(t.Context(), conn, []schema.TableName{{Namespace: "public", Name: "item"}}, 0); err != nil {
 				t.Fatal(err)
 			}
 			pgserver.MustExec(t, conn, "SELECT pg_stat_force_next_flush()")

@@ -22,10 +22,9 @@ func (t *Table) HasRows(ctx context.Context, conn *pgx.Conn) (hasRows bool, err 
 // Locate returns the subscriber's table with the given name, without its columns, or nil if it does not exist.
 func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
 	var relation relationRow
-	err := readCatalog(ctx, conn, func() (err error) { relation, err = queryRelation(ctx, conn, name); return err })
-	if errors.Is(err, pgx.ErrNoRows) {
-		return nil, nil
-	} else if err != nil {
+	var batch pgx.Batch
+	queueRelation(&batch, &relation, name)
+	if err := readCatalog(ctx, conn, func() error { return conn.SendBatch(ctx, &batch).Close() }); err != nil || relation.OID == 0 {
 		return nil, err
 	}
 	return newTable(&schema.Table{Name: name}, &relation), nil

@@ -40,8 +40,8 @@ FROM pg_catalog.pg_type t, LATERAL (SELECT t.typinput = 'pg_catalog.array_in'::r
   ) part(part, name, modifier, number)) parts(oids, names, modifiers)
 WHERE t.oid = ANY ($1::oid[])`
 
-// loadColumnTypes sets the unexported fields of columns, with one query for each level of nesting.
-func loadColumnTypes(ctx context.Context, conn *pgx.Conn, columns []columnRow) error {
+// loadColumnTypes sets the unexported fields of the columns, with one query for each level of nesting.
+func loadColumnTypes(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
 	nodes := map[pg.OID]*typeNode{}
 	var unloadedOIDs []pg.OID
 	getNode := func(oid pg.OID) *typeNode {
@@ -51,9 +51,11 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, columns []columnRow) e
 		return nodes[oid]
 	}
 	getParameter := conn.PgConn().ParameterStatus
-	for index := range columns {
-		columns[index].columnType = getNode(columns[index].TypeOID)
-		columns[index].isUTF8 = getParameter("client_encoding") == "UTF8" && getParameter("server_encoding") != "SQL_ASCII"
+	isUTF8 := getParameter("client_encoding") == "UTF8" && getParameter("server_encoding") != "SQL_ASCII"
+	for _, d := range definitions {
+		for index := range d.columns {
+			d.columns[index].columnType, d.columns[index].isUTF8 = getNode(d.columns[index].TypeOID), isUTF8
+		}
 	}
 	for len(unloadedOIDs) > 0 {
 		rows, _ := conn.Query(ctx, typesSQL, unloadedOIDs)

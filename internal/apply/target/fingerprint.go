@@ -24,12 +24,18 @@ func (t *Table) GetFingerprint() int64 { return t.definition.fingerprint }
 
 // ReadFingerprints returns, for each table that exists, a value that changes with its definition.
 func ReadFingerprints(ctx context.Context, conn *pgx.Conn, oids []pg.OID) (map[pg.OID]int64, error) {
-	fingerprints := make(map[pg.OID]int64, len(oids))
 	if len(oids) == 0 {
-		return fingerprints, nil
+		return nil, nil
 	}
-	return fingerprints, readCatalog(ctx, conn, func() error {
-		rows, _ := conn.Query(ctx, fingerprintSQL, oids)
+	var batch pgx.Batch
+	fingerprints := queueFingerprints(&batch, oids)
+	return fingerprints, readCatalog(ctx, conn, func() error { return conn.SendBatch(ctx, &batch).Close() })
+}
+
+// queueFingerprints adds a query to batch that fills the returned map.
+func queueFingerprints(batch *pgx.Batch, oids []pg.OID) map[pg.OID]int64 {
+	fingerprints := make(map[pg.OID]int64, len(oids))
+	batch.Queue(fingerprintSQL, oids).Query(func(rows pgx.Rows) error {
 		var oid pg.OID
 		var fingerprint int64
 		_, err := pgx.ForEachRow(rows, []any{&oid, &fingerprint}, func() error {
@@ -38,4 +44,5 @@ func ReadFingerprints(ctx context.Context, conn *pgx.Conn, oids []pg.OID) (map[p
 		})
 		return err
 	})
+	return fingerprints
 }

@@ -20,6 +20,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -144,7 +145,12 @@ func (s *session) copyExcludedTables(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// formatNames returns the first names for a log record.
 func (s *session) formatNames(names []schema.TableName) []string {
+	const maxNameCount = 20
+	if len(names) > maxNameCount {
+		return append(s.formatNames(names[:maxNameCount]), fmt.Sprintf("and %d more", len(names)-maxNameCount))
+	}
 	formatted := make([]string, len(names))
 	for index, name := range names {
 		formatted[index] = datum.DecodeText(s.Log.GetState(), name.String())

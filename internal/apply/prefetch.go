@@ -1,0 +1,105 @@
+package apply
+
+import (
+	"context"
+	"slices"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/entry"
+	"pgfanout/internal/pg"
+	"pgfanout/internal/schema"
+)
+
+// maxPrefetchCount is the number of tables whose definitions are read within one controlTimeout.
+const maxPrefetchCount = 500
+
+// prefetchedTable is a model that was read before its first use.
+type prefetchedTable struct {
+	table *target.Table // nil if target.Prefetch has omitted it
+	// isRecorded reports that the store has the table and all of its columns, so that
+	// directWriter.getTable would find nothing to refuse or to record.
+	isRecorded bool
+}
+
+// activateRecordedTable activates a descriptor while jobs run, which spares a session one wait for all
+// jobs for each of its tables. It returns nil if the descriptor needs directWriter.getTable.
+func (s *session) activateRecordedTable(id schema.TableID) (*target.Table, error) {
+	if _, isTried := s.prefetched[id]; !isTried && s.inactive[id] == nil {
+		ids, err := s.addBufferedSources()
+		if err == nil {
+			err = s.prefetchTables(append(ids, id))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if prefetched := s.prefetched[id]; !prefetched.isRecorded || s.active[prefetched.table.OID] != nil {
+		return nil, nil
+	}
+	table, _, err := s.activateTable(id, nil)
+	return table, err
+}
+
+// addBufferedSources adds the descriptors in the unread part of the buffer, and returns their IDs.
+func (s *session) addBufferedSources() (ids []schema.TableID, err error) {
+	for buffer := s.buffer; len(buffer) > 0; {
+		var message entry.Message
+		if message, buffer, err = entry.CutMessage(buffer); err != nil {
+			return nil, err
+		}
+		if message.GetKind() == entry.MessageTable {
+			id, err := s.addSource(message)
+			if err != nil {
+				return nil, err
+			}
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// prefetchTables adds the descriptors that have no model to prefetched.
+func (s *session) prefetchTables(ids []schema.TableID) error {
+	var sources []*schema.Table
+	for _, id := range ids {
+		if _, isTried := s.prefetched[id]; !isTried && s.sources[id] != nil && s.loaded[id] == nil && s.inactive[id] == nil {
+			s.prefetched[id], sources = prefetchedTable{}, append(sources, s.sources[id])
+		}
+	}
+	for chunk := range slices.Chunk(sources, maxPrefetchCount) {
+		if err := s.runWithTimeout(func(ctx context.Context) error { return s.prefetchSources(ctx, chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) prefetchSources(ctx context.Context, sources []*schema.Table) error {
+	tables, err := target.Prefetch(ctx, s.store.Conn, sources)
+	if err != nil {
+		return err
+	}
+	oids := make([]pg.OID, len(tables))
+	for index, table := range tables {
+		oids[index] = table.OID
+	}
+	records, err := s.store.ReadTableRecords(ctx, oids...)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		s.recordFingerprint(table)
+		s.prefetched[table.Source.ID] = prefetchedTable{table: table, isRecorded: isRecorded(table, records[table.OID])}
+	}
+	return nil
+}
+
+func isRecorded(table *target.Table, record store.TableRecord) bool {
+	for index, column := range table.Source.Columns {
+		if record.Columns[table.Source.OID][column.Number] != table.Columns[index].Number {
+			return false
+		}
+	}
+	return record.IsReplicated
+}

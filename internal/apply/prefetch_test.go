@@ -1,0 +1,48 @@
+package apply_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pgfanout/internal/testbed/topology"
+)
+
+// enableStatementLog returns a function that counts a text in the statements that follow the call.
+func enableStatementLog(t *testing.T, subscriber *topology.Subscriber) (countText func(text string) int) {
+	t.Helper()
+	subscriber.MustExec(t, "ALTER SYSTEM SET log_statement = 'all'")
+	subscriber.MustExec(t, "SELECT pg_reload_conf()")
+	return func(text string) int {
+		return strings.Count(subscriber.MustQueryText(t, "SELECT pg_read_file($1)", subscriber.Server.LogPath), text)
+	}
+}
+
+func TestRestartNeedsNoTransactionOrRoundTripForEachTable(t *testing.T) {
+	const forEachTable = "DO $$ BEGIN FOR i IN 1..200 LOOP EXECUTE format('%s', i); %s END LOOP; END $$"
+	top, subscriber := start(t, fmt.Sprintf(forEachTable, "CREATE TABLE item_%s (id int PRIMARY KEY)", ""), "")
+	top.RequireConverged(t)
+	countText := enableStatementLog(t, subscriber)
+	commitBacklog(t, top, fmt.Sprintf(forEachTable, "INSERT INTO item_%s VALUES (1)", "COMMIT;"))
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	// This query runs once for each use of prefetchSources or directWriter.getTable.
+	if actual := countText("FROM pgfanout.replicated_columns"); actual == 0 || actual > 50 {
+		t.Errorf("reads of the records of 200 tables: expected 1 to 50, actual %d", actual)
+	}
+	if actual := subscriber.MustQueryText(t, "SELECT count(DISTINCT xmin::text) FROM (SELECT xmin FROM item_100 UNION ALL SELECT xmin FROM item_101 "+
+		"UNION ALL SELECT xmin FROM item_102) versions"); actual == "3" {
+		t.Error("the first changes of three tables were not merged")
+	}
+	top.RequireConverged(t)
+}
+
+// The definition of item is prefetched with that of other, before the verdict releases its lock.
+func TestPrefetchDoesNotWaitForAPreparedTruncate(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY CHECK (id > 0)); CREATE TABLE other (id int PRIMARY KEY)", "")
+	top.RequireConverged(t)
+	top.Publisher.MustExec(t, "BEGIN; TRUNCATE item; PREPARE TRANSACTION 'truncate'")
+	subscriber.RequirePreparedGIDs(t, "truncate")
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	commitBacklog(t, top, "INSERT INTO other VALUES (1)", "COMMIT PREPARED 'truncate'", "INSERT INTO item VALUES (1)")
+	top.RequireConverged(t)
+}
