@@ -8,6 +8,23 @@ import (
 	"pgfanout/internal/testbed/topology"
 )
 
+// blockPruning returns when the applier's statements scan backward, repeating updateSQL. The publisher must
+// have prepared a transaction with the GID held.
+func blockPruning(t *testing.T, top *topology.Topology, updateSQL string) {
+	t.Helper()
+	subscriber := top.Subscribers[0]
+	subscriber.RequirePreparedGIDs(t, "held")
+	subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); COMMIT AND CHAIN; END LOOP; END $$")
+	countText := enableStatementLog(t, subscriber)
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		top.Publisher.MustExec(t, updateSQL)
+		if countText("DESC LIMIT 1)") == 0 {
+			return fmt.Errorf("no statement in %s scans backward", subscriber.Server.LogPath)
+		}
+		return nil
+	}))
+}
+
 func TestRowsAreFoundWhilePruningIsBlocked(t *testing.T) {
 	top, subscriber := start(t, `CREATE TYPE pair AS (x int, y text); CREATE TYPE color AS ENUM ('1', '2', '3');
 		CREATE TABLE dock (region int2, id int, count int, PRIMARY KEY (id, region));
@@ -16,19 +33,10 @@ func TestRowsAreFoundWhilePruningIsBlocked(t *testing.T) {
 		CREATE TABLE by_pair (id pair PRIMARY KEY, count int);
 		CREATE TABLE by_array (id int[] PRIMARY KEY, count int)`, "")
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO dock VALUES (0, 0, 0); PREPARE TRANSACTION 'held'")
-	subscriber.RequirePreparedGIDs(t, "held")
-	subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); COMMIT AND CHAIN; END LOOP; END $$")
-	countText := enableStatementLog(t, subscriber)
 	top.Publisher.MustExec(t, `INSERT INTO dock SELECT g % 3, g / 3, 0 FROM generate_series(3, 20) g;
 		INSERT INTO by_text SELECT g, -g FROM generate_series(1, 3) g; INSERT INTO by_enum SELECT g::text::color, 0 FROM generate_series(1, 3) g;
 		INSERT INTO by_pair SELECT (g, NULL)::pair, 0 FROM generate_series(1, 3) g; INSERT INTO by_array SELECT ARRAY[g], 0 FROM generate_series(1, 3) g`)
-	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
-		top.Publisher.MustExec(t, "UPDATE dock SET count = count + 1")
-		if countText("DESC LIMIT 1)") == 0 {
-			return fmt.Errorf("no statement in %s scans backward", subscriber.Server.LogPath)
-		}
-		return nil
-	}))
+	blockPruning(t, top, "UPDATE dock SET count = count + 1")
 	for _, sql := range []string{
 		"UPDATE by_text SET count = count * 10; UPDATE by_enum SET count = 1; UPDATE by_pair SET count = 1; UPDATE by_array SET count = 1",
 		"UPDATE dock SET count = -1 WHERE (id, region) = (2, 1)",
@@ -40,6 +48,28 @@ func TestRowsAreFoundWhilePruningIsBlocked(t *testing.T) {
 	}
 	requireNoReplay(t, subscriber)
 	subscriber.MustExec(t, "DELETE FROM dock WHERE (id, region) = (2, 1)")
+	top.Publisher.MustExec(t, "UPDATE dock SET count = 0")
+	top.RequireState(t, subscriber.Name, "conflict")
+}
+
+// The rows of both partitions have the same ctids.
+func TestPartitionedRowsAreFoundWhilePruningIsBlocked(t *testing.T) {
+	const table = "CREATE TABLE dock (id int, region int, count int, PRIMARY KEY (id, region))"
+	top, subscriber := start(t, table, table+` PARTITION BY LIST (region);
+		CREATE TABLE dock_1 PARTITION OF dock FOR VALUES IN (1); CREATE TABLE dock_2 PARTITION OF dock DEFAULT`)
+	top.Publisher.MustExec(t, "INSERT INTO dock SELECT id, region, 0 FROM generate_series(1, 5) id, generate_series(1, 2) region")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO dock VALUES (0, 0, 0); PREPARE TRANSACTION 'held'")
+	blockPruning(t, top, "UPDATE dock SET count = count + 1 WHERE id = 5")
+	for _, sql := range []string{
+		"UPDATE dock SET count = -1 WHERE (id, region) = (1, 2)",
+		"UPDATE dock SET count = -2 WHERE id IN (2, 3) AND region = 1",
+		"UPDATE dock SET region = 3 WHERE id IN (1, 2) AND region = 1; DELETE FROM dock WHERE (id, region) = (4, 2)",
+	} {
+		top.Publisher.MustExec(t, sql)
+		top.RequireConverged(t)
+	}
+	requireNoReplay(t, subscriber)
+	subscriber.MustExec(t, "DELETE FROM dock WHERE (id, region) = (4, 1)")
 	top.Publisher.MustExec(t, "UPDATE dock SET count = 0")
 	top.RequireState(t, subscriber.Name, "conflict")
 }

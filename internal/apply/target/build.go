@@ -7,6 +7,10 @@ import (
 	"pgfanout/internal/schema"
 )
 
+// maxBackwardPartitionCount limits getNewestVersionCondition, whose subquery the server initializes for
+// each partition. With 1,000 that triples the cost of a statement (journal/many-tables.md).
+const maxBackwardPartitionCount = 64
+
 func newTable(source *schema.Table, relation *relationRow) *Table {
 	t := &Table{
 		Source: source, OID: relation.OID, name: "ONLY " + source.Name.Quote(),
@@ -42,8 +46,8 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, err
 	}
 	t.chooseKey(d.indexes)
-	// A ctid does not select a partition, and ANY cannot take an array of arrays.
-	t.canScanBackward = t.Key != nil && !d.relation.IsPartitioned && !t.Columns[t.Key[0]].isArray
+	// ANY cannot take an array of arrays.
+	t.canScanBackward = t.Key != nil && len(d.relation.MemberOIDs)-1 <= maxBackwardPartitionCount && !t.Columns[t.Key[0]].isArray
 	if err := t.addIndexes(d); err != nil {
 		return nil, err
 	}

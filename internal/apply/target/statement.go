@@ -154,7 +154,12 @@ func (b *builder) getNewestVersionCondition() string {
 		}
 		conditions[position] = b.Columns[index].compareEqual(value)
 	}
-	return fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY t.%s DESC LIMIT 1)", b.name, strings.Join(conditions, " AND "), first.name)
+	condition := fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY t.%s DESC LIMIT 1)", b.name, strings.Join(conditions, " AND "), first.name)
+	if b.definition.relation.IsPartitioned {
+		// Each partition has its own ctids. The key contains the partition key, and so selects one.
+		return b.getKeyCondition() + " AND " + condition
+	}
+	return condition
 }
 
 const raiseMissingRow = "pgfanout.raise_conflict('the row does not exist')"
