@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/config"
 	"pgfanout/internal/credential"
@@ -42,8 +43,8 @@ const (
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
 	// before it resets the subscriber, which a running applier must survive.
 	lostTimeout = 3 * time.Second
-	// serializationDuration is how long a false conflict keeps plan.Planner.SerializesUniqueChanges set.
-	serializationDuration = 5 * time.Minute
+	// uniqueOrderDuration is how long a failed batch raises the plan.UniqueOrder.
+	uniqueOrderDuration = 5 * time.Minute
 )
 
 // applier holds what outlasts a session.
@@ -58,7 +59,9 @@ type applier struct {
 	relayIndex int
 	// Entries that end after exactFrom, and at or below exactUntil, are replayed exactly.
 	exactFrom, exactUntil pg.LSN
-	serializeUntil        time.Time
+	// uniqueOrder is that of the current session. One that starts after uniqueOrderEnd resets it.
+	uniqueOrder    plan.UniqueOrder
+	uniqueOrderEnd time.Time
 }
 
 // Run applies the named subscription until ctx ends, its slot is lost (ErrLost), or another applier
@@ -98,7 +101,8 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if replay, needsReplay := errors.AsType[*replayError](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.endLSN, "cause", describeCause(replay.cause))
 			a.progress.replayCount.Add(1)
-			a.exactFrom, a.exactUntil, a.serializeUntil = replay.startLSN, replay.endLSN, time.Now().Add(serializationDuration)
+			a.exactFrom, a.exactUntil = replay.startLSN, replay.endLSN
+			a.uniqueOrder, a.uniqueOrderEnd = min(a.uniqueOrder+1, plan.UniqueOrderByStream), time.Now().Add(uniqueOrderDuration)
 			continue
 		}
 		if errors.Is(err, errRestart) {

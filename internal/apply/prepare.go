@@ -72,7 +72,7 @@ func (s *session) planPrepare() error {
 	}
 	keys := append(s.preparePlanner.TakeKeys(make([]plan.Key, 0, len(s.staged)+1)), plan.GetGIDKey(s.header.GID))
 	if !s.adoptPrepared() {
-		dependency, err := s.scheduleDependency(keys, batch.NeedsHead())
+		dependency, err := s.scheduleDependency(keys, batch)
 		if err != nil {
 			return err
 		}
@@ -107,14 +107,14 @@ func (s *session) trackPrepared() {
 
 // scheduleDependency returns the point after which a PREPARE with the given keys can run. If that is
 // the commit of the open job, it submits the job.
-func (s *session) scheduleDependency(keys []plan.Key, needsHead bool) (plan.Point, error) {
+func (s *session) scheduleDependency(keys []plan.Key, batch *plan.Batch) (plan.Point, error) {
 	// Running ahead must not exhaust max_prepared_transactions.
 	for s.queuedVerdictCount > 0 && len(s.state.Prepared)+len(s.untracked)+s.queuedVerdictCount >= s.maxPreparedCount {
 		if err := s.waitForJobs(1); err != nil {
 			return 0, err
 		}
 	}
-	dependency := s.planner.GetDependency(keys)
+	dependency, needsHead := max(s.planner.GetDependency(keys), batch.GetDependency()), batch.NeedsHead()
 	if needsHead && s.isBatchOpen {
 		dependency = plan.GetCommitPoint(s.open.sequence)
 	} else if needsHead {

@@ -165,8 +165,10 @@ func (s *session) applyStream() error {
 
 	s.initializeTables()
 	s.pending = map[pg.LSN][]plan.Key{}
-	s.planner.SerializesUniqueChanges = time.Now().Before(s.serializeUntil)
-	s.preparePlanner = plan.Planner{SerializesUniqueChanges: s.planner.SerializesUniqueChanges, Earlier: &s.planner}
+	if time.Now().After(s.uniqueOrderEnd) {
+		s.uniqueOrder = plan.UniqueOrderNone
+	}
+	s.planner.UniqueOrder, s.preparePlanner = s.uniqueOrder, plan.Planner{UniqueOrder: s.uniqueOrder, Earlier: &s.planner}
 	s.startBatcher()
 	s.startReader(stream)
 	s.startTask(s.runMonitor)

@@ -49,7 +49,15 @@ func (b *Batch) getHead() Point { return b.point - 1 }
 
 // NeedsHead reports whether an operation must wait for all earlier batches and verdicts.
 func (b *Batch) NeedsHead() bool {
-	return slices.ContainsFunc(b.steps, func(s step) bool { return s.dependency == b.getHead() })
+	return b.GetDependency() == b.getHead()
+}
+
+// GetDependency returns the latest point for which an operation must wait.
+func (b *Batch) GetDependency() (dependency Point) {
+	for index := range b.steps {
+		dependency = max(dependency, b.steps[index].dependency)
+	}
+	return dependency
 }
 
 // orderAfter orders next after the last write of one of its keys.

@@ -59,13 +59,13 @@ const maxMergedIndexRowSize = 400
 
 // Planner adds operations to one batch after another.
 type Planner struct {
-	// SerializesUniqueChanges makes every operation that can acquire or release a unique value wait for all earlier
-	// batches. It avoids the false conflicts of values that move between rows.
-	SerializesUniqueChanges bool
-	// Earlier, if not nil, has planned the batches that precede all of this planner's.
+	UniqueOrder UniqueOrder
+	// Earlier, if not nil, has planned the batches that precede all of this planner's, which are
+	// prepared transactions.
 	Earlier *Planner
 
 	tracker     tracker
+	rowValues   rowValues       // only with UniqueOrderByValue
 	deferred    []step          // VerifyUnique operations for the end of the transaction
 	wholeTables []*target.Table // tables to verify entirely at the end of the transaction
 
@@ -104,7 +104,11 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 			next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{oldKey, newKey}))
 		}
 	}
-	if !isNeutral && p.SerializesUniqueChanges {
+	switch {
+	case isNeutral, p.UniqueOrder == UniqueOrderNone:
+	case p.UniqueOrder == UniqueOrderByValue && table.Key != nil && !table.HasOpaqueUniqueIndex:
+		p.orderByValue(batch, &next, oldKey, newKey)
+	default:
 		next.dependency = batch.getHead()
 	}
 	batch.add(next, isNeutral)
@@ -171,19 +175,19 @@ func areEqual(left, right []entry.Value, columns []int) bool {
 
 func (p *Planner) getKeys(table *target.Table, operation *target.Operation) (oldKey, newKey Key) {
 	if operation.Kind == target.Delete {
-		oldKey = p.getKey(table, p.oldValues)
+		oldKey = p.getKey(table, table.Key, p.oldValues)
 		return oldKey, oldKey
 	}
-	newKey = p.getKey(table, p.newValues)
+	newKey = p.getKey(table, table.Key, p.newValues)
 	if len(operation.Old) == 0 {
 		return newKey, newKey
 	}
-	return p.getKey(table, p.oldValues), newKey
+	return p.getKey(table, table.Key, p.oldValues), newKey
 }
 
-func (p *Planner) getKey(table *target.Table, values []entry.Value) Key {
+func (p *Planner) getKey(table *target.Table, columns []int, values []entry.Value) Key {
 	p.keyBuffer = p.keyBuffer[:0]
-	for _, index := range table.Key {
+	for _, index := range columns {
 		p.keyBuffer = append(p.keyBuffer, values[index]...)
 	}
 	return Key(maphash.Bytes(seed, p.keyBuffer) + uint64(table.OID)*0x9e3779b97f4a7c15)
@@ -263,7 +267,7 @@ func (p *Planner) deferVerification(change *step) {
 	verification := step{Operation: target.Operation{Kind: target.VerifyUnique, New: change.New}, table: change.table}
 	isUnchanged := func(index int) bool { return p.newValues[index].IsUnchanged() }
 	if len(p.deferred) >= maxDeferredCount || slices.ContainsFunc(change.table.DeferrableKeys,
-		func(key target.DeferrableKey) bool { return slices.ContainsFunc(key.Columns, isUnchanged) }) {
+		func(key target.UniqueKey) bool { return slices.ContainsFunc(key.Columns, isUnchanged) }) {
 		p.wholeTables, verification.New = append(p.wholeTables, change.table), nil
 	} else {
 		verification.New = p.copyDeferrableKeys(change.table)
@@ -275,7 +279,7 @@ func (p *Planner) deferVerification(change *step) {
 // does not retain its buffers.
 func (p *Planner) copyDeferrableKeys(table *target.Table) (tuple entry.Tuple) {
 	for index, value := range p.newValues {
-		if slices.ContainsFunc(table.DeferrableKeys, func(key target.DeferrableKey) bool { return slices.Contains(key.Columns, index) }) {
+		if slices.ContainsFunc(table.DeferrableKeys, func(key target.UniqueKey) bool { return slices.Contains(key.Columns, index) }) {
 			tuple = append(tuple, value...)
 		} else {
 			tuple = entry.AppendNull(tuple)
@@ -307,7 +311,7 @@ func (p *Planner) GetDependency(keys []Key) Point {
 // point. If the keys are unknown, which nil denotes, every later operation depends on point.
 func (p *Planner) AddVerdict(keys []Key, point Point) {
 	if keys == nil {
-		p.tracker.barrier = point
+		p.tracker.barrier, p.rowValues = point, nil
 	}
 	for _, key := range keys {
 		p.tracker.set(key, write{point: point})

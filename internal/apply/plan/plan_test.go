@@ -116,8 +116,8 @@ func (s *simulation) planJob(maxOperationCount int) {
 	s.addOperations(&s.planner, next.batch, operations)
 	next.expected[0] = s.executeSerially(operations)
 	if next.expected[1] = next.expected[0]; s.IntN(3) == 0 {
-		var preparePlanner Planner
-		batch, operations := NewBatch(1, false, 0), s.generateOperations(3)
+		preparePlanner := Planner{UniqueOrder: s.planner.UniqueOrder, Earlier: &s.planner}
+		batch, operations := NewBatch(s.sequence+1, false, 0), s.generateOperations(3)
 		s.addOperations(&preparePlanner, batch, operations)
 		for _, statement := range batch.GetStatements(^Point(0)) {
 			next.prepared = append(next.prepared, statement.Operations...)
@@ -179,7 +179,7 @@ func (s *simulation) runJobs(jobCount int64, maxOperationCount int) {
 		if err == nil {
 			continue
 		}
-		if mayInvent := s.variant.hasUniqueCode && !s.planner.SerializesUniqueChanges; !mayInvent && s.jobs[index].expected[1] != nil {
+		if mayInvent := s.variant.hasUniqueCode && s.planner.UniqueOrder == UniqueOrderNone; !mayInvent && s.jobs[index].expected[1] != nil {
 			s.t.Fatalf("job %d fails without a conflict in the serial execution: %v", s.jobs[index].batch.point.GetSequence(), err)
 		}
 		for _, aborted := range s.jobs[index:] {
@@ -237,8 +237,49 @@ func TestBarrierInvalidatesUniqueValues(t *testing.T) {
 	}
 }
 
+func TestUniqueOrderByValueWaitsOnlyForTheValue(t *testing.T) {
+	table := loadVariants(t)[2].table
+	planner := Planner{UniqueOrder: UniqueOrderByValue}
+	for index, test := range []struct {
+		kind       target.OperationKind
+		id, code   string
+		isPrepared bool
+		expected   Point
+	}{
+		{kind: target.Insert, id: "1", code: "a"},
+		{kind: target.Insert, id: "2", code: "b"},
+		{kind: target.Update, id: "1", code: "c", expected: GetCommitPoint(1)},
+		{kind: target.Insert, id: "3", code: "d", isPrepared: true},
+		{kind: target.Update, id: "2", code: "a", isPrepared: true, expected: GetCommitPoint(3)},
+		{kind: target.Insert, id: "4", code: "a", expected: GetVerdictPoint(5)}, // the last one was rolled back
+		{kind: target.Delete, id: "2", expected: GetCommitPoint(6)},
+		{kind: target.Insert, id: "5", code: "b", expected: GetCommitPoint(7)},
+		{kind: target.Delete, id: "6"}, // its value is unknown
+		{kind: target.Insert, id: "7"},
+		{kind: target.Insert, id: "8", code: "e", isPrepared: true, expected: GetCommitPoint(9)},
+	} {
+		sequence, current := int64(index+1), &planner
+		if test.isPrepared {
+			current = &Planner{UniqueOrder: UniqueOrderByValue, Earlier: &planner}
+		}
+		batch, operation := NewBatch(sequence, false, 0), target.Operation{Kind: test.kind, New: row{test.id, test.code, "0"}.encode()}
+		if test.kind == target.Delete {
+			operation.Old, operation.New = operation.New, nil
+		}
+		if err := current.Add(batch, table, operation); err != nil {
+			t.Fatal(err)
+		}
+		if actual := batch.GetDependency(); actual != test.expected {
+			t.Errorf("dependency of batch %d: expected %d, actual %d", sequence, test.expected, actual)
+		}
+		if test.isPrepared {
+			planner.AddVerdict(current.TakeKeys(nil), GetVerdictPoint(sequence))
+		}
+	}
+}
+
 func TestPlanEqualsSerialExecution(t *testing.T) {
-	const seedCount = 2000
+	const seedCount = 3000
 	variants := loadVariants(t)
 	for _, v := range variants {
 		t.Run(v.name, func(t *testing.T) {
@@ -247,7 +288,7 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 			completedCount, conflictCount := 0, 0
 			for seed = range seedCount {
 				s := newSimulation(t, v, seed, 3+int(seed%10))
-				switch s.planner.SerializesUniqueChanges = s.IntN(2) == 0; s.IntN(4) {
+				switch s.planner.UniqueOrder = UniqueOrder(s.IntN(3)); s.IntN(4) {
 				case 0:
 					s.divergeRow()
 				case 1, 2:

@@ -147,19 +147,24 @@ func (t *Table) addIndexes(d *definition) error {
 		}
 		isImpliedByKey := t.Key != nil && row.IsPlain &&
 			!slices.ContainsFunc(t.Key, func(index int) bool { return !slices.Contains(columns, index) })
+		key := UniqueKey{Name: row.Name, Columns: columns, AreNullsDistinct: row.AreNullsDistinct}
+		isOpaque := row.IsExclusion || !row.IsPlain || !areAllPublished
 		switch {
 		case !row.IsUnique && !row.IsExclusion, isImpliedByKey:
 		case row.IsImmediate:
-			t.HasOtherUniqueIndex = true
+			t.HasOtherUniqueIndex, t.HasOpaqueUniqueIndex = true, t.HasOpaqueUniqueIndex || isOpaque
+			if !isOpaque {
+				t.OtherUniqueKeys = append(t.OtherUniqueKeys, key)
+			}
 			for _, index := range t.findDependencies(row.ReadColumns, d) {
 				t.Columns[index].IsUnique, t.Columns[index].IsRestricted = true, true
 			}
-		case row.IsExclusion || !row.IsPlain || !areAllPublished:
+		case isOpaque:
 			return newSchemaError("deferrable constraint %q of table %s cannot be enforced on replicated rows; "+
 				"make it NOT DEFERRABLE or drop it on the subscriber", row.Name, t.Source.Name)
 		default:
 			t.IsSequential = true
-			t.DeferrableKeys = append(t.DeferrableKeys, DeferrableKey{Name: row.Name, Columns: columns, AreNullsDistinct: row.AreNullsDistinct})
+			t.DeferrableKeys = append(t.DeferrableKeys, key)
 		}
 	}
 	return nil

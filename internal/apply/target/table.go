@@ -35,12 +35,16 @@ type Table struct {
 	Key []int
 	// HasOtherUniqueIndex reports a unique index or exclusion constraint that Key does not imply.
 	HasOtherUniqueIndex bool
+	// OtherUniqueKeys lists those of them that are plain B-trees on published columns, and
+	// HasOpaqueUniqueIndex reports that there are more.
+	OtherUniqueKeys      []UniqueKey
+	HasOpaqueUniqueIndex bool
 	// IsSequential reports that every change needs its own statement, in stream order, because of a
 	// trigger, a rule or a deferrable constraint.
 	IsSequential bool
 	// DeferrableKeys lists the deferrable unique constraints, which PostgreSQL does not enforce while
 	// session_replication_role is replica.
-	DeferrableKeys []DeferrableKey
+	DeferrableKeys []UniqueKey
 
 	definition         *definition
 	name               string   // as SQL, with ONLY unless the table is partitioned
@@ -54,8 +58,8 @@ type Table struct {
 	statements         map[string]string // SQL by encoded shape
 }
 
-// DeferrableKey is a deferrable unique constraint on published columns.
-type DeferrableKey struct {
+// UniqueKey is a unique index on published columns.
+type UniqueKey struct {
 	Name             string
 	Columns          []int
 	AreNullsDistinct bool
