@@ -17,6 +17,7 @@ type server struct {
 	Role, Database                                string
 	MajorVersion, MaxPreparedCount                int
 	MaxConnectionCount                            int // without those reserved for superusers
+	MaxLockCount                                  int // max_locks_per_transaction
 	IsStandby, HasFsync, CanSetReplicationRole    bool
 	CanWriteOwnSchema, HasEnabledNativeSubscriber bool
 }
@@ -27,6 +28,7 @@ func readServer(ctx context.Context, conn *pgx.Conn) (server, error) {
 			quote_ident(current_user), quote_ident(current_database()),
 			current_setting('server_version_num')::int / 10000, current_setting('max_prepared_transactions')::int,
 			current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int,
+			current_setting('max_locks_per_transaction')::int,
 			pg_is_in_recovery(), current_setting('fsync')::bool, has_parameter_privilege('session_replication_role', 'SET'),
 			coalesce((SELECT has_schema_privilege(oid, 'USAGE') AND has_schema_privilege(oid, 'CREATE') FROM pg_namespace WHERE nspname = 'pgfanout'),
 				has_database_privilege(current_database(), 'CREATE')),

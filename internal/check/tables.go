@@ -25,6 +25,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 	} else if len(s.targets) == 0 {
 		c.addFinding(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")
 	}
+	c.checkLockTable("publisher", &c.primary, estimateCopyLockCount(s.targets))
 	for index := range s.targets {
 		target := &s.targets[index]
 		if err := target.Check(); err != nil {
@@ -84,6 +85,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 		c.addEncodedFinding(SeverityError, fmt.Sprintf("the subscriber lacks the tables %v", plan.Tables),
 			"pass --create-tables to check, apply and up, or run on the subscriber:\n"+strings.Join(plan.Statements, ";\n")+";")
 	}
+	c.checkLockTable("subscriber", &s.server, max(estimateCopyLockCount(s.targets), createdTableLockCount*len(plan.Tables)))
 	progress, err := apply.ReadProgress(ctx, s.Subscription)
 	if err != nil {
 		return err

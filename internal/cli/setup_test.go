@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pgfanout/internal/config"
@@ -71,6 +72,19 @@ func TestCheckFindsEachProblemAndItsFixResolvesIt(t *testing.T) {
 	requireCommand(t, top, "check --create-tables", 7,
 		"shares a cluster with subscription replica", `publication "absent" does not exist`,
 		"GRANT SET ON PARAMETER session_replication_role TO limited", "GRANT ALL ON SCHEMA pgfanout TO limited")
+}
+
+func TestCheckWarnsOfASmallLockTable(t *testing.T) {
+	t.Parallel()
+	options := newOptions(itemSchema)
+	options.PublisherSQL += "; DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TABLE item_%s (id int PRIMARY KEY)', i); END LOOP; END $$"
+	options.PublisherOptions.Settings = map[string]string{"max_prepared_transactions": "0"}
+	options.SubscriberOptions.Settings = map[string]string{"max_prepared_transactions": "0", "max_connections": "43", "max_locks_per_transaction": "10"}
+	output := requireCommand(t, topology.CreateForTest(t, options), "check --create-tables", 0,
+		"about 600 locks in one transaction, but the subscriber has room for 400", "ALTER SYSTEM SET max_locks_per_transaction = 30")
+	if strings.Contains(output, "the publisher has room") {
+		t.Errorf("expected no warning for the publisher, actual:\n%s", output)
+	}
 }
 
 func TestCreateTablesCreatesTheTypesAndKeysOfTheSlice(t *testing.T) {
