@@ -58,6 +58,7 @@ that differ cannot be rejected; versions that a CHECK could reject are validated
 WAL does not contain the old values of a secondary unique index, so dependencies through it cannot be
 tracked. Writing such tables only at the head of the stream would make them serial. Instead their
 changes keep stream order within a batch, which hides nothing, and run early across batches, which can
-invent a conflict. After a false conflict they wait for the head for five minutes.
+invent a conflict. After a false conflict they wait for each other; see
+[moving-unique-values.md](moving-unique-values.md).
 
 Hot rows under a long prepared transaction are in [scale-scenarios.md](scale-scenarios.md).

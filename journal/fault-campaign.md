@@ -72,7 +72,7 @@ sixth mistake below, and is not counted.
   ahead, which the documents had omitted.
 - **Lag.** In seed 913, with 29% prepared transactions, the subscriber of all rows fell up to 36 s behind at
   about 2,400 commits a second, and gained only when the load dropped. Three campaigns shared the disk, and
-  each verdict needs its own flush; the cause was not isolated.
+  each verdict needs its own flush; [moving-unique-values.md](moving-unique-values.md) has the causes.
 - **Coverage.** The subscribers' logs show backends that were ended inside `await_prepare`, so faults reach
   chained PREPAREs. The campaign copies no large table into an empty one. `TestKillsDuringIndexBuild` holds a
   build inside a comparison function, and kills the applier and then the subscriber; it passed unchanged.

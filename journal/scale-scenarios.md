@@ -49,8 +49,8 @@ Microseconds for each row, in MERGE statements of 40 skewed keys, on PostgreSQL 
 The second was chosen, and is used only while the subscriber's oldest snapshot is 2,000 transactions
 old. Lag after five minutes and 2.4 million commits fell from 13 s to 14 ms (p50) and 53 ms (p99).
 The backward cost still grows with the versions. The probable cause, not profiled, is the uniqueness
-check of each update that is not HOT (40% of them), which a cached `ctid` would pay too. Partitioned
-tables and array keys keep the forward scan. The first version recognized arrays by `[]` in the type
+check of each update that is not HOT (40% of them), which a cached `ctid` would pay too. Tables with
+many partitions ([many-tables.md](many-tables.md)) and array keys keep the forward scan. The first version recognized arrays by `[]` in the type
 name, which the catalog name `_int4` lacks; the regression test caught it.
 
 In the next two runs an applier restart under load took 0.4 and 0.7 s longer at five minutes than at
