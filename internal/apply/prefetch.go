@@ -59,7 +59,8 @@ func (s *session) addBufferedSources() (ids []schema.TableID, err error) {
 	return ids, nil
 }
 
-// prefetchTables adds the descriptors that have no model to prefetched.
+// prefetchTables adds the descriptors that have no model to prefetched. If the subscriber rejects the
+// read, each table is loaded at its first use, so that the error stops only the entry that needs the table.
 func (s *session) prefetchTables(ids []schema.TableID) error {
 	var sources []*schema.Table
 	for _, id := range ids {
@@ -68,7 +69,8 @@ func (s *session) prefetchTables(ids []schema.TableID) error {
 		}
 	}
 	for chunk := range slices.Chunk(sources, maxPrefetchCount) {
-		if err := s.runWithTimeout(func(ctx context.Context) error { return s.prefetchSources(ctx, chunk) }); err != nil {
+		err := s.runWithTimeout(func(ctx context.Context) error { return s.prefetchSources(ctx, chunk) })
+		if err != nil && !isRejection(err) {
 			return err
 		}
 	}
