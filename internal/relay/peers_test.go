@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -261,6 +262,45 @@ func TestOldDiskDoesNotReportCurrentSlotAsLost(t *testing.T) {
 	requireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
 	requireFirstGeneration(t, top, subscriber)
+}
+
+// A relay reads the slots and the WAL on separate connections, so its log can be newer than its copy of the slots.
+func TestOutdatedSlotCopyDoesNotReportResyncedSlotAsLost(t *testing.T) {
+	t.Parallel()
+	top := startTwoRelays(t, newItemOptions("copy"))
+	relay, subscriber := top.Relays[0], top.Subscribers[0]
+	stopApplier(t, top, subscriber)
+	top.MustRunCommand(t, "resync", subscriber.Name)
+	slotsPath := filepath.Join(relay.DataDirectory, "slots")
+	var outdatedSlots []byte
+	requireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) (err error) {
+		if outdatedSlots, err = os.ReadFile(slotsPath); err == nil && !strings.Contains(string(outdatedSlots), `"generation": 2`) {
+			err = fmt.Errorf("%s: expected generation 2, actual %q", slotsPath, outdatedSlots)
+		}
+		return err
+	}))
+	requireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+	stopApplier(t, top, subscriber)
+	request := protocol.StreamRequest{Subscription: subscriber.Name, Generation: 2}
+	request.Position.LSN = top.RequireState(t, subscriber.Name, "disconnected").ConfirmedLSN
+	waitForCheckpoint(t, top, relay)
+
+	top.Publisher.Server.Kill()
+	relay.Kill()
+	requireNoError(t, os.WriteFile(slotsPath, outdatedSlots, 0o600))
+	requireNoError(t, relay.Start())
+	waitForError(t, relay, "publisher")
+	_, err := newClient(t, &config.Config{}, relay.Address, credential.Identity{}).OpenStream(t.Context(), request)
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code == protocol.CodeLost {
+		t.Fatalf("expected a temporary refusal, actual %v", err)
+	}
+
+	requireNoError(t, top.Publisher.Server.Start(t.Context()))
+	top.Relays[1].Kill()
+	requireNoError(t, subscriber.Applier.Start())
+	insertItems(t, top.Publisher, 1)
+	top.RequireConverged(t)
 }
 
 // saveDisk copies a relay's data directory, and returns a function that restarts the relay with that copy.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -31,8 +32,7 @@ func (r *relay) findSubscription(name string) (*config.Subscription, error) {
 // refuses only after it has read the table, unless the local copy proves the loss.
 func (r *relay) checkSlot(ctx context.Context, name string, generation int64, appliedLSN pg.LSN) error {
 	local := r.slots.GetSlot(name)
-	localErr := local.CheckStarted(generation)
-	if localErr == nil {
+	if local.CheckStarted(generation) == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
@@ -42,9 +42,10 @@ func (r *relay) checkSlot(ctx context.Context, name string, generation int64, ap
 		return err
 	}
 	// If the subscriber is ahead of the log, as after the return of an old disk, the local copy may
-	// describe an earlier slot of that name, or the time before the subscriber's copy.
+	// describe an earlier slot of that name. A slot that awaits its copy proves nothing, since another
+	// relay may have served that copy after the last read of the table.
 	if log := r.store.GetLog(); local.Generation >= generation && log != nil && appliedLSN <= log.GetEnd().LSN {
-		return localErr
+		return cmp.Or(local.CheckGeneration(generation), err)
 	}
 	return err
 }
