@@ -65,3 +65,28 @@ therefore builds the backlogs and gives the 40,000 txn/s case.
 - **Run 1 had two load generators after the failover**, and one was still running during the first comparison of the
   subscribers, which therefore differed. With the publisher idle, 13 subscribers equalled their slices. The machine of
   warehouse 7 had failed for an unrelated reason in between, after the history was checked.
+
+Run 2 repeated the schedule on a later commit, with another seed and with these errors removed. Neither run had a violation.
+
+## Second series: stalls without a fault
+
+In the first minute of run 1, billing lagged by 5.1 s and analytics by 2.1 s. The first guess was the applier's wait for
+a unique value that moves between rows, but no applier logged anything. Run 2 had `log_checkpoints` and `log_lock_waits`.
+Analytics stalled for 2.86 s, logged no lock wait, and at that moment ended a checkpoint with `write=53.679 s, sync=0.381 s,
+total=56.920 s`, which leaves 2.86 s in neither phase. It was the first checkpoint since the 1,000 long PREPAREs, and PostgreSQL
+writes and syncs a state file for each at the end of a checkpoint, under a lock that PREPARE and verdicts need. That cause is
+inferred, not tested. The 2 s stall in the first third of the six-minute lag run may be the same, but that run logged no checkpoints.
+
+Warehouse 2 lagged by 18 s across a partition of 12 s in run 2, and the other distant warehouses by 12.6 s. That was not explained.
+
+## Second series: two versions of the applier
+
+Median and range of three runs, on the same machines but 40 minutes apart and not alternated, so the differences are weak evidence.
+
+| Measure | e16ce61 | 00dc085 |
+|---|---|---|
+| Catch-up of the slowest subscriber, txn/s | 68,600 (62,600 to 71,300) | 89,000 (68,200 to 102,700) |
+| ... of the slowest distant warehouse | 193,000 (189,000 to 196,000) | 152,600 (143,100 to 190,400) |
+| Built-in replication's slowest subscriber in those runs | 15,300 (14,400 to 16,200) | 15,400 (13,300 to 15,600) |
+| Lag at 40,000 txn/s, near, p50, ms | 18.5 (15.8 to 20.3) | 21.8 (21.7 to 23.8) |
+| ... p99 | 91.8 (67.1 to 156) | 136 (83 to 186) |
