@@ -46,3 +46,28 @@ func TestPrefetchDoesNotWaitForAPreparedTruncate(t *testing.T) {
 	commitBacklog(t, top, "INSERT INTO other VALUES (1)", "COMMIT PREPARED 'truncate'", "INSERT INTO item VALUES (1)")
 	top.RequireConverged(t)
 }
+
+// A recorded table joins the open batch at its first change, whatever the subscriber did before the session.
+func TestRestartStopsExactlyAtATableThatTheSubscriberChanged(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ subscriberSQL, expectedState string }{
+		"row":              {"INSERT INTO item VALUES (2, 0)", "conflict"},
+		"unique index":     {"CREATE UNIQUE INDEX ON item (code)", "conflict"},
+		"deferrable key":   {"ALTER TABLE item ADD UNIQUE (code) DEFERRABLE", "conflict"},
+		"check constraint": {"ALTER TABLE item ADD CHECK (code <> 1 OR id = 1)", "conflict"},
+		"replaced column":  {"ALTER TABLE item DROP code, ADD code int", "blocked"},
+		"replaced table":   {"DROP TABLE item; CREATE TABLE item (id int PRIMARY KEY, code int); INSERT INTO item VALUES (9, 9)", "blocked"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, code int); CREATE TABLE other (id int PRIMARY KEY)", "")
+			top.Publisher.MustExec(t, "INSERT INTO item VALUES (1, 1)")
+			top.RequireConverged(t)
+			subscriber.Applier.Kill()
+			subscriber.MustExec(t, test.subscriberSQL)
+			commitBacklog(t, top, "INSERT INTO other VALUES (1)", "INSERT INTO item VALUES (2, 1)",
+				"UPDATE item SET code = 2 WHERE id = 2", "INSERT INTO other VALUES (2)")
+			top.RequireState(t, subscriber.Name, test.expectedState)
+			requireText(t, subscriber.Database, "SELECT string_agg(id::text, ' ') FROM other", "1")
+		})
+	}
+}
