@@ -77,7 +77,54 @@ sixth mistake below, and is not counted.
   chained PREPAREs. The campaign copies no large table into an empty one. `TestKillsDuringIndexBuild` holds a
   build inside a comparison function, and kills the applier and then the subscriber; it passed unchanged.
 
+The nine counted runs had 821 faults, 3,369,453 committed and 714,890 prepared transactions, 8,982,829 snapshots,
+38 conflict stops, 10 failovers and 45 lost slots.
+
+### The repeat after polling waits, prefetching and ordering by value
+
+| Seed | Product | Publisher, subscribers | Relays | Standby | Prepared | Clients | Offered, committed a second | Faults | Longest recovery | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1001 | `621217e` | 18, 18 | 2 | yes | 6% | 32 | 5,000, 1,390 | 90 | 4.2 s | 0 |
+| 1002 | `621217e` | 15, 17 | 1 | no | 7% | 16 | 3,000, 1,390 | 91 | 14.1 s | 0 |
+| 1003, 6 cores | `621217e` | 16, 15 | 2 | yes | 22% | 8 | 2,000, 470 | 93 | 10.4 s | 0 |
+| 1004 | `621217e` | 17, 16 | 2 | yes | 23% | 16 | 3,000, 910 | 92 | 7.7 s | 0 |
+| 1101, 6 cores | `00dc085` | 17, 15 | 2 | yes | 25% | 8 | 2,000, 600 | 91 | 7.3 s | 0 |
+| 1102 | `00dc085` | 15, 17 | 1 | no | 27% | 32 | 3,000, 2,130 | 90 | 20.2 s | 0 |
+| 1103 | `00dc085` | 16, 18 | 1 | no | 9% | 32 | 8,000, 2,940 | 92 | 5.9 s | 0 |
+| 1104 | `00dc085` | 18, 16 | 2 | yes | 18% | 16 | 3,000, 1,770 | 90 | 4.1 s | 0 |
+| 1108 | `00dc085` | 15, 15 | 2 | yes | 14% | 16 | 3,000, 1,540 | 90 | 5.1 s | 0 |
+| 1111 | `00dc085` | 18, 18 | 2 | yes | 29% | 32 | 5,000, 1,850 | 91 | 10.3 s | 0 |
+
+The first four ran side by side with the random compatibility test, at a load average of up to 170. The others ran
+at most two at a time. Their seeds were chosen beforehand for their shares of prepared transactions. No run failed
+or was stopped. 7 batches failed by a lock timeout or a deadlock, and no applier logged a silent connection or an
+exhausted wait.
+
+The campaigns missed the two defects that a review of the changes found; they are the first two below. Other
+suspicions were wrong:
+
+- **A recorded table joins the open batch unchecked.** With a row, a unique index, a deferrable key, a CHECK, a
+  replaced column or a replaced table added while the applier was down, it stops exactly
+  (`TestRestartStopsExactlyAtATableThatTheSubscriberChanged`). A new trigger fired in stream order.
+- **The backward scan finds another partition's row.** On each of PostgreSQL 15 to 18, 2,400 random transactions
+  on two levels of partitions, with rows that change partitions, converged without a replay.
+- **Ordering by value hides a conflict.** By reading, it only adds dependencies, and never one after the head.
+
 ## Defects in the product
+
+**A prefetch error stopped an earlier transaction (P4).** The prefetch reads the definitions of all tables in
+the buffer. If the subscriber rejected that, as for a name that has no equivalent in the other encoding, the
+session ended at the first change of any table. The status was a conflict without an LSN, so earlier
+transactions never arrived and `skip` had nothing to skip. A rejected prefetch now leaves each table to its
+first use. Two scenarios in `compat/testdata/encodings.txt` reproduce it.
+
+**An outdated copy of the slots reported an intact slot as lost (P5).** The rule for an old disk trusts the local
+copy if the relay's log has reached the subscriber. But slots and WAL arrive on separate connections, so the log
+can be the newer one. With the publisher down, a copy from just after `resync` refused the resynced subscriber.
+A slot that awaits its copy now proves no loss. `TestOutdatedSlotCopyDoesNotReportResyncedSlotAsLost` plants such
+a copy. A narrower case remains, found by reading: a relay that receives WAL but misses both a `drop` and the
+creation of the next slot can report that slot as lost while the publisher is down. The applier exits, and
+nothing is stored, so it continues when it is started after the publisher's return.
 
 **A new writer connection lost its first response.** Four runs logged `a connection to the subscriber has
 been silent for 10s` although that link had no fault. The applier recovered each time, so no run failed. The

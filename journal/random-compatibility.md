@@ -102,3 +102,15 @@ the provisional number had a record. `TestColumnReplacedAfterPreparedAddStops` s
 | Record a provisional column by its name | Not built. A rename before the next change would need its own rule, and records of rolled-back names would remain. |
 | Put the root's uncommitted descriptor into the Prepare entry | Not built. It changes the mirror, the log and the filter's cache of routes. |
 | An `Added` message in the CommitPrepared entry, whose schema change has the real `attnum` | Chosen. The applier records the column before it runs the verdict, while the prepared transaction still locks the table. The lookup takes no table lock, since that lock can be exclusive. |
+
+### The repeat after prefetching and ordering by value
+
+With 6 parallel rounds on 32 cores, beside [fault campaigns](fault-campaign.md), and the default `max_connections`:
+
+| Commit | Seeds | Time | Cases passed | Statements | Transactions and changes equal to pgoutput | Rounds that pgoutput could not decode | Copies | Documented stops |
+|---|---|---|---|---|---|---|---|---|
+| 621217e | 5000 to 5099 | 5 min 49 s | 10,000 of 10,000 | 580,322 | 241,820 and 779,522 | 2 | 1,277 | 63 |
+| 00dc085 | 6000 to 6099 | 4 min 5 s | 10,000 of 10,000 | 580,482 | 237,826 and 766,860 | 3 | 1,003 | 77 |
+
+The first run missed the prefetch defect that the fault campaign's journal describes, which needs a definition that
+the subscriber cannot return.
