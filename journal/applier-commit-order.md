@@ -70,7 +70,8 @@ start. The share of cycles with a PREPARE stayed at 17% and fell to 19%, and the
 to 650 µs at 5%: eight connections put at most eight PREPAREs into a flush. Sixteen were no faster.
 
 **Polling** (a684240, removed in 84f2b22) saves a wake-up and costs up to a core for each subscriber.
-Only the 30% case may have gained, and its two runs are within the spread of the others.
+Only the 30% case may have gained, and its two runs are within the spread of the others. That conclusion was
+wrong, and came from the noise: see [applier-handover.md](applier-handover.md).
 
 **Batch size.** The distance between verdicts is exponential, and a batch three times the average is
 still being written when its turn comes. The size of a full batch now follows that distance. Without

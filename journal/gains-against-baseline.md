@@ -17,7 +17,43 @@ The timed intervals last 0.7 to 3.8 s and include the applier's start. No two ra
 | All 14 subscribers, 1% | 30,755; 37,905; 35,362 | 56,616; 61,286; 54,941 | 1.60x |
 | Decode | 469,709; 412,044; 468,983 | 490,356; 618,887; 661,662 | 1.32x |
 
-## Each change by itself
+The same comparison for the product of 00dc085, with [polling](applier-handover.md):
+
+| Scenario | Baseline | 00dc085 | Ratio of medians |
+|---|---|---|---|
+| No two-phase | 68,243; 84,460; 76,955 | 188,271; 186,679; 200,159 | 2.45x |
+| 1% two-phase | 33,992; 46,568; 40,245 | 96,314; 108,733; 108,075 | 2.69x |
+| 5% | 14,201; 17,703; 16,234 | 38,378; 41,746; 41,296 | 2.54x |
+| 30% | 3,749; 3,959; 3,881 | 8,552; 7,976; 8,684 | 2.20x |
+| All 14 subscribers, 1% | 27,685; 31,744; 32,240 | 53,158; 71,693; 65,127 | 2.05x |
+| Decode | 386,027; 435,772; 469,038 | 517,326; 739,297; 560,448 | 1.29x |
+
+## Each change by itself, with polling
+
+A build of 3c87301 with temporary switches disabled one change at a time. The variants applied one backlog in turn
+(`--scale 0.2 --repeat 3 --skip-built-in`, 2 to 5 s each) on a quiet host. A gain is given only where the ranges do not overlap.
+
+| Variant | 1% | 5% |
+|---|---|---|
+| Everything enabled | 114,780; 119,722; 119,448 | 40,538; 40,556; 39,431 |
+| `max_connections = 2`: one job connection | 52,955; 55,038; 53,744 (**2.22x**) | 23,933; 22,002; 24,214 (**1.69x**) |
+| No run-ahead: every PREPARE waits for the previous job | 61,542; 59,689; 79,752 (**1.94x**) | 30,688; 27,713; 26,614 (**1.46x**) |
+| No waves: every row with a dependency waits for the head | 66,821; 66,744; 68,446 (**1.79x**) | 40,965; 39,290; 39,401 |
+| Always all connections | 125,991; 128,155; 115,453 | 28,101; 24,540; 23,620 (**1.65x**) |
+| `busy_wait = false` | 118,652; 117,689; 118,480 | 37,858; 36,829; 34,564 (**1.10x**) |
+| No job lock | 129,271; 127,315; 109,552 | 43,421; 43,087; 40,462 |
+| `max_connections = 20` | 131,955; 123,886; 115,059 | 43,117; 42,766; 39,212 |
+| Waves of at least 8 rows | 119,410; 111,633; 108,508 | 43,393; 40,305; 40,398 |
+| PREPAREs not grouped | 115,689; 119,773; 110,986 | 42,855; 41,550; 37,565 |
+| No merging of updates | 112,183; 113,702; 115,698 | 41,963; 39,551; 40,884 |
+| No COPY | 108,015; 115,499; 114,614 | 41,342; 38,717; 40,622 |
+| Always batches of 1 MiB | 115,509; 117,383; 112,343 | 41,690; 39,092; 42,341 |
+| e16ce61, before all changes of [applier-handover.md](applier-handover.md) | 113,856; 118,103; 113,096 | 35,381; 34,520; 33,632 (**1.17x**) |
+
+These runs cannot resolve less than about 10%, and they charge more connections for their start. The same series at 30% met a
+busy host and is useless: one variant ranged from 3,399 to 8,394.
+
+## Each change by itself, before polling
 
 A build of 84f2b22 with temporary switches disabled one change at a time. The variants applied one backlog in turn
 (`--scale 0.15 --repeat 3 --skip-built-in --publisher-setting synchronous_commit=off`). A gain in parentheses is the
