@@ -28,7 +28,7 @@ standard error. Variants that should have been equal still differed by up to 6%,
 | Whole cycle | 1,227 | 724 | 563 |
 
 An idle flush took 255 µs in that run. Waking a backend on a halted virtual CPU costs the waker 30 to 60 µs, and the woken
-backend then runs its check with cold caches, in 25 to 60 µs instead of 4. `COMMIT PREPARED` returned 11 µs after its flush when
+backend then runs its check with cold caches, in 25 to 60 µs. `COMMIT PREPARED` returned 11 µs after its flush when
 nobody waited, and up to 110 µs after it otherwise.
 
 ## Options
@@ -49,7 +49,7 @@ PREPARE that reuses the GID could fail. Polling the lock is as fast and keeps th
 **The job lock** is held until after the verdict. Waiters sleep on it instead of on the commit, so they are woken when the
 critical path has already moved to another backend, and the successor starts to poll at the right moment. Its own gain is doubtful:
 2 to 8% on a busy host, 2% ±2% on a quiet one, and a loss within the spread in [alternating runs](gains-against-baseline.md). It stays
-because three of four series favoured it.
+because most series favoured it.
 
 **Polling needs an idle core.** With everything on two cores it lowered the rate at 5% from 12,200 ±5.2% to 10,100 ±4.9%, and
 on four from 23,000 ±2.7% to 21,600 ±2.2%. SQL cannot tell a server's cores, so `busy_wait` follows the applier's machine, from 8 cores.
@@ -63,7 +63,7 @@ wakes every waiter in turn, however few the flushes are.
 `pgbench-two-phase`. It also needs a further privilege.
 
 **Sizes** (9715a39), each against the same base at 1%: a least batch of 192 kB instead of 96 gave +3% and +9%, waves of 3 rows instead of 8
-+6%, 16 job connections instead of 12 +5%, and 16 PREPARE connections instead of 8 +6%. Halving the job connections lost 31%, and halving
++6%, 16 job connections instead of 12 +5%, and 16 PREPARE connections instead of 8 +6%. Five job connections instead of 12 lost 31%, and halving
 those for PREPAREs lost 11% at 30%. Chaining PREPAREs over 24 jobs instead of 8, and starting them 36 jobs ahead instead of 24,
 changed nothing; both together, without the job lock, lost 15% for an unknown reason.
 
@@ -84,7 +84,7 @@ txn/s, p99 is 29.9 ms (24.6 to 34.7) against 23.7 ms (18.5 to 26.9) for e16ce61,
 
 ## The targets that are missed
 
-**30% two-phase, 1.36x of 1.5x.** The target allows 353 µs for a verdict, and we take 389. With polling, a traced cycle of 537 µs was 327 for the
+**30% two-phase, 1.36x of 1.5x.** The target allows 353 µs for a verdict, and we take 389. With polling and the barrier, a traced cycle of 537 µs was 327 for the
 verdict's own write and flush, 74 behind PREPAREs, 65 in the rest of `COMMIT PREPARED`, 29 in `COMMIT` and the protocol, and 42 in late batches and the check.
 So 78% is spent in the two statements that P2 and P3 require, one after the other. Reaching the target means removing most of the PREPAREs'
 interference, which grouping, the barrier, more connections and `commit_delay` each failed to do.
@@ -100,7 +100,7 @@ warehouse. Processes that only write and `fdatasync`, in the same proportions an
 
 At 5%, the target allows 459 µs for a verdict. Analytics alone takes 472, and the shared disk adds at least 100, which bounds the ratio at 3.2x; we reach 91% of
 that. At 1% the same sum allows 4.7x. A trace at 5% showed the flush at 630 µs instead of 330, so the real servers disturb it more than this model does.
-Without polling the two ratios were 3.29x and 2.38x, and the barrier changed neither. With a disk for each subscriber, the ratio at 1% is [5.8x](../docs/multi-machine.md).
+Polling and the new sizes raised the ratios from 3.29x and 2.38x; the barrier added nothing in single runs. With a disk for each subscriber, the ratio at 1% is [5.8x](../docs/multi-machine.md).
 
 **40,000 txn/s with synchronous commit.** The limit is the publisher: with no subscriber running, it committed the backlog of `catchup-1` at 34,783 txn/s. With 128 and 256
 connections instead of 64, the rate under replication fell from about 32,000 to 30,180 and 28,623. With asynchronous commit, both the rate and the lag meet the target.

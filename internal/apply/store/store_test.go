@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"pgfanout/internal/testbed/pgserver"
 	"pgfanout/internal/testbed/topology"
@@ -46,4 +48,30 @@ func TestAwaitCommitBlocksOnDistantBatch(t *testing.T) {
 	topology.RequireNoError(t, slow.InsertRecord(ctx, 128, &Record{}))
 	topology.RequireNoError(t, slow.Conn.Close(ctx))
 	topology.RequireNoError(t, <-result)
+}
+
+func TestAwaitVerdictChecksOutcomeAfterPollingOrSleeping(t *testing.T) {
+	server, ctx := pgserver.StartForTest(t, pgserver.Options{}), t.Context()
+	s, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
+	topology.RequireNoError(t, err)
+	const isSleepingSQL = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+	const isPollingSQL = "SELECT FROM pg_stat_activity WHERE query LIKE 'SELECT pgfanout.await_verdict%' AND state = 'active' AND wait_event IS NULL AND now() - query_start > '50 ms'"
+	lsn := 0
+	for pollTime, isWaitingSQL := range map[time.Duration]string{0: isSleepingSQL, time.Millisecond: isSleepingSQL, time.Hour: isPollingSQL} {
+		for _, isCommit := range []bool{true, false} {
+			lsn++
+			key := s.ID.getLockKey(lockPrepare, int64(lsn))
+			topology.RequireNoError(t, server.Exec(ctx, "postgres", fmt.Sprintf(
+				"BEGIN; INSERT INTO pgfanout.markers SELECT %d, %d FROM pg_advisory_xact_lock(%d); PREPARE TRANSACTION 'g'", s.ID, lsn, key)))
+			result := make(chan error, 1)
+			go func() {
+				result <- server.Exec(ctx, "postgres", "SELECT pgfanout.await_verdict($1, $2, $3, 1, $4)", key, s.ID, lsn, pollTime.Microseconds())
+			}()
+			topology.RequireNoError(t, topology.WaitUntil(ctx, func(ctx context.Context) error { return s.Conn.QueryRow(ctx, isWaitingSQL).Scan() }))
+			topology.RequireNoError(t, s.EndPrepared(ctx, "g", isCommit))
+			if err := <-result; (err == nil) != isCommit {
+				t.Errorf("await a commit with poll time %s: expected success %t, actual error %v", pollTime, isCommit, err)
+			}
+		}
+	}
 }
