@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"syscall"
 )
 
 // The ports lie below Linux's ephemeral range, so that no outgoing connection takes one while its
@@ -22,6 +23,9 @@ type Port struct {
 
 // ReservePort reserves a TCP port that is free on the loopback interface.
 func ReservePort() (*Port, error) {
+	// A child that is forked meanwhile would keep the listener open until it executes its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	var err error
 	for range 1000 {
 		port := &Port{Number: firstPort + rand.IntN(portCount)}
