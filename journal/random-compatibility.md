@@ -23,7 +23,7 @@ phases of a case have no DDL, and every phase ends with a comparison.
 ## Defects found
 
 "Silent" means that the subscriber differed while `streaming`. The scenarios in
-`internal/testbed/compat/testdata` hold their regression tests.
+`testbed/compat/testdata` hold their regression tests.
 
 | Defect | Effect | Found by | Fix |
 |---|---|---|---|

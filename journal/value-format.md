@@ -8,7 +8,7 @@ at 2,400,000 rows a second on one core, which is 417 ns for everything done to a
 
 ## Options
 
-`BenchmarkOrder` in `internal/datum` walks one row of freight's `orders` (nine columns, 88 bytes of
+`BenchmarkOrder` in `internal/format/datum` walks one row of freight's `orders` (nine columns, 88 bytes of
 values in send format). Three runs each, on a machine that other jobs were loading; no run allocates.
 
 | Option | ns per row | Bytes of values |

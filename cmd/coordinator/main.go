@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/coordinator"
+	"pgfanout/testbed/coordinator"
 )
 
 func main() {

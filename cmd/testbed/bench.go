@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/bench"
+	"pgfanout/testbed/bench"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 func newCompareCommand() *cobra.Command {

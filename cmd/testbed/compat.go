@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/compat"
+	"pgfanout/testbed/compat"
 )
 
 func newCompatCommand() *cobra.Command {

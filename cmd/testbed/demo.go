@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/demo"
+	"pgfanout/testbed/demo"
 )
 
 func newDemoCommand() *cobra.Command {

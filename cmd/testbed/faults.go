@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/faults"
+	"pgfanout/testbed/faults"
 )
 
 func newFaultsCommand() *cobra.Command {

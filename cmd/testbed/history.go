@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/task"
-	"pgfanout/internal/testbed/history"
+	"pgfanout/internal/base/task"
+	"pgfanout/testbed/history"
 )
 
 var publicationList = strings.Join(slices.Sorted(maps.Keys(history.Publications)), ", ")

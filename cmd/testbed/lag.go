@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/task"
-	"pgfanout/internal/testbed/probe"
+	"pgfanout/internal/base/task"
+	"pgfanout/testbed/probe"
 )
 
 func newLagCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/load"
-	"pgfanout/internal/testbed/workload"
+	"pgfanout/testbed/load"
+	"pgfanout/testbed/workload"
 )
 
 func addWorkloadFlag(command *cobra.Command) *string {

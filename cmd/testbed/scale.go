@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/bench"
-	"pgfanout/internal/testbed/scale"
+	"pgfanout/testbed/bench"
+	"pgfanout/testbed/scale"
 )
 
 func newScaleCommand() *cobra.Command {

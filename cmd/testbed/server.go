@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/testbed/pgserver"
 )
 
 func newServerCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/testbed/probe"
-	"pgfanout/internal/testbed/workload"
+	"pgfanout/testbed/probe"
+	"pgfanout/testbed/workload"
 )
 
 func newSetupCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package apply_test
 import (
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 const createAccessMethod = "CREATE ACCESS METHOD other TYPE TABLE HANDLER heap_tableam_handler;"

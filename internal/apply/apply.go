@@ -25,11 +25,11 @@ import (
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
-	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/task"
+	"pgfanout/internal/protocol/credential"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // getSourceColumn returns the descriptor and the column that a message refers to.

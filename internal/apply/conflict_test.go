@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 func requireStop(t *testing.T, top *topology.Topology, state string, fragments ...string) topology.SubscriptionStatus {

@@ -7,9 +7,9 @@ import (
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/sqlconn"
+	"pgfanout/internal/format/datum"
 )
 
 // commonSettings overrides the server's and role's defaults that would end or change a transaction.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/format/schema"
 )
 
 // hasRows reports whether the subscriber's table has a row. The scan visits every dead row before the

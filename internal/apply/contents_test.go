@@ -3,7 +3,7 @@ package apply_test
 import (
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 // The foreign partition stands for a table with so many dead rows that a scan exceeds controlTimeout.

@@ -1,6 +1,6 @@
 package apply
 
-import "pgfanout/internal/entry"
+import "pgfanout/internal/format/entry"
 
 // applyCreated empties the subscriber's table for one that the publisher has created, since it may
 // hold the rows of a dropped table of that name. A missing table is reported at its first row.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 func requireCopyCount(t *testing.T, subscriber *topology.Subscriber, expected int) {

@@ -9,10 +9,10 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/sqlconn"
 )
 
 var (

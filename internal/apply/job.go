@@ -7,8 +7,8 @@ import (
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 )
 
 // job is one subscriber transaction, and the verdict after it, if any. Its connection runs

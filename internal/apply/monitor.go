@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/sqlconn"
+	"pgfanout/internal/base/sqlconn"
 )
 
 const (

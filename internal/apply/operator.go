@@ -10,12 +10,12 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/sqlconn"
 )
 
 var errNotStarted = errors.New("the subscription has not finished its initial copy")

@@ -5,8 +5,8 @@ import (
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/config"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 func TestSkipOfTextOutsideSubscriberEncoding(t *testing.T) {

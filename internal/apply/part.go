@@ -8,7 +8,7 @@ import (
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/entry"
 )
 
 // addOperation adds a change to the part. INSERTs into one table at its start need no planning.

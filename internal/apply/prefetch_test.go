@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 // enableStatementLog returns a function that counts a text in the statements that follow the call.

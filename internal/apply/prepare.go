@@ -3,8 +3,8 @@ package apply
 import (
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 )
 
 // maxPendingKeyCount bounds the keys that are kept for one prepared transaction until its verdict.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 

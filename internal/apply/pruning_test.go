@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 // blockPruning returns when the applier's statements scan backward, repeating updateSQL. The publisher must

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/schema"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // applyRenamed checks that the subscriber's column of the new name has the values of the old one.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/task"
 )
 
 const (

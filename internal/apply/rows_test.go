@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 // start replicates all tables of schema to one subscriber, whose schema is subscriberSchema unless

@@ -12,10 +12,10 @@ import (
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/sqlconn"
 )
 
 // controlTimeout bounds a query on a connection that writes no rows.

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/base/pg"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 // The second descriptor is loaded while the applier's own TRUNCATE locks the table.

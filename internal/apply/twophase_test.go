@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 func TestKillBetweenPrepareAndVerdict(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"sync"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // maxUnwrittenBlockCount, times Options.BlockSize, is the size of the sealed and unwritten messages

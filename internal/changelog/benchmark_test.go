@@ -7,9 +7,9 @@ import (
 	"sync"
 	"testing"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/format/schema"
 )
 
 const benchmarkTransactionCount = 1 << 20

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
 )
 
 const (

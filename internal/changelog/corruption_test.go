@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/vfs"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/format/entry"
 )
 
 func modifyFile(t testing.TB, filesystem vfs.FS, path string, modify func([]byte) []byte) {

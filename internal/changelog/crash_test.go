@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/format/entry"
 )
 
 // crashPoint is a filesystem after a power loss, with what the log had promised by then.

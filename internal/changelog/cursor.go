@@ -7,10 +7,10 @@ import (
 	"io/fs"
 	"slices"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/format/entry"
 )
 
 // cursor reads the blocks of the log from its files. The caller keeps offset below the written

@@ -3,8 +3,8 @@ package changelog
 import (
 	"slices"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // definitions holds what the messages after some point of the log refer to. It is immutable.

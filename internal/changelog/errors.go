@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // The conditions that callers distinguish with errors.Is.

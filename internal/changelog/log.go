@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"sync"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/format/schema"
 )
 
 // Options tunes a log. A zero size selects its default. No option affects what readers receive.

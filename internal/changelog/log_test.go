@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/entry/entrytest"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/entry/entrytest"
 )
 
 func requireErrorIs(t testing.TB, actual, expected error) {

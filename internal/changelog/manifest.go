@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/entry/entrytest"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/entry/entrytest"
+	"pgfanout/internal/format/schema"
 )
 
 const testDirectory = "/relay/log"

@@ -8,9 +8,9 @@ import (
 	"math"
 	"path/filepath"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/format/schema"
 )
 
 // Create replaces the contents of directory with an empty log whose floor and end are start, where

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // Reader returns the entries above a position, in order. It is not safe for concurrent use.

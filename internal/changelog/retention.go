@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // getSyncedSegments returns the segments that hold synced blocks. There is at least one.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // segment identifies one file of the log.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // Snapshot is the synced part of a log as files. Copied into a directory, they form a log that Open

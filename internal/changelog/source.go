@@ -3,7 +3,7 @@ package changelog
 import (
 	"fmt"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // messageSource returns the log's messages in order, from the tail if it has them and otherwise from

@@ -3,7 +3,7 @@ package changelog
 import (
 	"sort"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // tailBlock is a run of messages in memory. Readers share its bytes without copying, so they are reused

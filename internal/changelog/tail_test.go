@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/format/entry"
 )
 
 func TestEvictedBufferIsReusedOnlyWithoutReaders(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/format/entry"
 )
 
 const replacementSuffix = ".replacement"

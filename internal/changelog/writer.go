@@ -3,8 +3,8 @@ package changelog
 import (
 	"errors"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 )
 
 // maxSegmentBlockCount bounds the headers that a seek reads when frequent syncs make blocks small.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
-	"pgfanout/internal/pg"
 )
 
 // requireName accepts exactly one argument, the name of a relay or subscription.

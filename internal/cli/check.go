@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/check"
+	"pgfanout/internal/cli/check"
 	"pgfanout/internal/config"
 )
 

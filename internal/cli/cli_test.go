@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/cli"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 const (

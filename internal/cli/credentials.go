@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
+	"pgfanout/internal/protocol/credential"
 )
 
 func (a *application) newCredentialsCommand() *cobra.Command {

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/cli/ddl"
+	"pgfanout/internal/cli/monitoring"
 	"pgfanout/internal/config"
-	"pgfanout/internal/ddl"
-	"pgfanout/internal/monitoring"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay"
-	"pgfanout/internal/task"
 )
 
 // daemon describes a long-running process.

@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/relayset"
-	"pgfanout/internal/status"
 )
 
 func (a *application) newDropCommand() *cobra.Command {

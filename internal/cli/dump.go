@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/cli/dump"
 	"pgfanout/internal/config"
-	"pgfanout/internal/dump"
 )
 
 func (a *application) newDumpCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/starter"
 	"pgfanout/internal/config"
-	"pgfanout/internal/slice"
-	"pgfanout/internal/starter"
 )
 
 func (a *application) newInitCommand() *cobra.Command {
@@ -49,7 +49,7 @@ func (a *application) writeConfig(ctx context.Context, options starter.Options) 
 	if err := config.CheckDSN(options.SubscriberDSN); err != nil && options.SubscriberDSN != "" {
 		return fmt.Errorf("--subscriber: %w", err)
 	}
-	publisher, err := slice.OpenPublisher(ctx, &config.Config{Publisher: config.Publisher{DSN: options.PublisherDSN}})
+	publisher, err := published.OpenPublisher(ctx, &config.Config{Publisher: config.Publisher{DSN: options.PublisherDSN}})
 	if err != nil {
 		return err
 	}

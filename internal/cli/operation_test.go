@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 func TestDumpPrintsTheSameRangeFromARelayAndFromItsFiles(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
-	"pgfanout/internal/relayset"
-	"pgfanout/internal/status"
+	"pgfanout/internal/protocol/credential"
 )
 
 // newCollector returns a collector for the named subscriptions, or for all if names is empty. The

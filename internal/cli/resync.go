@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/relayset"
-	"pgfanout/internal/slice"
 )
 
 func (a *application) newResyncCommand() *cobra.Command {
@@ -68,7 +68,7 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 	if current.State == protocol.StateLost {
 		return &exitError{code: exitLost, cause: fmt.Errorf("%s; run resync without --table", current.DescribeState())}
 	}
-	names, err := slice.ResolveTableNames(ctx, cfg, subscription, tables, current.Error)
+	names, err := published.ResolveTableNames(ctx, cfg, subscription, tables, current.Error)
 	if err != nil {
 		return err
 	}

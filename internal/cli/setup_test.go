@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"pgfanout/internal/config"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 func TestInitWritesALoadableFile(t *testing.T) {

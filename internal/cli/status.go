@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
-	"pgfanout/internal/status"
-	"pgfanout/internal/task"
 )
 
 const clearScreen = "\x1b[H\x1b[2J"

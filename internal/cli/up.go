@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/cli/supervisor"
 	"pgfanout/internal/config"
-	"pgfanout/internal/supervisor"
-	"pgfanout/internal/task"
 )
 
 const configPollInterval = 500 * time.Millisecond

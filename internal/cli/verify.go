@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/verify"
 	"pgfanout/internal/config"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/verify"
 )
 
 type verifyOptions struct {

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"testing"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/verify"
 	"pgfanout/internal/config"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
-	"pgfanout/internal/verify"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 // startLoad repeats each statement on its own connection until the test ends.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/slice"
-	"pgfanout/internal/status"
 )
 
 func (a *application) newWaitCommand() *cobra.Command {
@@ -52,12 +52,12 @@ func resolveLSN(ctx context.Context, cfg *config.Config, flag lsnFlag) (pg.LSN, 
 	if flag.lsn != nil {
 		return *flag.lsn, nil
 	}
-	conn, err := slice.Connect(ctx, cfg)
+	conn, err := published.Connect(ctx, cfg)
 	if err != nil {
 		return 0, fmt.Errorf("%w; without a connection to the publisher, pass --lsn", err)
 	}
 	defer conn.Close(ctx)
-	return slice.ReadCurrentLSN(ctx, conn)
+	return published.ReadCurrentLSN(ctx, conn)
 }
 
 // waitForLSN returns an error with the exit code of the subscription that has not applied lsn.

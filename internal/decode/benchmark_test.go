@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/format/entry"
+	"pgfanout/testbed/pgserver"
 )
 
 // recordFreight records the freight workload with the given number of pgbench clients.

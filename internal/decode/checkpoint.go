@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/vfs"
 )
 
 const (

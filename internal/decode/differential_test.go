@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/format/entry"
+	"pgfanout/testbed/pgserver"
 )
 
 const itemsTable = "CREATE TABLE items (id text PRIMARY KEY)"

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"sync"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 )
 
 const checkpointFileName = "checkpoint"

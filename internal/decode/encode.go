@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 
-	"pgfanout/internal/catalog"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // encodeRow stores the message of a row in d.message.

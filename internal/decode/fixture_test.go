@@ -8,13 +8,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/oracle"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs"
-	"pgfanout/internal/vfs/vfstest"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
+	"pgfanout/testbed/oracle"
+	"pgfanout/testbed/pgserver"
 )
 
 const (

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/oracle"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs/vfstest"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/testbed/oracle"
+	"pgfanout/testbed/pgserver"
 )
 
 // mutateRecord changes one field or byte of a record whose checksum was checked.

@@ -1,9 +1,9 @@
 package decode
 
 import (
-	"pgfanout/internal/entry"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // gapCause tells why WAL cannot be decoded. During a gap every commit is output as a Gap entry, so

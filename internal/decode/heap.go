@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"pgfanout/internal/catalog"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // rowChange is one row of a heap record.

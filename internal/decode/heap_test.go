@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/vfs/vfstest"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
 )
 
 func TestUndecodableRowBecomesFailure(t *testing.T) {

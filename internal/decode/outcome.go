@@ -3,10 +3,10 @@ package decode
 import (
 	"slices"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {

@@ -1,8 +1,8 @@
 package decode
 
 import (
-	"pgfanout/internal/entry"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 const (

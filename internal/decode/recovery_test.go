@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"testing"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs"
-	"pgfanout/internal/vfs/vfstest"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/testbed/pgserver"
 )
 
 // reference is a recording and the output of an uninterrupted decoder.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // messageWriter is a message that occurs only in buffers. Its body is the XID, as a u32, of the

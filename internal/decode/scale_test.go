@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/vfs"
-	"pgfanout/internal/vfs/vfstest"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/base/vfs/vfstest"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
+	"pgfanout/testbed/pgserver"
 )
 
 const syntheticRowSize = 1000

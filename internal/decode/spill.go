@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/vfs"
 )
 
 const (

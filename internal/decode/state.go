@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 
-	"pgfanout/internal/catalog"
-	"pgfanout/internal/codec"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/schema"
 )
 
 func (d *Decoder) appendState(dst []byte) []byte {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 )
 
 // errStorage marks an error of the decoder's own files. Unlike an error in a row's data, it must not

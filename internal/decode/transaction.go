@@ -1,8 +1,8 @@
 package decode
 
 import (
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // transaction is an open or prepared top-level transaction.

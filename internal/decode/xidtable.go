@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 const (

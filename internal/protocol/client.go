@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
+	"pgfanout/internal/protocol/credential"
 )
 
 const (

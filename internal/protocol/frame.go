@@ -9,7 +9,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"pgfanout/internal/codec"
+	"pgfanout/internal/base/codec"
 )
 
 // frameKind is the first byte of a frame: one kind, ORed with any flags.

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"pgfanout/internal/codec"
+	"pgfanout/internal/base/codec"
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
+	"pgfanout/internal/protocol/credential"
 )
 
 func startServer(t *testing.T, handle http.HandlerFunc) *Client {

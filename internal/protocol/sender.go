@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"pgfanout/internal/task"
+	"pgfanout/internal/base/task"
 )
 
 // ErrClientDisconnected reports that the client has closed its stream.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"time"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // RelayState is the state of a relay.

@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"time"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/netio"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/netio"
+	"pgfanout/internal/base/pg"
 )
 
 // Stream is the client's end of a stream. Close may be called concurrently with Receive.

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/entry/entrytest"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/entry/entrytest"
+	"pgfanout/internal/format/schema"
 )
 
 // BenchmarkProcess filters transactions of three rows with nine columns, from 12 regions in random order.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // processControl handles the messages inside an entry that are not rows.

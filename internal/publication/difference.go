@@ -5,8 +5,8 @@ import (
 	"regexp"
 	"slices"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // findCopyReason tells why change, which turned previous into target, makes a copy necessary. It

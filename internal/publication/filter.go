@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // Filter converts the messages of the change log into the messages of one subscription. It is not

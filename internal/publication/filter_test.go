@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/entry/entrytest"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/entry/entrytest"
+	"pgfanout/internal/format/schema"
 )
 
 var update = flag.Bool("update", false, "rewrite the expected output in testdata/scripts")

@@ -4,8 +4,8 @@ import (
 	"reflect"
 	"slices"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // slice indexes the result of ResolveSlice.

@@ -6,9 +6,9 @@ import (
 	"reflect"
 	"testing"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // TestUpdatedSliceEqualsResolvedSlice creates, renames, attaches, detaches and drops random tables.

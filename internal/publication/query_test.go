@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/catalog"
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/testbed/pgserver"
 )
 
 const sampleDatabase = `

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/rowfilter"
-	"pgfanout/internal/schema"
 )
 
 // maxAttributeNumber is the highest attnum that PostgreSQL gives a column of a table.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/rowfilter"
-	"pgfanout/internal/schema"
 )
 
 // processRow runs for every row and every subscription. It reads the fields of entry.Row itself,

@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"strings"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/entry/entrytest"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/entry/entrytest"
+	"pgfanout/internal/format/schema"
 )
 
 // script builds a change log from the commands of a file in testdata/scripts:

@@ -15,9 +15,9 @@ import (
 	"fmt"
 	"slices"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 )
 
 // ResolveSlice returns the targets of the named publications, sorted by name. If a publication does

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // Target is one table of a slice.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/slot"
+	"pgfanout/internal/publisher/slot"
 )
 
 // Claim is the row of pgfanout.bootstrap, which names the one relay that loads the catalog. The

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/sqlconn"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 )
 
 // Branch is one timeline of a History.

@@ -17,8 +17,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
-	"pgfanout/internal/sqlconn"
 )
 
 const defaultConnectTimeout = 3 * time.Second

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/slot"
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/publisher/slot"
+	"pgfanout/testbed/pgserver"
 )
 
 func requireEqual[T any](t *testing.T, description string, expected, actual T, err error) {

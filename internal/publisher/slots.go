@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/slot"
+	"pgfanout/internal/publisher/slot"
 )
 
 // SlotChange replaces one row of pgfanout.slots. A Previous with Generation 0 is an absent row.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // LSNs travel as bigint, the distance from 0/0, which pgx converts to and from pg.LSN.

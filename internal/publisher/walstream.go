@@ -14,10 +14,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgfanout/internal/netio"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/sqlconn"
-	"pgfanout/internal/task"
+	"pgfanout/internal/base/netio"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"net"
 	"net/http"
 
-	"pgfanout/internal/credential"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
 )
 
 // caller is the sender of a request.

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/testbed/topology"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/protocol/credential"
+	"pgfanout/testbed/topology"
 )
 
 // secureRelay is a relay that listens on loopback but requires TLS.

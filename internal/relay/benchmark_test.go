@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
-	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/testbed/load"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/process"
-	"pgfanout/internal/testbed/topology"
-	"pgfanout/internal/testbed/workload"
+	"pgfanout/testbed/load"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/process"
+	"pgfanout/testbed/topology"
+	"pgfanout/testbed/workload"
 )
 
 // waitForRelay polls without the delays of waitUntil, and returns the time at which isExpected held.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/slot"
 )
 
 // getHorizon returns the horizon if a slot may start there.

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"pgfanout/internal/testbed/load"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
-	"pgfanout/internal/testbed/workload"
+	"pgfanout/testbed/load"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+	"pgfanout/testbed/workload"
 )
 
 func TestCopyUnderLoad(t *testing.T) {

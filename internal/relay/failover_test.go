@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 // startStandby starts a standby of the publisher and lists both in publisher.dsn.

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
-	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/protocol/credential"
+	"pgfanout/testbed/topology"
 )
 
 const itemSchema = `CREATE TABLE item (id serial PRIMARY KEY, payload text); CREATE TABLE extra (id int PRIMARY KEY, payload text)`

@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/datastore"
 )

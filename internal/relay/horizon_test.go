@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/datastore"
 )

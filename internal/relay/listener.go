@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/slot"
-	"pgfanout/internal/sqlconn"
 )
 
 const (

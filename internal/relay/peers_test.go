@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/testbed/proxy"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/internal/protocol/credential"
+	"pgfanout/testbed/proxy"
+	"pgfanout/testbed/topology"
 )
 
 func startTwoRelays(t *testing.T, options topology.Options) *topology.Topology {

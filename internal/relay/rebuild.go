@@ -10,16 +10,16 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/catalog"
-	"pgfanout/internal/peer"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
 	"pgfanout/internal/relay/peers"
-	"pgfanout/internal/sqlconn"
+	"pgfanout/internal/relay/transfer"
 )
 
 var errWaitingForPeer = errors.New("waiting for another relay")
@@ -159,7 +159,7 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 			return err
 		}
 	}
-	if err := p.store.Fetch(ctx, peer.Request{OpenBody: source.OpenData, RequiredLSN: p.getRequiredLSN()}); err != nil {
+	if err := p.store.Fetch(ctx, transfer.Request{OpenBody: source.OpenData, RequiredLSN: p.getRequiredLSN()}); err != nil {
 		return errors.Join(fmt.Errorf("copy the data of relay %s: %w", source.Name, err), p.openStore())
 	}
 	p.logger.Info("copied the data of a peer", "peer", source.Name)

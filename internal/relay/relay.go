@@ -24,6 +24,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
 	"pgfanout/internal/decode"
@@ -32,8 +34,6 @@ import (
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
-	"pgfanout/internal/task"
-	"pgfanout/internal/vfs"
 )
 
 // pollInterval is the interval of the background tasks that read files, peers and slots.

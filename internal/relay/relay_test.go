@@ -9,14 +9,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/proxy"
-	"pgfanout/internal/testbed/topology"
-	"pgfanout/internal/vfs"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/proxy"
+	"pgfanout/testbed/topology"
 )
 
 // runInProcess runs relay1 until the test ends, and returns its metrics.

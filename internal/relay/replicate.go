@@ -7,15 +7,15 @@ import (
 	"syscall"
 	"time"
 
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/decode"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"
-	"pgfanout/internal/sqlconn"
-	"pgfanout/internal/task"
-	"pgfanout/internal/wal"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 // pauseCheckpointer prevents restartpoints, and the checkpoint that follows a promotion. On a busy

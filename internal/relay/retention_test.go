@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/topology"
 )
 
 func TestSlotThatMatchesNothingAdvancesAndFreesLog(t *testing.T) {

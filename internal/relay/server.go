@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"pgfanout/internal/credential"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/peer"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/slot"
+	"pgfanout/internal/protocol/credential"
+	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/transfer"
 )
 
 const (
@@ -91,7 +91,7 @@ func (r *relay) handleData(writer http.ResponseWriter, request *http.Request, se
 	if err := http.NewResponseController(writer).SetReadDeadline(time.Time{}); err != nil {
 		return err
 	}
-	peer.NewHandler(r.store.OpenCheckpoint, r.logger).ServeHTTP(writer, request)
+	transfer.NewHandler(r.store.OpenCheckpoint, r.logger).ServeHTTP(writer, request)
 	return nil
 }
 

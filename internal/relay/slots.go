@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
-	"pgfanout/internal/pg"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/slot"
+	"pgfanout/internal/publisher/slot"
 )
 
 // refreshTimeout limits the time for which an applier's request waits for the publisher, when the

@@ -3,8 +3,8 @@ package relay
 import (
 	"context"
 
-	"pgfanout/internal/catalog"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"

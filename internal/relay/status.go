@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/slot"
+	"pgfanout/internal/publisher/slot"
 )
 
 // maxReportAge is the age of the last report above which a subscription is disconnected.

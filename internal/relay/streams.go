@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/task"
 )
 
 // reportTimeout is the time without a report after which a stream is closed. An applier may block its

@@ -7,17 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/slot"
-	"pgfanout/internal/task"
 )
 
 // An applier is sent to another relay if this one has no log after startTimeout, or has not reached the

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/testbed/pgserver"
 )
 
 // While isSlow, slowConn returns from Write late enough for pgconn to start its background reader.

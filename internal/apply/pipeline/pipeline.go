@@ -17,7 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 const (

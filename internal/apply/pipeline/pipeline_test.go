@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply/pipeline"
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 func TestReceiverExitsWithUnawaitedResults(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/entry"
 )
 
 // The columns of the model's table.

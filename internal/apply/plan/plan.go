@@ -23,7 +23,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/entry"
 )
 
 // Point is a moment in the subscriber's commit order. Point 0 has always passed.

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
+	"pgfanout/testbed/pgserver"
 )
 
 // variant is a definition of the model's table.

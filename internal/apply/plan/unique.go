@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/entry"
 )
 
 // UniqueOrder tells what an operation waits for if it can acquire or release a value of a unique index

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // ColumnNumbers maps the attnum of a published column to that of the subscriber's column that has

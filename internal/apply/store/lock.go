@@ -1,7 +1,7 @@
 package store
 
 import (
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strconv"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // SetStop records the transaction at which the subscription is stopped, which Skip then accepts.

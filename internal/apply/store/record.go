@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/schema"
 )
 
 // Prepared is a transaction that the subscriber has prepared.

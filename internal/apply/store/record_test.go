@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // goldenRecords holds the bytes of FormatVersion 1, which subscribers store. A change of the

@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/sqlconn"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 )
 
 // ReadState returns the stored state, and the verdict that its last record announces, if any.

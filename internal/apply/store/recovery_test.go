@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/base/pg"
+	"pgfanout/testbed/pgserver"
 )
 
 // A failure between a record's COMMIT and its verdict is too brief a state for a fault to hit reliably.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/pipeline"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 const (

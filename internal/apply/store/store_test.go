@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"pgfanout/internal/testbed/pgserver"
-	"pgfanout/internal/testbed/topology"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 // A session opens connections lazily, and may not have noticed that its state is outdated.

@@ -3,8 +3,8 @@ package target
 import (
 	"slices"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // maxBackwardPartitionCount limits getNewestVersionCondition, whose subquery the server initializes for

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 )
 
 // The patterns match the parts of a value's text that its B-tree operator class ignores. Each also

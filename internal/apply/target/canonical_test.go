@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+	"pgfanout/testbed/pgserver"
 )
 
 const canonicalTypesSQL = `CREATE SCHEMA extensions; CREATE EXTENSION cube SCHEMA extensions; CREATE EXTENSION citext; CREATE EXTENSION hstore;

@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/sqlconn"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/schema"
 )
 
 // LookupSettings leaves the planner only index lookups in nested loops, planned once for each statement.

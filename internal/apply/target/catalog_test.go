@@ -3,9 +3,9 @@ package target
 import (
 	"testing"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+	"pgfanout/testbed/pgserver"
 )
 
 func TestDefinitionIsReadByIndexLookups(t *testing.T) {

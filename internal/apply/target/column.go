@@ -7,9 +7,9 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 )
 
 // mapColumn chooses how the values of source reach the subscriber's column. Values of the same type

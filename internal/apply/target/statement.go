@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // builder generates the SQL of one shape.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // SchemaError reports a subscriber table that cannot receive the published rows.

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 
 	"pgfanout/internal/apply/pipeline"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"sync"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/nodetree"
-	"pgfanout/internal/schema"
 )
 
 // function is a strict function: it is not called if an argument is NULL. It may reuse the buffer

@@ -8,7 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // The collations with fixed OIDs. initdb assigns the OIDs of those that it imports from libc and ICU.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publication/nodetree"
 )
 

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/nodetree"
-	"pgfanout/internal/schema"
 )
 
 type evaluator func(row []entry.Value) (value, error)

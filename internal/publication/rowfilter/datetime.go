@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"pgfanout/internal/datum"
+	"pgfanout/internal/format/datum"
 )
 
 // A date counts days, and a timestamp microseconds, from 2000-01-01. The extreme values of the integer

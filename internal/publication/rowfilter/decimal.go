@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pgfanout/internal/datum"
+	"pgfanout/internal/format/datum"
 )
 
 // numeric is a value of type numeric in send format, with big-endian fields:

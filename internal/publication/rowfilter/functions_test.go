@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/internal/base/pg"
+	"pgfanout/testbed/pgserver"
 )
 
 var update = flag.Bool("update", false, "rewrite functions.txt from pg_proc")

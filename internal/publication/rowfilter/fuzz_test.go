@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"pgfanout/internal/testbed/pgserver"
+	"pgfanout/testbed/pgserver"
 )
 
 // FuzzEvaluate requires that no tree and no tuple causes a panic, and that the shortcut for a single

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 )
 
 // sampleValues has the text of ordinary and boundary values of each SQL type, separated by |.

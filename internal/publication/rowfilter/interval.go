@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"pgfanout/internal/datum"
+	"pgfanout/internal/format/datum"
 )
 
 // interval is a value of type interval, whose send format is microseconds i64 | days i32 | months i32.

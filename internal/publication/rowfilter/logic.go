@@ -3,8 +3,8 @@ package rowfilter
 import (
 	"slices"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publication/nodetree"
 )
 

@@ -13,9 +13,9 @@ import (
 	"errors"
 	"slices"
 
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/nodetree"
-	"pgfanout/internal/schema"
 )
 
 var (

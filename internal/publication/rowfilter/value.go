@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"math"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 )
 
 // value is the result of an expression. Its type determines the field that holds it.

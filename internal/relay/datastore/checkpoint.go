@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/decode"
-	"pgfanout/internal/peer"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/relay/transfer"
 )
 
 // GetCheckpoint returns the position of the latest checkpoint, which is zero if the decoder is not open.
@@ -49,8 +49,8 @@ func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, standbyLSNs []pg
 	return s.removeFallbacks(func(fallback pg.Position) bool { return !slices.Contains(required, fallback) })
 }
 
-// OpenCheckpoint returns the log and the files of the latest checkpoint. It is a peer.OpenFunc.
-func (s *Store) OpenCheckpoint(context.Context) (*changelog.Log, []peer.File, error) {
+// OpenCheckpoint returns the log and the files of the latest checkpoint. It is a transfer.OpenFunc.
+func (s *Store) OpenCheckpoint(context.Context) (*changelog.Log, []transfer.File, error) {
 	s.mutex.Lock()
 	log, decoder := s.log, s.decoder
 	s.mutex.Unlock()
@@ -58,9 +58,9 @@ func (s *Store) OpenCheckpoint(context.Context) (*changelog.Log, []peer.File, er
 		return nil, nil, errors.New("the relay has no checkpoint")
 	}
 	_, checkpointFiles, err := decoder.OpenCheckpointFiles()
-	files := make([]peer.File, len(checkpointFiles))
+	files := make([]transfer.File, len(checkpointFiles))
 	for index, file := range checkpointFiles {
-		files[index] = peer.File{Name: file.Name, Size: file.Size, Reader: file.File}
+		files[index] = transfer.File{Name: file.Name, Size: file.Size, Reader: file.File}
 	}
 	return log, files, err
 }

@@ -6,9 +6,9 @@ import (
 	"io"
 	"sort"
 
-	"pgfanout/internal/peer"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/relay/transfer"
 )
 
 const (
@@ -126,11 +126,11 @@ func (s *Store) removeDirectory(directory string) error {
 // restoreFallback makes the last fallback the latest checkpoint if there is none, which is also the
 // state after a crash in discardAfter.
 func (s *Store) restoreFallback() error {
-	exists, err := vfs.PathExists(s.options.FS, s.getPath(peer.DecoderDirectory))
+	exists, err := vfs.PathExists(s.options.FS, s.getPath(transfer.DecoderDirectory))
 	if exists || err != nil || len(s.fallbacks) == 0 {
 		return err
 	}
-	if err := vfs.RenameDurably(s.options.FS, s.getFallbackPath(s.fallbacks[len(s.fallbacks)-1]), s.getPath(peer.DecoderDirectory)); err != nil {
+	if err := vfs.RenameDurably(s.options.FS, s.getFallbackPath(s.fallbacks[len(s.fallbacks)-1]), s.getPath(transfer.DecoderDirectory)); err != nil {
 		return err
 	}
 	return s.loadFallbacks()

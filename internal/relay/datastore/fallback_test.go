@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 )
 

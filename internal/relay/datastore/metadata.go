@@ -1,7 +1,7 @@
 package datastore
 
 import (
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/statefile"
 )

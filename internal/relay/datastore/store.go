@@ -16,13 +16,13 @@ import (
 	"path/filepath"
 	"sync"
 
-	"pgfanout/internal/catalog"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/decode"
-	"pgfanout/internal/peer"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/relay/statefile"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/relay/transfer"
 )
 
 // ErrUnusable reports that the relay cannot continue from its own data, and must rebuild it.
@@ -75,7 +75,7 @@ func (s *Store) getLogOptions() changelog.Options {
 }
 
 func (s *Store) getDecoderOptions(log *changelog.Log) decode.Options {
-	return decode.Options{FS: s.options.FS, Directory: s.getPath(peer.DecoderDirectory), BufferSize: s.options.BufferSize, Output: log.Append}
+	return decode.Options{FS: s.options.FS, Directory: s.getPath(transfer.DecoderDirectory), BufferSize: s.options.BufferSize, Output: log.Append}
 }
 
 // GetLog returns the change log, or nil if it is not open.
@@ -96,13 +96,13 @@ func (s *Store) GetDecoder() *decode.Decoder {
 // decoder fails, the log stays open for readers.
 func (s *Store) Open() error {
 	s.Close()
-	if err := peer.FinishInstall(s.options.FS, s.options.Directory); err != nil {
+	if err := transfer.FinishInstall(s.options.FS, s.options.Directory); err != nil {
 		return err
 	}
 	if s.GetMetadata().Lineage == 0 {
 		return ErrEmpty
 	}
-	log, err := changelog.Open(s.options.FS, s.getPath(peer.LogDirectory), s.getLogOptions())
+	log, err := changelog.Open(s.options.FS, s.getPath(transfer.LogDirectory), s.getLogOptions())
 	if err != nil {
 		return ClassifyError(err)
 	}
@@ -161,13 +161,13 @@ func (s *Store) Close() {
 func (s *Store) Clear(metadata Metadata) error {
 	s.Close()
 	filesystem := s.options.FS
-	if err := peer.FinishInstall(filesystem, s.options.Directory); err != nil {
+	if err := transfer.FinishInstall(filesystem, s.options.Directory); err != nil {
 		return err
 	}
-	if err := changelog.Destroy(filesystem, s.getPath(peer.LogDirectory)); err != nil {
+	if err := changelog.Destroy(filesystem, s.getPath(transfer.LogDirectory)); err != nil {
 		return err
 	}
-	if err := errors.Join(s.removeFallbacks(isAnyPosition), filesystem.RemoveAll(s.getPath(peer.DecoderDirectory))); err != nil {
+	if err := errors.Join(s.removeFallbacks(isAnyPosition), filesystem.RemoveAll(s.getPath(transfer.DecoderDirectory))); err != nil {
 		return err
 	}
 	if err := filesystem.SyncDirectory(s.options.Directory); err != nil {
@@ -179,7 +179,7 @@ func (s *Store) Clear(metadata Metadata) error {
 // Create fills a cleared store from a bootstrap, and leaves it closed.
 func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 	start := pg.Position{SystemID: bootstrap.SystemID, Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}
-	log, err := changelog.Create(s.options.FS, s.getPath(peer.LogDirectory), start, bootstrap.Mirror.GetState(), s.getLogOptions())
+	log, err := changelog.Create(s.options.FS, s.getPath(transfer.LogDirectory), start, bootstrap.Mirror.GetState(), s.getLogOptions())
 	if err != nil {
 		return err
 	}
@@ -196,10 +196,10 @@ func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 
 // Fetch replaces the log and the checkpoint with those of a peer of the same lineage, and leaves the
 // store closed. The request's FS, DataDirectory and SystemID are set here.
-func (s *Store) Fetch(ctx context.Context, request peer.Request) error {
+func (s *Store) Fetch(ctx context.Context, request transfer.Request) error {
 	s.Close()
 	request.FS, request.DataDirectory, request.SystemID = s.options.FS, s.options.Directory, s.GetMetadata().SystemID
-	if err := peer.Fetch(ctx, request); err != nil {
+	if err := transfer.Fetch(ctx, request); err != nil {
 		return err
 	}
 	return s.removeFallbacks(isAnyPosition)

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/peer"
-	"pgfanout/internal/pg"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/transfer"
 )
 
 // FollowHistory makes history, which is the primary's, that of the store. If the log has entries that
@@ -61,14 +61,14 @@ func (s *Store) discardAfter(fork pg.Position) error {
 		return err
 	}
 	if isErased(latest) {
-		if err := s.removeDirectory(s.getPath(peer.DecoderDirectory)); err != nil {
+		if err := s.removeDirectory(s.getPath(transfer.DecoderDirectory)); err != nil {
 			return err
 		}
 		if err := s.restoreFallback(); err != nil {
 			return err
 		}
 	}
-	if err := changelog.TruncateAfter(s.options.FS, s.getPath(peer.LogDirectory), fork); err != nil {
+	if err := changelog.TruncateAfter(s.options.FS, s.getPath(transfer.LogDirectory), fork); err != nil {
 		return ClassifyError(err)
 	}
 	return s.Open()

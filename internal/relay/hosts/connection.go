@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/sqlconn"
 )
 
 // operationTimeout limits one use of a connection, so that a silent host is detected.

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/sqlconn"
-	"pgfanout/internal/task"
 )
 
 // ErrNotContacted reports that the first poll of a host has not finished.

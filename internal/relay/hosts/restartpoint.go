@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 )
 

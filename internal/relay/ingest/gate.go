@@ -7,11 +7,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/sqlconn"
-	"pgfanout/internal/task"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"pgfanout/internal/catalog"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/wal"
 )
 
 // imageProgressTimeout is the time without WAL after which a standby counts as lacking the rest.

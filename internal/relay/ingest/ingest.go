@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/decode"
-	"pgfanout/internal/pg"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
-	"pgfanout/internal/task"
 )
 
 const (

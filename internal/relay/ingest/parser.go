@@ -3,9 +3,9 @@ package ingest
 import (
 	"context"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/wal"
+	"pgfanout/internal/decode/wal"
 )
 
 // batchCount limits the batches that are parsed and not yet decoded.

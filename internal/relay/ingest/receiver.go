@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 )

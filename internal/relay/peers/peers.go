@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"pgfanout/internal/config"
-	"pgfanout/internal/credential"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
 )
 
 // Peer is an observation of another relay. Status is valid only if Err is nil.

@@ -3,8 +3,8 @@ package slotstore
 import (
 	"fmt"
 
-	"pgfanout/internal/pg"
-	"pgfanout/internal/slot"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/publisher/slot"
 )
 
 // recoverErasedProgress reconciles a slot of a promoted standby with its last value on the former

@@ -3,9 +3,9 @@ package slotstore
 import (
 	"time"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/slot"
+	"pgfanout/internal/publisher/slot"
 )
 
 // maxPendingAge is the age above which a report is not written, because its applier may since have

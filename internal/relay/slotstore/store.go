@@ -14,13 +14,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/statefile"
-	"pgfanout/internal/slot"
-	"pgfanout/internal/task"
-	"pgfanout/internal/vfs"
 )
 
 // saveInterval is the time after which the local copy is saved if only positions have changed.

@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"io/fs"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/vfs"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/vfs"
 )
 
 const (

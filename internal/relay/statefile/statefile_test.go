@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"pgfanout/internal/vfs"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/base/vfs/vfstest"
 )
 
 func TestEveryDamagedByteIsDetected(t *testing.T) {

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/sqlconn"
 )
 
 // copyPlan is everything that a Copy entry needs, apart from its rows.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"math"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/format/entry"
 )
 
 // noLimit makes a cursor follow the end of the log.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/format/entry"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"pgfanout/internal/codec"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // rowWriter converts the output of a binary COPY into Insert messages. Both hold values in the send

@@ -9,13 +9,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/sqlconn"
 )
 
 // snapshotTimeout limits the steps of a copy up to its snapshot and position.

@@ -1,7 +1,7 @@
 package stream
 
 import (
-	"pgfanout/internal/entry"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publication"
 )
 

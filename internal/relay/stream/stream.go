@@ -24,12 +24,12 @@ import (
 	"log/slog"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/datum"
-	"pgfanout/internal/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
-	"pgfanout/internal/schema"
 )
 
 // copyRetryInterval is the time for which the other tables are streamed after a copy could not start.

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/entry"
-	"pgfanout/internal/entry/entrytest"
-	"pgfanout/internal/pg"
-	"pgfanout/internal/schema"
-	"pgfanout/internal/vfs/vfstest"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/entry/entrytest"
+	"pgfanout/internal/format/schema"
 )
 
 var itemTable = (&schema.Table{

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/cli/ddl"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
+)
+
+// checkSlice examines the publisher's side of a subscription, and sets its targets.
+func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
+	if s.targets, err = c.publisher.ResolveTargets(s.Subscription); err != nil {
+		c.addEncodedFinding(SeverityError, err.Error(), "")
+	} else if len(s.targets) == 0 {
+		c.addFinding(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")
+	}
+	c.checkLockTable("publisher", &c.primary, estimateCopyLockCount(s.targets))
+	for index := range s.targets {
+		target := &s.targets[index]
+		if err := target.Check(); err != nil {
+			c.addEncodedFinding(SeverityError, err.Error(), "")
+			continue
+		}
+		// PostgreSQL rejects such an UPDATE or DELETE itself, so a table that only receives inserts works.
+		if err := target.CheckIdentity(); err != nil {
+			c.addEncodedFinding(SeverityWarning, err.Error(), "")
+		}
+		if err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkReadAccess(ctx context.Context, target *publication.Target) error {
+	query, err := target.BuildQuery(ctx, c.publisher.Conn)
+	if err == nil {
+		_, err = publisher.EstimateRowCount(ctx, c.publisher.Conn, query)
+	}
+	if !sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
+		return err
+	}
+	c.addEncodedFinding(SeverityError, fmt.Sprintf("the relay cannot copy table %s: %v", target.Table.Name, err),
+		fmt.Sprintf("on the publisher: GRANT pg_read_all_data TO %s; and for a table with row security: ALTER ROLE %[1]s BYPASSRLS;", c.primary.Role))
+	return nil
+}
+
+// checkToastValues warns if a row could enter a filter without a value that WAL omits.
+func (c *checker) checkToastValues(ctx context.Context, target *publication.Target) error {
+	if target.CopyFilters == nil || target.Actions&schema.ActionUpdate == 0 {
+		return nil
+	}
+	for _, source := range target.Sources {
+		const query = "SELECT coalesce(pg_relation_size(reltoastrelid), 0) > 0 FROM pg_class WHERE oid = $1"
+		var hasToastValues bool
+		if err := c.publisher.Conn.QueryRow(ctx, query, uint32(source.Table.OID)).Scan(&hasToastValues); err != nil {
+			return err
+		}
+		if hasToastValues && source.Table.Identity != schema.IdentityFull {
+			c.addEncodedFinding(SeverityWarning,
+				fmt.Sprintf("table %s has a row filter and TOAST values, so an UPDATE that moves such a row into the filter stops the subscription", source.Table.Name),
+				fmt.Sprintf("on the publisher, if the table is in no column list: ALTER TABLE %s REPLICA IDENTITY FULL;", source.Table.Name.Quote()))
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *subscriber) error {
+	plan, err := ddl.BuildPlan(ctx, c.publisher, conn, s.targets)
+	if err != nil {
+		return err
+	}
+	if len(plan.Tables) > 0 && !c.WillCreateTables {
+		c.addEncodedFinding(SeverityError, fmt.Sprintf("the subscriber lacks the tables %v", plan.Tables),
+			"pass --create-tables to check, apply and up, or run on the subscriber:\n"+strings.Join(plan.Statements, ";\n")+";")
+	}
+	c.checkLockTable("subscriber", &s.server, max(estimateCopyLockCount(s.targets), createdTableLockCount*len(plan.Tables)))
+	progress, err := apply.ReadProgress(ctx, s.Subscription)
+	if err != nil {
+		return err
+	}
+	for _, target := range s.targets {
+		if slices.Contains(plan.Tables, target.Table.Name) {
+			continue
+		}
+		if err := apply.CheckTable(ctx, conn, target.Table); err != nil {
+			c.addEncodedFinding(SeverityError, err.Error(), "")
+		} else if progress.Generation == 0 {
+			if err := c.checkEmptiness(ctx, conn, target.Table.Name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkEmptiness(ctx context.Context, conn *pgx.Conn, name schema.TableName) error {
+	_, source, err := published.FindSubscriberTable(ctx, conn, name)
+	if err != nil {
+		return err
+	}
+	var hasRows bool
+	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+source+")").Scan(&hasRows); err != nil {
+		return err
+	}
+	if hasRows {
+		c.addEncodedFinding(SeverityError, fmt.Sprintf("table %s has rows on the subscriber, but the first copy needs empty tables", name),
+			fmt.Sprintf("on the subscriber: TRUNCATE %s; or let `pgfanout resync NAME` replace the rows", name.Quote()))
+	}
+	return nil
+}

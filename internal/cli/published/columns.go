@@ -1,0 +1,74 @@
+package published
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// Column is a column as one server defines it.
+type Column struct {
+	Name      string
+	Type      string // as SQL, for the session's search_path
+	BaseType  string // Type, or for a domain the type on which it is defined
+	IsBuiltIn bool   // BaseType exists in every database
+	IsNotNull bool
+}
+
+// ReadColumns returns the columns of a table, or the fields of a composite type's relation, in order.
+func ReadColumns(ctx context.Context, conn *pgx.Conn, relation pg.OID) ([]Column, error) {
+	const query = `
+		SELECT a.attname, format_type(a.atttypid, a.atttypmod),
+			CASE t.typtype WHEN 'd' THEN format_type(t.typbasetype, t.typtypmod) ELSE format_type(a.atttypid, a.atttypmod) END,
+			CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid END < 10000, a.attnotnull
+		FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid WHERE a.attrelid = $1 AND a.attnum > 0 ORDER BY a.attnum`
+	rows, _ := conn.Query(ctx, query, uint32(relation)) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[Column])
+}
+
+// ReadPublishedColumns returns one server's definition of each column of table.
+func ReadPublishedColumns(ctx context.Context, conn *pgx.Conn, relation pg.OID, table *schema.Table) ([]Column, error) {
+	all, err := ReadColumns(ctx, conn, relation)
+	if err != nil {
+		return nil, err
+	}
+	published := make([]Column, len(table.Columns))
+	for index, expected := range table.Columns {
+		match := slices.IndexFunc(all, func(column Column) bool { return column.Name == expected.Name })
+		if match < 0 {
+			return nil, fmt.Errorf("column %s does not exist", pg.QuoteIdentifier(expected.Name))
+		}
+		published[index] = all[match]
+	}
+	return published, nil
+}
+
+// Key is a primary key or a replica identity index.
+type Key struct {
+	Columns      []string
+	IsPrimary    bool
+	IsDeferrable bool
+}
+
+// ReadKeys returns the keys of a publisher's table whose columns are all published, with the
+// replica identity index first.
+func (p *Publisher) ReadKeys(ctx context.Context, table *schema.Table) ([]Key, error) {
+	const query = `
+		SELECT ARRAY(SELECT a.attname::text FROM unnest(i.indkey[0:i.indnkeyatts - 1]) WITH ORDINALITY AS k (attnum, rank)
+				JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = k.attnum ORDER BY k.rank),
+			i.indisprimary, NOT i.indimmediate
+		FROM pg_index i WHERE i.indrelid = $1 AND (i.indisprimary OR i.indisreplident) AND NOT i.indisexclusion
+		ORDER BY i.indisreplident DESC`
+	rows, _ := p.Conn.Query(ctx, query, uint32(table.OID)) // CollectRows returns the error
+	keys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Key])
+	return slices.DeleteFunc(keys, func(key Key) bool {
+		return slices.ContainsFunc(key.Columns, func(name string) bool {
+			return table.FindColumn(name) < 0
+		})
+	}), err
+}

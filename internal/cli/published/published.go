@@ -1,0 +1,86 @@
+// Package published reads from the publisher, by SQL, which tables, columns and rows a subscription
+// should hold. It serves the operator's commands; replication itself reads the catalog from WAL.
+package published
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
+)
+
+// Publisher is a connection to the publisher, with the schema that it had when the connection was
+// opened. Text on the connection is in the publisher's server encoding, and its search_path is
+// pg_catalog, so the names of all other types are printed with their schema.
+type Publisher struct {
+	Conn  *pgx.Conn
+	State *schema.State
+}
+
+// Connect opens a connection to the publisher's primary server.
+func Connect(ctx context.Context, cfg *config.Config) (*pgx.Conn, error) {
+	if err := cfg.RequirePublisherDSN(); err != nil {
+		return nil, err
+	}
+	return publisher.Connect(ctx, cfg.Publisher.DSN)
+}
+
+// OpenPublisher connects to the publisher and reads its schema.
+func OpenPublisher(ctx context.Context, cfg *config.Config) (*Publisher, error) {
+	conn, err := Connect(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	p := &Publisher{Conn: conn}
+	if p.State, err = catalog.LoadState(ctx, conn); err == nil {
+		err = sqlconn.SetEncoding(ctx, conn, p.State.Database.Encoding)
+	}
+	if err != nil {
+		_ = conn.Close(ctx)
+		return nil, fmt.Errorf("read the publisher's schema: %w", err)
+	}
+	return p, nil
+}
+
+// Close closes the connection.
+func (p *Publisher) Close(ctx context.Context) { _ = p.Conn.Close(ctx) }
+
+// ConnectSubscriber opens a connection to a subscriber, on which text is in the publisher's encoding.
+func (p *Publisher) ConnectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
+	return connectSubscriber(ctx, subscription, p.State.Database.Encoding)
+}
+
+func connectSubscriber(ctx context.Context, subscription *config.Subscription, encoding string) (*pgx.Conn, error) {
+	return sqlconn.ConnectSubscriber(ctx, subscription, "", "SET client_encoding = "+pg.QuoteLiteral(encoding))
+}
+
+// ResolveTargets returns the tables of a subscription, like publication.ResolveSlice.
+func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publication.Target, error) {
+	names, err := publication.EncodeNames(p.State, subscription.Publications)
+	if err != nil {
+		return nil, err
+	}
+	return publication.ResolveSlice(p.State, names)
+}
+
+// DecodeText converts text from the publisher's encoding for display.
+func (p *Publisher) DecodeText(text string) string { return datum.DecodeText(p.State, text) }
+
+// ReadCurrentLSN returns a position at or after every commit that the publisher has acknowledged.
+// It commits an empty transaction, so that a complete record follows the position and is flushed.
+func ReadCurrentLSN(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
+	var text string
+	if err := conn.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text, pg_current_xact_id()").Scan(&text, nil); err != nil {
+		return 0, fmt.Errorf("read the publisher's position: %w", err)
+	}
+	return pg.ParseLSN(text)
+}

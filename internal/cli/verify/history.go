@@ -1,0 +1,183 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/logreader"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
+)
+
+const maxHistoryBatchRowCount = 2000
+
+// tupleKind tells what a logged tuple proves about its key.
+type tupleKind int
+
+const (
+	completeTuple tupleKind = iota // the row had these values
+	partialTuple                   // the row had unchanged TOAST values, which the log lacks
+	oldTuple                       // the row may have been deleted, or have moved to another key
+	tupleKindCount
+)
+
+// historyMatch is what the change log shows about the subscriber's version of a hot row.
+type historyMatch struct {
+	*candidate
+	isMatched, hasPartialTuple bool
+}
+
+// history converts the logged versions of a table's rows to keys and hashes, on the publisher.
+type history struct {
+	*comparison
+	rows    map[string]*historyMatch
+	batches [tupleKindCount]tupleBatch
+}
+
+// tupleBatch holds the text of tuples, by column.
+type tupleBatch struct {
+	values [][]*string
+	size   int
+}
+
+// checkHistory decides the rows that changed on the publisher during the rounds, which began at
+// startLSN.
+//
+// Such a row changed visibly before the last round, so its writer released the row's lock after
+// startLSN. The subscriber's version is that of the last round's first read, which it did not match,
+// or that of a later writer, whose entry must then follow startLSN even if it was prepared.
+func (c *comparison) checkHistory(ctx context.Context, pending []*candidate, startLSN pg.LSN) {
+	h := &history{comparison: c, rows: map[string]*historyMatch{}}
+	for _, row := range pending {
+		h.rows[row.key] = &historyMatch{candidate: row}
+	}
+	err := errors.New("the table has no key")
+	if c.publisherSide.hasKey() {
+		err = h.readLog(ctx, startLSN)
+	}
+	for _, row := range pending {
+		switch found := h.rows[row.key]; {
+		case found.isMatched:
+		case err != nil || found.hasPartialTuple || !row.hasChanged:
+			c.result.UndecidedCount++
+		default:
+			c.addDifference(row)
+		}
+	}
+	if err != nil {
+		c.result.Note = fmt.Sprintf("cannot compare hot rows with the change log: %v", err)
+	}
+}
+
+func (h *history) readLog(ctx context.Context, startLSN pg.LSN) error {
+	endLSN, err := published.ReadCurrentLSN(ctx, h.publisherSide.conn)
+	if err != nil {
+		return err
+	}
+	if err := h.WaitForLSN(ctx, endLSN); err != nil { // fails instead of blocking if the relays are stalled
+		return err
+	}
+	stream, err := h.Relays.OpenLog(ctx, startLSN)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for reader := logreader.New(stream.Receive); reader.Header.EndLSN < endLSN || reader.IsInEntry(); {
+		message, err := reader.Next()
+		if err == nil {
+			err = h.addMessage(ctx, reader, message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(h.flushBatch(ctx, completeTuple), h.flushBatch(ctx, partialTuple), h.flushBatch(ctx, oldTuple))
+}
+
+func (h *history) isSource(table *schema.Table) bool {
+	return slices.ContainsFunc(h.sources, func(source publication.Source) bool { return source.Table.OID == table.OID })
+}
+
+func (h *history) addMessage(ctx context.Context, reader *logreader.Reader, message entry.Message) error {
+	switch message.GetKind() {
+	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+		row, table, err := reader.ParseRow(message)
+		if err != nil || !h.isSource(table) {
+			return err
+		}
+		return errors.Join(h.addTuple(ctx, table, row.Old, oldTuple), h.addTuple(ctx, table, row.New, completeTuple))
+	case entry.MessageTruncate:
+		_, tables, err := reader.ParseTruncate(message)
+		if err == nil && slices.ContainsFunc(tables, h.isSource) {
+			return errors.New("the table was truncated meanwhile")
+		}
+		return err
+	case entry.MessageFailure:
+		return errors.New("the change log has a change that the relay could not decode")
+	}
+	return nil
+}
+
+func (h *history) addTuple(ctx context.Context, table *schema.Table, tuple entry.Tuple, kind tupleKind) error {
+	if len(tuple) == 0 {
+		return nil
+	}
+	values := make([]entry.Value, len(table.Columns))
+	if err := tuple.Split(values); err != nil {
+		return err
+	}
+	texts := make([]*string, len(h.table.Columns))
+	for index, published := range h.table.Columns {
+		match := table.FindColumn(published.Name)
+		switch {
+		case match < 0:
+			return errors.New("the table was altered meanwhile")
+		case values[match].IsUnchanged():
+			kind = max(kind, partialTuple)
+		case !values[match].IsNull():
+			text, err := datum.AppendText(nil, table.Columns[match].Type, values[match].GetData())
+			if err != nil {
+				return err
+			}
+			texts[index] = new(string(text))
+		}
+	}
+	batch := &h.batches[kind]
+	if batch.values == nil {
+		batch.values = make([][]*string, len(texts))
+	}
+	for index, text := range texts {
+		batch.values[index] = append(batch.values[index], text)
+	}
+	if batch.size += len(tuple); batch.size < maxBatchSize && len(batch.values[0]) < maxHistoryBatchRowCount {
+		return nil
+	}
+	return h.flushBatch(ctx, kind)
+}
+
+func (h *history) flushBatch(ctx context.Context, kind tupleKind) error {
+	values := h.batches[kind].values
+	if values == nil {
+		return nil
+	}
+	h.batches[kind] = tupleBatch{}
+	list, arguments := buildValueList(h.publisherSide.columns, values)
+	return h.publisherSide.forEachRow(ctx, h.publisherSide.buildQuery("'0'::xid", "''", list+" AS logged"), arguments, func(logged row) {
+		found := h.rows[logged.key]
+		if found == nil {
+			return
+		}
+		found.hasPartialTuple = found.hasPartialTuple || kind == partialTuple
+		// With a row filter, any version may be one that is outside the slice.
+		permitsAbsence := kind == oldTuple || h.hasRowFilter
+		if (permitsAbsence && found.actual.count == 0) || (kind == completeTuple && found.actual.content == logged.content) {
+			found.isMatched = true
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
+)
+
+// maxRowTextLength limits the characters of a row in a Difference.
+const maxRowTextLength = 300
+
+// comparison is the state for one table.
+type comparison struct {
+	*session
+	table                         *schema.Table
+	sources                       []publication.Source
+	hasRowFilter                  bool
+	result                        *Result
+	publisherSide, subscriberSide side
+}
+
+// side builds the queries for one server. A key is the record literal of the key columns, or for a
+// table without a key the hash of the row in hexadecimal.
+type side struct {
+	conn        *pgx.Conn
+	source      string // the text after FROM, ending in a WHERE clause
+	columns     []published.Column
+	expressions []string // for each column, the value that is compared
+	keyIndexes  []int    // into columns
+}
+
+func (s *session) newComparison(ctx context.Context, target *publication.Target, result *Result) (c *comparison, err error) {
+	c = &comparison{
+		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, result: result,
+		publisherSide: side{conn: s.publisher.Conn}, subscriberSide: side{conn: s.subscriber},
+	}
+	if c.publisherSide.source, err = target.BuildSource(ctx, c.publisherSide.conn); err != nil {
+		return nil, err
+	}
+	if c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisherSide.conn, c.table.OID, c.table); err != nil {
+		return nil, fmt.Errorf("publisher: %w", err)
+	}
+	oid, source, err := published.FindSubscriberTable(ctx, c.subscriberSide.conn, c.table.Name)
+	if err != nil {
+		return nil, err
+	}
+	c.subscriberSide.source = source + " WHERE true"
+	if c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriberSide.conn, oid, c.table); err != nil {
+		return nil, fmt.Errorf("subscriber: %w", err)
+	}
+	keys, err := s.publisher.ReadKeys(ctx, c.table)
+	for index, column := range c.publisherSide.columns {
+		c.publisherSide.expressions = append(c.publisherSide.expressions, buildConversion(column, c.subscriberSide.columns[index]))
+		c.subscriberSide.expressions = append(c.subscriberSide.expressions, pg.QuoteIdentifier(column.Name))
+		if len(keys) > 0 && slices.Contains(keys[0].Columns, column.Name) {
+			c.publisherSide.keyIndexes = append(c.publisherSide.keyIndexes, index)
+		}
+	}
+	c.subscriberSide.keyIndexes = c.publisherSide.keyIndexes
+	return c, err
+}
+
+// buildConversion returns the publisher's value as the subscriber stores it: through its text form
+// if the types differ. A type that the publisher may lack is compared by its text form.
+func buildConversion(publisher, subscriber published.Column) string {
+	name := pg.QuoteIdentifier(publisher.Name)
+	if publisher.BaseType == subscriber.BaseType || !subscriber.IsBuiltIn {
+		return name
+	}
+	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s)::%s END", name, subscriber.BaseType)
+}
+
+func (s *side) hasKey() bool { return len(s.keyIndexes) > 0 }
+
+func (s *side) joinKeyColumns(format func(keyIndex, columnIndex int) string) string {
+	parts := make([]string, len(s.keyIndexes))
+	for keyIndex, columnIndex := range s.keyIndexes {
+		parts[keyIndex] = format(keyIndex, columnIndex)
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (s *side) buildRowText() string { return "ROW(" + strings.Join(s.expressions, ", ") + ")::text" }
+
+// buildHash uses textsend, which converts to the client encoding, the same on both sides.
+func (s *side) buildHash() string { return "sha256(textsend(" + s.buildRowText() + "))" }
+
+func (s *side) buildKey() string {
+	if !s.hasKey() {
+		return "textsend(encode(" + s.buildHash() + ", 'hex'))"
+	}
+	return "textsend(ROW(" + s.joinKeyColumns(func(_, index int) string { return s.expressions[index] }) + ")::text)"
+}
+
+// buildQuery selects the columns that scanRow expects.
+func (s *side) buildQuery(xmin, text, source string) string {
+	return fmt.Sprintf("SELECT %s, substr(%s, 1, 8), %s, %s FROM %s", s.buildKey(), s.buildHash(), xmin, text, source)
+}
+
+func (s *side) buildScan() string {
+	return "SELECT * FROM (" + s.buildQuery("'0'::xid", "''", s.source) + ") AS scanned (key) ORDER BY key"
+}
+
+// buildLookup returns a query for the rows that have one of the keys.
+func (s *side) buildLookup(keys []string) (query string, arguments []any) {
+	query = s.buildQuery("xmin", s.buildShortText(), s.source)
+	if !s.hasKey() {
+		return query + " AND encode(" + s.buildHash() + ", 'hex') = ANY ($1)", []any{keys}
+	}
+	values := make([][]*string, len(s.keyIndexes))
+	for _, key := range keys {
+		for index, field := range splitRecord(key) {
+			values[index] = append(values[index], field)
+		}
+	}
+	var columns []published.Column
+	for _, index := range s.keyIndexes {
+		columns = append(columns, s.columns[index])
+	}
+	list, arguments := buildValueList(columns, values)
+	return fmt.Sprintf("%s AND (%s) IN %s", query, s.formatKeyNames(), list), arguments
+}
+
+func (s *side) buildShortText() string {
+	return fmt.Sprintf("left(%s, %d)", s.buildRowText(), maxRowTextLength)
+}
+
+func (s *side) formatKeyNames() string {
+	return s.joinKeyColumns(func(_, index int) string { return pg.QuoteIdentifier(s.columns[index].Name) })
+}
+
+// buildValueList returns a subquery that has the given columns, from one array of texts for each.
+func buildValueList(columns []published.Column, values [][]*string) (subquery string, arguments []any) {
+	var casts, parameters, names []string
+	for index, column := range columns {
+		name := pg.QuoteIdentifier(column.Name)
+		// CASE keeps NULL away from the constraints of a domain.
+		casts = append(casts, fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %[1]s::%s END AS %[1]s", name, column.BaseType))
+		parameters, names = append(parameters, fmt.Sprintf("$%d::text[]", index+1)), append(names, name)
+		arguments = append(arguments, values[index])
+	}
+	return fmt.Sprintf("(SELECT %s FROM unnest(%s) AS texts (%s))",
+		strings.Join(casts, ", "), strings.Join(parameters, ", "), strings.Join(names, ", ")), arguments
+}
+
+// splitRecord returns the fields of a record literal that the server printed; nil is NULL.
+func splitRecord(literal string) (fields []*string) {
+	var field []byte
+	isQuoted, isNull := false, true
+	for index := 1; index < len(literal); index++ {
+		switch character := literal[index]; {
+		case !isQuoted && (character == ',' || character == ')'):
+			if fields = append(fields, nil); !isNull {
+				fields[len(fields)-1] = new(string(field))
+			}
+			field, isNull = field[:0], true
+		case isQuoted && (character == '"' || character == '\\') && index+1 < len(literal) && literal[index+1] == character:
+			field = append(field, character)
+			index++
+		case character == '"':
+			isQuoted, isNull = !isQuoted, false
+		default:
+			field, isNull = append(field, character), false
+		}
+	}
+	return fields
+}

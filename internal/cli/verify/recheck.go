@@ -1,0 +1,142 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/cli/published"
+)
+
+const (
+	maxRoundCount = 5
+	// requiredStableRoundCount exceeds 1, because within one round a row can be inserted and deleted,
+	// or reach the subscriber before its commit is visible on the publisher.
+	requiredStableRoundCount = 2
+)
+
+// candidate is a key that is not yet known to be equal or different.
+type candidate struct {
+	key              string
+	expected, actual version // the latest reads of the publisher and of the subscriber
+	stableRoundCount int
+	// hasChanged tells that the publisher's version changed between the first read and the start of
+	// the latest round.
+	hasChanged bool
+	isChanging bool // the publisher's version changed during the latest round
+}
+
+func listKeys(candidates []*candidate) []string {
+	keys := make([]string, len(candidates))
+	for index, c := range candidates {
+		keys[index] = c.key
+	}
+	return keys
+}
+
+// readVersions returns the current version of each key that has a row.
+func (s *side) readVersions(ctx context.Context, keys []string) (map[string]version, error) {
+	versions := map[string]version{}
+	query, arguments := s.buildLookup(keys)
+	err := s.forEachRow(ctx, query, arguments, func(r row) { versions[r.key] = versions[r.key].add(r.version) })
+	return versions, err
+}
+
+func (s *side) forEachRow(ctx context.Context, query string, arguments []any, visit func(row)) error {
+	rows, _ := s.conn.Query(ctx, query, arguments...) // advanceRow receives the error
+	defer rows.Close()
+	reader := cursor{rows: rows}
+	for reader.advanceRow(); reader.current.count > 0; reader.advanceRow() {
+		visit(reader.current)
+	}
+	return reader.err
+}
+
+// recheckRows decides a batch of candidates.
+func (c *comparison) recheckRows(ctx context.Context, keys []string) error {
+	startLSN, err := published.ReadCurrentLSN(ctx, c.publisherSide.conn)
+	if err != nil {
+		return err
+	}
+	expected, err := c.publisherSide.readVersions(ctx, keys)
+	if err != nil {
+		return err
+	}
+	pending := make([]*candidate, len(keys))
+	for index, key := range keys {
+		pending[index] = &candidate{key: key, expected: expected[key]}
+	}
+	for round := 0; round < maxRoundCount && len(pending) > 0; round++ {
+		if pending, err = c.runRound(ctx, pending); err != nil {
+			return err
+		}
+	}
+	if len(pending) > 0 {
+		c.checkHistory(ctx, pending, startLSN)
+	}
+	return ctx.Err()
+}
+
+// runRound returns the candidates that remain undecided.
+func (c *comparison) runRound(ctx context.Context, pending []*candidate) ([]*candidate, error) {
+	if err := c.waitForSubscriber(ctx); err != nil {
+		return nil, err
+	}
+	keys := listKeys(pending)
+	actual, err := c.subscriberSide.readVersions(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	expected, err := c.publisherSide.readVersions(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(pending, func(row *candidate) bool {
+		isEqual := row.recordRound(expected[row.key], actual[row.key])
+		if !isEqual && row.stableRoundCount >= requiredStableRoundCount {
+			c.addDifference(row)
+			return true
+		}
+		return isEqual
+	}), nil
+}
+
+// recordRound records the reads of one round, and reports whether they show the row to be equal.
+func (c *candidate) recordRound(expected, actual version) (isEqual bool) {
+	if actual.content == c.expected.content || actual.content == expected.content {
+		return true
+	}
+	c.hasChanged, c.isChanging = c.hasChanged || c.isChanging, expected != c.expected
+	switch {
+	case c.isChanging:
+		c.stableRoundCount = 0
+	case actual.count > expected.count && actual != c.actual:
+		// An absent row has no version, so only the subscriber's version shows whether it is transient.
+		c.stableRoundCount = 1
+	default:
+		c.stableRoundCount++
+	}
+	c.expected, c.actual = expected, actual
+	return false
+}
+
+func (c *comparison) addDifference(row *candidate) {
+	if c.result.DifferenceCount++; len(c.result.Differences) >= c.MaxDifferences {
+		return
+	}
+	difference := Difference{
+		Kind: Different, Publisher: c.publisher.DecodeText(row.expected.text), Subscriber: c.publisher.DecodeText(row.actual.text),
+		PublisherCount: row.expected.count, SubscriberCount: row.actual.count,
+	}
+	if row.actual.count == 0 {
+		difference.Kind = Missing
+	} else if row.expected.count == 0 {
+		difference.Kind = Extra
+	}
+	if c.publisherSide.hasKey() {
+		names := strings.ReplaceAll(c.publisherSide.formatKeyNames(), `"`, "")
+		difference.Key = c.publisher.DecodeText(fmt.Sprintf("(%s)=%s", names, row.key))
+	}
+	c.result.Differences = append(c.result.Differences, difference)
+}

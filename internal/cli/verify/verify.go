@@ -1,0 +1,169 @@
+// Package verify compares a subscriber's tables with their slice on the publisher, while both are
+// being written. It takes no row lock and stops nothing.
+//
+// No two snapshots of different servers correspond, so a comparison has three stages:
+//
+//  1. Scan. Both servers send a key and a hash for each row, sorted by key. The keys that differ are
+//     candidates, and go to a temporary file. Most are rows that changed between the snapshots.
+//  2. Recheck, for a batch of candidates. Read them on the publisher, wait until the subscriber has
+//     applied that position, read them there, and read them on the publisher again. A row is equal
+//     if the subscriber matches either read. It differs if it does not, and its version (xmin) on
+//     the publisher stayed the same through two such rounds.
+//  3. History, for a hot row, which changed in every round. The subscriber must hold one of the
+//     versions that the relay's change log has for the duration of the rounds.
+//
+// Memory is proportional to the batch size. A row that no stage decides is counted, not reported.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/publication"
+)
+
+// sessionSettings make both servers print a value identically, and make row security an error
+// instead of a filter. The search_path supplies the equality operators of extension types, and only a
+// custom plan hashes the array of `= ANY`.
+const sessionSettings = datum.TextSettings + "; SET DateStyle = 'ISO, YMD'; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;" +
+	" SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET jit = off;" +
+	" SET plan_cache_mode = force_custom_plan;" +
+	" SELECT set_config('search_path', concat_ws(',', 'pg_catalog', string_agg(extnamespace::regnamespace::text, ',')), false) FROM pg_extension"
+
+// Kind is the way in which a row differs.
+type Kind string
+
+// The kinds of difference.
+const (
+	Missing   Kind = "missing"   // only the publisher has the row
+	Extra     Kind = "extra"     // only the subscriber has the row
+	Different Kind = "different" // the values or the numbers of copies differ
+)
+
+// Difference is a row that differs. Rows are record literals of the published columns, shortened
+// if they are long, and empty if there is no row.
+type Difference struct {
+	Kind Kind `json:"kind"`
+	// Key has the form (a, b)=(1,2); it is empty for a table without a key.
+	Key             string `json:"key"`
+	Publisher       string `json:"publisher"`
+	Subscriber      string `json:"subscriber"`
+	PublisherCount  int    `json:"publisher_count"`
+	SubscriberCount int    `json:"subscriber_count"`
+}
+
+// Result is the outcome for one table.
+type Result struct {
+	Subscription    string       `json:"subscription"`
+	Table           string       `json:"table"`
+	RowCount        int64        `json:"row_count"` // on the publisher
+	DifferenceCount int64        `json:"difference_count"`
+	Differences     []Difference `json:"differences"` // the first Options.MaxDifferences
+	// UndecidedCount counts the hot rows that no stage decided.
+	UndecidedCount int64  `json:"undecided_count"`
+	IsSkipped      bool   `json:"skipped"`
+	Note           string `json:"note"` // why the table was skipped, or rows are undecided
+}
+
+// Options describes the comparison of one subscription.
+type Options struct {
+	Config       *config.Config
+	Subscription *config.Subscription
+	Relays       *relayset.Set
+	// Tables selects tables by the names that a user typed; empty selects all.
+	Tables         []string
+	MaxDifferences int
+	// WaitForLSN returns when the subscriber has applied the LSN.
+	WaitForLSN func(context.Context, pg.LSN) error
+}
+
+type session struct {
+	Options
+	publisher  *published.Publisher
+	subscriber *pgx.Conn
+	hasWaited  bool // before the first table
+}
+
+// Run compares the tables of a subscription, and calls report after each.
+func Run(ctx context.Context, options Options, report func(*Result) error) (err error) {
+	s := &session{Options: options}
+	if s.publisher, err = published.OpenPublisher(ctx, options.Config); err != nil {
+		return err
+	}
+	defer s.publisher.Close(ctx)
+	targets, err := s.selectTargets()
+	if err != nil {
+		return err
+	}
+	if s.subscriber, err = s.publisher.ConnectSubscriber(ctx, options.Subscription); err != nil {
+		return err
+	}
+	defer s.subscriber.Close(ctx)
+	for _, conn := range []*pgx.Conn{s.publisher.Conn, s.subscriber} {
+		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
+			return err
+		}
+	}
+	for index := range targets {
+		target := &targets[index]
+		result := &Result{Subscription: options.Subscription.Name, Table: s.publisher.DecodeText(target.Table.Name.String()), Differences: []Difference{}}
+		if !target.IsExact && len(options.Tables) == 0 {
+			result.IsSkipped = true
+			result.Note = "its publications omit some actions or filter them differently, so it may differ by design; name it with --table to compare it"
+		} else if err := s.compareTable(ctx, target, result); err != nil {
+			return fmt.Errorf("table %s: %w", result.Table, err)
+		}
+		if err := report(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) selectTargets() ([]publication.Target, error) {
+	targets, err := s.publisher.ResolveTargets(s.Subscription)
+	if err != nil || len(s.Tables) == 0 {
+		return targets, err
+	}
+	return s.publisher.SelectTargets(targets, s.Tables)
+}
+
+// waitForSubscriber waits until the subscriber has everything that the publisher has committed.
+func (s *session) waitForSubscriber(ctx context.Context) error {
+	lsn, err := published.ReadCurrentLSN(ctx, s.publisher.Conn)
+	if err != nil {
+		return err
+	}
+	return s.WaitForLSN(ctx, lsn)
+}
+
+func (s *session) compareTable(ctx context.Context, target *publication.Target, result *Result) (err error) {
+	// Only a recheck depends on the subscriber's position, and waits itself. A wait takes about 100 ms.
+	if !s.hasWaited {
+		if err := s.waitForSubscriber(ctx); err != nil {
+			return err
+		}
+		s.hasWaited = true
+	}
+	c, err := s.newComparison(ctx, target, result)
+	if err != nil {
+		return err
+	}
+	candidates, err := newKeyFile()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, candidates.close()) }()
+	if err := c.scanRows(ctx, candidates); err != nil {
+		return err
+	}
+	return candidates.forEachBatch(func(keys []string) error { return c.recheckRows(ctx, keys) })
+}

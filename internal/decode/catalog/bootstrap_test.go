@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/schema"
+	"pgfanout/testbed/pgserver"
+)
+
+// logChannel delivers each log line.
+type logChannel chan string
+
+func (c logChannel) Write(line []byte) (int, error) {
+	c <- string(line)
+	return len(line), nil
+}
+
+// TestLoadWaitsForOlderTransactions also starts DDL during the wait, which the snapshot lacks, and
+// rewrites pg_class below it, which makes Load read again.
+func TestLoadWaitsForOlderTransactions(t *testing.T) {
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		p := startPublisher(t, pgserver.Options{Version: version})
+		p.execSQL("BEGIN; CREATE TABLE first (id int); PREPARE TRANSACTION 'first'", "CHECKPOINT")
+		startLSN, lines := p.createSlot(), make(logChannel, 100)
+		var bootstrap *Bootstrap
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			defer close(lines)
+			bootstrap, err = Load(t.Context(), p.observer, startLSN, slog.New(slog.NewTextHandler(lines, nil)))
+			return err
+		})
+		waitForLine := func(expected string) {
+			for line := range lines {
+				if strings.Contains(line, expected) {
+					return
+				}
+			}
+			t.Fatalf("Load returned %v without logging %q", group.Wait(), expected)
+		}
+		waitForLine("oldest_gids=[first]")
+		p.execSQL("BEGIN; CREATE TABLE second (id int); PREPARE TRANSACTION 'second'", "VACUUM FULL pg_class", "COMMIT PREPARED 'first'")
+		waitForLine("oldest_gids=[second]")
+		p.execSQL("BEGIN; CREATE TABLE third (id int); PREPARE TRANSACTION 'third'", "CREATE TABLE fourth (id int)", "COMMIT PREPARED 'second'")
+		p.requireSuccess(group.Wait())
+		p.adoptBootstrap(bootstrap)
+		requireEqual(t, "relation count", 3, len(p.state.Relations))
+		p.execSQL("COMMIT PREPARED 'third'")
+		requireEqual(t, "effects", "define third, commit", p.summarizeEffects())
+		p.requireMirrored()
+	})
+}
+
+func TestLoadDuringDDL(t *testing.T) {
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		p := startPublisher(t, pgserver.Options{Version: version})
+		var group errgroup.Group
+		isLoaded := make(chan struct{})
+		for index := range 2 {
+			conn := p.server.ConnectForTest(t, "postgres")
+			pgserver.MustExec(t, conn, fmt.Sprintf("SET synchronous_commit = off; CREATE TABLE t%d (c0 int)", index))
+			group.Go(func() error {
+				for count := 0; ; count++ {
+					select {
+					case <-isLoaded:
+						return nil
+					default:
+					}
+					sql := fmt.Sprintf("ALTER TABLE t%[1]d RENAME c%[2]d TO c%[3]d; TRUNCATE t%[1]d; SELECT pg_sleep(0.002)", index, count, count+1)
+					if _, err := conn.Exec(t.Context(), sql); err != nil {
+						return err
+					}
+				}
+			})
+		}
+		p.startMirror()
+		close(isLoaded)
+		p.requireSuccess(group.Wait())
+		isRecordEnd := false
+		p.onRecord = func(record *wal.Record) { isRecordEnd = isRecordEnd || record.EndLSN == p.ConsistentLSN }
+		p.requireMirrored()
+		requireEqual(t, "ConsistentLSN is the end of a record", true, isRecordEnd)
+	})
+}
+
+func TestLoadKeepsServerEncoding(t *testing.T) {
+	t.Parallel()
+	p := startPublisher(t, pgserver.Options{InitdbArguments: []string{"--encoding=LATIN1", "--wal-segsize=1"}})
+	for _, sql := range []string{"SET client_encoding = 'UTF8'", "BEGIN ISOLATION LEVEL REPEATABLE READ"} {
+		pgserver.MustExec(t, p.observer, sql)
+	}
+	state, err := LoadState(t.Context(), p.observer)
+	p.requireSuccess(err)
+	requireEqual(t, "encoding", "LATIN1", state.Database.Encoding)
+	requireEqual(t, "transaction status", 'T', p.observer.PgConn().TxStatus())
+	requireEqual(t, "client_encoding", "UTF8", pgserver.MustQueryValue[string](t, p.observer, "SHOW client_encoding"))
+	pgserver.MustExec(t, p.observer, "COMMIT")
+
+	p.execSQL("SET client_encoding = 'UTF8'", `CREATE TABLE "é" (id int); ALTER TABLE "é" ADD v text DEFAULT 'ü'`)
+	p.startMirror()
+	p.execSQL(`CREATE TABLE "ö" (id int)`)
+	p.requireMirrored()
+	requireEqual(t, "loaded name", schema.TableName{Namespace: "public", Name: "\xe9"}, p.resolveName("é").Table.Name)
+	requireEqual(t, "mirrored name", "\xf6", p.resolveName("ö").Table.Name.Name)
+	requireEqual(t, "missing value", []byte{0xfc}, p.resolveName("é").Attributes[1].Missing)
+}
+
+func TestLoadedMissingValuesFollowRenamedLabels(t *testing.T) {
+	t.Parallel()
+	p := startPublisher(t, pgserver.Options{})
+	p.execSQL(`CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE a ();
+		ALTER TABLE a ADD plain mood DEFAULT 'sad', ADD renamed mood[] DEFAULT '{sad}', ADD kept mood[] DEFAULT '{glad}',
+			ADD unsupported aclitem DEFAULT 'postgres=r/postgres'`)
+	p.startMirror()
+	p.execSQL("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'")
+	p.replayWAL()
+	attributes := p.resolveName("a").Attributes
+	requireEqual(t, "enum value", "blue", string(attributes[0].Missing))
+	requireEqual(t, "array with the renamed label is unknown", true, attributes[1].MissingErr != nil)
+	requireEqual(t, "array with another label is kept", true, bytes.HasSuffix(attributes[2].Missing, []byte("glad")))
+	requireEqual(t, "unsupported value", []byte{}, attributes[3].Missing)
+}

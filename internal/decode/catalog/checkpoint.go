@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+const checkpointVersion = 1
+
+// AppendCheckpoint appends the mirror's whole state, including that of open and prepared
+// transactions. Equal mirrors give equal bytes.
+func (m *Mirror) AppendCheckpoint(dst []byte) []byte {
+	start := len(dst)
+	dst = schema.AppendChange(codec.AppendInteger(dst, checkpointVersion), &schema.Change{Database: m.database})
+	dst = codec.AppendInteger(codec.AppendInteger(dst, m.databaseOID), m.overlayStartLSN)
+	for _, fileNode := range m.mappedFiles {
+		dst = codec.AppendInteger(dst, fileNode)
+	}
+	if m.encodedRows == nil {
+		m.encodedRows = appendStore(nil, m.committed.committed)
+	}
+	dst = codec.AppendList(append(dst, m.encodedRows...), m.GetOpenXIDs(), func(dst []byte, xid pg.XID) []byte {
+		return codec.AppendList(codec.AppendInteger(dst, xid), m.transactions[xid].operations, appendOperation)
+	})
+	dst = codec.AppendList(dst, slices.Sorted(maps.Keys(m.pages.files)), func(dst []byte, fileNode pg.OID) []byte {
+		return appendPages(codec.AppendInteger(dst, fileNode), m.pages.files[fileNode].pages)
+	})
+	return codec.AppendChecksum(dst, start)
+}
+
+// ReadCheckpoint returns the mirror that AppendCheckpoint encoded. It does not retain src.
+func ReadCheckpoint(src []byte) (*Mirror, error) {
+	body, err := codec.CutChecksum(src)
+	if err != nil {
+		return nil, fmt.Errorf("read catalog checkpoint of %d bytes: %w: %w", len(src), err, codec.ErrMalformed)
+	}
+	reader := codec.NewReader(body)
+	if version := codec.ReadInteger[int](reader); version != checkpointVersion {
+		return nil, fmt.Errorf("read catalog checkpoint: expected format version %d, actual %d", checkpointVersion, version)
+	}
+	m := newMirror(schema.ReadChange(reader).Database, codec.ReadInteger[pg.OID](reader))
+	m.overlayStartLSN = codec.ReadInteger[pg.LSN](reader)
+	for id := range m.mappedFiles {
+		m.mappedFiles[id] = codec.ReadInteger[pg.OID](reader)
+	}
+	m.buildDescriptors(readStore(reader))
+	for range reader.ReadCount() {
+		xid, open := codec.ReadInteger[pg.XID](reader), newTransaction(m.committed.committed)
+		for _, logged := range codec.ReadList(reader, readOperation) {
+			open.writeRow(logged.xid, logged.key, logged.row)
+		}
+		m.transactions[xid] = open
+	}
+	m.selectFiles()
+	for range reader.ReadCount() {
+		if file := m.pages.files[codec.ReadInteger[pg.OID](reader)]; file != nil {
+			readPages(reader, file.pages)
+		} else {
+			reader.Fail()
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("read catalog checkpoint: %w", err)
+	}
+	return m, nil
+}
+
+func appendGroupKey(dst []byte, group groupKey) []byte {
+	return codec.AppendInteger(codec.AppendInteger(dst, group.catalog), group.oid)
+}
+
+func readGroupKey(reader *codec.Reader) groupKey {
+	group := groupKey{codec.ReadInteger[catalogID](reader), codec.ReadInteger[pg.OID](reader)}
+	if group.catalog >= catalogIDCount {
+		reader.Fail()
+	}
+	return group
+}
+
+// readCopy returns a copy of a byte string, or nil if it is empty.
+func readCopy(reader *codec.Reader) []byte { return append([]byte(nil), reader.ReadBytes()...) }
+
+func appendItem(dst []byte, stored item) []byte {
+	return codec.AppendBytes(codec.AppendInteger(dst, stored.member), stored.row)
+}
+
+func readItem(reader *codec.Reader) item {
+	return item{codec.ReadInteger[uint64](reader), readCopy(reader)}
+}
+
+func appendStore(dst []byte, rows store) []byte {
+	return codec.AppendList(dst, slices.SortedFunc(maps.Keys(rows), compareGroupKeys), func(dst []byte, group groupKey) []byte {
+		return codec.AppendList(appendGroupKey(dst, group), rows[group], appendItem)
+	})
+}
+
+func readStore(reader *codec.Reader) store {
+	rows := store{}
+	for range reader.ReadCount() {
+		group := readGroupKey(reader)
+		for _, stored := range codec.ReadList(reader, readItem) {
+			if stored.row == nil || !group.catalog.isCommitted() {
+				reader.Fail()
+			}
+			rows.putRow(rowKey{group, stored.member}, stored.row)
+		}
+	}
+	return rows
+}
+
+func appendOperation(dst []byte, logged operation) []byte {
+	return appendItem(appendGroupKey(codec.AppendInteger(dst, logged.xid), logged.key.group), item{logged.key.member, logged.row})
+}
+
+func readOperation(reader *codec.Reader) operation {
+	xid, group, written := codec.ReadInteger[pg.XID](reader), readGroupKey(reader), readItem(reader)
+	return operation{xid: xid, key: rowKey{group, written.member}, row: written.row}
+}
+
+func appendPages(dst []byte, pages map[uint32]*page) []byte {
+	return codec.AppendList(dst, slices.Sorted(maps.Keys(pages)), func(dst []byte, number uint32) []byte {
+		dst = codec.AppendInteger(codec.AppendInteger(dst, number), pages[number].lsn)
+		return codec.AppendList(dst, pages[number].tuples, codec.AppendBytes)
+	})
+}
+
+func readPages(reader *codec.Reader, pages map[uint32]*page) {
+	for range reader.ReadCount() {
+		number := codec.ReadInteger[uint32](reader)
+		pages[number] = &page{lsn: codec.ReadInteger[pg.LSN](reader), tuples: codec.ReadList(reader, readCopy)}
+	}
+}

@@ -1,0 +1,172 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/wal"
+)
+
+// ErrMissingTuple reports a WAL record that refers to a catalog tuple which no earlier record held.
+var ErrMissingTuple = errors.New("WAL lacks the image of a catalog page; full_page_writes must stay on at the publisher")
+
+// The layout of a heap page (PageHeaderData, ItemIdData) and of a logged tuple (xl_heap_header).
+const (
+	pageLowerOffset    = 12
+	pageHeaderSize     = 24
+	linePointerSize    = 4
+	linePointerNormal  = 1
+	maxLinePointer     = (wal.PageSize - pageHeaderSize) / linePointerSize
+	loggedTupleOffset  = 18 // of a logged tuple within a tuple on a page
+	loggedHeaderSize   = 5
+	headerLengthOffset = 4 // the offset of t_hoff
+)
+
+const (
+	// retainedPageCount is the number of pages that eviction always keeps, about 16 MiB.
+	retainedPageCount = 2048
+	// maxStandbyPageCount limits the pages that are kept for a standby, which may never return.
+	maxStandbyPageCount = 8 * retainedPageCount
+)
+
+// page holds the logged tuples of one block, indexed by line pointer - 1.
+type page struct {
+	lsn    pg.LSN // the end of the last record that referred to the block
+	tuples [][]byte
+}
+
+// catalogFile is one file of a mirrored catalog.
+type catalogFile struct {
+	catalog catalogID
+	pages   map[uint32]*page
+}
+
+// fileFilter is a set of file nodes with false positives.
+type fileFilter [1 << 12]bool
+
+func (f *fileFilter) addFile(fileNode pg.OID)         { f[fileNode%pg.OID(len(f))] = true }
+func (f *fileFilter) mayContain(fileNode pg.OID) bool { return f[fileNode%pg.OID(len(f))] }
+
+// pageCache holds the pages of the mirrored catalogs that WAL has shown.
+type pageCache struct {
+	files         map[pg.OID]*catalogFile // by file node
+	filter        fileFilter              // has the keys of files, and all transient files
+	retainedCount int
+}
+
+// updatePage applies the image or the initialization of a block, if the record has either.
+func (f *catalogFile) updatePage(block *wal.Block, lsn pg.LSN) error {
+	cached := f.pages[block.Number]
+	if cached == nil || block.IsInitialized {
+		cached = &page{}
+		f.pages[block.Number] = cached
+	}
+	cached.lsn = lsn
+	if len(block.Image) == 0 {
+		return nil
+	}
+	var image [wal.PageSize]byte
+	if err := block.RestoreImage(&image); err != nil {
+		return err
+	}
+	return cached.loadImage(&image)
+}
+
+func (p *page) loadImage(image *[wal.PageSize]byte) error {
+	p.tuples = nil
+	lower := min(int(binary.LittleEndian.Uint16(image[pageLowerOffset:])), wal.PageSize)
+	totalLength := 0
+	for position := pageHeaderSize; position+linePointerSize <= lower; position += linePointerSize {
+		var tuple []byte
+		if pointer := binary.LittleEndian.Uint32(image[position:]); pointer>>15&3 == linePointerNormal {
+			offset, length := int(pointer&0x7FFF), int(pointer>>17)
+			if totalLength += length; length < loggedTupleOffset || offset+length > wal.PageSize || totalLength > wal.PageSize {
+				return fmt.Errorf("page image has a tuple of %d bytes at offset %d: %w", length, offset, wal.ErrInvalid)
+			}
+			tuple = bytes.Clone(image[offset+loggedTupleOffset : offset+length])
+		}
+		p.tuples = append(p.tuples, tuple)
+	}
+	return nil
+}
+
+func (f *catalogFile) getTuple(block *wal.Block, linePointer uint16) ([]byte, error) {
+	if cached := f.pages[block.Number]; cached != nil {
+		if index := int(linePointer) - 1; index >= 0 && index < len(cached.tuples) && len(cached.tuples[index]) > 0 {
+			return cached.tuples[index], nil
+		}
+	}
+	return nil, fmt.Errorf("tuple (%d,%d): %w", block.Number, linePointer, ErrMissingTuple)
+}
+
+// storeTuple returns the tuple that a record writes. It stores a copy of tuple, unless the block has
+// an image, which already contains it.
+func (f *catalogFile) storeTuple(block *wal.Block, linePointer uint16, tuple []byte) ([]byte, error) {
+	if cached := f.pages[block.Number]; cached != nil && len(block.Image) == 0 {
+		if linePointer == 0 || linePointer > maxLinePointer {
+			return nil, fmt.Errorf("line pointer %d: %w", linePointer, wal.ErrInvalid)
+		}
+		for len(cached.tuples) < int(linePointer) {
+			cached.tuples = append(cached.tuples, nil)
+		}
+		cached.tuples[linePointer-1] = bytes.Clone(tuple)
+	}
+	return f.getTuple(block, linePointer)
+}
+
+// splitTuple divides a logged tuple at t_hoff.
+func splitTuple(tuple []byte) (header, data []byte, err error) {
+	if len(tuple) >= loggedHeaderSize {
+		if offset := int(tuple[headerLengthOffset]) - loggedTupleOffset; offset >= loggedHeaderSize && offset <= len(tuple) {
+			return tuple[:offset], tuple[offset:], nil
+		}
+	}
+	return nil, nil, fmt.Errorf("tuple of %d bytes has an invalid header: %w", len(tuple), wal.ErrInvalid)
+}
+
+// expandUpdate returns the new tuple of an update that omits a prefix or a suffix of the old one.
+func expandUpdate(update *wal.Update, oldTuple []byte) ([]byte, error) {
+	if len(update.NewBlock.Image) > 0 || update.PrefixLength+update.SuffixLength == 0 {
+		return update.New, nil
+	}
+	_, oldData, oldErr := splitTuple(oldTuple)
+	header, middle, newErr := splitTuple(update.New)
+	if err := cmp.Or(oldErr, newErr); err != nil {
+		return nil, err
+	}
+	if max(update.PrefixLength, update.SuffixLength) > len(oldData) {
+		return nil, fmt.Errorf("prefix of %d and suffix of %d bytes exceed the old tuple of %d bytes: %w",
+			update.PrefixLength, update.SuffixLength, len(oldData), wal.ErrInvalid)
+	}
+	return slices.Concat(header, oldData[:update.PrefixLength], middle, oldData[len(oldData)-update.SuffixLength:]), nil
+}
+
+// EvictPages bounds the page cache. Call it with the redo LSN of each checkpoint record: the next
+// change to a page that was last changed before that LSN logs its image again. A promoted
+// standby instead compares with the redo LSN of its last restartpoint, so standbyRedoLSN must be the
+// lowest of those, or at least redoLSN if there is no standby.
+func (m *Mirror) EvictPages(redoLSN, standbyRedoLSN pg.LSN) {
+	var lsns []pg.LSN
+	for _, file := range m.pages.files {
+		for _, cached := range file.pages {
+			lsns = append(lsns, cached.lsn)
+		}
+	}
+	if len(lsns) <= m.pages.retainedCount {
+		return
+	}
+	slices.Sort(lsns)
+	if len(lsns) > maxStandbyPageCount {
+		standbyRedoLSN = max(standbyRedoLSN, lsns[len(lsns)-maxStandbyPageCount-1])
+	}
+	lastEvictedLSN := min(redoLSN, standbyRedoLSN, lsns[len(lsns)-m.pages.retainedCount-1])
+	for _, file := range m.pages.files {
+		maps.DeleteFunc(file.pages, func(_ uint32, cached *page) bool { return cached.lsn <= lastEvictedLSN })
+	}
+}

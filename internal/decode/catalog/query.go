@@ -1,0 +1,161 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// LoadState reads the committed schema by SQL. It needs no privilege and waits for no transaction.
+// If conn is in a transaction, which should be REPEATABLE READ, the result is that of its snapshot.
+func LoadState(ctx context.Context, conn *pgx.Conn) (*schema.State, error) {
+	var m *Mirror
+	err := runInSnapshot(ctx, conn, func() (err error) {
+		m, err = queryMirror(ctx, conn)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the publisher's catalog: %w", err)
+	}
+	return m.GetState(), nil
+}
+
+// runInSnapshot calls read with one snapshot, without encoding conversion, and with only pg_catalog
+// in the search path. It then restores the connection's settings and transaction state.
+func runInSnapshot(ctx context.Context, conn *pgx.Conn, read func() error) error {
+	begin, end := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "ROLLBACK"
+	if conn.PgConn().TxStatus() != 'I' {
+		begin, end = "SAVEPOINT pgfanout_catalog", "ROLLBACK TO pgfanout_catalog; RELEASE pgfanout_catalog"
+	}
+	_, err := conn.Exec(ctx, begin+`; SET LOCAL search_path = pg_catalog, pg_temp;
+		SELECT set_config('client_encoding', current_setting('server_encoding'), true)`)
+	if err == nil {
+		err = read()
+	}
+	_, endErr := conn.Exec(ctx, end)
+	return cmp.Or(err, endErr)
+}
+
+// queryMirror returns a mirror that has rows and descriptors, but no files and no missing values.
+func queryMirror(ctx context.Context, conn *pgx.Conn) (*Mirror, error) {
+	m, err := queryDatabase(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	rows := store{}
+	for id := range filterChunks {
+		if err := queryRows(ctx, conn.PgConn(), id, m.database.MajorVersion, rows); err != nil {
+			return nil, fmt.Errorf("query %s: %w", definitions[id].name, err)
+		}
+	}
+	m.buildDescriptors(rows)
+	return m, nil
+}
+
+func queryDatabase(ctx context.Context, conn *pgx.Conn) (*Mirror, error) {
+	var database schema.Database
+	var oid uint32
+	// The columns are read through JSON because their names depend on the major version.
+	err := conn.QueryRow(ctx, `
+		SELECT oid, current_setting('server_version_num')::int / 10000, current_setting('server_encoding'),
+			coalesce(ascii(columns->>'datlocprovider'), 0), datcollate::text, datctype::text,
+			coalesce(columns->>'datlocale', columns->>'daticulocale', '')
+		FROM pg_database, to_jsonb(pg_database) AS columns WHERE datname = current_database()`,
+	).Scan(&oid, &database.MajorVersion, &database.Encoding, &database.LocaleProvider, &database.Collate, &database.CharacterType, &database.Locale)
+	if err != nil {
+		return nil, fmt.Errorf("query pg_database: %w", err)
+	}
+	if database.MajorVersion < pg.MinMajorVersion || database.MajorVersion > pg.MaxMajorVersion {
+		return nil, fmt.Errorf("PostgreSQL %d is not supported: expected a major version from %d to %d",
+			database.MajorVersion, pg.MinMajorVersion, pg.MaxMajorVersion)
+	}
+	return newMirror(database, pg.OID(oid)), nil
+}
+
+// queryRows adds the rows of one catalog to a store, in the form that parseTuple gives them.
+func queryRows(ctx context.Context, conn *pgconn.PgConn, id catalogID, majorVersion int, rows store) error {
+	columns := definitions[id].columns
+	expressions := make([]string, len(columns))
+	for index, column := range columns {
+		expressions[index] = column.name
+		if column.kind == kindMissing || majorVersion < column.firstVersion {
+			expressions[index] = "NULL"
+		}
+	}
+	sql := "SELECT " + strings.Join(expressions, ", ") + " FROM " + definitions[id].name
+	if id == pgAttribute {
+		sql += " WHERE attnum > 0"
+	}
+	result := conn.ExecParams(ctx, sql, nil, nil, nil, []int16{pgx.BinaryFormatCode})
+	for result.NextRow() {
+		var values fields
+		for index, sent := range result.Values() {
+			values[index] = convertSentValue(columns[index].kind, sent)
+		}
+		joined := values.join(id)
+		for _, key := range values.listKeys(id) {
+			rows.putRow(key, joined)
+		}
+	}
+	_, err := result.Close()
+	return err
+}
+
+// convertSentValue converts from send format, and may modify sent.
+func convertSentValue(kind valueKind, sent []byte) []byte {
+	switch kind {
+	case kindFixed:
+		slices.Reverse(sent)
+	case kindVector:
+		const sentElementSize = 6 // a length, then the value
+		var elements []byte
+		for rest := sent[min(len(sent), vectorHeaderSize):]; len(rest) >= sentElementSize; rest = rest[sentElementSize:] {
+			elements = append(elements, rest[5], rest[4])
+		}
+		return elements
+	}
+	return sent
+}
+
+// queryMissingValues adds attmissingval to the rows of a mirror. It omits the values of unsupported
+// types, which may have no send function.
+func (m *Mirror) queryMissingValues(ctx context.Context, conn *pgx.Conn) error {
+	var supportedTypes []uint32
+	rows := m.committed.committed
+	for group, items := range rows {
+		for _, stored := range items {
+			if attribute := stored.row.split(); group.catalog == pgAttribute && attribute.getBool(attributeHasMissing) &&
+				m.committed.getType(attribute.getOID(attributeType)).converter != nil {
+				supportedTypes = append(supportedTypes, attribute.getInteger(attributeType))
+			}
+		}
+	}
+	if len(supportedTypes) == 0 {
+		return nil
+	}
+	slices.Sort(supportedTypes)
+	var class, number uint32
+	var array []byte
+	result, _ := conn.Query(ctx, `SELECT attrelid, attnum::oid, array_send(attmissingval) FROM pg_attribute
+		WHERE atthasmissing AND atttypid = ANY ($1::oid[])`, slices.Compact(supportedTypes))
+	_, err := pgx.ForEachRow(result, []any{&class, &number, &array}, func() (err error) {
+		key := makeKey(pgAttribute, pg.OID(class), pg.OID(number))
+		attribute := m.committed.getRow(key).split()
+		attribute[attributeMissing], err = encodeSentMissingValue(array, m.committed.getType(attribute.getOID(attributeType)).descriptor)
+		rows.putRow(key, attribute.join(pgAttribute))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("query attmissingval: %w", err)
+	}
+	m.buildDescriptors(rows)
+	return nil
+}

@@ -1,0 +1,213 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
+)
+
+// ErrUnknownRelation reports a file or an OID that the catalog does not have.
+var ErrUnknownRelation = errors.New("unknown relation")
+
+// privateNamespace is the schema of pgfanout's own tables, which is never published.
+const privateNamespace = "pgfanout"
+
+// heapAccessMethodOID is the row of pg_am named heap.
+const heapAccessMethodOID = 2
+
+// Values of relpersistence and relkind.
+const (
+	persistencePermanent = 'p'
+	persistenceTemporary = 't'
+	classKindTable       = 'r'
+	classKindPartitioned = 'p'
+	classKindToast       = 't'
+)
+
+// Kind tells a decoder how to treat the rows of a relation.
+type Kind uint8
+
+// The kinds of relation.
+const (
+	KindIgnored   Kind = iota // cannot be published
+	KindTable                 // can be published
+	KindToast                 // the TOAST relation of a table or of an ignored relation
+	KindTransient             // the new heap, or its TOAST relation, during a table rewrite
+)
+
+// Relation is an immutable descriptor for decoding the tuples of one relation.
+type Relation struct {
+	OID  pg.OID
+	Kind Kind
+	// The remaining fields are set only for KindTable.
+	schema.Relation
+	ToastOID   pg.OID      // 0 if there is no TOAST relation
+	Attributes []Attribute // in attnum order, including dropped attributes
+}
+
+// Attribute describes one position of a heap tuple.
+type Attribute struct {
+	Storage     schema.Storage
+	ColumnIndex int             // index into Table.Columns, or -1 if the attribute is dropped
+	Converter   datum.Converter // nil if the attribute is dropped or its type is not supported
+	// Missing is the value of a tuple that precedes the attribute, in send format. It is nil for NULL,
+	// and empty if the type is not supported. If MissingErr is set, the value is unknown.
+	Missing    []byte
+	MissingErr error
+}
+
+func isUserTable(class *fields) bool {
+	kind := class.getByte(classKind)
+	return (kind == classKindTable || kind == classKindPartitioned) && class.getOID(classOID) >= pg.FirstNormalOID &&
+		class.getByte(classPersistence) == persistencePermanent && class.getOID(classRewrite) == 0
+}
+
+func (v view) isPublishable(class *fields) bool {
+	return isUserTable(class) && v.getNamespaceName(class.getOID(classNamespace)) != privateNamespace
+}
+
+// getNamespaceName returns an empty name for a schema that was dropped while another transaction
+// created an object in it, which PostgreSQL does not always prevent.
+func (v view) getNamespaceName(oid pg.OID) string {
+	namespace, _ := v.getObject(pgNamespace, oid)
+	return namespace.getString(namespaceName)
+}
+
+// descriptors builds and caches the descriptors of one view.
+type descriptors struct {
+	view
+	types     map[pg.OID]*typeEntry
+	relations map[pg.OID]*Relation
+	files     map[fileKey]*Relation
+	graph     *dependencyGraph // nil for an overlay, whose cache is discarded as a whole
+}
+
+// fileKey identifies a file within the mirrored database.
+type fileKey struct{ tablespace, fileNode pg.OID }
+
+func newDescriptors(source view, graph *dependencyGraph) *descriptors {
+	return &descriptors{source, map[pg.OID]*typeEntry{}, map[pg.OID]*Relation{}, map[fileKey]*Relation{}, graph}
+}
+
+// findClass returns the OID of the class with the given reltablespace and relfilenode, or 0.
+func (v view) findClass(file fileKey) pg.OID {
+	for _, class := range v.listRows(classesByFile, file.fileNode) {
+		if class.getOID(classTablespace) == file.tablespace {
+			return class.getOID(classOID)
+		}
+	}
+	return 0
+}
+
+// resolveFile returns the relation that owns a file, or nil. A file that no class claims by its
+// tablespace is in the database's default tablespace, which ALTER DATABASE can change.
+func (d *descriptors) resolveFile(file fileKey) *Relation {
+	relation := d.getRelation(cmp.Or(d.findClass(file), d.findClass(fileKey{fileNode: file.fileNode})))
+	if relation != nil {
+		d.files[file] = relation
+	}
+	return relation
+}
+
+// getRelation returns the descriptor of a class, or nil if the class does not exist.
+func (d *descriptors) getRelation(oid pg.OID) *Relation {
+	if relation := d.relations[oid]; relation != nil {
+		return relation
+	}
+	class, isFound := d.getObject(pgClass, oid)
+	if !isFound {
+		return nil
+	}
+	relation := &Relation{OID: oid}
+	d.relations[oid] = relation
+	switch {
+	case class.getOID(classRewrite) != 0:
+		relation.Kind = KindTransient
+	case class.getByte(classKind) == classKindToast && oid >= pg.FirstNormalOID:
+		relation.Kind = KindToast
+	case isUserTable(class):
+		d.graph.addEdge(groupKey{pgClass, oid}, groupKey{pgNamespace, class.getOID(classNamespace)})
+		if d.isPublishable(class) {
+			d.describeTable(relation, class)
+		}
+	}
+	return relation
+}
+
+func (d *descriptors) describeTable(relation *Relation, class *fields) {
+	namespace := class.getOID(classNamespace)
+	identity, keyNumbers := d.getIdentity(class)
+	table := &schema.Table{
+		OID: relation.OID, Identity: identity,
+		Name: schema.TableName{Namespace: d.getNamespaceName(namespace), Name: class.getString(className)},
+	}
+	for _, source := range d.listRows(pgAttribute, relation.OID) {
+		attribute := Attribute{Storage: source.getStorage(attributeLength, attributeAlignment), ColumnIndex: -1}
+		if !source.getBool(attributeIsDropped) {
+			columnType := d.useType(groupKey{pgClass, relation.OID}, source.getOID(attributeType))
+			number := source.getInt16(attributeNumber)
+			attribute.ColumnIndex, attribute.Converter = len(table.Columns), columnType.converter
+			attribute.Missing, attribute.MissingErr = convertMissingValue(&source, columnType)
+			table.Columns = append(table.Columns, schema.Column{
+				Name: source.getString(attributeName), Number: number, Type: columnType.descriptor,
+				TypeModifier: int32(source.getInteger(attributeTypeModifier)), Generated: source.getByte(attributeGenerated),
+				IsKey: identity == schema.IdentityFull || slices.Contains(keyNumbers, number),
+			})
+		}
+		relation.Attributes = append(relation.Attributes, attribute)
+	}
+	relation.Kind, relation.ToastOID = KindTable, class.getOID(classToast)
+	relation.Relation = schema.Relation{
+		Table: table.Seal(), Namespace: namespace, Parent: d.findParent(class),
+		IsPartitioned: class.getByte(classKind) == classKindPartitioned,
+		// The access method of a partitioned table is only a default for new partitions.
+		IsNonHeap: class.getByte(classKind) == classKindTable && class.getOID(classAccessMethod) != heapAccessMethodOID,
+	}
+}
+
+// getIdentity returns the effective replica identity and the attribute numbers of its index.
+func (v view) getIdentity(class *fields) (schema.Identity, []int16) {
+	var selector int
+	switch class.getByte(classIdentity) {
+	case 'f':
+		return schema.IdentityFull, nil
+	case 'd':
+		selector = indexIsPrimary
+	case 'i':
+		selector = indexIsIdentity
+	default:
+		return schema.IdentityNone, nil
+	}
+	for _, index := range v.listRows(pgIndex, class.getOID(classOID)) {
+		if index.getBool(selector) && index.getBool(indexIsImmediate) && index.getBool(indexIsValid) && index.getBool(indexIsLive) {
+			numbers := index.getVector(indexColumns) // the key columns, then those of INCLUDE
+			return schema.IdentityKey, numbers[:min(len(numbers), int(index.getInteger(indexKeyCount)))]
+		}
+	}
+	return schema.IdentityNone, nil
+}
+
+// maxSkippedAncestors bounds the walk of findParent if the rows describe a cycle.
+const maxSkippedAncestors = 1000
+
+// findParent returns the nearest publishable partition ancestor, or 0. Like PostgreSQL's
+// publications, it treats a partition as detached from the first step of DETACH CONCURRENTLY.
+func (d *descriptors) findParent(class *fields) pg.OID {
+	dependent := groupKey{pgClass, class.getOID(classOID)}
+	for range maxSkippedAncestors {
+		links := d.listRows(pgInherits, class.getOID(classOID))
+		if !class.getBool(classIsPartition) || len(links) == 0 || links[0].getBool(inheritsIsDetachPending) {
+			break
+		}
+		parent := links[0].getOID(inheritsParent)
+		d.graph.addEdge(dependent, groupKey{pgClass, parent})
+		if class, _ = d.getObject(pgClass, parent); d.isPublishable(class) {
+			return parent
+		}
+	}
+	return 0
+}

@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"fmt"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
+)
+
+const (
+	// arrayInputOID is the function array_in. Types such as point and int2vector have a typelem but
+	// another input function.
+	arrayInputOID pg.OID = 750
+	// maxTypeNodeCount limits the size of a descriptor, which repeats a type wherever it is used.
+	maxTypeNodeCount = 1 << 16
+)
+
+// typeEntry is a cached type descriptor.
+type typeEntry struct {
+	descriptor *schema.Type
+	converter  datum.Converter // nil if the type is not supported
+	height     int             // the levels of nesting below the descriptor
+	nodeCount  int
+}
+
+// useType returns a type and records that dependent contains it.
+func (d *descriptors) useType(dependent groupKey, oid pg.OID) *typeEntry {
+	d.graph.addEdge(dependent, groupKey{pgType, oid})
+	return d.getType(oid)
+}
+
+// getType describes a type that is absent, contains itself or is too large as a pseudo-type, so
+// that only the subscriptions that use it stop.
+func (d *descriptors) getType(oid pg.OID) *typeEntry {
+	if cached := d.types[oid]; cached != nil {
+		return cached
+	}
+	placeholder := &typeEntry{nodeCount: 1, descriptor: &schema.Type{
+		OID: oid, Name: fmt.Sprintf("type %d", oid), Kind: schema.KindPseudo, Storage: schema.Storage{Length: -1, Alignment: 4},
+	}}
+	d.types[oid] = placeholder
+	if source, isFound := d.getObject(pgType, oid); isFound {
+		if built := d.buildType(oid, source); built.height < schema.MaxTypeDepth && built.nodeCount <= maxTypeNodeCount {
+			built.converter, _ = datum.NewConverter(built.descriptor) // the filter reports an unsupported type
+			d.types[oid] = built
+		}
+	}
+	return d.types[oid]
+}
+
+func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {
+	self, namespace := groupKey{pgType, oid}, source.getOID(typeNamespace)
+	d.graph.addEdge(self, groupKey{pgNamespace, namespace})
+	descriptor := &schema.Type{
+		OID: oid, Namespace: d.getNamespaceName(namespace), Name: source.getString(typeName),
+		Kind: schema.TypeKind(source.getByte(typeKind)), Storage: source.getStorage(typeLength, typeAlignment),
+	}
+	built := &typeEntry{descriptor: descriptor, nodeCount: 1}
+	includeType := func(contained pg.OID) *schema.Type {
+		included := d.useType(self, contained)
+		built.height, built.nodeCount = max(built.height, included.height+1), built.nodeCount+included.nodeCount
+		return included.descriptor
+	}
+	if descriptor.Kind == schema.KindBase && source.getOID(typeInput) == arrayInputOID {
+		descriptor.Kind = schema.KindArray
+	}
+	switch descriptor.Kind {
+	case schema.KindArray:
+		descriptor.Element = includeType(source.getOID(typeElement))
+	case schema.KindDomain:
+		descriptor.Element, descriptor.BaseModifier = includeType(source.getOID(typeBase)), int32(source.getInteger(typeBaseModifier))
+	case schema.KindRange:
+		definition, _ := d.getObject(pgRange, oid)
+		descriptor.Element = includeType(definition.getOID(rangeSubtype))
+	case schema.KindMultirange:
+		definition, _ := d.getObject(rangesByMultirange, oid)
+		descriptor.Element = includeType(definition.getOID(rangeType))
+	case schema.KindEnum:
+		for _, label := range d.listRows(pgEnum, oid) {
+			descriptor.Labels = append(descriptor.Labels, schema.EnumLabel{OID: label.getOID(enumOID), Name: label.getString(enumLabel)})
+		}
+	case schema.KindComposite:
+		d.graph.addEdge(self, groupKey{pgClass, source.getOID(typeClass)})
+		for _, attribute := range d.listRows(pgAttribute, source.getOID(typeClass)) {
+			field := schema.Field{Name: attribute.getString(attributeName), Storage: attribute.getStorage(attributeLength, attributeAlignment)}
+			if !attribute.getBool(attributeIsDropped) {
+				field.Type, field.TypeModifier = includeType(attribute.getOID(attributeType)), int32(attribute.getInteger(attributeTypeModifier))
+			}
+			descriptor.Fields = append(descriptor.Fields, field)
+		}
+	}
+	return built
+}

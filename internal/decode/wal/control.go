@@ -1,0 +1,55 @@
+package wal
+
+import (
+	"encoding/binary"
+
+	"pgfanout/internal/base/pg"
+)
+
+// The opcodes of ManagerXLOG.
+const (
+	OpcodeShutdownCheckpoint = 0x00
+	OpcodeOnlineCheckpoint   = 0x10
+	opcodeSwitch             = 0x40
+	OpcodeParameterChange    = 0x60
+	OpcodeEndOfRecovery      = 0x90
+)
+
+// ParseParameterChange reports whether a PARAMETER_CHANGE record sets wal_level to logical.
+func ParseParameterChange(record *Record) (isLogical bool, err error) {
+	const levelLogical = 2
+	if len(record.MainData) < 24 {
+		return false, record.newMalformedError("parameter change")
+	}
+	return binary.LittleEndian.Uint32(record.MainData[20:]) == levelLogical, nil
+}
+
+// ParseRedoLSN returns the redo LSN of a shutdown or online checkpoint record.
+func ParseRedoLSN(record *Record) (pg.LSN, error) {
+	if len(record.MainData) < 8 {
+		return 0, record.newMalformedError("checkpoint")
+	}
+	return pg.LSN(binary.LittleEndian.Uint64(record.MainData)), nil
+}
+
+// RelationMap is xl_relmap_update: the file nodes of all mapped catalogs of one database.
+type RelationMap struct {
+	Database, Tablespace pg.OID
+	FileNodes            map[pg.OID]pg.OID // by relation OID
+}
+
+// ParseRelationMap parses a record of ManagerRelationMap.
+func ParseRelationMap(record *Record) (RelationMap, error) {
+	const magic, pairsOffset = 0x592717, 20
+	main := record.MainData
+	if len(main) < pairsOffset || binary.LittleEndian.Uint32(main[12:]) != magic ||
+		pairsOffset+8*int(binary.LittleEndian.Uint32(main[16:])) > len(main) {
+		return RelationMap{}, record.newMalformedError("relation map")
+	}
+	relationMap := RelationMap{Database: readOID(main), Tablespace: readOID(main[4:]), FileNodes: map[pg.OID]pg.OID{}}
+	for index := range int(binary.LittleEndian.Uint32(main[16:])) {
+		pair := main[pairsOffset+8*index:]
+		relationMap.FileNodes[readOID(pair)] = readOID(pair[4:])
+	}
+	return relationMap, nil
+}

@@ -1,0 +1,133 @@
+// Package datum converts PostgreSQL values between three representations: the on-disk form that
+// WAL holds, the binary send format that pgfanout stores and transmits, and text.
+//
+// Text inside a value is in the publisher's server encoding in all three. Every function checks its
+// input, and returns an error that wraps ErrMalformed instead of reading outside it.
+//
+// A type is supported only if its on-disk form is known here and its values mean the same in
+// another cluster. Built-in base types are recognized by OID, and those of extensions by name and
+// storage. Arrays, composites, domains, ranges and multiranges are supported if their parts are.
+package datum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+var (
+	// ErrMalformed reports bytes that are not a value of their type.
+	ErrMalformed = errors.New("malformed value")
+	// ErrUnsupported reports a type or an encoding that cannot be converted.
+	ErrUnsupported = errors.New("not supported")
+)
+
+const (
+	// maxValueSize is the server's limit on one value. It bounds the conversions whose output can
+	// be much larger than their input.
+	maxValueSize = 1 << 30
+	// maxValueDepth bounds recursion within one value. The server's stack permits less.
+	maxValueDepth = 200_000
+)
+
+// TextSettings is SQL that sets the three parameters on which reading AppendText's output depends.
+const TextSettings = "SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption = content"
+
+// Converter appends the send format of a value to dst. The value is its on-disk payload data:
+// decompressed, and without a varlena header. A Converter is safe for concurrent use, and allocates
+// only to grow dst, to decompress a nested value, or to parse an XML declaration.
+type Converter func(dst, data []byte) ([]byte, error)
+
+// CheckSupported returns an error that wraps ErrUnsupported, with the cause and the remedy, unless
+// t and all the types that it contains can be converted.
+func CheckSupported(t *schema.Type) error {
+	_, err := NewConverter(t)
+	return err
+}
+
+// IsReceivable reports whether a server's receive function for t, a supported type, accepts every
+// value in send format and restores it exactly. If not, the server must be given text. It rejects
+// an empty tsquery, int2vector or oidvector, and reads XML as UTF-8 whatever client_encoding is.
+func IsReceivable(t *schema.Type) bool {
+	if t.OID == XMLOID || t.OID == TsqueryOID || t.OID == Int2VectorOID || t.OID == OIDVectorOID {
+		return false
+	}
+	if t.Element != nil {
+		return IsReceivable(t.Element)
+	}
+	return !slices.ContainsFunc(t.Fields, func(field schema.Field) bool {
+		return field.Type != nil && !IsReceivable(field.Type)
+	})
+}
+
+// NewConverter returns the converter for t, or the error of CheckSupported.
+func NewConverter(t *schema.Type) (Converter, error) {
+	t = t.GetBaseType()
+	if base := findBaseType(t); base != nil {
+		return base.convert, nil
+	}
+	switch t.Kind {
+	case schema.KindEnum:
+		return newEnumConverter(t), nil
+	case schema.KindComposite:
+		return newCompositeConverter(t)
+	case schema.KindArray:
+		element, err := newMember(t.Element)
+		return element.convertArray, err
+	case schema.KindRange:
+		bound, err := newMember(t.Element)
+		return bound.convertRange, err
+	case schema.KindMultirange:
+		if t.Element.Kind == schema.KindRange {
+			bound, err := newMember(t.Element.Element)
+			return bound.convertMultirange, err
+		}
+	default:
+	}
+	return nil, newUnsupportedError(t)
+}
+
+// AppendText appends the text form of data, which is in the send format of t. The type's input
+// function reads it back exactly under TextSettings, whatever DateStyle, IntervalStyle and TimeZone
+// are. It is the server's own output under DateStyle ISO and TimeZone UTC, except where that output
+// does not read back exactly, and in the choice between equivalent forms of a number or an address.
+func AppendText(dst []byte, t *schema.Type, data []byte) ([]byte, error) {
+	t = t.GetBaseType()
+	if base := findBaseType(t); base != nil {
+		if base.size > 0 && len(data) != base.size {
+			return nil, newMalformedError(t.Name, data)
+		}
+		return base.appendText(dst, data)
+	}
+	switch t.Kind {
+	case schema.KindEnum:
+		return append(dst, data...), nil
+	case schema.KindComposite:
+		return appendCompositeText(dst, t, data)
+	case schema.KindArray:
+		return appendArrayText(dst, t.Element, data)
+	case schema.KindRange:
+		return appendRangeText(dst, t.Element, data)
+	case schema.KindMultirange:
+		return appendMultirangeText(dst, t.Element, data)
+	default:
+		return nil, newUnsupportedError(t)
+	}
+}
+
+func newUnsupportedError(t *schema.Type) error {
+	cause := "pgfanout does not know its on-disk format"
+	if t.OID < pg.FirstNormalOID && (strings.HasPrefix(t.Name, "reg") || t.Name == "aclitem") {
+		cause = "its values hold OIDs, which identify other objects on a subscriber"
+	}
+	return fmt.Errorf("type %s.%s is %w: %s; omit the column with a column list in the publication, or change its type to text",
+		t.Namespace, t.Name, ErrUnsupported, cause)
+}
+
+func newMalformedError(typeName string, data []byte) error {
+	return fmt.Errorf("%w: %d bytes are not a value of type %s", ErrMalformed, len(data), typeName)
+}

@@ -1,0 +1,62 @@
+package datum
+
+import (
+	"bytes"
+	"fmt"
+
+	"pgfanout/internal/format/schema"
+)
+
+// member converts a value inside another: an element, a field or a bound.
+type member struct {
+	storage schema.Storage
+	convert Converter
+}
+
+func newMember(t *schema.Type) (member, error) {
+	convert, err := NewConverter(t)
+	return member{storage: t.Storage, convert: convert}, err
+}
+
+// convertNext converts the next value of reader, and appends it with a length prefix.
+func (m member) convertNext(dst []byte, reader *TupleReader) ([]byte, error) {
+	data, form, err := reader.Next(m.storage)
+	if err != nil {
+		return nil, err
+	}
+	if form == FormNull || form == FormAbsent {
+		return sendOrder.AppendUint32(dst, nullLength), nil
+	}
+	if data, err = ExpandInline(data, form); err != nil {
+		return nil, err
+	}
+	dst, start := reserveLength(dst)
+	if dst, err = m.convert(dst, data); err != nil {
+		return nil, err
+	}
+	setLength(dst, start)
+	return dst, checkValueSize(dst)
+}
+
+// appendMemberText appends the text of a value inside another. It is quoted if it is empty or
+// contains one of specialCharacters; see quoteTail for quoteEscape.
+func appendMemberText(dst []byte, t *schema.Type, data []byte, specialCharacters string, quoteEscape byte) ([]byte, error) {
+	start := len(dst)
+	dst, err := AppendText(dst, t, data)
+	if err != nil {
+		return nil, err
+	}
+	if len(dst) == start || bytes.ContainsAny(dst[start:], specialCharacters) {
+		dst = quoteTail(dst, start, '"', quoteEscape)
+	}
+	return dst, checkValueSize(dst)
+}
+
+// checkValueSize limits a buffer that ends with a partly converted value. The buffer may hold
+// another value of the maximum size before it.
+func checkValueSize(dst []byte) error {
+	if len(dst) > 2*maxValueSize {
+		return fmt.Errorf("%w: converted size exceeds %d bytes", ErrMalformed, maxValueSize)
+	}
+	return nil
+}

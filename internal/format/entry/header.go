@@ -1,0 +1,80 @@
+package entry
+
+import (
+	"encoding/binary"
+
+	"pgfanout/internal/base/pg"
+)
+
+// Kind is the kind of an entry.
+type Kind uint8
+
+// The kinds of entry.
+const (
+	Commit           Kind = 'c'
+	Prepare          Kind = 'p'
+	CommitPrepared   Kind = 'k' // has no rows, but may change the schema
+	RollbackPrepared Kind = 'r'
+	// Heartbeat states that no other entry ends at or below EndLSN. Its EndLSN may equal that of the
+	// preceding entry. Heartbeats are the only entries that differ between relays.
+	Heartbeat Kind = 'h'
+	// Gap states that changes are missing from WAL here, so no slot can pass it. A Failure message
+	// gives the cause. It occurs only in the change log.
+	Gap Kind = 'g'
+	// Copy replaces the contents of tables with their state at EndLSN. It occurs only in a stream to
+	// an applier, and its EndLSN may equal that of the preceding entry.
+	Copy Kind = 'y'
+)
+
+// Header is the body of a Begin message:
+//
+//	kind u8 | timeline u32 | XID u32 | LSN u64 | EndLSN - LSN u32 | time i64 [| PrepareLSN u64 | GID]
+type Header struct {
+	Kind     Kind
+	Timeline pg.TimelineID
+	XID      pg.XID
+	LSN      pg.LSN // start of the WAL record, which identifies the entry to users; EndLSN if there is none
+	EndLSN   pg.LSN // the position after the entry
+	Time     pg.Timestamp
+	// PrepareLSN is, for a verdict, the LSN of its Prepare entry, or 0 if that precedes the log. For a
+	// Heartbeat or Copy it is the LSN of the oldest unresolved Prepare entry, or 0 if there is none.
+	PrepareLSN pg.LSN
+	GID        string
+}
+
+const fixedHeaderSize = 29
+
+// AppendBegin appends a Begin message.
+func AppendBegin(dst []byte, header *Header) []byte {
+	start := len(dst)
+	dst = append(StartMessage(dst, MessageBegin), byte(header.Kind))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(header.Timeline))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(header.XID))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(header.LSN))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(header.EndLSN-header.LSN))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(header.Time))
+	if header.Kind != Commit {
+		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(header.PrepareLSN)), header.GID...)
+	}
+	return FinishMessage(dst, start)
+}
+
+// ParseBegin decodes a Begin message into header. It allocates only for a GID.
+func ParseBegin(message Message, header *Header) error {
+	body := message.GetBody()
+	if len(body) < fixedHeaderSize || (Kind(body[0]) != Commit && len(body) < fixedHeaderSize+8) {
+		return newMalformedError(message)
+	}
+	header.Kind = Kind(body[0])
+	header.Timeline = pg.TimelineID(binary.LittleEndian.Uint32(body[1:]))
+	header.XID = pg.XID(binary.LittleEndian.Uint32(body[5:]))
+	header.LSN = pg.LSN(binary.LittleEndian.Uint64(body[9:]))
+	header.EndLSN = header.LSN + pg.LSN(binary.LittleEndian.Uint32(body[17:]))
+	header.Time = pg.Timestamp(binary.LittleEndian.Uint64(body[21:]))
+	header.PrepareLSN, header.GID = 0, ""
+	if header.Kind != Commit {
+		header.PrepareLSN = pg.LSN(binary.LittleEndian.Uint64(body[fixedHeaderSize:]))
+		header.GID = string(body[fixedHeaderSize+8:])
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package schema
+
+import (
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+)
+
+// MaxTypeDepth limits the nesting of types in a descriptor.
+const MaxTypeDepth = 100
+
+func appendStorage(dst []byte, storage Storage) []byte {
+	return append(codec.AppendInteger(dst, uint16(storage.Length)), storage.Alignment)
+}
+
+func readStorage(r *codec.Reader) Storage {
+	return Storage{Length: int16(codec.ReadInteger[uint16](r)), Alignment: codec.ReadInteger[uint8](r)}
+}
+
+func readModifier(r *codec.Reader) int32 { return int32(codec.ReadInteger[uint32](r)) }
+
+func appendType(dst []byte, t *Type) []byte {
+	dst = codec.AppendBool(dst, t != nil)
+	if t == nil {
+		return dst
+	}
+	dst = codec.AppendInteger(dst, t.OID)
+	dst = codec.AppendBytes(codec.AppendBytes(dst, t.Namespace), t.Name)
+	dst = appendStorage(codec.AppendInteger(dst, t.Kind), t.Storage)
+	dst = codec.AppendInteger(appendType(dst, t.Element), uint32(t.BaseModifier))
+	dst = codec.AppendList(dst, t.Fields, func(dst []byte, field Field) []byte {
+		dst = appendType(codec.AppendBytes(dst, field.Name), field.Type)
+		return appendStorage(codec.AppendInteger(dst, uint32(field.TypeModifier)), field.Storage)
+	})
+	return codec.AppendList(dst, t.Labels, func(dst []byte, label EnumLabel) []byte {
+		return codec.AppendBytes(codec.AppendInteger(dst, label.OID), label.Name)
+	})
+}
+
+func readType(r *codec.Reader, depth int) *Type {
+	if depth > MaxTypeDepth {
+		r.Fail()
+	}
+	if !r.ReadBool() {
+		return nil
+	}
+	t := &Type{
+		OID: codec.ReadInteger[pg.OID](r), Namespace: r.ReadString(), Name: r.ReadString(),
+		Kind: codec.ReadInteger[TypeKind](r), Storage: readStorage(r), Element: readType(r, depth+1),
+		BaseModifier: readModifier(r),
+		Fields: codec.ReadList(r, func(r *codec.Reader) Field {
+			return Field{Name: r.ReadString(), Type: readType(r, depth+1), TypeModifier: readModifier(r), Storage: readStorage(r)}
+		}),
+		Labels: codec.ReadList(r, func(r *codec.Reader) EnumLabel {
+			return EnumLabel{OID: codec.ReadInteger[pg.OID](r), Name: r.ReadString()}
+		}),
+	}
+	needsElement := t.Kind == KindArray || t.Kind == KindDomain || t.Kind == KindRange || t.Kind == KindMultirange
+	if needsElement && t.Element == nil {
+		r.Fail()
+	}
+	return t
+}
+
+// AppendTableName appends the encoding of name.
+func AppendTableName(dst []byte, name TableName) []byte {
+	return codec.AppendBytes(codec.AppendBytes(dst, name.Namespace), name.Name)
+}
+
+// ReadTableName reads a value written by AppendTableName.
+func ReadTableName(r *codec.Reader) TableName {
+	return TableName{Namespace: r.ReadString(), Name: r.ReadString()}
+}
+
+// AppendTable appends the encoding of t, which excludes ID.
+func AppendTable(dst []byte, t *Table) []byte {
+	dst = AppendTableName(codec.AppendInteger(dst, t.OID), t.Name)
+	return codec.AppendList(codec.AppendInteger(dst, t.Identity), t.Columns, func(dst []byte, column Column) []byte {
+		dst = codec.AppendInteger(codec.AppendBytes(dst, column.Name), column.Number)
+		dst = codec.AppendInteger(appendType(dst, column.Type), uint32(column.TypeModifier))
+		return codec.AppendInteger(codec.AppendBool(dst, column.IsKey), column.Generated)
+	})
+}
+
+// ReadTable reads a value written by AppendTable and seals it.
+func ReadTable(r *codec.Reader) *Table {
+	t := &Table{
+		OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), Identity: codec.ReadInteger[Identity](r),
+		Columns: codec.ReadList(r, func(r *codec.Reader) Column {
+			column := Column{
+				Name: r.ReadString(), Number: codec.ReadInteger[int16](r), Type: readType(r, 0),
+				TypeModifier: readModifier(r), IsKey: r.ReadBool(), Generated: codec.ReadInteger[uint8](r),
+			}
+			if column.Type == nil {
+				r.Fail()
+			}
+			return column
+		}),
+	}
+	return t.Seal()
+}
+
+func appendPublication(dst []byte, p Publication) []byte {
+	dst = codec.AppendInteger(codec.AppendBool(codec.AppendBytes(dst, p.Name), p.IsAllTables), p.Actions)
+	dst = codec.AppendBool(codec.AppendBool(dst, p.IsViaRoot), p.HasStoredGenerated)
+	dst = codec.AppendList(dst, p.Namespaces, codec.AppendInteger)
+	return codec.AppendList(dst, p.Tables, func(dst []byte, table PublishedTable) []byte {
+		dst = codec.AppendBytes(codec.AppendInteger(dst, table.OID), table.Filter)
+		return codec.AppendList(dst, table.Columns, codec.AppendInteger)
+	})
+}
+
+func readPublication(r *codec.Reader) Publication {
+	return Publication{
+		Name: r.ReadString(), IsAllTables: r.ReadBool(), Actions: codec.ReadInteger[Action](r),
+		IsViaRoot: r.ReadBool(), HasStoredGenerated: r.ReadBool(), Namespaces: codec.ReadList(r, codec.ReadInteger[pg.OID]),
+		Tables: codec.ReadList(r, func(r *codec.Reader) PublishedTable {
+			return PublishedTable{
+				OID: codec.ReadInteger[pg.OID](r), Filter: r.ReadString(), Columns: codec.ReadList(r, codec.ReadInteger[int16]),
+			}
+		}),
+	}
+}
+
+// AppendChange appends the encoding of change.
+func AppendChange(dst []byte, change *Change) []byte {
+	database := &change.Database
+	dst = codec.AppendInteger(codec.AppendBool(dst, change.IsComplete), database.MajorVersion)
+	dst = codec.AppendInteger(codec.AppendBytes(dst, database.Encoding), database.LocaleProvider)
+	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, database.Collate), database.CharacterType), database.Locale)
+	dst = codec.AppendList(dst, change.Publications, appendPublication)
+	dst = codec.AppendList(dst, change.Relations, func(dst []byte, relation Relation) []byte {
+		dst = codec.AppendInteger(AppendTable(dst, relation.Table), relation.Namespace)
+		return codec.AppendBool(codec.AppendBool(codec.AppendInteger(dst, relation.Parent), relation.IsPartitioned), relation.IsNonHeap)
+	})
+	for _, oids := range [][]pg.OID{change.Dropped, change.Created, change.Rewritten} {
+		dst = codec.AppendList(dst, oids, codec.AppendInteger)
+	}
+	return dst
+}
+
+// ReadChange reads a value written by AppendChange.
+func ReadChange(r *codec.Reader) *Change {
+	return &Change{
+		IsComplete: r.ReadBool(),
+		Database: Database{
+			MajorVersion: codec.ReadInteger[int](r), Encoding: r.ReadString(), LocaleProvider: codec.ReadInteger[uint8](r),
+			Collate: r.ReadString(), CharacterType: r.ReadString(), Locale: r.ReadString(),
+		},
+		Publications: codec.ReadList(r, readPublication),
+		Relations: codec.ReadList(r, func(r *codec.Reader) Relation {
+			return Relation{
+				Table: ReadTable(r), Namespace: codec.ReadInteger[pg.OID](r),
+				Parent: codec.ReadInteger[pg.OID](r), IsPartitioned: r.ReadBool(), IsNonHeap: r.ReadBool(),
+			}
+		}),
+		Dropped:   codec.ReadList(r, codec.ReadInteger[pg.OID]),
+		Created:   codec.ReadList(r, codec.ReadInteger[pg.OID]),
+		Rewritten: codec.ReadList(r, codec.ReadInteger[pg.OID]),
+	}
+}

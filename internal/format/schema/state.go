@@ -1,0 +1,106 @@
+package schema
+
+import (
+	"maps"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+)
+
+// Action is a set of the operations that a publication publishes.
+type Action uint8
+
+// The publishable operations.
+const (
+	ActionInsert Action = 1 << iota
+	ActionUpdate
+	ActionDelete
+	ActionTruncate
+	AllActions = ActionInsert | ActionUpdate | ActionDelete | ActionTruncate
+)
+
+// Publication is a row of pg_publication with its members.
+type Publication struct {
+	Name               string
+	IsAllTables        bool
+	Actions            Action
+	IsViaRoot          bool
+	HasStoredGenerated bool             // pubgencols = 's'
+	Namespaces         []pg.OID         // sorted
+	Tables             []PublishedTable // sorted by OID
+}
+
+// PublishedTable is a row of pg_publication_rel.
+type PublishedTable struct {
+	OID     pg.OID
+	Filter  string  // prqual as a node tree; empty if there is none
+	Columns []int16 // prattrs; nil if there is no column list
+}
+
+// Relation is a table that a publication can contain: permanent, ordinary or partitioned, created
+// by a user, and outside the pgfanout schema.
+type Relation struct {
+	Table         *Table
+	Namespace     pg.OID
+	Parent        pg.OID // the partitioned table of which this is a partition, or 0
+	IsPartitioned bool
+	IsNonHeap     bool // has another table access method than heap, so WAL may lack its changes
+}
+
+// Database holds the properties of the publisher's database that never change.
+type Database struct {
+	MajorVersion   int
+	Encoding       string // server_encoding, such as UTF8
+	LocaleProvider uint8  // datlocprovider: 'c' (libc), 'i' (ICU) or 'b' (builtin)
+	Collate        string // datcollate
+	CharacterType  string // datctype
+	Locale         string // the locale of the ICU or builtin provider
+}
+
+// Change is the effect of one committed transaction on a State, or a whole State.
+type Change struct {
+	IsComplete   bool          // replaces the State instead of modifying it
+	Database     Database      // only if IsComplete
+	Publications []Publication // all publications, sorted by name
+	Relations    []Relation    // added or modified, sorted by OID
+	Dropped      []pg.OID
+	// Created lists the added relations whose rows are all in the entry that carries this change.
+	Created []pg.OID
+	// Rewritten lists the relations whose values may have changed without row changes.
+	Rewritten []pg.OID
+}
+
+// State is the committed schema at one position in commit order.
+type State struct {
+	Database     Database
+	Publications []Publication
+	Relations    map[pg.OID]Relation
+}
+
+// Apply returns the state after change. The receiver is unmodified, and may be nil if the change
+// is complete.
+func (s *State) Apply(change *Change) *State {
+	next := &State{Database: change.Database, Publications: change.Publications}
+	if s != nil && !change.IsComplete {
+		next.Database, next.Relations = s.Database, maps.Clone(s.Relations)
+	}
+	if next.Relations == nil {
+		next.Relations = map[pg.OID]Relation{}
+	}
+	for _, oid := range change.Dropped {
+		delete(next.Relations, oid)
+	}
+	for _, relation := range change.Relations {
+		next.Relations[relation.Table.OID] = relation
+	}
+	return next
+}
+
+// ToChange returns the complete change that produces the state.
+func (s *State) ToChange() *Change {
+	change := &Change{IsComplete: true, Database: s.Database, Publications: s.Publications}
+	for _, oid := range slices.Sorted(maps.Keys(s.Relations)) {
+		change.Relations = append(change.Relations, s.Relations[oid])
+	}
+	return change
+}

@@ -1,0 +1,124 @@
+// Package schema describes the publisher's types, tables and publications. Values are immutable
+// once built, and names are in the publisher's server encoding.
+package schema
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+)
+
+// TypeKind is pg_type.typtype, with arrays distinguished from other base types.
+type TypeKind uint8
+
+// The kinds of type.
+const (
+	KindBase       TypeKind = 'b'
+	KindArray      TypeKind = 'a'
+	KindComposite  TypeKind = 'c'
+	KindDomain     TypeKind = 'd'
+	KindEnum       TypeKind = 'e'
+	KindRange      TypeKind = 'r'
+	KindMultirange TypeKind = 'm'
+	KindPseudo     TypeKind = 'p'
+)
+
+// Storage is the on-disk layout of a value.
+type Storage struct {
+	Length    int16 // typlen: -1 for a varlena, -2 for a C string
+	Alignment uint8 // in bytes: 1, 2, 4 or 8
+}
+
+// Type describes a type and, recursively, the types that it contains.
+type Type struct {
+	OID       pg.OID
+	Namespace string
+	Name      string
+	Kind      TypeKind
+	Storage   Storage
+	// Element is an array's element type, a domain's base type, a range's subtype or a multirange's
+	// range type.
+	Element      *Type
+	BaseModifier int32       // of a domain: the type modifier that it gives to Element
+	Fields       []Field     // of a composite type, in attnum order, including dropped fields
+	Labels       []EnumLabel // of an enum type, sorted by OID
+}
+
+// Field is an attribute of a composite type.
+type Field struct {
+	Name         string
+	Type         *Type // nil if the field was dropped
+	TypeModifier int32
+	Storage      Storage
+}
+
+// EnumLabel is a row of pg_enum.
+type EnumLabel struct {
+	OID  pg.OID
+	Name string
+}
+
+// GetBaseType returns the type with all enclosing domains removed.
+func (t *Type) GetBaseType() *Type {
+	for t.Kind == KindDomain {
+		t = t.Element
+	}
+	return t
+}
+
+// Column is a column that is not dropped.
+type Column struct {
+	Name         string
+	Number       int16 // attnum
+	Type         *Type
+	TypeModifier int32
+	IsKey        bool  // part of the replica identity; true for every column under IdentityFull
+	Generated    uint8 // attgenerated: 0, 's' (stored) or 'v' (virtual)
+}
+
+// Identity tells how UPDATE and DELETE identify a row.
+type Identity uint8
+
+// The effective replica identities.
+const (
+	IdentityNone Identity = 'n' // NOTHING, or DEFAULT without a usable primary key
+	IdentityKey  Identity = 'k' // the primary key or a unique index
+	IdentityFull Identity = 'f' // all columns; duplicate rows are possible
+)
+
+// TableName is a schema-qualified name.
+type TableName struct {
+	Namespace string
+	Name      string
+}
+
+func (n TableName) String() string { return n.Namespace + "." + n.Name }
+
+// Quote returns the name as SQL.
+func (n TableName) Quote() string { return pg.QuoteIdentifier(n.Namespace, n.Name) }
+
+// TableID is a hash of a table descriptor's contents, so it is the same on every relay.
+type TableID uint64
+
+// Table is one version of a table's descriptor. A tuple has one value for each of Columns.
+type Table struct {
+	ID       TableID // set by Seal
+	OID      pg.OID
+	Name     TableName
+	Identity Identity
+	Columns  []Column // in attnum order
+}
+
+// FindColumn returns the index in Columns of the named column, or -1.
+func (t *Table) FindColumn(name string) int {
+	return slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name })
+}
+
+// Seal computes ID and returns the table, which must not be modified afterwards.
+func (t *Table) Seal() *Table {
+	sum := sha256.Sum256(AppendTable(nil, t))
+	t.ID = TableID(binary.LittleEndian.Uint64(sum[:]))
+	return t
+}

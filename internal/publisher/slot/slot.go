@@ -1,0 +1,136 @@
+// Package slot decides how replication slots change and which log they retain. It is deterministic
+// and has no I/O: each function returns the next value of a slot, and the caller stores it by
+// compare-and-set on the previous Generation and RestartLSN before it acts on it.
+//
+//	            StartCopy              Advance
+//	(absent) -------------> copying -------------> active
+//	                         ^   |                   |
+//	                   Reset |   +----> lost <-------+  MarkLost, PlanRetention
+//	                         +-----------+
+//
+// Reset applies to every state and is the only way out of lost.
+package slot
+
+import (
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+)
+
+// State is the durable state of a slot.
+type State string
+
+// The states of a slot.
+const (
+	StateCopying State = "copying" // the subscriber has confirmed no position
+	StateActive  State = "active"
+	StateLost    State = "lost"
+)
+
+// Slot is the durable record of one subscription. The zero value with a Name is an absent slot.
+type Slot struct {
+	Name         string   `json:"name"`
+	Generation   int64    `json:"generation"` // 0 if the slot is absent
+	Publications []string `json:"publications"`
+	IsTwoPhase   bool     `json:"two_phase"`
+	State        State    `json:"state"`
+	// RestartLSN is the oldest position that the subscriber may request. It is 0, which retains no
+	// log, between Reset and StartCopy. In StateActive, RestartLSN <= ConfirmedLSN.
+	RestartLSN   pg.LSN `json:"restart_lsn"`
+	ConfirmedLSN pg.LSN `json:"confirmed_lsn"` // durable on the subscriber
+	LostReason   string `json:"lost_reason"`
+	LostLSN      pg.LSN `json:"lost_lsn"`
+}
+
+// LostError reports that a subscriber cannot continue without a new copy.
+type LostError struct {
+	Name   string
+	Reason string
+	LSN    pg.LSN
+}
+
+func (e *LostError) Error() string {
+	return fmt.Sprintf("slot %q is lost: %s; run `pgfanout resync %s`", e.Name, e.Reason, e.Name)
+}
+
+// CheckGeneration returns a *LostError unless a subscriber of the given generation may use the slot.
+func (s Slot) CheckGeneration(generation int64) error {
+	switch {
+	case s.Generation == 0:
+		return &LostError{Name: s.Name, Reason: "the slot was dropped"}
+	case s.State == StateLost:
+		return &LostError{Name: s.Name, Reason: s.LostReason, LSN: s.LostLSN}
+	case generation != s.Generation:
+		reason := fmt.Sprintf("the subscriber has generation %d, but the slot has generation %d", generation, s.Generation)
+		return &LostError{Name: s.Name, Reason: reason}
+	}
+	return nil
+}
+
+// CheckStarted is CheckGeneration for a subscriber that has a stream or a position, which a slot
+// between Reset and StartCopy cannot serve.
+func (s Slot) CheckStarted(generation int64) error {
+	if err := s.CheckGeneration(generation); err != nil || s.RestartLSN != 0 {
+		return err
+	}
+	return &LostError{Name: s.Name, Reason: "the slot awaits a new copy"}
+}
+
+// StartCopy admits a subscriber that has no position, and retains the log from horizon. It creates
+// an absent slot. It returns a *LostError if the slot is lost or has confirmed a position.
+func (s Slot) StartCopy(publications []string, horizon pg.LSN) (Slot, error) {
+	switch s.State {
+	case StateLost:
+		return s, s.CheckGeneration(s.Generation)
+	case StateActive:
+		reason := fmt.Sprintf("the subscriber has no position, but it had confirmed LSN %s", s.ConfirmedLSN)
+		return s, &LostError{Name: s.Name, Reason: reason, LSN: s.ConfirmedLSN}
+	default:
+		return Slot{
+			Name: s.Name, Generation: max(s.Generation, 1), Publications: slices.Clone(publications),
+			State: StateCopying, RestartLSN: horizon,
+		}, nil
+	}
+}
+
+// Resume admits a subscriber that has a position. oldestLSN is the oldest position that its request
+// reads. If that is below RestartLSN, as after a restored backup, the slot moves back so that the
+// log is retained; the caller first checks that the log still has oldestLSN.
+func (s Slot) Resume(generation int64, oldestLSN pg.LSN) (Slot, error) {
+	if err := s.CheckGeneration(generation); err != nil {
+		return s, err
+	}
+	if oldestLSN < s.RestartLSN {
+		s.RestartLSN, s.ConfirmedLSN = oldestLSN, min(s.ConfirmedLSN, oldestLSN)
+	}
+	return s, nil
+}
+
+// Advance records a subscriber's report. Positions never move back, so reports may be repeated or
+// reordered. A zero LSN leaves its field unchanged.
+func (s Slot) Advance(generation int64, restartLSN, confirmedLSN pg.LSN) (Slot, error) {
+	if err := s.CheckGeneration(generation); err != nil || confirmedLSN == 0 {
+		return s, err
+	}
+	s.State = StateActive
+	s.ConfirmedLSN = max(s.ConfirmedLSN, confirmedLSN)
+	s.RestartLSN = min(max(s.RestartLSN, restartLSN), s.ConfirmedLSN)
+	return s, nil
+}
+
+// Reset returns the next generation of the slot, which awaits a copy.
+func (s Slot) Reset() Slot {
+	return Slot{Name: s.Name, Generation: s.Generation + 1, Publications: s.Publications, IsTwoPhase: s.IsTwoPhase, State: StateCopying}
+}
+
+// MarkLost returns the slot in StateLost. A slot that is already lost keeps its first reason.
+func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
+	if s.State != StateLost {
+		s.State, s.LostReason, s.LostLSN = StateLost, reason, lsn
+	}
+	return s
+}
+
+// IsRetainingLog reports whether the log from RestartLSN must be kept for the slot.
+func (s Slot) IsRetainingLog() bool { return s.State != StateLost && s.RestartLSN != 0 }

@@ -1,0 +1,258 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pgfanout/testbed/load"
+	"pgfanout/testbed/probe"
+)
+
+var (
+	decodeRate = measure{key: "decode", title: "Decode: relay start to durable change log", unit: "txn/s", limit: 1_000_000}
+	decodeCost = measure{key: "decode-cpu", title: "Decode: per CPU second of the relay, or of one walsender", unit: "txn/s"}
+	logShare   = measure{key: "log-size", title: "Change log size, of the WAL that it covers", unit: "%", isLowerBetter: true, limit: 100.0 / 6}
+)
+
+// catchUp measures the time from the start of stopped subscribers until the slowest shows the last
+// commit of a backlog. All contenders apply the same backlog. The relay has decoded it before, as it
+// does while a subscriber is down; built-in replication decodes it for each subscriber meanwhile.
+type catchUp struct {
+	layout
+	title            string
+	transactionCount int64
+	twoPhaseShare    float64
+	targetRatio      float64
+	// isDecodeMeasured keeps the relay stopped while the backlog is written, and then times it.
+	isDecodeMeasured bool
+	// hasLongPrepare keeps one transaction prepared from the start of the backlog to its end.
+	hasLongPrepare bool
+	// largeRowCount is the size of each of largeCount additional freight transactions.
+	largeRowCount int64
+	largeCount    int
+	// concurrentLoadShare is the fraction of Options.Rate that the publisher commits meanwhile.
+	concurrentLoadShare float64
+	// sharedBuffers, if not empty, replaces the first subscriber's shared_buffers.
+	sharedBuffers string
+}
+
+// backlog is the work of a catchUp.
+type backlog struct {
+	// size counts transactions, or rows if there are only large transactions.
+	size        float64
+	lastProbeID int64
+	flushTime   time.Duration // the first subscriber's; 0 if no flush bounds the rate
+}
+
+func (c catchUp) run(ctx context.Context, r *runner) (err error) {
+	d, err := r.deploy(ctx, c.layout, r.Contenders[0])
+	if err != nil {
+		return err
+	}
+	if c.sharedBuffers != "" {
+		server := r.cluster.getSubscriber(0)
+		if err := errors.Join(server.Exec(ctx, "postgres", "ALTER SYSTEM SET shared_buffers = '"+c.sharedBuffers+"'"), server.Restart(ctx)); err != nil {
+			return err
+		}
+		defer func() {
+			err = errors.Join(err, server.Exec(ctx, "postgres", "ALTER SYSTEM RESET shared_buffers"), server.Restart(ctx))
+		}()
+	}
+	sets, err := d.addStoppedSets(ctx)
+	if err != nil {
+		return err
+	}
+	b, err := c.writeBacklog(ctx, d)
+	if err != nil {
+		return err
+	}
+	for _, set := range sets {
+		if err := c.timeSet(ctx, set, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addStoppedSets returns a current, stopped replica set for each turn. A kept run gets one more,
+// for manual use.
+func (d *deployment) addStoppedSets(ctx context.Context) ([]*replicaSet, error) {
+	turns := d.runner.listTurns()
+	contenders := turns
+	if d.runner.isKept {
+		contenders = append(contenders, turns[0])
+	}
+	for _, contender := range contenders {
+		if _, err := d.addReplicaSet(ctx, contender); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := d.startRelay(ctx, 0); err != nil {
+		return nil, err
+	}
+	for _, set := range d.sets {
+		if err := set.initialize(ctx); err != nil {
+			return nil, err
+		}
+		if err := set.stop(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return d.sets[:len(turns)], nil
+}
+
+func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, err error) {
+	r := d.runner
+	if c.twoPhaseShare > 0 && !c.isTwoPhaseOff {
+		if b.flushTime, err = measureFlushTime(ctx, r.cluster.getSubscriber(0)); err != nil {
+			return b, err
+		}
+	}
+	if c.isDecodeMeasured {
+		if err := d.Relays[0].Stop(ctx); err != nil {
+			return b, err
+		}
+	}
+	if b.size, err = c.commitTransactions(ctx, d); err != nil {
+		return b, err
+	}
+	if b.lastProbeID, err = probe.Commit(ctx, d.Publisher.GetDSN()); err != nil {
+		return b, err
+	}
+	if c.isDecodeMeasured {
+		return b, d.measureDecode(ctx, b.size)
+	}
+	endLSN, err := d.MarkPosition(ctx)
+	if err == nil {
+		_, err = d.startRelay(ctx, endLSN)
+	}
+	return b, err
+}
+
+// commitTransactions returns the size of the backlog.
+func (c catchUp) commitTransactions(ctx context.Context, d *deployment) (float64, error) {
+	r := d.runner
+	if c.hasLongPrepare {
+		if err := d.Publisher.Exec(ctx, "BEGIN; INSERT INTO lag_probe VALUES (-1); PREPARE TRANSACTION 'long'"); err != nil {
+			return 0, err
+		}
+	}
+	rowCount := r.scaleCount(c.largeRowCount)
+	size := float64(rowCount * int64(c.largeCount))
+	var group errgroup.Group
+	group.Go(func() error {
+		for index := range c.largeCount {
+			if err := d.Publisher.Exec(ctx, `INSERT INTO shipment_events
+				SELECT 1 + id % 12, -1 - $1::bigint, id, repeat(md5(id::text), 6), now() FROM generate_series(1, $2::int) id`, index, rowCount); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if c.transactionCount > 0 {
+		group.Go(func() error {
+			options := d.getLoadOptions(c.twoPhaseShare)
+			options.TransactionCount = cmp.Or(r.TransactionCount, r.scaleCount(c.transactionCount))
+			counts, err := load.Run(ctx, options)
+			r.logf("backlog: %v", counts)
+			size = float64(counts.Committed)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil || !c.hasLongPrepare {
+		return size, err
+	}
+	return size, d.Publisher.Exec(ctx, "COMMIT PREPARED 'long'")
+}
+
+// measureDecode times the stopped relay on the backlog, and leaves it running.
+func (d *deployment) measureDecode(ctx context.Context, transactionCount float64) error {
+	r, relay := d.runner, d.Relays[0]
+	contender := r.Contenders[0]
+	endLSN, err := d.MarkPosition(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.cluster.writeCheckpoints(ctx); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	if _, err := d.startRelay(ctx, endLSN); err != nil {
+		return err
+	}
+	decodeTime, cpuTime := time.Since(startTime), readCPUTimes(relay.GetPID()).sumSince(nil)
+	_, err = r.recordPeakRSS(relayMemory, contender, relay.Daemon)
+	// A clean stop makes the change log durable.
+	if err := errors.Join(err, relay.Stop(ctx)); err != nil {
+		return err
+	}
+	durableTime := time.Since(startTime)
+	status, err := d.startRelay(ctx, endLSN)
+	if err != nil {
+		return err
+	}
+	walSize := float64(status.EndLSN - status.FloorLSN)
+	r.logf("decoded after %.3f s, durable after %.3f s, %.3f s of CPU; %.0f bytes of WAL and %.1f of change log for each transaction",
+		decodeTime.Seconds(), durableTime.Seconds(), cpuTime.Seconds(), walSize/transactionCount, float64(status.LogSize)/transactionCount)
+	r.report.add(decodeRate, contender, transactionCount/durableTime.Seconds())
+	r.report.add(decodeCost, contender, transactionCount/cpuTime.Seconds())
+	r.report.add(logShare, contender, 100*float64(status.LogSize)/walSize)
+	return nil
+}
+
+func (c catchUp) timeSet(ctx context.Context, set *replicaSet, b backlog) error {
+	d, r := set.deployment, set.deployment.runner
+	if err := r.cluster.writeCheckpoints(ctx); err != nil {
+		return err
+	}
+	stopLoad := func() (load.Counts, error) { return load.Counts{}, nil }
+	if c.concurrentLoadShare > 0 {
+		options := d.getLoadOptions(c.twoPhaseShare)
+		options.Rate = c.concurrentLoadShare * r.Rate
+		generator, err := load.Start(ctx, options)
+		if err != nil {
+			return err
+		}
+		stopLoad = generator.Stop
+	}
+	var elapsed time.Duration
+	startTime := time.Now()
+	err := set.start(ctx)
+	if err == nil {
+		err = set.profile(ctx, func() error {
+			defer func() { elapsed = time.Since(startTime) }()
+			return set.waitUntilVisible(ctx, b.lastProbeID)
+		})
+	}
+	if _, loadErr := stopLoad(); err != nil || loadErr != nil {
+		return errors.Join(err, loadErr)
+	}
+	m := measure{key: r.scenarioName, title: c.title, unit: "txn/s", targetRatio: c.targetRatio}
+	if c.transactionCount == 0 {
+		m.unit = "rows/s"
+	}
+	if b.flushTime > 0 {
+		m.flushTime, m.rooflineRate = b.flushTime, 1/(c.twoPhaseShare*b.flushTime.Seconds())
+	}
+	message := fmt.Sprintf("%s: %.0f %s in %.3f s", set.contender.Name, b.size/elapsed.Seconds(), m.unit, elapsed.Seconds())
+	if !set.contender.isBuiltIn() {
+		message += fmt.Sprintf(", %.2f s of CPU in the first applier", readCPUTimes(set.replicas[0].Applier.GetPID()).sumSince(nil).Seconds())
+	} else if c.isDecodeMeasured {
+		walsenders, err := set.readPublisherCPUTimes(ctx)
+		if err != nil {
+			return err
+		}
+		r.report.add(decodeCost, set.contender, b.size/walsenders.sumSince(nil).Seconds())
+	}
+	r.logf("%s", message)
+	if err := set.finish(ctx); err != nil {
+		return err
+	}
+	r.report.add(m, set.contender, b.size/elapsed.Seconds())
+	return nil
+}

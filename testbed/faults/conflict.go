@@ -1,0 +1,122 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"pgfanout/testbed/topology"
+)
+
+// conflictKind holds statements in which %d is the key.
+type conflictKind struct {
+	name string
+	// setup runs on the publisher before damage runs on the subscriber, and change runs afterwards.
+	setup, damage, change string
+	// repair lets the subscriber apply change; afterSkip makes it equal the publisher without it.
+	repair, afterSkip string
+}
+
+const (
+	insertKey = "INSERT INTO history.conflict VALUES (%d) ON CONFLICT DO NOTHING"
+	deleteKey = "DELETE FROM history.conflict WHERE id = %d"
+)
+
+var conflictKinds = []conflictKind{
+	{name: "duplicate key", damage: insertKey, change: insertKey, repair: deleteKey, afterSkip: insertKey},
+	{name: "missing row", setup: insertKey, damage: deleteKey, change: deleteKey, repair: insertKey, afterSkip: deleteKey},
+	{
+		name: "duplicate key that is deleted again", damage: insertKey, repair: deleteKey, afterSkip: deleteKey,
+		change: "DO $$ BEGIN INSERT INTO history.conflict VALUES (%[1]d); DELETE FROM history.conflict WHERE id = %[1]d; END $$",
+	},
+}
+
+// injectConflict makes one transaction fail on one subscriber, records the stop, requires that the
+// other subscribers continue, and then repairs the row or skips the transaction.
+func (a *actor) injectConflict() error {
+	index, kind, key := a.random.IntN(len(a.Subscribers)), choose(a, conflictKinds), a.random.Int64()
+	isTwoPhase, isSkipped, subscriber := a.random.IntN(3) == 0, a.random.IntN(3) == 0, a.Subscribers[index]
+	a.logf("  %s: %s on %s, two-phase %t, skip %t", a.name, kind.name, subscriber.Name, isTwoPhase, isSkipped)
+	a.mayConflict[index] = true
+	execOnSubscriber := func(format string) error {
+		return a.waitUntil(a.ctx, func(ctx context.Context) error { return subscriber.Exec(ctx, fmt.Sprintf(format, key)) })
+	}
+	if kind.setup != "" {
+		if _, err := a.commitChange(fmt.Sprintf(kind.setup, key), false); err != nil {
+			return err
+		}
+		if err := a.waitUntilConfirmed(a.ctx, index); err != nil {
+			return err
+		}
+	}
+	if err := execOnSubscriber(kind.damage); err != nil {
+		return err
+	}
+	id, err := a.commitChange(fmt.Sprintf(kind.change, key), isTwoPhase)
+	if err != nil {
+		return err
+	}
+	stop, err := a.waitForState(a.ctx, subscriber.Name, "conflict")
+	if err != nil {
+		return err
+	}
+	if err := a.waitForOthers(index); err != nil {
+		return err
+	}
+	a.sleepUpTo(maxSilence)
+	if err := a.recorder.RecordStop(a.ctx, index, id, stop.ErrorLSN, isSkipped); err != nil {
+		return err
+	}
+	if !isSkipped {
+		err = execOnSubscriber(kind.repair)
+	} else if err = a.skipTransaction(subscriber, stop); err == nil {
+		if err = a.waitUntilConfirmed(a.ctx, index); err == nil {
+			err = execOnSubscriber(kind.afterSkip)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.waitUntilConfirmed(a.ctx, index)
+}
+
+// skipTransaction repeats the command, which may fail after it took effect.
+func (a *actor) skipTransaction(subscriber *topology.Subscriber, stop topology.SubscriptionStatus) error {
+	return a.waitUntil(a.ctx, func(ctx context.Context) error {
+		if status, err := a.requireState(ctx, subscriber.Name, "streaming"); err == nil && status.AppliedLSN > stop.ErrorLSN {
+			return nil
+		}
+		return a.tryCommand(ctx, "skip", subscriber.Name, "--lsn", stop.ErrorLSN.String())
+	})
+}
+
+// commitChange repeats a statement until one attempt has committed, and returns that transaction.
+func (a *actor) commitChange(sql string, isTwoPhase bool) (id int, err error) {
+	for isCommitted := false; !isCommitted; {
+		if id, isCommitted, err = a.recorder.CommitTransaction(a.ctx, sql, isTwoPhase); err == nil && !isCommitted {
+			// Another attempt must not start while this one can still commit or stay prepared.
+			ctx, cancel := context.WithTimeout(a.ctx, recoveryTimeout+time.Minute)
+			isCommitted, err = a.recorder.ResolveOutcome(ctx, id)
+			cancel()
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return id, nil
+}
+
+func (a *actor) waitForOthers(stoppedIndex int) error {
+	id, err := a.recorder.CommitMarker(a.ctx)
+	if err != nil {
+		return err
+	}
+	return a.waitUntil(a.ctx, func(context.Context) error {
+		for index, subscriber := range a.Subscribers {
+			if index != stoppedIndex && !a.mayBeLost[index] && !a.recorder.HasReached(index, id) {
+				return fmt.Errorf("%s does not advance during the conflict of another subscriber", subscriber.Name)
+			}
+		}
+		return nil
+	})
+}

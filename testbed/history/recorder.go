@@ -1,0 +1,365 @@
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
+	"pgfanout/testbed/coordinator"
+	"pgfanout/testbed/topology"
+)
+
+// Options describes the servers and the load.
+type Options struct {
+	// PublisherDSN may list several hosts, of which the primary is used.
+	PublisherDSN string
+	Subscribers  []SubscriberOptions
+	// Rate is the offered number of transactions a second, and ClientCount that of their connections.
+	Rate          float64
+	ClientCount   int
+	TwoPhaseShare float64
+	// MaxVerdictDelay bounds the time for which some transactions stay prepared.
+	MaxVerdictDelay time.Duration
+	Seed            uint64
+	// CoordinatorHistoryPath, if not empty, is the history file of a coordinator that starts after
+	// Start and has ended all its payments before Finish.
+	CoordinatorHistoryPath string
+}
+
+// SubscriberOptions is a subscriber and its address.
+type SubscriberOptions struct {
+	Subscriber
+	DSN string
+}
+
+// Recorder runs the load and the readers. All of them retry while a server is unreachable. Its
+// methods are safe for concurrent use until Finish.
+type Recorder struct {
+	options      Options
+	run          int64 // distinguishes the receipts from those of earlier runs
+	startTime    time.Time
+	publisherWAL *walFollower
+	subscribers  []*subscriberRecorder
+
+	cancel, stopLoad, stopObservers context.CancelFunc
+	clients                         errgroup.Group
+	observers                       sync.WaitGroup
+
+	mutex        sync.Mutex
+	transactions []Transaction
+	rate         float64
+}
+
+// subscriberRecorder holds the growing record of one subscriber.
+type subscriberRecorder struct {
+	dsn string
+	wal *walFollower
+
+	mutex  sync.Mutex
+	record SubscriberRecord
+	maxID  int // the highest transaction ID since the last complete sample
+}
+
+// Start starts recording. The servers must have the tables, but need not be replicating yet.
+func Start(ctx context.Context, options Options) (_ *Recorder, err error) {
+	if options.Rate <= 0 || options.ClientCount <= 0 {
+		return nil, fmt.Errorf("the rate %g and the client count %d must be positive", options.Rate, options.ClientCount)
+	}
+	r := &Recorder{options: options, run: time.Now().UnixMicro(), startTime: time.Now(), rate: options.Rate}
+	ctx, r.cancel = context.WithCancel(ctx)
+	defer func() {
+		if err != nil {
+			r.Close()
+		}
+	}()
+	for _, subscriber := range options.Subscribers {
+		if Publications[subscriber.Publication] == 0 {
+			return nil, fmt.Errorf("subscriber %s: unknown publication %q", subscriber.Name, subscriber.Publication)
+		}
+		wal, err := startWALFollower(ctx, subscriber.DSN)
+		if err != nil {
+			return nil, fmt.Errorf("subscriber %s: %w", subscriber.Name, err)
+		}
+		r.subscribers = append(r.subscribers, &subscriberRecorder{dsn: subscriber.DSN, wal: wal, record: SubscriberRecord{Subscriber: subscriber.Subscriber}})
+	}
+	if err := r.initializePublisher(ctx); err != nil {
+		return nil, fmt.Errorf("publisher: %w", err)
+	}
+	var loadContext, observerContext context.Context
+	loadContext, r.stopLoad = context.WithCancel(ctx)
+	observerContext, r.stopObservers = context.WithCancel(ctx)
+	r.observers.Go(func() { r.publisherWAL.follow(observerContext) })
+	for _, subscriber := range r.subscribers {
+		r.observers.Go(func() { subscriber.wal.follow(observerContext) })
+		r.observers.Go(func() {
+			r.newReader(subscriber.dsn, subscriber.record.Publication).runSampling(observerContext, subscriber)
+		})
+	}
+	for index := range options.ClientCount {
+		r.clients.Go(func() error { return r.newClient().runLoad(ctx, loadContext, index) })
+	}
+	return r, nil
+}
+
+// initializePublisher commits transaction 0.
+func (r *Recorder) initializePublisher(ctx context.Context) (err error) {
+	if err = r.rollBackPrepared(ctx); err != nil {
+		return err
+	}
+	if r.publisherWAL, err = startWALFollower(ctx, r.options.PublisherDSN); err != nil {
+		return err
+	}
+	_, isAcknowledged, err := r.CommitTransaction(ctx, "SELECT", false)
+	if err != nil {
+		return err
+	}
+	if !isAcknowledged {
+		return errors.New("the first transaction was not acknowledged")
+	}
+	sample, _, err := r.readCompleteSample(ctx, r.options.PublisherDSN, PublicationAll)
+	if err == nil {
+		r.transactions[0].Deltas = *sample.Checksums
+	}
+	return err
+}
+
+func (r *Recorder) rollBackPrepared(ctx context.Context) error {
+	c := r.newClient()
+	defer c.close()
+	return topology.WaitUntil(ctx, c.rollBackPrepared)
+}
+
+func (r *Recorder) getTime() time.Duration { return time.Since(r.startTime) }
+
+// SetRate replaces Options.Rate. The rate must be positive.
+func (r *Recorder) SetRate(rate float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.rate = rate
+}
+
+func (r *Recorder) getRate() float64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.rate
+}
+
+func (r *Recorder) addTransaction() (id int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.transactions = append(r.transactions, Transaction{})
+	return len(r.transactions) - 1
+}
+
+func (r *Recorder) finishTransaction(id int, transaction Transaction) {
+	transaction.EndTime = r.getTime()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.transactions[id] = transaction
+}
+
+func (s *subscriberRecorder) addSample(sample Sample) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.record.SnapshotCount++
+	if sample.IsComplete {
+		s.maxID = 0
+	}
+	for _, receipt := range sample.Receipts {
+		s.maxID = max(s.maxID, int(receipt.Key/2))
+	}
+	if sample.IsComplete || len(sample.Receipts) > 0 || sample.Checksums != nil {
+		s.record.Samples = append(s.record.Samples, sample)
+	}
+}
+
+func (s *subscriberRecorder) update(change func(*SubscriberRecord)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change(&s.record)
+}
+
+// CommitTransaction makes one attempt to commit a statement, with receipts for every subscriber.
+func (r *Recorder) CommitTransaction(ctx context.Context, sql string, isTwoPhase bool) (id int, isAcknowledged bool, err error) {
+	c := r.newClient()
+	defer c.close()
+	id, err = c.runTransaction(ctx, plan{region: BothRegions, statements: []statement{{sql: sql}}, isTwoPhase: isTwoPhase, shouldCommit: true})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return id, r.transactions[id].isCommitAcknowledged(), err
+}
+
+// ResolveOutcome waits until the publisher has durably ended a transaction that was not acknowledged,
+// and reports whether it has committed.
+func (r *Recorder) ResolveOutcome(ctx context.Context, id int) (isCommitted bool, err error) {
+	r.mutex.Lock()
+	transaction := r.transactions[id]
+	r.mutex.Unlock()
+	s := session{dsn: r.options.PublisherDSN}
+	defer s.close()
+	err = topology.WaitUntil(ctx, func(ctx context.Context) error {
+		return s.run(ctx, requestTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			var isRunning bool
+			err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE transactionid = $1)", uint32(transaction.XID)).Scan(&isRunning)
+			if err == nil && isRunning {
+				err = fmt.Errorf("transaction %d has not ended", id)
+			}
+			if err != nil {
+				return err
+			}
+			// The message makes this query wait for the standbys, so a failover cannot change its result.
+			return conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM history.receipt WHERE run = $1 AND key = $2),
+				pg_logical_emit_message(true, 'history', '')`, r.run, 2*id).Scan(&isCommitted, nil)
+		})
+	})
+	return isCommitted, err
+}
+
+// ReadWAL reads every server's WAL to its end. Call it before a server loses older segments.
+func (r *Recorder) ReadWAL(ctx context.Context) error {
+	err := r.publisherWAL.readToEnd(ctx)
+	for _, s := range r.subscribers {
+		err = errors.Join(err, s.wal.readToEnd(ctx))
+	}
+	return err
+}
+
+func (t *Transaction) isCommitAcknowledged() bool {
+	return t.IsCommitSent && t.Outcome == coordinator.OutcomeAcknowledged
+}
+
+// CommitMarker retries an empty transaction until it is acknowledged, and returns its ID.
+func (r *Recorder) CommitMarker(ctx context.Context) (id int, err error) {
+	err = topology.WaitUntil(ctx, func(ctx context.Context) (err error) {
+		var isAcknowledged bool
+		if id, isAcknowledged, err = r.CommitTransaction(ctx, "SELECT", false); err == nil && !isAcknowledged {
+			err = errors.New("the publisher acknowledges no commit")
+		}
+		return err
+	})
+	return id, err
+}
+
+// HasReached reports whether the reader of a subscriber has seen the given transaction, or one that
+// started after it.
+func (r *Recorder) HasReached(subscriberIndex, id int) bool {
+	s := r.subscribers[subscriberIndex]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.maxID >= id
+}
+
+// RecordStop reads the state of a subscriber that reports a conflict at the given transaction. If
+// isSkipped is true, the subscriber may lack that transaction from then on.
+func (r *Recorder) RecordStop(ctx context.Context, subscriberIndex, id int, reportedLSN pg.LSN, isSkipped bool) error {
+	s := r.subscribers[subscriberIndex]
+	sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Publication)
+	if err == nil {
+		stop := Stop{TransactionID: id, ReportedLSN: reportedLSN, Sample: sample, PreparedGIDs: gids, IsSkipped: isSkipped}
+		s.update(func(record *SubscriberRecord) { record.Stops = append(record.Stops, stop) })
+	}
+	return err
+}
+
+// StartTableCopy exempts the checksums of one table of a subscriber until the result is called.
+func (r *Recorder) StartTableCopy(subscriberIndex int, table string) (finish func()) {
+	startTime := r.getTime()
+	return func() {
+		r.subscribers[subscriberIndex].update(func(record *SubscriberRecord) {
+			record.TableCopies = append(record.TableCopies, TableCopy{Table: table, StartTime: startTime, EndTime: r.getTime()})
+		})
+	}
+}
+
+// Finish ends the load, waits up to catchUpTimeout for the subscribers, and returns the record. What
+// a subscriber lacks then is a violation.
+func (r *Recorder) Finish(ctx context.Context, catchUpTimeout time.Duration) (*Record, error) {
+	defer r.Close()
+	r.stopLoad()
+	defer time.AfterFunc(topology.DefaultTimeout+catchUpTimeout, r.cancel).Stop() // a client retries its verdict indefinitely
+	if err := errors.Join(r.clients.Wait(), r.rollBackPrepared(ctx)); err != nil {
+		return nil, err
+	}
+	id, err := r.CommitMarker(ctx)
+	if err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(catchUpTimeout)
+	for index := range r.subscribers {
+		for !r.HasReached(index, id) && time.Now().Before(deadline) {
+			if err := task.Sleep(ctx, retryInterval); err != nil {
+				return nil, err
+			}
+		}
+	}
+	r.stopObservers()
+	r.observers.Wait()
+	return r.readFinalState(ctx)
+}
+
+func (r *Recorder) readFinalState(ctx context.Context) (*Record, error) {
+	sample, _, err := r.readCompleteSample(ctx, r.options.PublisherDSN, PublicationAll)
+	if err != nil {
+		return nil, fmt.Errorf("publisher: %w", err)
+	}
+	record := &Record{StartTime: r.startTime, Transactions: r.transactions, PublisherReceipts: sample.Receipts}
+	for _, s := range r.subscribers {
+		sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Publication)
+		if err != nil {
+			return nil, fmt.Errorf("subscriber %s: %w", s.record.Name, err)
+		}
+		s.addSample(sample)
+		s.record.PreparedGIDs = gids
+	}
+	if err := r.ReadWAL(ctx); err != nil {
+		return nil, err
+	}
+	record.PublisherWAL = r.publisherWAL.records
+	for _, s := range r.subscribers {
+		s.record.WAL = s.wal.records
+		record.Subscribers = append(record.Subscribers, &s.record)
+	}
+	if r.options.CoordinatorHistoryPath != "" {
+		record.Payments, err = readPayments(r.options.CoordinatorHistoryPath)
+	}
+	return record, err
+}
+
+// readPayments ignores lines that a crash of the coordinator has cut short.
+func readPayments(path string) ([]coordinator.Event, error) {
+	content, err := os.ReadFile(path)
+	var events []coordinator.Event
+	for line := range strings.Lines(string(content)) {
+		var event coordinator.Event
+		if json.Unmarshal([]byte(line), &event) == nil {
+			events = append(events, event)
+		}
+	}
+	return slices.DeleteFunc(events, func(event coordinator.Event) bool {
+		return event.Participant != coordinator.ParticipantPublisher || event.Outcome != coordinator.OutcomeAcknowledged
+	}), err
+}
+
+// Close aborts the recording.
+func (r *Recorder) Close() {
+	r.cancel()
+	_ = r.clients.Wait() // only Finish reports a client's error
+	r.observers.Wait()
+	if r.publisherWAL != nil {
+		r.publisherWAL.close()
+	}
+	for _, s := range r.subscribers {
+		s.wal.close()
+	}
+}

@@ -1,0 +1,146 @@
+package manualtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+const runbookPage = "docs/runbook.md"
+
+func newRunbookOptions() topology.Options {
+	return topology.Options{
+		Schema:        "CREATE TABLE orders (id int PRIMARY KEY, note text)",
+		PublisherSQL:  "INSERT INTO orders SELECT generate_series(1, 10); CREATE PUBLICATION warehouse FOR TABLE orders",
+		Subscriptions: []topology.Subscription{{Name: "warehouse", Publications: []string{"warehouse"}}},
+	}
+}
+
+// scenario is the situation in which a section of the runbook is followed.
+type scenario struct {
+	*shell
+	top        *topology.Topology
+	subscriber *topology.Subscriber
+}
+
+// scenarios maps each section that has commands to a function that creates its situation, and
+// returns texts that the commands must print.
+var scenarios = map[string]func(*scenario) []string{
+	"Conflict": func(s *scenario) []string {
+		s.causeConflict()
+		return []string{`"new":{"id":"42","note":"publisher"}`, "equal, 12 rows"}
+	},
+	"Skipping a transaction": func(s *scenario) []string {
+		s.causeConflict()
+		return []string{"different (id)=(42)", "missing (id)=(43)"}
+	},
+	"Lost slot":          (*scenario).loseSlot,
+	"Schema change":      func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
+	"Publisher failover": (*scenario).prepareFailover,
+	"Upgrade": func(s *scenario) []string {
+		up := s.startUp()
+		s.runConsoleBlock = func() { topology.RequireNoError(s.t, errors.Join(up.Stop(s.t.Context()), up.Start())) }
+		return []string{"streaming"}
+	},
+	"Moving from built-in subscriptions": (*scenario).createBuiltInSubscription,
+}
+
+func TestRunbook(t *testing.T) {
+	t.Parallel()
+	for _, block := range readBlocks(t, runbookPage) {
+		if scenarios[block.section] == nil {
+			t.Errorf("section %q has commands but no scenario", block.section)
+		}
+	}
+	for section, setUp := range scenarios {
+		t.Run(section, func(t *testing.T) {
+			t.Parallel()
+			top := topology.CreateForTest(t, newRunbookOptions())
+			s := &scenario{shell: newShell(t, top, t.TempDir(), top.Binary), top: top, subscriber: top.Subscribers[0]}
+			s.environment = append(s.environment, "PGFANOUT_CONFIG="+top.ConfigPath)
+			expectedTexts := setUp(s)
+			s.runSection(runbookPage, section)
+			s.requireOutput(expectedTexts...)
+			top.Publisher.MustExec(t, "INSERT INTO orders VALUES (1000)")
+			top.RequireConverged(t)
+		})
+	}
+}
+
+func (s *scenario) startUp() *topology.Daemon {
+	up := s.top.AddCommand("up", "up")
+	topology.RequireNoError(s.t, up.Start())
+	s.t.Cleanup(func() { topology.RequireNoError(s.t, up.Stop(context.Background())) })
+	s.top.RequireConverged(s.t)
+	return up
+}
+
+// requireStatus waits for a state, and checks the exit code of status and the command it suggests.
+func (s *scenario) requireStatus(state string, exitCode int, nextCommand string) {
+	s.top.RequireState(s.t, "warehouse", state)
+	s.requireSuccess(fmt.Sprintf("pgfanout status && code=0 || code=$?; test $code = %d", exitCode))
+	s.requireOutput(nextCommand)
+}
+
+func (s *scenario) causeConflict() {
+	s.startUp()
+	s.subscriber.MustExec(s.t, "INSERT INTO orders VALUES (42, 'subscriber')")
+	s.top.Publisher.MustExec(s.t, "INSERT INTO orders VALUES (42, 'publisher'), (43, 'publisher')")
+	s.requireStatus("conflict", 5, "pgfanout skip warehouse --lsn ")
+}
+
+func (s *scenario) loseSlot() []string {
+	s.top.Keys = topology.Keys{"max_slot_lag": "32MiB"}
+	topology.RequireNoError(s.t, s.top.WriteConfig())
+	s.startUp()
+	s.top.Publisher.MustExec(s.t, "BEGIN; UPDATE orders SET note = 'paid' WHERE id = 1; PREPARE TRANSACTION 'payment'")
+	s.subscriber.RequirePreparedGIDs(s.t, "payment")
+	s.subscriber.MustExec(s.t, "DELETE FROM orders WHERE id = 2")
+	s.top.Publisher.MustExec(s.t, "UPDATE orders SET note = 'conflict' WHERE id = 2")
+	s.top.Publisher.MustExec(s.t, "COMMIT PREPARED 'payment'")
+	for range 4 {
+		s.top.Publisher.MustExec(s.t, "UPDATE orders SET note = note WHERE id = 3; SELECT pg_switch_wal()")
+	}
+	s.requireStatus("lost", 3, "pgfanout resync warehouse")
+	return []string{`in doubt: GID "payment"`, `rolled back prepared transaction "payment"`}
+}
+
+func (s *scenario) prepareFailover() []string {
+	ctx, primary := s.t.Context(), s.top.Publisher
+	server, err := primary.Server.StartStandby(ctx, "standby", pgserver.Options{})
+	topology.RequireNoError(s.t, err)
+	server.CloseAfterTest(s.t)
+	standby := topology.Database{Server: server, DatabaseName: primary.DatabaseName}
+	dsn := fmt.Sprintf("%s host=%s,%s port=%d,%d", primary.GetDSN(), primary.Server.Host, server.Host, primary.Server.Port, server.Port)
+	s.top.Keys = topology.Keys{"publisher": topology.Keys{"dsn": dsn}}
+	topology.RequireNoError(s.t, s.top.WriteConfig())
+	s.environment = append(s.environment, "STANDBY="+standby.GetDSN())
+	s.startUp()
+	s.runConsoleBlock = func() {
+		topology.RequireNoError(s.t, primary.Server.Stop(ctx))
+		s.top.Publisher = standby
+	}
+	return []string{"streaming"}
+}
+
+func (s *scenario) createBuiltInSubscription() []string {
+	s.subscriber.MustExec(s.t, "CREATE SUBSCRIPTION warehouse CONNECTION "+pg.QuoteLiteral(s.top.Publisher.GetDSN())+" PUBLICATION warehouse")
+	topology.RequireNoError(s.t, topology.WaitUntil(s.t.Context(), func(ctx context.Context) error { return s.top.CompareSlices(ctx) }))
+	topology.RequireNoError(s.t, s.top.Relays[0].Start())
+	topology.RequireNoError(s.t, topology.WaitUntil(s.t.Context(), func(ctx context.Context) error {
+		if result, err := s.top.RunCommand(ctx, "dump"); err != nil || result.ExitCode != 0 {
+			return errors.Join(err, errors.New(result.Stderr))
+		}
+		return nil
+	}))
+	s.runConsoleBlock = func() {
+		s.top.Publisher.MustExec(s.t, "DELETE FROM orders WHERE id = 1")
+		topology.RequireNoError(s.t, s.subscriber.Applier.Start())
+	}
+	return []string{"equal, 9 rows"}
+}

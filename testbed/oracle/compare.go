@@ -1,0 +1,69 @@
+package oracle
+
+import (
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+// Compare returns an error for the first difference between pgoutput's transactions and a change
+// log's. It allows for what only the log has: heartbeats, Fill messages and entries without rows. Of
+// a prepared transaction that is later rolled back, pgoutput may send any prefix.
+func Compare(expected, actual []Transaction) error {
+	isRolledBack, isOmitted := map[pg.LSN]bool{}, map[pg.LSN]bool{}
+	for _, transaction := range actual {
+		if transaction.Kind == entry.RollbackPrepared {
+			isRolledBack[transaction.PrepareLSN] = true
+		}
+	}
+	for _, transaction := range actual {
+		transaction.Changes = slices.DeleteFunc(slices.Clone(transaction.Changes), func(change Change) bool { return change.Kind == entry.MessageFill })
+		isVerdict := transaction.Kind == entry.CommitPrepared || transaction.Kind == entry.RollbackPrepared
+		switch {
+		case transaction.Kind == entry.Heartbeat:
+		case len(expected) > 0 && expected[0].EndLSN <= transaction.EndLSN:
+			if err := compareTransaction(expected[0], transaction, isRolledBack[transaction.LSN]); err != nil {
+				return err
+			}
+			expected = expected[1:]
+		case isVerdict && !isOmitted[transaction.PrepareLSN], len(transaction.Changes) > 0 && !isRolledBack[transaction.LSN]:
+			return fmt.Errorf("unexpected %s: %.1000s", transaction, fmt.Sprint(transaction.Changes))
+		default:
+			isOmitted[transaction.LSN] = true
+		}
+	}
+	if len(expected) > 0 {
+		return fmt.Errorf("missing %s", expected[0])
+	}
+	return nil
+}
+
+func compareTransaction(expected, actual Transaction, allowsPrefix bool) error {
+	// pgoutput sends neither the LSN of a PREPARE with its verdict, nor the start of a rollback's record.
+	expected.Timeline, expected.PrepareLSN = actual.Timeline, actual.PrepareLSN
+	if expected.Kind == entry.RollbackPrepared {
+		expected.LSN = actual.LSN
+	}
+	if expected.Header != actual.Header {
+		return fmt.Errorf("expected %s, actual %s", expected, actual)
+	}
+	for index := range min(len(expected.Changes), len(actual.Changes)) {
+		if a, b := expected.Changes[index], actual.Changes[index]; a.Kind != b.Kind || a.Table != b.Table || a.Text != b.Text ||
+			!slices.EqualFunc(a.Old, b.Old, isValueEqual) || !slices.EqualFunc(a.New, b.New, isValueEqual) {
+			return fmt.Errorf("change %d of %s differs in a value, a type or a key flag:\nexpected %s\nactual   %s", index, actual, a, b)
+		}
+	}
+	if count := len(expected.Changes); count > len(actual.Changes) || (count < len(actual.Changes) && !allowsPrefix) {
+		return fmt.Errorf("expected %s, actual %s", expected, actual)
+	}
+	return nil
+}
+
+func isValueEqual(expected, actual Value) bool {
+	if actual.Form == FormUnsupported && expected.Form != FormNull && expected.Form != FormUnchanged {
+		expected.Form, expected.Data = actual.Form, actual.Data
+	}
+	return expected == actual
+}

@@ -1,0 +1,86 @@
+// Package scale runs the scenarios in which a replication system fails by size: many open
+// transactions, one large transaction, a transaction that stays prepared, and a subscriber far behind.
+//
+// A scenario runs real processes, with fsync on. Wrong contents or a wrong state is an error. Memory,
+// file counts and times are figures of a Report, which compares them with their limits.
+package scale
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"pgfanout/internal/config"
+	"pgfanout/testbed/topology"
+)
+
+// sizeRatio is the ratio of the two sizes at which a scenario measures.
+const sizeRatio = 4
+
+// Options describes a run.
+type Options struct {
+	// Size is the larger of the two sizes: the bytes of rows in "open" and "large", and of WAL in
+	// "backlog". 0 selects the scenario's default.
+	Size config.ByteSize
+	// OpenCount is the number of transactions in "open".
+	OpenCount int
+	// SubscriberCount is the number of subscribers in "open" and "large".
+	SubscriberCount int
+	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
+	// passed and CommitCount transactions have committed.
+	Workload         string
+	Rate             float64
+	PreparedDuration time.Duration
+	CommitCount      int64
+	// LagDuration is the duration of one measurement of lag.
+	LagDuration time.Duration
+	// RestartCount is the number of timed restarts of a daemon at each age or size.
+	RestartCount                int
+	RelayKeys, SubscriptionKeys topology.Keys
+	// Progress receives a line for each step.
+	Progress io.Writer
+}
+
+// Scenario is one failure of scale.
+type Scenario struct {
+	Name, Description string
+	DefaultSize       config.ByteSize
+	run               func(*runner, context.Context) error
+}
+
+// Scenarios lists all scenarios.
+var Scenarios = []Scenario{
+	{"open", "interleaved open transactions", 4 << 30, (*runner).runOpenTransactions},
+	{"large", "one large transaction", 10 << 30, (*runner).runLargeTransaction},
+	{"prepared", "two transactions stay prepared under load while every process restarts", 0, (*runner).runPrepared},
+	{"backlog", "two subscribers far behind; one catches up, and one passes max_slot_lag", 20 << 30, (*runner).runBacklog},
+}
+
+type runner struct {
+	Options
+	report    *Report
+	startTime time.Time
+}
+
+// Run runs the named scenario. After an error the report holds the figures measured until then.
+func Run(ctx context.Context, name string, options Options) (*Report, error) {
+	r := &runner{Options: options, report: &Report{}, startTime: time.Now()}
+	for _, scenario := range Scenarios {
+		if scenario.Name != name {
+			continue
+		}
+		if r.Size == 0 {
+			r.Size = scenario.DefaultSize
+		}
+		return r.report, scenario.run(r, ctx)
+	}
+	return r.report, fmt.Errorf("no scenario is named %q", name)
+}
+
+// getSizes returns the two sizes in ascending order.
+func (r *runner) getSizes() [2]int64 { return [2]int64{int64(r.Size) / sizeRatio, int64(r.Size)} }
+
+func (r *runner) logf(format string, arguments ...any) {
+	fmt.Fprintf(r.Progress, "%6.1f s  %s\n", time.Since(r.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+}
