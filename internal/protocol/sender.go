@@ -64,7 +64,10 @@ func ServeStream(ctx context.Context, writer http.ResponseWriter, shouldCompress
 func (s *Sender) Cancel(cause error) { s.cancel(cause) }
 
 // SendInfo sends the info frame, which must precede all messages.
-func (s *Sender) SendInfo(info StreamInfo) error { return s.sendJSON(frameInfo, info) }
+func (s *Sender) SendInfo(info StreamInfo) error {
+	info.Capabilities = SupportedCapabilities
+	return s.sendJSON(frameInfo, info)
+}
 
 // SendMessages sends whole messages. It blocks while the client does not read.
 func (s *Sender) SendMessages(messages []byte) error { return s.sendPayload(frameData, messages) }

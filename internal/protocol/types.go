@@ -43,6 +43,8 @@ type StreamRequest struct {
 	OwedPrepares []pg.LSN `json:"owed_prepares"`
 	// CopyTables lists the tables that the stream omits until a Copy entry includes them.
 	CopyTables []TableName `json:"copy_tables"`
+	// Capabilities are those of the applier. OpenStream sets them.
+	Capabilities Capabilities `json:"capabilities"`
 }
 
 // StreamInfo is the relay's answer to a StreamRequest.
@@ -51,6 +53,8 @@ type StreamInfo struct {
 	SystemID   pg.SystemID `json:"system_id,string"`
 	Encoding   string      `json:"encoding"` // the publisher's server_encoding
 	IsTwoPhase bool        `json:"two_phase"`
+	// Capabilities are those of the relay. SendInfo sets them.
+	Capabilities Capabilities `json:"capabilities"`
 }
 
 // LogRequest opens a stream of the unfiltered change log.

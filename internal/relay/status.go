@@ -44,6 +44,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, Lineage: metadata.Lineage, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, HorizonLSN: metadata.Horizon.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
+		Capabilities: protocol.SupportedCapabilities,
 	}
 	if current.err != nil {
 		status.Error = current.err.Error()

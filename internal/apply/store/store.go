@@ -21,18 +21,26 @@ package store
 
 import (
 	"context"
-	_ "embed"
+	"embed"
 	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/migration"
 )
 
-// FormatVersion is the version of the tables and of the record encoding.
-const FormatVersion = 1
+// FormatVersion is the value of pgfanout.subscriptions.format_version once this release has opened a
+// subscription. Every earlier version remains readable, and earlier releases refuse this one.
+const FormatVersion = 2
 
-//go:embed schema.sql
-var schemaSQL string
+//go:embed migrations functions
+var schemaFiles embed.FS
+
+var subscriberSchema = migration.Schema{
+	Files: schemaFiles, HistoryTable: "subscriber_migrations", InitialTable: "subscriptions",
+	LockSQL: fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d)", int64(installLockKey)),
+}
 
 // ID identifies a subscription within one subscriber database.
 type ID int64
@@ -45,54 +53,49 @@ type Store struct {
 	MayReplaceRows bool
 	IsDropped      bool
 
+	formatVersion  int
 	sessionLockKey int64 // set by StartSession
 }
 
-// Find returns the subscription's store, or nil if it has none.
+// Find returns the subscription's store, or nil if it has none. It upgrades an existing schema.
 func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
-	isInstalled, err := readIsInstalled(ctx, conn)
+	isInstalled, err := subscriberSchema.IsInstalled(ctx, conn)
 	if err != nil || !isInstalled {
 		return nil, err
 	}
 	store := &Store{Conn: conn}
-	var version int
-	err = conn.QueryRow(ctx, "SELECT id, format_version FROM pgfanout.subscriptions WHERE name = $1", name).Scan(&store.ID, &version)
+	err = conn.QueryRow(ctx, "SELECT id, format_version FROM pgfanout.subscriptions WHERE name = $1", name).Scan(&store.ID, &store.formatVersion)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil, nil
-	case err == nil && version != FormatVersion:
-		return nil, fmt.Errorf("the subscriber's state has format version %d, expected %d; run the release of pgfanout that wrote it", version, FormatVersion)
+	case err != nil:
+		return nil, err
+	case store.formatVersion > FormatVersion:
+		return nil, fmt.Errorf("the subscriber's state has format version %d, expected at most %d", store.formatVersion, FormatVersion)
 	}
-	return store, err
+	return store, subscriberSchema.Migrate(ctx, conn)
 }
 
-func readIsInstalled(ctx context.Context, conn *pgx.Conn) (isInstalled bool, err error) {
-	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_tables
-		WHERE schemaname = 'pgfanout' AND tablename = 'subscriptions')`).Scan(&isInstalled)
-	return isInstalled, err
-}
-
-// Open returns the subscription's store, and creates it if necessary.
+// Open returns the subscription's store in the current format, and creates it if necessary.
 func Open(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
-	if store, err := Find(ctx, conn, name); store != nil || err != nil {
+	store, err := Find(ctx, conn, name)
+	if err != nil || store != nil && store.formatVersion == FormatVersion {
 		return store, err
 	}
-	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, "SELECT pg_catalog.pg_advisory_xact_lock($1)", int64(installLockKey)); err != nil {
+	if err := subscriberSchema.Migrate(ctx, conn); err != nil {
+		return nil, err
+	}
+	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, subscriberSchema.LockSQL); err != nil {
 			return err
 		}
-		isInstalled, err := readIsInstalled(ctx, conn)
-		if err == nil && !isInstalled {
-			_, err = tx.Exec(ctx, schemaSQL)
-		}
-		if err == nil {
-			_, err = tx.Exec(ctx, `INSERT INTO pgfanout.subscriptions (id, name, format_version)
-				SELECT coalesce(max(id), 0) + 1, $1, $2 FROM pgfanout.subscriptions ON CONFLICT (name) DO NOTHING`, name, FormatVersion)
-		}
+		_, err := tx.Exec(ctx, `INSERT INTO pgfanout.subscriptions AS s (id, name, format_version)
+			SELECT coalesce(max(id) FILTER (WHERE name = $1), max(id) + 1, 1), $1, $2 FROM pgfanout.subscriptions
+			ON CONFLICT (name) DO UPDATE SET format_version = $2 WHERE s.format_version < $2`, name, FormatVersion)
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("create schema pgfanout on the subscriber: %w", err)
+		return nil, fmt.Errorf("write pgfanout.subscriptions on the subscriber: %w", err)
 	}
 	return Find(ctx, conn, name)
 }

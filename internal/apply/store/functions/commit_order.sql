@@ -1,76 +1,5 @@
--- IF NOT EXISTS would need the CREATE privilege on the database even if the schema exists.
-DO $$ BEGIN IF pg_catalog.to_regnamespace('pgfanout') IS NULL THEN CREATE SCHEMA pgfanout; END IF; END $$;
-
-CREATE TABLE pgfanout.subscriptions (
-    id               bigint PRIMARY KEY CHECK (id BETWEEN 1 AND 127),
-    name             text NOT NULL UNIQUE,
-    format_version   integer NOT NULL,
-    epoch            bigint NOT NULL DEFAULT 0,
-    may_replace_rows boolean NOT NULL DEFAULT false,
-    is_dropped       boolean NOT NULL DEFAULT false,
-    stop_lsn         pg_lsn,
-    stop_error       text
-);
-
-CREATE TABLE pgfanout.positions (
-    subscription_id bigint NOT NULL,
-    sequence        bigint NOT NULL,
-    record          bytea NOT NULL,
-    PRIMARY KEY (subscription_id, sequence)
-);
-
-CREATE TABLE pgfanout.markers (
-    subscription_id bigint NOT NULL,
-    prepare_lsn     bigint NOT NULL,
-    PRIMARY KEY (subscription_id, prepare_lsn)
-);
-
-CREATE TABLE pgfanout.skips (
-    subscription_id bigint NOT NULL,
-    lsn             pg_lsn NOT NULL,
-    error           text NOT NULL,
-    requested_at    timestamptz NOT NULL DEFAULT now(),
-    requested_by    text NOT NULL DEFAULT session_user,
-    PRIMARY KEY (subscription_id, lsn)
-);
-
-CREATE TABLE pgfanout.replicated_tables (
-    subscription_id bigint NOT NULL,
-    table_oid       regclass NOT NULL,
-    PRIMARY KEY (subscription_id, table_oid)
-);
-
--- A dump and restore changes attnums. It also changes table_oid, which then differs from recorded_oid.
-CREATE TABLE pgfanout.replicated_columns (
-    subscription_id  bigint NOT NULL,
-    table_oid        regclass NOT NULL,
-    recorded_oid     oid NOT NULL,
-    publisher_oid    oid NOT NULL,
-    publisher_attnum smallint NOT NULL,
-    attnum           smallint NOT NULL,
-    PRIMARY KEY (subscription_id, table_oid, publisher_oid, publisher_attnum)
-);
-
--- No row is ever visible. The index entry of a deleted row still blocks an equal one until its
--- transaction ends, so a claim is a lock that needs no space in the server's lock table.
-CREATE TABLE pgfanout.key_claims (digest bytea PRIMARY KEY);
-
-CREATE FUNCTION pgfanout.claim_key(key text) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    claimed_digest bytea := pg_catalog.sha256(pg_catalog.textsend(key));
-BEGIN
-    INSERT INTO pgfanout.key_claims VALUES (claimed_digest);
-    DELETE FROM pgfanout.key_claims WHERE digest = claimed_digest;
-    RETURN true;
-END $$;
-
-CREATE FUNCTION pgfanout.raise_conflict(cause text) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    RAISE EXCEPTION USING ERRCODE = 'integrity_constraint_violation', MESSAGE = cause;
-END $$;
-
 -- Waking a sleeping backend delays both the lock's holder and the waiter, so a wait polls at first.
-CREATE FUNCTION pgfanout.await_lock(lock_key bigint, poll_microseconds bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pgfanout.await_lock(lock_key bigint, poll_microseconds bigint) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     deadline timestamptz := pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond';
 BEGIN
@@ -85,7 +14,7 @@ END $$;
 -- The batch's lock is also free before the batch starts and after it fails, so only its row ends the
 -- wait. After a failure the applier terminates the waiting backends. The wait for job_key, which
 -- comes first, only determines when the backend wakes.
-CREATE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint, job_key bigint, poll_microseconds bigint)
+CREATE OR REPLACE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint, job_key bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE
     distance bigint := 0;
@@ -111,7 +40,7 @@ BEGIN
 END $$;
 
 -- While no connection is preparing the transaction, its own lock is held exactly if it is prepared.
-CREATE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_key bigint, poll_microseconds bigint)
+CREATE OR REPLACE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_key bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE
     is_prepared boolean;
@@ -126,7 +55,7 @@ BEGIN
 END $$;
 
 -- It reads the marker at every poll, so that the last read, which delays all commits, finds warm caches.
-CREATE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint, poll_microseconds bigint)
+CREATE OR REPLACE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE
     deadline timestamptz := pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond';

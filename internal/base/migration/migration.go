@@ -1,0 +1,177 @@
+// Package migration creates and upgrades the schema pgfanout on a server.
+//
+// A schema is a directory of SQL files. Each file in migrations/ runs once, in the order of the file
+// names, and is never changed after its release. The files in functions/ are code: they run again
+// whenever they or the functions on the server have changed.
+//
+// Processes of the previous release keep running during and after a migration, and the transactions
+// that they prepared keep their locks. A migration therefore only adds: tables, or nullable columns
+// of tables that no prepared transaction locks. A function whose contract changes gets a new name.
+// For the same reason, a release ignores the migrations of later releases.
+package migration
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"path"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// functionsName is the name under which the history table holds the digest of the functions.
+const functionsName = "functions"
+
+// Schema describes the objects of one role, publisher or subscriber. A database can have both roles.
+type Schema struct {
+	// Files holds migrations/*.sql and functions/*.sql.
+	Files fs.FS
+	// HistoryTable is the unqualified name of the table that lists the applied migrations.
+	HistoryTable string
+	// InitialTable is a table of the first migration, which release 0.1.0 applied without a history table.
+	InitialTable string
+	// LockSQL takes the transaction-level advisory lock that serializes migrations.
+	LockSQL string
+}
+
+// step is SQL to run, with its name in the history table.
+type step struct {
+	name string
+	sql  string
+}
+
+// IsInstalled reports whether the first migration has been applied.
+func (s *Schema) IsInstalled(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	return hasTable(ctx, conn, s.InitialTable)
+}
+
+// Migrate applies all pending steps in one transaction. If there is none it writes nothing, and so
+// does not wait for a synchronous standby.
+func (s *Schema) Migrate(ctx context.Context, conn *pgx.Conn) error {
+	steps, err := s.listPendingSteps(ctx, conn)
+	if err == nil && len(steps) > 0 {
+		err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return s.applyPendingSteps(ctx, conn) })
+	}
+	if err != nil {
+		return fmt.Errorf("create or upgrade the schema pgfanout: %w", err)
+	}
+	return nil
+}
+
+func (s *Schema) applyPendingSteps(ctx context.Context, conn *pgx.Conn) error {
+	if _, err := conn.Exec(ctx, s.LockSQL); err != nil {
+		return err
+	}
+	steps, err := s.listPendingSteps(ctx, conn)
+	if err != nil || len(steps) == 0 {
+		return err
+	}
+	// CREATE SCHEMA IF NOT EXISTS would need the CREATE privilege on the database even if the schema exists.
+	_, err = conn.Exec(ctx, `SET LOCAL lock_timeout = '1s'; SET LOCAL default_table_access_method = heap;
+		DO $$ BEGIN
+			IF NOT EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout') THEN CREATE SCHEMA pgfanout; END IF;
+		END $$;
+		CREATE TABLE IF NOT EXISTS pgfanout.`+s.HistoryTable+` (name text PRIMARY KEY, digest text NOT NULL)`)
+	if err != nil {
+		return err
+	}
+	for _, next := range steps {
+		if err := s.applyStep(ctx, conn, next); err != nil {
+			return fmt.Errorf("%s: %w", next.name, err)
+		}
+	}
+	return nil
+}
+
+func (s *Schema) applyStep(ctx context.Context, conn *pgx.Conn, next step) error {
+	_, err := conn.Exec(ctx, next.sql)
+	digest := ""
+	if err == nil && next.name == functionsName {
+		digest, err = readFunctionDigest(ctx, conn, next.sql)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = conn.Exec(ctx, "INSERT INTO pgfanout."+s.HistoryTable+" VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET digest = $2", next.name, digest)
+	return err
+}
+
+func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, error) {
+	isInstalled, err := s.IsInstalled(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	digests, err := s.readHistory(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	migrations, err := s.readFiles("migrations")
+	if err != nil {
+		return nil, err
+	}
+	var pending []step
+	for index, next := range migrations {
+		_, isApplied := digests[next.name]
+		if !isApplied && (index > 0 || !isInstalled) {
+			pending = append(pending, next)
+		}
+	}
+
+	functions, err := s.readFiles("functions")
+	if err != nil || len(functions) == 0 {
+		return pending, err
+	}
+	var source strings.Builder
+	for _, file := range functions {
+		source.WriteString(file.sql + ";\n")
+	}
+	digest, err := readFunctionDigest(ctx, conn, source.String())
+	if len(pending) > 0 || digest != digests[functionsName] {
+		pending = append(pending, step{name: functionsName, sql: source.String()})
+	}
+	return pending, err
+}
+
+// readHistory returns the digests of the applied steps by name.
+func (s *Schema) readHistory(ctx context.Context, conn *pgx.Conn) (map[string]string, error) {
+	exists, err := hasTable(ctx, conn, s.HistoryTable)
+	if err != nil || !exists {
+		return nil, err
+	}
+	var digests map[string]string
+	err = conn.QueryRow(ctx, "SELECT pg_catalog.json_object_agg(name, digest) FROM pgfanout."+s.HistoryTable).Scan(&digests)
+	return digests, err
+}
+
+// readFiles returns the SQL files of a directory, sorted by name.
+func (s *Schema) readFiles(directory string) ([]step, error) {
+	paths, err := fs.Glob(s.Files, directory+"/*.sql")
+	if err != nil {
+		return nil, err
+	}
+	steps := make([]step, len(paths))
+	for index, filePath := range paths {
+		text, err := fs.ReadFile(s.Files, filePath)
+		if err != nil {
+			return nil, err
+		}
+		steps[index] = step{name: path.Base(filePath), sql: string(text)}
+	}
+	return steps, nil
+}
+
+// readFunctionDigest returns a digest of source together with the functions that the server has.
+func readFunctionDigest(ctx context.Context, conn *pgx.Conn, source string) (digest string, err error) {
+	err = conn.QueryRow(ctx, `SELECT pg_catalog.encode(pg_catalog.sha256($1::bytea || pg_catalog.textsend(ARRAY(
+			SELECT pg_catalog.concat(p.proname, p.proconfig, p.prosrc)
+			FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = p.pronamespace
+			WHERE n.nspname = 'pgfanout' ORDER BY 1)::text)), 'hex')`, []byte(source)).Scan(&digest)
+	return digest, err
+}
+
+// hasTable queries the catalog, because to_regclass can use a cache that predates an advisory lock.
+func hasTable(ctx context.Context, conn *pgx.Conn, name string) (exists bool, err error) {
+	err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_tables WHERE schemaname = 'pgfanout' AND tablename = $1)", name).Scan(&exists)
+	return exists, err
+}

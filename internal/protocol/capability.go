@@ -1,0 +1,41 @@
+package protocol
+
+import "slices"
+
+// Capability names a part of the protocol that release 0.1.0 lacks. Each side lists its own in
+// StreamRequest, StreamInfo and RelayStatus, and ignores names that it does not know.
+type Capability string
+
+// The capabilities.
+const (
+	// CapabilityTypedFailures covers the fields of a Failure message after its text.
+	CapabilityTypedFailures Capability = "typed_failures"
+)
+
+// SupportedCapabilities lists the capabilities of this release.
+var SupportedCapabilities = Capabilities{
+	CapabilityTypedFailures,
+}
+
+// Capabilities is the set of capabilities of one process.
+type Capabilities []Capability
+
+// Has reports whether the set contains capability.
+func (c Capabilities) Has(capability Capability) bool { return slices.Contains(c, capability) }
+
+// RequireOfApplier returns a refusal unless c, the set of an applier, contains capability.
+func (c Capabilities) RequireOfApplier(capability Capability) error {
+	return c.requireCapability(capability, "applier")
+}
+
+// RequireOfRelay returns a refusal unless c, the set of a relay, contains capability.
+func (c Capabilities) RequireOfRelay(capability Capability) error {
+	return c.requireCapability(capability, "relay")
+}
+
+func (c Capabilities) requireCapability(capability Capability, process string) error {
+	if c.Has(capability) {
+		return nil
+	}
+	return NewError(CodeBlocked, "the %s lacks the capability %q; upgrade the %[1]s", process, capability)
+}
