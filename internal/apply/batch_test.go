@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"context"
 	"errors"
 	"testing"
 )
@@ -10,7 +9,7 @@ import (
 // succeed while the open batch is unwritten.
 func TestDrainFailsAfterCancellation(t *testing.T) {
 	s := &session{batcher: batcher{isBatchOpen: true}}
-	s.ctx, s.cancel = context.WithCancelCause(t.Context())
+	s.taskGroup = newTaskGroup(t.Context())
 	s.cancel(errRestart)
 	if err := s.drainJobs(); !errors.Is(err, errRestart) {
 		t.Fatalf("drain: expected %v, actual %v", errRestart, err)

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
@@ -31,16 +32,26 @@ func connectSubscriber(ctx context.Context, subscription *config.Subscription) (
 	return sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, commonSettings)
 }
 
+// connector opens the further connections of a session. It is safe for concurrent use.
+type connector struct {
+	ctx          context.Context // ends with the session
+	subscription *config.Subscription
+	store        *store.Store
+	epoch        store.Epoch
+	encoding     string // of the publisher
+	activity     *activity
+}
+
 // joinSession opens a further connection of the session.
-func (s *session) joinSession(settings string) (*pgx.Conn, error) {
-	conn, err := connectSubscriber(s.ctx, s.subscription)
+func (c *connector) joinSession(settings string) (*pgx.Conn, error) {
+	conn, err := connectSubscriber(c.ctx, c.subscription)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, sqlconn.ConnectTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, sqlconn.ConnectTimeout)
 	defer cancel()
-	if err = s.store.Join(ctx, conn, s.epoch); err == nil {
-		err = sqlconn.SetEncoding(ctx, conn, s.info.Encoding)
+	if err = c.store.Join(ctx, conn, c.epoch); err == nil {
+		err = sqlconn.SetEncoding(ctx, conn, c.encoding)
 	}
 	if err == nil && settings != "" {
 		_, err = conn.Exec(ctx, settings)
@@ -52,23 +63,23 @@ func (s *session) joinSession(settings string) (*pgx.Conn, error) {
 	return conn, nil
 }
 
-func (s *session) openWriter() (*target.Writer, error) {
-	conn, err := s.joinSession(writerSettings)
+func (c *connector) openWriter() (*target.Writer, error) {
+	conn, err := c.joinSession(writerSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return nil, newBlockedError("%v; run GRANT SET ON PARAMETER session_replication_role TO the subscriber's role", err)
 	} else if err != nil {
 		return nil, err
 	}
-	s.writerPIDs.Store(conn.PgConn().PID(), true)
-	pipelineConn, err := pipeline.New(s.ctx, conn.PgConn())
-	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &s.isPruningBlocked}, err
+	c.activity.writerPIDs.Store(conn.PgConn().PID(), true)
+	pipelineConn, err := pipeline.New(c.ctx, conn.PgConn())
+	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked}, err
 }
 
 // limitConnections returns how many of limit connections the session may open. It leaves half of the
 // server's free connections to others.
-func (s *session) limitConnections(ctx context.Context, limit int) (int, error) {
+func limitConnections(ctx context.Context, conn *pgx.Conn, limit int) (int, error) {
 	var freeCount int
-	err := s.store.Conn.QueryRow(ctx, `SELECT least(
+	err := conn.QueryRow(ctx, `SELECT least(
 		pg_catalog.current_setting('max_connections')::int - pg_catalog.current_setting('superuser_reserved_connections')::int
 			- (SELECT sum(numbackends) FROM pg_catalog.pg_stat_database),
 		(SELECT nullif(rolconnlimit, -1) FROM pg_catalog.pg_roles WHERE rolname = session_user),

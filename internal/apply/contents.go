@@ -9,13 +9,13 @@ import (
 
 // hasRows reports whether the subscriber's table has a row. The scan visits every dead row before the
 // first live one, so it has no timeout; the monitor detects a silent connection, as for a writer.
-func (s *session) hasRows(table *target.Table) (bool, error) {
-	pid := s.store.Conn.PgConn().PID()
-	s.writerPIDs.Store(pid, true)
-	defer s.writerPIDs.Delete(pid)
-	s.awaitCount.Add(1)
-	defer s.awaitCount.Add(-1)
-	hasRows, err := table.HasRows(s.ctx, s.store.Conn)
+func (c *controlConnection) hasRows(table *target.Table) (bool, error) {
+	pid := c.store.Conn.PgConn().PID()
+	c.activity.writerPIDs.Store(pid, true)
+	defer c.activity.writerPIDs.Delete(pid)
+	c.activity.awaitCount.Add(1)
+	defer c.activity.awaitCount.Add(-1)
+	hasRows, err := table.HasRows(c.sessionContext, c.store.Conn)
 	if err != nil && isRejection(err) {
 		return false, newBlockedError("read table %s on the subscriber: %s", table.Source.Name, describeCause(err))
 	}
@@ -24,12 +24,12 @@ func (s *session) hasRows(table *target.Table) (bool, error) {
 
 // locateRows returns the subscriber's table with the given name, without its columns, or nil if it
 // does not exist or is empty.
-func (s *session) locateRows(name schema.TableName) (table *target.Table, err error) {
-	err = s.runWithTimeout(func(ctx context.Context) error { table, err = target.Locate(ctx, s.store.Conn, name); return err })
+func (c *controlConnection) locateRows(name schema.TableName) (table *target.Table, err error) {
+	err = c.runWithTimeout(func(ctx context.Context) error { table, err = target.Locate(ctx, c.store.Conn, name); return err })
 	if table == nil {
 		return nil, err
 	}
-	if hasRows, err := s.hasRows(table); !hasRows {
+	if hasRows, err := c.hasRows(table); !hasRows {
 		return nil, err
 	}
 	return table, nil

@@ -21,40 +21,40 @@ type insertSequence struct {
 }
 
 // countCopiedRow must precede each INSERT of a copy. It drops the indexes of a large table.
-func (d *directWriter) countCopiedRow(table *target.Table) error {
-	sequence := &d.insertSequence
+func (w *entryWriter) countCopiedRow(table *target.Table) error {
+	sequence := &w.insertSequence
 	if sequence.table != table {
-		if err := d.finishInsertSequence(); err != nil {
+		if err := w.finishInsertSequence(); err != nil {
 			return err
 		}
 		sequence.table = table
 	}
 	sequence.rowCount++
 	// A trigger may need the indexes. Those of a locked table are not built a second time.
-	if sequence.rowCount != minRebuildRowCount || table.IsSequential || d.locked[table.Source.Name] != nil || len(d.locked) >= maxRebuildTableCount {
+	if sequence.rowCount != minRebuildRowCount || table.IsSequential || w.locked[table.Source.Name] != nil || len(w.locked) >= maxRebuildTableCount {
 		return nil
 	}
-	if err := d.queuePart(); err != nil {
+	if err := w.queuePart(); err != nil {
 		return err
 	}
-	d.locked[table.Source.Name], sequence.isRemovalQueued = table, true
-	d.queued[d.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
-	d.writer.WriteIndexRemoval(table)
+	w.locked[table.Source.Name], sequence.isRemovalQueued = table, true
+	w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
+	w.writer.WriteIndexRemoval(table)
 	return nil
 }
 
 // finishInsertSequence creates the dropped indexes, if any. It must precede every message other than
 // an INSERT, and the end of the entry.
-func (d *directWriter) finishInsertSequence() error {
-	finished := d.insertSequence
-	d.insertSequence = insertSequence{}
+func (w *entryWriter) finishInsertSequence() error {
+	finished := w.insertSequence
+	w.insertSequence = insertSequence{}
 	if !finished.isRemovalQueued {
 		return nil
 	}
-	if err := d.queuePart(); err != nil {
+	if err := w.queuePart(); err != nil {
 		return err
 	}
-	d.queued[d.writer.Conn.GetStatementCount()] = plan.Statement{Table: finished.table}
-	d.writer.WriteIndexCreation()
+	w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: finished.table}
+	w.writer.WriteIndexCreation()
 	return nil
 }

@@ -121,7 +121,7 @@ func (j *job) finish(s *session) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for len(u.jobs) > 0 && u.jobs[0].sequence <= j.sequence {
-		s.awaitCount.Add(-1)
+		s.activity.awaitCount.Add(-1)
 		s.addJobDuration(time.Since(u.jobs[0].submitTime))
 		s.retireJob(u.jobs[0])
 		close(u.jobs[0].isRetired)

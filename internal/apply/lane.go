@@ -48,7 +48,7 @@ const maxRunCount = 2 * maxJobCount
 func (s *session) startLane() *lane {
 	l := &lane{runs: make(chan []transaction, maxRunCount)}
 	s.startTask(func() (err error) {
-		if l.writer, err = s.openWriter(); err != nil {
+		if l.writer, err = s.connector.openWriter(); err != nil {
 			return err
 		}
 		sent := make(chan sentRun, maxRunCount)
@@ -117,7 +117,7 @@ func (l *lane) receiveResult(s *session, run sentRun) error {
 		return run.transactions[min(index, len(run.transactions)-1)].describeFailure(err)
 	}
 	l.runCount.Add(-1)
-	s.answerCount.Add(1)
+	s.activity.responseCount.Add(1)
 	for _, finished := range run.transactions {
 		finished.finish(s)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,25 +25,33 @@ const (
 	maxHorizonAge = 2000
 )
 
-// runMonitor does the session's periodic work on a connection of its own.
-func (s *session) runMonitor() error {
-	conn, err := s.joinSession("")
+// activity is what the writers and the monitor share. It is safe for concurrent use.
+type activity struct {
+	writerPIDs       sync.Map
+	awaitCount       atomic.Int64 // of the jobs and statements that await the server
+	responseCount    atomic.Int64 // of the server's responses to those
+	isPruningBlocked atomic.Bool  // see target.Writer
+}
+
+// runChecks does the session's periodic work on a connection of its own.
+func (m *monitor) runChecks() error {
+	conn, err := m.joinSession("")
 	if err != nil {
 		return err
 	}
 	defer sqlconn.Close(conn)
 	ticker := time.NewTicker(confirmInterval)
 	defer ticker.Stop()
-	m := monitor{session: s, conn: conn}
+	m.conn = conn
 	for err == nil {
 		select {
 		case <-ticker.C:
 			err = m.runQueries(m.checkAll)
-		case obsolete := <-s.cleanups:
+		case obsolete := <-m.cleanups:
 			err = m.runQueries(func(ctx context.Context) error {
-				return store.DeleteObsolete(ctx, conn, s.store.ID, obsolete.firstSequence, obsolete.endSequence, obsolete.prepareLSNs)
+				return store.DeleteObsolete(ctx, conn, m.store.ID, obsolete.firstSequence, obsolete.endSequence, obsolete.prepareLSNs)
 			})
-		case <-s.ctx.Done():
+		case <-m.ctx.Done():
 			return nil
 		}
 	}
@@ -49,11 +59,15 @@ func (s *session) runMonitor() error {
 }
 
 type monitor struct {
-	*session
-	conn            *pgx.Conn
-	nextTableCheck  time.Time
-	lastAnswerCount int64
-	idleCheckCount  int
+	*connector
+	progress *progress
+	tables   *tableCache
+	cleanups <-chan cleanup
+
+	conn              *pgx.Conn
+	nextTableCheck    time.Time
+	lastResponseCount int64
+	idleCheckCount    int
 }
 
 func (m *monitor) runQueries(run func(context.Context) error) error {
@@ -73,7 +87,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		return err
 	}
 	if start := time.Now(); start.After(m.nextTableCheck) {
-		hasChanged, err := m.hasTableChanged(ctx, m.conn)
+		hasChanged, err := m.tables.hasTableChanged(ctx, m.conn)
 		if err != nil {
 			return err
 		}
@@ -81,7 +95,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if hasChanged && !m.progress.isCopying() {
 			return errRestart
 		}
-		if err := m.checkHorizon(ctx, m.conn); err != nil {
+		if err := m.activity.checkHorizon(ctx, m.conn); err != nil {
 			return err
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
@@ -90,23 +104,23 @@ func (m *monitor) checkAll(ctx context.Context) error {
 }
 
 // checkHorizon covers long queries and, through its own snapshot, prepared transactions.
-func (s *session) checkHorizon(ctx context.Context, conn *pgx.Conn) error {
+func (a *activity) checkHorizon(ctx context.Context, conn *pgx.Conn) error {
 	var age int32
 	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
 		WHERE datname = pg_catalog.current_database()`).Scan(&age)
-	s.isPruningBlocked.Store(age > maxHorizonAge)
+	a.isPruningBlocked.Store(age > maxHorizonAge)
 	return err
 }
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration.
 func (m *monitor) checkStall(ctx context.Context) error {
-	if count := m.answerCount.Load(); count != m.lastAnswerCount || m.awaitCount.Load() == 0 {
-		m.lastAnswerCount, m.idleCheckCount = count, 0
+	if count := m.activity.responseCount.Load(); count != m.lastResponseCount || m.activity.awaitCount.Load() == 0 {
+		m.lastResponseCount, m.idleCheckCount = count, 0
 		return nil
 	}
 	var isWorking bool
 	err := m.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
-		AND wait_event_type IS DISTINCT FROM 'Client' AND coalesce(wait_event, '') NOT IN ('advisory', 'PgSleep'))`, m.listWriterPIDs()).Scan(&isWorking)
+		AND wait_event_type IS DISTINCT FROM 'Client' AND coalesce(wait_event, '') NOT IN ('advisory', 'PgSleep'))`, m.activity.listWriterPIDs()).Scan(&isWorking)
 	if m.idleCheckCount++; isWorking {
 		m.idleCheckCount = 0
 	}
@@ -116,22 +130,22 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	return err
 }
 
-func (s *session) listWriterPIDs() (pids []int64) {
-	for pid := range s.writerPIDs.Range {
+func (a *activity) listWriterPIDs() (pids []int64) {
+	for pid := range a.writerPIDs.Range {
 		pids = append(pids, int64(pid.(uint32)))
 	}
 	return pids
 }
 
 // describeLockHolders lists other transactions that hold locks on the replicated tables.
-func (s *session) describeLockHolders() string {
+func (t *tableCache) describeLockHolders() string {
 	var holders string
-	err := s.runWithTimeout(func(ctx context.Context) error {
-		return s.store.Conn.QueryRow(ctx, `SELECT string_agg(holder, ', ') FROM (
+	err := t.runWithTimeout(func(ctx context.Context) error {
+		return t.store.Conn.QueryRow(ctx, `SELECT string_agg(holder, ', ') FROM (
 			SELECT DISTINCT coalesce('process ' || pid, 'a prepared transaction') AS holder FROM pg_catalog.pg_locks
 			WHERE relation = ANY ($1::oid[]) AND (pid <> ALL ($2::int8[])) IS NOT FALSE
 			AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()) LIMIT 10) holders`,
-			slices.Collect(maps.Keys(s.active)), s.listWriterPIDs()).Scan(&holders)
+			slices.Collect(maps.Keys(t.active)), t.activity.listWriterPIDs()).Scan(&holders)
 	})
 	if err != nil {
 		return ""

@@ -18,38 +18,38 @@ const maxPrefetchCount = 500
 type prefetchedTable struct {
 	table *target.Table // nil if target.Prefetch has omitted it
 	// isRecorded reports that the store has the table and all of its columns, so that
-	// directWriter.getTable would find nothing to refuse or to record.
+	// entryWriter.getTable would find nothing to refuse or to record.
 	isRecorded bool
 }
 
 // activateRecordedTable activates a descriptor while jobs run, which spares a session one wait for all
-// jobs for each of its tables. It returns nil if the descriptor needs directWriter.getTable.
-func (s *session) activateRecordedTable(id schema.TableID) (*target.Table, error) {
-	if _, isTried := s.prefetched[id]; !isTried && s.inactive[id] == nil {
-		ids, err := s.addBufferedSources()
+// jobs for each of its tables. It returns nil if the descriptor needs entryWriter.getTable.
+func (t *tableCache) activateRecordedTable(id schema.TableID, unread []byte) (*target.Table, error) {
+	if _, isTried := t.prefetched[id]; !isTried && t.inactive[id] == nil {
+		ids, err := t.addBufferedSources(unread)
 		if err == nil {
-			err = s.prefetchTables(append(ids, id))
+			err = t.prefetchTables(append(ids, id))
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	if prefetched := s.prefetched[id]; !prefetched.isRecorded || s.active[prefetched.table.OID] != nil {
+	if prefetched := t.prefetched[id]; !prefetched.isRecorded || t.active[prefetched.table.OID] != nil {
 		return nil, nil
 	}
-	table, _, err := s.activateTable(id, nil)
+	table, _, err := t.activateTable(id, nil)
 	return table, err
 }
 
 // addBufferedSources adds the descriptors in the unread part of the buffer, and returns their IDs.
-func (s *session) addBufferedSources() (ids []schema.TableID, err error) {
-	for buffer := s.buffer; len(buffer) > 0; {
+func (t *tableCache) addBufferedSources(buffer []byte) (ids []schema.TableID, err error) {
+	for len(buffer) > 0 {
 		var message entry.Message
 		if message, buffer, err = entry.CutMessage(buffer); err != nil {
 			return nil, err
 		}
 		if message.GetKind() == entry.MessageTable {
-			id, err := s.addSource(message)
+			id, err := t.addSource(message)
 			if err != nil {
 				return nil, err
 			}
@@ -61,15 +61,15 @@ func (s *session) addBufferedSources() (ids []schema.TableID, err error) {
 
 // prefetchTables adds the descriptors that have no model to prefetched. If the subscriber rejects the
 // read, each table is loaded at its first use, so that the error stops only the entry that needs the table.
-func (s *session) prefetchTables(ids []schema.TableID) error {
+func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 	var sources []*schema.Table
 	for _, id := range ids {
-		if _, isTried := s.prefetched[id]; !isTried && s.sources[id] != nil && s.loaded[id] == nil && s.inactive[id] == nil {
-			s.prefetched[id], sources = prefetchedTable{}, append(sources, s.sources[id])
+		if _, isTried := t.prefetched[id]; !isTried && t.sources[id] != nil && t.loaded[id] == nil && t.inactive[id] == nil {
+			t.prefetched[id], sources = prefetchedTable{}, append(sources, t.sources[id])
 		}
 	}
 	for chunk := range slices.Chunk(sources, maxPrefetchCount) {
-		err := s.runWithTimeout(func(ctx context.Context) error { return s.prefetchSources(ctx, chunk) })
+		err := t.runWithTimeout(func(ctx context.Context) error { return t.prefetchSources(ctx, chunk) })
 		if err != nil && !isRejection(err) {
 			return err
 		}
@@ -77,8 +77,8 @@ func (s *session) prefetchTables(ids []schema.TableID) error {
 	return nil
 }
 
-func (s *session) prefetchSources(ctx context.Context, sources []*schema.Table) error {
-	tables, err := target.Prefetch(ctx, s.store.Conn, sources)
+func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Table) error {
+	tables, err := target.Prefetch(ctx, t.store.Conn, sources)
 	if err != nil {
 		return err
 	}
@@ -86,13 +86,13 @@ func (s *session) prefetchSources(ctx context.Context, sources []*schema.Table) 
 	for index, table := range tables {
 		oids[index] = table.OID
 	}
-	records, err := s.store.ReadTableRecords(ctx, oids...)
+	records, err := t.store.ReadTableRecords(ctx, oids...)
 	if err != nil {
 		return err
 	}
 	for _, table := range tables {
-		s.recordFingerprint(table)
-		s.prefetched[table.Source.ID] = prefetchedTable{table: table, isRecorded: isRecorded(table, records[table.OID])}
+		t.recordFingerprint(table)
+		t.prefetched[table.Source.ID] = prefetchedTable{table: table, isRecorded: isRecorded(table, records[table.OID])}
 	}
 	return nil
 }

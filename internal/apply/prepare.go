@@ -94,8 +94,8 @@ func (s *session) planPrepare() error {
 
 // adoptPrepared reports whether an earlier session has prepared the current entry.
 func (s *session) adoptPrepared() bool {
-	_, isPrepared := s.untracked[s.header.LSN]
-	delete(s.untracked, s.header.LSN)
+	_, isPrepared := s.preparedAheadGIDs[s.header.LSN]
+	delete(s.preparedAheadGIDs, s.header.LSN)
 	return isPrepared
 }
 
@@ -109,7 +109,7 @@ func (s *session) trackPrepared() {
 // the commit of the open job, it submits the job.
 func (s *session) scheduleDependency(keys []plan.Key, batch *plan.Batch) (plan.Point, error) {
 	// Running ahead must not exhaust max_prepared_transactions.
-	for s.queuedVerdictCount > 0 && len(s.state.Prepared)+len(s.untracked)+s.queuedVerdictCount >= s.maxPreparedCount {
+	for s.queuedVerdictCount > 0 && len(s.state.Prepared)+len(s.preparedAheadGIDs)+s.queuedVerdictCount >= s.maxPreparedCount {
 		if err := s.waitForJobs(1); err != nil {
 			return 0, err
 		}

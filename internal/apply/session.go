@@ -5,9 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
@@ -18,30 +19,21 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// controlTimeout bounds a query on a connection that writes no rows.
-const controlTimeout = 30 * time.Second
-
 // session is one attempt to apply the stream. Unless noted, its fields belong to the goroutine that
 // reads the stream, or are constant once that has started.
 type session struct {
 	*applier
-	processContext context.Context
-	ctx            context.Context // ends with the session
-	cancel         context.CancelCauseFunc
-	tasks          sync.WaitGroup
+	*taskGroup
+	*controlConnection
+	// Its state is that after all entries read so far, and so is ahead of the subscriber's.
+	recoveredState
 
-	store *store.Store
-	info  protocol.StreamInfo
-	// state is the state after all entries read so far, and so is ahead of the subscriber's.
-	state *store.State
-	// untracked holds the GIDs of the transactions that an earlier session prepared ahead of its position.
-	untracked map[pg.LSN]string
-	// committedByHand holds the prepare LSNs of the transactions that were committed before their verdict.
-	committedByHand []pg.LSN
-	skipLSN         pg.LSN
+	info      protocol.StreamInfo
+	connector *connector
+	stream    *streamReader
+	tables    *tableCache
 
 	reader
-	tables
 	batcher
 	preparer
 
@@ -49,15 +41,11 @@ type session struct {
 	maxJobLaneCount, maxPrepareLaneCount int
 	// The following fields are shared between goroutines.
 	passed             atomic.Uint64 // the latest plan.Point that is known to have passed
-	writerPIDs         sync.Map
-	awaitCount         atomic.Int64 // of the jobs and direct statements that await the server
-	answerCount        atomic.Int64 // of the server's answers to those
-	averageJobDuration atomic.Int64 // in nanoseconds, from submission to success
+	averageJobDuration atomic.Int64  // in nanoseconds, from submission to success
 	cleanups           chan cleanup
 	unretired          unretiredJobs
 	prepareLanes       prepareLanes
 	relayFailed        atomic.Bool
-	isPruningBlocked   atomic.Bool // see target.Writer
 }
 
 func (a *applier) runSession(ctx context.Context) error {
@@ -66,14 +54,9 @@ func (a *applier) runSession(ctx context.Context) error {
 		return err
 	}
 	defer sqlconn.Close(conn)
-	s := &session{applier: a, processContext: ctx, cleanups: make(chan cleanup, 16)}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	err = s.runWithTimeout(func(ctx context.Context) (err error) {
-		if s.store, err = store.Open(ctx, conn, a.subscription.Name); err != nil {
-			return err
-		}
-		return s.recoverState(ctx)
-	})
+	s := &session{applier: a, taskGroup: newTaskGroup(ctx), cleanups: make(chan cleanup, 16)}
+	s.controlConnection = &controlConnection{subscriptionName: a.subscription.Name, processContext: ctx, sessionContext: s.ctx, activity: &activity{}}
+	err = s.runWithTimeout(func(ctx context.Context) error { return s.openStore(ctx, conn) })
 	if err == nil {
 		err = s.applyStream()
 	}
@@ -90,69 +73,34 @@ func (a *applier) runSession(ctx context.Context) error {
 	return s.runWithTimeout(func(ctx context.Context) error { return s.recordStop(ctx, err) })
 }
 
-// runWithTimeout runs queries on the control connection. They outlast the session's cancellation,
-// which would close the connection that recordStop needs.
-func (s *session) runWithTimeout(run func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(s.processContext, controlTimeout)
-	defer cancel()
-	return run(ctx)
-}
-
-func (s *session) recoverState(ctx context.Context) (err error) {
-	if s.epoch == 0 {
-		if s.epoch, err = s.store.ClaimEpoch(ctx); err != nil {
-			return err
-		}
-	}
-	if err = s.store.StartSession(ctx, s.epoch); err != nil {
-		return err
-	}
-	if err = s.store.Fence(ctx, s.epoch); err != nil {
-		return err
-	}
-	if s.store.IsDropped {
-		return &stopError{state: protocol.StateLost, text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", s.subscription.Name)}
-	}
-	if err = s.checkHorizon(ctx, s.store.Conn); err != nil {
-		return err
-	}
-	if s.skipLSN, err = s.store.ReadSkip(ctx); err != nil {
-		return err
-	}
-	if err = s.store.Conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&s.maxPreparedCount); err != nil {
-		return err
-	}
-	connectionCount, err := s.limitConnections(ctx, cmp.Or(s.subscription.MaxConnections, DefaultMaxConnections))
+func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (err error) {
+	s.store, err = store.Open(ctx, conn, s.subscription.Name)
 	if err != nil {
 		return err
 	}
-	s.maxPrepareLaneCount = connectionCount / 2
-	s.maxJobLaneCount = connectionCount - s.maxPrepareLaneCount
-	if s.state, s.untracked, err = s.store.Recover(ctx); err != nil {
+	recovered, err := s.recoverState(ctx, s.store)
+	if err != nil {
 		return err
 	}
-	if s.committedByHand, err = s.store.ListCommitted(ctx); err != nil {
-		return err
-	}
-	s.progress.startSession(s.state.Clone())
+	s.recoveredState = *recovered
 	if s.state.Generation == 0 {
 		s.exactUntil = 0
-		if err = s.rollBackUntracked(ctx, ^pg.LSN(0)); err != nil {
-			return err
-		}
 	}
-	return s.store.Unfence(ctx)
+	if err = s.activity.checkHorizon(ctx, conn); err != nil {
+		return err
+	}
+	if err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&s.maxPreparedCount); err != nil {
+		return err
+	}
+	connectionCount, err := limitConnections(ctx, conn, cmp.Or(s.subscription.MaxConnections, DefaultMaxConnections))
+	s.maxPrepareLaneCount = connectionCount / 2
+	s.maxJobLaneCount = connectionCount - s.maxPrepareLaneCount
+	return err
 }
 
 func (s *session) applyStream() error {
-	request := protocol.StreamRequest{
-		Subscription: s.subscription.Name, Generation: s.state.Generation, Position: s.state.Position, OwedPrepares: s.state.OwedPrepares,
-	}
-	for _, name := range s.state.CopyTables {
-		request.CopyTables = append(request.CopyTables, protocol.TableName{Namespace: []byte(name.Namespace), Name: []byte(name.Name)})
-	}
 	// The stream closes with s.ctx. Closing it earlier would count as a failure of the relay.
-	stream, err := s.progress.getClient().OpenStream(s.ctx, request)
+	stream, err := s.progress.getClient().OpenStream(s.ctx, newStreamRequest(s.subscription, s.state))
 	if err != nil {
 		s.relayFailed.Store(true)
 		return err
@@ -163,15 +111,17 @@ func (s *session) applyStream() error {
 	}
 	s.progress.startStream(s.info)
 
-	s.initializeTables()
+	s.tables = newTableCache(s.controlConnection)
+	s.connector = &connector{ctx: s.ctx, subscription: s.subscription, store: s.store, epoch: s.epoch, encoding: s.info.Encoding, activity: s.activity}
 	s.pending = map[pg.LSN][]plan.Key{}
 	if time.Now().After(s.uniqueOrderEnd) {
 		s.uniqueOrder = plan.UniqueOrderNone
 	}
 	s.planner.UniqueOrder, s.preparePlanner = s.uniqueOrder, plan.Planner{UniqueOrder: s.uniqueOrder, Earlier: &s.planner}
 	s.startBatcher()
-	s.startReader(stream)
-	s.startTask(s.runMonitor)
+	s.stream = newStreamReader(s.tables, s.submitDueJob)
+	s.tasks.Go(func() { s.relayFailed.Store(s.stream.receiveBuffers(s.ctx, stream)) })
+	s.startTask((&monitor{connector: s.connector, progress: s.progress, tables: s.tables, cleanups: s.cleanups}).runChecks)
 
 	err = s.readEntries()
 	// Everything before the entry that failed is applied first.
@@ -181,25 +131,6 @@ func (s *session) applyStream() error {
 	return err
 }
 
-// startTask runs a goroutine whose error ends the session.
-func (s *session) startTask(task func() error) {
-	s.tasks.Go(func() {
-		if err := task(); err != nil {
-			s.cancel(err)
-		}
-	})
-}
-
-// waitUntilClosed waits until a channel is closed or the session ends.
-func (s *session) waitUntilClosed(done <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	case <-s.ctx.Done():
-		return context.Cause(s.ctx)
-	}
-}
-
 // recordStop leaves the subscriber exactly before the transaction that failed. The transactions that were
 // prepared ahead of it are rolled back; since one of them may be the cause, it is then tried again.
 func (s *session) recordStop(ctx context.Context, cause error) error {
@@ -207,7 +138,7 @@ func (s *session) recordStop(ctx context.Context, cause error) error {
 	if !isStop || stop.lsn == 0 {
 		return cause
 	}
-	if len(s.untracked) > 0 {
+	if len(s.preparedAheadGIDs) > 0 {
 		if err := s.rollBackUntracked(ctx, ^pg.LSN(0)); err != nil {
 			return err
 		}
@@ -221,12 +152,12 @@ func (s *session) recordStop(ctx context.Context, cause error) error {
 
 // rollBackUntracked rolls back the untracked transactions that were prepared below endLSN.
 func (s *session) rollBackUntracked(ctx context.Context, endLSN pg.LSN) error {
-	for lsn, gid := range s.untracked {
+	for lsn, gid := range s.preparedAheadGIDs {
 		if lsn < endLSN {
 			if err := s.store.EndPrepared(ctx, gid, false); err != nil {
 				return err
 			}
-			delete(s.untracked, lsn)
+			delete(s.preparedAheadGIDs, lsn)
 		}
 	}
 	return nil

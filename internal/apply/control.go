@@ -1,0 +1,29 @@
+package apply
+
+import (
+	"context"
+	"time"
+
+	"pgfanout/internal/apply/store"
+)
+
+// controlTimeout bounds a query on a connection that writes no rows.
+const controlTimeout = 30 * time.Second
+
+// controlConnection is the connection that recovered the session's state. Only the goroutine that reads
+// the stream uses it.
+type controlConnection struct {
+	store            *store.Store
+	subscriptionName string
+	processContext   context.Context
+	sessionContext   context.Context
+	activity         *activity
+}
+
+// runWithTimeout runs queries on the connection. They outlast the session's cancellation, which would
+// close the connection that recordStop needs.
+func (c *controlConnection) runWithTimeout(run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(c.processContext, controlTimeout)
+	defer cancel()
+	return run(ctx)
+}

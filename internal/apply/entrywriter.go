@@ -1,0 +1,159 @@
+package apply
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	// allPassed is a point after all others.
+	allPassed = ^plan.Point(0)
+	// maxPartSize is the size of the parts in which a directly applied entry is sent.
+	maxPartSize = 2 << 20
+)
+
+// stateRecorder changes the subscription's stored state. Unless noted, a change commits with the current entry.
+type stateRecorder interface {
+	// getSettings returns the settings after all earlier entries and changes. The caller must not modify its slices.
+	getSettings() store.Settings
+	setSettings(store.Settings)
+	// addCopyTable records that a table must be copied.
+	addCopyTable(schema.TableName)
+	// storeState commits the changes at once, with the position before the current entry.
+	storeState(context.Context) error
+	// releasePrepares rolls back the prepared transactions with the given LSNs, which lack their changes to
+	// copied tables and may hold locks on them. They are prepared again whether or not the copy succeeds.
+	releasePrepares([]pg.LSN) error
+}
+
+// entryWriter applies one entry of any size while no job runs. It sends the entry in parts, and
+// plans one part while the server executes the previous one.
+type entryWriter struct {
+	*controlConnection
+	tables   *tableCache
+	recorder stateRecorder
+	logger   *slog.Logger
+	progress *progress
+	info     *protocol.StreamInfo
+	header   *entry.Header
+
+	writer      *target.Writer // nil if the entry's changes are not to be written
+	isExactMode bool
+	copyStart   *entry.CopyStart
+	locked      map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
+	// firstAddedNumbers holds the lowest attnum that the entry has added, by the publisher's table OID.
+	firstAddedNumbers map[pg.OID]int16
+
+	insertSequence insertSequence
+
+	leadingInserts plan.Statement // of the current part; they precede the operations of part
+	partPlanner    plan.Planner
+	part           *plan.Batch
+	partSequence   int64
+	partSize       int
+	isPartSent     bool
+	// queued and sent describe the statements of the last two parts, by their index in the sequence.
+	queued, sent map[int]plan.Statement
+}
+
+func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error {
+	kind := message.GetKind()
+	if kind != entry.MessageInsert {
+		if err := w.finishInsertSequence(); err != nil {
+			return err
+		}
+	}
+	switch {
+	case kind == entry.MessageCopyRequired:
+		required, err := entry.ParseCopyRequired(message)
+		w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
+		w.recorder.addCopyTable(required.Table)
+		return err
+	case kind == entry.MessageFailure && !isSkipped:
+		failure, err := entry.ParseFailure(message)
+		if err != nil {
+			return err
+		}
+		return newBlockedError("%s", failure.Text)
+	case kind == entry.MessageAdded:
+		return w.applyAdded(message)
+	case w.writer == nil:
+		return nil
+	case kind == entry.MessageInsert || kind == entry.MessageUpdate || kind == entry.MessageDelete:
+		return w.applyRow(message)
+	case kind == entry.MessageTruncate:
+		return w.applyTruncate(message)
+	case kind == entry.MessageCreated:
+		return w.applyCreated(message)
+	case kind == entry.MessageRenamed:
+		return w.applyRenamed(message)
+	case kind == entry.MessageFill:
+		return w.applyFill(message)
+	case kind == entry.MessageCopyStart && w.header.Kind == entry.Copy:
+		return w.startCopy(message)
+	default:
+		return newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN)
+	}
+}
+
+func (w *entryWriter) applyRow(message entry.Message) error {
+	row, err := entry.ParseRow(message)
+	if err != nil {
+		return err
+	}
+	table, err := w.getTable(row.Table)
+	if err == nil && w.copyStart != nil && message.GetKind() == entry.MessageInsert {
+		err = w.countCopiedRow(table)
+	}
+	if err != nil {
+		return err
+	}
+	// A copy is never replayed, so the commits that follow its rows must not cause a false conflict.
+	if w.header.Kind == entry.Copy && !w.isExactMode && message.GetKind() != entry.MessageInsert {
+		if err = w.sendPart(); err != nil {
+			return err
+		}
+		w.isExactMode = true
+		w.openPart()
+	}
+	if err = w.addOperation(table, newOperation(message, row)); err != nil {
+		return err
+	}
+	if w.partSize += getChangeSize(message); w.partSize >= maxPartSize {
+		return w.sendPart()
+	}
+	return nil
+}
+
+func (w *entryWriter) applyTruncate(message entry.Message) error {
+	truncate, err := entry.ParseTruncate(message)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, id := range truncate.Tables {
+		table, err := w.getTable(id)
+		if err != nil {
+			return err
+		}
+		names, w.locked[table.Source.Name] = append(names, table.GetSQLName()), table
+	}
+	sql := "TRUNCATE " + strings.Join(slices.Compact(names), ", ")
+	if truncate.RestartIdentity {
+		sql += " RESTART IDENTITY"
+	}
+	if err = w.sendPart(); err == nil {
+		w.writer.Conn.Queue(sql)
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/protocol"
+)
+
+// recoveredState is what a session finds on the subscriber.
+type recoveredState struct {
+	state *store.State
+	// preparedAheadGIDs holds the transactions that an earlier session prepared ahead of its position.
+	preparedAheadGIDs map[pg.LSN]string
+	// externallyCommittedLSNs holds the prepare LSNs of the transactions that were committed before their verdict.
+	externallyCommittedLSNs []pg.LSN
+	skipLSN                 pg.LSN
+}
+
+// recoverState fences the earlier sessions and reads the state that they left.
+func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store) (*recoveredState, error) {
+	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
+		return nil, err
+	}
+	if subscriberStore.IsDropped {
+		return nil, &stopError{state: protocol.StateLost, text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", a.subscription.Name)}
+	}
+	skipLSN, err := subscriberStore.ReadSkip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, preparedAheadGIDs, err := subscriberStore.Recover(ctx)
+	if err != nil {
+		return nil, err
+	}
+	committedLSNs, err := subscriberStore.ListCommitted(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a.progress.startSession(state.Clone())
+	if state.Generation == 0 {
+		for _, gid := range preparedAheadGIDs {
+			if err = subscriberStore.EndPrepared(ctx, gid, false); err != nil {
+				return nil, err
+			}
+		}
+		clear(preparedAheadGIDs)
+	}
+	recovered := &recoveredState{state: state, preparedAheadGIDs: preparedAheadGIDs, externallyCommittedLSNs: committedLSNs, skipLSN: skipLSN}
+	return recovered, subscriberStore.Unfence(ctx)
+}
+
+func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *store.Store) error {
+	if a.epoch == 0 {
+		epoch, err := subscriberStore.ClaimEpoch(ctx)
+		if err != nil {
+			return err
+		}
+		a.epoch = epoch
+	}
+	if err := subscriberStore.StartSession(ctx, a.epoch); err != nil {
+		return err
+	}
+	return subscriberStore.Fence(ctx, a.epoch)
+}
+
+// newStreamRequest returns the request for the entries after state.
+func newStreamRequest(subscription *config.Subscription, state *store.State) protocol.StreamRequest {
+	request := protocol.StreamRequest{
+		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, OwedPrepares: state.OwedPrepares,
+	}
+	for _, name := range state.CopyTables {
+		request.CopyTables = append(request.CopyTables, protocol.TableName{Namespace: []byte(name.Namespace), Name: []byte(name.Name)})
+	}
+	return request
+}
+
+// checkOrder rejects an entry that the subscriber already has. isNew is false for an entry that may
+// precede the position: a heartbeat or a PREPARE that is sent again.
+func checkOrder(state *store.State, header *entry.Header) (isNew bool, err error) {
+	switch {
+	case header.Kind == entry.Heartbeat && (state.Generation == 0 || header.EndLSN <= state.Position.LSN):
+		return false, nil
+	case state.Generation == 0 && header.Kind != entry.Copy:
+		return false, newSequenceError("entry %s before the initial copy", header.LSN)
+	case header.Kind == entry.Prepare && slices.Contains(state.OwedPrepares, header.LSN):
+		return false, nil
+	case header.EndLSN < state.Position.LSN, header.EndLSN == state.Position.LSN && header.Kind != entry.Copy:
+		return false, newSequenceError("entry %s, which precedes the position %s", header.LSN, state.Position.LSN)
+	}
+	return true, nil
+}
+
+// getEndPosition returns the position after an entry.
+func getEndPosition(info *protocol.StreamInfo, header *entry.Header) pg.Position {
+	return pg.Position{SystemID: info.SystemID, Timeline: header.Timeline, LSN: header.EndLSN}
+}
