@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pgfanout/testbed/bench"
+	"pgfanout/testbed/workload"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -16,15 +17,16 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench [SCENARIO | GROUP | PATTERN | all]...",
 		Short: "Measure pgfanout and built-in logical replication on the same servers",
 		Long: "Measure pgfanout and PostgreSQL 18's built-in logical replication on the same servers, and\n" +
-			"compare every subscriber with its slice. The default is the group \"" + bench.DefaultGroup + "\". The last line of the\n" +
-			"output starts with SUMMARY. Files are created in $TMPDIR.\n\nScenarios and their groups:\n" + bench.DescribeScenarios(),
+			"compare every subscriber with its slice. The default is the group \"" + bench.DefaultGroup + "\" and the suites of\n" +
+			"workloads. The last line of the output starts with SUMMARY. Files are created in $TMPDIR.\n\nScenarios and their groups:\n" + bench.DescribeScenarios(),
 		Example: "  testbed bench\n" +
 			"  testbed bench 'catchup-*' --scale 0.2\n" +
 			"  testbed bench catchup-5 --skip-built-in --repeat 3 --pgfanout ./old --pgfanout ./new,max_connections=8\n" +
 			"  testbed bench catchup-1 --profile 'perf record -a -g -o \"$CONTENDER.perf\"'",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.Scenarios = arguments; len(arguments) == 0 {
-				options.Scenarios = []string{bench.DefaultGroup}
+			options.Scenarios = arguments
+			if len(arguments) == 0 {
+				options.Scenarios = append([]string{bench.DefaultGroup}, workload.ListSuiteNames()...)
 			}
 			if options.Scale <= 0 || options.RepeatCount < 1 || options.Rate <= 0 {
 				return errors.New("--scale, --repeat and --rate must be positive")
@@ -46,6 +48,8 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&specifications, "pgfanout", []string{""},
 		"`[PATH][,KEY=VALUE...]` of a contender, repeatable; KEY is a subscription key, or in upper case an environment variable")
+	flags.StringArrayVar(&options.SuiteDirectories, "suite", nil, "`DIRECTORY` of a further suite of workloads, which becomes a group with its base name; repeatable")
+	flags.DurationVar(&options.FlushDelay, "flush-delay", 0, "time added to each flush of a subscriber; requires a C compiler")
 	flags.BoolVar(&options.SkipBuiltIn, "skip-built-in", false, "do not measure built-in replication")
 	flags.StringArrayVar(&subscriptionKeys, "subscription-key", nil, "`KEY=VALUE` for every pgfanout subscription, repeatable")
 	flags.StringArrayVar(&relayKeys, "relay-key", nil, "`KEY=VALUE` for the relay, repeatable")

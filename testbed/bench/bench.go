@@ -24,6 +24,8 @@ import (
 type Options struct {
 	// Scenarios holds names, group names and shell patterns.
 	Scenarios []string
+	// SuiteDirectories holds suites besides the embedded ones. Each is a group with its base name.
+	SuiteDirectories []string
 	// Contenders holds at least one pgfanout contender. The first one's binary also runs the relay
 	// in catch-up scenarios, whose contenders share a backlog.
 	Contenders  []Contender
@@ -31,6 +33,8 @@ type Options struct {
 	RelayKeys   topology.Keys
 	// PublisherSettings and SubscriberSettings override settings of the servers.
 	PublisherSettings, SubscriberSettings map[string]string
+	// FlushDelay is added to each flush of a subscriber.
+	FlushDelay time.Duration
 	// ConnectionCount is the number of the load's workers.
 	ConnectionCount int
 	// Scale multiplies the sizes of backlogs and the durations of loads.
@@ -69,7 +73,7 @@ type runner struct {
 
 // Run runs the selected scenarios and prints the results. It continues after a scenario has failed.
 func Run(ctx context.Context, options Options) error {
-	selected, err := selectScenarios(options.Scenarios)
+	selected, err := selectScenarios(options.Scenarios, options.SuiteDirectories)
 	if err != nil {
 		return err
 	}
@@ -146,7 +150,11 @@ func (r *runner) scaleDuration(duration time.Duration) time.Duration {
 // listTurns returns the contenders in the order in which they are timed.
 func (r *runner) listTurns() []Contender { return slices.Repeat(r.Contenders, r.RepeatCount) }
 
-func selectScenarios(patterns []string) ([]scenario, error) {
+func selectScenarios(patterns, suiteDirectories []string) ([]scenario, error) {
+	scenarios, err := listScenarios(suiteDirectories)
+	if err != nil {
+		return nil, err
+	}
 	var selected []scenario
 	for _, pattern := range patterns {
 		previousCount := len(selected)
@@ -162,11 +170,12 @@ func selectScenarios(patterns []string) ([]scenario, error) {
 	return selected, nil
 }
 
-// DescribeScenarios returns one line for each scenario.
+// DescribeScenarios returns one line for each embedded scenario.
 func DescribeScenarios() string {
+	scenarios, _ := listScenarios(nil) // a test loads the embedded suites
 	var text strings.Builder
 	for _, s := range scenarios {
-		fmt.Fprintf(&text, "  %-18s %-9s %s\n", s.name, s.group, s.description)
+		fmt.Fprintf(&text, "  %-31s %-9s %s\n", s.name, s.group, s.description)
 	}
 	return text.String()
 }

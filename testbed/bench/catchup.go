@@ -16,7 +16,7 @@ import (
 var (
 	decodeRate = measure{key: "decode", title: "Decode: relay start to durable change log", unit: "txn/s", limit: 1_000_000}
 	decodeCost = measure{key: "decode-cpu", title: "Decode: per CPU second of the relay, or of one walsender", unit: "txn/s"}
-	logShare   = measure{key: "log-size", title: "Change log size, of the WAL that it covers", unit: "%", isLowerBetter: true, limit: 100.0 / 6}
+	logShare   = measure{key: "log-size", title: "Change log size, of the WAL that it covers", unit: "%", isLowerBetter: true, limit: 100.0 / 8}
 )
 
 // catchUp measures the time from the start of stopped subscribers until the slowest shows the last
@@ -37,8 +37,8 @@ type catchUp struct {
 	largeCount    int
 	// concurrentLoadShare is the fraction of Options.Rate that the publisher commits meanwhile.
 	concurrentLoadShare float64
-	// sharedBuffers, if not empty, replaces the first subscriber's shared_buffers.
-	sharedBuffers string
+	// suiteName, if not empty, names the geometric mean that includes the result.
+	suiteName string
 }
 
 // backlog is the work of a catchUp.
@@ -53,15 +53,6 @@ func (c catchUp) run(ctx context.Context, r *runner) (err error) {
 	d, err := r.deploy(ctx, c.layout, r.Contenders[0])
 	if err != nil {
 		return err
-	}
-	if c.sharedBuffers != "" {
-		server := r.cluster.getSubscriber(0)
-		if err := errors.Join(server.Exec(ctx, "postgres", "ALTER SYSTEM SET shared_buffers = '"+c.sharedBuffers+"'"), server.Restart(ctx)); err != nil {
-			return err
-		}
-		defer func() {
-			err = errors.Join(err, server.Exec(ctx, "postgres", "ALTER SYSTEM RESET shared_buffers"), server.Restart(ctx))
-		}()
 	}
 	sets, err := d.addStoppedSets(ctx)
 	if err != nil {
@@ -156,11 +147,8 @@ func (c catchUp) commitTransactions(ctx context.Context, d *deployment) (float64
 	})
 	if c.transactionCount > 0 {
 		group.Go(func() error {
-			options := d.getLoadOptions(c.twoPhaseShare)
-			options.TransactionCount = cmp.Or(r.TransactionCount, r.scaleCount(c.transactionCount))
-			counts, err := load.Run(ctx, options)
-			r.logf("backlog: %v", counts)
-			size = float64(counts.Committed)
+			committedCount, err := c.commitSmallTransactions(ctx, d, cmp.Or(r.TransactionCount, r.scaleCount(c.transactionCount)))
+			size = float64(committedCount)
 			return err
 		})
 	}
@@ -168,6 +156,17 @@ func (c catchUp) commitTransactions(ctx context.Context, d *deployment) (float64
 		return size, err
 	}
 	return size, d.Publisher.Exec(ctx, "COMMIT PREPARED 'long'")
+}
+
+func (c catchUp) commitSmallTransactions(ctx context.Context, d *deployment, transactionCount int64) (committedCount int64, err error) {
+	if c.suiteCase != nil {
+		return d.commitCaseTransactions(ctx, transactionCount)
+	}
+	options := d.getLoadOptions(c.twoPhaseShare)
+	options.TransactionCount = transactionCount
+	counts, err := load.Run(ctx, options)
+	d.runner.logf("backlog: %v", counts)
+	return counts.Committed, err
 }
 
 // measureDecode times the stopped relay on the backlog, and leaves it running.
@@ -232,7 +231,7 @@ func (c catchUp) timeSet(ctx context.Context, set *replicaSet, b backlog) error 
 	if _, loadErr := stopLoad(); err != nil || loadErr != nil {
 		return errors.Join(err, loadErr)
 	}
-	m := measure{key: r.scenarioName, title: c.title, unit: "txn/s", targetRatio: c.targetRatio}
+	m := measure{key: r.scenarioName, title: c.title, unit: "txn/s", targetRatio: c.targetRatio, suiteName: c.suiteName}
 	if c.transactionCount == 0 {
 		m.unit = "rows/s"
 	}

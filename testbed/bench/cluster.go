@@ -26,9 +26,21 @@ const (
 // subscriber write in a scenario of the default size.
 var walSizes = []float64{1536, 1536, 384, 256}
 
-// cluster starts the servers on demand and keeps them for all scenarios.
+// serverProfile is what a scenario changes in the servers.
+type serverProfile struct {
+	publisherSettings, subscriberSettings map[string]string
+	// flushDelay is added to each flush of a subscriber.
+	flushDelay time.Duration
+}
+
+func (p serverProfile) isEqual(other serverProfile) bool {
+	return p.flushDelay == other.flushDelay && maps.Equal(p.publisherSettings, other.publisherSettings) && maps.Equal(p.subscriberSettings, other.subscriberSettings)
+}
+
+// cluster starts the servers on demand and keeps them for successive scenarios of one profile.
 type cluster struct {
 	options *Options
+	profile serverProfile
 	servers [1 + subscriberServerCount]*pgserver.Server // the publisher, then the subscribers
 }
 
@@ -49,6 +61,9 @@ func (c *cluster) describe() string {
 	text := fmt.Sprintf("PostgreSQL %d, fsync=on, %d cores, %d GiB of memory, scale %g", serverVersion, runtime.NumCPU(), getMemorySize()>>30, c.options.Scale)
 	if len(c.options.PublisherSettings)+len(c.options.SubscriberSettings) > 0 {
 		text += fmt.Sprintf(", overridden on the publisher %v and on the subscribers %v", c.options.PublisherSettings, c.options.SubscriberSettings)
+	}
+	if c.options.FlushDelay > 0 {
+		text += fmt.Sprintf(", %v added to each flush of a subscriber", c.options.FlushDelay)
 	}
 	return text
 }
@@ -74,16 +89,24 @@ func (c *cluster) getSettings(index int, walSize int64) map[string]string {
 	}
 	if index == 0 {
 		settings["max_connections"] = strconv.Itoa(c.options.OpenCount + c.options.ConnectionCount + 400)
+		maps.Copy(settings, c.profile.publisherSettings)
 		maps.Copy(settings, c.options.PublisherSettings)
 	} else {
 		settings["wal_level"] = "replica"
+		maps.Copy(settings, c.profile.subscriberSettings)
 		maps.Copy(settings, c.options.SubscriberSettings)
 	}
 	return settings
 }
 
 // start starts the missing servers among the publisher and the first subscriberCount subscribers.
-func (c *cluster) start(ctx context.Context, subscriberCount int) error {
+func (c *cluster) start(ctx context.Context, subscriberCount int, profile serverProfile) error {
+	if !profile.isEqual(c.profile) {
+		if err := c.close(); err != nil {
+			return err
+		}
+		c.profile = profile
+	}
 	var group errgroup.Group
 	for index := range 1 + min(subscriberCount, subscriberServerCount) {
 		if c.servers[index] != nil {
@@ -93,6 +116,9 @@ func (c *cluster) start(ctx context.Context, subscriberCount int) error {
 			walSize := int64(max(32, walSizes[min(index, len(walSizes)-1)]*c.options.Scale)) << 20
 			// Built-in replication names its copy slots after the subscriber's system identifier.
 			options := pgserver.Options{Version: serverVersion, Settings: c.getSettings(index, walSize), NeedsUniqueSystemID: true}
+			if index > 0 {
+				options.FlushDelay = profile.flushDelay + c.options.FlushDelay
+			}
 			if c.servers[index], err = pgserver.Start(ctx, options); err != nil {
 				return err
 			}

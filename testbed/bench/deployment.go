@@ -20,7 +20,10 @@ import (
 
 // layout describes the databases and links of a scenario.
 type layout struct {
-	workloadName    string
+	serverProfile
+	workloadName string
+	// suiteCase, if not nil, replaces the named workload.
+	suiteCase       *workload.Case
 	subscriberCount int
 	// isTwoPhaseOff sets two_phase = false for every contender.
 	isTwoPhaseOff bool
@@ -29,6 +32,13 @@ type layout struct {
 	// databaseRoundTripTime delays the link from an applier to its database, which built-in
 	// replication does not have.
 	databaseRoundTripTime time.Duration
+}
+
+func (l layout) loadWorkload() (*workload.Workload, error) {
+	if l.suiteCase != nil {
+		return &workload.Workload{Name: l.suiteCase.Name, Subscriptions: l.suiteCase.Subscriptions}, nil
+	}
+	return workload.Load(l.workloadName)
 }
 
 // deployment is a publisher database with its relay and replica sets.
@@ -53,11 +63,11 @@ func (r *runner) deploy(ctx context.Context, l layout, contender Contender) (*de
 			return nil, fmt.Errorf("remove the previous databases: %w", err)
 		}
 	}
-	w, err := workload.Load(l.workloadName)
+	w, err := l.loadWorkload()
 	if err != nil {
 		return nil, err
 	}
-	if err := r.cluster.start(ctx, l.subscriberCount); err != nil {
+	if err := r.cluster.start(ctx, l.subscriberCount, l.serverProfile); err != nil {
 		return nil, err
 	}
 	options := topology.NewWorkloadOptions(w, l.subscriberCount)
@@ -73,6 +83,9 @@ func (r *runner) deploy(ctx context.Context, l layout, contender Contender) (*de
 	}
 	d.Relays[0].Options.Environment = contender.Environment
 	r.deployment = d
+	if l.suiteCase != nil {
+		return d, d.createCase(ctx)
+	}
 	return d, nil
 }
 

@@ -169,8 +169,23 @@ func runLag(ctx context.Context, r *runner) error {
 			return err
 		}
 		set.addRateAndLag(result, fmt.Sprintf("14 subscribers, %s txn/s offered, 1%% two-phase", formatNumber(r.Rate)), 0.99*r.Rate, 50)
-		return set.addResourceUse(result, 20)
+		return set.addResourceUse(result, 80)
 	})
+}
+
+func newLightLoadScenario(l layout) func(context.Context, *runner) error {
+	return func(ctx context.Context, r *runner) error {
+		return r.forEachLiveSet(ctx, l, func(set *replicaSet) error {
+			options := set.deployment.getPeakLoad(10 * time.Second)
+			options.Rate = 2000
+			result, err := set.measureLag(ctx, options, nil)
+			if err != nil {
+				return err
+			}
+			set.addRateAndLag(result, fmt.Sprintf("%d of the subscribers, 2,000 txn/s offered, 1%% two-phase", l.subscriberCount), 0, 0)
+			return set.addResourceUse(result, 0)
+		})
+	}
 }
 
 func runLagWithOpenTransactions(ctx context.Context, r *runner) error {

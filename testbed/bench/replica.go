@@ -48,7 +48,10 @@ func (d *deployment) addReplicaSet(ctx context.Context, contender Contender) (*r
 		group.Go(func() error {
 			database, err := topology.CreateDatabase(ctx, d.runner.cluster.getSubscriber(index), name, d.schema)
 			set.replicas[index] = &topology.Subscriber{Database: database, Name: name, Publications: subscription.Publications}
-			return err
+			if err != nil || d.suiteCase == nil {
+				return err
+			}
+			return d.createCaseSubscriber(ctx, database.GetDSN())
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -260,7 +263,7 @@ func (s *replicaSet) checkHealth(ctx context.Context) error {
 // and hold no prepared transaction. It then drops them, unless the run keeps its servers.
 func (s *replicaSet) finish(ctx context.Context) error {
 	r := s.deployment.runner
-	if err := errors.Join(s.waitUntilCurrent(ctx), s.recordMemory()); err != nil {
+	if err := errors.Join(s.waitUntilCurrent(ctx), s.recordMemory(ctx)); err != nil {
 		return err
 	}
 	if err := s.stop(ctx); err != nil {

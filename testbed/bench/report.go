@@ -11,8 +11,12 @@ import (
 	"unicode/utf8"
 )
 
-// rooflineShare is the fraction of the flush roofline at which a target ratio is capped.
-const rooflineShare = 0.8
+const (
+	// rooflineShare is the fraction of the flush roofline at which a target ratio is capped.
+	rooflineShare = 0.8
+	// suiteTargetRatio is the required geometric mean of a suite's ratios.
+	suiteTargetRatio = 2.5
+)
 
 // measure describes a row of the report.
 type measure struct {
@@ -25,6 +29,10 @@ type measure struct {
 	// rooflineRate is the rate that one flush of flushTime for each verdict allows; 0 is unbounded.
 	rooflineRate float64
 	flushTime    time.Duration
+	// suiteName, if not empty, names the geometric mean that includes the row.
+	suiteName string
+	// isPeak marks a maximum over all scenarios, which is printed last.
+	isPeak bool
 }
 
 // row holds the values of each contender by name.
@@ -110,6 +118,40 @@ func (r *row) formatTarget(name string) string {
 	return text + ": MISSED"
 }
 
+// getSuiteMean returns the geometric mean of each contender's medians in the rows of a suite.
+func (r *report) getSuiteMean(suiteName string, contenders []Contender) *row {
+	rows := slices.DeleteFunc(slices.Clone(r.rows), func(candidate *row) bool { return candidate.suiteName != suiteName })
+	title := fmt.Sprintf("Geometric mean of %d workloads of %s", len(rows), suiteName)
+	mean := &row{measure: measure{key: suiteName, title: title, unit: "txn/s", targetRatio: suiteTargetRatio}, values: map[string][]float64{}}
+	for _, contender := range contenders {
+		var logarithmSum float64
+		for _, member := range rows {
+			logarithmSum += math.Log(member.getMedian(contender.Name))
+		}
+		if !math.IsNaN(logarithmSum) {
+			mean.values[contender.Name] = []float64{math.Exp(logarithmSum / float64(len(rows)))}
+		}
+	}
+	return mean
+}
+
+// listPrintedRows returns the scenarios' rows, the suites' means and the peaks, in this order.
+func (r *report) listPrintedRows(contenders []Contender) []*row {
+	var rows, means, peaks []*row
+	for _, candidate := range r.rows {
+		if candidate.isPeak {
+			peaks = append(peaks, candidate)
+			continue
+		}
+		isSameSuite := func(earlier *row) bool { return earlier.suiteName == candidate.suiteName }
+		if candidate.suiteName != "" && !slices.ContainsFunc(rows, isSameSuite) {
+			means = append(means, r.getSuiteMean(candidate.suiteName, contenders))
+		}
+		rows = append(rows, candidate)
+	}
+	return slices.Concat(rows, means, peaks)
+}
+
 // print writes a Markdown table and a last line of KEY=VALUE pairs that starts with SUMMARY. Ratios,
 // roofline shares and targets refer to the first contender.
 func (r *report) print(output io.Writer, contenders []Contender, isVerified bool) {
@@ -120,13 +162,7 @@ func (r *report) print(output io.Writer, contenders []Contender, isVerified bool
 	}
 	table := [][]string{append(header, "Ratio", "Target", "Share of the flush roofline")}
 	summary := fmt.Sprintf("SUMMARY verified=%t", isVerified)
-	// The peaks over all scenarios come last.
-	isPeak := func(candidate *row) bool {
-		return candidate.key == relayMemory.key || candidate.key == applierMemory.key
-	}
-	rows := slices.DeleteFunc(slices.Clone(r.rows), isPeak)
-	rows = append(rows, slices.DeleteFunc(slices.Clone(r.rows), func(candidate *row) bool { return !isPeak(candidate) })...)
-	for _, row := range rows {
+	for _, row := range r.listPrintedRows(contenders) {
 		cells := []string{row.title, row.unit}
 		for _, contender := range contenders {
 			cells = append(cells, row.formatValues(contender.Name))

@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	relayMemory   = measure{key: "relay-rss", title: "Relay peak RSS in any scenario", unit: "MiB", isLowerBetter: true, limit: 512}
-	applierMemory = measure{key: "applier-rss", title: "Applier peak RSS in any scenario", unit: "MiB", isLowerBetter: true, limit: 256}
+	relayMemory   = measure{key: "relay-rss", title: "Relay peak RSS in any scenario", unit: "MiB", isLowerBetter: true, limit: 512, isPeak: true}
+	applierMemory = measure{key: "applier-rss", title: "Applier peak RSS in any scenario", unit: "MiB", isLowerBetter: true, limit: 256, isPeak: true}
+	backendMemory = measure{key: "backend-memory", title: "Private memory of one applier's backends after any scenario", unit: "MiB", isLowerBetter: true, limit: 512, isPeak: true}
 )
 
 // cpuTimes holds the CPU time of processes by PID.
@@ -66,7 +67,7 @@ func (r *runner) recordPeakRSS(m measure, contender Contender, daemon *topology.
 	return mebibytes, err
 }
 
-func (s *replicaSet) recordMemory() error {
+func (s *replicaSet) recordMemory(ctx context.Context) error {
 	if s.contender.isBuiltIn() {
 		return nil
 	}
@@ -74,9 +75,29 @@ func (s *replicaSet) recordMemory() error {
 	_, err := r.recordPeakRSS(relayMemory, s.contender, s.deployment.Relays[0].Daemon)
 	for _, replica := range s.replicas {
 		_, applierErr := r.recordPeakRSS(applierMemory, s.contender, replica.Applier)
-		err = errors.Join(err, applierErr)
+		err = errors.Join(err, applierErr, s.recordBackendMemory(ctx, replica))
 	}
 	return err
+}
+
+func (s *replicaSet) recordBackendMemory(ctx context.Context, replica *topology.Subscriber) error {
+	pids, err := topology.QueryValue[[]int](ctx, replica.GetDSN(), `
+		SELECT array(SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()
+		             AND backend_type = 'client backend' AND application_name <> $1)`, load.ApplicationName)
+	if err != nil {
+		return err
+	}
+	var totalSize int64
+	for _, pid := range pids {
+		size, _ := process.ReadPrivateRSS(pid) // 0 if the backend has exited
+		totalSize += size
+	}
+	r := s.deployment.runner
+	if replica == s.replicas[0] {
+		r.logf("%s: %d backends with %d MiB of private memory", s.contender.Name, len(pids), totalSize>>20)
+	}
+	r.report.addMaximum(backendMemory, s.contender, float64(totalSize)/(1<<20))
+	return nil
 }
 
 // profile runs action, and meanwhile Options.ProfileCommand, which then receives SIGINT.

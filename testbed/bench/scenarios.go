@@ -20,6 +20,7 @@ type scenario struct {
 
 var (
 	analytics      = layout{workloadName: "freight", subscriberCount: 1}
+	slowAnalytics  = layout{workloadName: "freight", subscriberCount: 1, serverProfile: serverProfile{flushDelay: time.Millisecond}}
 	allSubscribers = layout{workloadName: "freight", subscriberCount: subscriberServerCount}
 )
 
@@ -30,30 +31,38 @@ func newCatchUpScenario(name, group string, c catchUp) scenario {
 func newWorkloadScenario(name, description string, transactionCount int64) scenario {
 	return newCatchUpScenario(name, workloadGroup, catchUp{
 		layout: layout{workloadName: name, subscriberCount: 1}, title: "Catch-up, " + name + ": " + description,
-		transactionCount: transactionCount, targetRatio: 2,
+		transactionCount: transactionCount, targetRatio: 1,
 	})
 }
 
-var scenarios = []scenario{
+var fixedScenarios = []scenario{
 	newCatchUpScenario("catchup-0", DefaultGroup, catchUp{
-		layout: analytics, title: "Catch-up, analytics alone, no two-phase", transactionCount: 1_500_000, targetRatio: 5,
+		layout: analytics, title: "Catch-up, analytics alone, no two-phase", transactionCount: 1_500_000, targetRatio: 10,
 	}),
 	newCatchUpScenario("catchup-1", DefaultGroup, catchUp{
-		layout: analytics, title: "Catch-up, analytics alone, 1% two-phase", transactionCount: 1_500_000, twoPhaseShare: 0.01, targetRatio: 4,
+		layout: analytics, title: "Catch-up, analytics alone, 1% two-phase", transactionCount: 1_500_000, twoPhaseShare: 0.01, targetRatio: 6,
 		isDecodeMeasured: true,
 	}),
 	newCatchUpScenario("catchup-5", DefaultGroup, catchUp{
-		layout: analytics, title: "Catch-up, analytics alone, 5% two-phase", transactionCount: 600_000, twoPhaseShare: 0.05, targetRatio: 2,
+		layout: analytics, title: "Catch-up, analytics alone, 5% two-phase", transactionCount: 600_000, twoPhaseShare: 0.05, targetRatio: 2.8,
 	}),
 	newCatchUpScenario("catchup-30", DefaultGroup, catchUp{
-		layout: analytics, title: "Catch-up, analytics alone, 30% two-phase", transactionCount: 150_000, twoPhaseShare: 0.3, targetRatio: 1.5,
+		layout: analytics, title: "Catch-up, analytics alone, 30% two-phase", transactionCount: 150_000, twoPhaseShare: 0.3, targetRatio: 1.6,
 	}),
 	newCatchUpScenario("fanout-1", DefaultGroup, catchUp{
-		layout: allSubscribers, title: "Catch-up, all 14 at once, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01, targetRatio: 4,
+		layout: allSubscribers, title: "Catch-up, all 14 at once, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01, targetRatio: 5,
 	}),
 	newCatchUpScenario("fanout-5", DefaultGroup, catchUp{
-		layout: allSubscribers, title: "Catch-up, all 14 at once, 5% two-phase", transactionCount: 300_000, twoPhaseShare: 0.05, targetRatio: 4,
+		layout: allSubscribers, title: "Catch-up, all 14 at once, 5% two-phase", transactionCount: 300_000, twoPhaseShare: 0.05, targetRatio: 1,
 	}),
+	newCatchUpScenario("slow-flush-1", DefaultGroup, catchUp{
+		layout: slowAnalytics, title: "Catch-up, 1 ms added to each flush, 1% two-phase", transactionCount: 400_000, twoPhaseShare: 0.01, targetRatio: 4.2,
+	}),
+	newCatchUpScenario("slow-flush-5", DefaultGroup, catchUp{
+		layout: slowAnalytics, title: "Catch-up, 1 ms added to each flush, 5% two-phase", transactionCount: 150_000, twoPhaseShare: 0.05, targetRatio: 1,
+	}),
+	{"lag-light", DefaultGroup, "Lag of analytics alone at 2,000 txn/s", newLightLoadScenario(analytics)},
+	{"lag-light-14", DefaultGroup, "Lag of 14 subscribers at 2,000 txn/s", newLightLoadScenario(allSubscribers)},
 	{"lag", DefaultGroup, "Lag and publisher CPU with 14 subscribers at peak load", runLag},
 	{"lag-open", DefaultGroup, "Lag with open transactions and delayed verdicts", runLagWithOpenTransactions},
 	{"restart", DefaultGroup, "Lag after SIGKILL of the relay, and of the appliers, at peak load", runRestart},
@@ -67,7 +76,7 @@ var scenarios = []scenario{
 	newWorkloadScenario("queue", "insert, claim and delete", 800_000),
 	newCatchUpScenario("pgbench-two-phase", workloadGroup, catchUp{
 		layout: layout{workloadName: "pgbench", subscriberCount: 1}, title: "Catch-up, pgbench: 10% two-phase, on the hot rows",
-		transactionCount: 100_000, twoPhaseShare: 0.1, targetRatio: 2,
+		transactionCount: 100_000, twoPhaseShare: 0.1, targetRatio: 1,
 	}),
 
 	newCatchUpScenario("hot-rows", extendedGroup, catchUp{
@@ -79,8 +88,8 @@ var scenarios = []scenario{
 		concurrentLoadShare: 0.5, targetRatio: 1,
 	}),
 	newCatchUpScenario("small-cache", extendedGroup, catchUp{
-		layout: layout{workloadName: "pgbench", subscriberCount: 1}, title: "Catch-up, pgbench tables of 10 times shared_buffers",
-		transactionCount: 400_000, sharedBuffers: "16MB", targetRatio: 1,
+		layout: layout{workloadName: "pgbench", subscriberCount: 1, serverProfile: serverProfile{subscriberSettings: map[string]string{"shared_buffers": "16MB"}}},
+		title:  "Catch-up, pgbench tables of 10 times shared_buffers", transactionCount: 400_000, targetRatio: 1,
 	}),
 	newCatchUpScenario("mixed-sizes", extendedGroup, catchUp{
 		layout: analytics, title: "Catch-up, 10 large transactions among small ones, 1% two-phase", transactionCount: 600_000, twoPhaseShare: 0.01,

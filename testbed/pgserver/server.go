@@ -67,6 +67,8 @@ type Options struct {
 	// ListenAddress is the address to bind; the default is 127.0.0.1. With any other address the
 	// server also trusts the clients in the subnets of its machine.
 	ListenAddress string
+	// FlushDelay is added to each flush of the WAL. It requires a C compiler.
+	FlushDelay time.Duration
 }
 
 // Server is a data directory and a port, with or without a running postmaster. Its methods are
@@ -181,9 +183,13 @@ func (s *Server) Start(ctx context.Context) error {
 	if err := s.writeSettings(); err != nil {
 		return err
 	}
+	environment, err := s.buildEnvironment(ctx)
+	if err != nil {
+		return err
+	}
 	postmaster, err := process.Start(process.Options{
 		Path: filepath.Join(s.BinaryDirectory, "postgres"), Arguments: []string{"-D", s.DataDirectory},
-		Directory: "/", LogPath: s.LogPath, Credential: credential, ParentDeathSignal: syscall.SIGQUIT,
+		Environment: environment, Directory: "/", LogPath: s.LogPath, Credential: credential, ParentDeathSignal: syscall.SIGQUIT,
 	})
 	if err != nil {
 		return err

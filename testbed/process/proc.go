@@ -74,15 +74,20 @@ func ReadCPUTime(pid int) (time.Duration, error) {
 }
 
 // ReadPeakRSS returns the largest resident set size of a process in bytes.
-func ReadPeakRSS(pid int) (int64, error) {
+func ReadPeakRSS(pid int) (int64, error) { return readMemoryField(pid, "VmHWM") }
+
+// ReadPrivateRSS returns the resident memory of a process in bytes, without files and shared memory.
+func ReadPrivateRSS(pid int) (int64, error) { return readMemoryField(pid, "RssAnon") }
+
+func readMemoryField(pid int, name string) (int64, error) {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	if err != nil {
 		return 0, err
 	}
-	_, value, _ := strings.Cut(string(content), "VmHWM:")
+	_, value, _ := strings.Cut(string(content), name+":")
 	var kibibytes int64
 	if _, err := fmt.Sscan(value, &kibibytes); err != nil {
-		return 0, fmt.Errorf("read VmHWM of PID %d: %w", pid, err)
+		return 0, fmt.Errorf("read %s of PID %d: %w", name, pid, err)
 	}
 	return kibibytes << 10, nil
 }

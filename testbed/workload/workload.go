@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"path"
 	"slices"
 	"strconv"
@@ -35,14 +36,36 @@ type Workload struct {
 	IsolatedScript *Script
 }
 
-// ListNames returns the names of the embedded workloads.
-func ListNames() []string {
-	entries, _ := workloads.Files.ReadDir(".") // the root of an embed.FS exists
+// ListNames returns the names of the embedded workloads that package load can run.
+func ListNames() []string { return listDirectoriesWith("schema.sql") }
+
+func listDirectoriesWith(fileName string) []string {
+	paths, _ := fs.Glob(workloads.Files, "*/"+fileName) // the pattern is valid
 	var names []string
-	for _, entry := range entries {
-		names = append(names, entry.Name())
+	for _, match := range paths {
+		names = append(names, path.Dir(match))
 	}
 	return names
+}
+
+// splitColumns iterates over the two tab-separated columns of each line that is not blank.
+func splitColumns(text string) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for line := range strings.Lines(text) {
+			first, second, _ := strings.Cut(strings.TrimSpace(line), "\t")
+			if first != "" && !yield(first, second) {
+				return
+			}
+		}
+	}
+}
+
+func parseSubscriptions(text string) []Subscription {
+	var subscriptions []Subscription
+	for name, publications := range splitColumns(text) {
+		subscriptions = append(subscriptions, Subscription{name, strings.Split(publications, ",")})
+	}
+	return subscriptions
 }
 
 // Load reads an embedded workload.
@@ -72,12 +95,8 @@ func Load(name string) (*Workload, error) {
 		Name: name, Schema: readFile("schema.sql", true), Seed: readFile("seed.sql", true),
 		Publications: readFile("publications.sql", true), Invariants: splitStatements(readFile("invariants.sql", false)),
 	}
-	for line := range strings.Lines(readFile("subscriptions.tsv", true)) {
-		subscription, publications, _ := strings.Cut(strings.TrimSpace(line), "\t")
-		w.Subscriptions = append(w.Subscriptions, Subscription{subscription, strings.Split(publications, ",")})
-	}
-	for line := range strings.Lines(readFile("scripts.tsv", true)) {
-		fileName, weight, _ := strings.Cut(strings.TrimSpace(line), "\t")
+	w.Subscriptions = parseSubscriptions(readFile("subscriptions.tsv", true))
+	for fileName, weight := range splitColumns(readFile("scripts.tsv", true)) {
 		w.Scripts = append(w.Scripts, parseFile(fileName, readFile(fileName, true), weight))
 	}
 	if text := readFile("isolated.pgbench", false); text != "" {
