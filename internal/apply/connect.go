@@ -10,26 +10,15 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
-	"pgfanout/internal/format/datum"
 )
-
-// commonSettings overrides the server's and role's defaults that would end or change a transaction.
-// The keepalives make the server release the locks of an applier whose machine has failed.
-const commonSettings = `SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
-SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
-SET jit = off; SET client_min_messages = error; SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5;
-SELECT pg_catalog.set_config('transaction_timeout', '0', false) WHERE pg_catalog.current_setting('transaction_timeout', true) IS NOT NULL;
-SELECT pg_catalog.set_config('synchronous_commit', 'on', false) WHERE pg_catalog.current_setting('synchronous_commit') = 'off';`
 
 // writerSettings leaves durability to store.Flush. A lock wait ends after a second, because the holder
 // can be a later transaction of the same stream, which waits in the applier, where the server's
 // deadlock detection cannot see it.
-const writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = '1s';
-SET extra_float_digits = 3; SET row_security = off;` + target.LookupSettings + datum.TextSettings
+const writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = '1s';` + target.LookupSettings
 
-// connectSubscriber opens a connection with client_encoding UTF8 and commonSettings.
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
-	return sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, commonSettings)
+	return sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, nil)
 }
 
 // connector opens the further connections of a session. It is safe for concurrent use.
@@ -70,7 +59,7 @@ func (c *connector) openWriter() (*target.Writer, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c.activity.writerPIDs.Store(conn.PgConn().PID(), true)
+	c.activity.writerPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
 	pipelineConn, err := pipeline.New(c.ctx, conn.PgConn())
 	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked}, err
 }

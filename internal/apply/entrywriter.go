@@ -84,7 +84,7 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 		if err != nil {
 			return err
 		}
-		return newBlockedError("%s", failure.Text)
+		return failure.Error
 	case kind == entry.MessageAdded:
 		return w.applyAdded(message)
 	case w.writer == nil:

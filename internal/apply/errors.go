@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -35,9 +37,12 @@ type stopError struct {
 	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
 	isAtEntry bool
 	text      string // in the publisher's encoding
+	cause     error  // what text describes, or nil
 }
 
 func (e *stopError) Error() string { return e.text }
+
+func (e *stopError) Unwrap() error { return e.cause }
 
 func newBlockedError(format string, arguments ...any) *stopError {
 	return &stopError{state: protocol.StateBlocked, text: fmt.Sprintf(format, arguments...)}
@@ -52,10 +57,18 @@ type replayError struct {
 
 func (e *replayError) Error() string { return e.cause.Error() }
 
+var statesByFailureCode = map[failure.Code]protocol.State{
+	failure.CodeConflict: protocol.StateConflict,
+	failure.CodeSlotLost: protocol.StateLost,
+}
+
 // classifyError returns the state in which err leaves a subscription.
 func classifyError(err error) protocol.State {
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
 		return stop.state
+	}
+	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
+		return cmp.Or(statesByFailureCode[cause.Code], protocol.StateBlocked)
 	}
 	if _, isSchemaError := errors.AsType[*target.SchemaError](err); isSchemaError {
 		return protocol.StateBlocked
@@ -106,11 +119,11 @@ func describeCause(err error) string {
 // newStopError describes the rejection of an entry. subject names the change, if it is known.
 func newStopError(header *entry.Header, subject string, cause error) *stopError {
 	if header.Kind == entry.Copy {
-		return &stopError{state: protocol.StateBlocked, isAtEntry: true, text: "copy: " + subject + describeCause(cause)}
+		return &stopError{state: protocol.StateBlocked, isAtEntry: true, cause: cause, text: "copy: " + subject + describeCause(cause)}
 	}
 	text := fmt.Sprintf("transaction %d at LSN %s", header.XID, header.LSN)
 	if header.Kind != entry.Commit {
 		text += fmt.Sprintf(" with GID %q", header.GID)
 	}
-	return &stopError{state: classifyError(cause), lsn: header.LSN, isAtEntry: true, text: text + ": " + subject + describeCause(cause)}
+	return &stopError{state: classifyError(cause), lsn: header.LSN, isAtEntry: true, cause: cause, text: text + ": " + subject + describeCause(cause)}
 }

@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -114,9 +115,10 @@ func (p *progress) applyRecord(sequence int64, record *store.Record, update prog
 func (p *progress) setError(state protocol.State, err error) (text string, isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	failure := &stopError{state: state, text: err.Error()}
+	text = failure.DescribeError(err, p.subscription)
+	failure := &stopError{state: state, text: text}
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
-		failure.lsn, failure.isAtEntry, failure.text = stop.lsn, stop.isAtEntry, toUTF8(p.info.Encoding, stop.text)
+		failure.lsn, failure.isAtEntry, failure.text = stop.lsn, stop.isAtEntry, toUTF8(p.info.Encoding, text)
 	}
 	// A relay refuses a copy only after the stream has opened.
 	failure.isAtEntry = failure.isAtEntry || state == protocol.StateBlocked && p.isStreaming && p.needsCopy()

@@ -3,6 +3,7 @@ package decode
 import (
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -19,14 +20,12 @@ const (
 	gapStaleCatalog
 )
 
-func (c gapCause) getText() string {
+func (c gapCause) getFailure() *failure.Error {
 	if c == gapStaleCatalog {
-		return "a subtransaction changed the catalog while the publisher's wal_level was below logical, so the relay's copy of the " +
-			"catalog is out of date: set wal_level = logical, stop all relays, empty their data directories, start them, and run " +
-			"pgfanout resync for each subscription"
+		return failure.New(failure.CodeStaleCatalog,
+			"a subtransaction changed the catalog while the publisher's wal_level was below logical, so the relay's copy of the catalog is out of date")
 	}
-	return "the publisher ran with a wal_level below logical, so WAL lacks row changes: set wal_level = logical, restart the " +
-		"publisher, and run pgfanout resync for each subscription"
+	return failure.New(failure.CodeLowWALLevel, "the publisher ran with a wal_level below logical, so WAL lacks row changes")
 }
 
 func (d *Decoder) decodeParameterChange(record *wal.Record) error {
@@ -49,7 +48,7 @@ func (d *Decoder) writeGap(header entry.Header, change *schema.Change) error {
 	if err := d.output.beginEntry(&header, nil, change, nil); err != nil {
 		return err
 	}
-	if err := d.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Text: d.gap.getText()})); err != nil {
+	if err := d.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Error: d.gap.getFailure()})); err != nil {
 		return err
 	}
 	return d.output.endEntry()

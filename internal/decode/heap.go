@@ -2,12 +2,12 @@ package decode
 
 import (
 	"errors"
-	"fmt"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -171,10 +171,13 @@ func (d *Decoder) bufferAddedColumns(t *transaction, xid pg.XID) error {
 // encodeFailure returns the Failure message that replaces a change of the current record. It has an
 // effect only if the change commits. The table is nil if it is unknown.
 func (d *Decoder) encodeFailure(table *schema.Table, cause error) []byte {
-	failure := entry.Failure{Text: fmt.Sprintf("cannot decode the change at %s: %v; run pgfanout resync NAME", d.cursor.PreviousLSN, cause)}
-	if table != nil {
-		failure.Table = table.OID
-		failure.Text += " --table " + table.Name.String()
+	reason, isTyped := errors.AsType[*failure.Error](cause)
+	if !isTyped {
+		reason = failure.New(failure.CodeUndecodableChange, "cannot decode the change at %s: %v", d.cursor.PreviousLSN, cause)
 	}
-	return entry.AppendFailure(nil, failure)
+	message := entry.Failure{Error: reason.WithLSN(d.cursor.PreviousLSN)}
+	if table != nil {
+		message = entry.Failure{Table: table.OID, Error: message.Error.WithTable(table.Name)}
+	}
+	return entry.AppendFailure(nil, message)
 }

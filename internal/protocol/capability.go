@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"pgfanout/internal/format/failure"
+)
 
 // Capability names a part of the protocol that release 0.1.0 lacks. Each side lists its own in
 // StreamRequest, StreamInfo and RelayStatus, and ignores names that it does not know.
@@ -25,17 +29,17 @@ func (c Capabilities) Has(capability Capability) bool { return slices.Contains(c
 
 // RequireOfApplier returns a refusal unless c, the set of an applier, contains capability.
 func (c Capabilities) RequireOfApplier(capability Capability) error {
-	return c.requireCapability(capability, "applier")
+	return c.requireCapability(capability, "applier", failure.CodeOutdatedApplier)
 }
 
 // RequireOfRelay returns a refusal unless c, the set of a relay, contains capability.
 func (c Capabilities) RequireOfRelay(capability Capability) error {
-	return c.requireCapability(capability, "relay")
+	return c.requireCapability(capability, "relay", failure.CodeOutdatedRelay)
 }
 
-func (c Capabilities) requireCapability(capability Capability, process string) error {
+func (c Capabilities) requireCapability(capability Capability, process string, code failure.Code) error {
 	if c.Has(capability) {
 		return nil
 	}
-	return NewError(CodeBlocked, "the %s lacks the capability %q; upgrade the %[1]s", process, capability)
+	return NewBlockedError(failure.New(code, "the %s lacks the capability %q", process, capability), "")
 }

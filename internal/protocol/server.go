@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+
+	"pgfanout/internal/format/failure"
 )
 
 const jsonContentType = "application/json"
@@ -12,6 +14,12 @@ const jsonContentType = "application/json"
 // NewError returns a refusal with a formatted message.
 func NewError(code ErrorCode, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewBlockedError returns the refusal for a failure, whose text is in UTF-8. Message has the remedy too,
+// which an applier without CapabilityTypedFailures cannot derive.
+func NewBlockedError(cause *failure.Error, subscription string) *Error {
+	return &Error{Code: CodeBlocked, Message: cause.Describe(subscription), LSN: cause.LSN, Failure: cause}
 }
 
 // toRefusal classifies any error that is not a refusal as CodeUnavailable.

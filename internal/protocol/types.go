@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 )
 
 // State is the state of a subscription.
@@ -90,7 +91,9 @@ type Report struct {
 	TransactionCount int64  `json:"transaction_count"`
 	Error            string `json:"error"`
 	ErrorLSN         pg.LSN `json:"error_lsn"`
-	PreparedCount    int    `json:"prepared_count"`
+	// Failure is the typed form of Error, or nil.
+	Failure       *failure.Error `json:"failure,omitzero"`
+	PreparedCount int            `json:"prepared_count"`
 	// OldestPrepared holds the oldest pending prepared transactions, at most 100.
 	OldestPrepared    []PreparedTransaction `json:"oldest_prepared"`
 	CopiedRowCount    int64                 `json:"copied_row_count"`
@@ -113,6 +116,8 @@ type Error struct {
 	Code    ErrorCode `json:"code"`
 	Message string    `json:"message"`
 	LSN     pg.LSN    `json:"lsn"`
+	// Failure is the typed form of Message, or nil.
+	Failure *failure.Error `json:"failure,omitzero"`
 }
 
 func (e *Error) Error() string { return e.Message }

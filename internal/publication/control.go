@@ -1,11 +1,11 @@
 package publication
 
 import (
-	"fmt"
 	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -111,10 +111,9 @@ func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe b
 	}
 	dst = f.startEntry(dst)
 	if !isSafe {
-		return entry.AppendFailure(dst, entry.Failure{Table: target.Table.OID, Text: fmt.Sprintf(
-			"table %s differs from its publication because %s; it is not copied automatically, because not all of its changes "+
-				"were published and a copy would remove the rows that only the subscriber has: to copy it, %s",
-			name, reason, target.describeResync())})
+		cause := failure.New(failure.CodeCopyRequired, "it differs from its publication because %s; it is not copied automatically, "+
+			"because not all of its changes were published and a copy would remove the rows that only the subscriber has", reason)
+		return entry.AppendFailure(dst, entry.Failure{Table: target.Table.OID, Error: cause.WithTable(name)})
 	}
 	f.excluded[name] = true
 	f.discardRoutes()

@@ -1,13 +1,13 @@
 package publication
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -221,16 +221,16 @@ func (f *Filter) defineOutput(dst []byte, r *route) []byte {
 // failChange replaces a change with a Failure message, unless the entry already has one.
 func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	// A copy would resend a Prepare entry, which would then require the next copy.
-	if errors.Is(cause, errOutdatedValue) && r.target.IsExact && !f.isFixed && f.getEntryKind() == entry.Commit {
+	if failure.HasCode(cause, failure.CodeOutdatedValue) && r.target.IsExact && !f.isFixed && f.getEntryKind() == entry.Commit {
 		return f.requireCopy(dst, r.target, errOutdatedValue.Error(), true)
 	}
 	if f.details.hasFailed {
 		return dst
 	}
 	f.details.isUsed, f.details.hasFailed = true, true
-	failure := entry.Failure{Text: cause.Error()}
+	message := entry.Failure{Error: failure.FromError(cause, failure.CodeUnclassified)}
 	if r.target != nil {
-		failure.Table = r.target.Table.OID
+		message.Table = r.target.Table.OID
 	}
-	return entry.AppendFailure(f.startEntry(dst), failure)
+	return entry.AppendFailure(f.startEntry(dst), message)
 }

@@ -89,7 +89,7 @@ func (p printer) describeMessage(message entry.Message) string {
 		columns := p[fill.Table].Columns[fill.ColumnIndex:][:1]
 		return "fill " + p[fill.Table].Name.Name + " " + columns[0].Name + describeTuple(columns, entry.Tuple(fill.Value))
 	case entry.MessageFailure:
-		return "failure: " + must(entry.ParseFailure(message)).Text
+		return "failure: " + must(entry.ParseFailure(message)).Error.Describe("NAME")
 	case entry.MessageCreated:
 		return "created " + must(entry.ParseCreated(message)).Table.Name
 	case entry.MessageRenamed:

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/rowfilter"
 )
@@ -64,11 +66,19 @@ func (r *route) getError() error {
 	return cmp.Or(r.columnErr, r.insert.filterErr, r.update.filterErr, r.delete.filterErr)
 }
 
+// wrapError adds the table that a copy would replace to a failure.
 func (r *route) wrapError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("table %s: %w", r.source.Table.Name, err)
+	if errors.Is(err, codec.ErrMalformed) {
+		return fmt.Errorf("table %s: %w", r.source.Table.Name, err)
+	}
+	wrapped := failure.FromError(err, failure.CodeUnclassified).WithTable(r.target.Table.Name)
+	if r.source.Table.Name != wrapped.Table {
+		wrapped.Cause = fmt.Sprintf("partition %s: %s", r.source.Table.Name, wrapped.Cause)
+	}
+	return wrapped
 }
 
 func findColumnByNumber(table *schema.Table, number int16) int {
@@ -135,28 +145,22 @@ func (r *route) checkColumns() error {
 	names := map[string]bool{}
 	for _, column := range r.output.Columns {
 		if err := datum.CheckSupported(column.Type); err != nil {
-			return fmt.Errorf("column %s: %w; then %s",
-				pg.QuoteIdentifier(column.Name), err, r.target.describeResync())
+			return failure.FromError(err, failure.CodeUnsupportedType).WithColumn(column.Name)
 		}
 		if names[column.Name] {
-			return fmt.Errorf("a prepared transaction gave the name %s to a new column: %s",
-				pg.QuoteIdentifier(column.Name), r.target.describeResync())
+			return failure.New(failure.CodeIncompleteRow, "a prepared transaction gave the name %s to a new column", pg.QuoteIdentifier(column.Name))
 		}
 		names[column.Name] = true
 	}
 	if hasOutdatedValues(r.output, r.target.Table) {
-		return fmt.Errorf("%w: once the transaction has ended on the publisher, %s", errOutdatedValue, r.target.describeResync())
+		return failure.New(failure.CodeOutdatedValue, "%v", errOutdatedValue)
 	}
 	for _, column := range r.target.Table.Columns {
 		if r.target.hasColumnList && !names[column.Name] {
-			return fmt.Errorf("the row lacks column %s of the column list: %s", pg.QuoteIdentifier(column.Name), r.target.describeResync())
+			return failure.New(failure.CodeIncompleteRow, "the row lacks column %s of the column list", pg.QuoteIdentifier(column.Name))
 		}
 	}
 	return nil
-}
-
-func (t *Target) describeResync() string {
-	return fmt.Sprintf("run `pgfanout resync NAME --table %s`", t.Table.Name)
 }
 
 func (r *route) newRule(action schema.Action) rule {
@@ -168,14 +172,14 @@ func (r *route) newRule(action schema.Action) rule {
 	if filters := r.target.actionFilters[action]; filters != nil {
 		var err error
 		if result.predicate, err = r.compileFilters(filters); err != nil {
-			result.filterErr = r.wrapError(fmt.Errorf("row filter: %w; then %s", err, r.target.describeResync()))
+			result.filterErr = r.wrapError(failure.New(failure.CodeRowFilter, "row filter: %v", err))
 		} else {
 			filterIndexes = result.predicate.GetColumnIndexes()
 		}
 	}
 	if action != schema.ActionInsert {
 		if err := r.checkIdentity(filterIndexes); err != nil {
-			result.identityErr = r.wrapError(fmt.Errorf("%w; if the subscription has stopped, also %s", err, r.target.describeResync()))
+			result.identityErr = r.wrapError(err)
 		}
 	}
 	result.err = cmp.Or(r.columnErr, result.filterErr, result.identityErr)
@@ -206,17 +210,17 @@ func (r *route) compileFilters(filters []RowFilter) (*rowfilter.Predicate, error
 
 // checkIdentity tells whether an old tuple suffices to evaluate the filter and to find the row.
 func (r *route) checkIdentity(filterIndexes []int) error {
-	name := r.source.Table.Name.Quote()
+	repairSQL := "ALTER TABLE " + r.source.Table.Name.Quote() + " REPLICA IDENTITY FULL"
 	if r.input.Identity == schema.IdentityNone {
-		return fmt.Errorf("UPDATE and DELETE need a replica identity: add a primary key or run ALTER TABLE %s REPLICA IDENTITY FULL", name)
+		return failure.New(failure.CodeReplicaIdentity, "UPDATE and DELETE need a replica identity, such as a primary key").WithRepairSQL(repairSQL)
 	}
 	if r.output.Identity == schema.IdentityNone {
-		return errors.New("UPDATE and DELETE need every column of the replica identity: publish those columns or choose another replica identity")
+		return failure.New(failure.CodeReplicaIdentity, "UPDATE and DELETE need every column of the replica identity to be published")
 	}
 	for _, index := range filterIndexes {
 		if column := r.input.Columns[index]; !column.IsKey {
-			return fmt.Errorf("UPDATE and DELETE need row filter column %s in the replica identity: add it to the index or run "+
-				"ALTER TABLE %s REPLICA IDENTITY FULL", pg.QuoteIdentifier(column.Name), name)
+			return failure.New(failure.CodeReplicaIdentity, "UPDATE and DELETE need row filter column %s in the replica identity",
+				pg.QuoteIdentifier(column.Name)).WithRepairSQL(repairSQL)
 		}
 	}
 	return nil

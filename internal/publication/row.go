@@ -3,11 +3,10 @@ package publication
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"pgfanout/internal/base/codec"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/rowfilter"
 )
@@ -117,10 +116,9 @@ func (f *Filter) appendEnteringRow(dst []byte, r *route, row entry.Row) ([]byte,
 	}
 	for index, inputIndex := range r.inputIndexes {
 		if r.values[inputIndex].IsUnchanged() {
-			return f.failChange(dst, r, r.wrapError(fmt.Errorf(
-				"an UPDATE moved a row into the row filter, and WAL lacks the unchanged TOAST value of column %s: %s; "+
-					"to prevent this, run ALTER TABLE %s REPLICA IDENTITY FULL",
-				pg.QuoteIdentifier(r.output.Columns[index].Name), r.target.describeResync(), r.source.Table.Name.Quote()))), nil
+			cause := failure.New(failure.CodeReplicaIdentity, "an UPDATE moved a row into the row filter, and WAL lacks the unchanged TOAST value").
+				WithColumn(r.output.Columns[index].Name).WithRepairSQL("ALTER TABLE " + r.source.Table.Name.Quote() + " REPLICA IDENTITY FULL")
+			return f.failChange(dst, r, r.wrapError(cause)), nil
 		}
 	}
 	return f.appendRow(dst, r, entry.MessageInsert, entry.Row{New: f.mergedTuple})
@@ -130,8 +128,7 @@ func (f *Filter) failEvaluation(dst []byte, r *route, cause error) ([]byte, erro
 	if errors.Is(cause, codec.ErrMalformed) {
 		return dst, r.wrapError(cause)
 	}
-	return f.failChange(dst, r, r.wrapError(fmt.Errorf("evaluate row filter: %w; correct the filter or the row, then %s",
-		cause, r.target.describeResync()))), nil
+	return f.failChange(dst, r, r.wrapError(failure.New(failure.CodeRowFilter, "evaluate row filter: %v", cause))), nil
 }
 
 // passRow appends a row message of the log under the route's output descriptor.

@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/entry/entrytest"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -249,7 +250,7 @@ func (s *script) appendMessage(c command) {
 		fill := entry.Fill{Table: s.defineTable(c.arguments[0]), ColumnIndex: uint16(parseOID(c.arguments[1])), Value: entry.Value(parseTuple(c.arguments[2]))}
 		s.log = entry.AppendFill(s.log, fill)
 	case "failure":
-		s.log = entry.AppendFailure(s.log, entry.Failure{Table: parseOID(c.arguments[0]), Text: "from the decoder for " + c.arguments[0]})
+		s.log = entry.AppendFailure(s.log, entry.Failure{Table: parseOID(c.arguments[0]), Error: failure.New(failure.CodeUnclassified, "from the decoder for %s", c.arguments[0])})
 	default:
 		panic("unknown command " + c.name)
 	}

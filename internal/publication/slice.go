@@ -17,6 +17,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -46,8 +47,7 @@ func selectPublications(state *schema.State, publications []string) ([]*schema.P
 	for _, name := range publications {
 		index := slices.IndexFunc(state.Publications, func(p schema.Publication) bool { return p.Name == name })
 		if index < 0 {
-			errs = append(errs, fmt.Errorf("publication %s does not exist: create it on the publisher or remove it "+
-				"from the subscription, then run `pgfanout resync NAME`", pg.QuoteIdentifier(name)))
+			errs = append(errs, failure.New(failure.CodeMissingPublication, "publication %s does not exist", pg.QuoteIdentifier(name)))
 			continue
 		}
 		selected = append(selected, &state.Publications[index])

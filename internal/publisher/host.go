@@ -23,21 +23,10 @@ import (
 
 const defaultConnectTimeout = 3 * time.Second
 
-// sessionSettings override the defaults of the server, the database and the role.
-var sessionSettings = map[string]string{
-	"client_encoding":                     "UTF8",
-	"default_transaction_isolation":       "read committed",
-	"extra_float_digits":                  "3",
-	"idle_in_transaction_session_timeout": "0",
-	"idle_session_timeout":                "0",
-	"row_security":                        "off", // a policy raises an error instead of hiding rows
-	"search_path":                         "pg_catalog",
-	"statement_timeout":                   "0",
-	"synchronous_commit":                  "on",
-	// The server releases the locks and the snapshot of a relay whose machine has disappeared.
-	"tcp_keepalives_count":    "5",
-	"tcp_keepalives_idle":     "10",
-	"tcp_keepalives_interval": "3",
+// sessionSettings add to those of sqlconn.Configure. No code of a user runs on these connections.
+var sessionSettings = sqlconn.Settings{
+	"search_path": "pg_catalog",
+	"TimeZone":    "UTC",
 	// This bounds the time for which a paused or unreachable relay delays a fast shutdown.
 	"wal_sender_timeout": "5s",
 }
@@ -64,7 +53,7 @@ func parseDSN(dsn string) (*pgx.ConnConfig, error) {
 	if parsed.RuntimeParams["application_name"] == "" {
 		parsed.RuntimeParams["application_name"] = "pgfanout"
 	}
-	maps.Copy(parsed.RuntimeParams, sessionSettings)
+	sqlconn.Configure(&parsed.Config, sessionSettings)
 	return parsed, nil
 }
 
@@ -106,16 +95,18 @@ func (h *Host) String() string {
 }
 
 // Connect opens an SQL connection whose settings override the defaults of this package.
-func (h *Host) Connect(ctx context.Context, settings map[string]string) (*pgx.Conn, error) {
+func (h *Host) Connect(ctx context.Context, overrides sqlconn.Settings) (*pgx.Conn, error) {
 	connConfig := h.config.Copy()
-	maps.Copy(connConfig.RuntimeParams, settings)
+	settings := maps.Clone(sessionSettings)
+	maps.Copy(settings, overrides)
+	sqlconn.Configure(&connConfig.Config, settings)
 	return pgx.ConnectConfig(ctx, connConfig)
 }
 
 // connectForReplication opens a physical replication connection.
 func (h *Host) connectForReplication(ctx context.Context) (*pgconn.PgConn, error) {
 	connConfig := h.config.Config.Copy()
-	connConfig.RuntimeParams["replication"] = "true"
+	sqlconn.ConfigureReplication(connConfig, sessionSettings)
 	conn, err := pgconn.ConnectConfig(ctx, connConfig)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInvalidAuthorization) {
 		return nil, fmt.Errorf("%w; add a line for the database \"replication\" and this role to the publisher's pg_hba.conf", err)

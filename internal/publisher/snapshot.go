@@ -11,17 +11,14 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
 // ConnectForCopy opens a connection that transfers names and values in the server's encoding. Its
 // lock_timeout is short because locks are taken one by one, which could deadlock with DDL.
 func (h *Host) ConnectForCopy(ctx context.Context, database schema.Database) (*pgx.Conn, error) {
-	settings := map[string]string{"client_encoding": database.Encoding, "lock_timeout": "500ms"}
-	if database.MajorVersion >= 17 {
-		settings["transaction_timeout"] = "0"
-	}
-	return h.Connect(ctx, settings)
+	return h.Connect(ctx, sqlconn.Settings{"client_encoding": database.Encoding, "lock_timeout": "500ms"})
 }
 
 // ReadInsertPosition returns the timeline and the LSN at which a primary inserts WAL. The LSN may

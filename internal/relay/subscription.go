@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
@@ -106,7 +107,7 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Options, error) {
 	options := stream.Options{
 		Log: s.log, Relay: s, Logger: s.logger.With("subscription", s.subscription.Name),
-		IsTwoPhase: s.subscription.IsTwoPhase(), Send: output.SendMessages, OnCorruption: s.recordCorruption,
+		IsTwoPhase: s.subscription.IsTwoPhase(), Send: adaptToApplier(s.request, output.SendMessages), OnCorruption: s.recordCorruption,
 	}
 	var err error
 	if options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications); err != nil {
@@ -180,9 +181,9 @@ func checkDefinition(current slot.Slot, subscription *config.Subscription) error
 	if slices.Equal(sortNames(current.Publications), sortNames(subscription.Publications)) && current.IsTwoPhase == subscription.IsTwoPhase() {
 		return nil
 	}
-	return protocol.NewError(protocol.CodeBlocked,
-		"slot %q was created with publications = %q and two_phase = %t, but the configuration has %q and %t; restore the configuration or run `pgfanout resync %s`",
-		current.Name, current.Publications, current.IsTwoPhase, subscription.Publications, subscription.IsTwoPhase(), current.Name)
+	return protocol.NewBlockedError(failure.New(failure.CodeSlotDefinition,
+		"slot %q was created with publications = %q and two_phase = %t, but the configuration has %q and %t",
+		current.Name, current.Publications, current.IsTwoPhase, subscription.Publications, subscription.IsTwoPhase()), current.Name)
 }
 
 func (s *subscriptionStream) checkTimeline(ctx context.Context) error {

@@ -82,7 +82,9 @@ func (p *entryParser) parseChange(message entry.Message, change *Change) error {
 	switch change.Kind {
 	case entry.MessageFailure:
 		failure, err := entry.ParseFailure(message)
-		change.Text = failure.Text
+		if err == nil {
+			change.Text = failure.Error.Describe("NAME")
+		}
 		return err
 	case entry.MessageTruncate:
 		return p.parseTruncate(message, change)

@@ -28,6 +28,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/migration"
+	"pgfanout/internal/format/failure"
 )
 
 // FormatVersion is the value of pgfanout.subscriptions.format_version once this release has opened a
@@ -71,7 +72,7 @@ func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	case err != nil:
 		return nil, err
 	case store.formatVersion > FormatVersion:
-		return nil, fmt.Errorf("the subscriber's state has format version %d, expected at most %d", store.formatVersion, FormatVersion)
+		return nil, failure.New(failure.CodeFormatMismatch, "the subscriber's state has format version %d, expected at most %d", store.formatVersion, FormatVersion)
 	}
 	return store, subscriberSchema.Migrate(ctx, conn)
 }

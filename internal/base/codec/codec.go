@@ -57,6 +57,9 @@ func NewReader(src []byte) *Reader { return &Reader{src: src} }
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.src, r.err = nil, ErrMalformed }
 
+// HasInput reports whether unread input remains.
+func (r *Reader) HasInput() bool { return len(r.src) > 0 }
+
 // Finish returns an error if a read failed or input remains.
 func (r *Reader) Finish() error {
 	if len(r.src) > 0 {

@@ -19,25 +19,20 @@ const (
 	closeTimeout   = 100 * time.Millisecond
 )
 
-// ConnectSubscriber opens a connection with client_encoding UTF8, and runs setupSQL on it.
+// ConnectSubscriber opens a connection with the settings of Configure.
 // applicationName applies unless the DSN has one.
-func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, applicationName, setupSQL string) (*pgx.Conn, error) {
+func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, applicationName string, overrides Settings) (*pgx.Conn, error) {
 	connConfig, err := pgx.ParseConfig(subscription.DSN)
 	if err != nil {
 		return nil, config.CheckDSN(subscription.DSN)
 	}
-	connConfig.RuntimeParams["client_encoding"] = "UTF8"
+	Configure(&connConfig.Config, overrides)
 	if connConfig.RuntimeParams["application_name"] == "" {
 		connConfig.RuntimeParams["application_name"] = applicationName
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(ConnectTimeout, connConfig.ConnectTimeout))
 	defer cancel()
 	conn, err := pgx.ConnectConfig(ctx, connConfig)
-	if err == nil {
-		if _, err = conn.Exec(ctx, setupSQL); err != nil {
-			Close(conn)
-		}
-	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to the subscriber: %w", err)
 	}

@@ -46,7 +46,7 @@ func (c *checker) checkReplicationAccess(ctx context.Context, conn *pgx.Conn) er
 	if CountErrors(c.findings) == 0 {
 		replicationConfig := conn.Config().Config.Copy()
 		replicationConfig.ValidateConnect = nil // it runs SQL, which a physical connection rejects
-		replicationConfig.RuntimeParams = map[string]string{"replication": "true", "application_name": "pgfanout check"}
+		sqlconn.ConfigureReplication(replicationConfig, sqlconn.Settings{"application_name": "pgfanout check"})
 		replication, err := pgconn.ConnectConfig(ctx, replicationConfig)
 		if err != nil {
 			c.addFinding(SeverityError, "a physical replication connection fails: "+err.Error(),

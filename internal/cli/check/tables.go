@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/ddl"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
@@ -21,7 +22,7 @@ import (
 // checkSlice examines the publisher's side of a subscription, and sets its targets.
 func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 	if s.targets, err = c.publisher.ResolveTargets(s.Subscription); err != nil {
-		c.addEncodedFinding(SeverityError, err.Error(), "")
+		c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
 	} else if len(s.targets) == 0 {
 		c.addFinding(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")
 	}
@@ -29,12 +30,12 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 	for index := range s.targets {
 		target := &s.targets[index]
 		if err := target.Check(); err != nil {
-			c.addEncodedFinding(SeverityError, err.Error(), "")
+			c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
 			continue
 		}
 		// PostgreSQL rejects such an UPDATE or DELETE itself, so a table that only receives inserts works.
 		if err := target.CheckIdentity(); err != nil {
-			c.addEncodedFinding(SeverityWarning, err.Error(), "")
+			c.addEncodedFinding(SeverityWarning, failure.DescribeError(err, s.Name), "")
 		}
 		if err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target)); err != nil {
 			return err

@@ -66,8 +66,9 @@ func (p *printer) printMessage(message entry.Message) (err error) {
 		err = p.describeFill(output, message)
 	case entry.MessageFailure:
 		var failure entry.Failure
-		failure, err = entry.ParseFailure(message)
-		output.Message = p.decodeText(failure.Text)
+		if failure, err = entry.ParseFailure(message); err == nil {
+			output.Message = p.decodeText(failure.Error.Describe("NAME"))
+		}
 	default:
 		return nil
 	}

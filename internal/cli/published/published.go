@@ -60,7 +60,7 @@ func (p *Publisher) ConnectSubscriber(ctx context.Context, subscription *config.
 }
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription, encoding string) (*pgx.Conn, error) {
-	return sqlconn.ConnectSubscriber(ctx, subscription, "", "SET client_encoding = "+pg.QuoteLiteral(encoding))
+	return sqlconn.ConnectSubscriber(ctx, subscription, "", sqlconn.Settings{"client_encoding": encoding})
 }
 
 // ResolveTargets returns the tables of a subscription, like publication.ResolveSlice.

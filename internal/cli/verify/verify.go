@@ -26,16 +26,13 @@ import (
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/publication"
 )
 
-// sessionSettings make both servers print a value identically, and make row security an error
-// instead of a filter. The search_path supplies the equality operators of extension types, and only a
-// custom plan hashes the array of `= ANY`.
-const sessionSettings = datum.TextSettings + "; SET DateStyle = 'ISO, YMD'; SET TimeZone = 'UTC'; SET IntervalStyle = postgres;" +
-	" SET extra_float_digits = 3; SET bytea_output = hex; SET row_security = off; SET statement_timeout = 0; SET jit = off;" +
-	" SET plan_cache_mode = force_custom_plan;" +
+// sessionSettings add to those of sqlconn.Configure. TimeZone makes both servers print a value
+// identically, search_path supplies the equality operators of extension types, and only a custom plan
+// hashes the array of `= ANY`.
+const sessionSettings = "SET TimeZone = 'UTC'; SET plan_cache_mode = force_custom_plan;" +
 	" SELECT set_config('search_path', concat_ws(',', 'pg_catalog', string_agg(extnamespace::regnamespace::text, ',')), false) FROM pg_extension"
 
 // Kind is the way in which a row differs.

@@ -34,9 +34,6 @@ const (
 	maxValueDepth = 200_000
 )
 
-// TextSettings is SQL that sets the three parameters on which reading AppendText's output depends.
-const TextSettings = "SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption = content"
-
 // Converter appends the send format of a value to dst. The value is its on-disk payload data:
 // decompressed, and without a varlena header. A Converter is safe for concurrent use, and allocates
 // only to grow dst, to decompress a nested value, or to parse an XML declaration.
@@ -92,7 +89,7 @@ func NewConverter(t *schema.Type) (Converter, error) {
 }
 
 // AppendText appends the text form of data, which is in the send format of t. The type's input
-// function reads it back exactly under TextSettings, whatever DateStyle, IntervalStyle and TimeZone
+// function reads it back exactly under the settings of sqlconn.Configure, whatever DateStyle, IntervalStyle and TimeZone
 // are. It is the server's own output under DateStyle ISO and TimeZone UTC, except where that output
 // does not read back exactly, and in the choice between equivalent forms of a number or an address.
 func AppendText(dst []byte, t *schema.Type, data []byte) ([]byte, error) {

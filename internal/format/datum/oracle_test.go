@@ -32,7 +32,8 @@ func startOracle(t testing.TB, options pgserver.Options) *oracle {
 	o := &oracle{server.ConnectForTest(t, "postgres"), server.ConnectForTest(t, "postgres"), map[datum.Form]int{}}
 	pgserver.MustExec(t, o.conn, "CREATE EXTENSION pageinspect; SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET lc_monetary = 'C'")
 	pgserver.MustExec(t, o.reader, "SET TimeZone = 'Asia/Kathmandu'; SET DateStyle = 'SQL, DMY'; SET IntervalStyle = 'sql_standard';"+
-		"SET array_nulls = off; SET xmloption = document;"+datum.TextSettings)
+		"SET array_nulls = off; SET xmloption = document;"+
+		"SET lc_monetary = 'C'; SET array_nulls = on; SET xmloption = content")
 	return o
 }
 

@@ -67,25 +67,6 @@ func ParseFill(message Message) (Fill, error) {
 	})
 }
 
-// Failure replaces a change that cannot be replicated. A subscription that receives it stops.
-type Failure struct {
-	Table pg.OID // 0 if the table is unknown, which stops every subscription
-	Text  string // the cause and the remedy
-}
-
-// AppendFailure appends a Failure message.
-func AppendFailure(dst []byte, failure Failure) []byte {
-	message := codec.AppendInteger(StartMessage(dst, MessageFailure), failure.Table)
-	return FinishMessage(codec.AppendBytes(message, failure.Text), len(dst))
-}
-
-// ParseFailure decodes a Failure message.
-func ParseFailure(message Message) (Failure, error) {
-	return parseBody(message, func(r *codec.Reader) Failure {
-		return Failure{Table: codec.ReadInteger[pg.OID](r), Text: r.ReadString()}
-	})
-}
-
 // CopyRequired states that row changes alone no longer keep a table equal to its slice. The stream
 // omits the table from here until a Copy entry includes it.
 type CopyRequired struct {

@@ -90,8 +90,8 @@ const (
 
 // TableName is a schema-qualified name.
 type TableName struct {
-	Namespace string
-	Name      string
+	Namespace string `json:"namespace"`
+	Name      string `json:"name"`
 }
 
 func (n TableName) String() string { return n.Namespace + "." + n.Name }

@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
@@ -28,7 +29,8 @@ func (e *postponedError) Error() string { return "the copy cannot start yet: " +
 
 // newBlockedError returns a refusal for a cause whose text is in the server encoding.
 func (s *session) newBlockedError(cause error) error {
-	return &protocol.Error{Code: protocol.CodeBlocked, Message: datum.DecodeText(s.Log.GetState(), cause.Error())}
+	decodeText := func(text string) string { return datum.DecodeText(s.Log.GetState(), text) }
+	return protocol.NewBlockedError(failure.FromError(cause, failure.CodeUnclassified).ConvertText(decodeText), "NAME")
 }
 
 // classifyStartError classifies an error that occurs before a copy has sent anything. The result

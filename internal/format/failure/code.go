@@ -1,0 +1,41 @@
+package failure
+
+// Code is the kind of a failure. Change logs store these values and `pgfanout status --json` prints them.
+type Code string
+
+// CodeUnclassified is a failure whose cause includes its remedy, as do all those of release 0.1.0.
+const CodeUnclassified Code = "unclassified"
+
+// The failures of the decoder.
+const (
+	CodeUndecodableChange Code = "undecodable_change"
+	CodeLowWALLevel       Code = "low_wal_level"
+	CodeStaleCatalog      Code = "stale_catalog"
+)
+
+// The failures of the filter.
+const (
+	CodeMissingPublication Code = "missing_publication"
+	CodeUnsupportedType    Code = "unsupported_type"
+	CodeRowFilter          Code = "row_filter"
+	CodeReplicaIdentity    Code = "replica_identity"
+	CodeIncompleteRow      Code = "incomplete_row"
+	CodeOutdatedValue      Code = "outdated_value"
+	CodeCopyRequired       Code = "copy_required"
+)
+
+// The failures of a slot or a stream.
+const (
+	CodeSlotLost        Code = "slot_lost"
+	CodeSlotDefinition  Code = "slot_definition"
+	CodeOutdatedApplier Code = "outdated_applier"
+	CodeOutdatedRelay   Code = "outdated_relay"
+	CodeFormatMismatch  Code = "format_mismatch"
+)
+
+// The failures on a subscriber.
+const (
+	CodeConflict            Code = "conflict"
+	CodeSubscriberSchema    Code = "subscriber_schema"
+	CodeSubscriberPrivilege Code = "subscriber_privilege"
+)

@@ -1,0 +1,102 @@
+package failure
+
+import (
+	"al.essio.dev/pkg/shellescape"
+
+	"pgfanout/internal/format/schema"
+)
+
+// remedy is what an operator does about a code: the advice first, and then the command.
+type remedy struct {
+	advice  string
+	command command
+}
+
+type command int
+
+const (
+	commandNone command = iota
+	// commandResync copies the failure's table, or the whole slice if it names none.
+	commandResync
+	// commandSkip discards the transaction. It is never the remedy for a schema, since the next change would fail too.
+	commandSkip
+	commandCheck
+)
+
+var remedies = map[Code]remedy{
+	CodeUnclassified: {command: commandCheck},
+
+	CodeUndecodableChange: {command: commandResync},
+	CodeLowWALLevel:       {"set wal_level = logical and restart the publisher", commandResync},
+	CodeStaleCatalog:      {"set wal_level = logical, stop all relays, empty their data directories and start them", commandResync},
+
+	CodeMissingPublication: {"create it on the publisher or remove it from the subscription", commandResync},
+	CodeUnsupportedType:    {command: commandResync},
+	CodeRowFilter:          {"correct the filter or the row on the publisher", commandResync},
+	CodeReplicaIdentity:    {"correct the table's replica identity on the publisher", commandResync},
+	CodeIncompleteRow:      {command: commandResync},
+	CodeOutdatedValue:      {"wait until the transaction has ended on the publisher", commandResync},
+	CodeCopyRequired:       {command: commandResync},
+
+	CodeSlotLost:        {command: commandResync},
+	CodeSlotDefinition:  {"restore the configuration if the change was a mistake; if it was intended", commandResync},
+	CodeOutdatedApplier: {advice: "upgrade the applier"},
+	CodeOutdatedRelay:   {advice: "upgrade the relay"},
+	CodeFormatMismatch:  {advice: "run the same release of pgfanout everywhere, and none older than one that ran before"},
+
+	CodeConflict:            {command: commandSkip},
+	CodeSubscriberSchema:    {"correct the subscriber's schema", commandCheck},
+	CodeSubscriberPrivilege: {"grant the privilege on the subscriber", commandCheck},
+}
+
+// Describe returns the failure and its remedy in one line.
+func (e *Error) Describe(subscription string) string { return DescribeError(e, subscription) }
+
+// formatRemedy returns the text that follows the cause.
+func (e *Error) formatRemedy(subscription string) string {
+	selected := remedies[e.Code]
+	text := ""
+	if selected.advice != "" {
+		text += "; " + selected.advice
+	}
+	if e.RepairSQL != "" {
+		text += ": " + e.RepairSQL
+	}
+	switch {
+	case selected.command != commandResync:
+		return text
+	case selected.advice == "":
+		return text + "; run `" + e.formatResync(subscription) + "`"
+	default:
+		return text + ", then run `" + e.formatResync(subscription) + "`"
+	}
+}
+
+// ListCommands returns the shell commands that an operator should consider, each with a comment.
+func (e *Error) ListCommands(subscription string) []string {
+	switch remedies[e.Code].command {
+	case commandResync:
+		return []string{e.formatResync(subscription) + "  # replaces the subscriber's rows with a new copy"}
+	case commandSkip:
+		return []string{
+			"pgfanout dump --lsn " + e.LSN.String() + "  # shows the transaction; repair the row and the applier resumes",
+			"pgfanout skip " + subscription + " --lsn " + e.LSN.String() + "  # or discard the whole transaction",
+		}
+	case commandCheck:
+		return []string{"pgfanout check " + subscription + "  # lists the fixes; the applier retries by itself"}
+	case commandNone:
+	}
+	return nil
+}
+
+func (e *Error) formatResync(subscription string) string {
+	if e.Table == (schema.TableName{}) {
+		return "pgfanout resync " + subscription
+	}
+	return "pgfanout resync " + subscription + " --table " + shellescape.Quote(e.Table.String())
+}
+
+// DescribeError returns the text of any error, with the remedy if it wraps a failure.
+func DescribeError(err error, subscription string) string {
+	return err.Error() + FromError(err, CodeUnclassified).formatRemedy(subscription)
+}
