@@ -132,7 +132,7 @@ func (s *session) setResumeLSN() {
 // advancePosition moves the position past the current entry, unless that is an owed PREPARE.
 func (s *session) advancePosition() {
 	if s.header.EndLSN > s.state.Position.LSN {
-		s.state.Position, s.open.time, s.isBatchOpen = getEndPosition(&s.info, &s.header), s.header.Time, true
+		s.state.Position, s.open.time, s.isBatchOpen = getEndPosition(&s.info, s.state.Position, &s.header), s.header.Time, true
 	}
 }
 
@@ -148,7 +148,7 @@ func (s *session) planVerdict() error {
 	if s.isExact() {
 		s.open.exactHeader = &header
 	}
-	return s.submitJob(&store.Verdict{PrepareLSN: header.PrepareLSN, IsCommit: header.Kind == entry.CommitPrepared, Position: getEndPosition(&s.info, &s.header)})
+	return s.submitJob(&store.Verdict{PrepareLSN: header.PrepareLSN, IsCommit: header.Kind == entry.CommitPrepared, Position: getEndPosition(&s.info, s.state.Position, &s.header)})
 }
 
 // getSubmitDelay returns how long the open batch should collect further entries.

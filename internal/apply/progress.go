@@ -2,6 +2,7 @@ package apply
 
 import (
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -24,6 +25,7 @@ type progressUpdate struct {
 type progressMark struct {
 	sequence        int64
 	lsn, restartLSN pg.LSN
+	anchor          pg.Anchor
 }
 
 // progress is the applier's state as the relay and the metrics see it.
@@ -38,6 +40,7 @@ type progress struct {
 	applied     *store.State // visible on the subscriber
 	confirmed   progressMark // durable on the subscriber
 	total       progressUpdate
+	sessionID   protocol.SessionID
 	// sessionSequence is applied.Sequence at the start of the session.
 	sessionSequence   int64
 	estimatedRowCount int64
@@ -76,6 +79,13 @@ func (p *progress) startSession(state *store.State) {
 	p.applied, p.sessionSequence, p.total.resumeLSN, p.lossReport = state, state.Sequence, 0, nil
 	p.info = protocol.StreamInfo{Generation: state.Generation, Encoding: state.Encoding}
 	p.confirmed = p.getMark()
+	p.sessionID = protocol.SessionID(rand.Uint64())
+}
+
+func (p *progress) getSessionID() protocol.SessionID {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.sessionID
 }
 
 func (p *progress) startStream(info protocol.StreamInfo) {
@@ -144,7 +154,7 @@ func (p *progress) needsCopy() bool {
 }
 
 func (p *progress) getMark() progressMark {
-	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, restartLSN: p.applied.Position.LSN}
+	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, restartLSN: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
 	for _, lsn := range p.applied.OwedPrepares {
 		mark.restartLSN = min(mark.restartLSN, lsn)
 	}

@@ -70,9 +70,9 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 }
 
 // newStreamRequest returns the request for the entries after state.
-func newStreamRequest(subscription *config.Subscription, state *store.State) protocol.StreamRequest {
+func newStreamRequest(subscription *config.Subscription, state *store.State, sessionID protocol.SessionID) protocol.StreamRequest {
 	request := protocol.StreamRequest{
-		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, OwedPrepares: state.OwedPrepares,
+		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, OwedPrepares: state.OwedPrepares, SessionID: sessionID,
 	}
 	for _, name := range state.CopyTables {
 		request.CopyTables = append(request.CopyTables, protocol.TableName{Namespace: []byte(name.Namespace), Name: []byte(name.Name)})
@@ -96,7 +96,8 @@ func checkOrder(state *store.State, header *entry.Header) (isNew bool, err error
 	return true, nil
 }
 
-// getEndPosition returns the position after an entry.
-func getEndPosition(info *protocol.StreamInfo, header *entry.Header) pg.Position {
-	return pg.Position{SystemID: info.SystemID, Timeline: header.Timeline, LSN: header.EndLSN}
+// getEndPosition returns the position after the entry that follows previous.
+func getEndPosition(info *protocol.StreamInfo, previous pg.Position, header *entry.Header) pg.Position {
+	previous.SystemID = info.SystemID
+	return header.GetEndPosition(previous)
 }

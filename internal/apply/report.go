@@ -30,6 +30,7 @@ func (p *progress) getReport() protocol.Report {
 	report := protocol.Report{
 		Subscription: p.subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
 		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
+		Anchor: p.confirmed.anchor, SessionID: p.sessionID,
 		TransactionCount: p.total.transactionCount, PreparedCount: len(p.applied.Prepared),
 		OldestPrepared: listPrepared(p.applied, maxReportedPreparedCount),
 	}

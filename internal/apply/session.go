@@ -100,9 +100,10 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (err error) {
 
 func (s *session) applyStream() error {
 	// The stream closes with s.ctx. Closing it earlier would count as a failure of the relay.
-	stream, err := s.progress.getClient().OpenStream(s.ctx, newStreamRequest(s.subscription, s.state))
+	stream, err := s.progress.getClient().OpenStream(s.ctx, newStreamRequest(s.subscription, s.state, s.progress.getSessionID()))
 	if err != nil {
-		s.relayFailed.Store(true)
+		err = s.runWithTimeout(func(ctx context.Context) error { return rewindPosition(ctx, s.store, s.state, err) })
+		s.relayFailed.Store(!errors.Is(err, errRestart))
 		return err
 	}
 	s.info = stream.Info

@@ -39,6 +39,9 @@ type RelayStatus struct {
 	Lineage  int64         `json:"lineage,string"`
 	SystemID pg.SystemID   `json:"system_id,string"`
 	Timeline pg.TimelineID `json:"timeline"`
+	// Incarnation is that of the primary against whose WAL the change log and the slots have been
+	// checked, or zero. Only that server's LSNs are comparable with those of this status.
+	Incarnation pg.Incarnation `json:"incarnation,omitzero"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
 	PublisherLSN  pg.LSN        `json:"publisher_lsn"`
 	PublisherAge  time.Duration `json:"publisher_age_nanoseconds"`

@@ -26,6 +26,9 @@ var States = []State{StateCopying, StateStreaming, StateDisconnected, StateConfl
 // Generation distinguishes successive slots of one name.
 type Generation int64
 
+// SessionID is a random identifier of one recovery of a subscriber's state by an applier.
+type SessionID uint64
+
 // TableName is a schema.TableName as bytes, because JSON strings cannot hold every server encoding.
 type TableName struct {
 	Namespace []byte `json:"namespace"`
@@ -40,6 +43,8 @@ type StreamRequest struct {
 	Generation Generation `json:"generation"`
 	// Position is the stored position. The stream starts with the first entry that ends after it.
 	Position pg.Position `json:"position"`
+	// SessionID is repeated in the reports that descend from Position.
+	SessionID SessionID `json:"session_id,string"`
 	// OwedPrepares lists Prepare entries below Position that the relay sends before all others.
 	OwedPrepares []pg.LSN `json:"owed_prepares"`
 	// CopyTables lists the tables that the stream omits until a Copy entry includes them.
@@ -82,6 +87,11 @@ type Report struct {
 	State        State      `json:"state"`
 	AppliedLSN   pg.LSN     `json:"applied_lsn"`   // visible on the subscriber
 	ConfirmedLSN pg.LSN     `json:"confirmed_lsn"` // durable on the subscriber
+	// Anchor is that of the position at ConfirmedLSN.
+	Anchor pg.Anchor `json:"anchor,omitzero"`
+	// SessionID must be that of a StreamRequest that the relay has admitted to its current change log.
+	// Otherwise the relay discards the report's positions, which may be of another history.
+	SessionID SessionID `json:"session_id,string"`
 	// RestartLSN is the oldest position that the applier may still request; 0 leaves the slot's
 	// restart_lsn unchanged.
 	RestartLSN pg.LSN `json:"restart_lsn"`
@@ -109,6 +119,9 @@ const (
 	CodeUnavailable ErrorCode = "unavailable" // retry, with another relay if there is one
 	CodeBlocked     ErrorCode = "blocked"     // an operator must act; the message names the remedy
 	CodeForbidden   ErrorCode = "forbidden"   // the credential does not permit the request
+	// CodeRewind tells an applier to store the position Error.LSN and to request the stream again. The
+	// publisher's history lacks its position, but it has received only heartbeats since that LSN.
+	CodeRewind ErrorCode = "rewind"
 )
 
 // Error is a refusal by a relay.

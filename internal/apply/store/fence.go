@@ -15,8 +15,12 @@ var ErrSuperseded = errors.New("another applier has taken over the subscription"
 
 var errSessionEnded = errors.New("the connection that read the subscriber's state has ended")
 
-// Epoch counts the starts of a subscription's appliers.
+// Epoch orders the starts of a subscription's appliers. A counter would repeat its values after a
+// restore or a failover of the subscriber, so an epoch is the subscriber's time in microseconds, or
+// exceeds the previous one by a random amount if that clock is behind.
 type Epoch int64
+
+const maxEpochIncrement = 1_000_000
 
 // StartSession joins the store's own connection, and lets others join for as long as that lasts.
 func (s *Store) StartSession(ctx context.Context, epoch Epoch) error {
@@ -51,7 +55,9 @@ func (s *Store) Join(ctx context.Context, conn *pgx.Conn, epoch Epoch) error {
 
 // ClaimEpoch starts a new epoch, which supersedes all earlier appliers.
 func (s *Store) ClaimEpoch(ctx context.Context) (epoch Epoch, err error) {
-	err = s.Conn.QueryRow(ctx, "UPDATE pgfanout.subscriptions SET epoch = epoch + 1 WHERE id = $1 RETURNING epoch", s.ID).Scan(&epoch)
+	err = s.Conn.QueryRow(ctx, `UPDATE pgfanout.subscriptions
+		SET epoch = greatest(epoch + $2, (extract(epoch FROM pg_catalog.clock_timestamp()) * 1000000)::int8)
+		WHERE id = $1 RETURNING epoch`, s.ID, 1+rand.Int64N(maxEpochIncrement)).Scan(&epoch)
 	return epoch, err
 }
 

@@ -117,6 +117,10 @@ func appendRecord(dst []byte, record *Record) []byte {
 		dst = codec.AppendList(dst, settings.OwedPrepares, codec.AppendInteger)
 		dst = codec.AppendList(dst, settings.CopyTables, schema.AppendTableName)
 	}
+	dst = codec.AppendAnchor(dst, record.Position.Anchor)
+	if record.Verdict != nil {
+		dst = codec.AppendAnchor(dst, record.Verdict.Position.Anchor)
+	}
 	return dst
 }
 
@@ -133,6 +137,13 @@ func parseRecord(src []byte) (*Record, error) {
 			Generation: codec.ReadInteger[protocol.Generation](r), Encoding: r.ReadString(), IsTwoPhase: r.ReadBool(),
 			OwedPrepares: codec.ReadList(r, codec.ReadInteger[pg.LSN]), CopyTables: codec.ReadList(r, schema.ReadTableName),
 		}
+	}
+	if !r.HasInput() {
+		return record, r.Finish() // format version 1
+	}
+	record.Position.Anchor = r.ReadAnchor()
+	if record.Verdict != nil {
+		record.Verdict.Position.Anchor = r.ReadAnchor()
 	}
 	return record, r.Finish()
 }

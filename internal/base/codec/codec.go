@@ -112,7 +112,7 @@ func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
 	return items
 }
 
-// AppendPosition appends the fields of position in their order.
+// AppendPosition appends the fields of position in their order, except its anchor.
 func AppendPosition(dst []byte, position pg.Position) []byte {
 	return AppendInteger(AppendInteger(AppendInteger(dst, position.SystemID), position.Timeline), position.LSN)
 }
@@ -120,4 +120,14 @@ func AppendPosition(dst []byte, position pg.Position) []byte {
 // ReadPosition reads a value written by AppendPosition.
 func (r *Reader) ReadPosition() pg.Position {
 	return pg.Position{SystemID: ReadInteger[pg.SystemID](r), Timeline: ReadInteger[pg.TimelineID](r), LSN: ReadInteger[pg.LSN](r)}
+}
+
+// AppendAnchor appends the fields of anchor in their order.
+func AppendAnchor(dst []byte, anchor pg.Anchor) []byte {
+	return AppendInteger(AppendInteger(AppendInteger(AppendInteger(dst, anchor.Timeline), anchor.LSN), anchor.XID), anchor.Time)
+}
+
+// ReadAnchor reads a value written by AppendAnchor.
+func (r *Reader) ReadAnchor() pg.Anchor {
+	return pg.Anchor{Timeline: ReadInteger[pg.TimelineID](r), LSN: ReadInteger[pg.LSN](r), XID: ReadInteger[pg.XID](r), Time: ReadInteger[pg.Timestamp](r)}
 }

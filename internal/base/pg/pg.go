@@ -32,13 +32,6 @@ const FirstNormalOID OID = 16384
 // epochMicroseconds is 2000-01-01 00:00:00 UTC in Unix microseconds.
 const epochMicroseconds = 946684800 * 1000000
 
-// Position is the end of a complete WAL record in the history of one cluster.
-type Position struct {
-	SystemID SystemID   `json:"system_id,string"`
-	Timeline TimelineID `json:"timeline"`
-	LSN      LSN        `json:"lsn"`
-}
-
 // ParseLSN parses the form 16/B374D848.
 func ParseLSN(text string) (LSN, error) {
 	highText, lowText, _ := strings.Cut(text, "/")

@@ -40,9 +40,35 @@ type Header struct {
 	// Heartbeat or Copy it is the LSN of the oldest unresolved Prepare entry, or 0 if there is none.
 	PrepareLSN pg.LSN
 	GID        string
+	// Anchor is set in a Copy entry, in which it replaces the GID:
+	//
+	//	timeline u32 | XID u32 | LSN u64 | time i64
+	//
+	// It identifies the last entry of the change log that the copy contains.
+	Anchor pg.Anchor
 }
 
-const fixedHeaderSize = 29
+// GetAnchor returns the anchor of an entry other than a heartbeat.
+func (h *Header) GetAnchor() pg.Anchor {
+	if h.Kind == Copy {
+		return h.Anchor
+	}
+	return pg.Anchor{Timeline: h.Timeline, LSN: h.EndLSN, XID: h.XID, Time: h.Time}
+}
+
+// GetEndPosition returns the position of a subscriber that was at previous and has applied the entry.
+func (h *Header) GetEndPosition(previous pg.Position) pg.Position {
+	next := pg.Position{SystemID: previous.SystemID, Timeline: h.Timeline, LSN: h.EndLSN, Anchor: h.GetAnchor()}
+	if h.Kind == Heartbeat {
+		next.Anchor = previous.GetAnchor()
+	}
+	return next
+}
+
+const (
+	fixedHeaderSize = 29
+	anchorSize      = 24
+)
 
 // AppendBegin appends a Begin message.
 func AppendBegin(dst []byte, header *Header) []byte {
@@ -55,6 +81,12 @@ func AppendBegin(dst []byte, header *Header) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(header.Time))
 	if header.Kind != Commit {
 		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(header.PrepareLSN)), header.GID...)
+	}
+	if header.Kind == Copy {
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(header.Anchor.Timeline))
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(header.Anchor.XID))
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(header.Anchor.LSN))
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(header.Anchor.Time))
 	}
 	return FinishMessage(dst, start)
 }
@@ -71,10 +103,21 @@ func ParseBegin(message Message, header *Header) error {
 	header.LSN = pg.LSN(binary.LittleEndian.Uint64(body[9:]))
 	header.EndLSN = header.LSN + pg.LSN(binary.LittleEndian.Uint32(body[17:]))
 	header.Time = pg.Timestamp(binary.LittleEndian.Uint64(body[21:]))
-	header.PrepareLSN, header.GID = 0, ""
-	if header.Kind != Commit {
-		header.PrepareLSN = pg.LSN(binary.LittleEndian.Uint64(body[fixedHeaderSize:]))
-		header.GID = string(body[fixedHeaderSize+8:])
+	header.PrepareLSN = 0
+	header.GID = ""
+	header.Anchor = pg.Anchor{}
+	if header.Kind == Commit {
+		return nil
+	}
+	header.PrepareLSN = pg.LSN(binary.LittleEndian.Uint64(body[fixedHeaderSize:]))
+	rest := body[fixedHeaderSize+8:]
+	if header.Kind == Copy && len(rest) == anchorSize {
+		header.Anchor.Timeline = pg.TimelineID(binary.LittleEndian.Uint32(rest))
+		header.Anchor.XID = pg.XID(binary.LittleEndian.Uint32(rest[4:]))
+		header.Anchor.LSN = pg.LSN(binary.LittleEndian.Uint64(rest[8:]))
+		header.Anchor.Time = pg.Timestamp(binary.LittleEndian.Uint64(rest[16:]))
+	} else {
+		header.GID = string(rest)
 	}
 	return nil
 }

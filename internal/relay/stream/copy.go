@@ -69,6 +69,10 @@ func (s *session) planCopy(ctx context.Context, taken *snapshot) (*copyPlan, err
 	plan := &copyPlan{targets: targets, header: entry.Header{
 		Kind: entry.Copy, Timeline: taken.end.Timeline, LSN: taken.end.LSN, EndLSN: taken.end.LSN, Time: pg.NewTimestamp(time.Now()),
 	}}
+	plan.header.Anchor, err = s.Log.FindAnchor(ctx, taken.end)
+	if err != nil {
+		return nil, err
+	}
 	for _, target := range targets {
 		query, err := target.BuildQuery(ctx, taken.conn)
 		if err != nil {

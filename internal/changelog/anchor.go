@@ -1,0 +1,63 @@
+package changelog
+
+import (
+	"context"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+// searchDistanceFactor is the growth of the WAL range that FindAnchor reads in each attempt.
+const searchDistanceFactor = 16
+
+// FindAnchor returns the anchor of the last transaction entry that ends at or below position. If there
+// is none above the floor, the result has an unknown record at the floor. It waits until the log
+// reaches position.
+func (l *Log) FindAnchor(ctx context.Context, position pg.Position) (pg.Anchor, error) {
+	if err := l.WaitForLSN(ctx, position.LSN); err != nil {
+		return pg.Anchor{}, err
+	}
+	endLSN := position.LSN
+	for distance := pg.LSN(1); ; distance *= searchDistanceFactor {
+		floor := l.GetFloor()
+		if endLSN <= floor {
+			return pg.Anchor{Timeline: position.Timeline, LSN: endLSN}, nil
+		}
+		startLSN := endLSN - min(distance, endLSN-floor)
+		anchor, err := l.findLastAnchor(ctx, startLSN, endLSN)
+		if err != nil || anchor.LSN != 0 {
+			return anchor, err
+		}
+		endLSN = startLSN
+	}
+}
+
+// findLastAnchor searches the entries with startLSN < EndLSN <= endLSN. It returns zero if all are heartbeats.
+func (l *Log) findLastAnchor(ctx context.Context, startLSN, endLSN pg.LSN) (anchor pg.Anchor, err error) {
+	reader, err := l.NewReader(ctx, startLSN)
+	if err != nil {
+		return anchor, err
+	}
+	defer reader.Close()
+	var header entry.Header
+	observeMessage := func(message entry.Message) error {
+		if message.GetKind() != entry.MessageBegin {
+			return nil
+		}
+		err := entry.ParseBegin(message, &header)
+		if header.Kind != entry.Heartbeat && header.EndLSN <= endLSN {
+			anchor = header.GetAnchor()
+		}
+		return err
+	}
+	for header.EndLSN < endLSN && ctx.Err() == nil {
+		messages, _, err := reader.readMessages()
+		if err != nil || len(messages) == 0 {
+			return anchor, err
+		}
+		if err := entry.ForEachMessage(messages, observeMessage); err != nil {
+			return anchor, err
+		}
+	}
+	return anchor, ctx.Err()
+}
