@@ -10,25 +10,72 @@ import (
 )
 
 func (a *application) newCredentialsCommand() *cobra.Command {
-	return &cobra.Command{
+	var rotatedNames []string
+	var shouldRevoke bool
+	command := &cobra.Command{
 		Use:   "credentials",
-		Short: "Create the TLS credentials for addresses other than loopback",
+		Short: "Create, rotate and revoke the TLS credentials",
 		Long: `Create a private certificate authority in credentials_directory, and one credential for each relay,
 each subscription and the operator. Existing files are kept, so run it again after adding a table.
 
-Copy to each machine only the files of the processes that it runs. authority.pem signs new
-credentials, and no process needs it.`,
-		Example: "  pgfanout credentials\n  scp credentials/subscription-warehouse_1.pem warehouse-1:/etc/pgfanout/credentials/",
-		Args:    cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
+Copy to each machine only the files of the processes that it runs, and revocations.json.
+authority.pem signs new credentials, and no process needs it. Running processes reread the files.
+
+To replace a credential without downtime, run --rotate, copy the new file, and run --revoke-previous.
+Creating a deleted file again revokes its predecessors at once.`,
+		Example: `  pgfanout credentials
+  scp credentials/subscription-warehouse_1.pem warehouse-1:/etc/pgfanout/credentials/
+  pgfanout credentials --rotate subscription-warehouse_1.pem`,
+		Args: cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.runWithConfig(func(_ context.Context, cfg *config.Config, _ []string) error {
-			paths, err := credential.Generate(cfg)
-			for _, path := range paths {
-				a.printf("created %s\n", path)
+			switch {
+			case len(rotatedNames) > 0:
+				return a.rotateCredentials(cfg, rotatedNames)
+			case shouldRevoke:
+				return a.revokeCredentials(cfg)
+			default:
+				return a.createCredentials(cfg)
 			}
-			if err == nil && len(paths) == 0 {
-				a.printf("%s already holds every credential\n", cfg.CredentialsDirectory)
-			}
-			return err
 		}),
 	}
+	command.Flags().StringArrayVar(&rotatedNames, "rotate", nil, "replace the credential `FILE`, and keep the previous one valid; may be repeated")
+	command.Flags().BoolVar(&shouldRevoke, "revoke-previous", false, "revoke all credentials that have been replaced")
+	command.MarkFlagsMutuallyExclusive("rotate", "revoke-previous")
+	return command
+}
+
+func (a *application) createCredentials(cfg *config.Config) error {
+	paths, err := credential.Generate(cfg)
+	for _, path := range paths {
+		a.printf("created %s\n", path)
+	}
+	if err != nil {
+		return err
+	}
+	if len(paths) == 0 {
+		a.printf("%s already holds every credential\n", cfg.CredentialsDirectory)
+	} else {
+		a.printf("earlier credentials of these names are revoked on each machine that has the new %s\n", credential.RevocationsFileName)
+	}
+	return nil
+}
+
+func (a *application) rotateCredentials(cfg *config.Config, fileNames []string) error {
+	for _, fileName := range fileNames {
+		path, err := credential.Rotate(cfg, fileName)
+		if err != nil {
+			return err
+		}
+		a.printf("replaced %s\n", path)
+	}
+	a.printf("next: copy each file to its machine, then run `pgfanout credentials --revoke-previous`\n")
+	return nil
+}
+
+func (a *application) revokeCredentials(cfg *config.Config) error {
+	if err := credential.RevokePrevious(cfg); err != nil {
+		return err
+	}
+	a.printf("revoked the previous credentials; copy %s from %s to every machine\n", credential.RevocationsFileName, cfg.CredentialsDirectory)
+	return nil
 }

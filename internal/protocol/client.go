@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"time"
 
+	"pgfanout/internal/base/socketowner"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol/credential"
 )
@@ -25,17 +26,16 @@ const (
 
 // Client sends requests to one relay. It is safe for concurrent use.
 type Client struct {
-	relay     config.Relay
-	tlsConfig *tls.Config // nil for a loopback address
-	http      *http.Client
+	relay   config.Relay
+	loadTLS func() (*tls.Config, error)
+	http    *http.Client
 }
 
 // NewClient returns a client that authenticates as identity. It opens no connection.
 func NewClient(cfg *config.Config, relay *config.Relay, identity credential.Identity) (*Client, error) {
-	client := &Client{relay: *relay}
+	client := &Client{relay: *relay, loadTLS: func() (*tls.Config, error) { return credential.LoadClientTLS(cfg, identity) }}
 	if !config.IsLoopbackAddress(relay.Address) {
-		var err error
-		if client.tlsConfig, err = credential.LoadClientTLS(cfg, identity); err != nil {
+		if _, err := client.loadTLS(); err != nil {
 			return nil, err
 		}
 	}
@@ -79,12 +79,24 @@ func (c *Client) OpenBody(ctx context.Context, path string) (io.ReadCloser, erro
 	return body, wrapError(c.relay.Name, err)
 }
 
+// dial omits TLS only if a loopback relay trusts this process's user.
 func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	if c.tlsConfig == nil {
-		return dialer.DialContext(ctx, network, address)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil || config.IsLoopbackAddress(c.relay.Address) && socketowner.IsTrustedByServer(conn) {
+		return conn, err
 	}
-	return (&tls.Dialer{NetDialer: dialer, Config: c.tlsConfig}).DialContext(ctx, network, address)
+	tlsConfig, err := c.loadTLS()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("the relay runs as another user or on another machine, so a credential is required: %w", err), conn.Close())
+	}
+	secure := tls.Client(conn, tlsConfig)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = conn.Close() // a timeout has already closed it
+		return nil, err
+	}
+	return secure, nil
 }
 
 // newRequest always uses the scheme http, because dial has already added TLS.

@@ -136,10 +136,27 @@ func (f *Filter) processBegin(dst []byte, message entry.Message) ([]byte, error)
 		return dst, newUnexpectedError(message)
 	}
 	f.begin = message
-	if kind := f.getEntryKind(); kind != entry.Commit && kind != entry.Prepare {
-		dst = f.startEntry(dst)
+	switch f.getEntryKind() {
+	case entry.Commit, entry.Prepare:
+		return dst, nil
+	case entry.CommitPrepared, entry.RollbackPrepared:
+		return f.startVerdict(dst)
+	default:
+		return f.startEntry(dst), nil
 	}
-	return dst, nil
+}
+
+// startVerdict appends the Begin message of a verdict without its GID. The filter may not have seen the
+// Prepare entry, and so cannot tell whether the transaction is in the slice. If it is, the subscriber
+// has the GID under its PrepareLSN.
+func (f *Filter) startVerdict(dst []byte) ([]byte, error) {
+	var header entry.Header
+	if err := entry.ParseBegin(f.begin, &header); err != nil {
+		return dst, err
+	}
+	header.GID = ""
+	f.isStarted = true
+	return entry.AppendBegin(dst, &header), nil
 }
 
 // startEntry appends the Begin message of the open entry unless the output has it.

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 
@@ -13,30 +14,31 @@ import (
 // caller is the sender of a request.
 type caller struct {
 	identity credential.Identity
-	isLocal  bool // connected to a loopback address without TLS, and so permitted everything
+	isLocal  bool // see countedConn; permitted everything
 }
 
 type connectionKey struct{}
 
-// attachConnection makes a TLS connection available to authenticateRequest.
+// attachConnection makes the countedConn available to authenticateRequest.
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	if secure, isSecure := conn.(*tls.Conn); isSecure {
-		return context.WithValue(ctx, connectionKey{}, secure.NetConn())
+		conn = secure.NetConn()
 	}
-	return ctx
+	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
 // authenticateRequest identifies the sender of a request. Removing a relay or a subscription from the
 // configuration revokes its credential.
 func (r *relay) authenticateRequest(request *http.Request) (caller, error) {
-	conn, isSecure := request.Context().Value(connectionKey{}).(*countedConn)
-	if !isSecure {
+	conn, _ := request.Context().Value(connectionKey{}).(*countedConn)
+	if conn.isLocal {
 		return caller{isLocal: true}, nil
 	}
-	identity, err := credential.GetPeerIdentity(request.TLS)
+	identity, err := r.verifyCredential(request.TLS)
 	if err != nil {
 		return caller{}, protocol.NewError(protocol.CodeForbidden, "%v", err)
 	}
+	conn.certificate.Store(request.TLS.PeerCertificates[0])
 	if err := conn.assignClient(identity.String()); err != nil {
 		return caller{}, err
 	}
@@ -50,6 +52,18 @@ func (r *relay) authenticateRequest(request *http.Request) (caller, error) {
 	default:
 	}
 	return caller{identity: identity}, err
+}
+
+func (r *relay) verifyCredential(state *tls.ConnectionState) (credential.Identity, error) {
+	identity, err := credential.GetPeerIdentity(state)
+	if err != nil {
+		return identity, fmt.Errorf("%w; run as the relay's user, or use a credential from `pgfanout credentials`", err)
+	}
+	revocations, err := credential.ReadRevocations(r.config.getConfig().CredentialsDirectory)
+	if err != nil {
+		return identity, err
+	}
+	return identity, revocations.CheckCertificate(state.PeerCertificates[0])
 }
 
 func (c caller) requireRole(role credential.Role) error {

@@ -5,7 +5,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"pgfanout/internal/base/vfs"
@@ -138,4 +143,74 @@ func TestClientsWithoutCredentialAreRefused(t *testing.T) {
 		t.Errorf("read from the connection beyond the limit: expected EOF, actual %v", err)
 	}
 	requireNoError(t, getError(operator.GetStatus(t.Context())))
+}
+
+// dialAsOtherUser connects with a socket of UID 65534. Only root can create one; for any other user it
+// reports false.
+func dialAsOtherUser(t *testing.T, address string) (conn net.Conn, isOtherUser bool) {
+	t.Helper()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_, _, _ = syscall.RawSyscall(syscall.SYS_SETFSUID, 65534, 0, 0) // affects one thread, and reports no error
+	conn, err := net.Dial("tcp", address)
+	previousUID, _, _ := syscall.RawSyscall(syscall.SYS_SETFSUID, uintptr(os.Geteuid()), 0, 0)
+	requireNoError(t, err)
+	return conn, int(previousUID) != os.Geteuid()
+}
+
+func TestLoopbackRelayServesOnlyItsOwnUser(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	for _, endpoint := range [][2]string{
+		{http.MethodGet, protocol.PathStatus}, {http.MethodGet, protocol.PathData}, {http.MethodPost, protocol.PathLog},
+		{http.MethodPost, protocol.PathStream}, {http.MethodPost, protocol.PathReport}, {http.MethodPost, protocol.PathDropSlot},
+	} {
+		conn, isOtherUser := dialAsOtherUser(t, top.Relays[0].Address)
+		transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }, DisableKeepAlives: true}
+		request, err := http.NewRequestWithContext(t.Context(), endpoint[0], "http://"+top.Relays[0].Address+endpoint[1], nil)
+		requireNoError(t, err)
+		response, err := transport.RoundTrip(request)
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		if (response.StatusCode == http.StatusForbidden) != isOtherUser {
+			t.Errorf("%v with isOtherUser %t: actual status %s", endpoint, isOtherUser, response.Status)
+		}
+	}
+}
+
+// copyCredential returns a client of a machine that has only a copy of the identity's current file.
+func (r *secureRelay) copyCredential(t *testing.T, identity credential.Identity) *protocol.Client {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(r.config.CredentialsDirectory, identity.GetFileName()))
+	requireNoError(t, err)
+	cfg := &config.Config{CredentialsDirectory: t.TempDir()}
+	requireNoError(t, os.WriteFile(filepath.Join(cfg.CredentialsDirectory, identity.GetFileName()), data, 0o600))
+	return newClient(t, cfg, r.address, identity)
+}
+
+func TestRevocationEndsOnlyTheStreamsOfEarlierCredentials(t *testing.T) {
+	t.Parallel()
+	server := startSecureRelay(t)
+	identity := credential.Identity{Role: credential.RoleOperator}
+	previous := server.copyCredential(t, identity)
+	current := server.connect(t, identity.Role, "")
+	path, err := credential.Rotate(server.config, "operator.pem")
+	requireNoError(t, err)
+	receiveCopy(t, previous, "own")
+	stream, err := previous.OpenLog(t.Context(), 0)
+	requireNoError(t, err)
+	defer stream.Close()
+
+	requireNoError(t, credential.RevokePrevious(server.config))
+	for err == nil {
+		_, err = stream.Receive()
+	}
+	requireCode(t, "revoked", protocol.CodeForbidden, getError(previous.OpenLog(t.Context(), 0)))
+	receiveCopy(t, current, "own")
+
+	previous = server.copyCredential(t, identity)
+	requireNoError(t, os.Remove(path))
+	requireNoError(t, getError(credential.Generate(server.config)))
+	requireCode(t, "reissued", protocol.CodeForbidden, getError(previous.GetStatus(t.Context())))
+	receiveCopy(t, current, "own")
 }

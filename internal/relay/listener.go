@@ -2,10 +2,15 @@ package relay
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 
+	"pgfanout/internal/base/socketowner"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
@@ -21,33 +26,38 @@ const (
 // listener adds TLS where it is required and limits the connections.
 type listener struct {
 	net.Listener
-	tlsConfig      *tls.Config // nil if only loopback addresses are bound
+	tlsConfig      *tls.Config // nil without a credentials_directory
 	isAlwaysSecure bool        // the relay's address is not loopback, so every client uses TLS
 
 	mutex       sync.Mutex // guards the fields below and each connection's client
-	totalCount  int
+	connections map[*countedConn]bool
 	clientCount map[string]int
 }
 
 // countedConn is an accepted connection, without its TLS layer.
 type countedConn struct {
 	net.Conn
-	listener *listener
-	client   string // the key in clientCount; empty for a loopback connection without TLS
-	isClosed bool
+	listener    *listener
+	isLocal     bool                             // from the relay's own user or root, through a loopback address
+	client      string                           // the key in clientCount; empty if isLocal
+	certificate atomic.Pointer[x509.Certificate] // nil before the first authenticated request
 }
 
-func newListener(cfg *config.Config, settings *config.Relay) (_ *listener, err error) {
-	l := &listener{isAlwaysSecure: !config.IsLoopbackAddress(settings.Address), clientCount: map[string]int{}}
-	if l.isAlwaysSecure || !config.IsLoopbackAddress(settings.ListenAddress) {
-		if l.tlsConfig, err = credential.LoadServerTLS(cfg, settings.Name); err != nil {
-			return nil, err
-		}
+func newListener(cfg *config.Config, settings *config.Relay) (*listener, error) {
+	isAlwaysSecure := !config.IsLoopbackAddress(settings.Address)
+	// A loopback relay without a credential serves only its own user and root.
+	tlsConfig, err := credential.LoadServerTLS(cfg, settings.Name)
+	if err != nil && (isAlwaysSecure || !config.IsLoopbackAddress(settings.ListenAddress)) {
+		return nil, err
 	}
-	if l.Listener, err = net.Listen("tcp", settings.ListenAddress); err != nil {
+	socket, err := net.Listen("tcp", settings.ListenAddress)
+	if err != nil {
 		return nil, fmt.Errorf("listen on the address of relay %s: %w", settings.Name, err)
 	}
-	return l, nil
+	return &listener{
+		Listener: socket, tlsConfig: tlsConfig, isAlwaysSecure: isAlwaysSecure,
+		connections: map[*countedConn]bool{}, clientCount: map[string]int{},
+	}, nil
 }
 
 // Accept closes the connections that exceed a limit.
@@ -57,22 +67,42 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		counted := &countedConn{Conn: conn, listener: l}
-		isSecure := l.tlsConfig != nil && (l.isAlwaysSecure || !config.IsLoopbackAddress(conn.LocalAddr().String()))
+		isLocal := !l.isAlwaysSecure && config.IsLoopbackAddress(conn.LocalAddr().String()) && socketowner.IsClientTrusted(conn)
+		counted := &countedConn{Conn: conn, listener: l, isLocal: isLocal}
 		l.mutex.Lock()
-		l.totalCount++
-		isAdmitted := l.totalCount <= maxConnectionCount
+		l.connections[counted] = true
+		isAdmitted := len(l.connections) <= maxConnectionCount
 		l.mutex.Unlock()
 		remoteHost, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 		switch {
-		case isAdmitted && !isSecure:
-			return counted, nil
-		case isAdmitted && counted.assignClient("address "+remoteHost) == nil:
-			return tls.Server(counted, l.tlsConfig), nil
-		default:
+		case !isAdmitted || !isLocal && counted.assignClient("address "+remoteHost) != nil:
 			_ = counted.Close()
+		case isLocal || l.tlsConfig == nil:
+			return counted, nil
+		default:
+			return tls.Server(counted, l.tlsConfig), nil
 		}
 	}
+}
+
+// closeRevokedConnections ends the streams of the credentials that were revoked after their request.
+func (l *listener) closeRevokedConnections(credentialsDirectory string) error {
+	if l.tlsConfig == nil {
+		return nil
+	}
+	revocations, err := credential.ReadRevocations(credentialsDirectory)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	connections := slices.Collect(maps.Keys(l.connections))
+	l.mutex.Unlock()
+	for _, conn := range connections {
+		if certificate := conn.certificate.Load(); certificate != nil && revocations.CheckCertificate(certificate) != nil {
+			_ = conn.Close()
+		}
+	}
+	return nil
 }
 
 // assignClient counts the connection for client instead of its previous client.
@@ -80,7 +110,7 @@ func (c *countedConn) assignClient(client string) error {
 	l := c.listener
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if c.client == client || c.isClosed {
+	if c.client == client || !l.connections[c] {
 		return nil
 	}
 	if l.clientCount[client] >= maxConnectionsPerClient {
@@ -100,9 +130,8 @@ func (c *countedConn) releaseClient() {
 
 func (c *countedConn) Close() error {
 	c.listener.mutex.Lock()
-	if !c.isClosed {
-		c.isClosed = true
-		c.listener.totalCount--
+	if c.listener.connections[c] {
+		delete(c.listener.connections, c)
 		c.releaseClient()
 	}
 	c.listener.mutex.Unlock()

@@ -150,6 +150,9 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	repeat(registrationInterval, "register on the publisher", r.renewRegistration)
 	repeat(pollInterval, "supervise the streams", r.superviseStreams)
 	repeat(scrubInterval, "verify the change log", r.scrubLog)
+	repeat(pollInterval, "enforce the revocations", func(context.Context) error {
+		return listener.closeRevokedConnections(startConfig.CredentialsDirectory)
+	})
 	repeat(pollInterval, "reach a peer", r.pollPeers)
 	repeat(pollInterval, "reload the configuration", func(context.Context) error {
 		err := r.config.reloadFile()

@@ -42,6 +42,13 @@ var scenarios = map[string]func(*scenario) []string{
 	"Lost slot":          (*scenario).loseSlot,
 	"Schema change":      func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
 	"Publisher failover": (*scenario).prepareFailover,
+	"Replacing a credential": func(s *scenario) []string {
+		s.top.Keys = topology.Keys{"credentials_directory": "credentials"}
+		topology.RequireNoError(s.t, s.top.WriteConfig())
+		s.top.MustRunCommand(s.t, "credentials")
+		s.startUp()
+		return []string{"revoked the previous credentials"}
+	},
 	"Upgrade": func(s *scenario) []string {
 		up := s.startUp()
 		s.runConsoleBlock = func() { topology.RequireNoError(s.t, errors.Join(up.Stop(s.t.Context()), up.Start())) }

@@ -81,12 +81,14 @@ func TestHandshakeAdmitsOnlyTheTopology(t *testing.T) {
 	_, err = runHandshake(t, serverConfig, foreignConfig)
 	requireErrorText(t, err, "unknown authority")
 	foreignConfig.RootCAs = clientConfig.RootCAs
+	foreignConfig.VerifyConnection = nil
 	_, err = runHandshake(t, serverConfig, foreignConfig)
 	requireErrorText(t, err, "unknown authority")
 	foreignConfig.Certificates = nil
 	_, err = runHandshake(t, serverConfig, foreignConfig)
 	requireErrorText(t, err, "didn't provide a certificate")
 
+	serverConfig.GetConfigForClient = nil
 	serverConfig.Certificates = clientConfig.Certificates
 	_, err = runHandshake(t, serverConfig, clientConfig)
 	requireErrorText(t, err, relayServerName)
@@ -111,8 +113,8 @@ func TestGenerateAddsOnlyMissingFiles(t *testing.T) {
 	files, err := os.ReadDir(cfg.CredentialsDirectory)
 	requireNoError(t, err)
 	for _, file := range files {
-		if info, err := file.Info(); err != nil || info.Mode() != 0o600 || len(files) != 5 {
-			t.Errorf("expected 5 files with mode 0600, actual %v in %v", info, files)
+		if info, err := file.Info(); err != nil || info.Mode() != 0o600 || len(files) != 6 {
+			t.Errorf("expected 6 files with mode 0600, actual %v in %v", info, files)
 		}
 	}
 }
@@ -135,4 +137,24 @@ func TestErrorsNameTheRemedy(t *testing.T) {
 	requireNoError(t, os.WriteFile(getPath("operator.pem"), []byte("truncated"), 0o600))
 	_, err = Generate(cfg)
 	requireErrorText(t, err, "remove the file")
+}
+
+func TestClientRefusesARevokedRelay(t *testing.T) {
+	cfg := generateTopology(t)
+	previousConfig, err := readServerTLS(cfg, "relay1")
+	requireNoError(t, err)
+	reloadingConfig, err := LoadServerTLS(cfg, "relay1")
+	requireNoError(t, err)
+	_, err = Rotate(cfg, "relay-relay1")
+	requireNoError(t, err)
+	_, err = runHandshake(t, previousConfig, loadClient(t, cfg, billing))
+	requireNoError(t, err)
+
+	requireNoError(t, RevokePrevious(cfg))
+	_, err = runHandshake(t, previousConfig, loadClient(t, cfg, billing))
+	requireErrorText(t, err, "is revoked")
+	_, err = runHandshake(t, reloadingConfig, loadClient(t, cfg, billing))
+	requireNoError(t, err)
+	_, err = Rotate(cfg, "billing")
+	requireErrorText(t, err, "subscription-billing.pem")
 }

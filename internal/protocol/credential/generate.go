@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"pgfanout/internal/base/vfs"
@@ -26,7 +27,7 @@ const (
 )
 
 // Generate creates the authority and the credentials that cfg needs and that do not exist yet. It
-// changes no existing file, and returns the paths of the files that it created.
+// revokes all earlier credentials of their identities, and returns the paths of the new ones.
 func Generate(cfg *config.Config) (createdPaths []string, err error) {
 	directory := cfg.CredentialsDirectory
 	if directory == "" {
@@ -52,9 +53,19 @@ func Generate(cfg *config.Config) (createdPaths []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	revocations, err := ReadRevocations(directory)
+	if err != nil {
+		return nil, err
+	}
 	for _, identity := range missing {
-		path := filepath.Join(directory, identity.GetFileName())
-		if err := writeKeyPair(path, newTemplate(identity), &authority); err != nil {
+		name := identity.GetFileName()
+		// The revocation is written first, because a second run skips an identity that has a file.
+		revocations.OldestValid[name] = getNextIssueNumber(revocations.OldestValid[name])
+		if err := revocations.writeFile(directory); err != nil {
+			return createdPaths, err
+		}
+		path := filepath.Join(directory, name)
+		if err := writeKeyPair(path, newTemplate(identity, revocations.OldestValid[name]), &authority); err != nil {
 			return createdPaths, fmt.Errorf("create the credential of %s: %w", identity, err)
 		}
 		createdPaths = append(createdPaths, path)
@@ -62,8 +73,42 @@ func Generate(cfg *config.Config) (createdPaths []string, err error) {
 	return createdPaths, nil
 }
 
-// findMissingIdentities returns the identities that have no file, and the path of any that has one.
-func findMissingIdentities(cfg *config.Config) (missing []Identity, existingPath string, err error) {
+// Rotate replaces the credential with the given file name, and returns its path. The previous
+// credential stays valid until RevokePrevious.
+func Rotate(cfg *config.Config, fileName string) (path string, err error) {
+	identity, err := findIdentity(cfg, fileName)
+	if err != nil {
+		return "", err
+	}
+	previous, _, err := loadCredential(cfg, identity)
+	if err != nil {
+		return "", err
+	}
+	authority, err := readKeyPair(filepath.Join(cfg.CredentialsDirectory, authorityFileName))
+	if err != nil {
+		return "", fmt.Errorf("%w; run this command where the credentials were created", err)
+	}
+	path = filepath.Join(cfg.CredentialsDirectory, identity.GetFileName())
+	return path, writeKeyPair(path, newTemplate(identity, getNextIssueNumber(getIssueNumber(previous.Leaf))), &authority)
+}
+
+// getNextIssueNumber uses the clock, because the number of a deleted file is unknown.
+func getNextIssueNumber(previous issueNumber) issueNumber {
+	return max(previous+1, issueNumber(time.Now().UnixMicro()))
+}
+
+func findIdentity(cfg *config.Config, fileName string) (Identity, error) {
+	var names []string
+	for _, identity := range listIdentities(cfg) {
+		if identity.GetFileName() == strings.TrimSuffix(filepath.Base(fileName), ".pem")+".pem" {
+			return identity, nil
+		}
+		names = append(names, identity.GetFileName())
+	}
+	return Identity{}, fmt.Errorf("%s has no credential named %q; its credentials are: %s", cfg.Path, fileName, strings.Join(names, ", "))
+}
+
+func listIdentities(cfg *config.Config) []Identity {
 	identities := []Identity{{Role: RoleOperator}}
 	for _, relay := range cfg.Relays {
 		identities = append(identities, Identity{Role: RoleRelay, Name: relay.Name})
@@ -71,7 +116,12 @@ func findMissingIdentities(cfg *config.Config) (missing []Identity, existingPath
 	for _, subscription := range cfg.Subscriptions {
 		identities = append(identities, Identity{Role: RoleSubscription, Name: subscription.Name})
 	}
-	for _, identity := range identities {
+	return identities
+}
+
+// findMissingIdentities returns the identities that have no file, and the path of any that has one.
+func findMissingIdentities(cfg *config.Config) (missing []Identity, existingPath string, err error) {
+	for _, identity := range listIdentities(cfg) {
 		path := filepath.Join(cfg.CredentialsDirectory, identity.GetFileName())
 		switch _, _, err := readCredential(path, identity); {
 		case errors.Is(err, fs.ErrNotExist):
@@ -96,9 +146,9 @@ func createAuthority(path string) (tls.Certificate, error) {
 	return readKeyPair(path)
 }
 
-func newTemplate(identity Identity) *x509.Certificate {
+func newTemplate(identity Identity, number issueNumber) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject:  pkix.Name{OrganizationalUnit: []string{string(identity.Role)}, CommonName: identity.Name},
+		Subject:  pkix.Name{OrganizationalUnit: []string{string(identity.Role)}, CommonName: identity.Name, SerialNumber: fmt.Sprint(number)},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if identity.Role == RoleRelay {

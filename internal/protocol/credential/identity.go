@@ -5,14 +5,16 @@
 // (organizational unit = role, common name = name), so addresses and host names may change freely.
 // Only a relay's credential is valid for a server.
 //
-// The credentials directory holds PEM files with mode 0600:
+// The credentials directory holds files with mode 0600:
 //
-//	authority.pem          the authority's certificate and key; only Generate reads it
+//	authority.pem          the authority's certificate and key; only Generate and Rotate read it
 //	relay-NAME.pem         certificate, key, and the authority's certificate
 //	subscription-NAME.pem  likewise
 //	operator.pem           likewise
+//	revocations.json       see Revocations
 //
-// A machine needs only the files of the processes that it runs.
+// A machine needs only the files of the processes that it runs. They are read for each connection, so
+// replacing one needs no restart.
 package credential
 
 import (

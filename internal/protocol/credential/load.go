@@ -18,6 +18,15 @@ var errNoDirectory = errors.New("credentials_directory is not set: add it to the
 
 // LoadServerTLS returns the configuration of a relay's listener, which requires a client credential.
 func LoadServerTLS(cfg *config.Config, relayName string) (*tls.Config, error) {
+	tlsConfig, err := readServerTLS(cfg, relayName)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return readServerTLS(cfg, relayName) }
+	return tlsConfig, nil
+}
+
+func readServerTLS(cfg *config.Config, relayName string) (*tls.Config, error) {
 	certificate, authorities, err := loadCredential(cfg, Identity{Role: RoleRelay, Name: relayName})
 	if err != nil {
 		return nil, err
@@ -37,6 +46,13 @@ func LoadClientTLS(cfg *config.Config, identity Identity) (*tls.Config, error) {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
 		RootCAs: authorities, ServerName: relayServerName,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			revocations, err := ReadRevocations(cfg.CredentialsDirectory)
+			if err != nil {
+				return err
+			}
+			return revocations.CheckCertificate(state.PeerCertificates[0])
+		},
 	}, nil
 }
 
