@@ -133,7 +133,7 @@ func (s *session) finishEntry(w *entryWriter, isSkipped, isVerdict bool) error {
 }
 
 func (s *session) queuePrepare(conn *pipeline.Conn) {
-	s.store.ID.QueueMarker(conn, s.header.LSN)
+	s.store.ID.QueueMarker(conn, s.header.LSN, store.NewIdentity(s.header.Time))
 	conn.ParseUnnamed(store.GetPrepareSQL(s.header.GID))
 	conn.QueueUnnamed()
 }

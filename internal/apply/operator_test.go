@@ -29,7 +29,7 @@ func TestProgressListsTransactionPreparedAheadOfPosition(t *testing.T) {
 	top.RequireConverged(t)
 	subscriber.Applier.Kill()
 	// The lock of subscription 1 for the prepare LSN 8/0.
-	subscriber.MustExec(t, "BEGIN; SELECT pg_advisory_xact_lock((1::int8 << 56) + (2::int8 << 53) + (1::int8 << 32)); PREPARE TRANSACTION 'ahead'")
+	subscriber.MustExec(t, "BEGIN; INSERT INTO pgfanout.markers SELECT 1, 0 FROM pg_advisory_xact_lock((1::int8 << 56) + (2::int8 << 53) + (1::int8 << 32)); PREPARE TRANSACTION 'ahead'")
 	cfg, err := config.Load(top.ConfigPath)
 	topology.RequireNoError(t, err)
 	progress, err := apply.ReadProgress(t.Context(), &cfg.Subscriptions[0])

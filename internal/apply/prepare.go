@@ -42,7 +42,7 @@ func (p *prepare) queue(s *session, l *lane) error {
 	if p.isChained {
 		id.QueueStartPreparing(conn, lsn)
 	}
-	id.QueueMarker(conn, lsn)
+	id.QueueMarker(conn, lsn, store.NewIdentity(p.header.Time))
 	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
 	passed, err := s.queueBatch(l.writer, p.batch, l.getCertainPoint(s), p.dependency)
 	p.batch = nil

@@ -153,15 +153,18 @@ func (s *session) recordStop(ctx context.Context, cause error) error {
 
 // rollBackUntracked rolls back the untracked transactions that were prepared below endLSN.
 func (s *session) rollBackUntracked(ctx context.Context, endLSN pg.LSN) error {
-	for lsn, gid := range s.preparedAheadGIDs {
+	selected := map[pg.LSN]bool{}
+	for lsn := range s.preparedAheadGIDs {
 		if lsn < endLSN {
-			if err := s.store.EndPrepared(ctx, gid, false); err != nil {
-				return err
-			}
+			selected[lsn] = true
 			delete(s.preparedAheadGIDs, lsn)
 		}
 	}
-	return nil
+	if len(selected) == 0 {
+		return nil
+	}
+	_, err := s.store.RollBackPrepared(ctx, func(lsn pg.LSN) bool { return selected[lsn] })
+	return err
 }
 
 // toUTF8 converts text for display. Text that cannot be converted is quoted instead.

@@ -35,27 +35,6 @@ func (s *Store) ReadState(ctx context.Context) (*State, *Verdict, error) {
 	return state, verdict, err
 }
 
-// ListPrepared returns the GIDs of the subscription's prepared transactions, by prepare LSN.
-func (s *Store) ListPrepared(ctx context.Context) (map[pg.LSN]string, error) {
-	rows, _ := s.Conn.Query(ctx, `
-		WITH locks AS MATERIALIZED (SELECT * FROM pg_catalog.pg_locks WHERE pid IS NULL AND locktype IN ('advisory', 'transactionid'))
-		SELECT max(key) - $1, max(gid) FROM (
-			SELECT virtualtransaction, `+lockKeyExpression+` AS key, NULL AS gid FROM locks l
-			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` BETWEEN $1 AND $2 AND mode = 'ExclusiveLock'
-			UNION ALL
-			SELECT virtualtransaction, NULL, gid FROM locks JOIN pg_catalog.pg_prepared_xacts ON transaction = transactionid
-		) parts GROUP BY virtualtransaction HAVING count(key) > 0 AND count(gid) > 0`,
-		s.ID.getLockKey(lockPrepare, 0), s.ID.getLockKey(lockPrepare, 1<<lockValueBits-1))
-	gids := map[pg.LSN]string{}
-	var value int64
-	var gid string
-	_, err := pgx.ForEachRow(rows, []any{&value, &gid}, func() error {
-		gids[pg.LSN(value)*lsnAlignment] = gid
-		return nil
-	})
-	return gids, err
-}
-
 // ReadVisibleState returns the state for display, without changing anything. Its Prepared also has the
 // transactions that ran ahead of the position, with the subscriber's time of their PREPARE.
 func (s *Store) ReadVisibleState(ctx context.Context) (*State, error) {
@@ -206,15 +185,5 @@ func (s *Store) Clear(ctx context.Context, isDropped bool) (gids []string, err e
 	if err != nil {
 		return nil, err
 	}
-	prepared, err := s.ListPrepared(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, gid := range prepared {
-		if err := s.EndPrepared(ctx, gid, false); err != nil {
-			return gids, err
-		}
-		gids = append(gids, gid)
-	}
-	return gids, nil
+	return s.RollBackPrepared(ctx, func(pg.LSN) bool { return true })
 }

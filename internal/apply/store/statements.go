@@ -51,10 +51,13 @@ func (id ID) QueueAwaitPrepare(conn *pipeline.Conn, lsn pg.LSN, pollTime time.Du
 	conn.Queue("SELECT pgfanout.await_prepare($1, $2, $3)", id.getPreparingLockKey(lsn), id.getPrepareLockKey(lsn), pollTime.Microseconds())
 }
 
-// QueueMarker queues a statement that gives a transaction that is to be prepared its marker and lock.
-func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN) {
-	conn.Queue("INSERT INTO pgfanout.markers SELECT $1::int8, $2::int8 WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL",
-		int64(id), int64(lsn), id.getPrepareLockKey(lsn))
+// QueueMarker queues a statement that gives a transaction that is to be prepared its marker, its prepare lock
+// and its identity lock.
+func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN, identity Identity) {
+	key := id.getPrepareLockKey(lsn)
+	conn.Queue(`INSERT INTO pgfanout.markers SELECT $1::int8, $2::int8 WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL
+		AND pg_catalog.pg_advisory_xact_lock_shared($4::int8::int4, $5::int8::int4) IS NOT NULL`,
+		int64(id), int64(lsn), key, int64(int32(key)), int64(identity))
 }
 
 // GetPrepareSQL returns the statement that prepares a transaction.
