@@ -26,6 +26,7 @@ func main() {
 		newFindPostgresCommand(),
 		newLagCommand(),
 		newLoadCommand(),
+		newPaceCommand(),
 		newScaleCommand(),
 		newServerCommand(),
 		newSetupCommand(),

@@ -45,6 +45,8 @@ type Options struct {
 	RollbackShare float64
 	// VerdictDelay is the time for which a delayed transaction stays prepared.
 	VerdictDelay time.Duration
+	// VerdictCommitCount, if not 0, ends that delay once so many later transactions have committed.
+	VerdictCommitCount int64
 	// MaxDelayedCount limits the transactions that await a delayed verdict; the default is 100.
 	// Other two-phase transactions get their verdict at once.
 	MaxDelayedCount int
@@ -229,6 +231,18 @@ func (g *Generator) GetCounts() Counts {
 	return Counts{
 		Committed: g.committed.Load(), Prepared: g.prepared.Load(), RolledBack: g.rolledBack.Load(),
 		Failed: g.failed.Load(), Elapsed: time.Since(g.startTime),
+	}
+}
+
+// ReportEverySecond calls report with the outcomes so far until the load has ended.
+func (g *Generator) ReportEverySecond(report func(Counts)) {
+	for {
+		select {
+		case <-g.done:
+			return
+		case <-time.After(time.Second):
+			report(g.GetCounts())
+		}
 	}
 }
 

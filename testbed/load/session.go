@@ -16,6 +16,8 @@ type verdict struct {
 	gid        string
 	isRollback bool
 	dueTime    time.Time
+	// commitCount is the number of the load's commits before the PREPARE.
+	commitCount int64
 }
 
 // session is one connection of a Generator, used by one goroutine.
@@ -149,6 +151,7 @@ func (s *session) queueTwoPhase(script *workload.Script) {
 		}
 		if isDelayed && isPrepared {
 			v.dueTime = time.Now().Add(g.options.VerdictDelay)
+			v.commitCount = g.committed.Load()
 			g.delayedVerdicts <- v
 		} else if isDelayed {
 			<-g.delayedSlots
@@ -174,7 +177,7 @@ func (s *session) queueVerdict(v verdict) {
 // deliverVerdicts sends each delayed verdict when it is due, or at once after ctx has ended.
 func (s *session) deliverVerdicts(ctx context.Context) error {
 	for v := range s.generator.delayedVerdicts {
-		_ = task.Sleep(ctx, time.Until(v.dueTime))
+		s.generator.waitUntilDue(ctx, v)
 		s.queueVerdict(v)
 		if err := s.execute(); err != nil {
 			return err
@@ -182,6 +185,13 @@ func (s *session) deliverVerdicts(ctx context.Context) error {
 		<-s.generator.delayedSlots
 	}
 	return nil
+}
+
+func (g *Generator) waitUntilDue(ctx context.Context, v verdict) {
+	limit := g.options.VerdictCommitCount
+	for ctx.Err() == nil && time.Now().Before(v.dueTime) && (limit == 0 || g.committed.Load()-v.commitCount < limit) {
+		_ = task.Sleep(ctx, min(time.Until(v.dueTime), 10*time.Millisecond))
+	}
 }
 
 func (s *session) openTransaction() error {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,27 +27,63 @@ type Sample struct {
 // Samples holds each subscriber's samples in commit order.
 type Samples [][]Sample
 
-type committedRow struct {
-	id   int64
-	time time.Time
+// Row is a committed probe row.
+type Row struct {
+	ID         int64
+	CommitTime time.Time
 }
 
 // Meter measures lag continuously.
 type Meter struct {
-	stopWriter, stopAll context.CancelFunc
-	group               *errgroup.Group
+	stopAll     context.CancelFunc
+	isFinishing atomic.Bool
+	group       *errgroup.Group
 
 	mutex           sync.Mutex // guards the fields below
 	changed         *sync.Cond // signals a new row or isWriterStopped
-	rows            []committedRow
+	rows            []Row
 	isWriterStopped bool
 	samples         Samples // len(samples[i]) <= len(rows)
 }
 
 // StartMeter starts committing and polling. Cancelling ctx aborts the measurement.
 func StartMeter(ctx context.Context, publisherDSN string, subscriberDSNs []string) (*Meter, error) {
+	conn, err := connect(ctx, publisherDSN)
+	if err != nil {
+		return nil, err
+	}
+	m, err := startPolling(ctx, subscriberDSNs, func(ctx context.Context, m *Meter) error {
+		defer conn.Close(context.Background())
+		return m.commitRows(ctx, conn)
+	})
+	if err != nil {
+		conn.Close(ctx)
+	}
+	return m, err
+}
+
+// MeasureRows measures the lag of existing rows, whose commit times may be in the future.
+func MeasureRows(ctx context.Context, rows []Row, subscriberDSNs []string) (Samples, error) {
+	m, err := startPolling(ctx, subscriberDSNs, func(ctx context.Context, m *Meter) error {
+		for _, row := range rows {
+			if err := task.Sleep(ctx, time.Until(row.CommitTime)); err != nil {
+				return err
+			}
+			m.update(func() { m.rows = append(m.rows, row) })
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer m.Close()
+	return m.Finish()
+}
+
+// startPolling polls the subscribers for the rows that addRows adds until it returns.
+func startPolling(ctx context.Context, subscriberDSNs []string, addRows func(context.Context, *Meter) error) (*Meter, error) {
 	var conns []*pgx.Conn
-	for _, dsn := range append([]string{publisherDSN}, subscriberDSNs...) {
+	for _, dsn := range subscriberDSNs {
 		conn, err := connect(ctx, dsn)
 		if err != nil {
 			for _, conn := range conns {
@@ -60,36 +97,42 @@ func StartMeter(ctx context.Context, publisherDSN string, subscriberDSNs []strin
 	m.changed = sync.NewCond(&m.mutex)
 	ctx, m.stopAll = context.WithCancel(ctx)
 	m.group, ctx = errgroup.WithContext(ctx)
-	writerCtx, stopWriter := context.WithCancel(ctx)
-	m.stopWriter = stopWriter
+	m.group.Go(func() error {
+		defer m.update(func() { m.isWriterStopped = true })
+		return addRows(ctx, m)
+	})
 	for index, conn := range conns {
 		m.group.Go(func() error {
 			defer conn.Close(context.Background())
-			if index == 0 {
-				return m.commitRows(ctx, writerCtx, conn)
-			}
-			return m.pollSubscriber(ctx, conn, index-1)
+			return m.pollSubscriber(ctx, conn, index)
 		})
 	}
 	return m, nil
 }
 
-// commitRows stops between two commits when writerCtx ends.
-func (m *Meter) commitRows(ctx, writerCtx context.Context, conn *pgx.Conn) (err error) {
-	for isStopped := false; !isStopped; {
+// update calls change with the mutex held, and wakes the pollers.
+func (m *Meter) update(change func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	change()
+	m.changed.Broadcast()
+}
+
+// commitRows stops after the first commit that follows the call of Finish.
+func (m *Meter) commitRows(ctx context.Context, conn *pgx.Conn) error {
+	for {
 		var id int64
-		err = conn.QueryRow(ctx, insertSQL).Scan(&id)
-		m.mutex.Lock()
-		if err == nil {
-			m.rows = append(m.rows, committedRow{id: id, time: time.Now()})
+		if err := conn.QueryRow(ctx, insertSQL).Scan(&id); err != nil {
+			return err
 		}
-		isStopped = err != nil || writerCtx.Err() != nil
-		m.isWriterStopped = isStopped
-		m.changed.Broadcast()
-		m.mutex.Unlock()
-		_ = task.Sleep(writerCtx, commitInterval)
+		m.update(func() { m.rows = append(m.rows, Row{ID: id, CommitTime: time.Now()}) })
+		if m.isFinishing.Load() {
+			return nil
+		}
+		if err := task.Sleep(ctx, commitInterval); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // waitForRow returns the key of the first row that a subscriber has not seen, or false if it has
@@ -103,7 +146,7 @@ func (m *Meter) waitForRow(index int) (int64, bool) {
 		}
 		m.changed.Wait()
 	}
-	return m.rows[len(m.samples[index])].id, true
+	return m.rows[len(m.samples[index])].ID, true
 }
 
 func (m *Meter) pollSubscriber(ctx context.Context, conn *pgx.Conn, index int) error {
@@ -115,10 +158,10 @@ func (m *Meter) pollSubscriber(ctx context.Context, conn *pgx.Conn, index int) e
 		m.mutex.Lock()
 		now := time.Now()
 		for _, row := range m.rows[len(m.samples[index]):] {
-			if row.id > visibleID {
+			if row.ID > visibleID {
 				break
 			}
-			m.samples[index] = append(m.samples[index], Sample{CommitTime: row.time, Lag: now.Sub(row.time)})
+			m.samples[index] = append(m.samples[index], Sample{CommitTime: row.CommitTime, Lag: now.Sub(row.CommitTime)})
 		}
 		m.mutex.Unlock()
 	}
@@ -135,14 +178,14 @@ func (m *Meter) GetCurrentLag(index int) (lag time.Duration) {
 		lag = m.samples[index][seenCount-1].Lag
 	}
 	if seenCount < len(m.rows) {
-		lag = max(lag, time.Since(m.rows[seenCount].time))
+		lag = max(lag, time.Since(m.rows[seenCount].CommitTime))
 	}
 	return lag
 }
 
 // Finish commits a last row, waits until every subscriber has it, and returns all samples.
 func (m *Meter) Finish() (Samples, error) {
-	m.stopWriter()
+	m.isFinishing.Store(true)
 	err := m.group.Wait()
 	if err == nil && len(m.samples) == 0 {
 		err = errors.New("measure lag: no subscriber")

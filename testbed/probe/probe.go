@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/load"
 	"pgfanout/testbed/topology"
 )
@@ -55,6 +56,12 @@ func connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 // Commit commits one probe row and returns its key.
 func Commit(ctx context.Context, publisherDSN string) (int64, error) {
 	return topology.QueryValue[int64](ctx, publisherDSN, insertSQL)
+}
+
+// CommitWithLSN is like Commit, and also returns an LSN between the row's WAL record and its commit record.
+func CommitWithLSN(ctx context.Context, conn *pgx.Conn) (id int64, lsn pg.LSN, err error) {
+	err = conn.QueryRow(ctx, insertSQL+", (pg_current_wal_insert_lsn() - '0/0')::bigint").Scan(&id, (*uint64)(&lsn))
+	return id, lsn, err
 }
 
 // WaitUntilVisible waits until a subscriber has the probe row with the given key.

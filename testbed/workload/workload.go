@@ -28,6 +28,8 @@ type Workload struct {
 	// Seed and then Publications run on the publisher.
 	Seed         string
 	Publications string
+	// UnprunedSQL, which may be empty, keeps the publisher fast while a long transaction prevents pruning.
+	UnprunedSQL string
 	// Invariants are queries that return no rows on any commit-order prefix of the first subscription.
 	Invariants    []string
 	Subscriptions []Subscription
@@ -94,6 +96,7 @@ func Load(name string) (*Workload, error) {
 	w := &Workload{
 		Name: name, Schema: readFile("schema.sql", true), Seed: readFile("seed.sql", true),
 		Publications: readFile("publications.sql", true), Invariants: splitStatements(readFile("invariants.sql", false)),
+		UnprunedSQL: readFile("unpruned.sql", false),
 	}
 	w.Subscriptions = parseSubscriptions(readFile("subscriptions.tsv", true))
 	for fileName, weight := range splitColumns(readFile("scripts.tsv", true)) {
