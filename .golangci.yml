@@ -6,6 +6,7 @@ run:
 linters:
   default: standard
   enable:
+    - depguard
     - errorlint
     - misspell
     - nolintlint
@@ -13,6 +14,61 @@ linters:
     - unconvert
     - wastedassign
   settings:
+    depguard:
+      rules:
+        product:
+          files: ["**/internal/**", "**/cmd/pgfanout/**", "!$test"]
+          deny: [{ pkg: pgfanout/testbed }]
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format/failure]
+          deny: [{ pkg: pgfanout/ }]
+        format:
+          files: ["**/internal/format/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/format]
+          deny: [{ pkg: pgfanout/ }]
+        config:
+          files: ["**/internal/config/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base]
+          deny: [{ pkg: pgfanout/ }]
+        decode:
+          files: ["**/internal/decode/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/format, pgfanout/internal/decode]
+          deny: [{ pkg: pgfanout/ }]
+        changelog:
+          files: ["**/internal/changelog/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/format]
+          deny: [{ pkg: pgfanout/ }]
+        publication:
+          files: ["**/internal/publication/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/format, pgfanout/internal/publication]
+          deny: [{ pkg: pgfanout/ }]
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format, pgfanout/internal/protocol]
+          deny: [{ pkg: pgfanout/ }]
+        publisher:
+          files: ["**/internal/publisher/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format, pgfanout/internal/publisher]
+          deny: [{ pkg: pgfanout/ }]
+        relay:
+          files: ["**/internal/relay/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/base, pgfanout/internal/changelog, pgfanout/internal/config, pgfanout/internal/decode, pgfanout/internal/format, pgfanout/internal/protocol, pgfanout/internal/publication, pgfanout/internal/publisher, pgfanout/internal/relay]
+          deny: [{ pkg: pgfanout/ }]
+        apply:
+          files: ["**/internal/apply/**", "!$test"]
+          list-mode: lax
+          allow: [pgfanout/internal/apply, pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format, pgfanout/internal/protocol]
+          deny: [{ pkg: pgfanout/ }]
     errcheck:
       exclude-functions:
         - (*github.com/jackc/pgx/v5.Conn).Close

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
 
 func TestRunReportsBothContenders(t *testing.T) {
+	pgserver.SkipIfShort(t)
 	var output strings.Builder
 	topology.RequireNoError(t, Run(t.Context(), Options{
 		Scenarios: []string{"catchup-1"}, Contenders: []Contender{{Name: "pgfanout"}}, Scale: 0.002, RepeatCount: 1,

@@ -3,9 +3,12 @@ package faults
 import (
 	"testing"
 	"time"
+
+	"pgfanout/testbed/pgserver"
 )
 
 func TestCampaignFindsNoViolation(t *testing.T) {
+	pgserver.SkipIfShort(t)
 	result, err := Run(t.Context(), Options{
 		Seed: 1, FaultCount: 25, Duration: 40 * time.Second, RelayCount: 2, Rate: 300, ClientCount: 8, OutputDirectory: t.TempDir(), Log: t.Output(),
 	})

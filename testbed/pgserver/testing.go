@@ -10,9 +10,18 @@ import (
 	"pgfanout/testbed/process"
 )
 
+// SkipIfShort leaves a test that needs a server out of `go test -short`.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("-short runs only the tests that need no PostgreSQL server")
+	}
+}
+
 // StartForTest starts a server that is closed when the test ends.
 func StartForTest(t testing.TB, options Options) *Server {
 	t.Helper()
+	SkipIfShort(t)
 	server, err := Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"pgfanout/internal/config"
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
 
 // The scenarios check contents and states themselves. Small buffers and segments make the relay spill
 // and delete at these sizes.
 func TestScenariosAtSmallSizes(t *testing.T) {
+	pgserver.SkipIfShort(t)
 	for _, test := range []struct {
 		name string
 		size config.ByteSize
