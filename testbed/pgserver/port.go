@@ -23,23 +23,33 @@ type Port struct {
 
 // ReservePort reserves a TCP port that is free on the loopback interface.
 func ReservePort() (*Port, error) {
-	// A child that is forked meanwhile would keep the listener open until it executes its program.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	var err error
 	for range 1000 {
 		port := &Port{Number: firstPort + rand.IntN(portCount)}
 		if port.lock, err = net.ListenPacket("udp4", port.GetAddress()); err != nil {
 			continue
 		}
-		var listener net.Listener
-		if listener, err = net.Listen("tcp4", port.GetAddress()); err != nil {
+		if err = checkBindable(port.Number); err != nil {
 			port.Release()
 			continue
 		}
-		return port, listener.Close()
+		return port, nil
 	}
 	return nil, fmt.Errorf("reserve a loopback port: %w", err)
+}
+
+// checkBindable binds a TCP socket without listening. A child that is forked meanwhile keeps the
+// socket until it executes its program, and only a listening one would block the server's bind.
+func checkBindable(number int) error {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return syscall.Bind(socket, &syscall.SockaddrInet4{Port: number, Addr: [4]byte{127, 0, 0, 1}})
 }
 
 // GetAddress returns the loopback host and the port.
