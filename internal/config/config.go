@@ -55,6 +55,9 @@ type Subscription struct {
 	DSN          string   `toml:"dsn"`
 	// TwoPhase is nil if the key is absent; use IsTwoPhase.
 	TwoPhase *bool `toml:"two_phase"`
+	// SchemaChanges and RemovedPartitions are empty if the key is absent; use their Get methods.
+	SchemaChanges     SchemaChanges     `toml:"schema_changes"`
+	RemovedPartitions RemovedPartitions `toml:"removed_partitions"`
 	// BusyWait lets a backend on the subscriber poll for its turn to commit; nil selects the default.
 	BusyWait *bool `toml:"busy_wait"`
 	// MaxConnections limits the connections that write to the subscriber; 0 selects the default.

@@ -87,6 +87,8 @@ func (v validator) validateSubscription(prefix string, subscription *Subscriptio
 	for _, publication := range subscription.Publications {
 		v.checkUnique(prefix+"publications", "publication", prefix, publication)
 	}
+	checkChoice(v, prefix, "schema_changes", subscription.SchemaChanges, SchemaChangesAdditive, SchemaChangesAll, SchemaChangesNone)
+	checkChoice(v, prefix, "removed_partitions", subscription.RemovedPartitions, RemovedPartitionsDelete, RemovedPartitionsKeep)
 	if _, isSet := v.lines[prefix+"max_connections"]; isSet && (subscription.MaxConnections < 0 || subscription.MaxConnections > maxConnectionsLimit) {
 		v.addError(prefix+"max_connections", "max_connections is %d: write 1 to %d, or remove the key", subscription.MaxConnections, maxConnectionsLimit)
 	}
