@@ -12,10 +12,8 @@ import (
 	"pgfanout/internal/config"
 )
 
-// writerSettings leaves durability to store.Flush. A lock wait ends after a second, because the holder
-// can be a later transaction of the same stream, which waits in the applier, where the server's
-// deadlock detection cannot see it.
-const writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = '1s';` + target.LookupSettings
+// writerSettings leaves durability to store.Flush, and lock waits to the lockWatcher.
+const writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off;` + target.LookupSettings
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
 	return sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, nil)
@@ -60,7 +58,7 @@ func (c *connector) openWriter() (*target.Writer, error) {
 		return nil, err
 	}
 	c.activity.writerPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
-	pipelineConn, err := pipeline.New(c.ctx, conn.PgConn())
+	pipelineConn, err := pipeline.New(c.ctx, conn.PgConn(), c.activity.lockCancellation.translateError)
 	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked}, err
 }
 

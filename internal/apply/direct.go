@@ -28,6 +28,8 @@ func (s *session) applyDirectly(next entry.Message) error {
 		isExactMode: s.isExact(), queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{},
 		firstAddedNumbers: map[pg.OID]int16{},
 	}
+	s.lockWatcher.isFinal.Store(len(s.preparedAheadGIDs) == 0 || s.header.Kind == entry.Copy)
+	defer s.lockWatcher.isFinal.Store(false)
 	err := s.applyEntry(w, next)
 	if err == nil {
 		return nil

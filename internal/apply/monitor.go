@@ -27,6 +27,7 @@ const (
 
 // activity is what the writers and the monitor share. It is safe for concurrent use.
 type activity struct {
+	lockCancellation lockCancellation
 	writerPIDs       sync.Map
 	awaitCount       atomic.Int64 // of the jobs and statements that await the server
 	responseCount    atomic.Int64 // of the server's responses to those

@@ -28,10 +28,11 @@ type session struct {
 	// Its state is that after all entries read so far, and so is ahead of the subscriber's.
 	recoveredState
 
-	info      protocol.StreamInfo
-	connector *connector
-	stream    *streamReader
-	tables    *tableCache
+	info        protocol.StreamInfo
+	connector   *connector
+	lockWatcher *lockWatcher
+	stream      *streamReader
+	tables      *tableCache
 
 	reader
 	batcher
@@ -114,6 +115,8 @@ func (s *session) applyStream() error {
 
 	s.tables = newTableCache(s.controlConnection)
 	s.connector = &connector{ctx: s.ctx, subscription: s.subscription, store: s.store, epoch: s.epoch, encoding: s.info.Encoding, activity: s.activity}
+	s.lockWatcher = &lockWatcher{connector: s.connector}
+	s.startTask(s.lockWatcher.watchLocks)
 	s.pending = map[pg.LSN][]plan.Key{}
 	if time.Now().After(s.uniqueOrderEnd) {
 		s.uniqueOrder = plan.UniqueOrderNone

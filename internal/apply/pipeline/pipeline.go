@@ -55,8 +55,9 @@ type Conn struct {
 	err             error
 }
 
-// New takes over an idle connection. The socket is closed when ctx ends.
-func New(ctx context.Context, source *pgconn.PgConn) (*Conn, error) {
+// New takes over an idle connection. The socket is closed when ctx ends. errorHooks may modify a
+// server's error before Await returns it.
+func New(ctx context.Context, source *pgconn.PgConn, errorHooks ...func(*pgconn.PgError)) (*Conn, error) {
 	// After a slow write, pgconn's background reader is still in Read, and would consume the first result.
 	if err := source.SyncConn(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
@@ -69,6 +70,11 @@ func New(ctx context.Context, source *pgconn.PgConn) (*Conn, error) {
 	context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
 	go func() {
 		conn.err = conn.receive(ctx, pgproto3.NewFrontend(conn.socket, nil))
+		if statementError, isServerError := errors.AsType[*StatementError](conn.err); isServerError {
+			for _, hook := range errorHooks {
+				hook(statementError.PgError)
+			}
+		}
 		close(conn.acknowledgments)
 		_ = conn.socket.Close()
 	}()
