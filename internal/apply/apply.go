@@ -28,6 +28,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
 )
@@ -38,8 +39,6 @@ const (
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers.
 	ExtraConnectionCount = 3
 
-	reconnectInterval = 100 * time.Millisecond
-	stopRetryInterval = time.Second
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
 	// before it resets the subscriber, which a running applier must survive.
 	lostTimeout = 3 * time.Second
@@ -55,8 +54,10 @@ type applier struct {
 	progress     *progress
 	pollTime     time.Duration // see busyWaitTime
 
-	epoch      store.Epoch
-	relayIndex int
+	epoch             store.Epoch
+	recoveredSequence int64 // see store.Store
+	relayIndex        int
+	poolLimit         poolLimit
 	// Entries that end after exactFrom, and at or below exactUntil, are replayed exactly.
 	exactFrom, exactUntil pg.LSN
 	// uniqueOrder is that of the current session. One that starts after uniqueOrderEnd resets it.
@@ -89,8 +90,10 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 
 func (a *applier) runSessions(ctx context.Context) error {
 	var loss lossTimer
+	var retries retryPolicy
 	for {
 		start := time.Now()
+		a.progress.startCheck()
 		err := a.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -108,21 +111,13 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if errors.Is(err, errRestart) {
 			continue
 		}
-		state := classifyError(err)
-		message, isNew := a.progress.setError(state, err)
-		if isNew {
-			level := slog.LevelError
-			if state == protocol.StateDisconnected {
-				level = slog.LevelWarn
-			}
-			a.logger.Log(ctx, level, "the subscription is not streaming", "state", state, "error", message)
-		}
-		if state != protocol.StateLost {
+		current := a.recordFailure(err, start, &retries)
+		if current.state != protocol.StateLost {
 			loss = lossTimer{}
 		} else if loss.recordLoss(a.progress.getReport().Generation, time.Now()) > lostTimeout {
-			return fmt.Errorf("%w: %s", ErrLost, message)
+			return fmt.Errorf("%w: %s", ErrLost, current.text)
 		}
-		if task.Sleep(ctx, a.getRetryDelay(state, time.Since(start))) != nil {
+		if task.Sleep(ctx, retries.getDelay()) != nil {
 			return nil
 		}
 	}
@@ -142,16 +137,26 @@ func (l *lossTimer) recordLoss(generation protocol.Generation, now time.Time) ti
 	return now.Sub(l.start)
 }
 
-// getRetryDelay spends at most about half of the time on a transaction that keeps failing.
-func (a *applier) getRetryDelay(state protocol.State, sessionDuration time.Duration) time.Duration {
-	switch {
-	case state == protocol.StateDisconnected || state == protocol.StateLost:
-		return reconnectInterval
-	case a.progress.hasAdvanced():
-		return stopRetryInterval
-	default:
-		return min(max(stopRetryInterval, sessionDuration), time.Minute)
+// recordFailure reports and logs the error of the session that began at startTime.
+func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPolicy) *problem {
+	outcome := a.progress.getSessionOutcome()
+	outcome.state = classifyError(err)
+	outcome.text = getRootCause(err).Error()
+	outcome.startTime = startTime
+	outcome.endTime = time.Now()
+	retries.recordFailure(outcome)
+	if retries.isLooping() {
+		err = failure.New(failure.CodeRepeatedError, "every attempt fails with the same error: %v", getRootCause(err))
 	}
+	current, isNew := a.progress.setError(err, retries.getRecurrenceDeadline())
+	if isNew {
+		level := slog.LevelError
+		if current.state == protocol.StateDisconnected {
+			level = slog.LevelWarn
+		}
+		a.logger.Log(context.Background(), level, "the subscription is not streaming", "state", current.state, "error", current.text)
+	}
+	return current
 }
 
 func (a *applier) connectRelay() error {

@@ -2,21 +2,28 @@ package apply
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 )
 
 // writerSettings leaves durability to store.Flush, and lock waits to the lockWatcher.
 const writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off;` + target.LookupSettings
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
-	return sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, nil)
+	conn, err := sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, nil)
+	if errors.Is(err, sqlconn.ErrPoolExhausted) {
+		return nil, failure.New(failure.CodeConnectionPool, "connect to the subscriber: %v", sqlconn.ErrPoolExhausted)
+	}
+	return conn, err
 }
 
 // connector opens the further connections of a session. It is safe for concurrent use.
@@ -27,11 +34,25 @@ type connector struct {
 	epoch        store.Epoch
 	encoding     string // of the publisher
 	activity     *activity
+	poolLimit    *poolLimit
+}
+
+// openConnection restarts the session with fewer writers if a connection pooler has too few connections.
+func (c *connector) openConnection() (*pgx.Conn, error) {
+	conn, err := connectSubscriber(c.ctx, c.subscription)
+	if failure.HasCode(err, failure.CodeConnectionPool) && c.poolLimit.lowerLimit(len(c.activity.listWriterPIDs())) {
+		return nil, errRestart
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.activity.backendPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
+	return conn, nil
 }
 
 // joinSession opens a further connection of the session.
 func (c *connector) joinSession(settings string) (*pgx.Conn, error) {
-	conn, err := connectSubscriber(c.ctx, c.subscription)
+	conn, err := c.openConnection()
 	if err != nil {
 		return nil, err
 	}
@@ -53,13 +74,18 @@ func (c *connector) joinSession(settings string) (*pgx.Conn, error) {
 func (c *connector) openWriter() (*target.Writer, error) {
 	conn, err := c.joinSession(writerSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
-		return nil, newBlockedError("%v; run GRANT SET ON PARAMETER session_replication_role TO the subscriber's role", err)
+		return nil, failure.New(failure.CodeSubscriberPrivilege, "%v", err).
+			WithRepairSQL("GRANT SET ON PARAMETER session_replication_role TO " + pg.QuoteIdentifier(c.store.Conn.Config().User))
 	} else if err != nil {
 		return nil, err
 	}
 	c.activity.writerPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
 	pipelineConn, err := pipeline.New(c.ctx, conn.PgConn(), c.activity.lockCancellation.translateError)
-	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked}, err
+	if err != nil {
+		return nil, err
+	}
+	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
+	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked}, nil
 }
 
 // limitConnections returns how many of limit connections the session may open. It leaves half of the
@@ -71,5 +97,5 @@ func limitConnections(ctx context.Context, conn *pgx.Conn, limit int) (int, erro
 			- (SELECT sum(numbackends) FROM pg_catalog.pg_stat_database),
 		(SELECT nullif(rolconnlimit, -1) FROM pg_catalog.pg_roles WHERE rolname = session_user),
 		(SELECT nullif(datconnlimit, -1) FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()))::int`).Scan(&freeCount)
-	return max(2, min(limit, freeCount/2)), err
+	return max(minWriterCount, min(limit, freeCount/2)), err
 }

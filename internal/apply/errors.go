@@ -10,6 +10,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
@@ -81,6 +82,9 @@ func classifyError(err error) protocol.State {
 			return protocol.StateBlocked
 		}
 	}
+	if errors.Is(err, codec.ErrMalformed) {
+		return protocol.StateBlocked
+	}
 	sqlState := sqlconn.GetErrorCode(err)
 	if len(sqlState) < 2 {
 		return protocol.StateDisconnected
@@ -93,6 +97,18 @@ func classifyError(err error) protocol.State {
 	default:
 		return protocol.StateBlocked
 	}
+}
+
+// getRootCause returns the innermost error, which lacks details that differ between attempts, such as ports.
+func getRootCause(err error) error {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		causes := joined.Unwrap()
+		return getRootCause(causes[len(causes)-1])
+	}
+	if cause := errors.Unwrap(err); cause != nil {
+		return getRootCause(cause)
+	}
+	return err
 }
 
 // isRejection reports whether err is the subscriber's answer to a change, not a loss of connection.

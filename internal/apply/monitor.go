@@ -29,8 +29,9 @@ const (
 type activity struct {
 	lockCancellation lockCancellation
 	writerPIDs       sync.Map
+	backendPIDs      sync.Map     // of all connections, writers included
 	awaitCount       atomic.Int64 // of the jobs and statements that await the server
-	responseCount    atomic.Int64 // of the server's responses to those
+	responseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
 	isPruningBlocked atomic.Bool  // see target.Writer
 }
 
@@ -78,11 +79,8 @@ func (m *monitor) runQueries(run func(context.Context) error) error {
 }
 
 func (m *monitor) checkAll(ctx context.Context) error {
-	if mark, isConfirmed := m.progress.getApplied(); !isConfirmed {
-		if err := store.Flush(ctx, m.conn); err != nil {
-			return err
-		}
-		m.progress.confirmMark(mark)
+	if err := m.confirmProgress(ctx); err != nil {
+		return err
 	}
 	if err := m.progress.takeLossReport(); err != nil {
 		return err
@@ -104,6 +102,21 @@ func (m *monitor) checkAll(ctx context.Context) error {
 	return m.checkStall(ctx)
 }
 
+// confirmProgress makes the applied position durable, and proves that the session has not been fenced.
+func (m *monitor) confirmProgress(ctx context.Context) (err error) {
+	m.progress.startCheck()
+	mark, isConfirmed := m.progress.getApplied()
+	if isConfirmed {
+		err = m.conn.Ping(ctx)
+	} else {
+		err = store.Flush(ctx, m.conn)
+	}
+	if err == nil {
+		m.progress.finishCheck(mark)
+	}
+	return err
+}
+
 // checkHorizon covers long queries and, through its own snapshot, prepared transactions.
 func (a *activity) checkHorizon(ctx context.Context, conn *pgx.Conn) error {
 	var age int32
@@ -116,13 +129,15 @@ func (a *activity) checkHorizon(ctx context.Context, conn *pgx.Conn) error {
 // checkStall detects a connection that has gone silent, while allowing a statement any duration.
 func (m *monitor) checkStall(ctx context.Context) error {
 	if count := m.activity.responseCount.Load(); count != m.lastResponseCount || m.activity.awaitCount.Load() == 0 {
-		m.lastResponseCount, m.idleCheckCount = count, 0
+		m.lastResponseCount = count
+		m.idleCheckCount = 0
 		return nil
 	}
 	var isWorking bool
 	err := m.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
 		AND wait_event_type IS DISTINCT FROM 'Client' AND coalesce(wait_event, '') NOT IN ('advisory', 'PgSleep'))`, m.activity.listWriterPIDs()).Scan(&isWorking)
-	if m.idleCheckCount++; isWorking {
+	m.idleCheckCount++
+	if isWorking {
 		m.idleCheckCount = 0
 	}
 	if err == nil && m.idleCheckCount > int(stallTimeout/confirmInterval) {
@@ -131,8 +146,12 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	return err
 }
 
-func (a *activity) listWriterPIDs() (pids []int64) {
-	for pid := range a.writerPIDs.Range {
+func (a *activity) listWriterPIDs() []int64 { return listPIDs(&a.writerPIDs) }
+
+func (a *activity) listBackendPIDs() []int64 { return listPIDs(&a.backendPIDs) }
+
+func listPIDs(set *sync.Map) (pids []int64) {
+	for pid := range set.Range {
 		pids = append(pids, int64(pid.(uint32)))
 	}
 	return pids

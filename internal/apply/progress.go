@@ -1,10 +1,13 @@
 package apply
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -26,12 +29,22 @@ type progressMark struct {
 	sequence        int64
 	lsn, restartLSN pg.LSN
 	anchor          pg.Anchor
+	hasPendingCopy  bool // see protocol.StateCheck
+}
+
+// freshness holds the times, by the current relay's clock, from which protocol.StateCheck.After follows.
+// checkedAfter <= checkStartedAfter <= lastReceipt.
+type freshness struct {
+	lastReceipt       protocol.RelayTime
+	checkStartedAfter protocol.RelayTime
+	checkedAfter      protocol.RelayTime
 }
 
 // progress is the applier's state as the relay and the metrics see it.
 type progress struct {
 	subscription                string
 	replayCount, copiedRowCount atomic.Int64
+	checked                     chan struct{} // signals finishCheck to sendReports
 
 	mutex       sync.Mutex
 	client      *protocol.Client
@@ -44,14 +57,18 @@ type progress struct {
 	// sessionSequence is applied.Sequence at the start of the session.
 	sessionSequence   int64
 	estimatedRowCount int64
-	// failure is the last session's error. It is cleared when a stream opens, or, if it stopped the
+	// problem is the last session's error. It is cleared when a stream opens, or, if it stopped the
 	// subscription at a change, when a later session applies something.
-	failure    *stopError
+	problem *problem
+	// recurring outlasts problem until its recurrenceDeadline or the next progress.
+	recurring  *problem
+	stall      *problem // set by stallWatcher
+	freshness  freshness
 	lossReport error // a relay's answer that the slot is lost
 }
 
 func newProgress(subscription string) *progress {
-	return &progress{subscription: subscription, applied: &store.State{}}
+	return &progress{subscription: subscription, applied: &store.State{}, checked: make(chan struct{}, 1)}
 }
 
 func (p *progress) setClient(client *protocol.Client) {
@@ -61,6 +78,7 @@ func (p *progress) setClient(client *protocol.Client) {
 		p.client.Close()
 	}
 	p.client = client
+	p.freshness = freshness{}
 }
 
 func (p *progress) getClient() *protocol.Client {
@@ -74,11 +92,17 @@ func (p *progress) startSession(state *store.State) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if state.Generation == 0 && p.applied.Generation != 0 {
-		p.failure = nil
+		p.problem = nil
+		p.recurring = nil
 	}
-	p.applied, p.sessionSequence, p.total.resumeLSN, p.lossReport = state, state.Sequence, 0, nil
+	p.applied = state
+	p.sessionSequence = state.Sequence
+	p.total.resumeLSN = 0
+	p.lossReport = nil
 	p.info = protocol.StreamInfo{Generation: state.Generation, Encoding: state.Encoding}
 	p.confirmed = p.getMark()
+	p.stall = nil
+	p.freshness.checkedAfter = p.freshness.checkStartedAfter
 	p.sessionID = protocol.SessionID(rand.Uint64())
 }
 
@@ -91,16 +115,19 @@ func (p *progress) getSessionID() protocol.SessionID {
 func (p *progress) startStream(info protocol.StreamInfo) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.info, p.isStreaming, p.lossReport = info, true, nil
-	if p.failure != nil && !p.failure.isAtEntry {
-		p.failure = nil
+	p.info = info
+	p.isStreaming = true
+	p.lossReport = nil
+	if p.problem != nil && !p.problem.isAtEntry {
+		p.problem = nil
 	}
 }
 
 func (p *progress) startCopy(estimatedRowCount int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.estimatedRowCount, p.failure = estimatedRowCount, nil
+	p.estimatedRowCount = estimatedRowCount
+	p.problem = nil
 	p.copiedRowCount.Store(0)
 }
 
@@ -108,6 +135,7 @@ func (p *progress) applyRecord(sequence int64, record *store.Record, update prog
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.applied.Sequence = sequence
+	p.recurring = nil
 	p.applied.Apply(record)
 	if record.Verdict != nil {
 		p.applied.ApplyVerdict(record.Verdict)
@@ -115,32 +143,76 @@ func (p *progress) applyRecord(sequence int64, record *store.Record, update prog
 	p.total = progressUpdate{
 		time: max(p.total.time, update.time), transactionCount: p.total.transactionCount + update.transactionCount, resumeLSN: update.resumeLSN,
 	}
-	if p.failure != nil && p.failure.lsn != 0 && p.applied.Position.LSN > p.failure.lsn {
-		p.failure = nil
+	if p.problem != nil && p.problem.lsn != 0 && p.applied.Position.LSN > p.problem.lsn {
+		p.problem = nil
 	}
 }
 
-// setError records why the session ended. It returns the text for display, and whether the previous
+// setError records why the session ended. It returns that as displayed, and whether the previous
 // session ended differently.
-func (p *progress) setError(state protocol.State, err error) (text string, isNew bool) {
+func (p *progress) setError(err error, recurrenceDeadline time.Time) (current *problem, isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	text = failure.DescribeError(err, p.subscription)
-	failure := &stopError{state: state, text: text}
-	if stop, isStop := errors.AsType[*stopError](err); isStop {
-		failure.lsn, failure.isAtEntry, failure.text = stop.lsn, stop.isAtEntry, toUTF8(p.info.Encoding, text)
+	current = newProblem(err, p.subscription, p.info.Encoding)
+	// A stall explains a timeout, and the next session meets it again.
+	if !errors.Is(err, context.DeadlineExceeded) {
+		p.stall = nil
 	}
 	// A relay refuses a copy only after the stream has opened.
-	failure.isAtEntry = failure.isAtEntry || state == protocol.StateBlocked && p.isStreaming && p.needsCopy()
-	isNew = p.failure == nil || *p.failure != *failure
-	p.failure, p.isStreaming = failure, false
-	return failure.text, isNew
+	current.isAtEntry = current.isAtEntry || current.state == protocol.StateBlocked && p.isStreaming && p.needsCopy()
+	current.recurrenceDeadline = recurrenceDeadline
+	isNew = p.recurring == nil || p.recurring.text != current.text
+	p.problem = current
+	p.recurring = current
+	p.isStreaming = false
+	p.sessionSequence = p.applied.Sequence
+	return current, isNew
 }
 
-func (p *progress) hasAdvanced() bool {
+// setStall records why the session makes no progress, or with nil that it does.
+func (p *progress) setStall(cause *failure.Error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.applied.Sequence != p.sessionSequence
+	p.stall = nil
+	if cause != nil {
+		p.stall = newProblem(cause, p.subscription, "")
+	}
+}
+
+// getProblem returns what a report shows, or nil.
+func (p *progress) getProblem() *problem {
+	if p.recurring != nil && time.Now().Before(p.recurring.recurrenceDeadline) {
+		return cmp.Or(p.stall, p.recurring)
+	}
+	return cmp.Or(p.stall, p.problem)
+}
+
+func (p *progress) getSessionOutcome() failedSession {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return failedSession{hadStream: p.isStreaming, hasAdvanced: p.applied.Sequence != p.sessionSequence}
+}
+
+// startCheck precedes a recovery, or a query on a connection that Fence would have terminated.
+func (p *progress) startCheck() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.freshness.checkStartedAfter = p.freshness.lastReceipt
+}
+
+// finishCheck records that the query after startCheck has succeeded and that mark is durable.
+func (p *progress) finishCheck(mark progressMark) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if mark != p.confirmed {
+		p.stall = nil
+	}
+	p.confirmed = mark
+	p.freshness.checkedAfter = p.freshness.checkStartedAfter
+	select {
+	case p.checked <- struct{}{}:
+	default:
+	}
 }
 
 func (p *progress) isCopying() bool {
@@ -155,6 +227,7 @@ func (p *progress) needsCopy() bool {
 
 func (p *progress) getMark() progressMark {
 	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, restartLSN: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
+	mark.hasPendingCopy = p.needsCopy() || len(p.applied.OwedPrepares) > 0
 	for _, lsn := range p.applied.OwedPrepares {
 		mark.restartLSN = min(mark.restartLSN, lsn)
 	}
@@ -175,8 +248,8 @@ func (p *progress) getApplied() (mark progressMark, isConfirmed bool) {
 	return mark, mark == p.confirmed
 }
 
-func (p *progress) confirmMark(mark progressMark) {
+func (p *progress) getConfirmed() progressMark {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.confirmed = mark
+	return p.confirmed
 }

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"testing"
+	"time"
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/protocol"
@@ -15,7 +16,7 @@ func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 		if state := p.getReport().State; attempt > 0 && state != protocol.StateBlocked {
 			t.Fatalf("state during a retry: expected blocked, actual %s", state)
 		}
-		if _, isNew := p.setError(protocol.StateBlocked, protocol.NewError(protocol.CodeBlocked, "refused")); isNew != (attempt == 0) {
+		if _, isNew := p.setError(protocol.NewError(protocol.CodeBlocked, "refused"), time.Time{}); isNew != (attempt == 0) {
 			t.Fatalf("attempt %d: unexpected isNew = %t", attempt, isNew)
 		}
 	}

@@ -34,6 +34,7 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 	if err != nil {
 		return nil, err
 	}
+	subscriberStore.RecoveredSequence = a.recoveredSequence
 	state, preparedAheadGIDs, err := subscriberStore.Recover(ctx)
 	if err != nil {
 		return nil, err
@@ -42,6 +43,7 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 	if err != nil {
 		return nil, err
 	}
+	a.recoveredSequence = state.Sequence
 	a.progress.startSession(state.Clone())
 	if state.Generation == 0 {
 		for _, gid := range preparedAheadGIDs {

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/protocol"
 )
 
 const (
-	reportInterval = 200 * time.Millisecond
+	// reportInterval applies while no check succeeds, since each check triggers a report.
+	reportInterval = confirmInterval + 50*time.Millisecond
 	reportTimeout  = 2 * time.Second
 	// maxReportedPreparedCount bounds protocol.Report.OldestPrepared.
 	maxReportedPreparedCount = 100
@@ -37,13 +37,19 @@ func (p *progress) getReport() protocol.Report {
 	if p.total.time != 0 {
 		report.AppliedTime = p.total.time.ToTime()
 	}
-	switch {
-	case p.failure != nil:
-		report.State, report.Error, report.ErrorLSN = p.failure.state, p.failure.text, p.failure.lsn
+	report.Check = &protocol.StateCheck{After: p.freshness.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy}
+	switch current := p.getProblem(); {
+	case current != nil:
+		report.State = current.state
+		report.Error = current.text
+		report.ErrorLSN = current.lsn
+		report.Failure = current.cause
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected
-	case p.needsCopy() || len(p.applied.OwedPrepares) > 0:
-		report.State, report.CopiedRowCount, report.EstimatedRowCount = protocol.StateCopying, p.copiedRowCount.Load(), p.estimatedRowCount
+	case report.Check.HasPendingCopy:
+		report.State = protocol.StateCopying
+		report.CopiedRowCount = p.copiedRowCount.Load()
+		report.EstimatedRowCount = p.estimatedRowCount
 	}
 	return report
 }
@@ -59,15 +65,30 @@ func listPrepared(state *store.State, maxCount int) []protocol.PreparedTransacti
 
 // sendReports reports to the current relay until ctx ends. A failure is left to the stream to detect.
 func (p *progress) sendReports(ctx context.Context) {
-	for task.Sleep(ctx, reportInterval) == nil {
-		report := p.getReport()
-		reportContext, cancel := context.WithTimeout(ctx, reportTimeout)
-		err := p.getClient().SendReport(reportContext, report)
-		cancel()
-		p.mutex.Lock()
-		if classifyError(err) == protocol.StateLost && report.Generation != 0 && report.Generation == p.info.Generation {
-			p.lossReport = err
+	for {
+		select {
+		case <-p.checked:
+		case <-time.After(reportInterval):
+		case <-ctx.Done():
+			return
 		}
-		p.mutex.Unlock()
+		p.sendReport(ctx)
+	}
+}
+
+func (p *progress) sendReport(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	client := p.getClient()
+	report := p.getReport()
+	receipt, err := client.SendReport(ctx, report)
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil && client == p.client {
+		p.freshness.lastReceipt = receipt.Time
+	}
+	if classifyError(err) == protocol.StateLost && report.Generation != 0 && report.Generation == p.info.Generation {
+		p.lossReport = err
 	}
 }

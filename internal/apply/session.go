@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +56,10 @@ func (a *applier) runSession(ctx context.Context) error {
 	defer sqlconn.Close(conn)
 	s := &session{applier: a, taskGroup: newTaskGroup(ctx), cleanups: make(chan cleanup, 16)}
 	s.controlConnection = &controlConnection{subscriptionName: a.subscription.Name, processContext: ctx, sessionContext: s.ctx, activity: &activity{}}
+	s.activity.backendPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
+	s.tasks.Go(func() {
+		(&stallWatcher{subscription: a.subscription, progress: a.progress, activity: s.activity}).watchProgress(s.ctx)
+	})
 	err = s.runWithTimeout(func(ctx context.Context) error { return s.openStore(ctx, conn) })
 	if err == nil {
 		err = s.applyStream()
@@ -75,6 +78,9 @@ func (a *applier) runSession(ctx context.Context) error {
 }
 
 func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (err error) {
+	if err = requireSessionPooling(ctx, conn, s.subscription); err != nil {
+		return err
+	}
 	s.store, err = store.Open(ctx, conn, s.subscription.Name)
 	if err != nil {
 		return err
@@ -93,7 +99,7 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (err error) {
 	if err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&s.maxPreparedCount); err != nil {
 		return err
 	}
-	connectionCount, err := limitConnections(ctx, conn, cmp.Or(s.subscription.MaxConnections, DefaultMaxConnections))
+	connectionCount, err := limitConnections(ctx, conn, s.poolLimit.getMaxConnections(conn, s.subscription))
 	s.maxPrepareLaneCount = connectionCount / 2
 	s.maxJobLaneCount = connectionCount - s.maxPrepareLaneCount
 	return err
@@ -114,7 +120,7 @@ func (s *session) applyStream() error {
 	s.progress.startStream(s.info)
 
 	s.tables = newTableCache(s.controlConnection)
-	s.connector = &connector{ctx: s.ctx, subscription: s.subscription, store: s.store, epoch: s.epoch, encoding: s.info.Encoding, activity: s.activity}
+	s.connector = &connector{ctx: s.ctx, subscription: s.subscription, store: s.store, epoch: s.epoch, encoding: s.info.Encoding, activity: s.activity, poolLimit: &s.poolLimit}
 	s.lockWatcher = &lockWatcher{connector: s.connector}
 	s.startTask(s.lockWatcher.watchLocks)
 	s.pending = map[pg.LSN][]plan.Key{}

@@ -113,6 +113,9 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 		return table, err
 	}
 	if isFirstUse {
+		if err = w.requireOriginalTable(table); err != nil {
+			return nil, err
+		}
 		if err = w.requireReplaceable(table); err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"pgfanout/internal/base/socketowner"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol/credential"
 )
 
@@ -49,8 +50,10 @@ func NewClient(cfg *config.Config, relay *config.Relay, identity credential.Iden
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // SendReport sends an applier's progress. It returns CodeLost if the slot is lost.
-func (c *Client) SendReport(ctx context.Context, report Report) error {
-	return c.call(ctx, SilenceTimeout, http.MethodPost, PathReport, report, &struct{}{})
+func (c *Client) SendReport(ctx context.Context, report Report) (ReportReceipt, error) {
+	var receipt ReportReceipt
+	err := c.call(ctx, SilenceTimeout, http.MethodPost, PathReport, report, &receipt)
+	return receipt, err
 }
 
 // GetStatus returns the relay's status. A subscription's credential receives only its own slot.
@@ -154,7 +157,7 @@ func readRefusal(response *http.Response) error {
 	if refusal := parseRefusal(text); refusal != nil {
 		return refusal
 	}
-	return fmt.Errorf("unexpected response %q: check that the address is that of a relay with protocol %s", response.Status, Version)
+	return failure.New(failure.CodeFormatMismatch, "unexpected response %q: the address is not that of a relay with protocol %s", response.Status, Version)
 }
 
 // parseRefusal returns nil if text is not an Error.

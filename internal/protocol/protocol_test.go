@@ -74,7 +74,7 @@ func TestSilentRelayTimesOut(t *testing.T) {
 	if _, err := client.OpenStream(t.Context(), StreamRequest{}); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("open stream: expected a timeout, actual %v", err)
 	}
-	if err := client.SendReport(t.Context(), Report{}); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := client.SendReport(t.Context(), Report{}); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("send report: expected a timeout, actual %v", err)
 	}
 }

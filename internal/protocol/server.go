@@ -1,15 +1,22 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
 	"pgfanout/internal/format/failure"
 )
 
-const jsonContentType = "application/json"
+const (
+	jsonContentType = "application/json"
+	// maxRequestElementCount bounds the memory of a decoded request, in which an element of 3 bytes can
+	// occupy 48. A table of StreamRequest.CopyTables has two elements.
+	maxRequestElementCount = 250_000
+)
 
 // NewError returns a refusal with a formatted message.
 func NewError(code ErrorCode, format string, arguments ...any) *Error {
@@ -36,7 +43,14 @@ func ReadRequest(writer http.ResponseWriter, request *http.Request, maxSize int6
 	if actual := request.Header.Get("Content-Type"); actual != jsonContentType {
 		return NewError(CodeBlocked, "invalid request: expected Content-Type %s, actual %q", jsonContentType, actual)
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxSize)).Decode(value); err != nil {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
+	if elementCount := bytes.Count(body, []byte(",")); err == nil && elementCount > maxRequestElementCount {
+		err = fmt.Errorf("expected at most %d JSON elements, actual %d", maxRequestElementCount, elementCount)
+	}
+	if err == nil {
+		err = json.Unmarshal(body, value)
+	}
+	if err != nil {
 		return NewError(CodeBlocked, "invalid request body: %v", err)
 	}
 	return nil

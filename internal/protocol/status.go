@@ -78,4 +78,6 @@ type SlotStatus struct {
 	// Report is the applier's last report to this relay for this generation, or nil.
 	Report    *Report       `json:"report"`
 	ReportAge time.Duration `json:"report_age_nanoseconds"`
+	// CheckAge is the time since Report.Check.After.
+	CheckAge time.Duration `json:"check_age_nanoseconds"`
 }

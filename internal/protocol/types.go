@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -22,6 +23,12 @@ const (
 
 // States lists every state of a subscription.
 var States = []State{StateCopying, StateStreaming, StateDisconnected, StateConflict, StateBlocked, StateLost}
+
+// GetDefaultFailureCode returns the code of an error that has none, but leaves a subscription in state s.
+func (s State) GetDefaultFailureCode() failure.Code {
+	codes := map[State]failure.Code{StateDisconnected: failure.CodeDisconnected, StateConflict: failure.CodeConflict, StateLost: failure.CodeSlotLost}
+	return cmp.Or(codes[s], failure.CodeUnclassified)
+}
 
 // Generation distinguishes successive slots of one name.
 type Generation int64
@@ -108,6 +115,26 @@ type Report struct {
 	OldestPrepared    []PreparedTransaction `json:"oldest_prepared"`
 	CopiedRowCount    int64                 `json:"copied_row_count"`
 	EstimatedRowCount int64                 `json:"estimated_row_count"`
+	// Check is nil if the applier or the relay is of release 0.1.0.
+	Check *StateCheck `json:"check"`
+}
+
+// RelayTime is a reading of one relay's clock, in nanoseconds.
+type RelayTime int64
+
+// StateCheck tells how recently a report was known to describe the subscriber. A command such as resync,
+// or a crash, changes the subscriber's state before the applier notices.
+type StateCheck struct {
+	// After is the last ReportReceipt.Time that the applier had received before it saw that the state was
+	// still its own, or 0.
+	After RelayTime `json:"after,string"`
+	// HasPendingCopy reports that the subscriber lacks tables or prepared transactions below its position.
+	HasPendingCopy bool `json:"pending_copy"`
+}
+
+// ReportReceipt is the relay's answer to a Report.
+type ReportReceipt struct {
+	Time RelayTime `json:"time,string"`
 }
 
 // ErrorCode classifies a relay's refusal.

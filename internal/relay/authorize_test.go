@@ -83,7 +83,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	for name, client := range map[string]*protocol.Client{"subscription": own, "relay": peer} {
 		for request, err := range map[string]error{
 			"stream": getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
-			"report": client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60}),
+			"report": getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
 			"reset":  client.ResetSlot(ctx, "other"),
 			"drop":   client.DropSlot(ctx, "other"),
 			"log":    getError(client.OpenLog(ctx, 0)),
@@ -93,7 +93,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	}
 	requireCode(t, "subscription data", protocol.CodeForbidden, getError(own.OpenBody(ctx, protocol.PathData)))
 	requireCode(t, "removed subscription", protocol.CodeBlocked, getError(server.connect(t, credential.RoleSubscription, "removed").GetStatus(ctx)))
-	requireCode(t, "large report", protocol.CodeBlocked, own.SendReport(ctx, protocol.Report{Subscription: "own", Error: strings.Repeat("x", 130<<10)}))
+	requireCode(t, "large report", protocol.CodeBlocked, getError(own.SendReport(ctx, protocol.Report{Subscription: "own", Error: strings.Repeat("x", 260<<10)})))
 	requireCode(t, "position 0", protocol.CodeBlocked, getError(own.OpenStream(ctx, protocol.StreamRequest{Subscription: "own", Generation: 1})))
 
 	body, err := peer.OpenBody(ctx, protocol.PathData)

@@ -227,6 +227,14 @@ func (p *replicator) ingestWAL(ctx context.Context, primary hosts.Primary, warni
 			p.health.setState(protocol.RelayStreaming, warning, false)
 			p.logger.Info("receiving WAL", "host", primary.Host.String(), "timeline", primary.Status.Timeline, "lsn", p.store.GetLog().GetEnd().LSN)
 		},
+		OnStall: func(cause error) {
+			if cause == nil {
+				p.health.setState(protocol.RelayStreaming, warning, false)
+			} else {
+				p.health.setState(protocol.RelayStalled, cause, false)
+				p.logger.Warn("withholding WAL", "cause", cause)
+			}
+		},
 		OnStatistics: func(statistics decode.Statistics) { p.statistics.Store(&statistics) },
 	})
 	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {

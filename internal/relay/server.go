@@ -23,7 +23,7 @@ const (
 	idleTimeout    = time.Minute
 	// maxSmallRequestSize limits every request but a StreamRequest. Reports are kept in memory and
 	// returned in one status response.
-	maxSmallRequestSize = 128 << 10
+	maxSmallRequestSize = 256 << 10
 )
 
 // handler answers an authenticated request. If it returns an error, it has written nothing.
@@ -103,7 +103,7 @@ func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, 
 	if err := sender.requireSlot(report.Subscription); err != nil {
 		return err
 	}
-	protocol.WriteResponse(writer, struct{}{}, convertLostError(r.acceptReport(request.Context(), report)))
+	protocol.WriteResponse(writer, protocol.ReportReceipt{Time: readClock()}, convertLostError(r.acceptReport(request.Context(), report)))
 	return nil
 }
 

@@ -6,12 +6,20 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
 )
 
 // maxReportAge is the age of the last report above which a subscription is disconnected.
 const maxReportAge = 2 * time.Second
+
+// clockOrigin makes readClock monotonic within a process.
+var clockOrigin = time.Now()
+
+func readClock() protocol.RelayTime {
+	return protocol.RelayTime(clockOrigin.UnixNano() + int64(time.Since(clockOrigin)))
+}
 
 // healthState is the state of ingestion.
 type healthState struct {
@@ -47,7 +55,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Capabilities: protocol.SupportedCapabilities,
 	}
 	if current.err != nil {
-		status.Error = current.err.Error()
+		status.Error = failure.DescribeError(current.err, "NAME")
 	}
 	if !primary.ObservedAt.IsZero() {
 		status.PublisherAge = time.Since(primary.ObservedAt)
@@ -89,6 +97,10 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 	if report := r.slots.GetReport(current.Name); !report.ReceivedAt.IsZero() && (report.Generation == status.Generation || report.Generation == 0) {
 		status.Report, status.ReportAge = &report.Report, time.Since(report.ReceivedAt)
 		status.AppliedLSN = max(status.AppliedLSN, report.AppliedLSN)
+		if report.Check != nil {
+			// A time of an earlier process can be ahead of the clock.
+			status.CheckAge = time.Duration(readClock() - report.Check.After).Abs()
+		}
 		if status.ReportAge <= maxReportAge {
 			status.State = report.State
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/pg"
 )
 
@@ -43,6 +44,8 @@ func (e *StatementError) Unwrap() error { return e.PgError }
 type Conn struct {
 	// Buffer holds the unsent messages. Callers append parameters and COPY data to it.
 	Buffer []byte
+	// OnProgress is called repeatedly while Send writes a large buffer.
+	OnProgress func()
 
 	socket         net.Conn
 	statementNames map[string]string // by SQL text
@@ -66,7 +69,7 @@ func New(ctx context.Context, source *pgconn.PgConn, errorHooks ...func(*pgconn.
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
 	}
-	conn := &Conn{socket: hijacked.Conn, statementNames: map[string]string{}, acknowledgments: make(chan struct{}, 4)}
+	conn := &Conn{OnProgress: func() {}, socket: hijacked.Conn, statementNames: map[string]string{}, acknowledgments: make(chan struct{}, 4)}
 	context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
 	go func() {
 		conn.err = conn.receive(ctx, pgproto3.NewFrontend(conn.socket, nil))
@@ -219,7 +222,7 @@ func (c *Conn) QueueMark() {
 
 // Send writes the queued messages. If that fails, so does receiving, and Await reports the cause.
 func (c *Conn) Send() {
-	_, _ = c.socket.Write(c.Buffer)
+	_ = netio.WriteWithProgress(c.socket, c.Buffer, c.OnProgress)
 	c.Buffer = c.Buffer[:0]
 	if cap(c.Buffer) > maxRetainedBufferSize {
 		c.Buffer = nil

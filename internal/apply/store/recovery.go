@@ -103,7 +103,7 @@ func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN
 	for lsn := range state.Prepared {
 		delete(untracked, lsn)
 	}
-	if state.Generation != 0 {
+	if state.Generation != 0 && state.Sequence != s.RecoveredSequence {
 		err = s.ReplaceState(ctx, state)
 	}
 	return state, untracked, err

@@ -53,6 +53,9 @@ type Store struct {
 	// MayReplaceRows permits the initial copy to delete existing rows.
 	MayReplaceRows bool
 	IsDropped      bool
+	// RecoveredSequence is the Sequence that an earlier Recover returned. That record is complete and
+	// durable, so Recover writes nothing while it is the last one.
+	RecoveredSequence int64
 
 	formatVersion  int
 	sessionLockKey int64 // set by StartSession

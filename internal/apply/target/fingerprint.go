@@ -12,7 +12,7 @@ import (
 // no lock on them, and omits those that were dropped.
 const fingerprintSQL = `
 SELECT c.oid, (SELECT sum(pg_catalog.hashtext(version)) FROM (` + membersSQL + `) tree, LATERAL (
-    SELECT relnamespace || relname FROM pg_catalog.pg_class WHERE oid = member
+    SELECT relnamespace || relname || relpersistence::text FROM pg_catalog.pg_class WHERE oid = member
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_index WHERE indrelid = member
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_trigger WHERE tgrelid = member

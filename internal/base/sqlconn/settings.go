@@ -2,6 +2,7 @@ package sqlconn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -74,18 +75,29 @@ var versionedSettings = Settings{
 	"transaction_timeout":              "0",
 }
 
-const backendPIDKey = "backend_pid"
+const (
+	backendPIDKey = "backend_pid"
+	// setupTimeout limits the first query of a connection, unless the DSN has a longer connect_timeout.
+	setupTimeout = ConnectTimeout / 2
+)
+
+// ErrPoolExhausted reports a login without an answer to the first query. A connection pooler accepts
+// any login, and assigns a backend only for a query.
+var ErrPoolExhausted = errors.New("the login succeeded but the first query timed out, as when a connection pool is exhausted")
 
 // Configure makes every SQL connection that is opened with connConfig use commonSettings, and then
 // overrides. They are set by SQL, because a connection pooler refuses most startup parameters.
 func Configure(connConfig *pgconn.Config, overrides Settings) {
 	connConfig.RuntimeParams["client_encoding"] = "UTF8"
 	script := buildSettingsScript(overrides)
-	timeout := max(ConnectTimeout, connConfig.ConnectTimeout)
+	timeout := max(setupTimeout, connConfig.ConnectTimeout)
 	connConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		results, err := conn.Exec(ctx, script).ReadAll()
+		if errors.Is(err, context.DeadlineExceeded) {
+			return ErrPoolExhausted
+		}
 		if err != nil {
 			return err
 		}

@@ -96,7 +96,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 			continue
 		}
 		if err := apply.CheckTable(ctx, conn, target.Table); err != nil {
-			c.addEncodedFinding(SeverityError, err.Error(), "")
+			c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
 		} else if progress.Generation == 0 {
 			if err := c.checkEmptiness(ctx, conn, target.Table.Name); err != nil {
 				return err

@@ -26,11 +26,15 @@ const (
 
 // The failures of a slot or a stream.
 const (
-	CodeSlotLost        Code = "slot_lost"
-	CodeSlotDefinition  Code = "slot_definition"
-	CodeOutdatedApplier Code = "outdated_applier"
-	CodeOutdatedRelay   Code = "outdated_relay"
-	CodeFormatMismatch  Code = "format_mismatch"
+	CodeSlotLost           Code = "slot_lost"
+	CodeSlotDefinition     Code = "slot_definition"
+	CodeOutdatedApplier    Code = "outdated_applier"
+	CodeOutdatedRelay      Code = "outdated_relay"
+	CodeFormatMismatch     Code = "format_mismatch"
+	CodeRepeatedError      Code = "repeated_error"
+	CodeSynchronousStandby Code = "synchronous_standby"
+	CodeDisconnected       Code = "disconnected"
+	CodeRelayStalled       Code = "relay_stalled"
 )
 
 // The failures on a subscriber.
@@ -38,4 +42,6 @@ const (
 	CodeConflict            Code = "conflict"
 	CodeSubscriberSchema    Code = "subscriber_schema"
 	CodeSubscriberPrivilege Code = "subscriber_privilege"
+	CodeLockWait            Code = "lock_wait"
+	CodeConnectionPool      Code = "connection_pool"
 )

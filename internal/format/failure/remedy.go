@@ -21,6 +21,7 @@ const (
 	// commandSkip discards the transaction. It is never the remedy for a schema, since the next change would fail too.
 	commandSkip
 	commandCheck
+	commandApply
 )
 
 var remedies = map[Code]remedy{
@@ -38,13 +39,19 @@ var remedies = map[Code]remedy{
 	CodeOutdatedValue:      {"wait until the transaction has ended on the publisher", commandResync},
 	CodeCopyRequired:       {command: commandResync},
 
-	CodeSlotLost:        {command: commandResync},
-	CodeSlotDefinition:  {"restore the configuration if the change was a mistake; if it was intended", commandResync},
-	CodeOutdatedApplier: {advice: "upgrade the applier"},
-	CodeOutdatedRelay:   {advice: "upgrade the relay"},
-	CodeFormatMismatch:  {advice: "run the same release of pgfanout everywhere, and none older than one that ran before"},
+	CodeSlotLost:           {command: commandResync},
+	CodeSlotDefinition:     {"restore the configuration if the change was a mistake; if it was intended", commandResync},
+	CodeRepeatedError:      {"read the logs of the relay and of both servers", commandCheck},
+	CodeSynchronousStandby: {advice: "start the standby, or remove it from synchronous_standby_names"},
+	CodeDisconnected:       {command: commandApply},
+	CodeRelayStalled:       {},
+	CodeOutdatedApplier:    {advice: "upgrade the applier"},
+	CodeOutdatedRelay:      {advice: "upgrade the relay"},
+	CodeFormatMismatch:     {advice: "run the same release of pgfanout everywhere, and none older than one that ran before"},
 
 	CodeConflict:            {command: commandSkip},
+	CodeLockWait:            {advice: "end that transaction (see pg_stat_activity and pg_prepared_xacts)"},
+	CodeConnectionPool:      {advice: "use pool_mode = session with at least 6 free connections in the pool, or connect directly"},
 	CodeSubscriberSchema:    {"correct the subscriber's schema", commandCheck},
 	CodeSubscriberPrivilege: {"grant the privilege on the subscriber", commandCheck},
 }
@@ -84,6 +91,8 @@ func (e *Error) ListCommands(subscription string) []string {
 		}
 	case commandCheck:
 		return []string{"pgfanout check " + subscription + "  # lists the fixes; the applier retries by itself"}
+	case commandApply:
+		return []string{"pgfanout apply " + subscription + "  # if it is not running; otherwise read its log"}
 	case commandNone:
 	}
 	return nil

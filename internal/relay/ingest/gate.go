@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 )
@@ -19,6 +20,8 @@ const (
 	// the publisher's load.
 	quorumPollInterval = 2 * time.Millisecond
 	quorumQueryTimeout = 3 * time.Second
+	// quorumStallDelay is how long WAL is withheld before that is reported.
+	quorumStallDelay = 3 * time.Second
 )
 
 // quorumGate withholds the WAL that the synchronous standbys have not flushed. The publisher streams such
@@ -26,6 +29,8 @@ const (
 type quorumGate struct {
 	hosts     *hosts.Monitor
 	primary   hosts.Primary
+	onStall   func(cause error) // see Options.OnStall
+	isStalled bool
 	conn      *pgx.Conn // nil until a standby is synchronous
 	quorumLSN pg.LSN
 	polledAt  time.Time
@@ -33,6 +38,8 @@ type quorumGate struct {
 
 // waitForRelease waits until some of the size bytes at start may be decoded, and returns their count.
 func (g *quorumGate) waitForRelease(ctx context.Context, timeline pg.TimelineID, start pg.LSN, size int) (int, error) {
+	startedAt := time.Now()
+	defer g.endStall()
 	for {
 		status := g.hosts.GetLastPrimary().Status
 		var err error
@@ -45,11 +52,29 @@ func (g *quorumGate) waitForRelease(ctx context.Context, timeline pg.TimelineID,
 		case g.quorumLSN > start:
 			return int(min(g.quorumLSN-start, pg.LSN(size))), nil
 		default:
+			if time.Since(startedAt) > quorumStallDelay {
+				g.startStall(status.SynchronousStandbyNames, start)
+			}
 			err = g.pollQuorum(ctx)
 		}
 		if err != nil {
 			return 0, err
 		}
+	}
+}
+
+func (g *quorumGate) startStall(standbyNames string, lsn pg.LSN) {
+	if !g.isStalled {
+		g.isStalled = true
+		g.onStall(failure.New(failure.CodeSynchronousStandby,
+			"the publisher's synchronous standbys (synchronous_standby_names = %q) have not flushed the WAL at %s", standbyNames, lsn).WithLSN(lsn))
+	}
+}
+
+func (g *quorumGate) endStall() {
+	if g.isStalled {
+		g.isStalled = false
+		g.onStall(nil)
 	}
 }
 

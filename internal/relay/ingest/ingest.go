@@ -59,6 +59,8 @@ type Options struct {
 	OnStart func()
 	// OnStatistics is called at each checkpoint.
 	OnStatistics func(decode.Statistics)
+	// OnStall is called with the cause when received WAL has been withheld for seconds, and with nil afterwards.
+	OnStall func(cause error)
 }
 
 type pipeline struct {

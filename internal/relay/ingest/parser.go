@@ -29,7 +29,7 @@ type parser struct {
 
 func newParser(options Options, source *receiver, decoder *decode.Decoder) *parser {
 	return &parser{
-		source: source, decoder: decoder, quorumGate: quorumGate{hosts: options.Hosts, primary: options.Primary},
+		source: source, decoder: decoder, quorumGate: quorumGate{hosts: options.Hosts, primary: options.Primary, onStall: options.OnStall},
 		batches: newPool(batchCount, func() *wal.Batch { return &wal.Batch{} }), output: make(chan parsedChunk, batchCount),
 	}
 }

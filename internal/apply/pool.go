@@ -1,0 +1,57 @@
+package apply
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
+)
+
+const (
+	// defaultPooledMaxConnections leaves about half of PgBouncer's default pool of 20 to other clients.
+	defaultPooledMaxConnections = 8
+	minWriterCount              = 2
+)
+
+// poolLimit is the number of writers that the subscriber's connection pooler can serve. No query
+// returns the size of a pool, so the applier learns it from a connection that gets no backend.
+type poolLimit struct {
+	writerCount atomic.Int64 // 0 until the pool was exhausted
+}
+
+// getMaxConnections returns the limit of writers for the session whose first connection is conn.
+func (p *poolLimit) getMaxConnections(conn *pgx.Conn, subscription *config.Subscription) int {
+	if !sqlconn.IsPooled(conn.PgConn()) {
+		return cmp.Or(subscription.MaxConnections, DefaultMaxConnections)
+	}
+	return cmp.Or(int(p.writerCount.Load()), subscription.MaxConnections, defaultPooledMaxConnections)
+}
+
+// lowerLimit records that the pool was exhausted with openWriterCount writers. It reports whether a
+// session can run with fewer.
+func (p *poolLimit) lowerLimit(openWriterCount int) bool {
+	p.writerCount.Store(int64(max(minWriterCount, openWriterCount/2)))
+	return openWriterCount > minWriterCount
+}
+
+// requireSessionPooling refuses a pooler in transaction mode, which would pass the applier's locks and
+// settings to other clients. Such a pooler gives the backend of the idle conn to a second connection.
+func requireSessionPooling(ctx context.Context, conn *pgx.Conn, subscription *config.Subscription) error {
+	if !sqlconn.IsPooled(conn.PgConn()) {
+		return nil
+	}
+	second, err := connectSubscriber(ctx, subscription)
+	if err != nil {
+		return err
+	}
+	defer sqlconn.Close(second)
+	if sqlconn.GetBackendPID(second.PgConn()) == sqlconn.GetBackendPID(conn.PgConn()) {
+		return failure.New(failure.CodeConnectionPool, "the subscriber's connection pooler shares one backend between connections")
+	}
+	return nil
+}

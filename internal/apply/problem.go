@@ -1,0 +1,69 @@
+package apply
+
+import (
+	"errors"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
+)
+
+// maxProblemTextSize keeps a report, whose error can quote a row, below the relay's limit.
+const maxProblemTextSize = 4 << 10
+
+// problem is an error as reports show it. Its text is in UTF-8.
+type problem struct {
+	state protocol.State
+	text  string // the cause and the remedy
+	lsn   pg.LSN // of the transaction that cannot be applied, or 0
+	cause *failure.Error
+	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
+	isAtEntry bool
+	// recurrenceDeadline is that of retryPolicy.getRecurrenceDeadline.
+	recurrenceDeadline time.Time
+}
+
+// newProblem describes err, whose names and values can be in the given encoding.
+func newProblem(err error, subscription, encoding string) *problem {
+	if errors.Is(err, codec.ErrMalformed) {
+		err = failure.New(failure.CodeFormatMismatch, "%v", err)
+	}
+	_, isRefusal := errors.AsType[*protocol.Error](err)
+	convertText := func(text string) string {
+		if !isRefusal {
+			text = toUTF8(encoding, text)
+		}
+		return shortenText(text)
+	}
+	described := &problem{state: classifyError(err), text: convertText(failure.DescribeError(err, subscription))}
+	described.cause = toFailure(err, described.state).ConvertText(convertText)
+	if stop, isStop := errors.AsType[*stopError](err); isStop {
+		described.lsn = stop.lsn
+		described.isAtEntry = stop.isAtEntry
+	}
+	if described.lsn != 0 {
+		described.cause.LSN = described.lsn
+	}
+	return described
+}
+
+// toFailure returns the failure that err carries, or else one whose code follows from state.
+func toFailure(err error, state protocol.State) *failure.Error {
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Failure != nil {
+		return refusal.Failure
+	}
+	return failure.FromError(err, state.GetDefaultFailureCode())
+}
+
+// shortenText removes the middle of a long text, since its end has the remedy.
+func shortenText(text string) string {
+	if len(text) <= maxProblemTextSize {
+		return text
+	}
+	const partSize = maxProblemTextSize / 2
+	return strings.ToValidUTF8(text[:partSize]+" ... "+text[len(text)-partSize:], string(utf8.RuneError))
+}

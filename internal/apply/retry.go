@@ -1,0 +1,80 @@
+package apply
+
+import (
+	"time"
+
+	"pgfanout/internal/protocol"
+)
+
+const (
+	// A restarted relay or subscriber receives changes again within a second.
+	minReconnectDelay = 100 * time.Millisecond
+	maxReconnectDelay = 400 * time.Millisecond
+	// An operator's repair takes effect within seconds.
+	minStopRetryDelay = time.Second
+	maxStopRetryDelay = 8 * time.Second
+	// backoffDivisor relates a delay to the time for which sessions have been failing.
+	backoffDivisor = 10
+	// loopLength is the number of equal errors in open streams after which retrying is unlikely to help.
+	loopLength = 3
+)
+
+// failedSession is the outcome of a session that ended with an error.
+type failedSession struct {
+	state       protocol.State
+	text        string
+	startTime   time.Time
+	endTime     time.Time
+	hadStream   bool
+	hasAdvanced bool
+}
+
+// retryPolicy tracks the consecutive sessions that failed without progress.
+type retryPolicy struct {
+	last           failedSession
+	firstFailureAt time.Time
+	repeatCount    int // of the last error, in sessions that had a stream
+}
+
+func (r *retryPolicy) recordFailure(next failedSession) {
+	if next.hasAdvanced || next.state != r.last.state {
+		*r = retryPolicy{firstFailureAt: next.endTime}
+	}
+	if next.text != r.last.text {
+		r.repeatCount = 0
+	}
+	if next.hadStream {
+		r.repeatCount++
+	}
+	r.last = next
+}
+
+// isLooping reports whether an error that looks transient recurs although both connections succeed.
+func (r *retryPolicy) isLooping() bool {
+	return r.last.state == protocol.StateDisconnected && r.repeatCount >= loopLength
+}
+
+// getDelay returns the time until the next session. At most about half of the time is spent on a
+// transaction or copy that keeps failing.
+func (r *retryPolicy) getDelay() time.Duration {
+	backoff := r.last.endTime.Sub(r.firstFailureAt) / backoffDivisor
+	if r.last.state == protocol.StateLost || r.last.state == protocol.StateDisconnected && !r.isLooping() {
+		return min(max(backoff, minReconnectDelay), maxReconnectDelay)
+	}
+	delay := min(max(backoff, minStopRetryDelay), maxStopRetryDelay)
+	if r.last.hasAdvanced {
+		return delay
+	}
+	return max(delay, min(r.getSessionDuration(), time.Minute))
+}
+
+// getRecurrenceDeadline returns the time by which the next session fails if the error recurs, or the
+// zero time if the error has not been recurring. Until then the subscription does not count as streaming.
+func (r *retryPolicy) getRecurrenceDeadline() time.Time {
+	if r.repeatCount < 2 {
+		return time.Time{}
+	}
+	return r.last.endTime.Add(r.getDelay() + 2*r.getSessionDuration() + time.Second)
+}
+
+func (r *retryPolicy) getSessionDuration() time.Duration { return r.last.endTime.Sub(r.last.startTime) }
