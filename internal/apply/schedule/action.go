@@ -1,0 +1,67 @@
+package schedule
+
+import "pgfanout/internal/base/pg"
+
+// WorkerID identifies a connection to the subscriber. It is less than Limits.MaxWorkerCount.
+type WorkerID int
+
+// Actions is the work that the caller must perform.
+type Actions struct {
+	// Runs must be sent in order, each without waiting for the result of an earlier one.
+	Runs []Run
+	// Completed holds the payloads of the batches that have become visible with their verdicts, in commit order.
+	Completed []any
+}
+
+// Run is a sequence of transactions for one worker. After a step fails, the subscriber skips the rest of the
+// run, but it may execute the worker's next run. The caller reports success with CompleteRun.
+type Run struct {
+	Worker       WorkerID
+	Transactions []Transaction
+}
+
+// Transaction is the steps of one batch or PREPARE.
+type Transaction struct {
+	Payload any
+	Steps   []Step
+}
+
+// StepKind is the type of a Step.
+type StepKind uint8
+
+const (
+	// Begin starts the transaction, and inserts a batch's record or a PREPARE's marker.
+	Begin StepKind = iota
+	// Write executes the operations whose dependency is at most Index and that no earlier Write has executed.
+	Write
+	// AwaitCommit waits until the batch of Index has committed.
+	AwaitCommit
+	// AwaitVerdict waits until PrepareLSN is not prepared, and fails unless its outcome equals IsCommit.
+	AwaitVerdict
+	// AwaitPrepare waits until PrepareLSN is prepared. That transaction has a Lock step.
+	AwaitPrepare
+	// RequirePrepared fails unless PrepareLSN is prepared.
+	RequirePrepared
+	// Commit commits a batch without a flush.
+	Commit
+	// PrepareTransaction prepares the transaction, which flushes the subscriber's WAL.
+	PrepareTransaction
+	// EndPrepared commits or rolls back PrepareLSN, which flushes the subscriber's WAL.
+	EndPrepared
+	// Lock takes the lock on which the transaction's waiters sleep. It outlasts the transaction.
+	Lock
+	// Unlock releases that lock.
+	Unlock
+)
+
+// Step is one instruction for the subscriber.
+type Step struct {
+	Kind StepKind
+	// IsPolling makes a wait poll for a short time before it sleeps.
+	IsPolling  bool
+	IsCommit   bool
+	PrepareLSN pg.LSN
+	Index      CommitIndex
+	// WakeSequence is the batch until whose Unlock an AwaitCommit sleeps first. It is not after Index.
+	WakeSequence int64
+}

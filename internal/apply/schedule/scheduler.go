@@ -1,0 +1,188 @@
+// Package schedule decides on which connection each subscriber transaction runs, and what it waits for. It is
+// a deterministic state machine: the caller owns the goroutines, the clock and the SQL.
+//
+// The caller submits batches and PREPAREs in stream order, sends the runs from TakeActions, and reports each
+// run's success. After any failure it discards the scheduler and recovers from the subscriber's state.
+//
+// Batches commit in order, each followed by at most one verdict. They are sent ahead and wait for each other on
+// the subscriber, so no round trip lies between two commits. A PREPARE runs after its dependencies and before
+// the commit of the next batch.
+//
+// No wait can be part of a cycle. A step waits only for transactions that are earlier in the stream and already
+// sent; an ordered worker gets its transactions in stream order; and the other workers get only PREPAREs that
+// wait for nothing. docs/commit-protocol.md has an example.
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"pgfanout/internal/base/pg"
+)
+
+const (
+	// MaxBatchCount bounds the incomplete batches, and so how far PREPAREs run ahead.
+	MaxBatchCount = 64
+	// maxQueuedSize bounds the total size of the incomplete batches; the last one may exceed it.
+	maxQueuedSize = 24 << 20
+)
+
+// Limits describes the subscriber.
+type Limits struct {
+	MaxWorkerCount   int // at least 2
+	MaxPreparedCount int // max_prepared_transactions
+	IsPollingAllowed bool
+}
+
+// Changes describes the row changes of a transaction.
+type Changes struct {
+	Dependencies []Dependency // in ascending order; each precedes the next batch
+	// Payload is returned in Actions.
+	Payload any
+}
+
+// Verdict is a COMMIT PREPARED or ROLLBACK PREPARED.
+type Verdict struct {
+	PrepareLSN pg.LSN
+	IsCommit   bool
+}
+
+// Batch is consecutive commits of the publisher that become one transaction on the subscriber.
+type Batch struct {
+	Changes
+	// Size is the memory of the batch and of the PREPAREs since the previous batch, in bytes.
+	Size int
+	// Verdict, if not nil, directly follows the commit. Its transaction must not be Absent.
+	Verdict *Verdict
+}
+
+type queuedBatch struct {
+	Batch
+	sequence   int64
+	submitTime time.Time
+	prepares   []*queuedPrepare // since the previous batch
+}
+
+type queuedPrepare struct {
+	Changes
+	*PreparedTransaction
+	// The PREPARE runs after dependency, and before the batch with sequence commits.
+	dependency CommitIndex
+	sequence   int64
+}
+
+// Scheduler orders the transactions of one session. It is not safe for concurrent use.
+type Scheduler struct {
+	limits   Limits
+	prepared preparedTable
+	workers  workerPool
+	policy   policy
+
+	// completedSequence is the last batch that is known to be complete. batches holds those after it, of which
+	// the first sentCount are in runs.
+	completedSequence int64
+	batches           []*queuedBatch
+	sentCount         int
+	queuedSize        int
+
+	nextPrepares    []*queuedPrepare // submitted since the last batch
+	waitingPrepares []*queuedPrepare // in stream order
+	actions         Actions
+}
+
+// New returns a scheduler for the batches after completedSequence.
+func New(limits Limits, completedSequence int64) *Scheduler {
+	return &Scheduler{
+		limits:            limits,
+		prepared:          newPreparedTable(),
+		workers:           newWorkerPool(limits.MaxWorkerCount),
+		policy:            newPolicy(limits),
+		completedSequence: completedSequence,
+	}
+}
+
+// GetCompletedIndex returns the latest index that is known to be complete.
+func (s *Scheduler) GetCompletedIndex() CommitIndex { return GetVerdictIndex(s.completedSequence) }
+
+func (s *Scheduler) getNextSequence() int64 { return s.completedSequence + int64(len(s.batches)) + 1 }
+
+// IsDrained reports whether all submitted batches are complete, and no worker has a run.
+func (s *Scheduler) IsDrained() bool { return len(s.batches) == 0 && s.workers.runCount == 0 }
+
+// IsFull reports that the caller must submit no batch until HasCapacity.
+func (s *Scheduler) IsFull() bool {
+	return len(s.batches) >= MaxBatchCount || s.queuedSize > maxQueuedSize
+}
+
+// HasCapacity reports that several batches can be submitted.
+func (s *Scheduler) HasCapacity() bool {
+	return len(s.batches) <= MaxBatchCount-MaxBatchCount/8 && s.queuedSize <= maxQueuedSize
+}
+
+// SubmitPrepare adds a PREPARE, which precedes the next batch. Its transaction must be Absent.
+func (s *Scheduler) SubmitPrepare(lsn pg.LSN, gid string, changes Changes) {
+	prepare := &queuedPrepare{Changes: changes, sequence: s.getNextSequence()}
+	prepare.dependency = s.prepared.getDependency(gid, s.limits.MaxPreparedCount)
+	if count := len(changes.Dependencies); count > 0 {
+		prepare.dependency = max(prepare.dependency, changes.Dependencies[count-1].Index)
+	}
+	prepare.PreparedTransaction = s.prepared.addTransaction(PreparedTransaction{LSN: lsn, GID: gid, State: Waiting})
+	s.nextPrepares = append(s.nextPrepares, prepare)
+	s.waitingPrepares = append(s.waitingPrepares, prepare)
+}
+
+// SubmitBatch adds the batch with the next sequence number.
+func (s *Scheduler) SubmitBatch(batch Batch, now time.Time) {
+	queued := &queuedBatch{Batch: batch, sequence: s.getNextSequence(), submitTime: now, prepares: s.nextPrepares}
+	s.nextPrepares = nil
+	if batch.Verdict != nil {
+		s.prepared.addVerdict(s.prepared.byLSN[batch.Verdict.PrepareLSN], GetVerdictIndex(queued.sequence))
+	}
+	s.batches = append(s.batches, queued)
+	s.queuedSize += batch.Size
+	s.policy.recordSubmission(queued)
+}
+
+// SkipSequence records that the caller has committed the next batch outside a run. IsDrained must be true.
+func (s *Scheduler) SkipSequence() { s.completedSequence++ }
+
+// CompleteRun records the success of the worker's oldest run.
+func (s *Scheduler) CompleteRun(worker WorkerID, now time.Time) {
+	run := s.workers.takeOldestRun(worker)
+	for _, transaction := range run.prepared {
+		if transaction.State == Sent {
+			s.prepared.setState(transaction, Prepared)
+		}
+	}
+	// A batch commits after all earlier ones, whose results may still be in transit.
+	for s.completedSequence < run.lastSequence {
+		s.completeOldestBatch(now)
+	}
+}
+
+func (s *Scheduler) completeOldestBatch(now time.Time) {
+	batch := s.batches[0]
+	s.batches = slices.Delete(s.batches, 0, 1)
+	s.sentCount--
+	s.queuedSize -= batch.Size
+	s.completedSequence = batch.sequence
+	for _, prepare := range batch.prepares {
+		if prepare.State == Sent {
+			s.prepared.setState(prepare.PreparedTransaction, Prepared)
+		}
+	}
+	if batch.Verdict != nil {
+		s.prepared.completeVerdict(s.prepared.byLSN[batch.Verdict.PrepareLSN])
+	}
+	s.policy.recordCompletion(batch, now)
+	s.actions.Completed = append(s.actions.Completed, batch.Payload)
+}
+
+// TakeActions returns the work that the events since the last call have caused.
+func (s *Scheduler) TakeActions() Actions {
+	s.dispatchPrepares()
+	s.dispatchBatches()
+	actions := s.actions
+	s.actions = Actions{}
+	return actions
+}

@@ -1,0 +1,119 @@
+package schedule
+
+import "slices"
+
+// minGroupSize is the number of operations that justifies a wait and statements of their own. Fewer are
+// postponed to the next Write.
+const minGroupSize = 2
+
+// stepBuilder builds the steps of the next transaction of one worker.
+type stepBuilder struct {
+	scheduler *Scheduler
+	worker    *worker
+	steps     []Step
+	// knownIndex is complete if the next step runs.
+	knownIndex CommitIndex
+	// finalIndex is the latest index that the transaction awaits.
+	finalIndex CommitIndex
+}
+
+func (s *Scheduler) newStepBuilder(w *worker) *stepBuilder {
+	// Only a batch of the same run has certainly succeeded: the failure of an earlier run does not stop this one.
+	knownSequence := max(s.completedSequence, w.unsentEffects.lastSequence)
+	return &stepBuilder{scheduler: s, worker: w, steps: make([]Step, 0, 12), knownIndex: GetVerdictIndex(knownSequence)}
+}
+
+func (b *stepBuilder) addStep(step Step) { b.steps = append(b.steps, step) }
+
+// buildBatch writes the rows that depend on the previous batch, typically the hot ones, while the subscriber
+// flushes that batch's verdict. Only the commit lies between two verdicts.
+func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) []Step {
+	verdict := batch.Verdict
+	// A backend wakes the waiters for its commit before it continues, which would delay the verdict.
+	needsLock := verdict != nil && b.scheduler.policy.getOrderedWorkerCount() > 1
+	b.finalIndex = GetVerdictIndex(batch.sequence - 1)
+	b.addStep(Step{Kind: Begin})
+	if needsLock {
+		b.addStep(Step{Kind: Lock})
+	}
+	// If the worker's previous run has failed, rows may be written too early. The batch cannot commit then.
+	b.addWrites(batch.Dependencies, GetVerdictIndex(b.worker.lastSequence))
+	// Once the previous batch has committed, all PREPAREs before it have succeeded.
+	b.addAwait(GetCommitIndex(batch.sequence - 1))
+	for _, prepare := range chained {
+		if !slices.Contains(b.worker.unsentEffects.prepared, prepare.PreparedTransaction) {
+			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: b.scheduler.policy.isPolling()})
+		}
+	}
+	if verdict != nil {
+		b.addStep(Step{Kind: RequirePrepared, PrepareLSN: verdict.PrepareLSN})
+	}
+	b.addAwait(b.finalIndex)
+	b.addStep(Step{Kind: Commit})
+	if verdict != nil {
+		b.addStep(Step{Kind: EndPrepared, PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit})
+	}
+	if needsLock {
+		b.addStep(Step{Kind: Unlock})
+	}
+	return b.steps
+}
+
+func (b *stepBuilder) buildPrepare(prepare *queuedPrepare, isChained bool) []Step {
+	b.finalIndex = prepare.dependency
+	b.addStep(Step{Kind: Begin})
+	if isChained {
+		b.addStep(Step{Kind: Lock})
+	}
+	b.addWrites(prepare.Dependencies, 0)
+	b.addAwait(b.finalIndex)
+	b.addStep(Step{Kind: PrepareTransaction})
+	if isChained {
+		b.addStep(Step{Kind: Unlock})
+	}
+	return b.steps
+}
+
+// addWrites writes all operations, in groups. It waits for each group's dependency, unless that is at most
+// assumedIndex.
+func (b *stepBuilder) addWrites(dependencies []Dependency, assumedIndex CommitIndex) {
+	assumedIndex = max(assumedIndex, b.knownIndex)
+	if len(dependencies) > 0 && dependencies[0].Index <= assumedIndex {
+		b.addStep(Step{Kind: Write, Index: assumedIndex})
+	}
+	groupSize := 0
+	for index, dependency := range dependencies {
+		if dependency.Index <= assumedIndex {
+			continue
+		}
+		groupSize += dependency.OperationCount
+		// Nothing is postponed to finalIndex: from there to the commit, every row delays the whole stream.
+		if groupSize >= minGroupSize || index == len(dependencies)-1 || dependencies[index+1].Index == b.finalIndex {
+			b.addAwait(dependency.Index)
+			b.addStep(Step{Kind: Write, Index: dependency.Index})
+			groupSize = 0
+		}
+	}
+}
+
+// addAwait waits until index is complete. A transaction that is next in commit order wakes one batch early, so
+// that it is polling when its wait ends.
+func (b *stepBuilder) addAwait(index CommitIndex) {
+	if index <= b.knownIndex {
+		return
+	}
+	sequence := index.GetSequence()
+	finalSequence := b.finalIndex.GetSequence()
+	verdict := b.scheduler.batches[sequence-b.scheduler.completedSequence-1].Verdict
+	isPolling := verdict != nil && sequence == finalSequence && b.scheduler.policy.isPolling()
+	// AwaitVerdict alone would also end if the transaction were not yet prepared.
+	if commitIndex := GetCommitIndex(sequence); commitIndex > b.knownIndex {
+		b.addStep(Step{Kind: AwaitCommit, Index: commitIndex, WakeSequence: min(sequence, finalSequence-1), IsPolling: isPolling})
+	}
+	b.knownIndex = index
+	if verdict == nil {
+		b.knownIndex = GetVerdictIndex(sequence)
+	} else if index.IsVerdict() {
+		b.addStep(Step{Kind: AwaitVerdict, PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit, IsPolling: isPolling})
+	}
+}

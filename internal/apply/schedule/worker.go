@@ -1,0 +1,81 @@
+package schedule
+
+import "slices"
+
+// runEffects is what the success of a run proves.
+type runEffects struct {
+	lastSequence int64 // of its batches, or 0
+	prepared     []*PreparedTransaction
+}
+
+type worker struct {
+	id       WorkerID
+	sentRuns []runEffects // in order, awaiting CompleteRun
+	// unsent and unsentEffects describe the run that is being assembled.
+	unsent        []Transaction
+	unsentEffects runEffects
+	lastSequence  int64 // of the last batch in any run
+}
+
+func (w *worker) getQueueLength() int { return len(w.sentRuns) + len(w.unsent) }
+
+// workerPool divides the workers into ordered ones, which run batches and chained PREPAREs in stream order,
+// and those that run PREPAREs ahead. Both groups use their first workers first: a backend that runs rarely has
+// cold caches.
+type workerPool struct {
+	all, ordered, ahead []worker
+	lastOrderedIndex    int
+	runCount            int // of all sentRuns
+}
+
+func newWorkerPool(count int) workerPool {
+	all := make([]worker, count)
+	for index := range all {
+		all[index].id = WorkerID(index)
+	}
+	orderedCount := count - count/2
+	return workerPool{all: all, ordered: all[:orderedCount], ahead: all[orderedCount:]}
+}
+
+// rotateOrdered moves to the next of the first count ordered workers.
+func (p *workerPool) rotateOrdered(count int) {
+	p.lastOrderedIndex++
+	if p.lastOrderedIndex >= min(count, len(p.ordered)) {
+		p.lastOrderedIndex = 0
+	}
+}
+
+// chooseAhead returns the first worker with the shortest queue among the first count.
+func (p *workerPool) chooseAhead(count int) *worker {
+	chosen := &p.ahead[0]
+	for index := range min(count, len(p.ahead)) {
+		if p.ahead[index].getQueueLength() < chosen.getQueueLength() {
+			chosen = &p.ahead[index]
+		}
+	}
+	return chosen
+}
+
+// appendRuns ends the run of every worker that has one.
+func (p *workerPool) appendRuns(dst []Run) []Run {
+	for index := range p.all {
+		w := &p.all[index]
+		if len(w.unsent) == 0 {
+			continue
+		}
+		dst = append(dst, Run{Worker: w.id, Transactions: w.unsent})
+		w.sentRuns = append(w.sentRuns, w.unsentEffects)
+		w.unsent = nil
+		w.unsentEffects = runEffects{}
+		p.runCount++
+	}
+	return dst
+}
+
+func (p *workerPool) takeOldestRun(id WorkerID) runEffects {
+	w := &p.all[id]
+	run := w.sentRuns[0]
+	w.sentRuns = slices.Delete(w.sentRuns, 0, 1)
+	p.runCount--
+	return run
+}
