@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 
@@ -20,6 +21,10 @@ func rewindPosition(ctx context.Context, subscriberStore *store.Store, state *st
 	anchor := state.Position.GetAnchor()
 	if refusal.LSN < anchor.LSN || refusal.LSN >= state.Position.LSN {
 		return fmt.Errorf("the relay requested a rewind to %s, expected at least %s and less than %s", refusal.LSN, anchor.LSN, state.Position.LSN)
+	}
+	// The transactions that were prepared ahead are of the erased history too.
+	if _, err := subscriberStore.RollBackPrepared(ctx, func(lsn pg.LSN) bool { return lsn >= state.Position.LSN }); err != nil {
+		return err
 	}
 	state.Position.Timeline = anchor.Timeline
 	state.Position.LSN = refusal.LSN

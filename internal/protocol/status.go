@@ -42,6 +42,8 @@ type RelayStatus struct {
 	// Incarnation is that of the primary against whose WAL the change log and the slots have been
 	// checked, or zero. Only that server's LSNs are comparable with those of this status.
 	Incarnation pg.Incarnation `json:"incarnation,omitzero"`
+	// AcceptedIncarnation is that of a former primary which an operator has chosen, or zero.
+	AcceptedIncarnation pg.Incarnation `json:"accepted_incarnation,omitzero"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
 	PublisherLSN  pg.LSN        `json:"publisher_lsn"`
 	PublisherAge  time.Duration `json:"publisher_age_nanoseconds"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -55,6 +56,45 @@ func (h History) FindTimeline(lsn pg.LSN) pg.TimelineID {
 	return h.GetTimeline()
 }
 
+// GetStartLSN returns the position at which the last timeline starts, or 0 if it has no ancestor.
+func (h History) GetStartLSN() pg.LSN {
+	if len(h) < 2 {
+		return 0
+	}
+	return h[len(h)-2].EndLSN
+}
+
+// FindSegmentFiles returns the timeline from whose files the WAL at lsn is read, and the position up to
+// which that holds. It is the latest timeline in the segment, whose file also has the earlier bytes. An
+// earlier timeline's file may be missing, or be renamed to .partial by a promotion.
+func (h History) FindSegmentFiles(lsn pg.LSN, segmentSize int64) (pg.TimelineID, pg.LSN) {
+	offsetMask := pg.LSN(segmentSize - 1)
+	timeline := h.FindTimeline(lsn | offsetMask)
+	return timeline, h.GetEndLSN(timeline) &^ offsetMask
+}
+
+// FindFork returns the last position that two histories can share, or 0 if there is none.
+func (h History) FindFork(other History) pg.LSN {
+	var forkLSN pg.LSN
+	for len(h) > 0 && len(other) > 0 {
+		switch {
+		case h[0] == other[0]:
+			forkLSN = h[0].EndLSN
+			h = h[1:]
+			other = other[1:]
+		case h[0].Timeline == other[0].Timeline:
+			return min(h[0].EndLSN, other[0].EndLSN)
+		case forkLSN != 0:
+			return forkLSN
+		case h[0].Timeline < other[0].Timeline: // a missing history file omits the oldest ancestors
+			h = h[1:]
+		default:
+			other = other[1:]
+		}
+	}
+	return forkLSN
+}
+
 // ReadHistory returns the history of one of the host's timelines.
 func (h *Host) ReadHistory(ctx context.Context, timeline pg.TimelineID) (History, error) {
 	if timeline == 1 {
@@ -93,6 +133,14 @@ func parseHistory(text string, timeline pg.TimelineID) (History, error) {
 			return nil, fmt.Errorf("invalid line %q in the history of timeline %d", line, timeline)
 		}
 		history = append(history, Branch{Timeline: pg.TimelineID(parent), EndLSN: endLSN})
+	}
+	// A standby that is promoted before it reaches its target timeline lists that timeline as its parent,
+	// with an end below its start.
+	for index := len(history) - 1; index > 0; index-- {
+		if history[index].EndLSN <= history[index-1].EndLSN {
+			history[index-1].EndLSN = history[index].EndLSN
+			history = slices.Delete(history, index, index+1)
+		}
 	}
 	return append(history, Branch{Timeline: timeline, EndLSN: math.MaxUint64}), nil
 }

@@ -2,7 +2,6 @@ package publisher
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -20,23 +19,25 @@ func GetPhysicalSlot(relayName string, database pg.OID) PhysicalSlot {
 	return PhysicalSlot(fmt.Sprintf("pgfanout_%s_%d", relayName, database))
 }
 
-// Reserve creates the slot if it is missing or invalidated, and returns its restart_lsn. A new slot
-// starts at the redo LSN of the latest checkpoint.
-func (s PhysicalSlot) Reserve(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
-	const readQuery = `
-		SELECT (restart_lsn - '0/0')::int8 FROM pg_replication_slots
-		WHERE slot_name = $1 AND restart_lsn IS NOT NULL AND wal_status <> 'lost'`
+// ReadRestartLSN returns the slot's restart_lsn, or 0 if the slot is missing or invalidated.
+func (s PhysicalSlot) ReadRestartLSN(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
+	const query = `SELECT coalesce(max(restart_lsn - '0/0'), 0)::int8 FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost'`
 	var restartLSN pg.LSN
-	err := conn.QueryRow(ctx, readQuery, string(s)).Scan(&restartLSN)
-	if errors.Is(err, pgx.ErrNoRows) {
-		if err := s.Drop(ctx, conn); err != nil {
-			return 0, err
-		}
-		const createQuery = `SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot($1, true)`
-		err = conn.QueryRow(ctx, createQuery, string(s)).Scan(&restartLSN)
+	if err := conn.QueryRow(ctx, query, string(s)).Scan(&restartLSN); err != nil {
+		return 0, fmt.Errorf("read physical slot %s: %w", s, err)
 	}
-	if err != nil {
-		return 0, fmt.Errorf("reserve physical slot %s: %w", s, err)
+	return restartLSN, nil
+}
+
+// Create replaces any slot of this name, and returns its restart_lsn: the redo LSN of the latest checkpoint.
+func (s PhysicalSlot) Create(ctx context.Context, conn *pgx.Conn) (pg.LSN, error) {
+	if err := s.Drop(ctx, conn); err != nil {
+		return 0, err
+	}
+	const query = `SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot($1, true)`
+	var restartLSN pg.LSN
+	if err := conn.QueryRow(ctx, query, string(s)).Scan(&restartLSN); err != nil {
+		return 0, fmt.Errorf("create physical slot %s: %w", s, err)
 	}
 	return restartLSN, nil
 }

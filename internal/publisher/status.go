@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,17 +22,26 @@ const (
 
 // HostStatus is the role and the position of a host.
 type HostStatus struct {
-	SystemID  pg.SystemID
-	Database  pg.OID
-	IsPrimary bool
-	Timeline  pg.TimelineID // 0 on a standby
-	FlushLSN  pg.LSN        // 0 on a standby
+	SystemID     pg.SystemID
+	Database     pg.OID
+	StartTime    pg.Timestamp
+	SegmentSize  int64
+	MajorVersion int
+	IsPrimary    bool
+	Timeline     pg.TimelineID // 0 on a standby
+	FlushLSN     pg.LSN        // 0 on a standby
 	// ReplayLSN is the end of the WAL that the host has replayed. It stays constant after a promotion.
 	ReplayLSN pg.LSN
 	// RedoLSN is that of the last checkpoint, or on a standby of the last restartpoint.
 	RedoLSN                 pg.LSN
 	HasSlotLimit            bool // max_slot_wal_keep_size is set
+	HasIdleSlotTimeout      bool // idle_replication_slot_timeout is set
 	SynchronousStandbyNames string
+}
+
+// GetIncarnation returns the incarnation of a primary.
+func (s HostStatus) GetIncarnation() pg.Incarnation {
+	return pg.Incarnation{SystemID: s.SystemID, Timeline: s.Timeline, StartTime: s.StartTime}
 }
 
 // ReadHostStatus returns the status of conn's server.
@@ -41,16 +51,21 @@ func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 			NOT is_standby, CASE WHEN is_standby THEN 0 ELSE ` + timelineExpression + ` END,
 			CASE WHEN is_standby THEN 0 ELSE ` + flushLSNExpression + ` END, coalesce(pg_last_wal_replay_lsn() - '0/0', 0)::int8,
 			(SELECT redo_lsn - '0/0' FROM pg_control_checkpoint())::int8,
-			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names')
+			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names'),
+			coalesce(current_setting('idle_replication_slot_timeout', true), '0') <> '0', pg_postmaster_start_time(),
+			pg_size_bytes(current_setting('wal_segment_size')), current_setting('server_version_num')::int / 10000
 		FROM pg_is_in_recovery() is_standby`
 	var status HostStatus
 	var systemID int64 // negative from 2038 on
+	var startTime time.Time
 	err := conn.QueryRow(ctx, query).Scan(&systemID, &status.Database, &status.IsPrimary, &status.Timeline,
-		&status.FlushLSN, &status.ReplayLSN, &status.RedoLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames)
+		&status.FlushLSN, &status.ReplayLSN, &status.RedoLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames,
+		&status.HasIdleSlotTimeout, &startTime, &status.SegmentSize, &status.MajorVersion)
 	if err != nil {
 		return HostStatus{}, fmt.Errorf("read the server's status: %w", err)
 	}
 	status.SystemID = pg.SystemID(systemID)
+	status.StartTime = pg.NewTimestamp(startTime)
 	return status, nil
 }
 

@@ -16,7 +16,7 @@ import (
 func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) {
 	metadata, endLSN := s.store.GetMetadata(), s.log.GetEnd().LSN
 	switch horizon := metadata.Horizon.LSN; {
-	case metadata.History.GetTimeline() != timeline || s.store.GetLog() != s.log || s.health.getState().needsRebuild:
+	case metadata.History.GetTimeline() != timeline || !s.isCurrent(s.log) || s.health.getState().needsRebuild:
 		return 0, s.newNotReadyError()
 	case horizon < s.log.GetFloor() || (horizon < endLSN && uint64(endLSN-horizon) > uint64(s.config.getConfig().MaxSlotLag)):
 		return 0, errors.New("a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")

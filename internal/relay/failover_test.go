@@ -86,7 +86,8 @@ func TestAsynchronousFailoverLosesOnlySubscribersAhead(t *testing.T) {
 	behind, ahead, stoppedAhead := top.Subscribers[0], top.Subscribers[1], top.Subscribers[2]
 	stopApplier(t, top, behind)
 	// This stands for a PREPARE of the erased timeline that ran ahead: it holds the lock of a later LSN.
-	behind.MustExec(t, "BEGIN; SELECT pg_advisory_xact_lock((1::int8 << 56) | (2::int8 << 53) | (1::int8 << 40)); PREPARE TRANSACTION 'erased'")
+	behind.MustExec(t, `BEGIN; INSERT INTO pgfanout.markers VALUES (1, 1::int8 << 43);
+		SELECT pg_advisory_xact_lock((1::int8 << 56) | (2::int8 << 53) | (1::int8 << 40)); PREPARE TRANSACTION 'erased'`)
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'pending'")
 	insertItems(t, top.Publisher, 5)
 	disconnectStandby(t, top, standby)
@@ -164,6 +165,6 @@ func TestRestoredPublisherLosesSlots(t *testing.T) {
 	insertItems(t, top.Publisher, 20)
 	top.RequireConverged(t)
 	requireNoError(t, server.Restore(t.Context(), backupPath))
-	requireLost(t, top, top.Subscribers[0], "the publisher's WAL ends at")
+	requireLost(t, top, top.Subscribers[0], "restore of the publisher")
 	resyncSubscriber(t, top, top.Subscribers[0])
 }

@@ -17,18 +17,19 @@ const (
 // horizonTracker finds LSNs below which every transaction has ended. A commit can be in the log yet
 // invisible to snapshots for any length of time, so a copy reads the log from such an LSN.
 type horizonTracker struct {
-	timeline  pg.TimelineID
-	pending   []publisher.TransactionSample // in order; each has transactions that may still run
-	sampledAt time.Time
+	incarnation pg.Incarnation
+	pending     []publisher.TransactionSample // in order; each has transactions that may still run
+	sampledAt   time.Time
 }
 
 func (t *horizonTracker) isSampleDue() bool { return time.Since(t.sampledAt) >= sampleInterval }
 
 // addSample returns the latest horizon that sample proves, or zero if it proves none.
-func (t *horizonTracker) addSample(timeline pg.TimelineID, sample publisher.TransactionSample) datastore.Horizon {
+func (t *horizonTracker) addSample(incarnation pg.Incarnation, sample publisher.TransactionSample) datastore.Horizon {
 	t.sampledAt = time.Now()
-	if timeline != t.timeline {
-		t.timeline, t.pending = timeline, nil
+	if incarnation != t.incarnation {
+		t.incarnation = incarnation
+		t.pending = nil
 	}
 	var horizon datastore.Horizon
 	for len(t.pending) > 0 && !sample.Xmin.Precedes(t.pending[0].NextXID) {

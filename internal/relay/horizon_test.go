@@ -23,7 +23,7 @@ func TestHorizonFollowsOldestTransaction(t *testing.T) {
 		{2, publisher.TransactionSample{Xmin: 40, FlushLSN: 350, NextXID: 40}, datastore.Horizon{}},
 		{2, publisher.TransactionSample{Xmin: 40, FlushLSN: 360, NextXID: 40}, datastore.Horizon{LSN: 350, EndedLSN: 360}},
 	} {
-		if actual := tracker.addSample(step.timeline, step.sample); actual != step.expected {
+		if actual := tracker.addSample(pg.Incarnation{Timeline: step.timeline}, step.sample); actual != step.expected {
 			t.Errorf("step %d: expected %+v, actual %+v", index, step.expected, actual)
 		}
 	}

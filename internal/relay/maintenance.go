@@ -45,9 +45,10 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	metadata := m.store.GetMetadata()
 	slots, err := m.slots.Synchronize(ctx)
 	log := m.store.GetLog()
-	if err != nil || log == nil || metadata.History.GetTimeline() != m.hosts.GetLastPrimary().Status.Timeline || m.isClaimReplaced.Load() {
+	if err != nil || log == nil || m.slots.GetIncarnation() != metadata.Incarnation || !m.isCurrent(log) || m.isClaimReplaced.Load() {
 		return errors.Join(horizonErr, err)
 	}
+	anchorErr := m.checkStoppedSubscribers(ctx, log)
 
 	maxLogSize := m.getMaxLogSize()
 	input := slot.RetentionInput{
@@ -71,7 +72,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	if deleteErr := log.DeleteBefore(plan.DeleteBefore); !errors.Is(deleteErr, changelog.ErrClosed) {
 		err = errors.Join(err, deleteErr)
 	}
-	return errors.Join(horizonErr, err)
+	return errors.Join(horizonErr, anchorErr, err)
 }
 
 func (m *maintainer) advanceHorizon(ctx context.Context) error {
@@ -83,7 +84,8 @@ func (m *maintainer) advanceHorizon(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return m.store.SaveHorizon(primary.Status.Timeline, m.horizons.addSample(primary.Status.Timeline, sample))
+		incarnation := primary.Status.GetIncarnation()
+		return m.store.SaveHorizon(incarnation, m.horizons.addSample(incarnation, sample))
 	})
 }
 

@@ -41,7 +41,7 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 		switch {
 		case candidate.Err != nil:
 			waitErr = fmt.Errorf("%w, whose data it needs: %w; if that relay is gone, remove it from the configuration", errWaitingForPeer, candidate.Err)
-		case candidate.IsStreaming(claim.Lineage) && candidate.Status.Timeline == primary.Status.Timeline:
+		case candidate.IsStreaming(claim.Lineage) && candidate.IsFollowing(primary.Status.GetIncarnation()):
 			if source == nil || candidate.Status.FloorLSN < source.Status.FloorLSN {
 				source = &candidate
 			}
@@ -72,10 +72,6 @@ func (p *replicator) requireNoUnknownRelay(ctx context.Context, polled []peers.P
 	})
 }
 
-func newMetadata(primary hosts.Primary, lineage int64) datastore.Metadata {
-	return datastore.Metadata{SystemID: primary.Status.SystemID, Database: primary.Status.Database, Lineage: lineage, History: primary.History}
-}
-
 // finishRebuild opens the new data.
 func (p *replicator) finishRebuild() error {
 	p.unusableErr = nil
@@ -93,7 +89,7 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 		p.logger.Error("no relay can continue, so all slots are lost", "reason", p.unusableErr)
 	}
 	p.logger.Info("loading the publisher's catalog")
-	if err := p.store.Clear(newMetadata(primary, claim.Lineage)); err != nil {
+	if err := p.store.Clear(primary, claim.Lineage); err != nil {
 		return err
 	}
 	loaded, err := p.loadCatalog(ctx, primary)
@@ -107,7 +103,7 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 	}
 	// The log holds every transaction that the bootstrap's snapshot lacks, so it all serves as horizon.
 	horizon := datastore.Horizon{LSN: loaded.StartLSN, EndedLSN: loaded.ConsistentLSN}
-	if err := errors.Join(p.store.SaveHorizon(primary.Status.Timeline, horizon), p.store.Create(loaded)); err != nil {
+	if err := errors.Join(p.store.SaveHorizon(primary.Status.GetIncarnation(), horizon), p.store.Create(loaded)); err != nil {
 		return err
 	}
 	return p.finishRebuild()
@@ -153,9 +149,9 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 	}
 	p.health.setState(protocol.RelayRebuilding, p.unusableErr, p.unusableErr != nil)
 	p.logger.Info("copying the data of a peer", "peer", source.Name, "log_size", source.Status.LogSize, "reason", p.unusableErr)
-	// Data of this lineage and timeline stays until the copy is complete, in case the peer fails.
-	if current := p.store.GetMetadata(); current.Lineage != source.Status.Lineage || current.History.GetTimeline() != primary.Status.Timeline {
-		if err := p.store.Clear(newMetadata(primary, source.Status.Lineage)); err != nil {
+	// Data of this lineage and history stays until the copy is complete, in case the peer fails.
+	if p.store.GetMetadata().Lineage != source.Status.Lineage || !p.store.IsFollowing(primary) {
+		if err := p.store.Clear(primary, source.Status.Lineage); err != nil {
 			return err
 		}
 	}
@@ -166,12 +162,12 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 	if err := p.finishRebuild(); err != nil {
 		return err
 	}
-	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
-		timeline, lsn, err := publisher.ReadInsertPosition(ctx, conn)
-		if err != nil || timeline != source.Status.Timeline {
+	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, current hosts.Primary) error {
+		_, lsn, err := publisher.ReadInsertPosition(ctx, conn)
+		if err != nil {
 			return err
 		}
-		return p.store.SaveHorizon(timeline, datastore.Horizon{LSN: source.Status.HorizonLSN, EndedLSN: lsn})
+		return p.store.SaveHorizon(current.Status.GetIncarnation(), datastore.Horizon{LSN: source.Status.HorizonLSN, EndedLSN: lsn})
 	})
 }
 
@@ -193,7 +189,7 @@ func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error
 	p.logger.Error("the change log is corrupt", "error", corruption)
 	requiredLSN := max(p.getRequiredLSN(), p.store.GetLog().GetFloor())
 	for _, candidate := range p.peers.Poll(ctx) {
-		if !candidate.IsStreaming(p.store.GetMetadata().Lineage) || candidate.Status.Timeline != primary.Status.Timeline || candidate.Status.FloorLSN > requiredLSN {
+		if !candidate.IsStreaming(p.store.GetMetadata().Lineage) || !candidate.IsFollowing(primary.Status.GetIncarnation()) || candidate.Status.FloorLSN > requiredLSN {
 			continue
 		}
 		err := p.clonePeer(ctx, primary, candidate)

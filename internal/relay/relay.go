@@ -52,11 +52,12 @@ type relay struct {
 	filesystem vfs.FS
 	config     *configWatcher
 
-	store   *datastore.Store
-	slots   *slotstore.Store
-	hosts   *hosts.Monitor
-	peers   *peers.Set
-	streams streamRegistry
+	store    *datastore.Store
+	slots    *slotstore.Store
+	hosts    *hosts.Monitor
+	peers    *peers.Set
+	streams  streamRegistry
+	refusals refusalRegistry
 
 	health     health
 	statistics atomic.Pointer[decode.Statistics]
@@ -105,12 +106,12 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 		return nil, err
 	}
 	r.hosts, err = hosts.NewMonitor(hosts.Options{
-		DSN: cfg.Publisher.DSN, RelayName: name, Logger: logger, CheckStatus: r.checkHostStatus, GetCheckpoints: r.store.GetCheckpoints,
+		DSN: cfg.Publisher.DSN, RelayName: name, Logger: logger, CheckStatus: r.checkHostStatus, Data: r.store,
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.slots = slotstore.New(r.hosts, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
+	r.slots = slotstore.New(r.hosts, r.store, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
 	return r, nil
 }
 
@@ -189,23 +190,29 @@ func (r *relay) lockDataDirectory() (*os.File, error) {
 // replaced automatically, because a mistake in publisher.dsn must not destroy it.
 func (r *relay) checkHostStatus(status publisher.HostStatus) error {
 	metadata := r.store.GetMetadata()
-	switch timeline := metadata.History.GetTimeline(); {
-	case metadata.SystemID == 0:
-		return nil
-	case status.SystemID != metadata.SystemID || status.Database != metadata.Database:
-		return fmt.Errorf("expected system identifier %d and database OID %d, actual %d and %d; correct publisher.dsn, or empty %s to start again",
-			metadata.SystemID, metadata.Database, status.SystemID, status.Database, r.settings.DataDirectory)
-	case status.IsPrimary && status.Timeline < timeline:
-		return fmt.Errorf("it is a former primary on timeline %d, and the relay follows timeline %d", status.Timeline, timeline)
-	default:
+	if metadata.SystemID == 0 || (status.SystemID == metadata.SystemID && status.Database == metadata.Database) {
 		return nil
 	}
+	return fmt.Errorf("expected system identifier %d and database OID %d, actual %d and %d; correct publisher.dsn, or empty %s to start again",
+		metadata.SystemID, metadata.Database, status.SystemID, status.Database, r.settings.DataDirectory)
+}
+
+// acceptFormerPrimary abandons the commits that former lacks. It does nothing if former is nil.
+func (r *relay) acceptFormerPrimary(former *hosts.FormerPrimaryError) error {
+	if former == nil {
+		return nil
+	}
+	r.logger.Warn("following a former primary, as resync requested", "host", former.Host, "timeline", former.Incarnation.Timeline)
+	return r.store.AcceptFormerPrimary(former.Incarnation)
 }
 
 func (r *relay) pollPeers(ctx context.Context) error {
 	var problems []error
 	for _, peer := range r.peers.Poll(ctx) {
 		problems = append(problems, peer.Err)
+		if former := r.hosts.FindFormerPrimary(); former != nil && peer.Status.AcceptedIncarnation == former.Incarnation {
+			problems = append(problems, r.acceptFormerPrimary(former))
+		}
 	}
 	return errors.Join(problems...)
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,14 +116,17 @@ func (p *replicator) reopenStore() error {
 
 // attemptReplication makes one attempt, and returns nil only after it has replaced the relay's data.
 func (p *replicator) attemptReplication(ctx context.Context) error {
+	var storeErr error
 	if p.storeErr != nil && p.unusableErr == nil {
-		if err := p.reopenStore(); err != nil {
-			return err
-		}
+		storeErr = p.reopenStore()
+	}
+	// A log that cannot grow is still checked against the primary, so that its slots advance and free space.
+	if storeErr != nil && (p.store.GetLog() == nil || errors.Is(storeErr, datastore.ErrUnusable)) {
+		return storeErr
 	}
 	inspected, err := p.inspectPrimary(ctx)
 	if err != nil {
-		return err
+		return cmp.Or(storeErr, err)
 	}
 	primary, claim := inspected.primary, inspected.claim
 	if p.unusableErr != nil {
@@ -132,19 +136,27 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 		p.store.Close()
 		return fmt.Errorf("%w: the publisher does not record the bootstrap from which it descends", datastore.ErrUnusable)
 	}
-	if err := p.store.FollowHistory(primary.History); err != nil {
-		return &ingest.StoreError{Cause: err}
-	}
-	if end := p.store.GetLog().GetEnd(); end.LSN > primary.Status.FlushLSN {
-		// The server was restored from a copy of its files. Its new WAL reuses the positions of subscribers,
-		// so a peer that has not noticed is of no use.
-		p.recordError(fmt.Errorf("%w: the change log ends at %s, but the publisher's WAL ends at %s", datastore.ErrUnusable, end.LSN, primary.Status.FlushLSN))
-		return p.bootstrapData(ctx, primary, claim)
+	if err := p.followPrimary(ctx, primary); errors.Is(err, datastore.ErrUnusable) {
+		return err
+	} else if err != nil || storeErr != nil {
+		return cmp.Or(storeErr, err)
 	}
 	if p.corruption.Load() != nil {
 		return p.repairLog(ctx, primary)
 	}
 	return p.ingestWAL(ctx, primary, inspected.warning)
+}
+
+// followPrimary removes the data that is not part of the primary's WAL.
+func (p *replicator) followPrimary(ctx context.Context, primary hosts.Primary) error {
+	forkLSN, err := p.store.FindFork(primary, func(expected wal.Fingerprint) (bool, error) { return ingest.MatchFingerprint(ctx, primary, expected) })
+	if err != nil {
+		return err
+	}
+	if err := p.store.FollowPrimary(primary, forkLSN); err != nil {
+		return &ingest.StoreError{Cause: err}
+	}
+	return nil
 }
 
 // inspection is the state of the primary at the start of an attempt.
@@ -185,8 +197,8 @@ func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, 
 	if err != nil {
 		return inspected, err
 	}
-	if status.Timeline != observed.Status.Timeline || status.SystemID != observed.Status.SystemID {
-		return inspected, fmt.Errorf("publisher %s has changed its role", observed.Host)
+	if status.GetIncarnation() != observed.Status.GetIncarnation() {
+		return inspected, fmt.Errorf("publisher %s has restarted or changed its role", observed.Host)
 	}
 	inspected.primary = observed
 	inspected.primary.Status = status

@@ -116,9 +116,6 @@ func (r *relay) newSlotHandler(operation func(ctx context.Context, name string) 
 		if err := sender.requireSlot(slotRequest.Subscription); err != nil {
 			return err
 		}
-		if err := r.hosts.WaitForPrimary(request.Context()); err != nil {
-			return err
-		}
 		protocol.WriteResponse(writer, struct{}{}, operation(request.Context(), slotRequest.Subscription))
 		return nil
 	}
@@ -133,7 +130,9 @@ func (r *relay) handleStream(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	err := protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
-		return convertLostError(r.serveSubscription(ctx, streamRequest, output))
+		err := r.serveSubscription(ctx, streamRequest, output)
+		r.recordRefusal(ctx, streamRequest.Subscription, err)
+		return convertLostError(err)
 	})
 	r.streams.logEnd(r.logger, streamRequest.Subscription, err)
 	return nil

@@ -31,6 +31,7 @@ func (r *relay) findSubscription(name string) (*config.Subscription, error) {
 // checkSlot returns a *slot.LostError unless a subscriber of the given generation may use the slot. It
 // refuses only after it has read the table, unless the local copy proves the loss.
 func (r *relay) checkSlot(ctx context.Context, name string, generation int64, appliedLSN pg.LSN) error {
+	readLSN := r.slots.GetReadLSN()
 	local := r.slots.GetSlot(name)
 	if local.CheckStarted(generation) == nil {
 		return nil
@@ -41,10 +42,8 @@ func (r *relay) checkSlot(ctx context.Context, name string, generation int64, ap
 	if _, isLost := errors.AsType[*slot.LostError](err); err == nil || isLost {
 		return err
 	}
-	// If the subscriber is ahead of the log, as after the return of an old disk, the local copy may
-	// describe an earlier slot of that name. A slot that awaits its copy proves nothing, since another
-	// relay may have served that copy after the last read of the table.
-	if log := r.store.GetLog(); local.Generation >= generation && log != nil && appliedLSN <= log.GetEnd().LSN {
+	// A copy that was read before the subscriber's position may describe an earlier slot of that name.
+	if local.Generation >= generation && appliedLSN != 0 && appliedLSN < readLSN {
 		return cmp.Or(local.CheckGeneration(generation), err)
 	}
 	return err
@@ -67,6 +66,12 @@ func (r *relay) resetSlot(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if err := r.acceptFormerPrimary(r.findSoleFormerPrimary()); err != nil {
+		return err
+	}
+	if err := r.hosts.WaitForPrimary(ctx); err != nil {
+		return err
+	}
 	next, err := r.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
 		current.Publications = subscription.Publications
 		return current.Reset(), nil
@@ -79,6 +84,9 @@ func (r *relay) resetSlot(ctx context.Context, name string) error {
 }
 
 func (r *relay) dropSlot(ctx context.Context, name string) error {
+	if err := r.hosts.WaitForPrimary(ctx); err != nil {
+		return err
+	}
 	err := r.slots.Drop(ctx, name)
 	if err == nil {
 		r.logger.Info("slot dropped", "subscription", name)

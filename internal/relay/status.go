@@ -52,7 +52,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, Lineage: metadata.Lineage, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, HorizonLSN: metadata.Horizon.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
-		Capabilities: protocol.SupportedCapabilities,
+		Capabilities: protocol.SupportedCapabilities, AcceptedIncarnation: metadata.AcceptedIncarnation,
 	}
 	if current.err != nil {
 		status.Error = failure.DescribeError(current.err, "NAME")
@@ -63,6 +63,9 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 	if log := r.store.GetLog(); log != nil {
 		end := log.GetEnd()
 		status.Timeline, status.FloorLSN, status.EndLSN, status.LogSize = end.Timeline, log.GetFloor(), end.LSN, log.GetSize()
+		if r.slots.GetIncarnation() == metadata.Incarnation && !current.needsRebuild {
+			status.Incarnation = metadata.Incarnation
+		}
 		if end.Timeline >= primary.Status.Timeline {
 			status.PublisherLSN = max(status.PublisherLSN, end.LSN)
 		}
@@ -80,7 +83,7 @@ func (r *relay) getStatus() protocol.Status {
 	}
 	slices.SortFunc(slots, func(a, b slot.Slot) int { return cmp.Compare(a.Name, b.Name) })
 	for _, current := range slots {
-		status.Slots = append(status.Slots, r.getSlotStatus(current, &status.Relay))
+		status.Slots = append(status.Slots, r.getSlotStatus(r.addUnrecordedLoss(current), &status.Relay))
 	}
 	return status
 }

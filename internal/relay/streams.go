@@ -61,6 +61,12 @@ func (r *streamRegistry) countStreams() int {
 	return len(r.streams)
 }
 
+func (r *streamRegistry) hasStream(name string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.streams[name] != nil
+}
+
 func (r *streamRegistry) unregisterStream(active *activeStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

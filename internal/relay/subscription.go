@@ -17,7 +17,6 @@ import (
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/peers"
-	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
 )
 
@@ -88,10 +87,12 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 	if request.Generation == 0 {
 		err = s.createSlot(ctx)
 	} else {
-		err = s.resumeSlot(ctx)
+		err = s.resumeSlot(ctx, options)
 	}
 	if err == nil {
 		registered.generation.Store(s.generation)
+		r.slots.AdmitSession(subscription.Name, request.SessionID, s.log)
+		r.refusals.removeRefusal(subscription.Name)
 		err = output.SendInfo(protocol.StreamInfo{
 			Generation: protocol.Generation(s.generation), SystemID: s.log.GetEnd().SystemID,
 			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
@@ -140,7 +141,7 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 	return err
 }
 
-func (s *subscriptionStream) resumeSlot(ctx context.Context) error {
+func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Options) error {
 	name, position := s.subscription.Name, s.request.Position
 	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
 		return err
@@ -148,16 +149,7 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context) error {
 	if expected := s.log.GetEnd().SystemID; position.SystemID != expected {
 		return &slot.LostError{Name: name, Reason: fmt.Sprintf("the subscriber replicated system identifier %d, expected %d", position.SystemID, expected)}
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	// The history can change during the wait, and the log then reaches the LSN on another timeline.
-	err := s.checkTimeline(ctx)
-	if err == nil && s.log.WaitForLSN(waitCtx, position.LSN) != nil {
-		err = fmt.Errorf("the change log of relay %s ends at %s, before the subscriber's position %s", s.name, s.log.GetEnd().LSN, position.LSN)
-	}
-	if err == nil {
-		err = s.checkTimeline(ctx)
-	}
+	err := s.checkPosition(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -184,19 +176,6 @@ func checkDefinition(current slot.Slot, subscription *config.Subscription) error
 	return protocol.NewBlockedError(failure.New(failure.CodeSlotDefinition,
 		"slot %q was created with publications = %q and two_phase = %t, but the configuration has %q and %t",
 		current.Name, current.Publications, current.IsTwoPhase, subscription.Publications, subscription.IsTwoPhase()), current.Name)
-}
-
-func (s *subscriptionStream) checkTimeline(ctx context.Context) error {
-	history, position := s.store.GetMetadata().History, s.request.Position
-	switch {
-	case position.Timeline > history.GetTimeline():
-		return fmt.Errorf("the subscriber is on timeline %d, but relay %s is still on timeline %d", position.Timeline, s.name, history.GetTimeline())
-	case !history.Contains(position):
-		forkLSN := history.GetEndLSN(position.Timeline)
-		return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, slotstore.DescribeErasedPosition(position.LSN, forkLSN), forkLSN)
-	default:
-		return nil
-	}
 }
 
 // handleLogError marks the slot as lost if err shows that no relay can serve it.

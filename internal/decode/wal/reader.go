@@ -163,6 +163,7 @@ func (r *Reader) finishRecord(record *Record, lsn pg.LSN, data []byte, inputLeng
 		return fmt.Errorf("%w: record at %s follows the record at %s: expected %s", ErrInvalid, lsn, previous, r.cursor.PreviousLSN)
 	}
 	record.LSN, record.XID, record.Info, record.ResourceManager = lsn, readXID(data[4:]), data[16], ResourceManager(data[17])
+	record.checksum = binary.LittleEndian.Uint32(data[20:])
 	if !record.parseBody(data[recordHeaderSize:]) {
 		return record.newMalformedError("header")
 	}

@@ -65,6 +65,7 @@ type Record struct {
 	TopLevelXID     pg.XID
 	ResourceManager ResourceManager
 	Info            uint8
+	checksum        uint32
 	MainData        []byte
 	Blocks          []Block // in ID order
 }

@@ -132,5 +132,16 @@ func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 	return s
 }
 
+// IsEqual compares the fields of which every transition changes at least one.
+func (s Slot) IsEqual(other Slot) bool {
+	return s.HasSameState(other) && s.RestartLSN == other.RestartLSN && s.ConfirmedLSN == other.ConfirmedLSN &&
+		s.IsTwoPhase == other.IsTwoPhase && slices.Equal(s.Publications, other.Publications)
+}
+
+// HasSameState compares the name, the generation and the state.
+func (s Slot) HasSameState(other Slot) bool {
+	return s.Name == other.Name && s.Generation == other.Generation && s.State == other.State
+}
+
 // IsRetainingLog reports whether the log from RestartLSN must be kept for the slot.
 func (s Slot) IsRetainingLog() bool { return s.State != StateLost && s.RestartLSN != 0 }

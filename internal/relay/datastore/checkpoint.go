@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/decode"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/relay/transfer"
 )
 
@@ -31,8 +32,11 @@ func (s *Store) GetCheckpoints() []pg.Position {
 
 // CommitCheckpoint syncs the log and makes checkpoint the latest. standbyLSNs holds the replay
 // position of each other host, or 0 if it is unknown; earlier checkpoints are kept for those behind.
-func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, standbyLSNs []pg.LSN) error {
+func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, fingerprint wal.Fingerprint, standbyLSNs []pg.LSN) error {
 	if err := s.GetLog().Sync(); err != nil {
+		return err
+	}
+	if err := s.saveFingerprints(fingerprint); err != nil {
 		return err
 	}
 	previous := s.GetCheckpoint()

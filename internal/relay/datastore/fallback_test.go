@@ -1,12 +1,10 @@
 package datastore
 
 import (
-	"math"
 	"slices"
 	"testing"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/publisher"
 )
 
 // A standby that stays a constant distance behind always has a checkpoint, and that checkpoint advances.
@@ -38,26 +36,6 @@ func TestSelectFallbacks(t *testing.T) {
 		}
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: expected %v, actual %v", name, test.expected, actual)
-		}
-	}
-}
-
-func TestFindFork(t *testing.T) {
-	last := func(timeline pg.TimelineID) publisher.Branch {
-		return publisher.Branch{Timeline: timeline, EndLSN: math.MaxUint64}
-	}
-	second := publisher.History{{Timeline: 1, EndLSN: 100}, last(2)}
-	for name, test := range map[string]struct {
-		next     publisher.History
-		expected pg.Position
-	}{
-		"child":           {publisher.History{{Timeline: 1, EndLSN: 100}, {Timeline: 2, EndLSN: 200}, last(3)}, pg.Position{Timeline: 2, LSN: 200}},
-		"earlier sibling": {publisher.History{{Timeline: 1, EndLSN: 90}, last(3)}, pg.Position{Timeline: 1, LSN: 90}},
-		"later sibling":   {publisher.History{{Timeline: 1, EndLSN: 110}, last(3)}, pg.Position{Timeline: 1, LSN: 100}},
-		"unrelated":       {publisher.History{last(3)}, pg.Position{}},
-	} {
-		if actual := findFork(second, test.next); actual != test.expected {
-			t.Errorf("%s: expected %+v, actual %+v", name, test.expected, actual)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package datastore
 
 import (
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/statefile"
 )
@@ -24,6 +25,16 @@ type Metadata struct {
 	// History contains the whole log, the checkpoints and the horizon.
 	History publisher.History `json:"history"`
 	Horizon Horizon           `json:"horizon"`
+	// Fingerprints holds, in ascending order, those of the checkpoints, and one at or above the synced
+	// end of the log.
+	Fingerprints []wal.Fingerprint `json:"fingerprints"`
+	// Incarnation and Host are those of the last primary whose WAL was found to contain the data.
+	Incarnation pg.Incarnation `json:"incarnation"`
+	Host        string         `json:"host"`
+	// FormerPrimaries lists the primaries whose history the relay has left.
+	FormerPrimaries []PrimaryID `json:"former_primaries"`
+	// AcceptedIncarnation is that of a former primary which an operator has chosen, or zero.
+	AcceptedIncarnation pg.Incarnation `json:"accepted_incarnation"`
 }
 
 // GetMetadata returns the metadata.
@@ -48,13 +59,13 @@ func (s *Store) updateMetadata(update func(*Metadata)) error {
 	return nil
 }
 
-// SaveHorizon raises the horizon, unless it was observed on another timeline than the store's. The
+// SaveHorizon raises the horizon, unless it was observed on another primary than the store's. The
 // horizon takes effect even if it cannot be written, so that a full disk does not prevent deletion.
-func (s *Store) SaveHorizon(timeline pg.TimelineID, horizon Horizon) error {
+func (s *Store) SaveHorizon(incarnation pg.Incarnation, horizon Horizon) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	s.mutex.Lock()
-	isRaised := timeline == s.metadata.History.GetTimeline() && horizon.LSN > s.metadata.Horizon.LSN
+	isRaised := incarnation == s.metadata.Incarnation && horizon.LSN > s.metadata.Horizon.LSN
 	if isRaised {
 		s.metadata.Horizon = horizon
 	}

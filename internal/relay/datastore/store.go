@@ -1,6 +1,6 @@
 // Package datastore owns a relay's data directory, and keeps its parts consistent with each other.
 //
-//	metadata    the publisher's identity, the lineage, the timeline history and the horizon
+//	metadata    the publisher's identity, the lineage, the timeline history, WAL fingerprints and the horizon
 //	log/        the change log, which is durable at least up to the checkpoint
 //	decoder/    the latest checkpoint of the decoder, and its spill files
 //	fallback/   copies of earlier checkpoints, from which the relay follows a standby that is behind
@@ -21,6 +21,8 @@ import (
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/statefile"
 	"pgfanout/internal/relay/transfer"
 )
@@ -53,6 +55,8 @@ type Store struct {
 	decoder    *decode.Decoder // nil while closed, or if only the log is usable
 	checkpoint pg.Position     // zero if decoder is nil
 	fallbacks  []pg.Position   // ascending
+	// endFingerprint is the highest argument of RecordFingerprint.
+	endFingerprint wal.Fingerprint
 }
 
 // New reads the metadata and returns a closed store.
@@ -157,8 +161,8 @@ func (s *Store) Close() {
 	}
 }
 
-// Clear removes all data, and then stores the metadata of the data that will replace it.
-func (s *Store) Clear(metadata Metadata) error {
+// Clear removes all data, and then stores the origin of the data that will replace it.
+func (s *Store) Clear(primary hosts.Primary, lineage int64) error {
 	s.Close()
 	filesystem := s.options.FS
 	if err := transfer.FinishInstall(filesystem, s.options.Directory); err != nil {
@@ -173,7 +177,14 @@ func (s *Store) Clear(metadata Metadata) error {
 	if err := filesystem.SyncDirectory(s.options.Directory); err != nil {
 		return err
 	}
-	return s.updateMetadata(func(current *Metadata) { *current = metadata })
+	return s.updateMetadata(func(metadata *Metadata) {
+		metadata.SystemID = primary.Status.SystemID
+		metadata.Database = primary.Status.Database
+		metadata.Lineage = lineage
+		metadata.Horizon = Horizon{}
+		metadata.setPrimary(primary, metadata.Incarnation != primary.Status.GetIncarnation())
+		s.discardFingerprints(metadata, 0)
+	})
 }
 
 // Create fills a cleared store from a bootstrap, and leaves it closed.
@@ -202,5 +213,5 @@ func (s *Store) Fetch(ctx context.Context, request transfer.Request) error {
 	if err := transfer.Fetch(ctx, request); err != nil {
 		return err
 	}
-	return s.removeFallbacks(isAnyPosition)
+	return errors.Join(s.removeFallbacks(isAnyPosition), s.updateMetadata(func(metadata *Metadata) { s.discardFingerprints(metadata, 0) }))
 }

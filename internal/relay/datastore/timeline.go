@@ -1,61 +1,106 @@
 package datastore
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/publisher"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/transfer"
 )
 
-// FollowHistory makes history, which is the primary's, that of the store. If the log has entries that
-// the history lacks, it removes them and returns the decoder to a checkpoint before the fork. The
-// store must be open, and is open afterwards unless there is an error.
-func (s *Store) FollowHistory(history publisher.History) error {
-	previous := s.GetMetadata().History
-	if slices.Equal(previous, history) {
-		return nil
-	}
-	fork := findFork(previous, history)
-	fork.SystemID = s.GetMetadata().SystemID
-	if s.GetLog().GetEnd().LSN > fork.LSN || s.GetDecoder().GetPosition().LSN > fork.LSN {
-		if err := s.discardAfter(fork); err != nil {
-			return err
+// noFork is the fork of data that the primary's WAL contains entirely.
+const noFork pg.LSN = math.MaxUint64
+
+// FindFork returns the position up to which the data is known to be part of the WAL of primary.
+// Timeline histories only bound it: a restored server keeps its history, and two standbys that are
+// promoted at one position have equal ones. isMatch compares a fingerprint with the WAL. The log must be open.
+func (s *Store) FindFork(primary hosts.Primary, isMatch func(wal.Fingerprint) (bool, error)) (pg.LSN, error) {
+	log := s.GetLog()
+	maxLSN := s.GetMetadata().History.FindFork(primary.History)
+	hasDiverged := min(maxLSN, log.GetEnd().LSN) > primary.Status.FlushLSN
+	for _, fingerprint := range slices.Backward(s.listFingerprints()) {
+		if fingerprint.EndLSN > maxLSN {
+			continue
+		}
+		isShared, err := isMatch(fingerprint)
+		if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
+			break // the WAL of the earlier fingerprints is removed too
+		}
+		switch {
+		case err != nil:
+			return 0, err
+		case !isShared:
+			hasDiverged = true
+		case hasDiverged || (log.GetFloor() <= fingerprint.EndLSN && fingerprint.EndLSN < log.GetEnd().LSN):
+			return fingerprint.EndLSN, nil // the rest is decoded again
+		default:
+			return maxLSN, nil
 		}
 	}
+	if hasDiverged {
+		return 0, nil
+	}
+	return maxLSN, nil
+}
+
+// FollowPrimary makes primary the source of the data. It removes the entries after forkLSN, and returns
+// the decoder to a checkpoint before them. The store must be open, and is open afterwards unless there is
+// an error. If LSNs change their meaning, the log is opened again, which ends its readers.
+func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
+	previous := s.GetMetadata()
+	// Beyond the log's end, no fingerprint shows whether another incarnation has the same WAL.
+	isHorizonValid := previous.Horizon.EndedLSN <= forkLSN &&
+		(previous.Incarnation == primary.Status.GetIncarnation() || previous.Horizon.EndedLSN <= s.GetLog().GetEnd().LSN)
+	if forkLSN == noFork && previous.Host == primary.Host.String() {
+		// A restart of the primary changes nothing that must be durable, so it is followed on a full disk too.
+		s.saveMutex.Lock()
+		defer s.saveMutex.Unlock()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.metadata.setPrimary(primary, false)
+		if !isHorizonValid {
+			s.metadata.Horizon = Horizon{}
+		}
+		return nil
+	}
+	decoder := s.GetDecoder()
+	if decoder == nil {
+		return errors.New("the decoder is not open")
+	}
+	hasErased := max(s.GetLog().GetEnd().LSN, decoder.GetPosition().LSN) > forkLSN
+	var err error
+	switch {
+	case hasErased:
+		err = s.discardAfter(pg.Position{SystemID: previous.SystemID, Timeline: primary.History.FindTimeline(forkLSN - 1), LSN: forkLSN})
+	case previous.Incarnation.Timeline == primary.Status.Timeline && previous.Incarnation != primary.Status.GetIncarnation():
+		err = s.Open() // a copy may be waiting for an LSN of the previous primary
+	}
+	if err != nil {
+		return err
+	}
 	return s.updateMetadata(func(metadata *Metadata) {
-		metadata.History = history
-		if metadata.Horizon.EndedLSN > fork.LSN {
+		metadata.setPrimary(primary, hasErased)
+		s.discardFingerprints(metadata, forkLSN)
+		if !isHorizonValid {
 			metadata.Horizon = Horizon{}
 		}
 	})
-}
-
-// findFork returns the last position that two histories share, or zero if there is none.
-func findFork(a, b publisher.History) pg.Position {
-	var fork pg.Position
-	for _, branch := range a {
-		endLSN := min(branch.EndLSN, b.GetEndLSN(branch.Timeline))
-		if endLSN != 0 {
-			fork = pg.Position{Timeline: branch.Timeline, LSN: endLSN}
-		}
-		if endLSN != 0 && branch.EndLSN != b.GetEndLSN(branch.Timeline) {
-			break
-		}
-	}
-	return fork
 }
 
 func (s *Store) discardAfter(fork pg.Position) error {
 	isErased := func(checkpoint pg.Position) bool { return checkpoint.LSN > fork.LSN }
 	latest, floor := s.GetCheckpoint(), s.GetLog().GetFloor()
 	usable := slices.DeleteFunc(s.GetCheckpoints(), isErased)
-	s.options.Logger.Warn("a failover erased WAL that the relay had decoded", "fork_lsn", fork.LSN, "log_end_lsn", s.GetLog().GetEnd().LSN)
+	s.options.Logger.Warn("a failover or a restore erased WAL that the relay had decoded", "fork_lsn", fork.LSN, "log_end_lsn", s.GetLog().GetEnd().LSN)
 	s.Close()
 	if len(usable) == 0 || floor > fork.LSN {
-		return fmt.Errorf("%w: a failover erased the WAL after %s, and the relay has no data from before", ErrUnusable, fork.LSN)
+		return fmt.Errorf("%w: a failover or a restore of the publisher erased WAL that the relay had decoded, and it has no data from before", ErrUnusable)
 	}
 	if err := s.removeFallbacks(isErased); err != nil {
 		return err

@@ -2,11 +2,15 @@ package hosts
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/publisher"
 )
 
@@ -60,18 +64,55 @@ func (c *connection) close() {
 	}
 }
 
-// UsePrimary calls operation with the control connection and a timeout. Calls run one at a time.
-// operation must be safe to repeat.
-func (m *Monitor) UsePrimary(ctx context.Context, operation func(context.Context, *pgx.Conn, Primary) error) error {
-	primary, err := m.GetPrimary()
+// errPrimaryChanged reports that an observation of the primary is out of date.
+var errPrimaryChanged = errors.New("the primary has changed")
+
+// controlConnection is the connection through which a relay uses the schema pgfanout.
+type controlConnection struct {
+	connection
+	// checkedConn is the last connection whose server was identified. Both fields are guarded by lock.
+	checkedConn *pgx.Conn
+	incarnation pg.Incarnation
+}
+
+// checkIncarnation fails if conn does not lead to primary, whose address may since belong to another server.
+func (c *controlConnection) checkIncarnation(ctx context.Context, conn *pgx.Conn, primary Primary) error {
+	expected := primary.Status.GetIncarnation()
+	if conn == c.checkedConn && c.incarnation == expected {
+		return nil
+	}
+	status, err := publisher.ReadHostStatus(ctx, conn)
 	if err != nil {
 		return err
 	}
-	return m.control.runOperation(ctx, primary.Host, func(ctx context.Context, conn *pgx.Conn) error {
-		// A call that has waited for the connection must not return to a former primary.
-		if err := m.CheckPrimary(primary); err != nil {
+	c.checkedConn = conn
+	c.incarnation = status.GetIncarnation()
+	if c.incarnation != expected {
+		return fmt.Errorf("%w: publisher %s has restarted", errPrimaryChanged, primary.Host)
+	}
+	return nil
+}
+
+// UsePrimary calls operation with the control connection and a timeout. Calls run one at a time.
+// operation must be safe to repeat.
+func (m *Monitor) UsePrimary(ctx context.Context, operation func(context.Context, *pgx.Conn, Primary) error) error {
+	for deadline := time.Now().Add(4 * pollInterval); ; {
+		primary, err := m.GetPrimary()
+		if err != nil {
 			return err
 		}
-		return operation(ctx, conn, primary)
-	})
+		err = m.control.runOperation(ctx, primary.Host, func(ctx context.Context, conn *pgx.Conn) error {
+			// A call that has waited for the connection must not return to a former primary.
+			if err := m.CheckPrimary(primary); err != nil {
+				return err
+			}
+			if err := m.control.checkIncarnation(ctx, conn, primary); err != nil {
+				return err
+			}
+			return operation(ctx, conn, primary)
+		})
+		if !errors.Is(err, errPrimaryChanged) || time.Now().After(deadline) || task.Sleep(ctx, pollInterval/5) != nil {
+			return err
+		}
+	}
 }

@@ -27,8 +27,19 @@ type Options struct {
 	Logger    *slog.Logger
 	// CheckStatus returns an error for a host that the relay must not use.
 	CheckStatus func(publisher.HostStatus) error
+	Data        Data
+}
+
+// Data is the relay's data, as far as it determines the choice of a primary and the WAL to retain.
+type Data interface {
+	// IsFormerPrimary reports whether another primary has replaced primary.
+	IsFormerPrimary(primary Primary) bool
+	// IsFollowing reports whether the data has been checked against the WAL of primary.
+	IsFollowing(primary Primary) bool
 	// GetCheckpoints returns the ascending positions from which the relay can restart.
-	GetCheckpoints func() []pg.Position
+	GetCheckpoints() []pg.Position
+	// GetWALStart returns the position from which a restart at a checkpoint reads WAL.
+	GetWALStart(checkpointLSN pg.LSN) pg.LSN
 }
 
 // Primary is an observation of the host that accepts writes.
@@ -48,9 +59,10 @@ type Standby struct {
 
 // Monitor watches the hosts. Its methods are safe for concurrent use.
 type Monitor struct {
-	options  Options
-	watchers []*watcher
-	control  connection
+	options   Options
+	watchers  []*watcher
+	control   controlConnection
+	createdAt time.Time
 
 	mutex         sync.Mutex // guards the fields below and the observation of each watcher
 	removedRelays []string
@@ -63,7 +75,7 @@ func NewMonitor(options Options) (*Monitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{options: options, control: newConnection()}
+	m := &Monitor{options: options, control: controlConnection{connection: newConnection()}, createdAt: time.Now()}
 	for _, host := range hosts {
 		m.watchers = append(m.watchers, &watcher{monitor: m, host: host, connection: newConnection(), err: ErrNotContacted})
 	}
@@ -82,8 +94,7 @@ func (m *Monitor) Run(ctx context.Context) {
 // Close closes the control connection.
 func (m *Monitor) Close() { m.control.close() }
 
-// GetPrimary returns the reachable primary with the highest timeline. A former primary is never
-// chosen again once a later timeline has been seen.
+// GetPrimary returns the reachable primary with the highest timeline, unless that is a former primary.
 func (m *Monitor) GetPrimary() (Primary, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -92,7 +103,7 @@ func (m *Monitor) GetPrimary() (Primary, error) {
 		switch {
 		case w.err != nil:
 			problems = append(problems, fmt.Errorf("publisher %s: %w", w.host, w.err))
-		case w.host == m.lastPrimary.Host && w.status.IsPrimary && w.status.Timeline == m.lastPrimary.Status.Timeline:
+		case w.host == m.lastPrimary.Host && w.status.IsPrimary && w.status.GetIncarnation() == m.lastPrimary.Status.GetIncarnation():
 			return m.lastPrimary, nil
 		case w.status.IsPrimary:
 			problems = append(problems, fmt.Errorf("publisher %s is a former primary on timeline %d", w.host, w.status.Timeline))
@@ -122,12 +133,12 @@ func (m *Monitor) GetLastPrimary() Primary {
 }
 
 // CheckPrimary returns an error if the relay must stop receiving WAL from primary: another host has
-// been promoted, or the host is shutting down and waits for its walsenders.
+// been promoted, or the host has restarted, or is shutting down and waits for its walsenders.
 func (m *Monitor) CheckPrimary(primary Primary) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.lastPrimary.Status.Timeline > primary.Status.Timeline {
-		return fmt.Errorf("publisher %s has been promoted to timeline %d", m.lastPrimary.Host, m.lastPrimary.Status.Timeline)
+	if m.lastPrimary.Status.GetIncarnation() != primary.Status.GetIncarnation() {
+		return fmt.Errorf("%w: publisher %s has started on timeline %d", errPrimaryChanged, m.lastPrimary.Host, m.lastPrimary.Status.Timeline)
 	}
 	if err := m.findWatcher(primary.Host).err; sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) {
 		return err

@@ -20,6 +20,11 @@ type watcher struct {
 	host       *publisher.Host
 	connection connection
 
+	// These fields are guarded by connection.lock.
+	hasSlot            bool
+	history            publisher.History
+	historyIncarnation pg.Incarnation
+
 	// The observation, guarded by monitor.mutex. status is that of the last successful poll.
 	status publisher.HostStatus
 	err    error
@@ -48,31 +53,41 @@ func (w *watcher) run(ctx context.Context) {
 
 // observeHost returns no History for a standby.
 func (w *watcher) observeHost(ctx context.Context, conn *pgx.Conn) (Primary, error) {
+	startedAt := time.Now()
 	status, err := publisher.ReadHostStatus(ctx, conn)
 	if err == nil {
 		err = w.monitor.options.CheckStatus(status)
 	}
-	observed := Primary{Host: w.host, Status: status, ObservedAt: time.Now()}
+	observed := Primary{Host: w.host, Status: status, ObservedAt: startedAt}
 	if err != nil || !status.IsPrimary {
 		return observed, err
 	}
-	if last := w.monitor.GetLastPrimary(); last.Host == w.host && last.Status.Timeline == status.Timeline {
-		observed.History = last.History
-	} else {
-		observed.History, err = w.host.ReadHistory(ctx, status.Timeline)
+	if w.historyIncarnation != status.GetIncarnation() {
+		history, err := w.host.ReadHistory(ctx, status.Timeline)
+		if err != nil {
+			return observed, err
+		}
+		w.history = history
+		w.historyIncarnation = status.GetIncarnation()
 	}
-	return observed, err
+	observed.History = w.history
+	if w.monitor.options.Data.IsFormerPrimary(observed) {
+		return observed, &FormerPrimaryError{Host: w.host.String(), Incarnation: status.GetIncarnation()}
+	}
+	return observed, nil
 }
+
+// isPrimary requires monitor.mutex.
+func (w *watcher) isPrimary() bool { return w.err == nil && w.status.IsPrimary }
 
 func (w *watcher) recordObservation(observed Primary) {
 	m := w.monitor
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	w.status, w.err = observed.Status, nil
+	w.status = observed.Status
+	w.err = nil
 	last := m.lastPrimary
-	// Two hosts on one timeline are two addresses of one server; the second replaces a failed first.
-	isSameServer := observed.Status.Timeline == last.Status.Timeline && last.Host != nil && (last.Host == w.host || m.findWatcher(last.Host).err != nil)
-	if observed.Status.Timeline > last.Status.Timeline || isSameServer {
+	if w.isPrimary() && (observed.Status.Timeline > last.Status.Timeline || last.Host == w.host || !m.findWatcher(last.Host).isPrimary()) {
 		m.lastPrimary = observed
 	}
 }
@@ -87,36 +102,60 @@ func (w *watcher) maintainSlots(ctx context.Context, conn *pgx.Conn, observed Pr
 			return err
 		}
 	}
-	checkpoints := m.options.GetCheckpoints()
+	return w.advanceSlot(ctx, conn, observed)
+}
+
+var errNoSlotLimit = errors.New("the host has max_slot_wal_keep_size = -1, so a stopped relay would retain WAL without limit; set a limit there")
+
+// advanceSlot makes the host retain the WAL from the latest checkpoint that would survive its promotion.
+func (w *watcher) advanceSlot(ctx context.Context, conn *pgx.Conn, observed Primary) error {
+	data := w.monitor.options.Data
+	isFollowed := data.IsFollowing(observed)
+	checkpoints := data.GetCheckpoints()
 	if len(checkpoints) == 0 {
 		return nil // a relay that has no data, perhaps because it refuses the publisher, retains no WAL
 	}
-	slot, err := w.getSlot(observed.Status)
-	if err != nil {
-		return err
+	slot := w.getSlot(observed.Status)
+	restartLSN, limitErr := w.reserveSlot(ctx, conn, observed.Status)
+	if restartLSN == 0 {
+		return limitErr
 	}
-	restartLSN, err := slot.Reserve(ctx, conn)
-	if err != nil {
-		return err
-	}
-	// The host must retain the WAL from the latest checkpoint that would survive its promotion.
-	var targetLSN pg.LSN
+	targetLSN := restartLSN
 	for _, checkpoint := range checkpoints {
-		if observed.History.Contains(checkpoint) || (!observed.Status.IsPrimary && checkpoint.LSN <= observed.Status.ReplayLSN) {
-			targetLSN = checkpoint.LSN
+		if isFollowed || (!observed.Status.IsPrimary && checkpoint.LSN <= observed.Status.ReplayLSN) {
+			targetLSN = max(targetLSN, data.GetWALStart(checkpoint.LSN))
 		}
 	}
-	if targetLSN <= restartLSN {
-		return nil
+	// An advance to the same position restarts the slot's idle time.
+	if targetLSN == restartLSN && !observed.Status.HasIdleSlotTimeout {
+		return limitErr
 	}
-	return slot.Advance(ctx, conn, targetLSN)
+	return errors.Join(limitErr, slot.Advance(ctx, conn, targetLSN))
 }
 
-func (w *watcher) getSlot(status publisher.HostStatus) (publisher.PhysicalSlot, error) {
-	if !status.HasSlotLimit {
-		return "", errors.New("the relay keeps no physical slot on a host with max_slot_wal_keep_size = -1; set a limit there")
+func (w *watcher) getSlot(status publisher.HostStatus) publisher.PhysicalSlot {
+	return publisher.GetPhysicalSlot(w.monitor.options.RelayName, status.Database)
+}
+
+// reserveSlot returns the slot's restart_lsn, or 0 if there is no slot. Without max_slot_wal_keep_size it
+// creates none and returns errNoSlotLimit, but an existing slot must still advance.
+func (w *watcher) reserveSlot(ctx context.Context, conn *pgx.Conn, status publisher.HostStatus) (pg.LSN, error) {
+	slot := w.getSlot(status)
+	restartLSN, err := slot.ReadRestartLSN(ctx, conn)
+	if err != nil {
+		return 0, err
 	}
-	return publisher.GetPhysicalSlot(w.monitor.options.RelayName, status.Database), nil
+	if restartLSN == 0 && w.hasSlot {
+		w.monitor.options.Logger.Warn("the relay's physical slot was dropped or invalidated; under Patroni, list it in ignore_slots", "host", w.host.String(), "slot", slot)
+	}
+	switch {
+	case !status.HasSlotLimit:
+		err = errNoSlotLimit
+	case restartLSN == 0:
+		restartLSN, err = slot.Create(ctx, conn)
+	}
+	w.hasSlot = restartLSN != 0
+	return restartLSN, err
 }
 
 // ReserveSlot returns the restart_lsn of the relay's physical slot on primary. If isFresh is true, it
@@ -124,13 +163,13 @@ func (w *watcher) getSlot(status publisher.HostStatus) (publisher.PhysicalSlot, 
 func (m *Monitor) ReserveSlot(ctx context.Context, primary Primary, isFresh bool) (restartLSN pg.LSN, err error) {
 	w := m.findWatcher(primary.Host)
 	err = w.connection.runOperation(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error {
-		slot, err := w.getSlot(primary.Status)
-		if err == nil && isFresh {
-			err = slot.Drop(ctx, conn)
+		if isFresh {
+			w.hasSlot = false
+			if err := w.getSlot(primary.Status).Drop(ctx, conn); err != nil {
+				return err
+			}
 		}
-		if err == nil {
-			restartLSN, err = slot.Reserve(ctx, conn)
-		}
+		restartLSN, err = w.reserveSlot(ctx, conn, primary.Status)
 		return err
 	})
 	return restartLSN, err

@@ -23,7 +23,8 @@ func LoadPageImages(ctx context.Context, bootstrap *catalog.Bootstrap, standby *
 	if err != nil {
 		return err
 	}
-	source := newReceiver(Options{Primary: hosts.Primary{Host: standby, History: history}, CountStreams: func() int { return 0 }}, redoLSN)
+	observed := hosts.Primary{Host: standby, History: history, Status: publisher.HostStatus{SegmentSize: bootstrap.GetCluster().SegmentSize}}
+	source := newReceiver(Options{Primary: observed, CountStreams: func() int { return 0 }}, redoLSN)
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
@@ -40,9 +41,6 @@ func LoadPageImages(ctx context.Context, bootstrap *catalog.Bootstrap, standby *
 		case received, isOpen := <-source.chunks:
 			if !isOpen {
 				return nil, source.err
-			}
-			if forkLSN := history.GetEndLSN(received.timeline); received.start+pg.LSN(len(received.data)) > forkLSN {
-				return nil, fmt.Errorf("the standby follows timeline %d beyond its end at %s", received.timeline, forkLSN)
 			}
 			previous = received
 			reader.SetTimeline(received.timeline)

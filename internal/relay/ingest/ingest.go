@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/decode"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 )
@@ -66,6 +67,8 @@ type Options struct {
 type pipeline struct {
 	Options
 	decoder *decode.Decoder
+	// fingerprint ends at the decoder's position, or is zero until a record is decoded.
+	fingerprint wal.Fingerprint
 
 	heartbeatLSN     pg.LSN
 	nextHeartbeatAt  time.Time
@@ -78,6 +81,7 @@ type pipeline struct {
 func Run(ctx context.Context, options Options) error {
 	decoder := options.Store.GetDecoder()
 	p := &pipeline{Options: options, decoder: decoder, checkpointLSN: options.Store.GetCheckpoint().LSN}
+	p.fingerprint = options.Store.GetMetadata().FindFingerprint(decoder.GetPosition().LSN)
 	source := newReceiver(options, decoder.Rewind())
 	records := newParser(options, source, decoder)
 	receiverCtx, cancel := context.WithCancel(ctx)
@@ -117,6 +121,8 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 				return fmt.Errorf("receive WAL from publisher %s: %w", p.Primary.Host, source.err)
 			}
 			p.decoder.SetStandbyRedoLSN(p.Hosts.GetStandbyRedoLSN(p.Primary))
+			p.fingerprint.AddRecords(parsed.batch.Records)
+			p.Store.RecordFingerprint(p.fingerprint)
 			err = newStoreError(p.decoder.Decode(parsed.batch))
 			source.recycleChunk(parsed)
 		case <-ticker.C:
@@ -170,8 +176,9 @@ func (p *pipeline) startCheckpoint(ctx context.Context) error {
 	p.OnStatistics(p.decoder.GetStatistics())
 	result := make(chan error, 1)
 	p.commitResult = result
+	fingerprint := p.fingerprint
 	go func() {
-		result <- p.Store.CommitCheckpoint(checkpoint, p.waitForStandbys(ctx, checkpoint.Position.LSN))
+		result <- p.Store.CommitCheckpoint(checkpoint, fingerprint, p.waitForStandbys(ctx, checkpoint.Position.LSN))
 	}()
 	return nil
 }

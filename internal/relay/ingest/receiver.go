@@ -2,11 +2,9 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
 )
 
@@ -44,29 +42,30 @@ func newReceiver(options Options, start pg.LSN) *receiver {
 // run calls onStart whenever the publisher has accepted a position.
 func (r *receiver) run(ctx context.Context, onStart func()) {
 	defer close(r.chunks)
-	for {
-		timeline := r.primary.History.FindTimeline(r.next)
-		r.err = r.receiveTimeline(ctx, timeline, onStart)
-		if !errors.Is(r.err, publisher.ErrTimelineEnded) || r.next != r.primary.History.GetEndLSN(timeline) {
-			return
-		}
+	for r.err == nil {
+		r.err = r.receiveSegments(ctx, onStart)
 	}
 }
 
-func (r *receiver) receiveTimeline(ctx context.Context, timeline pg.TimelineID, onStart func()) error {
-	stream, err := r.primary.Host.StartWALStream(ctx, timeline, r.next)
+// receiveSegments returns nil when the next segment is in the files of another timeline.
+func (r *receiver) receiveSegments(ctx context.Context, onStart func()) error {
+	history := r.primary.History
+	fileTimeline, endLSN := history.FindSegmentFiles(r.next, r.primary.Status.SegmentSize)
+	stream, err := r.primary.Host.StartWALStream(ctx, fileTimeline, r.next)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	onStart()
-	for err == nil {
+	for err == nil && r.next < endLSN {
 		var buffer []byte
 		if buffer, err = r.buffers.acquire(ctx); err != nil {
 			return err
 		}
+		timeline := history.FindTimeline(r.next)
+		maxSize := min(chunkSize, min(endLSN, history.GetEndLSN(timeline))-r.next)
 		var size int
-		if size, err = stream.Read(buffer[:chunkSize]); size == 0 {
+		if size, err = stream.Read(buffer[:maxSize]); size == 0 {
 			r.buffers.release(buffer)
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
@@ -52,6 +53,12 @@ func (p Peer) HasLog(lineage int64) bool {
 // IsStreaming reports whether the peer extends a change log of the given lineage.
 func (p Peer) IsStreaming(lineage int64) bool {
 	return p.HasLog(lineage) && p.Status.State == protocol.RelayStreaming
+}
+
+// IsFollowing reports whether the peer's change log is part of the WAL of a primary. Release 0.1.0
+// reports only a timeline.
+func (p Peer) IsFollowing(primary pg.Incarnation) bool {
+	return p.Status.Timeline == primary.Timeline && (p.Status.Incarnation == primary || len(p.Status.Capabilities) == 0)
 }
 
 // OpenData requests the peer's checkpoint and log in the format of package peer.

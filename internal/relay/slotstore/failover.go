@@ -1,29 +1,73 @@
 package slotstore
 
 import (
-	"fmt"
+	"maps"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher/slot"
 )
 
-// recoverErasedProgress reconciles a slot of a promoted standby with its last value on the former
-// primary, whose WAL after forkLSN is erased. The log may already be deleted up to that value.
-func recoverErasedProgress(current, former slot.Slot, forkLSN pg.LSN) slot.Slot {
-	switch {
-	case current.Generation != former.Generation || current.ConfirmedLSN > forkLSN:
-		return current
-	case former.State == slot.StateLost:
-		return current.MarkLost(former.LostReason, former.LostLSN)
-	case former.ConfirmedLSN > forkLSN:
-		return current.MarkLost(DescribeErasedPosition(former.ConfirmedLSN, forkLSN), forkLSN)
-	default:
-		next, _ := current.Advance(former.Generation, former.RestartLSN, former.ConfirmedLSN) // a lost slot is returned unchanged
-		return next
-	}
+// ConfirmedAnchor is the anchor of a position that is durable on a subscriber.
+type ConfirmedAnchor struct {
+	Generation int64     `json:"generation"`
+	Anchor     pg.Anchor `json:"anchor"`
 }
 
-// DescribeErasedPosition returns the reason for which a subscriber that is ahead of a failover is lost.
-func DescribeErasedPosition(appliedLSN, forkLSN pg.LSN) string {
-	return fmt.Sprintf("the subscriber applied LSN %s, but a failover of the publisher erased the WAL after %s", appliedLSN, forkLSN)
+// recoverErasedProgress reconciles a slot with its last value on an earlier incarnation of the primary.
+// The table is replicated like any other, so a failover can move a slot back, below a floor that the
+// former value had permitted. The log has been checked against the primary, so both histories are equal up
+// to the floor.
+func recoverErasedProgress(current, former slot.Slot, floor pg.LSN) slot.Slot {
+	if !current.IsRetainingLog() || current.RestartLSN >= floor {
+		return current
+	}
+	next, _ := current.Advance(former.Generation, min(former.RestartLSN, floor), min(former.ConfirmedLSN, floor)) // another generation is unchanged
+	return next
+}
+
+// updateAnchors removes the anchors that Slots has made obsolete.
+func (c *localCopy) updateAnchors(isNewIncarnation bool) {
+	if isNewIncarnation {
+		maps.Copy(c.UncheckedAnchors, c.Anchors)
+	}
+	isObsolete := func(name string, confirmed ConfirmedAnchor) bool {
+		current := findSlot(c.Slots, name)
+		return current.Generation != confirmed.Generation || !current.IsRetainingLog()
+	}
+	maps.DeleteFunc(c.Anchors, isObsolete)
+	maps.DeleteFunc(c.UncheckedAnchors, func(name string, confirmed ConfirmedAnchor) bool {
+		return isObsolete(name, confirmed) || findSlot(c.Slots, name).ConfirmedLSN >= confirmed.Anchor.LSN
+	})
+}
+
+// ListUncheckedAnchors returns, by slot name, the anchors that a change of the primary may have erased.
+func (s *Store) ListUncheckedAnchors() map[string]ConfirmedAnchor {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.local.UncheckedAnchors)
+}
+
+// RemoveUncheckedAnchor removes a slot from the result of ListUncheckedAnchors.
+func (s *Store) RemoveUncheckedAnchor(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.local.UncheckedAnchors, name)
+}
+
+// GetIncarnation returns that of the primary from which the slots were read. It is zero until their erased
+// progress is recovered.
+func (s *Store) GetIncarnation() pg.Incarnation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.local.FormerSlots) > 0 {
+		return pg.Incarnation{}
+	}
+	return s.local.Incarnation
+}
+
+// GetReadLSN returns a position that the publisher had reached before the slots were read.
+func (s *Store) GetReadLSN() pg.LSN {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.local.ReadLSN
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
 )
@@ -33,6 +34,26 @@ type pin struct {
 	releaseLSN pg.LSN // the reported restart position that ends the pin; 0 until the copy is sent
 }
 
+// admission records that the position of an applier's session is part of the history of a log. A log is
+// opened again whenever entries are removed from its end.
+type admission struct {
+	sessionID protocol.SessionID
+	log       *changelog.Log
+}
+
+// AdmitSession makes the positions in a session's reports valid for as long as log stays open.
+func (s *Store) AdmitSession(name string, sessionID protocol.SessionID, log *changelog.Log) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.admissions[name] = admission{sessionID: sessionID, log: log}
+}
+
+// isAdmitted requires the mutex.
+func (s *Store) isAdmitted(report *Report) bool {
+	found := s.admissions[report.Subscription]
+	return found.log != nil && found == admission{sessionID: report.SessionID, log: s.data.GetLog()}
+}
+
 // RecordReport remembers a report, whose positions the next Synchronize writes.
 func (s *Store) RecordReport(report protocol.Report) {
 	s.mutex.Lock()
@@ -40,14 +61,22 @@ func (s *Store) RecordReport(report protocol.Report) {
 	s.reports[report.Subscription] = &Report{Report: report, ReceivedAt: time.Now(), isPending: true}
 }
 
-// GetReport returns the last report of a subscription. Its ReceivedAt is zero if there is none.
+// GetReport returns the last report of a subscription. Its ReceivedAt is zero if there is none, and its
+// positions are zero unless its session is admitted.
 func (s *Store) GetReport(name string) Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if report := s.reports[name]; report != nil {
-		return *report
+	stored := s.reports[name]
+	if stored == nil {
+		return Report{}
 	}
-	return Report{}
+	report := *stored
+	if !s.isAdmitted(stored) {
+		report.AppliedLSN = 0
+		report.ConfirmedLSN = 0
+		report.RestartLSN = 0
+	}
+	return report
 }
 
 // DiscardReport forgets the last report of a subscription.
@@ -81,8 +110,11 @@ func (s *Store) takeProgress(current slot.Slot, isDue bool) slot.Slot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.reports[current.Name]
-	if report == nil || !report.isPending || time.Since(report.ReceivedAt) > maxPendingAge || !current.IsRetainingLog() {
+	if report == nil || !report.isPending || time.Since(report.ReceivedAt) > maxPendingAge || !current.IsRetainingLog() || !s.isAdmitted(report) {
 		return current
+	}
+	if report.Anchor.LSN != 0 {
+		s.local.Anchors[current.Name] = ConfirmedAnchor{Generation: int64(report.Generation), Anchor: report.Anchor}
 	}
 	if !isDue && current.State == slot.StateActive && report.ConfirmedLSN < current.ConfirmedLSN+minProgressDistance {
 		return current

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/statefile"
 )
@@ -28,13 +30,21 @@ const saveInterval = 2 * time.Second
 
 // localCopy is the last contents read from the table.
 type localCopy struct {
-	Timeline pg.TimelineID `json:"timeline"`
-	Slots    []slot.Slot   `json:"slots"`
+	Incarnation pg.Incarnation `json:"incarnation"`
+	ReadLSN     pg.LSN         `json:"read_lsn"` // the publisher had flushed it before Slots was read
+	Slots       []slot.Slot    `json:"slots"`
+	// FormerSlots holds the slots of an earlier incarnation, until their progress is recovered.
+	FormerSlots []slot.Slot `json:"former_slots"`
+	// Anchors holds what appliers have confirmed to this relay. UncheckedAnchors holds those of earlier
+	// incarnations, until they are found in the log.
+	Anchors          map[string]ConfirmedAnchor `json:"anchors"`
+	UncheckedAnchors map[string]ConfirmedAnchor `json:"unchecked_anchors"`
 }
 
 // Store is safe for concurrent use.
 type Store struct {
 	hosts      *hosts.Monitor
+	data       *datastore.Store
 	filesystem vfs.FS
 	path       string
 	logger     *slog.Logger
@@ -45,17 +55,19 @@ type Store struct {
 	savedAt      time.Time
 	saveFailures *task.FailureLog
 
-	mutex   sync.Mutex // guards the fields below
-	local   localCopy
-	reports map[string]*Report
-	pins    map[string]pin
+	mutex      sync.Mutex // guards the fields below
+	local      localCopy
+	reports    map[string]*Report
+	pins       map[string]pin
+	admissions map[string]admission
 }
 
 // New returns a store that starts with the local copy at path.
-func New(monitor *hosts.Monitor, filesystem vfs.FS, path string, logger *slog.Logger) *Store {
+func New(monitor *hosts.Monitor, data *datastore.Store, filesystem vfs.FS, path string, logger *slog.Logger) *Store {
 	s := &Store{
-		hosts: monitor, filesystem: filesystem, path: path, logger: logger, saveFailures: task.NewFailureLog(logger, "save the local copy of the slots"),
-		reports: map[string]*Report{}, pins: map[string]pin{},
+		hosts: monitor, data: data, filesystem: filesystem, path: path, logger: logger, saveFailures: task.NewFailureLog(logger, "save the local copy of the slots"),
+		reports: map[string]*Report{}, pins: map[string]pin{}, admissions: map[string]admission{},
+		local: localCopy{Anchors: map[string]ConfirmedAnchor{}, UncheckedAnchors: map[string]ConfirmedAnchor{}},
 	}
 	if err := statefile.Load(filesystem, path, &s.local); err != nil {
 		logger.Warn("slots are unavailable until the publisher is reached", "error", err)
@@ -80,16 +92,6 @@ func findSlot(slots []slot.Slot, name string) slot.Slot {
 	return slot.Slot{Name: name}
 }
 
-// isUnchanged compares the fields of which every transition changes at least one.
-func isUnchanged(previous, next slot.Slot) bool {
-	return hasSameState(previous, next) && previous.RestartLSN == next.RestartLSN && previous.ConfirmedLSN == next.ConfirmedLSN &&
-		previous.IsTwoPhase == next.IsTwoPhase && slices.Equal(previous.Publications, next.Publications)
-}
-
-func hasSameState(a, b slot.Slot) bool {
-	return a.Name == b.Name && a.Generation == b.Generation && a.State == b.State
-}
-
 // Update reads a slot from the table and durably replaces it with the result of transition, which is
 // called again if another relay has changed the slot meanwhile.
 func (s *Store) Update(ctx context.Context, name string, transition func(slot.Slot) (slot.Slot, error)) (next slot.Slot, err error) {
@@ -99,7 +101,7 @@ func (s *Store) Update(ctx context.Context, name string, transition func(slot.Sl
 				return err
 			}
 			previous := s.GetSlot(name)
-			if next, err = transition(previous); err != nil || isUnchanged(previous, next) {
+			if next, err = transition(previous); err != nil || previous.IsEqual(next) {
 				return err
 			}
 			appliedCount, err := publisher.WriteSlots(ctx, conn, []publisher.SlotChange{{Previous: previous, Next: next}})
@@ -161,8 +163,11 @@ func (s *Store) writeBatch(ctx context.Context, transition func(slot.Slot) slot.
 		if err := s.readTable(ctx, conn, primary); err != nil {
 			return err
 		}
-		if slots, err = applyTransition(ctx, conn, s.ListSlots(), transition); err == nil {
-			s.replaceLocalCopy(localCopy{Timeline: primary.Status.Timeline, Slots: slots})
+		if slots = s.ListSlots(); !s.data.IsFollowing(primary) {
+			return nil // transition depends on a log that may be of another history
+		}
+		if slots, err = applyTransition(ctx, conn, slots, transition); err == nil {
+			s.replaceLocalCopy(primary, slots, s.local.FormerSlots)
 		}
 		return err
 	})
@@ -173,7 +178,7 @@ func (s *Store) writeBatch(ctx context.Context, transition func(slot.Slot) slot.
 func applyTransition(ctx context.Context, conn *pgx.Conn, slots []slot.Slot, transition func(slot.Slot) slot.Slot) ([]slot.Slot, error) {
 	var changes []publisher.SlotChange
 	for _, previous := range slots {
-		if next := transition(previous); !isUnchanged(previous, next) {
+		if next := transition(previous); !previous.IsEqual(next) {
 			changes = append(changes, publisher.SlotChange{Previous: previous, Next: next})
 		}
 	}
@@ -191,31 +196,42 @@ func (s *Store) readTable(ctx context.Context, conn *pgx.Conn, primary hosts.Pri
 	if err != nil {
 		return err
 	}
-	// Only this function's callers write s.local, so they may read it without the mutex.
-	if local := s.local; local.Timeline != 0 && local.Timeline < primary.Status.Timeline {
-		forkLSN := primary.History.GetEndLSN(local.Timeline)
+	// Only this function's callers write these fields of s.local, so they may read them without the mutex.
+	former := s.local.FormerSlots
+	if former == nil && s.local.Incarnation != primary.Status.GetIncarnation() {
+		former = s.local.Slots
+	}
+	if isFollowing, log := s.data.IsFollowing(primary), s.data.GetLog(); former != nil && isFollowing && log != nil {
 		slots, err = applyTransition(ctx, conn, slots, func(current slot.Slot) slot.Slot {
-			return recoverErasedProgress(current, findSlot(local.Slots, current.Name), forkLSN)
+			return recoverErasedProgress(current, findSlot(former, current.Name), log.GetFloor())
 		})
 		if err != nil {
 			return err
 		}
+		former = nil
 	}
-	s.replaceLocalCopy(localCopy{Timeline: primary.Status.Timeline, Slots: slots})
+	s.replaceLocalCopy(primary, slots, former)
 	return nil
 }
 
-func (s *Store) replaceLocalCopy(next localCopy) {
-	previous := s.local
+func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slot) {
 	s.mutex.Lock()
-	s.local = next
+	previous := s.local
+	s.local.Incarnation = primary.Status.GetIncarnation()
+	s.local.ReadLSN = primary.Status.FlushLSN
+	s.local.Slots = slots
+	s.local.FormerSlots = former
+	s.local.updateAnchors(previous.Incarnation != s.local.Incarnation)
+	next := s.local
+	next.Anchors = maps.Clone(next.Anchors)
+	next.UncheckedAnchors = maps.Clone(next.UncheckedAnchors)
 	s.mutex.Unlock()
-	for _, current := range next.Slots {
-		if current.State == slot.StateLost && !hasSameState(current, findSlot(previous.Slots, current.Name)) {
+	for _, current := range slots {
+		if current.State == slot.StateLost && !current.HasSameState(findSlot(previous.Slots, current.Name)) {
 			s.logger.Error("slot is lost", "subscription", current.Name, "reason", current.LostReason, "lsn", current.LostLSN)
 		}
 	}
-	if time.Since(s.savedAt) >= saveInterval || previous.Timeline != next.Timeline || !slices.EqualFunc(previous.Slots, next.Slots, hasSameState) {
+	if time.Since(s.savedAt) >= saveInterval || previous.Incarnation != next.Incarnation || !slices.EqualFunc(previous.Slots, slots, slot.Slot.HasSameState) {
 		s.savedAt = time.Now()
 		s.saveFailures.Record(statefile.Save(s.filesystem, s.path, next))
 	}

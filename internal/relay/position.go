@@ -1,0 +1,168 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/stream"
+)
+
+// errAnchorErased reports that the history of a change log lacks the transaction of an anchor.
+var errAnchorErased = errors.New("a failover or a restore of the publisher erased it")
+
+// isCurrent reports whether log is open, and has been checked against the WAL of the reachable primary.
+// Any other log may itself be of an erased history, so it proves nothing against a subscriber.
+func (r *relay) isCurrent(log *changelog.Log) bool {
+	primary, err := r.hosts.GetPrimary()
+	return err == nil && r.store.IsFollowing(primary) && r.store.GetLog() == log
+}
+
+// isBeyondPrimary reports whether the primary's WAL ended below lsn after a subscriber had received that LSN.
+func (r *relay) isBeyondPrimary(lsn pg.LSN, receivedAt time.Time) bool {
+	primary := r.hosts.GetLastPrimary()
+	return primary.ObservedAt.After(receivedAt) && primary.Status.FlushLSN < lsn
+}
+
+func (r *relay) newBehindError(log *changelog.Log, lsn pg.LSN) error {
+	return fmt.Errorf("the change log of relay %s ends at %s, before the subscriber's position %s", r.name, log.GetEnd().LSN, lsn)
+}
+
+// checkAnchor returns nil if the history of log contains anchor, errAnchorErased if it does not, and
+// another error if that is unknown.
+//
+// An anchor at or below the floor needs no entry. The floor does not pass a slot until a subscriber that
+// was admitted to this history has confirmed that position.
+func (r *relay) checkAnchor(ctx context.Context, log *changelog.Log, anchor pg.Anchor, receivedAt time.Time) error {
+	position := pg.Position{Timeline: anchor.Timeline, LSN: anchor.LSN}
+	switch history := r.store.GetMetadata().History; {
+	case anchor.Timeline >= history[0].Timeline && !history.Contains(position), r.isBeyondPrimary(anchor.LSN, receivedAt):
+		return errAnchorErased
+	case anchor.LSN > log.GetEnd().LSN:
+		return r.newBehindError(log, anchor.LSN)
+	case anchor.Time == 0 || anchor.LSN <= log.GetFloor():
+		return nil
+	}
+	actual, err := log.FindAnchor(ctx, position)
+	switch {
+	case errors.Is(err, changelog.ErrCorrupt):
+		r.recordCorruption(err)
+	case err == nil && actual != anchor && anchor.LSN > log.GetFloor():
+		return errAnchorErased
+	}
+	return err
+}
+
+// markErased durably marks a slot as lost because log lacks anchor, and returns the *slot.LostError.
+func (r *relay) markErased(ctx context.Context, log *changelog.Log, name string, generation int64, anchor pg.Anchor) error {
+	reason := fmt.Sprintf("the subscriber applied LSN %s of timeline %d, but %v", anchor.LSN, anchor.Timeline, errAnchorErased)
+	lost, err := r.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
+		if !r.isCurrent(log) {
+			return current, r.newNotReadyError()
+		}
+		return current.MarkLost(reason, anchor.LSN), current.CheckGeneration(generation)
+	})
+	if err != nil {
+		return fmt.Errorf("the change log lacks the subscriber's LSN %s: %w", anchor.LSN, err)
+	}
+	return lost.CheckGeneration(generation)
+}
+
+// checkStoppedSubscribers finds the losses that a change of the primary has caused, without waiting for
+// the appliers to connect.
+func (r *relay) checkStoppedSubscribers(ctx context.Context, log *changelog.Log) error {
+	for name, confirmed := range r.slots.ListUncheckedAnchors() {
+		err := r.checkAnchor(ctx, log, confirmed.Anchor, time.Time{})
+		if errors.Is(err, errAnchorErased) {
+			err = r.markErased(ctx, log, name, confirmed.Generation, confirmed.Anchor)
+			if _, isLost := errors.AsType[*slot.LostError](err); !isLost {
+				return err
+			}
+		} else if err != nil {
+			continue // the log has not reached the anchor
+		}
+		r.slots.RemoveUncheckedAnchor(name)
+	}
+	return nil
+}
+
+// checkPosition admits a subscriber only if its rows are those that this log produces at its position:
+// the log has its anchor, and no entry of its slice between the anchor and the position. If only the
+// latter fails, the subscriber received heartbeats of an erased history, and is told to rewind.
+func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.Options) error {
+	position := s.request.Position
+	anchor := position.GetAnchor()
+	requestedAt := time.Now()
+	if err := s.checkTimeline(); err != nil {
+		return err
+	}
+	if s.store.GetMetadata().History.Contains(position) {
+		waitCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		_ = s.log.WaitForLSN(waitCtx, position.LSN) // the following checks handle a log that is behind
+	}
+	if err := s.checkAnchor(ctx, s.log, anchor, requestedAt); errors.Is(err, errAnchorErased) {
+		return s.markErased(ctx, s.log, s.subscription.Name, s.generation, anchor)
+	} else if err != nil {
+		return err
+	}
+	sharedLSN, err := s.findSharedLSN()
+	if err != nil || sharedLSN == position.LSN {
+		return err
+	}
+	endLSN := min(position.LSN, s.log.GetEnd().LSN)
+	if endLSN < position.LSN && s.store.GetMetadata().History.Contains(position) && !s.isBeyondPrimary(position.LSN, requestedAt) {
+		return s.newBehindError(s.log, position.LSN)
+	}
+	options.Position = sharedLSN
+	rewindLSN, err := stream.SkipHeartbeats(ctx, options, max(sharedLSN, endLSN))
+	switch {
+	case err != nil || rewindLSN == position.LSN:
+		return err
+	case !s.isCurrent(s.log):
+		return s.newNotReadyError()
+	}
+	message := fmt.Sprintf("the publisher's history lacks position %s, but has all of the subscriber's transactions; it continues at %s", position.LSN, rewindLSN)
+	return &protocol.Error{Code: protocol.CodeRewind, Message: message, LSN: rewindLSN}
+}
+
+// checkTimeline refuses a subscriber that has followed a later timeline, unless an operator has abandoned that.
+func (s *subscriptionStream) checkTimeline() error {
+	metadata := s.store.GetMetadata()
+	timeline := metadata.History.GetTimeline()
+	if s.request.Position.Timeline <= timeline || metadata.AcceptedIncarnation.Timeline == timeline {
+		return nil
+	}
+	err := fmt.Errorf("the subscriber is on timeline %d, but the primary of relay %s is on timeline %d", s.request.Position.Timeline, s.name, timeline)
+	if s.isCurrent(s.log) {
+		return unknownTimelineError{err}
+	}
+	return err
+}
+
+// findSharedLSN returns an LSN between the subscriber's anchor and its position, up to which the
+// subscriber is known to have followed the history of this log.
+func (s *subscriptionStream) findSharedLSN() (pg.LSN, error) {
+	position := s.request.Position
+	anchor := position.GetAnchor()
+	metadata := s.store.GetMetadata()
+	current := s.slots.GetSlot(s.subscription.Name)
+	floor := s.log.GetFloor()
+	if position.LSN < floor {
+		return 0, &stream.ReadError{LSN: position.LSN, Cause: changelog.ErrBelowFloor}
+	}
+	if position.Anchor.LSN != 0 && anchor.LSN <= floor && max(current.RestartLSN, current.ConfirmedLSN) < floor {
+		return 0, fmt.Errorf("relay %s cannot check the subscriber's position, because its change log starts at %s", s.name, floor)
+	}
+	var confirmedLSN pg.LSN
+	// A slot of another incarnation, or one that is ahead of a restored subscriber, may be of another history.
+	if s.slots.GetIncarnation() == metadata.Incarnation && current.ConfirmedLSN <= position.LSN {
+		confirmedLSN = min(current.ConfirmedLSN, metadata.History.GetEndLSN(position.Timeline))
+	}
+	return max(anchor.LSN, floor, confirmedLSN), nil
+}

@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/hosts"
+)
+
+const (
+	// refusalTimeout is the time for which a subscriber must be refused before its slot counts as lost.
+	// resync resets the slot before the subscriber, so a shorter refusal is normal.
+	refusalTimeout = 1500 * time.Millisecond
+	// maxTemporaryRefusalAge is the age at which a refusal that can end by itself is disregarded.
+	maxTemporaryRefusalAge = 10 * time.Second
+)
+
+// unknownTimelineError reports a subscriber that is on a later timeline than the primary. Either the
+// relay has yet to find a promoted standby, or the publisher was restored to an earlier timeline.
+type unknownTimelineError struct{ error }
+
+// refusal describes the consecutive refusals of a subscriber during which its slot did not change.
+type refusal struct {
+	slot            slot.Slot
+	reason          string
+	isTemporary     bool
+	firstAt, lastAt time.Time
+}
+
+// refusalRegistry finds the losses that pgfanout.slots does not show, because a failover or a restore
+// has left the slot and its subscriber in different generations or histories.
+type refusalRegistry struct {
+	mutex    sync.Mutex
+	refusals map[string]refusal
+}
+
+func (r *refusalRegistry) addRefusal(current slot.Slot, reason string, isTemporary bool, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	next := refusal{slot: current, reason: reason, isTemporary: isTemporary, firstAt: now, lastAt: now}
+	if previous := r.refusals[current.Name]; previous.slot.IsEqual(current) && now.Sub(previous.lastAt) < maxTemporaryRefusalAge {
+		next.firstAt = previous.firstAt
+	}
+	if r.refusals == nil {
+		r.refusals = map[string]refusal{}
+	}
+	r.refusals[current.Name] = next
+}
+
+func (r *refusalRegistry) removeRefusal(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.refusals, name)
+}
+
+// findLossReason returns an empty string unless the slot counts as lost.
+func (r *refusalRegistry) findLossReason(current slot.Slot, now time.Time) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	found := r.refusals[current.Name]
+	isExpired := found.isTemporary && now.Sub(found.lastAt) >= maxTemporaryRefusalAge
+	if !found.slot.IsEqual(current) || found.lastAt.Sub(found.firstAt) < refusalTimeout || isExpired {
+		return ""
+	}
+	return found.reason
+}
+
+// recordRefusal receives the error that ended a stream request, and stores a loss that persists.
+func (r *relay) recordRefusal(ctx context.Context, name string, cause error) {
+	current := r.slots.GetSlot(name)
+	if unknown, isUnknown := errors.AsType[unknownTimelineError](cause); isUnknown {
+		r.refusals.addRefusal(current, unknown.Error(), true, time.Now())
+	}
+	lost, isLost := errors.AsType[*slot.LostError](cause)
+	if !isLost || current.State == slot.StateLost || r.streams.hasStream(name) {
+		return
+	}
+	r.refusals.addRefusal(current, lost.Reason, false, time.Now())
+	// A slot that awaits its copy stays usable, because a slow resync may still reset the subscriber.
+	if current.IsRetainingLog() && r.refusals.findLossReason(current, time.Now()) != "" {
+		_ = r.slots.MarkLost(ctx, name, current.Generation, lost.Reason, lost.LSN) // the next refusal repeats it
+	}
+}
+
+// addUnrecordedLoss returns the slot as lost, for display, if nothing can be applied until resync.
+func (r *relay) addUnrecordedLoss(current slot.Slot) slot.Slot {
+	if former := r.findSoleFormerPrimary(); former != nil && current.IsRetainingLog() {
+		return current.MarkLost(fmt.Sprintf("the only reachable primary is %s, a former primary on timeline %d; "+
+			"its successor continues the slot if it returns before a resync, which abandons the successor's commits", former.Host, former.Incarnation.Timeline), 0)
+	}
+	if reason := r.refusals.findLossReason(current, time.Now()); reason != "" {
+		return current.MarkLost(reason, 0)
+	}
+	return current
+}
+
+// findSoleFormerPrimary returns a former primary if neither this relay nor a peer reaches its successor.
+func (r *relay) findSoleFormerPrimary() *hosts.FormerPrimaryError {
+	former := r.hosts.FindFormerPrimary()
+	for _, peer := range r.peers.ListPeers() {
+		if former != nil && peer.IsStreaming(r.store.GetMetadata().Lineage) && !peer.IsFollowing(former.Incarnation) {
+			return nil
+		}
+	}
+	return former
+}

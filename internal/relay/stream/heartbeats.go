@@ -1,0 +1,42 @@
+package stream
+
+import (
+	"context"
+	"errors"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+var errTransactionFound = errors.New("the stream has a transaction")
+
+// SkipHeartbeats returns the highest position, at most limit, up to which the stream after
+// options.Position has only heartbeats. It sends nothing. The log must have reached limit.
+func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN, error) {
+	if limit == options.Position {
+		return limit, nil
+	}
+	var header entry.Header
+	options.Send = func(messages []byte) error {
+		return entry.ForEachMessage(messages, func(message entry.Message) error {
+			if message.GetKind() != entry.MessageBegin {
+				return nil
+			}
+			if err := entry.ParseBegin(message, &header); err != nil || header.Kind == entry.Heartbeat {
+				return err
+			}
+			return errTransactionFound
+		})
+	}
+	s := &session{Options: options}
+	err := s.startAt(ctx, s.Position, s.CopyTables)
+	if err == nil {
+		defer s.cursor.close()
+		err = s.cursor.readUntil(ctx, limit, s.output)
+	}
+	if errors.Is(err, errTransactionFound) {
+		return max(header.LSN, s.Position), nil
+	}
+	s.reportCorruption(err)
+	return limit, err
+}
