@@ -23,6 +23,8 @@ var (
 	// ErrCorrupt reports a damaged checkpoint or spill file. Spill files are checked when they are
 	// read, so any method can return it.
 	ErrCorrupt = errors.New("corrupt decoder state")
+	// ErrStaleCatalog reports catalog changes that the mirror cannot follow, so it must be loaded again.
+	ErrStaleCatalog = fmt.Errorf("%w: the catalog mirror is out of date", ErrCorrupt)
 )
 
 // Options configures a Decoder. None of them affects the output.
@@ -52,6 +54,7 @@ type Decoder struct {
 	consistentLSN  pg.LSN
 	gap            gapCause
 	standbyRedoLSN pg.LSN
+	maxRowSize     int // entry.MaxRowSize, except in tests
 
 	reader       *wal.Reader // belongs to Parse, and may be ahead of cursor
 	cursor       wal.Cursor  // after the last decoded record
@@ -79,7 +82,7 @@ type Statistics struct {
 }
 
 func newDecoder(options Options) *Decoder {
-	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64}
+	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64, maxRowSize: entry.MaxRowSize}
 	d.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
 	d.transactions.pages = map[uint32]*xidPage{}
 	d.output = output{write: options.Output, definedTables: map[schema.TableID]struct{}{}}
@@ -213,18 +216,15 @@ func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
 }
 
 func (d *Decoder) decodeRecord(record *wal.Record) error {
-	if record.TopLevelXID != 0 && record.XID != 0 {
-		if owner := d.transactions.findOrCreate(record.TopLevelXID); d.transactions.find(record.XID) == nil {
-			d.transactions.addXID(record.XID, owner)
-		}
+	owner, err := d.findOwner(record)
+	if err != nil {
+		return err
 	}
 	if record.ResourceManager == wal.ManagerTransaction {
 		return d.decodeTransactionRecord(record)
 	}
-	var owner *transaction
 	var topLevelXID pg.XID
-	if record.XID != 0 {
-		owner = d.transactions.findOrCreate(record.XID)
+	if owner != nil {
 		topLevelXID = owner.xid
 	}
 	if len(record.Blocks) > 0 || record.ResourceManager == wal.ManagerRelationMap {

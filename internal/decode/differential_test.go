@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -263,12 +264,15 @@ func TestLoweredWALLevelYieldsGaps(t *testing.T) {
 		r.requireSummary(expected...)
 		r.requireNothingHeld()
 
-		// The mirror cannot follow a subtransaction here, so no later commit is decoded.
+		// The mirror cannot follow a subtransaction here, so it must be loaded again.
 		f.restartWithWALLevel("replica")
 		f.runScript("BEGIN; SAVEPOINT s; ALTER TABLE items RENAME note TO renamed; COMMIT")
 		f.restartWithWALLevel("logical")
 		f.runScript("INSERT INTO items VALUES ('renamed', 'x')")
-		f.decodeAll().requireSummary(append(expected, "g F", "g F", "g F", "g F")...)
+		f.readWAL()
+		if err := r.feedRemainder(); !errors.Is(err, ErrStaleCatalog) {
+			t.Fatalf("expected ErrStaleCatalog, actual %v", err)
+		}
 	})
 }
 

@@ -3,17 +3,18 @@ package decode
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
 // encodeRow stores the message of a row in d.message.
 func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *rowChange) (err error) {
+	defer datum.RecoverPanic(&err)
 	message := entry.StartRow(d.message[:0], change.kind, relation.Table.ID)
 	switch {
 	case change.old != nil:
@@ -36,11 +37,15 @@ func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *
 			return err
 		}
 	}
-	if len(message) > math.MaxUint32 {
-		return fmt.Errorf("the row has %d bytes: expected at most 4 GiB", len(message))
+	if len(message) > d.maxRowSize {
+		return d.newRowSizeError(len(message))
 	}
 	d.message = entry.FinishMessage(message, 0)
 	return nil
+}
+
+func (d *Decoder) newRowSizeError(size int) error {
+	return failure.New(failure.CodeRowTooLarge, "the row change at %s has at least %d bytes: the limit is %d", d.cursor.PreviousLSN, size, d.maxRowSize)
 }
 
 // appendTuple appends the entry.Tuple of a logged tuple. If allowsUnchanged, a TOAST pointer whose
@@ -106,6 +111,8 @@ func (d *Decoder) appendToasted(dst []byte, t *transaction, attribute *catalog.A
 		return entry.AppendUnchanged(dst), nil
 	case form == datum.FormExternal:
 		return nil, errors.New("WAL lacks the chunks of its TOAST value")
+	case len(dst)+datum.GetRawSize(data, form) > d.maxRowSize:
+		return nil, d.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
 	case form == datum.FormCompressed:
 		if d.valueScratch, err = datum.Decompress(d.valueScratch[:0], data); err != nil {
 			return nil, err

@@ -15,18 +15,11 @@ const (
 	noGap gapCause = iota
 	// gapLowLevel lasts while wal_level is below logical.
 	gapLowLevel
-	// gapStaleCatalog is permanent. Below wal_level logical, a subtransaction's records do not name
-	// their top-level transaction, so the mirror cannot order its catalog changes.
+	// gapStaleCatalog occurs only in a checkpoint of version 1, where it stands for ErrStaleCatalog.
 	gapStaleCatalog
 )
 
-func (c gapCause) getFailure() *failure.Error {
-	if c == gapStaleCatalog {
-		return failure.New(failure.CodeStaleCatalog,
-			"a subtransaction changed the catalog while the publisher's wal_level was below logical, so the relay's copy of the catalog is out of date")
-	}
-	return failure.New(failure.CodeLowWALLevel, "the publisher ran with a wal_level below logical, so WAL lacks row changes")
-}
+var errLowWALLevel = failure.New(failure.CodeLowWALLevel, "the publisher ran with a wal_level below logical, so WAL lacks row changes")
 
 func (d *Decoder) decodeParameterChange(record *wal.Record) error {
 	isLogical, err := wal.ParseParameterChange(record)
@@ -48,7 +41,7 @@ func (d *Decoder) writeGap(header entry.Header, change *schema.Change) error {
 	if err := d.output.beginEntry(&header, nil, change, nil); err != nil {
 		return err
 	}
-	if err := d.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Error: d.gap.getFailure()})); err != nil {
+	if err := d.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Error: errLowWALLevel})); err != nil {
 		return err
 	}
 	return d.output.endEntry()

@@ -112,7 +112,7 @@ func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalo
 		if errors.Is(err, errStorage) {
 			return err
 		}
-		return d.bufferMessage(t, record.XID, d.encodeFailure(relation.Table, err))
+		d.message = d.encodeFailure(relation.Table, err)
 	}
 	t.tables.add(relation.Table)
 	if change.isSpeculative {

@@ -37,7 +37,11 @@ func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
 	header := d.newHeader(kind, record)
 	header.XID, header.Time = end.XID, end.Time
 	t := d.transactions.findOrCreate(end.XID)
-	d.removeSubtransactions(t, kind != entry.RollbackPrepared)
+	for _, orphan := range d.removeSubtransactions(t) {
+		if err := d.failOrphan(t, orphan); err != nil {
+			return err
+		}
+	}
 	switch kind {
 	case entry.Commit:
 		return d.commitTransaction(t, &header)
@@ -100,13 +104,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 // abortTransaction discards the transaction or subtransaction that is in d.transactionEnd.
 func (d *Decoder) abortTransaction() {
 	end := &d.transactionEnd
-	t := d.transactions.find(end.XID)
-	// A subtransaction that wrote no record is unknown, but its children identify the top level.
-	for index := 0; t == nil && index < len(end.SubXIDs); index++ {
-		if owner := d.transactions.find(end.SubXIDs[index]); owner != nil && owner.xid != end.SubXIDs[index] {
-			t = owner
-		}
-	}
+	t := d.findAbortedOwner()
 	isSubtransaction := t != nil && t.xid != end.XID
 	if isSubtransaction {
 		// Its messages stay in the buffer, and are omitted on release.
@@ -115,26 +113,11 @@ func (d *Decoder) abortTransaction() {
 		d.resetToastValues(t)
 		d.buffers.reset(&t.speculative)
 	}
-	d.removeSubtransactions(t, false)
+	for _, orphan := range d.removeSubtransactions(t) {
+		d.discardTransaction(orphan)
+	}
 	if t != nil && !isSubtransaction {
 		d.discardTransaction(t)
-	}
-}
-
-// removeSubtransactions forgets the subtransactions of t that d.transactionEnd lists.
-func (d *Decoder) removeSubtransactions(t *transaction, isCommitted bool) {
-	for _, xid := range d.transactionEnd.SubXIDs {
-		switch owner := d.transactions.find(xid); {
-		case owner == nil:
-		case owner.xid != xid:
-			d.transactions.removeXID(xid)
-		case owner != t:
-			// No record named its top level: it began before the start LSN, or during a gap.
-			if isCommitted && slices.Contains(d.mirror.GetOpenXIDs(), xid) {
-				d.gap = gapStaleCatalog
-			}
-			d.discardTransaction(owner)
-		}
 	}
 }
 

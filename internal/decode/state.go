@@ -54,6 +54,9 @@ func (d *Decoder) readState(r *codec.Reader) (err error) {
 	if err := r.Finish(); err != nil {
 		return err
 	}
+	if d.gap == gapStaleCatalog {
+		return ErrStaleCatalog
+	}
 	d.cursor = cursor
 	if d.reader, err = wal.NewReader(d.cluster, cursor); err != nil {
 		return err

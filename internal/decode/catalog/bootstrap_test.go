@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -111,18 +110,24 @@ func TestLoadKeepsServerEncoding(t *testing.T) {
 	requireEqual(t, "missing value", []byte{0xfc}, p.resolveName("é").Attributes[1].Missing)
 }
 
-func TestLoadedMissingValuesFollowRenamedLabels(t *testing.T) {
+func TestLoadedMissingValuesFollowAlteredTypes(t *testing.T) {
 	t.Parallel()
 	p := startPublisher(t, pgserver.Options{})
-	p.execSQL(`CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TABLE a ();
-		ALTER TABLE a ADD plain mood DEFAULT 'sad', ADD renamed mood[] DEFAULT '{sad}', ADD kept mood[] DEFAULT '{glad}',
-			ADD unsupported aclitem DEFAULT 'postgres=r/postgres'`)
+	p.execSQL(`CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TYPE moods AS RANGE (subtype = mood);
+		CREATE TYPE price AS (amount int, tax int, mood mood); CREATE EXTENSION ltree VERSION '1.1'; CREATE TABLE a ();
+		ALTER TABLE a ADD plain mood DEFAULT 'sad', ADD unsupported aclitem DEFAULT 'postgres=r/postgres', ADD unsendable ltree DEFAULT 'a',
+			ADD labels mood[] DEFAULT '{sad,NULL,glad}', ADD spans moods_multirange DEFAULT '{[sad,glad]}',
+			ADD fee price DEFAULT '(1,2,sad)', ADD fees price[] DEFAULT '{"(3,,glad)"}'`)
 	p.startMirror()
-	p.execSQL("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'")
-	p.replayWAL()
+	for _, statement := range []string{
+		"ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'", "ALTER TYPE mood RENAME VALUE 'glad' TO 'sad'",
+		"ALTER TYPE price ADD ATTRIBUTE discount int", "ALTER TYPE price DROP ATTRIBUTE amount",
+	} {
+		p.execSQL(statement)
+		p.requireMirrored()
+	}
 	attributes := p.resolveName("a").Attributes
 	requireEqual(t, "enum value", "blue", string(attributes[0].Missing))
-	requireEqual(t, "array with the renamed label is unknown", true, attributes[1].MissingErr != nil)
-	requireEqual(t, "array with another label is kept", true, bytes.HasSuffix(attributes[2].Missing, []byte("glad")))
-	requireEqual(t, "unsupported value", []byte{}, attributes[3].Missing)
+	requireEqual(t, "unsupported value", []byte{}, attributes[1].Missing)
+	requireEqual(t, "a value without a send function is unknown", true, attributes[2].MissingErr != nil)
 }

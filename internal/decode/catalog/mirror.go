@@ -66,6 +66,11 @@ func (m *Mirror) GetState() *schema.State {
 // GetOpenXIDs returns the top-level transactions that have catalog changes, in numeric order.
 func (m *Mirror) GetOpenXIDs() []pg.XID { return slices.Sorted(maps.Keys(m.transactions)) }
 
+// HasChanges reports whether an open top-level transaction has catalog changes.
+func (m *Mirror) HasChanges(xid pg.XID) bool {
+	return len(m.transactions) > 0 && m.transactions[xid] != nil
+}
+
 // getDescriptors returns the descriptors that a top-level transaction sees.
 func (m *Mirror) getDescriptors(topLevelXID pg.XID) *descriptors {
 	if len(m.transactions) == 0 {

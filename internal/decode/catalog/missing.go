@@ -2,12 +2,17 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"maps"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -15,8 +20,8 @@ import (
 const (
 	// missingOnDisk precedes the payload of the one-element array, as WAL has it.
 	missingOnDisk = 'd'
-	// missingSent precedes the element in send format, as SQL returns it, and the enum labels that
-	// occur in it. That format spells labels out, so a renamed label makes it stale.
+	// missingSent precedes the element in send format, as SQL returns it, and its datum.Shape. Version 1
+	// of the checkpoint ends after the shape's labels.
 	missingSent = 's'
 )
 
@@ -31,30 +36,57 @@ func getSentElement(array []byte) ([]byte, error) {
 	return array[sentElementOffset:], nil
 }
 
-// encodeSentMissingValue returns the stored form of array_send(attmissingval).
-func encodeSentMissingValue(array []byte, elementType *schema.Type) ([]byte, error) {
-	element, err := getSentElement(array)
-	labels := slices.DeleteFunc(listLabels(elementType), func(label schema.EnumLabel) bool {
-		if elementType.GetBaseType().Kind == schema.KindEnum {
-			return label.Name != string(element)
-		}
-		return !bytes.Contains(element, []byte(label.Name))
-	})
-	return codec.AppendList(codec.AppendBytes([]byte{missingSent}, element), labels, func(dst []byte, label schema.EnumLabel) []byte {
-		return codec.AppendBytes(codec.AppendInteger(dst, label.OID), label.Name)
-	}), err
-}
-
-// listLabels returns the labels of all the enum types that a type contains.
-func listLabels(t *schema.Type) []schema.EnumLabel {
+// listContainedTypes returns t and all the types that it contains.
+func listContainedTypes(t *schema.Type) []*schema.Type {
 	if t == nil {
 		return nil
 	}
-	labels := append(listLabels(t.Element), t.Labels...)
+	types := append(listContainedTypes(t.Element), t)
 	for _, field := range t.Fields {
-		labels = append(labels, listLabels(field.Type)...)
+		types = append(types, listContainedTypes(field.Type)...)
 	}
-	return labels
+	return types
+}
+
+// encodeSentMissingValue returns the stored form of array_send(attmissingval).
+func encodeSentMissingValue(array []byte, elementType *schema.Type) ([]byte, error) {
+	element, err := getSentElement(array)
+	if err != nil {
+		return nil, err
+	}
+	var labels []schema.EnumLabel
+	var encodedFields []byte
+	for _, contained := range listContainedTypes(elementType) {
+		for _, label := range contained.Labels {
+			if bytes.Contains(element, []byte(label.Name)) {
+				labels = append(labels, label)
+			}
+		}
+		if contained.Kind == schema.KindComposite {
+			encodedFields = codec.AppendList(codec.AppendInteger(encodedFields, contained.OID), datum.ListFieldIndexes(contained), codec.AppendInteger)
+		}
+	}
+	stored := codec.AppendList(codec.AppendBytes([]byte{missingSent}, element), labels, func(dst []byte, label schema.EnumLabel) []byte {
+		return codec.AppendBytes(codec.AppendInteger(dst, label.OID), label.Name)
+	})
+	return append(stored, encodedFields...), nil
+}
+
+func decodeSentMissingValue(stored []byte, elementType *schema.Type) ([]byte, error) {
+	reader := codec.NewReader(stored)
+	element := reader.ReadBytes()
+	shape := datum.Shape{FieldIndexes: map[pg.OID][]int{}}
+	shape.Labels = codec.ReadList(reader, func(reader *codec.Reader) schema.EnumLabel {
+		return schema.EnumLabel{OID: codec.ReadInteger[pg.OID](reader), Name: reader.ReadString()}
+	})
+	for reader.HasInput() {
+		oid := codec.ReadInteger[pg.OID](reader)
+		shape.FieldIndexes[oid] = codec.ReadList(reader, codec.ReadInteger[int])
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	return shape.AppendReshaped([]byte{}, elementType, element)
 }
 
 // convertMissingValue returns the value of Attribute.Missing for a pg_attribute row.
@@ -66,45 +98,95 @@ func convertMissingValue(attribute *fields, columnType *typeEntry) (value []byte
 	case columnType.converter == nil:
 		return []byte{}, nil
 	case len(stored) == 0:
-		err = datum.ErrUnsupported
+		err = fmt.Errorf("type %s had no send function at the relay's first start", columnType.descriptor.Name)
 	case stored[0] == missingSent:
 		value, err = decodeSentMissingValue(stored[1:], columnType.descriptor)
 	default:
-		value, err = convertOnDiskMissingValue(stored[1:], columnType.descriptor)
+		value, err = convertOnDiskMissingValue(stored[1:], columnType)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the default that ADD COLUMN gave to column %q is unknown; run VACUUM FULL on the table, then resync it: %w",
-			attribute.getString(attributeName), err)
+		return nil, failure.New(failure.CodeUnknownDefault, "the value that ADD COLUMN gave to the older rows of column %s is unknown: %v",
+			pg.QuoteIdentifier(attribute.getString(attributeName)), err)
 	}
 	return value, nil
 }
 
-func convertOnDiskMissingValue(payload []byte, elementType *schema.Type) ([]byte, error) {
-	convert, err := datum.NewConverter(&schema.Type{Kind: schema.KindArray, Element: elementType})
-	if err != nil {
-		return nil, err
-	}
-	array, err := convert(nil, payload)
+func convertOnDiskMissingValue(payload []byte, elementType *typeEntry) (_ []byte, err error) {
+	defer datum.RecoverPanic(&err)
+	array, err := datum.ConvertArray(nil, payload, elementType.descriptor.Storage, elementType.converter)
 	if err != nil {
 		return nil, err
 	}
 	return getSentElement(array)
 }
 
-func decodeSentMissingValue(stored []byte, elementType *schema.Type) ([]byte, error) {
-	names := map[pg.OID]string{}
-	for _, label := range listLabels(elementType) {
-		names[label.OID] = label.Name
+// listMissingFields is the datum.MissingFieldLister of a view.
+func (d *descriptors) listMissingFields(rowType pg.OID) []datum.MissingField {
+	source, _ := d.getObject(pgType, rowType)
+	var missingFields []datum.MissingField
+	for _, attribute := range d.listRows(pgAttribute, source.getOID(typeClass)) {
+		var missing datum.MissingField
+		if attribute.getBool(attributeHasMissing) && !attribute.getBool(attributeIsDropped) {
+			missing.Value, missing.Err = convertMissingValue(&attribute, d.getType(attribute.getOID(attributeType)))
+		}
+		missingFields = append(missingFields, missing)
 	}
-	reader := codec.NewReader(stored)
-	element := reader.ReadBytes()
-	for range reader.ReadCount() {
-		current, loaded := names[codec.ReadInteger[pg.OID](reader)], reader.ReadString()
-		if elementType.GetBaseType().Kind == schema.KindEnum {
-			element = []byte(current)
-		} else if current != loaded {
-			return nil, fmt.Errorf("it contains the enum label %q, which was renamed", loaded)
+	return missingFields
+}
+
+// markClearedMissingValue handles an update of a pg_attribute row. A rewrite of a table clears its
+// missing values, which changes the stored values of its row type in other tables to NULL.
+func (m *Mirror) markClearedMissingValue(open *transaction, xid pg.XID, before, after *fields) {
+	if !before.getBool(attributeHasMissing) || after.getBool(attributeHasMissing) || after.getBool(attributeIsDropped) {
+		return
+	}
+	graph := m.committed.graph
+	nodes := map[groupKey]bool{}
+	for dependent := range graph.dependents[groupKey{pgClass, after.getOID(attributeClass)}] {
+		if dependent.catalog == pgType {
+			graph.collectDependents(nodes, dependent)
 		}
 	}
-	return element, reader.Finish()
+	for _, node := range slices.SortedFunc(maps.Keys(nodes), compareGroupKeys) {
+		if node.catalog == pgClass {
+			open.setMarker(xid, rewrittenClasses, node.oid)
+		}
+	}
+}
+
+// queryMissingValues adds attmissingval to the rows of a mirror, unless its type is not supported or
+// contains one that has no send function.
+func (m *Mirror) queryMissingValues(ctx context.Context, conn *pgx.Conn) error {
+	var types, unsendableTypes []uint32
+	err := conn.QueryRow(ctx, `SELECT array(SELECT DISTINCT atttypid FROM pg_attribute WHERE atthasmissing),
+		array(SELECT oid FROM pg_type WHERE typsend::oid = 0)`).Scan(&types, &unsendableTypes)
+	if err != nil {
+		return fmt.Errorf("query the types of attmissingval: %w", err)
+	}
+	types = slices.DeleteFunc(types, func(oid uint32) bool {
+		candidate := m.committed.getType(pg.OID(oid))
+		return candidate.converter == nil || slices.ContainsFunc(listContainedTypes(candidate.descriptor), func(contained *schema.Type) bool {
+			return slices.Contains(unsendableTypes, uint32(contained.OID))
+		})
+	})
+	if len(types) == 0 {
+		return nil
+	}
+	var class, number uint32
+	var array []byte
+	rows := m.committed.committed
+	result, _ := conn.Query(ctx, `SELECT attrelid, attnum::oid, array_send(attmissingval) FROM pg_attribute
+		WHERE atthasmissing AND atttypid = ANY ($1::oid[])`, types)
+	_, err = pgx.ForEachRow(result, []any{&class, &number, &array}, func() (err error) {
+		key := makeKey(pgAttribute, pg.OID(class), pg.OID(number))
+		attribute := m.committed.getRow(key).split()
+		attribute[attributeMissing], err = encodeSentMissingValue(array, m.committed.getType(attribute.getOID(attributeType)).descriptor)
+		rows.putRow(key, attribute.join(pgAttribute))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("query attmissingval: %w", err)
+	}
+	m.buildDescriptors(rows)
+	return nil
 }

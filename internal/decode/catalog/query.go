@@ -124,38 +124,3 @@ func convertSentValue(kind valueKind, sent []byte) []byte {
 	}
 	return sent
 }
-
-// queryMissingValues adds attmissingval to the rows of a mirror. It omits the values of unsupported
-// types, which may have no send function.
-func (m *Mirror) queryMissingValues(ctx context.Context, conn *pgx.Conn) error {
-	var supportedTypes []uint32
-	rows := m.committed.committed
-	for group, items := range rows {
-		for _, stored := range items {
-			if attribute := stored.row.split(); group.catalog == pgAttribute && attribute.getBool(attributeHasMissing) &&
-				m.committed.getType(attribute.getOID(attributeType)).converter != nil {
-				supportedTypes = append(supportedTypes, attribute.getInteger(attributeType))
-			}
-		}
-	}
-	if len(supportedTypes) == 0 {
-		return nil
-	}
-	slices.Sort(supportedTypes)
-	var class, number uint32
-	var array []byte
-	result, _ := conn.Query(ctx, `SELECT attrelid, attnum::oid, array_send(attmissingval) FROM pg_attribute
-		WHERE atthasmissing AND atttypid = ANY ($1::oid[])`, slices.Compact(supportedTypes))
-	_, err := pgx.ForEachRow(result, []any{&class, &number, &array}, func() (err error) {
-		key := makeKey(pgAttribute, pg.OID(class), pg.OID(number))
-		attribute := m.committed.getRow(key).split()
-		attribute[attributeMissing], err = encodeSentMissingValue(array, m.committed.getType(attribute.getOID(attributeType)).descriptor)
-		rows.putRow(key, attribute.join(pgAttribute))
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("query attmissingval: %w", err)
-	}
-	m.buildDescriptors(rows)
-	return nil
-}

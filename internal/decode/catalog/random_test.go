@@ -37,6 +37,7 @@ var ddlTemplates = []string{
 	"ALTER TABLE {table} ADD COLUMN {column} {type}",
 	"ALTER TABLE {table} ADD COLUMN {column} {int DEFAULT 7|text DEFAULT repeat('ab', 9000)|int[] DEFAULT ARRAY[1, 2]|float8 DEFAULT random()}",
 	"ALTER TABLE {table} ADD COLUMN {column} e{digit} DEFAULT 'l0'",
+	"ALTER TABLE {table} ADD COLUMN {column} {k|t}{digit} DEFAULT {'(,)'|'(1,1)'|'(1,,)'}",
 	"ALTER TABLE {table} DROP COLUMN {column} CASCADE",
 	"ALTER TABLE {table} RENAME COLUMN {column} TO {column}",
 	"ALTER TABLE {table} ALTER COLUMN {column} TYPE {type} {|USING NULL}",
@@ -121,7 +122,7 @@ func (g *ddlGenerator) expandPlaceholder(placeholder string) string {
 	case "schema":
 		return g.expandTemplate("{public|s0|s1|pgfanout}")
 	case "type":
-		return g.expandTemplate("{int|bigint|text|varchar(9)|numeric(9, 2)|aclitem}{|[]}", "{e|d|k|r|t}{digit}{||[]}", "r{digit}_multirange")
+		return g.expandTemplate("{int|bigint|text|varchar(9)|numeric(9, 2)|aclitem|regclass}{|[]}", "{e|d|k|r|t}{digit}{||[]}", "r{digit}_multirange")
 	case "catalog":
 		return definitions[g.random.IntN(int(filterChunks))].name
 	default:

@@ -42,7 +42,7 @@ func (d *descriptors) getType(oid pg.OID) *typeEntry {
 	d.types[oid] = placeholder
 	if source, isFound := d.getObject(pgType, oid); isFound {
 		if built := d.buildType(oid, source); built.height < schema.MaxTypeDepth && built.nodeCount <= maxTypeNodeCount {
-			built.converter, _ = datum.NewConverter(built.descriptor) // the filter reports an unsupported type
+			built.converter, _ = datum.NewConverter(built.descriptor, d.listMissingFields) // the filter reports an unsupported type
 			d.types[oid] = built
 		}
 	}

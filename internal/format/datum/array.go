@@ -10,6 +10,11 @@ import (
 
 const maxDimensionCount = 6
 
+// ConvertArray is the Converter of an array whose elements have the given storage and converter.
+func ConvertArray(dst, data []byte, storage schema.Storage, convertElement Converter) ([]byte, error) {
+	return member{storage, convertElement}.convertArray(dst, data)
+}
+
 // convertArray converts an ArrayType of m: dimension count, data offset (0 if there is no null
 // bitmap), element type, all lengths, all lower bounds, the null bitmap, and the aligned elements.
 func (m member) convertArray(dst, data []byte) ([]byte, error) {

@@ -3,12 +3,30 @@ package datum
 import (
 	"fmt"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
 
+// MissingField is the value of a field in the composite values that were built without it. It is not
+// NULL in a table's row type after ADD COLUMN with a default.
+type MissingField struct {
+	Value []byte // in send format; nil for NULL
+	Err   error  // why the value is unknown
+}
+
+// MissingFieldLister returns a MissingField for each of the Fields of a composite type.
+type MissingFieldLister func(compositeType pg.OID) []MissingField
+
+func (f MissingField) appendPrefixed(dst []byte) ([]byte, error) {
+	if f.Value == nil {
+		return sendOrder.AppendUint32(dst, nullLength), f.Err
+	}
+	return append(sendOrder.AppendUint32(dst, uint32(len(f.Value))), f.Value...), checkValueSize(dst)
+}
+
 // newCompositeConverter returns a converter of a heap tuple whose first word is the varlena header.
-// Dropped fields are omitted, and fields that were added after the value was built are NULL.
-func newCompositeConverter(t *schema.Type) (Converter, error) {
+// Dropped fields are omitted.
+func newCompositeConverter(t *schema.Type, listMissing MissingFieldLister) (Converter, error) {
 	const loggedTupleOffset = tupleHeaderSize - loggedHeaderSize - varlenaHeaderSize
 	members := make([]member, len(t.Fields))
 	liveCount := 0
@@ -17,10 +35,14 @@ func newCompositeConverter(t *schema.Type) (Converter, error) {
 			continue
 		}
 		var err error
-		if members[index], err = newMember(field.Type); err != nil {
+		if members[index], err = newMember(field.Type, listMissing); err != nil {
 			return nil, fmt.Errorf("field %s of type %s.%s: %w", field.Name, t.Namespace, t.Name, err)
 		}
 		liveCount++
+	}
+	missingFields := make([]MissingField, len(t.Fields))
+	if listMissing != nil {
+		copy(missingFields, listMissing(t.OID))
 	}
 	return func(dst, data []byte) ([]byte, error) {
 		var reader TupleReader
@@ -31,9 +53,12 @@ func newCompositeConverter(t *schema.Type) (Converter, error) {
 		}
 		dst = sendOrder.AppendUint32(dst, uint32(liveCount))
 		for index := 0; index < len(members) && err == nil; index++ {
-			if field := &t.Fields[index]; field.Type == nil {
+			switch field := &t.Fields[index]; {
+			case field.Type == nil:
 				_, _, err = reader.Next(field.Storage)
-			} else {
+			case index >= reader.count:
+				dst, err = missingFields[index].appendPrefixed(sendOrder.AppendUint32(dst, uint32(field.Type.OID)))
+			default:
 				dst, err = members[index].convertNext(sendOrder.AppendUint32(dst, uint32(field.Type.OID)), &reader)
 			}
 		}

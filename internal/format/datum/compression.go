@@ -11,6 +11,14 @@ import (
 // most 255 bytes, and three bytes of pglz at most 273.
 const maxCompressionRatio = 255
 
+// GetRawSize returns the size of the payload of a value in FormPlain or FormCompressed.
+func GetRawSize(data []byte, form Form) int {
+	if form == FormCompressed && len(data) >= 4 {
+		return int(diskOrder.Uint32(data) & sizeMask)
+	}
+	return len(data)
+}
+
 // Decompress appends the payload of a value in FormCompressed to dst, which must not overlap data.
 func Decompress(dst, data []byte) ([]byte, error) {
 	if len(data) < 4 {

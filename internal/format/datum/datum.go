@@ -42,7 +42,7 @@ type Converter func(dst, data []byte) ([]byte, error)
 // CheckSupported returns an error that wraps ErrUnsupported, with the cause and the remedy, unless
 // t and all the types that it contains can be converted.
 func CheckSupported(t *schema.Type) error {
-	_, err := NewConverter(t)
+	_, err := NewConverter(t, nil)
 	return err
 }
 
@@ -61,31 +61,43 @@ func IsReceivable(t *schema.Type) bool {
 	})
 }
 
-// NewConverter returns the converter for t, or the error of CheckSupported.
-func NewConverter(t *schema.Type) (Converter, error) {
+// NewConverter returns the converter for t, or nil and the error of CheckSupported. If listMissing is
+// nil, the fields that a composite value lacks are NULL.
+func NewConverter(t *schema.Type, listMissing MissingFieldLister) (Converter, error) {
 	t = t.GetBaseType()
 	if base := findBaseType(t); base != nil {
 		return base.convert, nil
 	}
-	switch t.Kind {
-	case schema.KindEnum:
+	switch {
+	case t.Kind == schema.KindEnum:
 		return newEnumConverter(t), nil
-	case schema.KindComposite:
-		return newCompositeConverter(t)
-	case schema.KindArray:
-		element, err := newMember(t.Element)
-		return element.convertArray, err
-	case schema.KindRange:
-		bound, err := newMember(t.Element)
-		return bound.convertRange, err
-	case schema.KindMultirange:
-		if t.Element.Kind == schema.KindRange {
-			bound, err := newMember(t.Element.Element)
-			return bound.convertMultirange, err
-		}
+	case t.Kind == schema.KindComposite:
+		return newCompositeConverter(t, listMissing)
+	case t.Kind == schema.KindArray:
+		return newContainerConverter(t.Element, listMissing, member.convertArray)
+	case t.Kind == schema.KindRange:
+		return newContainerConverter(t.Element, listMissing, member.convertRange)
+	case t.Kind == schema.KindMultirange && t.Element.Kind == schema.KindRange:
+		return newContainerConverter(t.Element.Element, listMissing, member.convertMultirange)
 	default:
+		return nil, newUnsupportedError(t)
 	}
-	return nil, newUnsupportedError(t)
+}
+
+func newContainerConverter(memberType *schema.Type, listMissing MissingFieldLister, convert func(m member, dst, data []byte) ([]byte, error)) (Converter, error) {
+	contained, err := newMember(memberType, listMissing)
+	if err != nil {
+		return nil, err
+	}
+	return func(dst, data []byte) ([]byte, error) { return convert(contained, dst, data) }, nil
+}
+
+// RecoverPanic stores a panic of the function that defers it in err. A conversion reads bytes that any
+// user of the publisher can choose, and a defect in it must stop only the subscribers of that table.
+func RecoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("%w: the conversion panicked: %v", ErrMalformed, cause)
+	}
 }
 
 // AppendText appends the text form of data, which is in the send format of t. The type's input

@@ -43,7 +43,7 @@ func FuzzValue(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, typeIndex uint8, data []byte) {
 		valueType := types[int(typeIndex)%len(types)]
-		convert, err := datum.NewConverter(valueType)
+		convert, err := datum.NewConverter(valueType, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

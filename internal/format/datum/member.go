@@ -13,8 +13,8 @@ type member struct {
 	convert Converter
 }
 
-func newMember(t *schema.Type) (member, error) {
-	convert, err := NewConverter(t)
+func newMember(t *schema.Type, listMissing MissingFieldLister) (member, error) {
+	convert, err := NewConverter(t, listMissing)
 	return member{storage: t.Storage, convert: convert}, err
 }
 

@@ -151,7 +151,7 @@ func (o *oracle) readSample(t testing.TB) [][][]byte {
 func (o *oracle) checkSample(t testing.TB, typeName string) {
 	t.Helper()
 	valueType := o.loadTypeByName(t, typeName)
-	convert, err := datum.NewConverter(valueType)
+	convert, err := datum.NewConverter(valueType, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

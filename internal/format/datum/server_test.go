@@ -76,7 +76,7 @@ func TestCompositeWithStoredAndAlteredFields(t *testing.T) {
 func TestJSONPathKeepsParentheses(t *testing.T) {
 	o := startOracle(t, pgserver.Options{})
 	pathType := o.loadTypeByName(t, "jsonpath")
-	convert, err := datum.NewConverter(pathType)
+	convert, err := datum.NewConverter(pathType, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

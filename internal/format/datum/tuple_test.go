@@ -30,7 +30,7 @@ var orderTuple = []byte("\x09\x00\x02\x00\x18\x00" + "\x07\x00\x00\x00\x00\x00\x
 
 func newOrderConverters(t testing.TB) (converters []datum.Converter) {
 	for _, columnType := range orderTypes {
-		convert, err := datum.NewConverter(columnType)
+		convert, err := datum.NewConverter(columnType, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -20,6 +20,10 @@ type Row struct {
 	Old, New Tuple
 }
 
+// MaxRowSize limits a row message, with both tuples of an Update. PostgreSQL accepts no protocol
+// message and no tuple of 1 GiB.
+const MaxRowSize = 1000 << 20
+
 // Tuple is one encoded Value for each column of the table descriptor.
 type Tuple []byte
 

@@ -10,7 +10,8 @@ const CodeUnclassified Code = "unclassified"
 const (
 	CodeUndecodableChange Code = "undecodable_change"
 	CodeLowWALLevel       Code = "low_wal_level"
-	CodeStaleCatalog      Code = "stale_catalog"
+	CodeUnknownDefault    Code = "unknown_default"
+	CodeRowTooLarge       Code = "row_too_large"
 )
 
 // The failures of the filter.

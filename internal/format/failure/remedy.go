@@ -29,7 +29,8 @@ var remedies = map[Code]remedy{
 
 	CodeUndecodableChange: {command: commandResync},
 	CodeLowWALLevel:       {"set wal_level = logical and restart the publisher", commandResync},
-	CodeStaleCatalog:      {"set wal_level = logical, stop all relays, empty their data directories and start them", commandResync},
+	CodeUnknownDefault:    {"run VACUUM FULL on the column's table on the publisher", commandResync},
+	CodeRowTooLarge:       {"delete the row or make it smaller on the publisher", commandResync},
 
 	CodeMissingPublication: {"create it on the publisher or remove it from the subscription", commandResync},
 	CodeUnsupportedType:    {command: commandResync},

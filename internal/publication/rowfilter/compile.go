@@ -183,7 +183,7 @@ func describeType(oid pg.OID) *schema.Type {
 }
 
 func convertDatum(t *schema.Type, data []byte) ([]byte, error) {
-	convert, err := datum.NewConverter(t)
+	convert, err := datum.NewConverter(t, nil)
 	if err != nil {
 		return nil, err
 	}
