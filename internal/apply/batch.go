@@ -100,7 +100,7 @@ func (s *session) planEntry() error {
 		return newSequenceError("an entry of kind %q", s.header.Kind)
 	}
 	s.advancePosition()
-	if s.open.size >= s.getBatchSize() {
+	if s.open.size >= s.getBatchSize() || s.open.batch.IsFull() {
 		return s.submitJob(nil)
 	}
 	return nil

@@ -271,7 +271,7 @@ func TestOnlyLosslessTypesAreAccepted(t *testing.T) {
 	topology.RequireNoError(t, err)
 	output := result.Stdout + result.Stderr
 	for index, pair := range slices.Concat(accepted, refused) {
-		isRefused := strings.Contains(output, fmt.Sprintf("of table public.t%d has type", index))
+		isRefused := strings.Contains(output, fmt.Sprintf("of table public.t%d: it has type", index))
 		if expected := index >= len(accepted); isRefused != expected {
 			t.Errorf("%s: expected refusal %t, actual %t", pair, expected, isRefused)
 		}

@@ -45,7 +45,7 @@ func (s *session) applyDirectly(next entry.Message) error {
 	}
 	stop := newStopError(&s.header, w.describeStatement(err), err)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
-		if statement, _ := w.findStatement(err); statement.IsExact && statement.Operations[0].Kind == target.VerifyUnique {
+		if statement, _ := w.findStatement(err); statement.IsRowByRow && statement.Operations[0].Kind == target.VerifyUnique {
 			stop.state = protocol.StateConflict
 			stop.text += "; a pending prepared transaction has written the same value of a deferrable unique constraint, or holds a lock"
 		}

@@ -3,8 +3,6 @@ package apply
 import (
 	"context"
 	"log/slog"
-	"slices"
-	"strings"
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
@@ -140,20 +138,17 @@ func (w *entryWriter) applyTruncate(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	var names []string
+	truncation := &target.Truncation{RestartsIdentity: truncate.RestartIdentity}
 	for _, id := range truncate.Tables {
 		table, err := w.getTable(id)
 		if err != nil {
 			return err
 		}
-		names, w.locked[table.Source.Name] = append(names, table.GetSQLName()), table
-	}
-	sql := "TRUNCATE " + strings.Join(slices.Compact(names), ", ")
-	if truncate.RestartIdentity {
-		sql += " RESTART IDENTITY"
+		truncation.Tables = append(truncation.Tables, table)
+		w.locked[table.Source.Name] = table
 	}
 	if err = w.sendPart(); err == nil {
-		w.writer.Conn.Queue(sql)
+		w.writer.WriteTruncation(truncation)
 	}
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -70,9 +69,6 @@ func classifyError(err error) protocol.State {
 	}
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
 		return cmp.Or(statesByFailureCode[cause.Code], protocol.StateBlocked)
-	}
-	if _, isSchemaError := errors.AsType[*target.SchemaError](err); isSchemaError {
-		return protocol.StateBlocked
 	}
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
 		switch refusal.Code {

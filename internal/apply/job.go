@@ -94,9 +94,9 @@ func (j *job) queue(s *session, l *lane) (err error) {
 // queueBatch queues a batch's statements, each after a wait for its dependency or for limit, whichever
 // is earlier. It returns the point that has passed afterwards, given that passed has passed.
 func (s *session) queueBatch(writer *target.Writer, batch *plan.Batch, passed, limit plan.Point) (plan.Point, error) {
-	for _, statement := range batch.GetStatements(passed) {
+	for _, statement := range batch.GetStatements([]plan.Point{passed}) {
 		passed = s.queueAwait(writer.Conn, passed, min(statement.After, limit), limit)
-		if err := writer.Write(statement.Table, statement.Operations, statement.IsExact); err != nil {
+		if err := statement.Queue(writer); err != nil {
 			return 0, err
 		}
 	}

@@ -43,13 +43,13 @@ func (w *entryWriter) queuePart() error {
 	if w.header.Kind == entry.Copy {
 		w.progress.copiedRowCount.Add(int64(w.getPartRowCount()))
 	}
-	statements := w.part.GetStatements(allPassed)
+	statements := w.part.GetStatements([]plan.Point{allPassed})
 	if len(w.leadingInserts.Operations) > 0 {
 		statements = slices.Insert(statements, 0, w.leadingInserts)
 	}
 	for _, statement := range statements {
 		w.queued[w.writer.Conn.GetStatementCount()] = statement
-		if err := w.writer.Write(statement.Table, statement.Operations, statement.IsExact); err != nil {
+		if err := statement.Queue(w.writer); err != nil {
 			return err
 		}
 	}
@@ -119,7 +119,7 @@ func (w *entryWriter) describeStatement(err error) string {
 	switch {
 	case !isKnown:
 		return ""
-	case statement.IsExact:
+	case statement.IsRowByRow:
 		operation := &statement.Operations[0]
 		return fmt.Sprintf("%s on table %s, key %s: ", operationNames[operation.Kind], statement.Table.Source.Name, statement.Table.DescribeKey(operation))
 	default:

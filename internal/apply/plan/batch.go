@@ -1,48 +1,48 @@
 package plan
 
-import (
-	"cmp"
-	"slices"
+import "pgfanout/internal/apply/target"
 
-	"pgfanout/internal/apply/target"
-)
-
-// minWaveSize is the number of operations that justifies a wait and statements of their own. Fewer
-// are postponed to the next wave.
-const minWaveSize = 2
-
+// step is an operation with its position in the execution order.
 type step struct {
 	target.Operation
 	table      *target.Table
 	dependency Point
 	round      int32
-	isExact    bool
+	isRowByRow bool
 }
 
-// tableOrder holds the bounds that keep the steps of one table in stream order.
+// tableOrder holds the lower bounds that keep the unique values of one table in stream order.
 type tableOrder struct {
 	minDependency Point
 	minRound      int32
-	maxRound      int32
 }
 
 // Batch is the operations of one subscriber transaction, or of a part of one.
 type Batch struct {
-	point        Point
-	steps        []step
-	tables       map[*target.Table]*tableOrder
-	maxRound     int32
-	isSequential bool
+	point      Point
+	isRowByRow bool
+	isFull     bool
+
+	steps       []step
+	tables      map[*target.Table]*tableOrder
+	truncations map[int32]*target.Truncation // by round
+	maxRound    int32
+	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all
+	// later steps a higher one.
+	barrierRound int32
 }
 
-// NewBatch returns the batch with the given sequence number, which starts at 1. If isSequential,
+// NewBatch returns the batch with the given sequence number, which starts at 1. If isRowByRow,
 // each operation gets its own statement, in stream order.
-func NewBatch(sequence int64, isSequential bool, capacity int) *Batch {
-	return &Batch{point: GetCommitPoint(sequence), isSequential: isSequential, steps: make([]step, 0, capacity)}
+func NewBatch(sequence int64, isRowByRow bool, capacity int) *Batch {
+	return &Batch{point: GetCommitPoint(sequence), isRowByRow: isRowByRow, steps: make([]step, 0, capacity)}
 }
 
 // GetOperationCount returns the number of operations that remain after merging.
 func (b *Batch) GetOperationCount() int { return len(b.steps) }
+
+// IsFull reports whether the batch must commit before the next transaction, whatever its size.
+func (b *Batch) IsFull() bool { return b.isFull }
 
 // getHead returns the point at which all earlier batches and verdicts are done.
 func (b *Batch) getHead() Point { return b.point - 1 }
@@ -60,6 +60,14 @@ func (b *Batch) GetDependency() (dependency Point) {
 	return dependency
 }
 
+// findMergeableStep returns the step of a write, or nil if that is in another batch or precedes a barrier.
+func (b *Batch) findMergeableStep(last write) *step {
+	if last.point != b.point || b.barrierRound > 0 && b.steps[last.index].round <= b.barrierRound {
+		return nil
+	}
+	return &b.steps[last.index]
+}
+
 // orderAfter orders next after the last write of one of its keys.
 func (b *Batch) orderAfter(next *step, last write) {
 	if last.point != b.point {
@@ -67,16 +75,36 @@ func (b *Batch) orderAfter(next *step, last write) {
 		return
 	}
 	previous := &b.steps[last.index]
-	next.dependency, next.round = max(next.dependency, previous.dependency), max(next.round, previous.round+1)
+	round := previous.round + 1
+	if next.table.Key == nil && next.Kind == target.Insert && previous.Kind == target.Insert {
+		round = previous.round // equal rows can be inserted together
+	}
+	next.dependency = max(next.dependency, previous.dependency)
+	next.round = max(next.round, round)
 }
 
-// add appends a step. isNeutral tells that it neither acquires nor releases a value of a unique
+// addBarrier appends a step that runs alone, after all earlier batches and steps, and before all later steps.
+func (b *Batch) addBarrier(next step) {
+	b.maxRound++
+	b.barrierRound = b.maxRound
+	next.dependency = b.getHead()
+	next.round = b.maxRound
+	next.isRowByRow = true
+	b.steps = append(b.steps, next)
+}
+
+// addStep appends a step. isNeutral tells that it neither acquires nor releases a value of a unique
 // index other than the table's key.
-func (b *Batch) add(next step, isNeutral bool) {
-	switch {
-	case b.isSequential:
-		next.dependency, next.round, next.isExact = b.getHead(), b.maxRound+1, true
-	case !isNeutral || next.table.Key == nil:
+func (b *Batch) addStep(next step, isNeutral bool) {
+	if b.isRowByRow || next.table.IsSequential {
+		b.addBarrier(next)
+		return
+	}
+	if b.barrierRound > 0 {
+		next.dependency = b.getHead()
+		next.round = max(next.round, b.barrierRound+1)
+	}
+	if !isNeutral {
 		b.orderInTable(&next)
 	}
 	b.maxRound = max(b.maxRound, next.round)
@@ -92,105 +120,8 @@ func (b *Batch) orderInTable(next *step) {
 		order = &tableOrder{}
 		b.tables[next.table] = order
 	}
-	next.dependency, next.round = max(next.dependency, order.minDependency), max(next.round, order.minRound)
+	next.dependency = max(next.dependency, order.minDependency)
+	next.round = max(next.round, order.minRound)
+	order.minDependency = next.dependency
 	order.minRound = next.round
-	if next.table.Key == nil && next.Kind != target.Insert {
-		// Without a key, the row can be any that was written before.
-		next.dependency, next.round, next.isExact = b.getHead(), order.maxRound+1, true
-		order.minRound = next.round + 1
-	}
-	order.minDependency, order.maxRound = next.dependency, max(order.maxRound, next.round)
-}
-
-// Statement is the operations that one SQL statement performs.
-type Statement struct {
-	// After is the point that must have passed before the statement runs.
-	After      Point
-	Table      *target.Table
-	Operations []target.Operation
-	IsExact    bool
-}
-
-// statementKey identifies a statement. Statements run in the order of their keys.
-type statementKey struct {
-	after Point
-	table *target.Table
-	round int32
-	kind  target.OperationKind // 0 if the statement mixes kinds to keep their order
-}
-
-// GetStatements returns the batch's statements in execution order, given that all points up to and
-// including passed have passed.
-func (b *Batch) GetStatements(passed Point) []Statement {
-	waves := b.assignWaves(passed)
-	type group struct {
-		statementKey
-		count, offset int32
-		isExact       bool
-	}
-	var groups []group
-	groupIndexes := map[statementKey]int32{}
-	stepGroups := make([]int32, len(b.steps))
-	for index := range b.steps {
-		s := &b.steps[index]
-		key := statementKey{table: s.table, round: s.round, kind: s.Kind}
-		if s.dependency > passed {
-			key.after = waves[s.dependency]
-		}
-		if s.table.HasOtherUniqueIndex && s.Kind != target.Validate {
-			key.kind = 0
-		}
-		groupIndex, exists := groupIndexes[key]
-		if !exists {
-			groupIndex = int32(len(groups))
-			groupIndexes[key] = groupIndex
-			groups = append(groups, group{statementKey: key, isExact: s.isExact})
-		}
-		stepGroups[index] = groupIndex
-		groups[groupIndex].count++
-	}
-	operations := make([]target.Operation, len(b.steps))
-	offset := int32(0)
-	for index := range groups {
-		groups[index].offset, offset = offset, offset+groups[index].count
-	}
-	for index, groupIndex := range stepGroups {
-		operations[groups[groupIndex].offset] = b.steps[index].Operation
-		groups[groupIndex].offset++
-	}
-	slices.SortStableFunc(groups, func(left, right group) int {
-		return cmp.Or(cmp.Compare(left.after, right.after), cmp.Compare(left.round, right.round))
-	})
-	statements := make([]Statement, len(groups))
-	for index, g := range groups {
-		statements[index] = Statement{After: g.after, Table: g.table, Operations: operations[g.offset-g.count : g.offset], IsExact: g.isExact}
-	}
-	return statements
-}
-
-// assignWaves maps each dependency that has not passed to the point that its steps wait for.
-func (b *Batch) assignWaves(passed Point) map[Point]Point {
-	waves := map[Point]Point{} // first used for the number of steps
-	var points []Point
-	for index := range b.steps {
-		if dependency := b.steps[index].dependency; dependency > passed {
-			if waves[dependency]++; waves[dependency] == 1 {
-				points = append(points, dependency)
-			}
-		}
-	}
-	slices.Sort(points)
-	start, stepCount := 0, Point(0)
-	for index, point := range points {
-		stepCount += waves[point]
-		// Nothing is postponed to the head: between a verdict and the next commit, every row delays
-		// the whole stream.
-		if stepCount >= minWaveSize || index == len(points)-1 || points[index+1] == b.getHead() {
-			for _, postponed := range points[start : index+1] {
-				waves[postponed] = point
-			}
-			start, stepCount = index+1, 0
-		}
-	}
-	return waves
 }

@@ -174,12 +174,12 @@ func (tx *transaction) applyOperations(operations []target.Operation) error {
 
 // executeStatement also checks the preconditions of target.Writer.Write.
 func (tx *transaction) executeStatement(statement Statement) error {
-	if statement.IsExact && len(statement.Operations) != 1 {
+	if statement.IsRowByRow && len(statement.Operations) != 1 {
 		tx.t.Fatalf("operations of an exact statement: expected 1, actual %d", len(statement.Operations))
 	}
 	indexes := map[string]int{} // of the operation that affects each ID
 	for index, operation := range statement.Operations {
-		if !statement.IsExact && (statement.Table.IsSequential || tx.variant.isKeyless && operation.Kind != target.Insert) {
+		if !statement.IsRowByRow && statement.Table.IsSequential {
 			tx.t.Fatalf("an operation of kind %d needs an exact statement", operation.Kind)
 		}
 		for _, tuple := range []entry.Tuple{operation.Old, operation.New} {

@@ -11,10 +11,12 @@
 //     and only if the replaced version cannot violate a constraint or is validated separately.
 //   - In a table with a second unique index, WAL does not tell which values an operation releases,
 //     so operations that can acquire or release one stay in stream order.
-//   - From the first change to a table with triggers, the whole batch stays in stream order.
+//   - Keys that the subscriber can equate have the same hash, so their operations stay in stream order.
+//   - A change to a table with triggers is a barrier: a trigger reads every table as the stream has left
+//     it at that change. Deferred triggers fire at the end of each transaction.
 //
-// They can invent a conflict, for example between keys that are equal but not identical. The caller
-// replays a failed batch exactly before it reports anything.
+// They can invent a conflict, for example when a unique value moves between rows of two batches. The
+// caller replays a failed batch row by row before it reports anything.
 package plan
 
 import (
@@ -23,6 +25,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
 
@@ -49,14 +52,6 @@ var seed = maphash.MakeSeed()
 // GetGIDKey returns the key that orders the successive uses of one GID.
 func GetGIDKey(gid string) Key { return Key(maphash.String(seed, gid)) }
 
-// maxDeferredCount is the number of rows above which deferrable constraints are verified on the
-// whole table.
-const maxDeferredCount = 10000
-
-// maxMergedIndexRowSize bounds the indexed values of a row version that is left unwritten. A B-tree
-// accepts 2,704 bytes, but the stored form of jsonb can be several times as large as its send format.
-const maxMergedIndexRowSize = 400
-
 // Planner adds operations to one batch after another.
 type Planner struct {
 	UniqueOrder UniqueOrder
@@ -64,10 +59,10 @@ type Planner struct {
 	// prepared transactions.
 	Earlier *Planner
 
-	tracker     tracker
-	rowValues   rowValues       // only with UniqueOrderByValue
-	deferred    []step          // VerifyUnique operations for the end of the transaction
-	wholeTables []*target.Table // tables to verify entirely at the end of the transaction
+	tracker          tracker
+	rowValues        rowValues        // only with UniqueOrderByValue
+	truncationPoints map[pg.OID]Point // of each table's last TRUNCATE
+	transaction      openTransaction
 
 	oldValues, newValues, mergedValues []entry.Value
 	keyBuffer                          []byte
@@ -78,23 +73,20 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	if err := p.splitTuples(table, &operation); err != nil {
 		return err
 	}
-	next := step{Operation: operation, table: table, dependency: p.tracker.barrier}
-	if len(table.DeferrableKeys) > 0 && operation.Kind != target.Delete {
-		p.deferVerification(&next)
-	}
-	batch.isSequential = batch.isSequential || table.IsSequential
+	next := step{Operation: operation, table: table, dependency: max(p.tracker.barrier, p.getTruncationDependency(batch, table))}
+	p.transaction.addChange(&next, p.newValues)
 	var oldKey, newKey Key
-	var uniqueHash uint32
+	var uniqueHash uint64
 	isNeutral := !table.HasOtherUniqueIndex
-	if table.Key != nil {
+	if table.HasIdentity() {
 		oldKey, newKey = p.getKeys(table, &operation)
 		uniqueHash = p.getUniqueHash(table, &operation)
-		last, isTracked := p.tracker.get(oldKey)
+		last, _ := p.tracker.get(oldKey)
 		keepsKey := operation.Kind == target.Update && oldKey == newKey
-		if isTracked && keepsKey && last.point == batch.point && !batch.isSequential && p.mergeUpdate(batch, &batch.steps[last.index], &next) {
+		if keepsKey && p.mergeUpdate(batch, batch.findMergeableStep(last), &next) {
 			return nil
 		}
-		isNeutral = isNeutral || last.point > p.tracker.barrier && keepsKey && last.uniqueHash == uniqueHash && uniqueHash != 0
+		isNeutral = isNeutral || last.point > p.tracker.barrier && keepsKey && len(next.Old) == 0 && last.uniqueHash == uniqueHash && uniqueHash != 0
 		batch.orderAfter(&next, last)
 		if newKey != oldKey {
 			last, _ = p.tracker.get(newKey)
@@ -111,8 +103,8 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	default:
 		next.dependency = batch.getHead()
 	}
-	batch.add(next, isNeutral)
-	if table.Key != nil {
+	batch.addStep(next, isNeutral)
+	if table.HasIdentity() {
 		write := write{point: batch.point, index: int32(len(batch.steps) - 1), uniqueHash: uniqueHash}
 		p.tracker.set(newKey, write)
 		if newKey != oldKey {
@@ -130,7 +122,8 @@ func resizeValues(values []entry.Value, count int) []entry.Value {
 // splitTuples sets oldValues and newValues. It takes unchanged TOAST values from the old tuple where
 // that has them, and drops an old tuple that adds nothing to the new one.
 func (p *Planner) splitTuples(table *target.Table, operation *target.Operation) error {
-	p.oldValues, p.newValues = resizeValues(p.oldValues, len(table.Columns)), resizeValues(p.newValues, len(table.Columns))
+	p.oldValues = resizeValues(p.oldValues, len(table.Columns))
+	p.newValues = resizeValues(p.newValues, len(table.Columns))
 	hasOld := len(operation.Old) > 0
 	if hasOld {
 		if err := operation.Old.Split(p.oldValues); err != nil {
@@ -148,7 +141,8 @@ func (p *Planner) splitTuples(table *target.Table, operation *target.Operation) 
 		switch {
 		case !value.IsUnchanged():
 		case hasOld && table.Source.Columns[index].IsKey:
-			p.newValues[index], isModified = p.oldValues[index], true
+			p.newValues[index] = p.oldValues[index]
+			isModified = true
 		default:
 			operation.HasUnchanged = true
 		}
@@ -174,127 +168,42 @@ func areEqual(left, right []entry.Value, columns []int) bool {
 }
 
 func (p *Planner) getKeys(table *target.Table, operation *target.Operation) (oldKey, newKey Key) {
+	columns := table.Key
+	if columns == nil {
+		columns = table.GetMatchColumns()
+	}
 	if operation.Kind == target.Delete {
-		oldKey = p.getKey(table, table.Key, p.oldValues)
+		oldKey = p.getKey(table, columns, p.oldValues)
 		return oldKey, oldKey
 	}
-	newKey = p.getKey(table, table.Key, p.newValues)
+	newKey = p.getKey(table, columns, p.newValues)
 	if len(operation.Old) == 0 {
 		return newKey, newKey
 	}
-	return p.getKey(table, table.Key, p.oldValues), newKey
+	return p.getKey(table, columns, p.oldValues), newKey
 }
 
 func (p *Planner) getKey(table *target.Table, columns []int, values []entry.Value) Key {
 	p.keyBuffer = p.keyBuffer[:0]
 	for _, index := range columns {
-		p.keyBuffer = append(p.keyBuffer, values[index]...)
+		p.keyBuffer = table.Columns[index].AppendHashInput(p.keyBuffer, values[index])
 	}
 	return Key(maphash.Bytes(seed, p.keyBuffer) + uint64(table.OID)*0x9e3779b97f4a7c15)
 }
 
-// getUniqueHash hashes the new values of the columns of other unique indexes. It returns 0 if the
-// row has none afterwards or they are unknown.
-func (p *Planner) getUniqueHash(table *target.Table, operation *target.Operation) uint32 {
-	if !table.HasOtherUniqueIndex || operation.Kind == target.Delete {
+// getUniqueHash hashes the new values of the key and of the columns of other unique indexes. It returns 0
+// if the row has none afterwards, or no key identifies it.
+func (p *Planner) getUniqueHash(table *target.Table, operation *target.Operation) uint64 {
+	if !table.HasOtherUniqueIndex || table.Key == nil || operation.Kind == target.Delete {
 		return 0
 	}
 	p.keyBuffer = p.keyBuffer[:0]
 	for index, value := range p.newValues {
-		if table.Columns[index].IsUnique {
+		if table.Columns[index].IsUnique || slices.Contains(table.Key, index) {
 			p.keyBuffer = append(p.keyBuffer, value...)
 		}
 	}
-	return uint32(maphash.Bytes(seed, p.keyBuffer)) | 1
-}
-
-// mergeUpdate replaces the row version that last writes with that of next, if that hides no conflict.
-func (p *Planner) mergeUpdate(batch *Batch, last, next *step) bool {
-	table := next.table
-	if last.table != table || last.Kind == target.Delete || len(next.Old) > 0 {
-		return false
-	}
-	p.mergedValues = resizeValues(p.mergedValues, len(table.Columns))
-	values := p.mergedValues
-	if last.New.Split(values) != nil || !areEqual(values, p.newValues, table.GetMatchColumns()) {
-		return false
-	}
-	needsValidation, hasUnchanged := false, false
-	for index, value := range p.newValues {
-		column := &table.Columns[index]
-		if value.IsUnchanged() || bytes.Equal(value, values[index]) {
-			hasUnchanged = hasUnchanged || values[index].IsUnchanged()
-			continue
-		}
-		if column.IsRestricted || column.IsNotNull && values[index].IsNull() || column.IsChecked && last.HasUnchanged ||
-			column.IsInIndexRow && mayExceedIndexRow(last, values) {
-			return false
-		}
-		needsValidation = needsValidation || column.IsChecked
-		values[index] = value
-	}
-	replaced := last.New
-	last.New, last.HasUnchanged = next.New, hasUnchanged
-	if next.HasUnchanged {
-		last.New = joinValues(values)
-	}
-	if needsValidation {
-		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.Validate, New: replaced}, table: table})
-	}
-	return true
-}
-
-// mayExceedIndexRow reports whether an index may reject the row version that s writes with values.
-func mayExceedIndexRow(s *step, values []entry.Value) bool {
-	if len(s.New) <= maxMergedIndexRowSize && !s.HasUnchanged {
-		return false
-	}
-	size := 0
-	for index, value := range values {
-		if s.table.Columns[index].IsInIndexRow {
-			if size += len(value); size > maxMergedIndexRowSize || value.IsUnchanged() {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (p *Planner) deferVerification(change *step) {
-	if slices.Contains(p.wholeTables, change.table) {
-		return
-	}
-	verification := step{Operation: target.Operation{Kind: target.VerifyUnique, New: change.New}, table: change.table}
-	isUnchanged := func(index int) bool { return p.newValues[index].IsUnchanged() }
-	if len(p.deferred) >= maxDeferredCount || slices.ContainsFunc(change.table.DeferrableKeys,
-		func(key target.UniqueKey) bool { return slices.ContainsFunc(key.Columns, isUnchanged) }) {
-		p.wholeTables, verification.New = append(p.wholeTables, change.table), nil
-	} else {
-		verification.New = p.copyDeferrableKeys(change.table)
-	}
-	p.deferred = append(p.deferred, verification)
-}
-
-// copyDeferrableKeys returns the new tuple with only its deferrable keys, so that a long transaction
-// does not retain its buffers.
-func (p *Planner) copyDeferrableKeys(table *target.Table) (tuple entry.Tuple) {
-	for index, value := range p.newValues {
-		if slices.ContainsFunc(table.DeferrableKeys, func(key target.UniqueKey) bool { return slices.Contains(key.Columns, index) }) {
-			tuple = append(tuple, value...)
-		} else {
-			tuple = entry.AppendNull(tuple)
-		}
-	}
-	return tuple
-}
-
-// FinishTransaction adds the checks that belong at the end of a publisher's transaction.
-func (p *Planner) FinishTransaction(batch *Batch) {
-	for _, verification := range p.deferred {
-		batch.isSequential = true
-		batch.add(verification, true)
-	}
-	p.deferred, p.wholeTables = nil, nil
+	return maphash.Bytes(seed, p.keyBuffer) | 1
 }
 
 // GetDependency returns the latest point that wrote one of keys.

@@ -119,7 +119,7 @@ func (s *simulation) planJob(maxOperationCount int) {
 		preparePlanner := Planner{UniqueOrder: s.planner.UniqueOrder, Earlier: &s.planner}
 		batch, operations := NewBatch(s.sequence+1, false, 0), s.generateOperations(3)
 		s.addOperations(&preparePlanner, batch, operations)
-		for _, statement := range batch.GetStatements(^Point(0)) {
+		for _, statement := range batch.GetStatements([]Point{^Point(0)}) {
 			next.prepared = append(next.prepared, statement.Operations...)
 		}
 		keys := preparePlanner.TakeKeys([]Key{})
@@ -132,12 +132,23 @@ func (s *simulation) planJob(maxOperationCount int) {
 	s.jobs = append(s.jobs, next)
 }
 
+// chooseBoundaries returns the point that has passed, and a random subset of the later dependencies.
+func (s *simulation) chooseBoundaries(batch *Batch) []Point {
+	boundaries := []Point{s.passed}
+	for _, dependency := range batch.ListDependencies() {
+		if dependency.Point > s.passed && s.IntN(2) == 0 {
+			boundaries = append(boundaries, dependency.Point)
+		}
+	}
+	return boundaries
+}
+
 // stepJob performs the next action of a job, unless that must wait.
 func (s *simulation) stepJob(index int) error {
 	j := s.jobs[index]
 	switch {
 	case j.tx == nil:
-		j.tx, j.statements = s.parallel.beginTransaction(), j.batch.GetStatements(s.passed)
+		j.tx, j.statements = s.parallel.beginTransaction(), j.batch.GetStatements(s.chooseBoundaries(j.batch))
 	case len(j.statements) > 0:
 		if statement := j.statements[0]; statement.After <= s.passed {
 			j.statements = j.statements[1:]
@@ -227,7 +238,7 @@ func TestBarrierInvalidatesUniqueValues(t *testing.T) {
 	addOperation(batch, update)
 	addOperation(batch, target.Operation{Kind: target.Delete, Old: row{"2"}.encode()})
 	var order string
-	for _, statement := range batch.GetStatements(0) {
+	for _, statement := range batch.GetStatements(nil) {
 		for _, operation := range statement.Operations {
 			order += decodeRow(t, operation.GetIdentity())[idColumn]
 		}
@@ -305,7 +316,7 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 			}
 		})
 	}
-	t.Run("tracker generations and waves", func(t *testing.T) {
+	t.Run("tracker generations", func(t *testing.T) {
 		newSimulation(t, variants[0], 0, 2*minGenerationSize).runJobs(40, minGenerationSize)
 	})
 }

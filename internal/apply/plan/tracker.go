@@ -4,7 +4,7 @@ package plan
 type write struct {
 	point      Point
 	index      int32  // of the step, while point is the current batch
-	uniqueHash uint32 // of the row's other unique values, or 0 if unknown
+	uniqueHash uint64 // of the row's other unique values, or 0 if unknown
 }
 
 // minGenerationSize is the number of keys below which a generation is not replaced.
@@ -30,13 +30,17 @@ func (t *tracker) set(key Key, last write) {
 	if t.current == nil {
 		t.current = map[Key]write{}
 	}
-	t.current[key], t.currentPoint = last, last.point
+	t.current[key] = last
+	t.currentPoint = last.point
 }
 
 func (t *tracker) forget(passed Point) {
 	if t.previousPoint <= passed && len(t.current) >= minGenerationSize {
-		clear(t.previous)
-		t.current, t.previous, t.previousPoint = t.previous, t.current, t.currentPoint
+		discarded := t.previous
+		clear(discarded)
+		t.previous = t.current
+		t.previousPoint = t.currentPoint
+		t.current = discarded
 	}
 }
 
@@ -44,7 +48,8 @@ func (t *tracker) takeKeys(dst []Key) []Key {
 	for key := range t.current {
 		dst = append(dst, key)
 	}
-	if clear(t.current); len(dst) > minGenerationSize {
+	clear(t.current)
+	if len(dst) > minGenerationSize {
 		t.current = nil
 	}
 	return dst

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -29,18 +30,25 @@ func (t *Table) MapDescriptor(source *schema.Table) (*Table, error) {
 }
 
 func buildTable(source *schema.Table, d *definition) (*Table, error) {
+	t := newTable(source, &d.relation)
 	name := source.Name
 	switch {
 	case d.relation.OID == 0:
-		return nil, newSchemaError("table %s does not exist on the subscriber; create it there", name)
+		return nil, t.newSchemaError("it does not exist on the subscriber")
 	case !d.relation.IsWritable:
-		return nil, newSchemaError("the subscriber's role lacks privileges on table %s; run GRANT ALL ON %s TO that role", name, name.Quote())
+		return nil, failure.New(failure.CodeSubscriberPrivilege, "the subscriber's role lacks privileges on it").WithTable(name).
+			WithRepairSQL("GRANT ALL ON " + name.Quote() + " TO " + pg.QuoteIdentifier(d.relation.Role))
+	case d.relation.UnloggedMember != "":
+		return nil, failure.New(failure.CodeSubscriberSchema, "%s is UNLOGGED, so a crash of the subscriber would remove its rows but not the position",
+			d.relation.UnloggedMember).WithTable(name).WithRepairSQL("ALTER TABLE " + d.relation.UnloggedMember + " SET LOGGED")
 	case d.relation.HasRowSecurity:
-		return nil, newSchemaError("row-level security on table %s applies to the subscriber's role; run ALTER ROLE ... BYPASSRLS", name)
+		return nil, failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to the subscriber's role").WithTable(name).
+			WithRepairSQL("ALTER ROLE " + pg.QuoteIdentifier(d.relation.Role) + " BYPASSRLS")
 	case d.relation.HasActiveRules:
-		return nil, newSchemaError("table %s has a REPLICA or ALWAYS rule on the subscriber; disable it or use a trigger", name)
+		return nil, t.newSchemaError("it has a REPLICA or ALWAYS rule on the subscriber, where only triggers can act on replicated rows")
+	case d.relation.HasTriggers:
+		t.DeferredTriggers = d.deferredTriggers
 	}
-	t := newTable(source, &d.relation)
 	t.definition = d
 	if err := t.mapColumns(d.columns); err != nil {
 		return nil, err
@@ -60,13 +68,13 @@ func (t *Table) mapColumns(rows []columnRow) error {
 	for _, source := range t.Source.Columns {
 		index := slices.IndexFunc(rows, func(row columnRow) bool { return row.Name == source.Name })
 		if index < 0 {
-			return newSchemaError("column %q of table %s does not exist on the subscriber; if the publisher renamed a column, run RENAME COLUMN there too; "+
-				"otherwise add it with ALTER TABLE %s ADD COLUMN %s %s",
-				source.Name, t.Source.Name, t.Source.Name.Quote(), pg.QuoteIdentifier(source.Name), source.Type.Name)
+			return t.newSchemaError("it does not exist on the subscriber, which needs RENAME COLUMN instead of a new column if the publisher renamed one").
+				WithColumn(source.Name).
+				WithRepairSQL("ALTER TABLE " + t.Source.Name.Quote() + " ADD COLUMN " + pg.QuoteIdentifier(source.Name) + " " + source.Type.Name)
 		}
 		column, err := mapColumn(&source, &rows[index])
 		if err != nil {
-			return newSchemaError("column %q of table %s %v", source.Name, t.Source.Name, err)
+			return t.newSchemaError("it %v", err).WithColumn(source.Name)
 		}
 		t.Columns = append(t.Columns, column)
 		t.canCopy = t.canCopy && !column.isText
@@ -78,8 +86,7 @@ func (t *Table) mapColumns(rows []columnRow) error {
 		}
 		t.unpublishedColumns = append(t.unpublishedColumns, pg.QuoteIdentifier(row.Name))
 		if row.IsNotNull && !row.HasDefault {
-			return newSchemaError("column %q of table %s is NOT NULL on the subscriber, but is not published and has no default; "+
-				"give it a default or drop it", row.Name, t.Source.Name)
+			return t.newSchemaError("it is NOT NULL on the subscriber, but is not published and has no default").WithColumn(row.Name)
 		}
 	}
 	return nil
@@ -131,19 +138,25 @@ func (t *Table) chooseKey(indexes []indexRow) {
 			return
 		}
 	}
+	// Without a key, only identical values match.
+	for _, index := range t.matchColumns {
+		t.Columns[index].normalize = nil
+	}
 }
 
 func (t *Table) addIndexes(d *definition) error {
 	for _, row := range d.indexes {
 		storedColumns, _ := t.findColumns(row.StoredColumns)
 		for _, index := range storedColumns {
-			t.Columns[index].IsInIndexRow = true
+			t.Columns[index].HasSizeLimit = true
 		}
 		columns, areAllPublished := t.findColumns(row.KeyColumns)
-		if row.IsPlain {
-			for _, index := range columns {
-				t.Columns[index].isIndexed = true
+		for _, name := range row.SearchColumns {
+			index := t.Source.FindColumn(name)
+			if index < 0 || !t.Columns[index].columnType.hasEquality() {
+				break
 			}
+			t.Columns[index].isIndexed = true
 		}
 		isImpliedByKey := t.Key != nil && row.IsPlain &&
 			!slices.ContainsFunc(t.Key, func(index int) bool { return !slices.Contains(columns, index) })
@@ -152,16 +165,17 @@ func (t *Table) addIndexes(d *definition) error {
 		switch {
 		case !row.IsUnique && !row.IsExclusion, isImpliedByKey:
 		case row.IsImmediate:
-			t.HasOtherUniqueIndex, t.HasOpaqueUniqueIndex = true, t.HasOpaqueUniqueIndex || isOpaque
+			t.HasOtherUniqueIndex = true
+			t.HasOpaqueUniqueIndex = t.HasOpaqueUniqueIndex || isOpaque
 			if !isOpaque {
 				t.OtherUniqueKeys = append(t.OtherUniqueKeys, key)
 			}
 			for _, index := range t.findDependencies(row.ReadColumns, d) {
-				t.Columns[index].IsUnique, t.Columns[index].IsRestricted = true, true
+				t.Columns[index].IsUnique = true
+				t.Columns[index].IsRestricted = true
 			}
 		case isOpaque:
-			return newSchemaError("deferrable constraint %q of table %s cannot be enforced on replicated rows; "+
-				"make it NOT DEFERRABLE or drop it on the subscriber", row.Name, t.Source.Name)
+			return t.newSchemaError("deferrable constraint %q cannot be enforced on replicated rows unless it is NOT DEFERRABLE", row.Name)
 		default:
 			t.IsSequential = true
 			t.DeferrableKeys = append(t.DeferrableKeys, key)

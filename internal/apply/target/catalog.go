@@ -3,6 +3,7 @@ package target
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,15 +21,19 @@ const LookupSettings = `SET plan_cache_mode = force_generic_plan; SET enable_seq
 SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off;
 SET max_parallel_workers_per_gather = 0; SET jit = off;`
 
-var catalogTransaction = pgx.TxOptions{
-	BeginQuery: "BEGIN ISOLATION LEVEL REPEATABLE READ;" + strings.ReplaceAll(LookupSettings, "SET ", "SET LOCAL "),
-}
+var localLookupSettings = strings.ReplaceAll(LookupSettings, "SET ", "SET LOCAL ")
 
 // readCatalog runs queries with LookupSettings and one snapshot. They use subqueries in place of joins,
 // which leaves the planner no join order to search or to get wrong.
 func readCatalog(ctx context.Context, conn *pgx.Conn, runQueries func() error) error {
-	return pgx.BeginTxFunc(ctx, conn, catalogTransaction, func(pgx.Tx) error { return runQueries() })
+	return sqlconn.RunInTransaction(ctx, conn, localLookupSettings, runQueries)
 }
+
+// The OIDs of index access methods, which are the same in every cluster.
+const (
+	btreeOID = "403"
+	hashOID  = "405"
+)
 
 // membersSQL selects the table c and its partitions. pg_partition_tree would lock the partitions, and
 // so wait for a transaction with TRUNCATE.
@@ -47,6 +52,9 @@ type relationRow struct {
 	HasTriggers    bool
 	HasActiveRules bool
 	HasRules       bool
+	MayBePublished bool   // the subscriber's database has a publication
+	Role           string // of the connection
+	UnloggedMember string // the quoted name of the table or of a partition, if that is UNLOGGED
 }
 
 const relationSQL = `
@@ -55,7 +63,9 @@ SELECT c.oid, members, c.relkind = 'p',
   pg_catalog.row_security_active(c.oid),
   EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (members) AND tgenabled IN ('R', 'A')),
   c.relhasrules AND EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('R', 'A')),
-  c.relhasrules
+  c.relhasrules, EXISTS (SELECT FROM pg_catalog.pg_publication WHERE oid > 0), current_user::text,
+  coalesce((SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class
+    WHERE oid = ANY (members) AND relkind = 'r' AND relpersistence = 'u' LIMIT 1), '')
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
 WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 
@@ -73,35 +83,40 @@ type columnRow struct {
 	IsIdentityAlways, IsGenerated bool
 	// IsComputedFrom is true if a partition key, a generated column, an index expression or a
 	// constraint of a single partition reads the column.
-	IsComputedFrom bool
+	IsComputedFrom                   bool
+	Collation                        string // a COLLATE clause, or empty
+	IsDeterministic                  bool
+	IsVariableLength, IsPlainStorage bool
 
-	columnType *typeNode // of TypeOID
-	isUTF8     bool      // a character of the column is one of UTF-8 on the connection
+	columnType        *typeNode // of TypeOID
+	isUTF8            bool      // a character of the column is one of UTF-8 on the connection
+	mayLackCharacters bool      // the server converts text to another encoding
 }
 
 // columnsSQL takes the table as $1 and its MemberOIDs as $2.
 const columnsSQL = `
 WITH RECURSIVE typed AS (
-  SELECT attnum, attname, atthasdef OR attidentity <> '' AS has_default, attidentity, attgenerated,
+  SELECT attnum, attname, atthasdef OR attidentity <> '' AS has_default, attidentity, attgenerated, attcollation, attstorage,
     atttypid AS type, atttypmod AS modifier, false AS is_constrained
   FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
   UNION ALL
-  SELECT attnum, attname, true, attidentity, attgenerated, typbasetype, typtypmod,
+  SELECT attnum, attname, true, attidentity, attgenerated, attcollation, attstorage, typbasetype, typtypmod,
     is_constrained OR typnotnull OR (SELECT count(*) > 0 FROM pg_catalog.pg_constraint WHERE contypid = type)
   FROM typed, LATERAL (SELECT typbasetype, typtypmod, typnotnull FROM pg_catalog.pg_type WHERE oid = type AND typtype = 'd' OFFSET 0) t
 ), computed AS (
   SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = number)
-  FROM unnest($2::oid[]) member, LATERAL (
+  FROM unnest($2::oid[] || ARRAY(SELECT relid::oid FROM pg_catalog.pg_partition_ancestors($1) WHERE relid::oid <> $1)) member, LATERAL (
     SELECT objsubid FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_class'::regclass
       AND objid = member AND objsubid > 0 AND (refobjid = member) IS TRUE
     UNION ALL
     SELECT refobjsubid FROM pg_catalog.pg_depend d WHERE refclassid = 'pg_catalog.pg_class'::regclass
-      AND refobjid = member AND refobjsubid > 0 AND CASE classid
-        WHEN 'pg_catalog.pg_attrdef'::regclass THEN deptype = 'n'
-        WHEN 'pg_catalog.pg_class'::regclass THEN (SELECT (indexprs IS NOT NULL OR indpred IS NOT NULL) AND NOT refobjsubid = ANY (indkey)
-          FROM pg_catalog.pg_index WHERE indexrelid = d.objid) END
+      AND refobjid = member AND refobjsubid > 0 AND (classid = 'pg_catalog.pg_attrdef'::regclass) IS TRUE AND deptype = 'n'
     UNION ALL
-    SELECT unnest(conkey) FROM pg_catalog.pg_constraint WHERE conrelid = member AND member <> $1 AND contype = 'c' AND coninhcount = 0
+    SELECT unnest(ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0
+        AND ARRAY[0, attnum] && ARRAY(SELECT (pg_catalog.regexp_matches(concat(indexprs, indpred), ':varattno ([0-9]+)', 'g'))[1]::int)))
+      FROM pg_catalog.pg_index WHERE indrelid = member AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+    UNION ALL
+    SELECT unnest(conkey) FROM pg_catalog.pg_constraint WHERE conrelid = member AND member <> $1 AND member = ANY ($2) AND contype = 'c' AND coninhcount = 0
   ) used(number)
 )
 SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
@@ -109,8 +124,10 @@ SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
   typtype::text, modifier, CASE WHEN typcategory = 'A' THEN typelem ELSE 0 END,
   ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = type), is_constrained,
   attname = ANY (ARRAY(SELECT DISTINCT attname FROM pg_catalog.pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND attnotnull)),
-  has_default, attidentity = 'a', attgenerated <> '', (attname IN (TABLE computed)) IS TRUE
-FROM typed, LATERAL (SELECT typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
+  has_default, attidentity = 'a', attgenerated <> '', (attname IN (TABLE computed)) IS TRUE,
+  coalesce((SELECT pg_catalog.format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_catalog.pg_collation WHERE oid = attcollation), ''),
+  (SELECT collisdeterministic FROM pg_catalog.pg_collation WHERE oid = attcollation) IS NOT FALSE, typlen < 0, attstorage = 'p'
+FROM typed, LATERAL (SELECT typlen, typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
 
 type indexRow struct {
 	Name                    string
@@ -120,6 +137,8 @@ type indexRow struct {
 	IsPlain                 bool // a valid B-tree on columns of the whole table, with default operators and collations
 	KeyColumns, ReadColumns []string
 	StoredColumns           []string // the key columns and those of INCLUDE
+	// SearchColumns has a name for each key column, which is empty unless the index can search the column by equality.
+	SearchColumns []string
 }
 
 // indexesSQL has the parameters of columnsSQL. It omits the indexes of partitions that are attached to an index of their parent.
@@ -137,7 +156,9 @@ SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.i
     AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL)
       AND (SELECT bool_or(refobjid = i.indrelid AND refobjsubid IN (0, attnum)) FROM pg_catalog.pg_depend
         WHERE classid = 'pg_catalog.pg_class'::regclass AND objid = i.indexrelid))),
-  ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey))
+  ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey)),
+  ARRAY(SELECT coalesce((SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[k] AND attcollation = i.indcollation[k]), '')
+    FROM generate_series(0, i.indnkeyatts - 1) k WHERE i.indisvalid AND i.indpred IS NULL AND c.relam IN (` + btreeOID + `, ` + hashOID + `))
 FROM pg_catalog.pg_index i, LATERAL (SELECT relname, relam, relispartition FROM pg_catalog.pg_class WHERE oid = i.indexrelid OFFSET 0) c
 WHERE i.indrelid = ANY ($2::oid[]) AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`
@@ -154,11 +175,12 @@ FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'c'`
 
 // definition holds the subscriber's catalog rows for one table.
 type definition struct {
-	relation    relationRow
-	columns     []columnRow
-	indexes     []indexRow
-	checks      []checkRow
-	fingerprint int64
+	relation         relationRow
+	columns          []columnRow
+	indexes          []indexRow
+	checks           []checkRow
+	fingerprint      int64
+	deferredTriggers DeferredTriggers // only if the table has triggers
 }
 
 // queueRows adds a query to batch, whose result is stored in destination.
@@ -210,12 +232,28 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		for _, d := range definitions {
 			d.fingerprint = fingerprints[d.relation.OID]
 		}
+		if err := loadDeferredTriggers(ctx, conn, definitions); err != nil {
+			return err
+		}
 		return loadColumnTypes(ctx, conn, definitions)
 	})
 }
 
+func loadDeferredTriggers(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
+	if !slices.ContainsFunc(definitions, func(d *definition) bool { return d.relation.HasTriggers }) {
+		return nil
+	}
+	var triggers DeferredTriggers
+	err := conn.QueryRow(ctx, `SELECT CASE WHEN bool_and(tginitdeferred) THEN $1::int WHEN bool_or(tginitdeferred) THEN $2 ELSE $3 END
+		FROM pg_catalog.pg_trigger WHERE tgdeferrable AND tgenabled IN ('R', 'A')`, DeferredAll, DeferredSome, DeferredNone).Scan(&triggers)
+	for _, d := range definitions {
+		d.deferredTriggers = triggers
+	}
+	return err
+}
+
 // Load reads the subscriber's table for source. The connection must be outside a transaction, and its
-// client_encoding that of the names in source. A table that cannot receive the rows yields a *SchemaError.
+// client_encoding that of the names in source. A table that cannot receive the rows yields a *failure.Error.
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
 	definitions, err := readDefinitions(ctx, conn, []schema.TableName{source.Name}, 0)
 	if err != nil {

@@ -2,6 +2,7 @@ package target
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,9 +21,11 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 	}
 	sourceType := source.Type.GetBaseType()
 	// A varchar column rejects a longer value unless the excess is spaces, which checkLength detects.
-	modifier, maxLength := row.TypeModifier, 0
+	modifier := row.TypeModifier
+	maxLength := 0
 	if row.TypeOID == datum.VarcharOID && modifier >= 0 {
-		modifier, maxLength = -1, int(modifier-varlenaHeaderSize)
+		maxLength = int(modifier - varlenaHeaderSize)
+		modifier = -1
 	}
 	if !isLossless(source.Type, source.TypeModifier, row.columnType, modifier) {
 		return Column{}, fmt.Errorf("has type %s on the subscriber, which would round or truncate, pad or reinterpret the publisher's values of type %s; "+
@@ -34,15 +37,33 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 			(sourceType.Kind == schema.KindEnum || sourceType.Kind == schema.KindBase && sourceType.Name == row.TypeName)
 	}
 	// An array of arrays cannot be a parameter, and nested values hold the publisher's type OIDs.
-	isBinary := isSameType && row.ElementOID == 0 && sourceType.Kind != schema.KindComposite && datum.IsReceivable(sourceType)
+	isBinary := isSameType && row.ElementOID == 0 && sourceType.Kind != schema.KindComposite && datum.IsReceivable(sourceType) &&
+		datum.CheckSupported(sourceType) == nil
 	lacksLabel := slices.ContainsFunc(sourceType.Labels, func(label schema.EnumLabel) bool { return !slices.Contains(row.Labels, label.Name) })
 	hasOtherModifier := row.TypeModifier >= 0 && row.TypeModifier != source.TypeModifier
 	column := Column{
+		Number:       row.Number,
 		IsNotNull:    row.IsNotNull,
-		IsRestricted: !isSameType || lacksLabel || hasOtherModifier || row.HasConstrainedDomain || row.IsComputedFrom || row.IsIdentityAlways,
-		name:         pg.QuoteIdentifier(row.Name), baseType: pg.QuoteIdentifier(row.TypeNamespace, row.TypeName),
-		comparedType: row.DeclaredType, parameterType: row.TypeOID, isText: !isBinary, isIdentityAlways: row.IsIdentityAlways,
-		isArray: row.ElementOID != 0, columnType: row.columnType, Number: row.Number,
+		HasSizeLimit: row.IsVariableLength && row.IsPlainStorage,
+		IsRestricted: !isSameType || lacksLabel || hasOtherModifier || row.HasConstrainedDomain || row.IsComputedFrom || row.IsIdentityAlways ||
+			row.mayLackCharacters && row.IsVariableLength,
+		columnType:       row.columnType,
+		normalize:        chooseNormalizer(sourceType, row),
+		name:             pg.QuoteIdentifier(row.Name),
+		baseType:         pg.QuoteIdentifier(row.TypeNamespace, row.TypeName),
+		storedType:       row.DeclaredType,
+		collation:        row.Collation,
+		parameterType:    row.TypeOID,
+		isText:           !isBinary,
+		isBytewise:       row.IsDeterministic && row.columnType.isBytewise(),
+		isArray:          row.ElementOID != 0,
+		isIdentityAlways: row.IsIdentityAlways,
+	}
+	if slices.Contains([]pg.OID{datum.VarcharOID, datum.BitOID, datum.VarbitOID}, cmp.Or(row.ElementOID, row.TypeOID)) {
+		column.storedType = column.baseType
+	}
+	if !isSameType {
+		column.intermediateType = getIntermediateType(sourceType)
 	}
 	// The schema of an extension, which holds its operators, need not be in the search path.
 	column.equalityOperator = "="
@@ -52,7 +73,8 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 	if isSameType && !hasOtherModifier {
 		maxLength = 0
 	}
-	column.maxLength, column.isUTF8 = maxLength, row.isUTF8
+	column.maxLength = maxLength
+	column.isUTF8 = row.isUTF8
 	if column.isText {
 		column.parameterType = datum.TextOID
 	}
@@ -66,6 +88,6 @@ func (t *Table) checkLength(index int, text []byte) error {
 		column.isUTF8 && utf8.RuneCount(text) <= column.maxLength {
 		return nil
 	}
-	return newSchemaError("column %q of table %s has type %s on the subscriber, which would remove the trailing spaces of a value of %d bytes; "+
-		"give it the publisher's type", t.Source.Columns[index].Name, t.Source.Name, column.comparedType, len(text))
+	return t.newSchemaError("it has type varchar(%d) on the subscriber, which would remove the trailing spaces of a value of %d bytes",
+		column.maxLength, len(text)).WithColumn(t.Source.Columns[index].Name)
 }

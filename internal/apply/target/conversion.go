@@ -19,6 +19,8 @@ type typeNode struct {
 	OID             pg.OID
 	Namespace, Name string
 	Kind            schema.TypeKind
+	// HasOperatorClass reports a default B-tree operator class that has the type's schema and is named after it.
+	HasOperatorClass bool
 	// The parts of a composite type are its fields. Any other type has at most one, as schema.Type.Element.
 	PartOIDs      []pg.OID
 	PartNames     []string
@@ -29,7 +31,10 @@ type typeNode struct {
 
 const typesSQL = `
 SELECT t.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = t.typnamespace), t.typname::text,
-  pg_catalog.ascii(CASE WHEN is_array THEN 'a' ELSE t.typtype::text END), oids, names, modifiers
+  pg_catalog.ascii(CASE WHEN is_array THEN 'a' ELSE t.typtype::text END),
+  (SELECT count(*) > 0 FROM pg_catalog.pg_opclass WHERE opcmethod = ` + btreeOID + ` AND opcintype = t.oid AND opcdefault AND opcnamespace = t.typnamespace
+    AND opcname = (t.typname || '_ops')::name),
+  oids, names, modifiers
 FROM pg_catalog.pg_type t, LATERAL (SELECT t.typinput = 'pg_catalog.array_in'::regproc) kind(is_array), LATERAL (
   SELECT array_agg(part ORDER BY number), array_agg(name ORDER BY number), array_agg(modifier ORDER BY number) FROM (
     SELECT atttypid, attname::text, atttypmod, attnum FROM pg_catalog.pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped
@@ -46,15 +51,20 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, definitions []*definit
 	var unloadedOIDs []pg.OID
 	getNode := func(oid pg.OID) *typeNode {
 		if nodes[oid] == nil {
-			nodes[oid], unloadedOIDs = &typeNode{}, append(unloadedOIDs, oid)
+			nodes[oid] = &typeNode{}
+			unloadedOIDs = append(unloadedOIDs, oid)
 		}
 		return nodes[oid]
 	}
 	getParameter := conn.PgConn().ParameterStatus
 	isUTF8 := getParameter("client_encoding") == "UTF8" && getParameter("server_encoding") != "SQL_ASCII"
+	mayLackCharacters := getParameter("client_encoding") != getParameter("server_encoding")
 	for _, d := range definitions {
 		for index := range d.columns {
-			d.columns[index].columnType, d.columns[index].isUTF8 = getNode(d.columns[index].TypeOID), isUTF8
+			column := &d.columns[index]
+			column.columnType = getNode(column.TypeOID)
+			column.isUTF8 = isUTF8
+			column.mayLackCharacters = mayLackCharacters
 		}
 	}
 	for len(unloadedOIDs) > 0 {
@@ -121,6 +131,21 @@ func isLossless(source *schema.Type, sourceModifier int32, target *typeNode, tar
 		return false
 	}
 	return targetModifier < 0 || isModifierLossless(source.OID, sourceModifier, target.OID, targetModifier)
+}
+
+// getIntermediateType returns, as SQL, the type in which the server must read and print a value of source
+// before it stores the text in another type, or nothing. For these types, datum.AppendText has a form
+// that denotes the same value, but that the server would not print.
+func getIntermediateType(source *schema.Type) string {
+	suffix := ""
+	if source.Kind == schema.KindArray {
+		source = source.Element.GetBaseType()
+		suffix = "[]"
+	}
+	if !slices.Contains([]pg.OID{datum.MoneyOID, datum.IntervalOID, datum.InetOID, datum.CIDROID, datum.TsqueryOID}, source.OID) {
+		return ""
+	}
+	return pg.QuoteIdentifier("pg_catalog", source.Name) + suffix
 }
 
 // areFieldsLossless requires equal names because the text of a composite value has only positions.

@@ -9,14 +9,15 @@ import (
 // parameters are, in order: the new columns, the old match columns, one flag for each column in
 // unchanged, and the kind of each row. Each is an array unless isSingleRow.
 type shape struct {
-	kinds       OperationKind
-	isSingleRow bool
-	isExact     bool // changes one row with a plain UPDATE or DELETE instead of MERGE
-	hasOld      bool // the match columns have their own parameters
-	isBackward  bool // finds rows by getNewestVersionCondition
-	sizeClass   uint8
-	unchanged   []int // columns in which some row has an unchanged TOAST value
-	nullMatches []int // match columns that are NULL; only if isExact
+	kinds          OperationKind
+	isSingleRow    bool
+	isRowByRow     bool // changes one row with a plain UPDATE or DELETE instead of MERGE
+	hasOld         bool // the match columns have their own parameters
+	isBackward     bool // finds rows by getNewestVersionCondition
+	mayMatchOwnRow bool // see Operation
+	sizeClass      uint8
+	unchanged      []int // columns in which some row has an unchanged TOAST value
+	nullMatches    []int // match columns that are NULL; only without Key, and only indexed ones
 }
 
 func (s *shape) hasNew() bool { return s.kinds != Delete }
@@ -29,8 +30,8 @@ func (t *Table) needsKindInput(s *shape) bool {
 
 func (s *shape) appendKey(dst []byte) []byte {
 	dst = append(dst, byte(s.kinds), s.sizeClass)
-	dst = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(dst, s.isSingleRow), s.isExact), s.hasOld)
-	dst = strconv.AppendBool(dst, s.isBackward)
+	dst = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(dst, s.isSingleRow), s.isRowByRow), s.hasOld)
+	dst = strconv.AppendBool(strconv.AppendBool(dst, s.isBackward), s.mayMatchOwnRow)
 	for _, indexes := range [][]int{s.unchanged, s.nullMatches} {
 		for _, index := range indexes {
 			dst = append(dst, byte(index>>8), byte(index))

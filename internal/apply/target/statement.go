@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/schema"
 )
 
 // builder generates the SQL of one shape.
@@ -58,10 +57,14 @@ func (b *builder) addInput(typeName string) string {
 // addColumnInput casts to the base type only: an explicit cast to the declared type would truncate
 // a value that assignment rejects.
 func (b *builder) addColumnInput(column *Column) string {
-	if column.isText {
-		return b.addInput("pg_catalog.text") + "::" + column.baseType
+	if !column.isText {
+		return b.addInput(column.baseType)
 	}
-	return b.addInput(column.baseType)
+	text := b.addInput("pg_catalog.text")
+	if column.intermediateType != "" {
+		text = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_catalog.concat(%[1]s::%s) END", text, column.intermediateType)
+	}
+	return text + "::" + column.baseType
 }
 
 func (b *builder) getSource() string {
@@ -80,8 +83,9 @@ func (b *builder) build() string {
 		return b.buildValidate()
 	case b.shape.kinds == VerifyUnique:
 		return b.buildDuplicateSearch(b.newValues)
-	case b.shape.isExact:
-		return b.buildExact()
+	case b.shape.isRowByRow, b.shape.isSingleRow && b.definition.relation.IsPartitioned:
+		// PostgreSQL 18 fails a MERGE that it prunes at its start to a partition with another column order.
+		return b.buildRowChange()
 	default:
 		return b.buildMerge()
 	}
@@ -133,47 +137,13 @@ func (b *builder) getAssignments() (assignments, conditions []string) {
 	return assignments, conditions
 }
 
-func (b *builder) getKeyCondition() string {
-	conditions := make([]string, len(b.matchColumns))
-	for position, index := range b.matchColumns {
-		conditions[position] = b.Columns[index].compareEqual(b.oldValues[index])
-	}
-	return strings.Join(conditions, " AND ")
-}
-
-// getNewestVersionCondition matches the same row as getKeyCondition, but visits the versions of a key
-// from the highest ctid, which is usually the newest, and stops at the visible one. ANY keeps the
-// planner from discarding the ORDER BY, as it does for a column that equals a value.
-func (b *builder) getNewestVersionCondition() string {
-	first := &b.Columns[b.Key[0]]
-	conditions := make([]string, len(b.matchColumns))
-	for position, index := range b.matchColumns {
-		value := b.oldValues[index]
-		if index == b.Key[0] {
-			value = "ANY (ARRAY[" + value + "])"
-		}
-		conditions[position] = b.Columns[index].compareEqual(value)
-	}
-	condition := fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY t.%s DESC LIMIT 1)", b.name, strings.Join(conditions, " AND "), first.name)
-	if b.definition.relation.IsPartitioned {
-		// Each partition has its own ctids. The key contains the partition key, and so selects one.
-		return b.getKeyCondition() + " AND " + condition
-	}
-	return condition
-}
-
-const raiseMissingRow = "pgfanout.raise_conflict('the row does not exist')"
-
 // buildMerge changes rows in parameter order. Its INSERT action makes the join an outer join, so
 // the parameters always drive an index lookup, whatever the table's statistics say. UPDATE ... FROM
 // would scan a table that was empty when analyzed, once for each statement, and compare all pairs.
 func (b *builder) buildMerge() string {
 	var sql strings.Builder
-	condition := b.getKeyCondition()
-	if b.shape.isBackward {
-		condition = b.getNewestVersionCondition()
-	}
-	fmt.Fprintf(&sql, "MERGE INTO %s t USING %s ON %s", b.name, b.getSource(), condition)
+	source, condition := b.getMergeJoin()
+	fmt.Fprintf(&sql, "MERGE INTO %s t USING %s ON %s", b.name, source, condition)
 	addAction := func(match string, kind OperationKind, conditions []string, action string) {
 		if b.shape.kinds&kind == 0 {
 			return
@@ -202,44 +172,10 @@ func (b *builder) buildMerge() string {
 	return sql.String()
 }
 
-// compareEqual returns a condition that the column of row t equals value.
-func (c *Column) compareEqual(value string) string {
-	return "t." + c.name + " " + c.equalityOperator + " " + value
-}
-
-// compareText returns a condition that the column of row t is identical to value. Text compares
-// types that have no equality operator, and tells 1.0 from 1.00. The text of a row comes from output
-// functions, whereas a cast would remove the padding of a bpchar.
-func (c *Column) compareText(value string) string {
-	return fmt.Sprintf(`ROW(t.%s)::pg_catalog.text COLLATE pg_catalog."C" = ROW(%s::%s)::pg_catalog.text`, c.name, value, c.comparedType)
-}
-
-// getExactCondition matches one row t, or none.
-func (b *builder) getExactCondition() string {
-	if b.Key != nil {
-		return b.getKeyCondition()
-	}
-	// Without a unique index, the subscriber's operator can equate values that the publisher's does not.
-	isFull := b.Source.Identity == schema.IdentityFull
-	conditions, lock := []string{"true"}, ""
-	for _, index := range b.matchColumns {
-		column, value := &b.Columns[index], b.oldValues[index]
-		conditions = append(conditions, column.compareText(value))
-		if !isFull || column.isIndexed && !slices.Contains(b.shape.nullMatches, index) {
-			conditions = append(conditions, column.compareEqual(value))
-		}
-	}
-	if isFull {
-		// Among duplicates, a prepared transaction may have locked one.
-		lock = " FOR UPDATE SKIP LOCKED"
-	}
-	return fmt.Sprintf("(t.tableoid, t.ctid) = (SELECT t.tableoid, t.ctid FROM %s t WHERE %s LIMIT 1%s)", b.name, strings.Join(conditions, " AND "), lock)
-}
-
-// buildExact changes one row with a statement that fires only the triggers of its own kind.
-func (b *builder) buildExact() string {
+// buildRowChange changes one row with a statement that fires only the triggers of its own kind.
+func (b *builder) buildRowChange() string {
 	const requireRow = " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
-	match := b.getExactCondition()
+	match := b.getRowCondition()
 	if b.shape.kinds == Delete {
 		return fmt.Sprintf("WITH changed AS (DELETE FROM %s t WHERE %s RETURNING 1)", b.name, match) + requireRow
 	}
@@ -253,12 +189,14 @@ func (b *builder) buildExact() string {
 		return "WITH changed AS (" + update + ")" + requireRow
 	}
 	// A row whose identity column changes is deleted and inserted, with its unpublished columns.
-	names, values := b.getColumnNames(), make([]string, len(b.Columns))
+	names := b.getColumnNames()
+	values := make([]string, len(b.Columns))
 	for index := range b.Columns {
 		values[index] = b.getUpdatedValue(index)
 	}
 	for _, name := range b.unpublishedColumns {
-		names, values = append(names, name), append(values, "t."+name)
+		names = append(names, name)
+		values = append(values, "t."+name)
 	}
 	return fmt.Sprintf("WITH updated AS (%s), deleted AS (DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM updated) AND %s RETURNING t.*), "+
 		"inserted AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM deleted t), "+
@@ -266,10 +204,11 @@ func (b *builder) buildExact() string {
 		update, b.name, match, b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireRow
 }
 
+// buildValidate evaluates the CHECK constraints on values with the scale and collation of their columns.
 func (b *builder) buildValidate() string {
 	values := make([]string, len(b.Columns))
 	for index, column := range b.Columns {
-		values[index] = b.newValues[index] + " AS " + column.name
+		values[index] = b.newValues[index] + "::" + column.storedType + column.collation + " AS " + column.name
 	}
 	return fmt.Sprintf("SELECT pgfanout.raise_conflict('a row violates a CHECK constraint') FROM (SELECT %s FROM %s) t WHERE NOT (%s)",
 		strings.Join(values, ", "), b.getSource(), strings.Join(b.checks, " AND "))

@@ -5,23 +5,14 @@
 package target
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
-
-// SchemaError reports a subscriber table that cannot receive the published rows.
-type SchemaError struct{ Message string }
-
-func (e *SchemaError) Error() string { return e.Message }
-
-func newSchemaError(format string, arguments ...any) error {
-	return &SchemaError{Message: fmt.Sprintf(format, arguments...)}
-}
 
 // Table maps one published descriptor to a table of the subscriber. Column indexes refer to the
 // descriptor's columns.
@@ -30,8 +21,7 @@ type Table struct {
 	OID     pg.OID
 	Columns []Column
 
-	// Key lists the columns of a unique index that the old tuple covers. It is nil if there is none;
-	// then each UPDATE and DELETE needs its own statement.
+	// Key lists the columns of a unique index that the old tuple covers. It is nil if there is none.
 	Key []int
 	// HasOtherUniqueIndex reports a unique index or exclusion constraint that Key does not imply.
 	HasOtherUniqueIndex bool
@@ -42,6 +32,8 @@ type Table struct {
 	// IsSequential reports that every change needs its own statement, in stream order, because of a
 	// trigger, a rule or a deferrable constraint.
 	IsSequential bool
+	// DeferredTriggers is DeferredNone for a table without triggers.
+	DeferredTriggers DeferredTriggers
 	// DeferrableKeys lists the deferrable unique constraints, which PostgreSQL does not enforce while
 	// session_replication_role is replica.
 	DeferrableKeys []UniqueKey
@@ -58,6 +50,19 @@ type Table struct {
 	statements         map[string]string // SQL by encoded shape
 }
 
+// DeferredTriggers tells which of the database's deferrable triggers that fire on replicated rows are
+// INITIALLY DEFERRED. Any trigger can cause their events, by writing to their tables.
+type DeferredTriggers uint8
+
+// The values of DeferredTriggers.
+const (
+	DeferredNone DeferredTriggers = iota
+	// DeferredAll permits FireDeferredTriggers.
+	DeferredAll
+	// DeferredSome needs a commit, because SET CONSTRAINTS cannot restore the initial modes.
+	DeferredSome
+)
+
 // UniqueKey is a unique index on published columns.
 type UniqueKey struct {
 	Name             string
@@ -73,24 +78,28 @@ type Column struct {
 	IsUnique bool
 	// IsChecked reports that a CHECK constraint which Validate evaluates reads the column.
 	IsChecked bool
-	// IsInIndexRow reports that an index stores the column, and so limits the size of its values.
-	IsInIndexRow bool
+	// HasSizeLimit reports that an index stores the column, or that it has a variable length and STORAGE PLAIN.
+	HasSizeLimit bool
 	// IsRestricted reports that only writing a value shows whether the subscriber accepts it.
 	IsRestricted bool
 
-	columnType *typeNode // the base type
+	columnType *typeNode  // the base type
+	normalize  normalizer // nil if values that match are identical
 
 	name             string // as SQL
 	baseType         string // as SQL, without domains and type modifier
-	comparedType     string // as SQL, without domains
+	intermediateType string // see getIntermediateType
+	storedType       string // as SQL, without domains, and with the type modifier unless a cast to it would truncate
+	collation        string // a COLLATE clause, or empty
 	equalityOperator string // as SQL
 	parameterType    pg.OID // the base type, or text
 	isText           bool   // values are sent as text and cast to baseType
+	isBytewise       bool   // equal values are identical
 	isArray          bool
 	isIdentityAlways bool
 	maxLength        int  // in characters, of a varchar that may be narrower than the publisher's column; else 0
 	isUTF8           bool // otherwise maxLength is compared with bytes
-	isIndexed        bool // by a B-tree with the type's default equality operator
+	isIndexed        bool // as one of the leading columns of a B-tree or hash index
 }
 
 // OperationKind is the kind of an Operation.
@@ -105,7 +114,14 @@ const (
 	Validate
 	// VerifyUnique looks for duplicates of New in DeferrableKeys, or in the whole table if New is nil.
 	VerifyUnique
+	// FireDeferredTriggers fires the pending trigger events, as a commit would.
+	FireDeferredTriggers
+	// Truncate stands for a Truncation.
+	Truncate
 )
+
+// IsChange reports whether the kind is Insert, Update or Delete.
+func (k OperationKind) IsChange() bool { return k&(Insert|Update|Delete) != 0 }
 
 // Operation is a row change. Old is empty in an Update whose replica identity did not change.
 type Operation struct {
@@ -113,6 +129,8 @@ type Operation struct {
 	Kind     OperationKind
 	// HasUnchanged reports that New has an unchanged TOAST value.
 	HasUnchanged bool
+	// MayMatchOwnRow reports, for a table without Key, that the publisher's transaction has written a row of it before.
+	MayMatchOwnRow bool
 }
 
 // GetIdentity returns the tuple that holds the replica identity of the affected row.
@@ -121,6 +139,14 @@ func (o *Operation) GetIdentity() entry.Tuple {
 		return o.Old
 	}
 	return o.New
+}
+
+// HasIdentity reports whether the table can receive UPDATE and DELETE, or has a Key.
+func (t *Table) HasIdentity() bool { return t.Key != nil || t.Source.Identity != schema.IdentityNone }
+
+// newSchemaError reports that the table cannot receive the published rows.
+func (t *Table) newSchemaError(format string, arguments ...any) *failure.Error {
+	return failure.New(failure.CodeSubscriberSchema, format, arguments...).WithTable(t.Source.Name)
 }
 
 // GetMatchColumns returns the columns that find the row of an UPDATE or DELETE.

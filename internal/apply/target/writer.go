@@ -2,7 +2,6 @@ package target
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
@@ -41,15 +40,62 @@ type input struct {
 	elements    []byte
 }
 
-// Write queues one statement for operations on one table, in order. No two of them may affect the
-// same row. If isExact, there must be one operation, and it needs no unique index.
-func (w *Writer) Write(t *Table, operations []Operation, isExact bool) error {
-	s := shape{isSingleRow: len(operations) == 1, isExact: isExact}
+// Write queues the statements for operations on one table, in order. No two of them may affect the
+// same row. If isRowByRow, there must be one operation.
+func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error {
 	w.values = slices.Grow(w.values[:0], len(t.Columns))[:len(t.Columns)]
-	if operations[0].Kind == VerifyUnique && operations[0].New == nil {
+	switch first := &operations[0]; {
+	case first.Kind == FireDeferredTriggers:
+		w.Conn.Queue("SET CONSTRAINTS ALL IMMEDIATE")
+		w.Conn.Queue("SET CONSTRAINTS ALL DEFERRED")
+		return nil
+	case first.Kind == VerifyUnique && first.New == nil:
 		w.Conn.Queue(t.buildDuplicateSearch(nil))
 		return nil
+	case t.Key == nil:
+		return w.writeKeyless(t, operations, isRowByRow)
+	default:
+		return w.writeStatement(t, shape{isRowByRow: isRowByRow}, operations)
 	}
+}
+
+// writeKeyless queues one statement for each run of operations with the same shape.nullMatches.
+func (w *Writer) writeKeyless(t *Table, operations []Operation, isRowByRow bool) error {
+	s := shape{isRowByRow: isRowByRow}
+	start := 0
+	for index := range operations {
+		nullMatches, err := w.findNullMatches(t, operations[index].Old)
+		if err != nil {
+			return err
+		}
+		if index > 0 && !slices.Equal(nullMatches, s.nullMatches) {
+			if err := w.writeStatement(t, s, operations[start:index]); err != nil {
+				return err
+			}
+			start = index
+		}
+		s.nullMatches = nullMatches
+	}
+	return w.writeStatement(t, s, operations[start:])
+}
+
+func (w *Writer) findNullMatches(t *Table, old entry.Tuple) (columns []int, err error) {
+	if len(old) == 0 {
+		return nil, nil
+	}
+	if err := old.Split(w.values); err != nil {
+		return nil, err
+	}
+	for _, column := range t.matchColumns {
+		if t.Columns[column].isIndexed && w.values[column].IsNull() {
+			columns = append(columns, column)
+		}
+	}
+	return columns, nil
+}
+
+func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error {
+	s.isSingleRow = len(operations) == 1
 	if err := w.completeShape(t, &s, operations); err != nil {
 		return err
 	}
@@ -78,6 +124,7 @@ func (w *Writer) completeShape(t *Table, s *shape, operations []Operation) error
 		operation := &operations[index]
 		s.kinds |= operation.Kind
 		s.hasOld = s.hasOld || len(operation.Old) > 0
+		s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert
 		if !operation.HasUnchanged || operation.Kind != Update {
 			continue
 		}
@@ -87,16 +134,6 @@ func (w *Writer) completeShape(t *Table, s *shape, operations []Operation) error
 		for column, value := range w.values {
 			if position, isListed := slices.BinarySearch(s.unchanged, column); value.IsUnchanged() && !isListed {
 				s.unchanged = slices.Insert(s.unchanged, position, column)
-			}
-		}
-	}
-	if s.isExact && s.hasOld && t.Key == nil {
-		if err := operations[0].Old.Split(w.values); err != nil {
-			return err
-		}
-		for _, column := range t.matchColumns {
-			if t.Columns[column].isIndexed && w.values[column].IsNull() {
-				s.nullMatches = append(s.nullMatches, column)
 			}
 		}
 	}
@@ -191,7 +228,7 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 	start := len(dst)
 	dst, err := datum.AppendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
 	if err != nil {
-		return nil, newSchemaError("convert column %q of table %s to text: %v", t.Source.Columns[index].Name, t.Source.Name, err)
+		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
 	}
 	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
 	return dst, t.checkLength(index, dst[start+4:])
@@ -243,21 +280,6 @@ func (w *Writer) writeCopy(t *Table, operations []Operation) (err error) {
 		}
 	}
 	conn.FinishCopy()
-	return nil
-}
-
-// WriteFill queues a statement that gives a column the same value in all rows. It does not update
-// rows that have the value, which is all of them if the subscriber added the column with the same default.
-func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
-	column := &t.Columns[index]
-	b := &builder{Table: t, shape: &shape{isSingleRow: true}}
-	w.inputs = w.inputs[:0]
-	w.addInput(column.parameterType)
-	if w.inputs[0].elements, err = t.appendValue(w.inputs[0].elements, index, value); err != nil {
-		return err
-	}
-	parameter := b.addColumnInput(column)
-	w.queueInputs(fmt.Sprintf("UPDATE %s t SET %s = %s WHERE NOT (%s)", t.name, column.name, parameter, column.compareText(parameter)), 1)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package datum
 
 import (
 	"math"
+	"math/big"
 	"strconv"
 )
 
@@ -23,11 +24,40 @@ func appendFloat(dst, data []byte) []byte {
 		return append(dst, "Infinity"...)
 	case math.IsInf(value, -1):
 		return append(dst, "-Infinity"...)
-	case magnitude >= exponentialFrom || magnitude != 0 && magnitude < 1e-4:
-		return strconv.AppendFloat(dst, value, 'e', -1, bitSize)
+	case magnitude >= exponentialFrom || magnitude != 0 && magnitude < 1e-4 && (bitSize == 64 || float32(magnitude) < 1e-4):
+		return appendExponential(dst, value, bitSize)
 	default:
 		return strconv.AppendFloat(dst, value, 'f', -1, bitSize)
 	}
+}
+
+// appendExponential appends the digits that the server prints, which matter to a wider type that reads
+// them. strconv can choose a decimal that lies exactly halfway to the next number; the server never does.
+func appendExponential(dst []byte, value float64, bitSize int) []byte {
+	start := len(dst)
+	dst = strconv.AppendFloat(dst, value, 'e', -1, bitSize)
+	// A halfway point with a fraction has more digits than the value.
+	if magnitude := math.Abs(value); magnitude < 1<<24 || bitSize == 64 && magnitude < 1<<53 {
+		return dst
+	}
+	for precision := 1; !isNearestFloat(value, string(dst[start:]), bitSize); precision++ {
+		dst = strconv.AppendFloat(dst[:start], value, 'e', precision, bitSize)
+	}
+	return dst
+}
+
+// isNearestFloat reports whether value is strictly nearer to decimal than any other number of bitSize bits.
+func isNearestFloat(value float64, decimal string, bitSize int) bool {
+	if parsed, _ := strconv.ParseFloat(decimal, bitSize); parsed != value {
+		return false
+	}
+	significandBits := uint(53)
+	if bitSize == 32 {
+		significandBits = 24
+	}
+	exact, _ := new(big.Rat).SetString(decimal)
+	isHalfway := exact.IsInt() && new(big.Float).SetInt(exact.Num()).MinPrec() == significandBits+1
+	return !isHalfway
 }
 
 // decodeHalfFloat decodes a finite number: a sign, 5 bits of exponent and 10 bits of fraction.

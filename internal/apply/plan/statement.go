@@ -1,0 +1,111 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"pgfanout/internal/apply/target"
+)
+
+// Statement is operations on one table that can run as one SQL statement, or a TRUNCATE.
+type Statement struct {
+	// After is the point that must have passed before the statement runs.
+	After      Point
+	Table      *target.Table
+	Operations []target.Operation
+	// IsRowByRow reports a single operation that must behave exactly like the publisher's.
+	IsRowByRow bool
+
+	truncation *target.Truncation
+}
+
+// Queue queues the statement on the connection of writer, as one or more SQL statements.
+func (s *Statement) Queue(writer *target.Writer) error {
+	if s.truncation != nil {
+		writer.WriteTruncation(s.truncation)
+		return nil
+	}
+	return writer.Write(s.Table, s.Operations, s.IsRowByRow)
+}
+
+// Dependency is the operations of a batch that wait for the same point.
+type Dependency struct {
+	Point          Point
+	OperationCount int
+}
+
+// ListDependencies returns the dependencies of all operations in ascending order, including point 0.
+func (b *Batch) ListDependencies() (dependencies []Dependency) {
+	for index := range b.steps {
+		point := b.steps[index].dependency
+		position, isListed := slices.BinarySearchFunc(dependencies, point,
+			func(listed Dependency, point Point) int { return cmp.Compare(listed.Point, point) })
+		if !isListed {
+			dependencies = slices.Insert(dependencies, position, Dependency{Point: point})
+		}
+		dependencies[position].OperationCount++
+	}
+	return dependencies
+}
+
+// statementKey identifies a statement. Statements run in the order of after, then of round.
+type statementKey struct {
+	after Point
+	table *target.Table
+	round int32
+	kind  target.OperationKind // 0 if the statement mixes kinds to keep their order
+}
+
+func (s *step) getStatementKey(boundaries []Point) statementKey {
+	key := statementKey{after: s.dependency, table: s.table, round: s.round, kind: s.Kind}
+	if index, _ := slices.BinarySearch(boundaries, s.dependency); index < len(boundaries) {
+		key.after = boundaries[index]
+	}
+	if s.table.HasOtherUniqueIndex && s.Kind.IsChange() {
+		key.kind = 0
+	}
+	return key
+}
+
+// GetStatements returns the batch's statements in execution order. Each operation is postponed to the
+// first of the ascending boundaries that is not before its dependency, if there is one.
+func (b *Batch) GetStatements(boundaries []Point) []Statement {
+	type group struct {
+		statementKey
+		count, offset int32
+		isRowByRow    bool
+	}
+	var groups []group
+	groupIndexes := map[statementKey]int32{}
+	stepGroups := make([]int32, len(b.steps))
+	for index := range b.steps {
+		key := b.steps[index].getStatementKey(boundaries)
+		groupIndex, exists := groupIndexes[key]
+		if !exists {
+			groupIndex = int32(len(groups))
+			groupIndexes[key] = groupIndex
+			groups = append(groups, group{statementKey: key, isRowByRow: b.steps[index].isRowByRow})
+		}
+		stepGroups[index] = groupIndex
+		groups[groupIndex].count++
+	}
+	for index := 1; index < len(groups); index++ {
+		groups[index].offset = groups[index-1].offset + groups[index-1].count
+	}
+	operations := make([]target.Operation, len(b.steps))
+	for index, groupIndex := range stepGroups {
+		operations[groups[groupIndex].offset] = b.steps[index].Operation
+		groups[groupIndex].offset++
+	}
+	slices.SortStableFunc(groups, func(left, right group) int {
+		return cmp.Or(cmp.Compare(left.after, right.after), cmp.Compare(left.round, right.round))
+	})
+	statements := make([]Statement, len(groups))
+	for index, g := range groups {
+		statements[index] = Statement{
+			After: g.after, Table: g.table, Operations: operations[g.offset-g.count : g.offset],
+			IsRowByRow: g.isRowByRow, truncation: b.truncations[g.round],
+		}
+	}
+	return statements
+}

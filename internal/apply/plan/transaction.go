@@ -1,0 +1,87 @@
+package plan
+
+import (
+	"slices"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/entry"
+)
+
+// maxDeferredCount is the number of rows above which deferrable constraints are verified on the
+// whole table.
+const maxDeferredCount = 10000
+
+// openTransaction is what the planner knows of the publisher's current transaction, which can span batches.
+type openTransaction struct {
+	verifications []step          // VerifyUnique operations for its end
+	wholeTables   []*target.Table // tables to verify entirely at its end
+	triggerTable  *target.Table   // a changed table whose triggers can leave deferred trigger events, or nil
+	// writtenTables holds the tables without a key in which it has written a row.
+	writtenTables []*target.Table
+}
+
+func (t *openTransaction) addTriggers(table *target.Table) {
+	if table.DeferredTriggers != target.DeferredNone {
+		t.triggerTable = table
+	}
+}
+
+// addChange sets next.MayMatchOwnRow. newValues holds the values of next.New.
+func (t *openTransaction) addChange(next *step, newValues []entry.Value) {
+	table := next.table
+	t.addTriggers(table)
+	if len(table.DeferrableKeys) > 0 && next.Kind != target.Delete {
+		t.deferVerification(table, newValues)
+	}
+	if table.Key != nil {
+		return
+	}
+	next.MayMatchOwnRow = slices.ContainsFunc(t.writtenTables, func(written *target.Table) bool { return written.OID == table.OID })
+	if !next.MayMatchOwnRow && next.Kind != target.Delete {
+		t.writtenTables = append(t.writtenTables, table)
+	}
+}
+
+func (t *openTransaction) deferVerification(table *target.Table, newValues []entry.Value) {
+	if slices.Contains(t.wholeTables, table) {
+		return
+	}
+	verification := step{Operation: target.Operation{Kind: target.VerifyUnique}, table: table}
+	isUnchanged := func(index int) bool { return newValues[index].IsUnchanged() }
+	if len(t.verifications) >= maxDeferredCount || slices.ContainsFunc(table.DeferrableKeys,
+		func(key target.UniqueKey) bool { return slices.ContainsFunc(key.Columns, isUnchanged) }) {
+		t.wholeTables = append(t.wholeTables, table)
+	} else {
+		verification.New = copyDeferrableKeys(table, newValues)
+	}
+	t.verifications = append(t.verifications, verification)
+}
+
+// copyDeferrableKeys returns a tuple with only the deferrable keys of values, so that a long transaction
+// does not retain its buffers.
+func copyDeferrableKeys(table *target.Table, values []entry.Value) (tuple entry.Tuple) {
+	for index, value := range values {
+		if slices.ContainsFunc(table.DeferrableKeys, func(key target.UniqueKey) bool { return slices.Contains(key.Columns, index) }) {
+			tuple = append(tuple, value...)
+		} else {
+			tuple = entry.AppendNull(tuple)
+		}
+	}
+	return tuple
+}
+
+// FinishTransaction adds the checks that belong at the end of a publisher's transaction.
+func (p *Planner) FinishTransaction(batch *Batch) {
+	finished := &p.transaction
+	if table := finished.triggerTable; table != nil {
+		if table.DeferredTriggers == target.DeferredAll {
+			batch.addBarrier(step{Operation: target.Operation{Kind: target.FireDeferredTriggers}, table: table})
+		} else {
+			batch.isFull = true
+		}
+	}
+	for _, verification := range finished.verifications {
+		batch.addBarrier(verification)
+	}
+	*finished = openTransaction{writtenTables: finished.writtenTables[:0]}
+}

@@ -1,0 +1,37 @@
+package target
+
+import (
+	"slices"
+	"strings"
+)
+
+// Truncation is a TRUNCATE of the publisher.
+type Truncation struct {
+	Tables           []*Table
+	RestartsIdentity bool
+	// IsRepeated reports that the subscriber's transaction has already truncated all of Tables.
+	IsRepeated bool
+}
+
+// WriteTruncation queues the statements that empty the tables. A repeated TRUNCATE becomes a DELETE of the
+// rows that the transaction has written since, which replaces no files.
+func (w *Writer) WriteTruncation(truncation *Truncation) {
+	var names []string
+	canDelete := truncation.IsRepeated && !truncation.RestartsIdentity
+	for _, table := range truncation.Tables {
+		names = append(names, table.name)
+		canDelete = canDelete && !table.IsSequential && !table.definition.relation.MayBePublished
+	}
+	names = slices.Compact(names)
+	if canDelete {
+		for _, name := range names {
+			w.Conn.Queue("DELETE FROM " + name)
+		}
+		return
+	}
+	sql := "TRUNCATE " + strings.Join(names, ", ")
+	if truncation.RestartsIdentity {
+		sql += " RESTART IDENTITY"
+	}
+	w.Conn.Queue(sql)
+}
