@@ -37,7 +37,7 @@ const (
 	// DefaultMaxConnections is the default of max_connections.
 	DefaultMaxConnections = 32
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers.
-	ExtraConnectionCount = 3
+	ExtraConnectionCount = 4
 
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
 	// before it resets the subscriber, which a running applier must survive.

@@ -156,8 +156,10 @@ func TestCopyUnderLoadIsInvisibleToOlderSnapshot(t *testing.T) {
 func TestCopyKeepsIndexesOfTableWithRows(t *testing.T) {
 	top, subscriber := createLargeCopy(t, 0, "")
 	subscriber.MustExec(t, "INSERT INTO item VALUES (0)")
-	_, err := apply.Reset(t.Context(), &config.Subscription{Name: subscriber.Name, DSN: subscriber.GetDSN()})
+	maintenance, err := apply.StartMaintenance(t.Context(), &config.Subscription{Name: subscriber.Name, DSN: subscriber.GetDSN()})
 	topology.RequireNoError(t, err)
+	topology.RequireNoError(t, maintenance.ClearState(t.Context(), false))
+	maintenance.Close()
 	copyAndCompare(t, top, "")
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -44,28 +43,6 @@ func Skip(ctx context.Context, subscription *config.Subscription, lsn pg.LSN) er
 	return withStore(ctx, subscription, store.Find, func(s *store.Store) error { return s.Skip(ctx, lsn) })
 }
 
-// Reset makes the applier copy all tables again, replacing their rows. It rolls back the
-// subscription's prepared transactions and returns their GIDs.
-func Reset(ctx context.Context, subscription *config.Subscription) (rolledBackGIDs []string, err error) {
-	return clearStore(ctx, subscription, false)
-}
-
-// Drop is like Reset, but the applier then exits with ErrLost until the next Reset.
-func Drop(ctx context.Context, subscription *config.Subscription) (rolledBackGIDs []string, err error) {
-	return clearStore(ctx, subscription, true)
-}
-
-func clearStore(ctx context.Context, subscription *config.Subscription, isDropped bool) (gids []string, err error) {
-	err = withStore(ctx, subscription, store.Open, func(s *store.Store) (err error) {
-		if err = s.Fence(ctx, 0); err == nil {
-			gids, err = s.Clear(ctx, isDropped)
-		}
-		return err
-	})
-	slices.Sort(gids)
-	return gids, err
-}
-
 // RequestCopy makes the applier replace the rows of tables, whose names are in UTF-8.
 func RequestCopy(ctx context.Context, subscription *config.Subscription, names []schema.TableName) error {
 	return withStore(ctx, subscription, store.Find, func(s *store.Store) error {
@@ -100,6 +77,7 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 type Progress struct {
 	Generation protocol.Generation // 0 before the initial copy
 	AppliedLSN pg.LSN
+	NeedsCopy  bool
 	Prepared   []protocol.PreparedTransaction // including those prepared ahead of AppliedLSN
 }
 
@@ -111,7 +89,13 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 		if err != nil {
 			return err
 		}
+		adopted, err := s.ListAdopted(ctx)
+		if err != nil {
+			return err
+		}
+		state = includeAdopted(state, &adopted)
 		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: listPrepared(state, math.MaxInt)}
+		progress.NeedsCopy = len(state.CopyTables)+len(state.OwedPrepares) > 0
 		return nil
 	})
 	if errors.Is(err, errNotStarted) {

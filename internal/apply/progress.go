@@ -44,6 +44,7 @@ type freshness struct {
 type progress struct {
 	subscription                string
 	replayCount, copiedRowCount atomic.Int64
+	adopted                     atomic.Pointer[map[pg.LSN]store.Adopted]
 	checked                     chan struct{} // signals finishCheck to sendReports
 
 	mutex       sync.Mutex

@@ -44,6 +44,9 @@ func (s *session) readEntries() error {
 		if err = s.startEntry(); err != nil {
 			return err
 		}
+		if err = s.startVerdict(); err != nil {
+			return err
+		}
 		if err = s.readEntry(); err != nil {
 			return err
 		}
@@ -69,6 +72,22 @@ func (s *session) startEntry() error {
 		endLSN = ^pg.LSN(0)
 	}
 	return s.runWithTimeout(func(ctx context.Context) error { return s.rollBackUntracked(ctx, endLSN) })
+}
+
+// startVerdict supplies the GID of a verdict entry, which the relay omits, and ends an adopted transaction.
+func (s *session) startVerdict() error {
+	header := &s.header
+	if header.Kind != entry.CommitPrepared && header.Kind != entry.RollbackPrepared {
+		return nil
+	}
+	header.GID = s.state.Prepared[header.PrepareLSN].GID
+	if !s.adopted.isPending(header.PrepareLSN) {
+		return nil
+	}
+	if err := s.drainJobs(); err != nil {
+		return err
+	}
+	return s.adopted.applyVerdict(header, header.LSN == s.skipLSN)
 }
 
 // submitDueJob is the streamReader's idleHandler.

@@ -27,12 +27,13 @@ func (p *progress) takeLossReport() error {
 func (p *progress) getReport() protocol.Report {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	visible := includeAdopted(p.applied, p.adopted.Load())
 	report := protocol.Report{
 		Subscription: p.subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
 		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
 		Anchor: p.confirmed.anchor, SessionID: p.sessionID,
-		TransactionCount: p.total.transactionCount, PreparedCount: len(p.applied.Prepared),
-		OldestPrepared: listPrepared(p.applied, maxReportedPreparedCount),
+		TransactionCount: p.total.transactionCount, PreparedCount: len(visible.Prepared),
+		OldestPrepared: listPrepared(visible, maxReportedPreparedCount),
 	}
 	if p.total.time != 0 {
 		report.AppliedTime = p.total.time.ToTime()

@@ -32,6 +32,7 @@ type session struct {
 	lockWatcher *lockWatcher
 	stream      *streamReader
 	tables      *tableCache
+	adopted     *adoptedTransactions
 
 	reader
 	batcher
@@ -117,10 +118,19 @@ func (s *session) applyStream() error {
 	if err := s.runWithTimeout(func(ctx context.Context) error { return sqlconn.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
 		return err
 	}
+	s.connector = &connector{ctx: s.ctx, subscription: s.subscription, store: s.store, epoch: s.epoch, encoding: s.info.Encoding, activity: s.activity, poolLimit: &s.poolLimit}
+	s.adopted, err = loadAdoptedTransactions(s.controlConnection, s.progress, s.state)
+	if err != nil {
+		return err
+	}
+	follower, err := openFollower(s.connector, s.progress.getClient(), s.logger)
+	if err != nil {
+		return err
+	}
+	s.startTask(follower.followPublisher)
 	s.progress.startStream(s.info)
 
 	s.tables = newTableCache(s.controlConnection)
-	s.connector = &connector{ctx: s.ctx, subscription: s.subscription, store: s.store, epoch: s.epoch, encoding: s.info.Encoding, activity: s.activity, poolLimit: &s.poolLimit}
 	s.lockWatcher = &lockWatcher{connector: s.connector}
 	s.startTask(s.lockWatcher.watchLocks)
 	s.pending = map[pg.LSN][]plan.Key{}

@@ -16,13 +16,18 @@ func (s *session) releasePrepares(owed []pg.LSN) error {
 			s.state.OwedPrepares = append(slices.Clip(s.state.OwedPrepares), lsn)
 			delete(s.state.Prepared, lsn)
 			delete(s.pending, lsn)
+		} else if s.adopted.isPending(lsn) {
+			s.state.OwedPrepares = append(slices.Clip(s.state.OwedPrepares), lsn)
 		}
 	}
-	if len(s.preparedAheadGIDs) == 0 {
+	if len(s.preparedAheadGIDs) == 0 && !slices.ContainsFunc(owed, s.adopted.isPending) {
 		return nil
 	}
 	return s.runWithTimeout(func(ctx context.Context) error {
 		if err := s.storeState(ctx); err != nil {
+			return err
+		}
+		if err := s.adopted.rollBackResent(owed); err != nil {
 			return err
 		}
 		return s.rollBackUntracked(ctx, s.header.EndLSN)

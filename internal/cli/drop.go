@@ -6,31 +6,32 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/apply"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
-	"pgfanout/internal/protocol"
 )
 
 func (a *application) newDropCommand() *cobra.Command {
-	return &cobra.Command{
+	var isForced bool
+	command := &cobra.Command{
 		Use:   "drop NAME",
 		Short: "Remove a subscription's slot",
 		Long: `Remove a subscription's slot, so that the relays stop retaining the change log for it.
 
-The subscriber keeps its rows. Its prepared transactions that await a verdict are rolled back and
-reported, and its position is deleted. Run drop first and then remove the [[subscription]] table,
-because the table's dsn is needed to reach the subscriber.`,
+The subscriber keeps its rows, and its position is deleted. Its prepared transactions get the
+publisher's verdicts; if one has none yet, drop refuses. Run drop first and then remove the
+[[subscription]] table, because the table's dsn is needed to reach the subscriber.`,
 		Example: "  pgfanout drop warehouse_1",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
-			return a.dropSubscription(ctx, cfg, names[0])
+			return a.dropSubscription(ctx, cfg, names[0], isForced)
 		}),
 	}
+	command.Flags().BoolVar(&isForced, "force", false, "roll back the transactions in doubt, and drop the slot of an unreachable subscriber")
+	return command
 }
 
-func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, name string) error {
+func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, name string, isForced bool) error {
 	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{name}))
 	if err != nil {
 		return err
@@ -40,33 +41,21 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	if collector := (status.Collector{Config: cfg, Relays: relays}); lookupErr != nil && collector.Collect(ctx).GetSubscription(name) == nil {
 		return fmt.Errorf("no reachable relay has a slot of that name, and %w", lookupErr)
 	}
-	dropSlot := func(client *protocol.Client) error { return client.DropSlot(ctx, name) }
-	if err := relays.CallAny(dropSlot); err != nil {
-		return fmt.Errorf("drop the slot: %w", err)
-	}
-	a.printf("dropped slot %s\n", name)
+	const unchangedFormat = "the subscriber is unchanged (%v): check its pg_prepared_xacts for transactions that hold locks\n"
 	if lookupErr != nil || subscription.DSN == "" {
-		a.printf("the subscriber is unchanged, because %s has no dsn for it: check its pg_prepared_xacts for transactions that hold locks\n", cfg.Path)
-		return nil
+		a.printf(unchangedFormat, cfg.Path+" has no dsn for it")
+		return a.dropSlot(ctx, relays, name)
 	}
-	var gids []string
-	if err = cfg.RequireSubscriberDSN(subscription); err == nil {
-		gids, err = apply.Drop(ctx, subscription)
+	released, err := startRelease(ctx, relays, subscription)
+	if err != nil && isForced {
+		a.printf(unchangedFormat, err)
+		return a.dropSlot(ctx, relays, name)
+	} else if err != nil {
+		return fmt.Errorf("%w; if the subscriber is gone for good, pass --force", err)
 	}
-	a.printRollbacks(gids)
-	if err != nil {
-		return fmt.Errorf("the slot is dropped but the subscriber is unchanged; run the command again: %w", err)
+	defer released.Close()
+	if err := released.requireVerdicts(); err != nil && !isForced {
+		return err
 	}
-	// An applier that had not finished its first copy may have created the slot again meanwhile.
-	if err := relays.CallAny(dropSlot); err != nil {
-		return fmt.Errorf("drop the slot: %w", err)
-	}
-	a.printf("now remove its [[subscription]] table from %s\n", cfg.Path)
-	return nil
-}
-
-func (a *application) printRollbacks(gids []string) {
-	for _, gid := range gids {
-		a.printf("rolled back prepared transaction %q\n", gid)
-	}
+	return a.endSubscription(ctx, released)
 }

@@ -20,8 +20,10 @@ func (a *application) newResyncCommand() *cobra.Command {
 		Short: "Copy a subscription, or some of its tables, again",
 		Long: `Replace the subscriber's rows with a new copy of the slice, under a new slot.
 
-Prepared transactions that await a verdict on the subscriber are rolled back and reported; those
-still pending on the publisher are prepared again. With --table, only those tables are copied, and
+Prepared transactions on the subscriber get the publisher's verdicts. One without a known verdict is
+rolled back, and the copy delivers its rows or prepares it again.
+
+With --table, only those tables are copied, and
 the slot is kept. The applier performs the copy, in one transaction; pgfanout wait awaits it.`,
 		Example: "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
@@ -37,20 +39,24 @@ the slot is kept. The applier performs the copy, in one transaction; pgfanout wa
 }
 
 func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
-	// Resetting the slot cannot be undone, so the subscriber must be reachable first.
-	if _, err := apply.ReadProgress(ctx, subscription); err != nil {
-		return err
-	}
 	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{subscription.Name}))
 	if err != nil {
 		return err
 	}
 	defer relays.Close()
+	released, err := startRelease(ctx, relays, subscription)
+	if err != nil {
+		return err
+	}
+	defer released.Close()
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
 		return fmt.Errorf("reset the slot: %w", err)
 	}
-	gids, err := apply.Reset(ctx, subscription)
-	a.printRollbacks(gids)
+	// A transaction in doubt loses nothing by its rollback: the copy has its rows or prepares it again.
+	err = a.endPending(ctx, released)
+	if err == nil {
+		err = released.ClearState(ctx, false)
+	}
 	if err != nil {
 		return fmt.Errorf("the slot is reset but the subscriber is not; run the command again: %w", err)
 	}

@@ -57,6 +57,8 @@ func TestCheckFindsEachProblemAndItsFixResolvesIt(t *testing.T) {
 		t.Error("check created the schema pgfanout")
 	}
 
+	top.Keys["ignored_logical_slots"] = []string{"builtin"}
+	topology.RequireNoError(t, top.WriteConfig())
 	top.Publisher.MustExec(t, "ALTER SYSTEM SET max_slot_wal_keep_size = '100GB'")
 	subscriber.MustExec(t, "ALTER SYSTEM SET max_prepared_transactions = 100")
 	subscriber.MustExec(t, "TRUNCATE filled; ALTER TABLE item ADD COLUMN added int")

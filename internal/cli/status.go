@@ -70,6 +70,7 @@ func (a *application) showStatus(ctx context.Context, cfg *config.Config, names 
 			report.ComputeRates(previous)
 		}
 		collector.AddInDoubtTransactions(ctx, report)
+		collector.AddVerdicts(ctx, report)
 		if ctx.Err() != nil && options.shouldWatch {
 			return nil
 		}

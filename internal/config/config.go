@@ -20,6 +20,8 @@ type Config struct {
 	MaxLogSize ByteSize `toml:"max_log_size"`
 	// CredentialsDirectory holds the TLS credentials, which addresses other than loopback require.
 	CredentialsDirectory string `toml:"credentials_directory"`
+	// IgnoredLogicalSlots names the slots of built-in replication that the relays' tables cannot stop.
+	IgnoredLogicalSlots []string `toml:"ignored_logical_slots"`
 
 	Publisher     Publisher      `toml:"publisher"`
 	Relays        []Relay        `toml:"relay"`

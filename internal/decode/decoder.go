@@ -79,6 +79,8 @@ type Statistics struct {
 	BufferedBytes                                  int64 // in memory
 	SpilledBytes                                   int64 // on disk, of open transactions
 	SpillFileBytes                                 int64 // on disk, including those of ended transactions
+	// ConsistentLSN is the position after which the output has every transaction.
+	ConsistentLSN pg.LSN
 }
 
 func newDecoder(options Options) *Decoder {
@@ -121,7 +123,7 @@ func (d *Decoder) GetPosition() pg.Position {
 
 // GetStatistics returns the current counts and sizes.
 func (d *Decoder) GetStatistics() Statistics {
-	statistics := Statistics{BufferedBytes: d.buffers.memoryUsage}
+	statistics := Statistics{BufferedBytes: d.buffers.memoryUsage, ConsistentLSN: d.consistentLSN}
 	for _, t := range d.transactions.list {
 		if t.prepareLSN != 0 {
 			statistics.PreparedTransactionCount++

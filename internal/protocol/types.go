@@ -85,6 +85,7 @@ type PreparedTransaction struct {
 	GID        string    `json:"gid"`
 	LSN        pg.LSN    `json:"lsn"`
 	PreparedAt time.Time `json:"prepared_at"`
+	Verdict    Verdict   `json:"verdict,omitempty"` // absent in a Report
 }
 
 // Report is the progress of an applier. RestartLSN <= ConfirmedLSN <= AppliedLSN.

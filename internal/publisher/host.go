@@ -33,6 +33,7 @@ var sessionSettings = sqlconn.Settings{
 
 // Host is one server of publisher.dsn.
 type Host struct {
+	dsn    string
 	config *pgx.ConnConfig
 }
 
@@ -85,7 +86,7 @@ func ParseHosts(dsn string) ([]*Host, error) {
 		single := parsed.Copy()
 		single.Host, single.Port, single.TLSConfig = target.Host, target.Port, target.TLSConfig
 		single.Fallbacks, single.ValidateConnect = nil, nil
-		hosts = append(hosts, &Host{config: single})
+		hosts = append(hosts, &Host{dsn: dsn, config: single})
 	}
 	return hosts, nil
 }
@@ -94,9 +95,21 @@ func (h *Host) String() string {
 	return net.JoinHostPort(h.config.Host, strconv.Itoa(int(h.config.Port)))
 }
 
+// reloadConfig reads the password, service and TLS files again, so that they can be rotated. While one
+// is unreadable, it returns the values from the start.
+func (h *Host) reloadConfig() *pgx.ConnConfig {
+	hosts, _ := ParseHosts(h.dsn)
+	for _, current := range hosts {
+		if current.String() == h.String() {
+			return current.config
+		}
+	}
+	return h.config.Copy()
+}
+
 // Connect opens an SQL connection whose settings override the defaults of this package.
 func (h *Host) Connect(ctx context.Context, overrides sqlconn.Settings) (*pgx.Conn, error) {
-	connConfig := h.config.Copy()
+	connConfig := h.reloadConfig()
 	settings := maps.Clone(sessionSettings)
 	maps.Copy(settings, overrides)
 	sqlconn.Configure(&connConfig.Config, settings)
@@ -105,7 +118,7 @@ func (h *Host) Connect(ctx context.Context, overrides sqlconn.Settings) (*pgx.Co
 
 // connectForReplication opens a physical replication connection.
 func (h *Host) connectForReplication(ctx context.Context) (*pgconn.PgConn, error) {
-	connConfig := h.config.Config.Copy()
+	connConfig := &h.reloadConfig().Config
 	sqlconn.ConfigureReplication(connConfig, sessionSettings)
 	conn, err := pgconn.ConnectConfig(ctx, connConfig)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInvalidAuthorization) {

@@ -12,6 +12,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
@@ -74,6 +75,7 @@ func (p *replicator) requireNoUnknownRelay(ctx context.Context, polled []peers.P
 
 // finishRebuild opens the new data.
 func (p *replicator) finishRebuild() error {
+	p.statistics.Store(&decode.Statistics{})
 	p.unusableErr = nil
 	p.corruption.Store(nil)
 	return p.openStore()

@@ -10,6 +10,7 @@ import (
 
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/builtin"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/protocol"
@@ -202,6 +203,9 @@ func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, 
 	}
 	inspected.primary = observed
 	inspected.primary.Status = status
+	if err := builtin.ProtectSubscriptions(ctx, p.config.getConfig(), conn); err != nil {
+		return inspected, err
+	}
 	if err = publisher.CreateTables(ctx, conn); err == nil {
 		inspected.claim, err = publisher.ReadClaim(ctx, conn)
 	}

@@ -39,6 +39,10 @@ func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error 
 		"POST " + protocol.PathReport:    r.handleReport,
 		"POST " + protocol.PathResetSlot: r.newSlotHandler(r.resetSlot),
 		"POST " + protocol.PathDropSlot:  r.newSlotHandler(r.dropSlot),
+		"POST " + protocol.PathAdoptSlot: newOperationHandler(r, operation.adoptSlot),
+		"POST " + protocol.PathVerdicts:  newOperationHandler(r, operation.findVerdicts),
+		"POST " + protocol.PathOrigins:   newOperationHandler(r, operation.readOrigins),
+		"POST " + protocol.PathSequences: newOperationHandler(r, operation.readSequences),
 		"GET " + protocol.PathStatus:     r.handleStatus,
 		"GET " + protocol.PathData:       r.handleData,
 	} {

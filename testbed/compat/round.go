@@ -136,6 +136,10 @@ func (r *round) start(ctx context.Context) (err error) {
 	if r.log.recorder, err = oracle.StartRecorder(ctx, r.top.Publisher.Server, r.top.Publisher.DatabaseName); err != nil {
 		return err
 	}
+	r.top.Keys["ignored_logical_slots"] = []string{r.log.recorder.GetLogicalSlot()}
+	if err = r.top.WriteConfig(); err != nil {
+		return err
+	}
 	if err = r.top.Relays[0].Start(); err != nil {
 		return err
 	}

@@ -114,7 +114,7 @@ func (s *scenario) loseSlot() []string {
 		s.top.Publisher.MustExec(s.t, "UPDATE orders SET note = note WHERE id = 3; SELECT pg_switch_wal()")
 	}
 	s.requireStatus("lost", 3, "pgfanout resync warehouse")
-	return []string{`in doubt: GID "payment"`, `rolled back prepared transaction "payment"`}
+	return []string{`in doubt: GID "payment"`, `prepared transaction "payment" (the publisher's verdict: `}
 }
 
 func (s *scenario) prepareFailover() []string {

@@ -40,10 +40,13 @@ func StartRecorder(ctx context.Context, server *pgserver.Server, database string
 		if err := r.loadBootstrap(ctx, conn); err != nil {
 			return err
 		}
-		_, err := conn.Exec(ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput', false, true)", r.name+"_logical")
+		_, err := conn.Exec(ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput', false, true)", r.GetLogicalSlot())
 		return err
 	})
 }
+
+// GetLogicalSlot returns the name of the logical slot, which a relay's ignored_logical_slots must list.
+func (r *Recorder) GetLogicalSlot() string { return r.name + "_logical" }
 
 func (r *Recorder) loadBootstrap(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, "SELECT 'oracle_' || oid FROM pg_database WHERE datname = current_database()").Scan(&r.name); err != nil {

@@ -179,7 +179,8 @@ func Flush(ctx context.Context, conn *pgx.Conn) error {
 func (s *Store) Clear(ctx context.Context, isDropped bool) (gids []string, err error) {
 	// The position goes first: without it, an applier rolls back whatever a crash here leaves prepared.
 	_, err = s.Conn.Exec(ctx, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
-		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1)
+		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1),
+		adopted AS (DELETE FROM pgfanout.adopted_transactions WHERE subscription_id = $1)
 		UPDATE pgfanout.subscriptions SET may_replace_rows = true, is_dropped = $2, stop_lsn = NULL, stop_error = NULL WHERE id = $1`,
 		s.ID, isDropped)
 	if err != nil {

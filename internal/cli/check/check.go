@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pgfanout/internal/builtin"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/config"
 	"pgfanout/internal/publisher"
@@ -118,8 +119,8 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if err := c.checkReplicationAccess(ctx, conn); err != nil {
 		return "", err
 	}
-	if err := c.checkLogicalSlots(ctx, conn); err != nil {
-		return "", err
+	if err := builtin.CheckSubscriptions(ctx, c.config, conn); err != nil {
+		c.addFinding(SeverityError, err.Error(), "")
 	}
 	if c.publisher, err = published.OpenPublisher(ctx, c.config); err != nil {
 		return "", err

@@ -67,21 +67,6 @@ func (c *checker) checkReplicationAccess(ctx context.Context, conn *pgx.Conn) er
 	return nil
 }
 
-// checkLogicalSlots warns if built-in replication could publish the relays' own tables.
-func (c *checker) checkLogicalSlots(ctx context.Context, conn *pgx.Conn) error {
-	const query = `
-		SELECT coalesce(string_agg(slot_name, ', '), '') FROM pg_replication_slots
-		WHERE database = current_database() AND plugin = 'pgoutput' AND EXISTS (SELECT FROM pg_publication WHERE puballtables)`
-	var slots string
-	err := conn.QueryRow(ctx, query).Scan(&slots)
-	if slots != "" {
-		c.addFinding(SeverityWarning, "a built-in subscription to a FOR ALL TABLES publication stops at the relays' tables in the schema pgfanout; "+
-			"this database has such a publication, and the logical slots "+slots,
-			"before the first relay starts, drop those subscriptions or move them to a publication FOR TABLES IN SCHEMA")
-	}
-	return err
-}
-
 func formatRestartFix(setting string, value int) string {
 	return fmt.Sprintf("ALTER SYSTEM SET %s = %d; then restart the server", setting, value)
 }

@@ -52,7 +52,7 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	c.checkSettings(s)
 	c.checkSharedCluster(s)
 	c.subscribers = append(c.subscribers, s)
-	if err := c.checkSubscriberTables(ctx, conn, s); err != nil {
+	if err := errors.Join(c.checkCycle(ctx, conn, s), c.checkSubscriberTables(ctx, conn, s)); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("PostgreSQL %d, database %s, tables: %d%s",

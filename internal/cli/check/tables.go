@@ -30,7 +30,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 	for index := range s.targets {
 		target := &s.targets[index]
 		if err := target.Check(); err != nil {
-			c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
+			c.addEncodedFinding(SeverityError, resolveObjectNames(ctx, c.publisher.Conn, failure.DescribeError(err, s.Name)), "")
 			continue
 		}
 		// PostgreSQL rejects such an UPDATE or DELETE itself, so a table that only receives inserts works.
@@ -117,7 +117,7 @@ func (c *checker) checkEmptiness(ctx context.Context, conn *pgx.Conn, name schem
 	}
 	if hasRows {
 		c.addEncodedFinding(SeverityError, fmt.Sprintf("table %s has rows on the subscriber, but the first copy needs empty tables", name),
-			fmt.Sprintf("on the subscriber: TRUNCATE %s; or let `pgfanout resync NAME` replace the rows", name.Quote()))
+			fmt.Sprintf("on the subscriber: TRUNCATE %s; or let `pgfanout resync NAME` replace the rows, or `pgfanout adopt NAME` keep them", name.Quote()))
 	}
 	return nil
 }

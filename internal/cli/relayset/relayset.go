@@ -4,6 +4,7 @@ package relayset
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"pgfanout/internal/base/pg"
@@ -69,4 +70,37 @@ func (s *Set) OpenLog(ctx context.Context, after pg.LSN) (stream *protocol.Strea
 		return err
 	})
 	return stream, err
+}
+
+// AddVerdicts sets the Verdict of each transaction. It is unknown unless some relay knows it.
+func (s *Set) AddVerdicts(ctx context.Context, subscription string, transactions []protocol.PreparedTransaction) {
+	if len(transactions) == 0 {
+		return
+	}
+	request := protocol.VerdictRequest{SlotRequest: protocol.SlotRequest{Subscription: subscription}, Transactions: slices.Clone(transactions)}
+	for index := range transactions {
+		transactions[index].Verdict = protocol.VerdictUnknown
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses := make(chan []protocol.Verdict, len(s.clients))
+	for _, client := range s.clients {
+		go func() {
+			verdicts, _ := client.GetVerdicts(ctx, request) // a relay that fails knows no verdict
+			responses <- verdicts
+		}()
+	}
+	isUnknown := func(transaction protocol.PreparedTransaction) bool {
+		return transaction.Verdict == protocol.VerdictUnknown
+	}
+	for range s.clients {
+		for index, verdict := range <-responses {
+			if index < len(transactions) && isUnknown(transactions[index]) {
+				transactions[index].Verdict = verdict
+			}
+		}
+		if !slices.ContainsFunc(transactions, isUnknown) {
+			return
+		}
+	}
 }

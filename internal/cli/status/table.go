@@ -84,10 +84,9 @@ func (s *Subscription) writeProblem(text *strings.Builder, now time.Time) {
 		return
 	}
 	fmt.Fprintf(text, "\n%s\n", s.DescribeState())
-	if s.State == protocol.StateLost {
-		for _, prepared := range s.Prepared {
-			fmt.Fprintf(text, "  in doubt: GID %q, prepared at %s, %s ago\n", prepared.GID, prepared.LSN, formatDuration(now.Sub(prepared.PreparedAt)))
-		}
+	for _, prepared := range s.Prepared {
+		fmt.Fprintf(text, "  in doubt: GID %q, prepared at %s, %s ago, verdict %s\n",
+			prepared.GID, prepared.LSN, formatDuration(now.Sub(prepared.PreparedAt)), prepared.Verdict)
 	}
 	for _, step := range s.NextSteps {
 		fmt.Fprintf(text, "  %s\n", step)

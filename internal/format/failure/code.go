@@ -40,6 +40,7 @@ const (
 
 // The failures on a subscriber.
 const (
+	CodeReplicationCycle    Code = "replication_cycle"
 	CodeConflict            Code = "conflict"
 	CodeSubscriberSchema    Code = "subscriber_schema"
 	CodeSubscriberPrivilege Code = "subscriber_privilege"

@@ -209,7 +209,8 @@ func (c *compiler) compileRelabel(r *nodetree.Reader) (*expression, error) {
 	result := *operand
 	result.typeOID = readOID(r, "resulttype")
 	if result.typeOID != operand.typeOID && (!result.getClass().isString() || !operand.getClass().isString()) {
-		return nil, newUnsupportedError(fmt.Sprintf("the cast from type OID %d to type OID %d", operand.typeOID, result.typeOID), rewriteRemedy)
+		return nil, newUnsupportedError(fmt.Sprintf("the cast from the type that SELECT %d::regtype names to the type that SELECT %d::regtype names",
+			operand.typeOID, result.typeOID), rewriteRemedy)
 	}
 	return &result, nil
 }

@@ -1,0 +1,53 @@
+// Package cycle detects replication cycles, in which every row would be copied without end.
+//
+// Each applier records on its subscriber the databases whose changes reach each table. If that subscriber
+// publishes the table, its relay passes the list on with its own database added. An applier that finds
+// its own subscriber in a list closes a cycle, whatever its length.
+package cycle
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
+)
+
+// IsPossible reports whether the subscriber publishes anything.
+func IsPossible(ctx context.Context, subscriber *pgx.Conn) (isPossible bool, err error) {
+	err = subscriber.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_publication)").Scan(&isPossible)
+	return isPossible, err
+}
+
+// CheckOrigins returns a failure if the subscriber is among the origins of a table.
+func CheckOrigins(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) error {
+	var own protocol.DatabaseID
+	if err := subscriber.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL).Scan(&own); err != nil {
+		return err
+	}
+	for _, table := range tables {
+		if slices.Contains(table.Origins, own) {
+			return failure.New(failure.CodeReplicationCycle, "replication cycle: the publisher receives table %s from this subscriber", table.Table)
+		}
+	}
+	return nil
+}
+
+// RecordOrigins replaces the origins of a subscription, and writes nothing if they are unchanged. A
+// subscription that applies nothing records none, so that it stops no other.
+func RecordOrigins(ctx context.Context, subscriber *pgx.Conn, id store.ID, tables []protocol.TableOrigins) error {
+	_, err := subscriber.Exec(ctx, `
+		WITH current AS (
+			SELECT table_oid, origins FROM json_to_recordset($2) AS t ("table" text, origins text[]), to_regclass("table") table_oid
+			WHERE table_oid IS NOT NULL
+		), deleted AS (DELETE FROM pgfanout.table_origins WHERE subscription_id = $1 AND table_oid NOT IN (SELECT table_oid FROM current))
+		INSERT INTO pgfanout.table_origins
+		SELECT $1, table_oid, table_oid || ARRAY(SELECT pg_partition_ancestors(table_oid)), origins FROM current
+		EXCEPT TABLE pgfanout.table_origins
+		ON CONFLICT (table_oid, subscription_id) DO UPDATE SET ancestor_oids = excluded.ancestor_oids, origins = excluded.origins`, id, tables)
+	return err
+}

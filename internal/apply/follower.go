@@ -1,0 +1,92 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/cycle"
+	"pgfanout/internal/apply/sequences"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	minFollowInterval = time.Second
+	// followPauseFactor keeps the work for many tables at a small share of the time.
+	followPauseFactor = 20
+	maxFollowInterval = time.Minute
+)
+
+// follower copies from the publisher what is not in the stream: the values of sequences, and the origins
+// by which package cycle detects a cycle.
+type follower struct {
+	*connector
+	client   *protocol.Client
+	conn     *pgx.Conn
+	failures *task.FailureLog
+}
+
+// openFollower returns once a cycle is excluded.
+func openFollower(c *connector, client *protocol.Client, logger *slog.Logger) (*follower, error) {
+	conn, err := c.joinSession("SET client_encoding = UTF8; SET lock_timeout = '100ms'; SET synchronous_commit = local")
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{connector: c, client: client, conn: conn, failures: task.NewFailureLog(logger, "advance the sequences")}
+	if err := f.checkCycle(); err != nil {
+		sqlconn.Close(conn)
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *follower) followPublisher() error {
+	defer sqlconn.Close(f.conn)
+	for interval := minFollowInterval; task.Sleep(f.ctx, interval) == nil; {
+		start := time.Now()
+		if err := f.checkCycle(); err != nil {
+			return err
+		}
+		if err := f.advanceSequences(); f.ctx.Err() == nil {
+			f.failures.Record(err)
+		}
+		interval = min(max(minFollowInterval, followPauseFactor*time.Since(start)), maxFollowInterval)
+	}
+	return nil
+}
+
+func (f *follower) checkCycle() error {
+	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
+	defer cancel()
+	if isPossible, err := cycle.IsPossible(ctx, f.conn); !isPossible {
+		return err
+	}
+	tables, err := f.client.GetOrigins(ctx, f.subscription.Name)
+	if err != nil {
+		return nil //nolint:nilerr // the change log must be applied while the publisher is down, when no row can circulate
+	}
+	cycleErr := cycle.CheckOrigins(ctx, f.conn, tables)
+	if cycleErr != nil {
+		tables = nil
+	}
+	return errors.Join(cycleErr, cycle.RecordOrigins(ctx, f.conn, f.store.ID, tables))
+}
+
+func (f *follower) advanceSequences() error {
+	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
+	defer cancel()
+	columns, err := sequences.ListColumns(ctx, f.conn, f.store.ID)
+	if len(columns) == 0 {
+		return err
+	}
+	values, err := f.client.GetSequences(ctx, f.subscription.Name)
+	if err != nil {
+		return err
+	}
+	return sequences.FollowPublisher(ctx, f.conn, columns, values)
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/failure"
+)
+
+// Adopted is a row of pgfanout.adopted_transactions.
+type Adopted struct {
+	LSN          pg.LSN       // of the Prepare entry
+	Time         pg.Timestamp // of the Prepare entry
+	PublisherXID pg.XID
+	LocalXID     pg.XID
+	GID          string // on the subscriber; empty if the transaction has ended there
+}
+
+// ListAdopted returns the adopted transactions that await their verdicts, by prepare LSN.
+func (s *Store) ListAdopted(ctx context.Context) (map[pg.LSN]Adopted, error) {
+	rows, _ := s.Conn.Query(ctx, `SELECT prepare_lsn, prepare_time, publisher_xid, local_xid, coalesce(gid, '')
+		FROM pgfanout.adopted_transactions LEFT JOIN pg_catalog.pg_prepared_xacts ON transaction::text::int8 = local_xid
+		WHERE subscription_id = $1`, s.ID) // CollectRows returns the error
+	list, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Adopted])
+	byLSN := map[pg.LSN]Adopted{}
+	for _, adopted := range list {
+		byLSN[adopted.LSN] = adopted
+	}
+	return byLSN, err
+}
+
+// AddAdopted records a transaction as the subscription's own.
+func (s *Store) AddAdopted(ctx context.Context, adopted Adopted) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.adopted_transactions VALUES ($1, $2, $3, $4, $5)",
+		s.ID, int64(adopted.LSN), adopted.Time, adopted.PublisherXID, adopted.LocalXID)
+	return err
+}
+
+// EndAdopted ends an adopted transaction and deletes its row. If the transaction has already ended, as
+// after a crash between the two, it must have had the same outcome.
+func (s *Store) EndAdopted(ctx context.Context, adopted Adopted, isCommit bool) error {
+	statuses, err := sqlconn.ReadTransactionStatuses(ctx, s.Conn, []pg.XID{adopted.LocalXID})
+	if err != nil {
+		return err
+	}
+	if status := statuses[adopted.LocalXID]; status == "in progress" {
+		err = s.EndPrepared(ctx, adopted.GID, isCommit)
+	} else if (status == "committed") != isCommit {
+		err = failure.New(failure.CodeConflict, "the adopted transaction was ended by hand on the subscriber, where its status is %q", status)
+	}
+	if err != nil {
+		return err
+	}
+	return s.DeleteAdopted(ctx, adopted.LSN)
+}
+
+// DeleteAdopted stops tracking an adopted transaction.
+func (s *Store) DeleteAdopted(ctx context.Context, lsn pg.LSN) error {
+	_, err := s.Conn.Exec(ctx, "DELETE FROM pgfanout.adopted_transactions WHERE subscription_id = $1 AND prepare_lsn = $2", s.ID, int64(lsn))
+	return err
+}
+
+// SetAdoptionSource records what the position is taken from, and reverses an earlier Clear.
+func (s *Store) SetAdoptionSource(ctx context.Context, source string) error {
+	_, err := s.Conn.Exec(ctx, "UPDATE pgfanout.subscriptions SET adopted_from = $2, is_dropped = false, may_replace_rows = false WHERE id = $1", s.ID, source)
+	return err
+}
+
+// ReadAdoptionSource returns the value of SetAdoptionSource, or "".
+func (s *Store) ReadAdoptionSource(ctx context.Context) (source string, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT coalesce(adopted_from, '') FROM pgfanout.subscriptions WHERE id = $1", s.ID).Scan(&source)
+	return source, err
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/cli/adopt"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/config"
+)
+
+func (a *application) newAdoptCommand() *cobra.Command {
+	var options adopt.Options
+	var position lsnFlag
+	command := &cobra.Command{
+		Use:   "adopt NAME (--from-subscription SUBSCRIPTION | --lsn LSN)",
+		Short: "Take over a subscriber that already has the rows, without a copy",
+		Long: `Take over a subscriber that already has the rows. A relay must be running; start the applier afterwards.
+
+With --from-subscription, the built-in subscription is stopped at its exact position and then dropped.
+Its prepared transactions keep their pg_gid_ names and get their verdicts from the applier. With --lsn,
+the subscriber has exactly the commits up to that LSN, as a promoted base backup does.
+
+If the command refuses, the built-in subscription keeps running. After an interruption, run it again.`,
+		Example: "  pgfanout adopt warehouse_1 --from-subscription orders && pgfanout apply warehouse_1\n  pgfanout adopt analytics --lsn 16/B374D848",
+		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
+		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+			options.Config = cfg
+			options.Subscription = subscription
+			if position.lsn != nil {
+				options.LSN = *position.lsn
+			}
+			return a.adoptSubscriber(ctx, options)
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.BuiltInName, "from-subscription", "", "the built-in `SUBSCRIPTION` in the subscriber's database")
+	flags.Var(&position, "lsn", "the end of the last WAL record that the subscriber has")
+	flags.DurationVar(&options.Timeout, "timeout", 30*time.Second, "the limit for each wait for a relay or the built-in subscription")
+	command.MarkFlagsMutuallyExclusive("from-subscription", "lsn")
+	command.MarkFlagsOneRequired("from-subscription", "lsn")
+	return command
+}
+
+func (a *application) adoptSubscriber(ctx context.Context, options adopt.Options) (err error) {
+	name := options.Subscription.Name
+	options.Relays, err = relayset.New(options.Config, selectIdentity(options.Config, []string{name}))
+	if err != nil {
+		return err
+	}
+	defer options.Relays.Close()
+	result, err := adopt.Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	for _, gid := range result.PendingGIDs {
+		a.printf("prepared transaction %q awaits its verdict\n", gid)
+	}
+	a.printf("adopted %s at %s; now start its applier\n", name, result.LSN)
+	return nil
+}

@@ -1,0 +1,238 @@
+// Package adopt gives a position to a subscriber that already has its rows, so that it needs no copy.
+//
+// A built-in subscription is taken over in these steps. A second run continues after an interruption.
+//
+//  1. Create the slot, which retains the whole change log.
+//  2. Wait until the log covers the subscription's position. The subscription still runs.
+//  3. Disable it, wait for its workers to exit, and read its final position.
+//  4. Store that position and the pending prepared transactions, in one transaction.
+//  5. Drop the subscription.
+//
+// The applier is fenced throughout, so the two never write at the same time.
+package adopt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+)
+
+const retryInterval = 50 * time.Millisecond
+
+// Options describes an adoption.
+type Options struct {
+	Config       *config.Config
+	Subscription *config.Subscription
+	Relays       *relayset.Set
+	// BuiltInName names the built-in subscription. If it is empty, the subscriber has the commits up to LSN.
+	BuiltInName string
+	LSN         pg.LSN
+	// Timeout limits each wait for a relay or for the built-in subscription.
+	Timeout time.Duration
+}
+
+// Result describes an adopted subscriber.
+type Result struct {
+	LSN         pg.LSN
+	PendingGIDs []string
+}
+
+type adopter struct {
+	Options
+	*apply.Maintenance
+	publisher *published.Publisher
+	targets   []publication.Target
+	hasSlot   bool
+}
+
+// Run adopts a subscriber.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	publisher, err := published.OpenPublisher(ctx, options.Config)
+	if err != nil {
+		return nil, err
+	}
+	defer publisher.Close(ctx)
+	maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
+	if err != nil {
+		return nil, err
+	}
+	defer maintenance.Close()
+	a := &adopter{Options: options, Maintenance: maintenance, publisher: publisher}
+	if err := a.adoptSubscriber(ctx); err != nil {
+		return nil, errors.New(publisher.DecodeText(failure.DescribeError(err, options.Subscription.Name)))
+	}
+	pending, err := a.ListPending(ctx)
+	result := &Result{LSN: a.State.Position.LSN}
+	for _, transaction := range pending {
+		result.PendingGIDs = append(result.PendingGIDs, transaction.GID)
+	}
+	return result, err
+}
+
+func (a *adopter) adoptSubscriber(ctx context.Context) error {
+	if err := sqlconn.SetEncoding(ctx, a.Store.Conn, a.publisher.State.Database.Encoding); err != nil {
+		return err
+	}
+	if err := a.resolveTargets(ctx); err != nil {
+		return err
+	}
+	if a.BuiltInName != "" {
+		return a.adoptBuiltIn(ctx)
+	}
+	return a.adoptBackup(ctx)
+}
+
+// resolveTargets refuses a slice at which the applier would stop.
+func (a *adopter) resolveTargets(ctx context.Context) (err error) {
+	a.targets, err = a.publisher.ResolveTargets(a.Subscription)
+	if err != nil {
+		return err
+	}
+	for _, target := range a.targets {
+		if err := errors.Join(target.Check(), apply.CheckTable(ctx, a.Store.Conn, target.Table)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requestSlot creates the slot, or moves it to lsn.
+func (a *adopter) requestSlot(ctx context.Context, lsn pg.LSN) (adoption protocol.Adoption, err error) {
+	request := protocol.AdoptRequest{SlotRequest: protocol.SlotRequest{Subscription: a.Subscription.Name}, LSN: lsn}
+	err = a.Relays.CallAny(func(client *protocol.Client) (err error) {
+		adoption, err = client.AdoptSlot(ctx, request)
+		return err
+	})
+	a.hasSlot = a.hasSlot || err == nil
+	return adoption, err
+}
+
+// waitForSlot repeats requestSlot while a relay is starting or behind.
+func (a *adopter) waitForSlot(ctx context.Context, lsn pg.LSN) (protocol.Adoption, error) {
+	deadline := time.Now().Add(a.Timeout)
+	for {
+		adoption, err := a.requestSlot(ctx, lsn)
+		refusal, isRefusal := errors.AsType[*protocol.Error](err)
+		if !isRefusal || refusal.Code != protocol.CodeUnavailable || time.Now().After(deadline) || task.Sleep(ctx, retryInterval) != nil {
+			return adoption, err
+		}
+	}
+}
+
+// dropUnusedSlot returns cause, the reason why no position was stored.
+func (a *adopter) dropUnusedSlot(ctx context.Context, cause error) error {
+	if !a.hasSlot {
+		return cause
+	}
+	return errors.Join(cause, a.Relays.CallAny(func(client *protocol.Client) error {
+		return client.DropSlot(context.WithoutCancel(ctx), a.Subscription.Name)
+	}))
+}
+
+// handover is the state that the applier starts from.
+type handover struct {
+	state   *store.State
+	adopted []store.Adopted
+}
+
+// planHandover matches the publisher's unresolved transactions with those that are prepared on the
+// subscriber, whose local XIDs are keyed by the publisher's. The applier requests the others from the relay.
+func (a *adopter) planHandover(adoption protocol.Adoption, localXIDs map[pg.XID]pg.XID) (*handover, error) {
+	if !adoption.IsTwoPhase && len(localXIDs) > 0 {
+		return nil, fmt.Errorf("two_phase is false, but %d of the publisher's transactions are prepared on the subscriber", len(localXIDs))
+	}
+	h := &handover{state: a.State.Clone()}
+	h.state.Settings = store.Settings{Generation: adoption.Generation, Encoding: adoption.Encoding, IsTwoPhase: adoption.IsTwoPhase}
+	h.state.Position = adoption.Position
+	for _, prepare := range adoption.Unresolved {
+		if localXID, isPrepared := localXIDs[prepare.XID]; isPrepared {
+			h.adopted = append(h.adopted, store.Adopted{LSN: prepare.LSN, Time: prepare.Time, PublisherXID: prepare.XID, LocalXID: localXID})
+			delete(localXIDs, prepare.XID)
+		} else if adoption.IsTwoPhase {
+			h.state.OwedPrepares = append(h.state.OwedPrepares, prepare.LSN)
+		}
+	}
+	if len(localXIDs) > 0 {
+		return nil, fmt.Errorf("the publisher's transactions %d are prepared on the subscriber, but the change log does not have them as prepared at %s",
+			slices.Sorted(maps.Keys(localXIDs)), adoption.Position.LSN)
+	}
+	return h, nil
+}
+
+func (a *adopter) storeHandover(ctx context.Context, h *handover) error {
+	names := make([]schema.TableName, len(a.targets))
+	for index, target := range a.targets {
+		names[index] = target.Table.Name
+	}
+	a.State = h.state
+	return pgx.BeginFunc(ctx, a.Store.Conn, func(pgx.Tx) error {
+		for _, adopted := range h.adopted {
+			if err := a.Store.AddAdopted(ctx, adopted); err != nil {
+				return err
+			}
+		}
+		if err := a.Store.AddTables(ctx, names...); err != nil {
+			return err
+		}
+		if err := a.Store.SetAdoptionSource(ctx, a.describeSource()); err != nil {
+			return err
+		}
+		return a.Store.ReplaceState(ctx, h.state)
+	})
+}
+
+func (a *adopter) describeSource() string {
+	if a.BuiltInName != "" {
+		return fmt.Sprintf("subscription %+q", a.BuiltInName)
+	}
+	return "LSN " + a.LSN.String()
+}
+
+// isHandoverStored reports whether an earlier run has stored the position. It refuses any other position.
+func (a *adopter) isHandoverStored(ctx context.Context) (bool, error) {
+	if a.State.Generation == 0 {
+		return false, nil
+	}
+	source, err := a.Store.ReadAdoptionSource(ctx)
+	if err == nil && source != a.describeSource() {
+		err = fmt.Errorf("subscription %s already has the position %s, so there is nothing to adopt", a.Subscription.Name, a.State.Position.LSN)
+	}
+	return err == nil, err
+}
+
+// readLocalXIDs returns the XIDs of the subscriber's prepared transactions whose GIDs start with prefix, by
+// the rest of the GID. It refuses one that the applier's role could not end.
+func (a *adopter) readLocalXIDs(ctx context.Context, prefix string) (map[string]pg.XID, error) {
+	rows, _ := a.Store.Conn.Query(ctx, `SELECT gid, transaction, owner = current_user OR current_setting('is_superuser')::bool
+		FROM pg_prepared_xacts WHERE database = current_database() AND starts_with(gid, $1)`, prefix) // ForEachRow returns the error
+	xids := map[string]pg.XID{}
+	var gid string
+	var xid uint32
+	var canEnd bool
+	_, err := pgx.ForEachRow(rows, []any{&gid, &xid, &canEnd}, func() error {
+		if !canEnd {
+			return fmt.Errorf("prepared transaction %q belongs to another role; set the subscription's dsn to that role or to a superuser", gid)
+		}
+		xids[gid[len(prefix):]] = pg.XID(xid)
+		return nil
+	})
+	return xids, err
+}

@@ -1,0 +1,77 @@
+package adopt
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
+)
+
+// adoptBackup adopts a subscriber that was restored to the LSN of the options.
+func (a *adopter) adoptBackup(ctx context.Context) error {
+	isStored, err := a.isHandoverStored(ctx)
+	if err != nil {
+		return err
+	}
+	if !isStored {
+		planned, err := a.planBackupHandover(ctx)
+		if err != nil {
+			return a.dropUnusedSlot(ctx, err)
+		}
+		if err := a.storeHandover(ctx, planned); err != nil {
+			return err
+		}
+	}
+	return a.dropRestoredRelayTables(ctx)
+}
+
+// planBackupHandover adopts the transactions that recovery left prepared. They have the publisher's XID and time.
+func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
+	currentLSN, err := published.ReadCurrentLSN(ctx, a.publisher.Conn)
+	if err != nil {
+		return nil, err
+	}
+	if a.LSN == 0 || a.LSN > currentLSN {
+		return nil, fmt.Errorf("--lsn %s is not a position of the publisher, whose WAL ends at %s", a.LSN, currentLSN)
+	}
+	adoption, err := a.waitForSlot(ctx, a.LSN)
+	if err != nil {
+		return nil, err
+	}
+	xidsByGID, err := a.readLocalXIDs(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	times, err := publisher.ReadPrepareTimes(ctx, a.Store.Conn)
+	if err != nil {
+		return nil, err
+	}
+	localXIDs := map[pg.XID]pg.XID{}
+	for gid, xid := range xidsByGID {
+		if !slices.ContainsFunc(adoption.Unresolved, func(prepare protocol.UnresolvedPrepare) bool { return prepare.XID == xid && times[prepare.Time] }) {
+			return nil, fmt.Errorf("transaction %q is prepared on the subscriber, but was not on the publisher at %s; check --lsn", gid, a.LSN)
+		}
+		localXIDs[xid] = xid
+	}
+	return a.planHandover(adoption, localXIDs)
+}
+
+// dropRestoredRelayTables drops the copy of the relays' tables that a backup of the publisher includes.
+func (a *adopter) dropRestoredRelayTables(ctx context.Context) error {
+	if hasTables, err := publisher.HasTables(ctx, a.Store.Conn); !hasTables {
+		return err
+	}
+	restored, err := publisher.ReadClaim(ctx, a.Store.Conn)
+	if err != nil {
+		return err
+	}
+	original, err := publisher.ReadClaim(ctx, a.publisher.Conn)
+	if err != nil || restored.Lineage != original.Lineage {
+		return err
+	}
+	return publisher.DropTables(ctx, a.Store.Conn)
+}

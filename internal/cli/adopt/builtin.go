@@ -1,0 +1,159 @@
+package adopt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/builtin"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/publication"
+)
+
+func (a *adopter) adoptBuiltIn(ctx context.Context) error {
+	isStored, err := a.isHandoverStored(ctx)
+	if err != nil {
+		return err
+	}
+	name, err := datum.FromUTF8(a.publisher.State.Database.Encoding, a.BuiltInName)
+	if err != nil {
+		return err
+	}
+	source, err := builtin.ReadSubscription(ctx, a.Store.Conn, string(name))
+	if isStored && errors.Is(err, builtin.ErrNoSubscription) {
+		return builtin.DropPlaceholders(ctx, a.Store.Conn)
+	} else if err != nil {
+		return err
+	}
+	if !isStored {
+		if err := a.takeOver(ctx, source); err != nil {
+			return err
+		}
+	}
+	if err := source.DropWithSlot(ctx, a.Store.Conn); err != nil {
+		return fmt.Errorf("the subscriber is adopted, but its disabled built-in subscription remains; do not enable it, and run the command again: %w", err)
+	}
+	return builtin.DropPlaceholders(ctx, a.Store.Conn)
+}
+
+func (a *adopter) takeOver(ctx context.Context, source *builtin.Subscription) error {
+	if err := a.checkSource(ctx, source); err != nil {
+		return err
+	}
+	if err := a.waitForCoverage(ctx, source); err != nil {
+		return a.dropUnusedSlot(ctx, err)
+	}
+	planned, err := a.stopSource(ctx, source)
+	if err != nil {
+		return a.dropUnusedSlot(ctx, errors.Join(err, a.restoreSource(context.WithoutCancel(ctx), source)))
+	}
+	// The outcome of a failed commit is unknown, so the subscription stays disabled.
+	if err := a.storeHandover(ctx, planned); err != nil {
+		return fmt.Errorf("built-in subscription %q is disabled; run the command again: %w", source.Name, err)
+	}
+	return nil
+}
+
+// checkSource refuses a subscription whose rows may differ from the slice.
+func (a *adopter) checkSource(ctx context.Context, source *builtin.Subscription) error {
+	expected, err := publication.EncodeNames(a.publisher.State, a.Subscription.Publications)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(source.Publications)), slices.Sorted(slices.Values(expected))) {
+		return fmt.Errorf("built-in subscription %q has the publications %q, but the configuration has %q", source.Name, source.Publications, expected)
+	}
+	tables, err := source.ListTables(ctx, a.Store.Conn)
+	if err != nil {
+		return err
+	}
+	for _, target := range a.targets {
+		isReady, isSubscribed := tables[target.Table.Name]
+		switch {
+		case !isSubscribed:
+			return fmt.Errorf("table %s is published but not subscribed; run ALTER SUBSCRIPTION %s REFRESH PUBLICATION",
+				target.Table.Name, pg.QuoteIdentifier(source.Name))
+		case !isReady:
+			return fmt.Errorf("table %s is not ready in built-in subscription %q; wait until its copy has finished", target.Table.Name, source.Name)
+		case target.IsPartitioned && a.Subscription.RemovedPartitions == "":
+			return fmt.Errorf(`table %s is published through its partition root, and built-in replication kept the rows of removed partitions; `+
+				`set removed_partitions to "keep" or "delete" in the [[subscription]] table`, target.Table.Name)
+		}
+	}
+	return nil
+}
+
+// waitForCoverage returns when the slot retains all that a handover at the current position needs. The
+// position only grows, so that remains true.
+func (a *adopter) waitForCoverage(ctx context.Context, source *builtin.Subscription) error {
+	if _, err := a.waitForSlot(ctx, 0); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(a.Timeout)
+	for {
+		lsn, err := a.readPosition(ctx, source)
+		if err != nil {
+			return err
+		}
+		_, err = a.waitForSlot(ctx, lsn)
+		if err == nil || !source.IsEnabled || time.Now().After(deadline) || task.Sleep(ctx, retryInterval) != nil {
+			return err
+		}
+	}
+}
+
+// readPosition also commits on the publisher, so that the change log of an idle one passes the position.
+func (a *adopter) readPosition(ctx context.Context, source *builtin.Subscription) (pg.LSN, error) {
+	lsn, err := source.ReadPosition(ctx, a.Store.Conn, a.publisher.Conn)
+	if err == nil {
+		_, err = published.ReadCurrentLSN(ctx, a.publisher.Conn)
+	}
+	return lsn, err
+}
+
+func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) (*handover, error) {
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	defer cancel()
+	if err := source.StopWorkers(ctx, a.Store.Conn); err != nil {
+		return nil, fmt.Errorf("stop built-in subscription %q: %w", source.Name, err)
+	}
+	if err := a.checkSource(ctx, source); err != nil {
+		return nil, err
+	}
+	lsn, err := a.readPosition(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	adoption, err := a.waitForSlot(ctx, lsn)
+	if err != nil {
+		return nil, err
+	}
+	xidsBySuffix, err := a.readLocalXIDs(ctx, source.GetGIDPrefix())
+	if err != nil {
+		return nil, err
+	}
+	localXIDs := map[pg.XID]pg.XID{}
+	for suffix, localXID := range xidsBySuffix {
+		if publisherXID, err := strconv.ParseUint(suffix, 10, 32); err == nil {
+			localXIDs[pg.XID(publisherXID)] = localXID
+		}
+	}
+	return a.planHandover(adoption, localXIDs)
+}
+
+// restoreSource opens a new connection, because a cancellation closes the one in use.
+func (a *adopter) restoreSource(ctx context.Context, source *builtin.Subscription) error {
+	conn, err := a.publisher.ConnectSubscriber(ctx, a.Subscription)
+	if err != nil {
+		return err
+	}
+	defer sqlconn.Close(conn)
+	return source.RestoreWorkers(ctx, conn)
+}

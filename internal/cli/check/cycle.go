@@ -1,0 +1,28 @@
+package check
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/cycle"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/publisher"
+)
+
+// checkCycle reports a table that the publisher receives from the subscriber.
+func (c *checker) checkCycle(ctx context.Context, conn *pgx.Conn, s *subscriber) error {
+	tables := make([]publisher.Table, len(s.targets))
+	for index, target := range s.targets {
+		tables[index] = publisher.Table{OID: target.Table.OID, Name: strconv.QuoteToASCII(c.publisher.DecodeText(target.Table.Name.String()))}
+	}
+	origins, err := publisher.ReadOrigins(ctx, c.publisher.Conn, tables)
+	if err != nil {
+		return err
+	}
+	if err := cycle.CheckOrigins(ctx, conn, origins); err != nil {
+		c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"pgfanout/internal/apply"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
+)
+
+// release is a subscription that is about to give up its position, with its applier fenced.
+type release struct {
+	*apply.Maintenance
+	name    string
+	relays  *relayset.Set
+	pending []apply.PendingTransaction // with the verdicts that the relays know
+}
+
+// startRelease changes nothing. The caller closes the result.
+func startRelease(ctx context.Context, relays *relayset.Set, subscription *config.Subscription) (*release, error) {
+	maintenance, err := apply.StartMaintenance(ctx, subscription)
+	if err != nil {
+		return nil, err
+	}
+	pending, err := maintenance.ListPending(ctx)
+	if err != nil {
+		maintenance.Close()
+		return nil, err
+	}
+	transactions := make([]protocol.PreparedTransaction, len(pending))
+	for index := range pending {
+		transactions[index] = pending[index].PreparedTransaction
+	}
+	relays.AddVerdicts(ctx, subscription.Name, transactions)
+	for index := range pending {
+		pending[index].Verdict = transactions[index].Verdict
+	}
+	return &release{Maintenance: maintenance, name: subscription.Name, relays: relays, pending: pending}, nil
+}
+
+// requireVerdicts returns an error that lists the transactions in doubt, if there are any.
+func (r *release) requireVerdicts() error {
+	var text strings.Builder
+	for _, transaction := range r.pending {
+		if !transaction.Verdict.IsFinal() {
+			fmt.Fprintf(&text, "\n  in doubt: GID %q, prepared at %s, verdict %s", transaction.GID, transaction.LSN, transaction.Verdict)
+		}
+	}
+	if text.Len() == 0 {
+		return nil
+	}
+	return errors.New("subscription " + r.name + " is unchanged, because the publisher may commit its prepared transactions:" + text.String() +
+		"\nrepeat the command after their verdicts, end them on the subscriber by hand, or pass --force to roll them back")
+}
+
+// endPending applies the known verdicts, and rolls back the other transactions.
+func (a *application) endPending(ctx context.Context, r *release) error {
+	for _, transaction := range r.pending {
+		if err := r.EndPending(ctx, transaction); err != nil {
+			return fmt.Errorf("end prepared transaction %q: %w", transaction.GID, err)
+		}
+		action := "rolled back"
+		if transaction.Verdict == protocol.VerdictCommit {
+			action = "committed"
+		}
+		a.printf("%s prepared transaction %q (the publisher's verdict: %s)\n", action, transaction.GID, transaction.Verdict)
+	}
+	return nil
+}
+
+// endSubscription ends the pending transactions, and deletes the position and the slot. The position
+// goes first, so that no applier creates the slot again.
+func (a *application) endSubscription(ctx context.Context, r *release) error {
+	if err := a.endPending(ctx, r); err != nil {
+		return err
+	}
+	if err := r.ClearState(ctx, true); err != nil {
+		return err
+	}
+	return a.dropSlot(ctx, r.relays, r.name)
+}
+
+var errSlotRemains = errors.New("cannot drop the slot")
+
+func (a *application) dropSlot(ctx context.Context, relays *relayset.Set, name string) error {
+	if err := relays.CallAny(func(client *protocol.Client) error { return client.DropSlot(ctx, name) }); err != nil {
+		return fmt.Errorf("%w; run `pgfanout drop %s` when a relay reaches the publisher: %w", errSlotRemains, name, err)
+	}
+	a.printf("dropped slot %s\n", name)
+	return nil
+}

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/spf13/cobra"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/builtin"
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/config"
+	"pgfanout/internal/publisher"
+)
+
+// removal is one step of `pgfanout uninstall`.
+type removal struct {
+	description string
+	run         func(context.Context) error
+}
+
+// uninstallation examines every server before it changes any.
+type uninstallation struct {
+	*application
+	isForced, isDryRun bool
+	removals           []removal
+	connections        []*pgx.Conn
+}
+
+func (a *application) newUninstallCommand() *cobra.Command {
+	u := &uninstallation{application: a}
+	command := &cobra.Command{
+		Use:   "uninstall",
+		Short: "Remove pgfanout's slots and schemas from the servers",
+		Long: `List and then remove the relays' replication slots on every host of the publisher, and the schema
+pgfanout on the publisher and on every subscriber. The subscribers keep their rows.
+
+Stop the relays and the appliers first. Nothing is removed while a relay runs, a server is unreachable,
+or a prepared transaction is in doubt.`,
+		Example: "  pgfanout uninstall --dry-run\n  pgfanout uninstall",
+		Args:    cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, _ []string) error {
+			defer u.closeConnections()
+			if err := u.planRemovals(ctx, cfg); err != nil {
+				return err
+			}
+			return u.runRemovals(ctx)
+		}),
+	}
+	command.Flags().BoolVar(&u.isDryRun, "dry-run", false, "only list what would be removed")
+	command.Flags().BoolVar(&u.isForced, "force", false, "roll back the transactions in doubt")
+	return command
+}
+
+func (u *uninstallation) closeConnections() {
+	for _, conn := range u.connections {
+		sqlconn.Close(conn)
+	}
+}
+
+func (u *uninstallation) addRemoval(run func(context.Context) error, format string, arguments ...any) {
+	u.removals = append(u.removals, removal{description: fmt.Sprintf(format, arguments...), run: run})
+}
+
+func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) error {
+	relays, err := relayset.New(cfg, relayset.Operator)
+	if err != nil {
+		return err
+	}
+	defer relays.Close()
+	for index := range cfg.Subscriptions {
+		subscription := &cfg.Subscriptions[index]
+		if err := cfg.RequireSubscriberDSN(subscription); err != nil {
+			return err
+		}
+		if err := u.planSubscriber(ctx, relays, subscription); err != nil {
+			return err
+		}
+	}
+	statuses, _ := relays.GetStatuses(ctx)
+	for _, current := range statuses {
+		if current != nil && !u.isDryRun {
+			return fmt.Errorf("relay %s is running, and would create its slot again; stop the relays and the appliers first", current.Relay.Name)
+		}
+	}
+	hosts, err := publisher.ParseHosts(cfg.Publisher.DSN)
+	if err != nil {
+		return err
+	}
+	for _, host := range hosts {
+		if err := u.planHost(ctx, host); err != nil {
+			return fmt.Errorf("publisher %s: %w", host, err)
+		}
+	}
+	return nil
+}
+
+func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Set, subscription *config.Subscription) error {
+	conn, err := sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout", nil)
+	if err != nil {
+		return fmt.Errorf("subscription %s: %w", subscription.Name, err)
+	}
+	u.connections = append(u.connections, conn)
+	if hasPlaceholders, err := builtin.HasUnusedPlaceholders(ctx, conn); err != nil {
+		return err
+	} else if hasPlaceholders {
+		u.addRemoval(func(ctx context.Context) error { return builtin.DropPlaceholders(ctx, conn) },
+			"the placeholder tables on the subscriber of %s", subscription.Name)
+	}
+	if existing, err := store.Find(ctx, conn, subscription.Name); existing == nil || err != nil {
+		return err
+	}
+	released, err := startRelease(ctx, relays, subscription)
+	if err != nil {
+		return err
+	}
+	u.connections = append(u.connections, released.Store.Conn)
+	if err := released.requireVerdicts(); err != nil && !u.isForced {
+		return err
+	}
+	if len(released.pending) > 0 {
+		u.addRemoval(func(ctx context.Context) error { return u.endPending(ctx, released) },
+			"%d prepared transactions on the subscriber of %s", len(released.pending), subscription.Name)
+	}
+	u.addRemoval(released.Store.RemoveSubscription, "the schema pgfanout on the subscriber of %s", subscription.Name)
+	return nil
+}
+
+func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host) error {
+	conn, err := host.Connect(ctx, nil)
+	if err != nil {
+		return err
+	}
+	u.connections = append(u.connections, conn)
+	slots, err := publisher.ListPhysicalSlots(ctx, conn)
+	if err != nil {
+		return err
+	}
+	for _, slot := range slots {
+		u.addRemoval(func(ctx context.Context) error { return slot.Drop(ctx, conn) }, "replication slot %s on %s", slot, host)
+	}
+	hostStatus, err := publisher.ReadHostStatus(ctx, conn)
+	if err != nil || !hostStatus.IsPrimary {
+		return err
+	}
+	hasTables, err := publisher.HasTables(ctx, conn)
+	if hasTables {
+		u.addRemoval(func(ctx context.Context) error { return publisher.DropTables(ctx, conn) }, "the schema pgfanout on %s", host)
+	}
+	return err
+}
+
+func (u *uninstallation) runRemovals(ctx context.Context) error {
+	for _, next := range u.removals {
+		u.printf("to remove: %s\n", next.description)
+	}
+	if u.isDryRun {
+		return nil
+	}
+	for _, next := range u.removals {
+		if err := next.run(ctx); err != nil {
+			return fmt.Errorf("remove %s: %w", next.description, err)
+		}
+	}
+	u.printf("the servers have no slot or schema of pgfanout; the relays' data directories can be deleted\n")
+	return nil
+}

@@ -1,0 +1,70 @@
+package publisher
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/protocol"
+)
+
+// Table is a table of a slice.
+type Table struct {
+	OID           pg.OID  `json:"oid"`
+	Name          string  `json:"name"` // quoted and qualified, in the connection's encoding
+	ColumnNumbers []int16 `json:"column_numbers"`
+}
+
+// tablesSQL is a FROM item for a parameter of type []Table.
+const tablesSQL = "json_to_recordset($1) AS t (oid oid, name text, column_numbers int2[])"
+
+// ReadOrigins returns the origins of each table. If the publisher is also a subscriber, its appliers
+// have recorded their own origins in pgfanout.table_origins.
+func ReadOrigins(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protocol.TableOrigins, error) {
+	var isSubscriber bool
+	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'pgfanout' AND tablename = 'table_origins')").Scan(&isSubscriber)
+	if err != nil || len(tables) == 0 {
+		return nil, err
+	}
+	origins := "ARRAY[" + sqlconn.DatabaseIDSQL + "]"
+	if isSubscriber {
+		origins += ` || ARRAY(SELECT DISTINCT unnest(origins) FROM pgfanout.table_origins o
+			WHERE o.table_oid = ANY (ARRAY(SELECT pg_partition_ancestors(t.oid))) OR o.ancestor_oids @> ARRAY[t.oid::regclass] ORDER BY 1)`
+	}
+	rows, _ := conn.Query(ctx, "SELECT name, "+origins+" FROM "+tablesSQL, tables) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[protocol.TableOrigins])
+}
+
+// ReadSequences returns the state of each sequence that supplies a published column.
+func ReadSequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protocol.SequenceValue, error) {
+	var values []protocol.SequenceValue
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		// A transaction that alters a sequence must not delay the connection's other work.
+		_, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '50ms'")
+		if err != nil {
+			return err
+		}
+		rows, _ := tx.Query(ctx, `SELECT t.name, a.attname, CASE WHEN is_readable THEN pg_sequence_last_value(s.seqrelid) END, is_readable
+			FROM `+tablesSQL+` JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum = ANY (t.column_numbers)
+			`+sqlconn.SequenceJoinSQL+`, has_sequence_privilege(s.seqrelid, 'SELECT, USAGE') is_readable`, tables)
+		values, err = pgx.CollectRows(rows, pgx.RowToStructByPos[protocol.SequenceValue])
+		return err
+	})
+	return values, err
+}
+
+// ReadPrepareTimes returns the times of the database's prepared transactions, which identify them even
+// if a GID is reused.
+func ReadPrepareTimes(ctx context.Context, conn *pgx.Conn) (map[pg.Timestamp]bool, error) {
+	times := map[pg.Timestamp]bool{}
+	var preparedAt time.Time
+	rows, _ := conn.Query(ctx, "SELECT prepared FROM pg_prepared_xacts WHERE database = current_database()") // ForEachRow returns the error
+	_, err := pgx.ForEachRow(rows, []any{&preparedAt}, func() error {
+		times[pg.NewTimestamp(preparedAt)] = true
+		return nil
+	})
+	return times, err
+}

@@ -1,0 +1,107 @@
+package relay
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/hosts"
+)
+
+// subscriptionRequest is a request that its subscription and the operator may send.
+type subscriptionRequest interface{ GetSubscription() string }
+
+// operation is an authorized subscriptionRequest in progress.
+type operation struct {
+	*relay
+	subscription *config.Subscription
+	log          *changelog.Log
+}
+
+// newOperationHandler returns a handler that responds with the result of run.
+func newOperationHandler[Request subscriptionRequest, Response any](r *relay, run func(operation, context.Context, Request) (Response, error)) handler {
+	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
+		var body Request
+		if err := protocol.ReadRequest(writer, request, protocol.MaxBodySize, &body); err != nil {
+			return err
+		}
+		if err := sender.requireSlot(body.GetSubscription()); err != nil {
+			return err
+		}
+		subscription, err := r.findSubscription(body.GetSubscription())
+		if err != nil {
+			return err
+		}
+		log := r.waitForLog(request.Context())
+		if log == nil {
+			return r.newNotReadyError()
+		}
+		if err := http.NewResponseController(writer).SetReadDeadline(time.Time{}); err != nil {
+			return err
+		}
+		response, err := run(operation{relay: r, subscription: subscription, log: log}, request.Context(), body)
+		if err == nil {
+			protocol.WriteResponse(writer, response, nil)
+		}
+		return err
+	}
+}
+
+func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {
+	return querySlice(ctx, o, publisher.ReadOrigins)
+}
+
+func (o operation) readSequences(ctx context.Context, _ protocol.SlotRequest) ([]protocol.SequenceValue, error) {
+	return querySlice(ctx, o, publisher.ReadSequences)
+}
+
+// maxQueriedTableCount bounds the locks of one query, and the time for which it occupies the relay's
+// control connection.
+const maxQueriedTableCount = 200
+
+// querySlice runs query on the primary for the subscription's tables.
+func querySlice[Row any](ctx context.Context, o operation, query func(context.Context, *pgx.Conn, []publisher.Table) ([]Row, error)) ([]Row, error) {
+	tables, err := o.listTables()
+	if err != nil {
+		return nil, err
+	}
+	var allRows []Row
+	for chunk := range slices.Chunk(tables, maxQueriedTableCount) {
+		// A client that disconnects must not close the shared connection.
+		err := o.hosts.UsePrimary(context.WithoutCancel(ctx), func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+			rows, err := query(ctx, conn, chunk)
+			allRows = append(allRows, rows...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return allRows, nil
+}
+
+func (o operation) listTables() ([]publisher.Table, error) {
+	state := o.log.GetState()
+	names, err := publication.EncodeNames(state, o.subscription.Publications)
+	if err != nil {
+		return nil, err
+	}
+	targets, err := publication.ResolveSlice(state, names)
+	tables := make([]publisher.Table, len(targets))
+	for index, target := range targets {
+		tables[index] = publisher.Table{OID: target.Table.OID, Name: datum.DecodeText(state, target.Table.Name.Quote())}
+		for _, column := range target.Table.Columns {
+			tables[index].ColumnNumbers = append(tables[index].ColumnNumbers, column.Number)
+		}
+	}
+	return tables, err
+}
