@@ -39,7 +39,7 @@ type connector struct {
 
 // openConnection restarts the session with fewer writers if a connection pooler has too few connections.
 func (c *connector) openConnection() (*pgx.Conn, error) {
-	conn, err := connectSubscriber(c.ctx, c.subscription)
+	conn, err := sqlconn.ConnectSameSubscriber(c.ctx, c.store.Conn)
 	if failure.HasCode(err, failure.CodeConnectionPool) && c.poolLimit.lowerLimit(len(c.activity.listWriterPIDs())) {
 		return nil, errRestart
 	}

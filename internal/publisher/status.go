@@ -15,9 +15,6 @@ import (
 // LSNs travel as bigint, the distance from 0/0, which pgx converts to and from pg.LSN.
 const (
 	flushLSNExpression = `(pg_current_wal_flush_lsn() - '0/0')::int8`
-	// timelineExpression is the first 8 digits of the current WAL file's name. The timeline of
-	// pg_control_checkpoint lags behind a promotion.
-	timelineExpression = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn() + 1), 8))::bit(32)::int8`
 )
 
 // HostStatus is the role and the position of a host.
@@ -48,7 +45,7 @@ func (s HostStatus) GetIncarnation() pg.Incarnation {
 func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 	const query = `
 		SELECT (SELECT system_identifier FROM pg_control_system()), (SELECT oid::int8 FROM pg_database WHERE datname = current_database()),
-			NOT is_standby, CASE WHEN is_standby THEN 0 ELSE ` + timelineExpression + ` END,
+			NOT is_standby, CASE WHEN is_standby THEN 0 ELSE ` + sqlconn.TimelineExpression + ` END,
 			CASE WHEN is_standby THEN 0 ELSE ` + flushLSNExpression + ` END, coalesce(pg_last_wal_replay_lsn() - '0/0', 0)::int8,
 			(SELECT redo_lsn - '0/0' FROM pg_control_checkpoint())::int8,
 			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names'),

@@ -30,9 +30,22 @@ func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, a
 	if connConfig.RuntimeParams["application_name"] == "" {
 		connConfig.RuntimeParams["application_name"] = applicationName
 	}
+	return connectSubscriber(ctx, connConfig)
+}
+
+// ConnectSameSubscriber opens another connection to the host of a result of ConnectSubscriber.
+func ConnectSameSubscriber(ctx context.Context, conn *pgx.Conn) (*pgx.Conn, error) {
+	return connectSubscriber(ctx, conn.Config())
+}
+
+func connectSubscriber(ctx context.Context, connConfig *pgx.ConnConfig) (conn *pgx.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(ConnectTimeout, connConfig.ConnectTimeout))
 	defer cancel()
-	conn, err := pgx.ConnectConfig(ctx, connConfig)
+	if hosts := SplitHosts(connConfig); len(hosts) > 1 {
+		conn, err = ConnectPrimary(ctx, hosts)
+	} else {
+		conn, err = pgx.ConnectConfig(ctx, connConfig)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to the subscriber: %w", err)
 	}

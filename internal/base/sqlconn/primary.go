@@ -1,0 +1,102 @@
+package sqlconn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/base/pg"
+)
+
+// otherHostsTimeout is the time for which ConnectPrimary waits for the other hosts once it has a primary.
+const otherHostsTimeout = time.Second
+
+// TimelineExpression is the timeline of a primary: the first 8 digits of the current WAL file's name. The
+// timeline of pg_control_checkpoint lags behind a promotion.
+const TimelineExpression = `('x' || left(pg_walfile_name(pg_current_wal_insert_lsn() + 1), 8))::bit(32)::int8`
+
+const timelineKey = "timeline"
+
+// SplitHosts returns a configuration for each host of connConfig, in their order and without
+// target_session_attrs.
+func SplitHosts(connConfig *pgx.ConnConfig) []*pgx.ConnConfig {
+	first := &pgconn.FallbackConfig{Host: connConfig.Host, Port: connConfig.Port, TLSConfig: connConfig.TLSConfig}
+	var hosts []*pgx.ConnConfig
+	// A host occurs twice if sslmode permits connections with and without TLS.
+	for _, target := range append([]*pgconn.FallbackConfig{first}, connConfig.Fallbacks...) {
+		index := slices.IndexFunc(hosts, func(host *pgx.ConnConfig) bool { return host.Host == target.Host && host.Port == target.Port })
+		if index >= 0 {
+			hosts[index].Fallbacks = append(hosts[index].Fallbacks, target)
+			continue
+		}
+		host := connConfig.Copy()
+		host.Host = target.Host
+		host.Port = target.Port
+		host.TLSConfig = target.TLSConfig
+		host.Fallbacks = nil
+		host.ValidateConnect = nil
+		hosts = append(hosts, host)
+	}
+	return hosts
+}
+
+// ConnectPrimary connects to the first of the primaries with the highest timeline. target_session_attrs
+// would accept a former primary that has been restarted after a failover.
+func ConnectPrimary(ctx context.Context, hosts []*pgx.ConnConfig) (*pgx.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conns := make([]*pgx.Conn, len(hosts))
+	problems := make([]error, len(hosts))
+	var goroutines sync.WaitGroup
+	for index, host := range hosts {
+		goroutines.Go(func() {
+			conns[index], problems[index] = connectIfPrimary(ctx, host)
+			if problems[index] == nil {
+				time.AfterFunc(otherHostsTimeout, cancel)
+			}
+		})
+	}
+	goroutines.Wait()
+	conns = slices.DeleteFunc(conns, func(conn *pgx.Conn) bool { return conn == nil })
+	if len(conns) == 0 {
+		return nil, errors.Join(problems...)
+	}
+	latest := slices.MaxFunc(conns, func(a, b *pgx.Conn) int { return cmp.Compare(GetTimeline(a), GetTimeline(b)) })
+	for _, conn := range conns {
+		if conn != latest {
+			Close(conn)
+		}
+	}
+	return latest, nil
+}
+
+func connectIfPrimary(ctx context.Context, host *pgx.ConnConfig) (*pgx.Conn, error) {
+	conn, err := pgx.ConnectConfig(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	var timeline pg.TimelineID
+	err = conn.QueryRow(ctx, `SELECT CASE WHEN pg_is_in_recovery() THEN 0 ELSE `+TimelineExpression+` END`).Scan(&timeline)
+	if err == nil && timeline == 0 {
+		err = errors.New("the server is a standby")
+	}
+	if err != nil {
+		Close(conn)
+		return nil, fmt.Errorf("host %s port %d: %w", host.Host, host.Port, err)
+	}
+	conn.PgConn().CustomData()[timelineKey] = timeline
+	return conn, nil
+}
+
+// GetTimeline returns the timeline of a connection that ConnectPrimary has chosen, or else 0.
+func GetTimeline(conn *pgx.Conn) pg.TimelineID {
+	timeline, _ := conn.PgConn().CustomData()[timelineKey].(pg.TimelineID)
+	return timeline
+}
