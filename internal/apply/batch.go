@@ -129,9 +129,10 @@ func (s *session) setResumeLSN() {
 	}
 }
 
-// advancePosition moves the position past the current entry, unless that is an owed PREPARE.
+// advancePosition moves the position past the current entry, unless that is an owed PREPARE. A copy
+// at the position itself moves the anchor.
 func (s *session) advancePosition() {
-	if s.header.EndLSN > s.state.Position.LSN {
+	if s.header.EndLSN > s.state.Position.LSN || s.header.Kind == entry.Copy {
 		s.state.Position, s.open.time, s.isBatchOpen = getEndPosition(&s.info, s.state.Position, &s.header), s.header.Time, true
 	}
 }
