@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"slices"
 	"strconv"
 	"time"
 
@@ -58,14 +57,13 @@ func parseDSN(dsn string) (*pgx.ConnConfig, error) {
 	return parsed, nil
 }
 
-// Connect connects to the first host of dsn that is not a standby.
+// Connect connects to the primary of dsn that has the highest timeline.
 func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 	parsed, err := parseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
-	parsed.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-	return pgx.ConnectConfig(ctx, parsed)
+	return sqlconn.ConnectPrimary(ctx, sqlconn.SplitHosts(parsed))
 }
 
 // ParseHosts returns the hosts of dsn in their order.
@@ -74,19 +72,9 @@ func ParseHosts(dsn string) ([]*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := &pgconn.FallbackConfig{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}
 	var hosts []*Host
-	// A host occurs twice if sslmode permits connections with and without TLS.
-	for _, target := range append([]*pgconn.FallbackConfig{first}, parsed.Fallbacks...) {
-		index := slices.IndexFunc(hosts, func(host *Host) bool { return host.config.Host == target.Host && host.config.Port == target.Port })
-		if index >= 0 {
-			hosts[index].config.Fallbacks = append(hosts[index].config.Fallbacks, target)
-			continue
-		}
-		single := parsed.Copy()
-		single.Host, single.Port, single.TLSConfig = target.Host, target.Port, target.TLSConfig
-		single.Fallbacks, single.ValidateConnect = nil, nil
-		hosts = append(hosts, &Host{dsn: dsn, config: single})
+	for _, connConfig := range sqlconn.SplitHosts(parsed) {
+		hosts = append(hosts, &Host{dsn: dsn, config: connConfig})
 	}
 	return hosts, nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/protocol"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
@@ -221,4 +222,25 @@ func TestOutdatedSlotCopyProvesNoLoss(t *testing.T) {
 	requireNoError(t, top.Publisher.Server.Start(t.Context()))
 	insertItems(t, top.Publisher, 1)
 	top.RequireConverged(t)
+}
+
+// The stream omits a change while its table awaits a copy. A later stream must not take that change for one of
+// another history.
+func TestTableCopyAtPositionMovesAnchor(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	subscriber := top.Subscribers[0]
+	stopApplier(t, top, subscriber)
+	top.MustRunCommand(t, "resync", subscriber.Name, "--table", "public.item")
+	top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+	requireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+
+	subscriberStore, err := store.Find(t.Context(), subscriber.ConnectForTest(t), subscriber.Name)
+	requireNoError(t, err)
+	state, _, err := subscriberStore.ReadState(t.Context())
+	requireNoError(t, err)
+	if expected, actual := top.Publisher.MustQueryText(t, "SELECT xmin FROM item"), fmt.Sprint(state.Position.Anchor.XID); actual != expected {
+		t.Fatalf("XID of the anchor: expected %s, actual %s", expected, actual)
+	}
 }

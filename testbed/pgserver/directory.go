@@ -14,9 +14,9 @@ import (
 	"syscall"
 )
 
-// getCredential returns the user that runs the servers, or nil for the current user. PostgreSQL
+// GetCredential returns the user that runs the servers, or nil for the current user. PostgreSQL
 // refuses to run as root.
-var getCredential = sync.OnceValues(func() (*syscall.Credential, error) {
+var GetCredential = sync.OnceValues(func() (*syscall.Credential, error) {
 	if os.Geteuid() != 0 {
 		return nil, nil
 	}
@@ -42,7 +42,7 @@ func MakeDirectory(path string) error {
 
 // changeOwner gives a file to the servers' user.
 func changeOwner(path string) error {
-	credential, err := getCredential()
+	credential, err := GetCredential()
 	if err != nil || credential == nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func changeOwner(path string) error {
 
 // runProgram runs a program as the servers' user and returns its output.
 func runProgram(ctx context.Context, path string, arguments ...string) (string, error) {
-	credential, err := getCredential()
+	credential, err := GetCredential()
 	if err != nil {
 		return "", err
 	}

@@ -176,7 +176,7 @@ func (s *Server) Start(ctx context.Context) error {
 	if s.IsRunning() {
 		return nil
 	}
-	credential, err := getCredential()
+	credential, err := GetCredential()
 	if err != nil {
 		return err
 	}

@@ -116,6 +116,9 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if c.primary, err = readServer(ctx, conn); err != nil {
 		return "", err
 	}
+	if err := c.checkPhysicalSlots(ctx, conn); err != nil {
+		return "", err
+	}
 	if err := c.checkReplicationAccess(ctx, conn); err != nil {
 		return "", err
 	}
