@@ -29,21 +29,24 @@ type MessageKind uint8
 
 // The kinds of message, with the type of each body.
 const (
-	MessageBegin        MessageKind = 'B' // Header
-	MessageEnd          MessageKind = 'E' // empty
-	MessageTable        MessageKind = 'T' // schema.Table
-	MessageSchema       MessageKind = 'S' // schema.Change; only in the change log
-	MessageInsert       MessageKind = 'I' // Row
-	MessageUpdate       MessageKind = 'U' // Row
-	MessageDelete       MessageKind = 'D' // Row
-	MessageTruncate     MessageKind = 'X' // Truncate
-	MessageFill         MessageKind = 'L' // Fill
-	MessageFailure      MessageKind = 'F' // Failure
-	MessageCopyRequired MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
-	MessageCopyStart    MessageKind = 'C' // CopyStart; only to an applier
-	MessageCreated      MessageKind = 'N' // Created; only to an applier
-	MessageRenamed      MessageKind = 'M' // Renamed; only to an applier
-	MessageAdded        MessageKind = 'A' // Added; only to an applier, in a CommitPrepared entry
+	MessageBegin          MessageKind = 'B' // Header
+	MessageEnd            MessageKind = 'E' // empty
+	MessageTable          MessageKind = 'T' // schema.Table
+	MessageSchema         MessageKind = 'S' // schema.Change; only in the change log
+	MessagePreparedSchema MessageKind = 'P' // schema.Change; only in the change log, in a Prepare entry
+	MessageRefill         MessageKind = 'W' // schema.Refill; only in the change log
+	MessageSchemaChange   MessageKind = 'H' // a list of schema.TableChange; only to an applier
+	MessageInsert         MessageKind = 'I' // Row
+	MessageUpdate         MessageKind = 'U' // Row
+	MessageDelete         MessageKind = 'D' // Row
+	MessageTruncate       MessageKind = 'X' // Truncate
+	MessageFill           MessageKind = 'L' // Fill
+	MessageFailure        MessageKind = 'F' // Failure
+	MessageCopyRequired   MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
+	MessageCopyStart      MessageKind = 'C' // CopyStart; only to an applier
+	MessageCreated        MessageKind = 'N' // Created; only to an applier
+	MessageRenamed        MessageKind = 'M' // Renamed; only to an applier
+	MessageAdded          MessageKind = 'A' // Added; only to an applier, in a CommitPrepared entry
 )
 
 // MessageHeaderSize is the size of a message without its body.

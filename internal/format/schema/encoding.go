@@ -71,10 +71,18 @@ func ReadTableName(r *codec.Reader) TableName {
 	return TableName{Namespace: r.ReadString(), Name: r.ReadString()}
 }
 
+// hasBoundFlag marks an encoded Identity that a Bound follows.
+const hasBoundFlag Identity = 0x80
+
 // AppendTable appends the encoding of t, which excludes ID.
 func AppendTable(dst []byte, t *Table) []byte {
 	dst = AppendTableName(codec.AppendInteger(dst, t.OID), t.Name)
-	return codec.AppendList(codec.AppendInteger(dst, t.Identity), t.Columns, func(dst []byte, column Column) []byte {
+	if t.Bound == nil {
+		dst = codec.AppendInteger(dst, t.Identity)
+	} else {
+		dst = appendBound(codec.AppendInteger(dst, t.Identity|hasBoundFlag), t.Bound)
+	}
+	return codec.AppendList(dst, t.Columns, func(dst []byte, column Column) []byte {
 		dst = codec.AppendInteger(codec.AppendBytes(dst, column.Name), column.Number)
 		dst = codec.AppendInteger(appendType(dst, column.Type), uint32(column.TypeModifier))
 		return codec.AppendInteger(codec.AppendBool(dst, column.IsKey), column.Generated)
@@ -83,19 +91,21 @@ func AppendTable(dst []byte, t *Table) []byte {
 
 // ReadTable reads a value written by AppendTable and seals it.
 func ReadTable(r *codec.Reader) *Table {
-	t := &Table{
-		OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), Identity: codec.ReadInteger[Identity](r),
-		Columns: codec.ReadList(r, func(r *codec.Reader) Column {
-			column := Column{
-				Name: r.ReadString(), Number: codec.ReadInteger[int16](r), Type: readType(r, 0),
-				TypeModifier: readModifier(r), IsKey: r.ReadBool(), Generated: codec.ReadInteger[uint8](r),
-			}
-			if column.Type == nil {
-				r.Fail()
-			}
-			return column
-		}),
+	t := &Table{OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), Identity: codec.ReadInteger[Identity](r)}
+	if t.Identity&hasBoundFlag != 0 {
+		t.Identity &^= hasBoundFlag
+		t.Bound = readBound(r)
 	}
+	t.Columns = codec.ReadList(r, func(r *codec.Reader) Column {
+		column := Column{
+			Name: r.ReadString(), Number: codec.ReadInteger[int16](r), Type: readType(r, 0),
+			TypeModifier: readModifier(r), IsKey: r.ReadBool(), Generated: codec.ReadInteger[uint8](r),
+		}
+		if column.Type == nil {
+			r.Fail()
+		}
+		return column
+	})
 	return t.Seal()
 }
 
@@ -121,10 +131,22 @@ func readPublication(r *codec.Reader) Publication {
 	}
 }
 
+// changeFlags is the first byte of an encoded Change.
+type changeFlags uint8
+
+const (
+	changeIsComplete changeFlags = 1 << iota
+	changeIsVersion2             // the fields of appendVersion2Fields follow those of version 1
+)
+
 // AppendChange appends the encoding of change.
 func AppendChange(dst []byte, change *Change) []byte {
 	database := &change.Database
-	dst = codec.AppendInteger(codec.AppendBool(dst, change.IsComplete), database.MajorVersion)
+	flags := changeIsVersion2
+	if change.IsComplete {
+		flags |= changeIsComplete
+	}
+	dst = codec.AppendInteger(codec.AppendInteger(dst, flags), database.MajorVersion)
 	dst = codec.AppendInteger(codec.AppendBytes(dst, database.Encoding), database.LocaleProvider)
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, database.Collate), database.CharacterType), database.Locale)
 	dst = codec.AppendList(dst, change.Publications, appendPublication)
@@ -135,13 +157,24 @@ func AppendChange(dst []byte, change *Change) []byte {
 	for _, oids := range [][]pg.OID{change.Dropped, change.Created, change.Rewritten} {
 		dst = codec.AppendList(dst, oids, codec.AppendInteger)
 	}
-	return dst
+	return appendVersion2Fields(dst, change)
 }
 
-// ReadChange reads a value written by AppendChange.
+func appendVersion2Fields(dst []byte, change *Change) []byte {
+	for _, publication := range change.Publications {
+		dst = codec.AppendList(dst, publication.ExceptedTables, codec.AppendInteger)
+	}
+	for _, relation := range change.Relations {
+		dst = appendOptional(dst, relation.Definition, appendDefinition)
+	}
+	return codec.AppendList(codec.AppendList(dst, change.Refills, AppendRefill), change.Withdrawn, codec.AppendInteger)
+}
+
+// ReadChange reads a value written by AppendChange, of version 1 or 2.
 func ReadChange(r *codec.Reader) *Change {
-	return &Change{
-		IsComplete: r.ReadBool(),
+	flags := codec.ReadInteger[changeFlags](r)
+	change := &Change{
+		IsComplete: flags&changeIsComplete != 0,
 		Database: Database{
 			MajorVersion: codec.ReadInteger[int](r), Encoding: r.ReadString(), LocaleProvider: codec.ReadInteger[uint8](r),
 			Collate: r.ReadString(), CharacterType: r.ReadString(), Locale: r.ReadString(),
@@ -157,4 +190,29 @@ func ReadChange(r *codec.Reader) *Change {
 		Created:   codec.ReadList(r, codec.ReadInteger[pg.OID]),
 		Rewritten: codec.ReadList(r, codec.ReadInteger[pg.OID]),
 	}
+	if flags&changeIsVersion2 != 0 {
+		readVersion2Fields(r, change)
+	}
+	return change
+}
+
+func readVersion2Fields(r *codec.Reader, change *Change) {
+	for index := range change.Publications {
+		change.Publications[index].ExceptedTables = codec.ReadList(r, codec.ReadInteger[pg.OID])
+	}
+	for index := range change.Relations {
+		change.Relations[index].Definition = readOptional(r, readDefinition)
+	}
+	change.Refills = codec.ReadList(r, ReadRefill)
+	change.Withdrawn = codec.ReadList(r, codec.ReadInteger[pg.OID])
+}
+
+// AppendRefill appends the encoding of refill.
+func AppendRefill(dst []byte, refill Refill) []byte {
+	return codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, refill.Table), refill.FileNode), refill.IsEmpty)
+}
+
+// ReadRefill reads a value written by AppendRefill.
+func ReadRefill(r *codec.Reader) Refill {
+	return Refill{Table: codec.ReadInteger[pg.OID](r), FileNode: codec.ReadInteger[pg.OID](r), IsEmpty: r.ReadBool()}
 }

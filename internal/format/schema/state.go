@@ -28,6 +28,7 @@ type Publication struct {
 	HasStoredGenerated bool             // pubgencols = 's'
 	Namespaces         []pg.OID         // sorted
 	Tables             []PublishedTable // sorted by OID
+	ExceptedTables     []pg.OID         // of FOR ALL TABLES EXCEPT; sorted
 }
 
 // PublishedTable is a row of pg_publication_rel.
@@ -44,7 +45,8 @@ type Relation struct {
 	Namespace     pg.OID
 	Parent        pg.OID // the partitioned table of which this is a partition, or 0
 	IsPartitioned bool
-	IsNonHeap     bool // has another table access method than heap, so WAL may lack its changes
+	IsNonHeap     bool        // has another table access method than heap, so WAL may lack its changes
+	Definition    *Definition // nil if it comes from a version 1 change log or checkpoint
 }
 
 // Database holds the properties of the publisher's database that never change.
@@ -68,6 +70,17 @@ type Change struct {
 	Created []pg.OID
 	// Rewritten lists the relations whose values may have changed without row changes.
 	Rewritten []pg.OID
+	// Refills holds the last refill of each relation, unless its values changed in another way afterwards.
+	Refills []Refill
+	// Withdrawn lists the members of Dropped that still exist, such as those that became unlogged.
+	Withdrawn []pg.OID
+}
+
+// Refill identifies a table rewrite that logged all rows of the table as inserts.
+type Refill struct {
+	Table    pg.OID
+	FileNode pg.OID
+	IsEmpty  bool
 }
 
 // State is the committed schema at one position in commit order.

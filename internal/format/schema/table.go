@@ -3,6 +3,7 @@
 package schema
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -109,6 +110,38 @@ type Table struct {
 	Name     TableName
 	Identity Identity
 	Columns  []Column // in attnum order
+	// Bound is set in a stream to an applier if the key is unique only among the rows of one partition.
+	Bound *Bound
+}
+
+// ListTypes returns each type that the columns contain once, after the types that it contains.
+func (t *Table) ListTypes() (types []*Type) {
+	isListed := map[pg.OID]bool{}
+	var visitType func(*Type)
+	visitType = func(visited *Type) {
+		if visited == nil || isListed[visited.OID] {
+			return
+		}
+		isListed[visited.OID] = true
+		visitType(visited.Element)
+		for _, field := range visited.Fields {
+			visitType(field.Type)
+		}
+		types = append(types, visited)
+	}
+	for _, column := range t.Columns {
+		visitType(column.Type)
+	}
+	return types
+}
+
+// FindColumnByNumber returns the index in Columns of the column with the given attnum, or -1.
+func (t *Table) FindColumnByNumber(number int16) int {
+	index, exists := slices.BinarySearchFunc(t.Columns, number, func(column Column, number int16) int { return cmp.Compare(column.Number, number) })
+	if !exists {
+		return -1
+	}
+	return index
 }
 
 // FindColumn returns the index in Columns of the named column, or -1.

@@ -1,0 +1,41 @@
+package entry
+
+import (
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/format/schema"
+)
+
+// AppendPreparedSchema appends a PreparedSchema message: the change that a prepared transaction will
+// commit, without its changes to publications. ParseSchema decodes it.
+func AppendPreparedSchema(dst []byte, change *schema.Change) []byte {
+	return FinishMessage(schema.AppendChange(StartMessage(dst, MessagePreparedSchema), change), len(dst))
+}
+
+// AppendRefill appends a Refill message. The Insert messages of the table that follow are all of its rows.
+func AppendRefill(dst []byte, refill schema.Refill) []byte {
+	return FinishMessage(schema.AppendRefill(StartMessage(dst, MessageRefill), refill), len(dst))
+}
+
+// ParseRefill decodes a Refill message.
+func ParseRefill(message Message) (schema.Refill, error) {
+	return parseBody(message, schema.ReadRefill)
+}
+
+// AppendSchemaChange appends a SchemaChange message. Its changes take effect together, so that tables can
+// exchange their names, and precede the rows that depend on them.
+func AppendSchemaChange(dst []byte, changes []schema.TableChange) []byte {
+	return FinishMessage(codec.AppendList(StartMessage(dst, MessageSchemaChange), changes, schema.AppendTableChange), len(dst))
+}
+
+// ParseSchemaChange decodes a SchemaChange message.
+func ParseSchemaChange(message Message) ([]schema.TableChange, error) {
+	return parseBody(message, func(r *codec.Reader) []schema.TableChange {
+		changes := codec.ReadList(r, schema.ReadTableChange)
+		for _, change := range changes {
+			if change.AddedValue != nil && Tuple(change.AddedValue.Value).Split(make([]Value, 1)) != nil {
+				r.Fail()
+			}
+		}
+		return changes
+	})
+}

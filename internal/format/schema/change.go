@@ -1,0 +1,144 @@
+package schema
+
+import (
+	"bytes"
+	"slices"
+
+	"pgfanout/internal/base/codec"
+)
+
+// SliceTable is one version of a table as a subscription sees it. It holds nothing outside the slice.
+type SliceTable struct {
+	Table *Table
+	// Definition has no PartitionKey and no PartitionBound. It is nil if the change log lacks it.
+	Definition *Definition
+}
+
+// Partition describes a partition that a subscriber with an equally partitioned table needs.
+type Partition struct {
+	Name       TableName
+	Parent     TableName
+	KeyColumns []string // of Parent
+	Values     PartitionValues
+}
+
+// RowSource tells where the rows of a changed table come from.
+type RowSource uint8
+
+// The sources of rows.
+const (
+	RowsKept     RowSource = iota // the subscriber has them, apart from TableChange.Removals
+	RowsCreated                   // the table enters the slice, and all of its rows follow in the entry
+	RowsDetached                  // the table enters the slice with the rows of a Removal of kind RemovalDetached
+	RowsCopied                    // the table awaits a copy
+)
+
+// RemovalKind is the cause of a Removal.
+type RemovalKind uint8
+
+// The kinds of removal.
+const (
+	RemovalDropped RemovalKind = iota
+	RemovalDetached
+	RemovalTruncated
+	RemovalRewritten // the new versions of the rows follow in the entry, as inserts
+)
+
+// Removal identifies rows that left a table without a change for each.
+type Removal struct {
+	Kind      RemovalKind
+	Partition TableName
+	Bound     *Bound // nil if no condition provably selects the rows; without terms if it selects all
+	// IsUnpublished is true if the subscription receives no deletes of the partition, and so keeps the rows.
+	IsUnpublished bool
+}
+
+// AddedValue is the value that ADD COLUMN gave to the existing rows.
+type AddedValue struct {
+	Column string
+	Value  []byte // an entry.Value
+}
+
+// TableChange is the effect of DDL on one table of a slice. Columns correspond by their numbers.
+type TableChange struct {
+	Before *SliceTable // nil if the table enters the slice
+	After  *SliceTable // nil if the publisher dropped the table
+	Rows   RowSource
+	// IsFullyPublished is false if the subscriber may be meant to keep rows that the publisher no longer has.
+	IsFullyPublished bool
+	Removals         []Removal
+	Partitions       []Partition // those that are new, parents first
+	AddedValue       *AddedValue
+	// DroppedColumns lists the numbers of the columns of Before that no longer exist. Others that After
+	// lacks have only left the slice.
+	DroppedColumns []int16
+}
+
+// HasEffect reports whether a subscriber may have to do anything.
+func (c *TableChange) HasEffect() bool {
+	return len(c.Removals)+len(c.Partitions) > 0 ||
+		!bytes.Equal(appendOptional(nil, c.Before, appendSliceTable), appendOptional(nil, c.After, appendSliceTable))
+}
+
+// HasRemoval reports whether the change has a removal of the given kind.
+func (c *TableChange) HasRemoval(kind RemovalKind) bool {
+	return slices.ContainsFunc(c.Removals, func(removal Removal) bool { return removal.Kind == kind })
+}
+
+func appendSliceTable(dst []byte, table *SliceTable) []byte {
+	return appendOptional(AppendTable(dst, table.Table), table.Definition, appendDefinition)
+}
+
+func readSliceTable(r *codec.Reader) *SliceTable {
+	return &SliceTable{Table: ReadTable(r), Definition: readOptional(r, readDefinition)}
+}
+
+// AppendTableChange appends the encoding of change.
+func AppendTableChange(dst []byte, change TableChange) []byte {
+	dst = appendOptional(dst, change.Before, appendSliceTable)
+	dst = appendOptional(dst, change.After, appendSliceTable)
+	dst = codec.AppendBool(codec.AppendInteger(dst, change.Rows), change.IsFullyPublished)
+	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
+		dst = AppendTableName(codec.AppendInteger(dst, removal.Kind), removal.Partition)
+		return codec.AppendBool(appendOptional(dst, removal.Bound, appendBound), removal.IsUnpublished)
+	})
+	dst = codec.AppendList(dst, change.Partitions, func(dst []byte, partition Partition) []byte {
+		dst = AppendTableName(AppendTableName(dst, partition.Name), partition.Parent)
+		return appendPartitionValues(codec.AppendList(dst, partition.KeyColumns, codec.AppendBytes), partition.Values)
+	})
+	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
+		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
+	})
+	return codec.AppendList(dst, change.DroppedColumns, codec.AppendInteger)
+}
+
+// ReadTableChange reads a value written by AppendTableChange.
+func ReadTableChange(r *codec.Reader) TableChange {
+	change := TableChange{
+		Before: readOptional(r, readSliceTable), After: readOptional(r, readSliceTable),
+		Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool(),
+		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
+			return Removal{
+				Kind: codec.ReadInteger[RemovalKind](r), Partition: ReadTableName(r), Bound: readOptional(r, readBound), IsUnpublished: r.ReadBool(),
+			}
+		}),
+		Partitions: codec.ReadList(r, func(r *codec.Reader) Partition {
+			return Partition{
+				Name: ReadTableName(r), Parent: ReadTableName(r),
+				KeyColumns: codec.ReadList(r, (*codec.Reader).ReadString), Values: readPartitionValues(r),
+			}
+		}),
+		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
+			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
+		}),
+		DroppedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
+	}
+	hasBothVersions := change.Before != nil && change.After != nil
+	switch {
+	case change.Before == nil && change.After == nil, len(change.Removals) > 0 && !hasBothVersions:
+		r.Fail()
+	case change.AddedValue != nil && (!hasBothVersions || change.After.Table.FindColumn(change.AddedValue.Column) < 0):
+		r.Fail()
+	}
+	return change
+}

@@ -1,0 +1,123 @@
+package schema
+
+import (
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+)
+
+// Definition holds the properties of a table that DDL needs and rows do not.
+type Definition struct {
+	NotNullColumns []int16 // attnums in ascending order; from PostgreSQL 18 the constraint may be NOT VALID
+	Indexes        []Index
+	Enums          []Enum // the enum types that the columns contain
+	PartitionKey   PartitionKey
+	PartitionBound string // relpartbound as a node tree; empty unless Relation.Parent is the direct parent
+}
+
+// Index is a primary key, a replica identity index, or an ascending B-tree on columns of the whole table.
+type Index struct {
+	Name       string
+	Columns    []int16 // attnums of the key columns
+	Properties IndexProperties
+}
+
+// IndexProperties is a set of the properties of an Index.
+type IndexProperties uint8
+
+// The properties of an index.
+const (
+	IndexPrimary IndexProperties = 1 << iota
+	IndexIdentity
+	IndexUnique
+	IndexDeferrable
+	IndexTemporal // its last column is WITHOUT OVERLAPS
+	IndexInvalid  // a concurrent build or drop is in progress
+)
+
+// Has reports whether the index has any of properties.
+func (i Index) Has(properties IndexProperties) bool { return i.Properties&properties != 0 }
+
+// IsKey reports whether the index is the primary key or the replica identity.
+func (i Index) IsKey() bool { return i.Has(IndexPrimary | IndexIdentity) }
+
+// Enum lists the labels of an enum type in sort order.
+type Enum struct {
+	Type   pg.OID
+	Labels []string
+}
+
+// PartitionStrategy is pg_partitioned_table.partstrat, or 0 for a table that is not partitioned.
+type PartitionStrategy uint8
+
+// The partition strategies.
+const (
+	PartitionByHash  PartitionStrategy = 'h'
+	PartitionByList  PartitionStrategy = 'l'
+	PartitionByRange PartitionStrategy = 'r'
+)
+
+// PartitionKey is a row of pg_partitioned_table.
+type PartitionKey struct {
+	Strategy PartitionStrategy
+	Columns  []PartitionColumn
+}
+
+// PartitionColumn is one element of a PartitionKey.
+type PartitionColumn struct {
+	Number        int16 // attnum, or 0 for an expression
+	OperatorClass pg.OID
+	Collation     pg.OID
+}
+
+func appendDefinition(dst []byte, definition *Definition) []byte {
+	dst = codec.AppendList(dst, definition.NotNullColumns, codec.AppendInteger)
+	dst = codec.AppendList(dst, definition.Indexes, func(dst []byte, index Index) []byte {
+		dst = codec.AppendList(codec.AppendBytes(dst, index.Name), index.Columns, codec.AppendInteger)
+		return codec.AppendInteger(dst, index.Properties)
+	})
+	dst = codec.AppendList(dst, definition.Enums, func(dst []byte, enum Enum) []byte {
+		return codec.AppendList(codec.AppendInteger(dst, enum.Type), enum.Labels, codec.AppendBytes)
+	})
+	dst = codec.AppendInteger(dst, definition.PartitionKey.Strategy)
+	dst = codec.AppendList(dst, definition.PartitionKey.Columns, func(dst []byte, column PartitionColumn) []byte {
+		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, column.Number), column.OperatorClass), column.Collation)
+	})
+	return codec.AppendBytes(dst, definition.PartitionBound)
+}
+
+func readDefinition(r *codec.Reader) *Definition {
+	return &Definition{
+		NotNullColumns: codec.ReadList(r, codec.ReadInteger[int16]),
+		Indexes: codec.ReadList(r, func(r *codec.Reader) Index {
+			return Index{Name: r.ReadString(), Columns: codec.ReadList(r, codec.ReadInteger[int16]), Properties: codec.ReadInteger[IndexProperties](r)}
+		}),
+		Enums: codec.ReadList(r, func(r *codec.Reader) Enum {
+			return Enum{Type: codec.ReadInteger[pg.OID](r), Labels: codec.ReadList(r, (*codec.Reader).ReadString)}
+		}),
+		PartitionKey: PartitionKey{
+			Strategy: codec.ReadInteger[PartitionStrategy](r),
+			Columns: codec.ReadList(r, func(r *codec.Reader) PartitionColumn {
+				return PartitionColumn{
+					Number: codec.ReadInteger[int16](r), OperatorClass: codec.ReadInteger[pg.OID](r), Collation: codec.ReadInteger[pg.OID](r),
+				}
+			}),
+		},
+		PartitionBound: r.ReadString(),
+	}
+}
+
+// appendOptional appends whether value is present, and then the value.
+func appendOptional[T any](dst []byte, value *T, appendValue func([]byte, *T) []byte) []byte {
+	dst = codec.AppendBool(dst, value != nil)
+	if value == nil {
+		return dst
+	}
+	return appendValue(dst, value)
+}
+
+func readOptional[T any](r *codec.Reader, readValue func(*codec.Reader) *T) *T {
+	if !r.ReadBool() {
+		return nil
+	}
+	return readValue(r)
+}
