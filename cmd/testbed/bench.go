@@ -67,6 +67,8 @@ func newBenchCommand() *cobra.Command {
 		"shell `COMMAND` that runs during each timed interval and then gets SIGINT; it has $SCENARIO, $CONTENDER, $APPLIER_PID, $RELAY_PID, $SUBSCRIBER_PID, $SUBSCRIBER_DSN and $PUBLISHER_DSN")
 	flags.BoolVar(&options.ShowLogs, "logs", false, "print the end of the relay's and the first applier's log after each timed run")
 	flags.BoolVar(&options.Keep, "keep", false, "keep the last scenario's servers until Ctrl-C, with a spare subscriber that has yet to apply the backlog")
+	flags.DurationVar(&options.Outage, "outage", 0, "also time each suite workload's recovery from an outage of this length, at half of built-in replication's rate")
+	command.MarkFlagsMutuallyExclusive("outage", "skip-built-in")
 	flags.StringVar(&options.PlotPath, "plot", "lag.svg", "output file of the sweep")
 	return command
 }

@@ -47,6 +47,9 @@ type Options struct {
 	OpenCount int
 	// VerdictDelay is the time for which lag-open holds prepared transactions.
 	VerdictDelay time.Duration
+	// Outage, if not 0, adds the recovery from an outage of that length to each workload of a suite.
+	// It requires built-in replication.
+	Outage time.Duration
 	// Timeout limits one repetition of a scenario.
 	Timeout time.Duration
 	// ProfileCommand is a shell command that runs during each timed interval.

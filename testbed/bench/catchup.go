@@ -67,6 +67,9 @@ func (c catchUp) run(ctx context.Context, r *runner) (err error) {
 			return err
 		}
 	}
+	if c.suiteCase != nil && r.Outage > 0 {
+		return c.measureOutage(ctx, r)
+	}
 	return nil
 }
 
@@ -129,6 +132,9 @@ func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, er
 func (c catchUp) commitTransactions(ctx context.Context, d *deployment) (float64, error) {
 	r := d.runner
 	if c.hasLongPrepare {
+		if err := d.Publisher.Exec(ctx, d.workload.UnprunedSQL); err != nil {
+			return 0, err
+		}
 		if err := d.Publisher.Exec(ctx, "BEGIN; INSERT INTO lag_probe VALUES (-1); PREPARE TRANSACTION 'long'"); err != nil {
 			return 0, err
 		}

@@ -38,20 +38,8 @@ func (l *liveResult) getMicrosecondsPerTransaction(cpuTime time.Duration) float6
 // and checks the replicas afterwards.
 func (r *runner) forEachLiveSet(ctx context.Context, l layout, measureSet func(*replicaSet) error) error {
 	for _, contender := range r.listTurns() {
-		d, err := r.deploy(ctx, l, contender)
+		set, err := r.startLiveSet(ctx, l, contender)
 		if err != nil {
-			return err
-		}
-		set, err := d.addReplicaSet(ctx, contender)
-		if err != nil {
-			return err
-		}
-		if !contender.isBuiltIn() {
-			if _, err := d.startRelay(ctx, 0); err != nil {
-				return err
-			}
-		}
-		if err := set.initialize(ctx); err != nil {
 			return err
 		}
 		if err := measureSet(set); err != nil {
@@ -62,6 +50,24 @@ func (r *runner) forEachLiveSet(ctx context.Context, l layout, measureSet func(*
 		}
 	}
 	return nil
+}
+
+// startLiveSet returns the running replica set of a new deployment.
+func (r *runner) startLiveSet(ctx context.Context, l layout, contender Contender) (*replicaSet, error) {
+	d, err := r.deploy(ctx, l, contender)
+	if err != nil {
+		return nil, err
+	}
+	set, err := d.addReplicaSet(ctx, contender)
+	if err != nil {
+		return nil, err
+	}
+	if !contender.isBuiltIn() {
+		if _, err := d.startRelay(ctx, 0); err != nil {
+			return nil, err
+		}
+	}
+	return set, set.initialize(ctx)
 }
 
 func (s *replicaSet) readRelayCPUTimes() cpuTimes {
