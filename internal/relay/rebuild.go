@@ -137,7 +137,7 @@ func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*c
 		return nil, err
 	}
 	loaded.Timeline = primary.History.FindTimeline(startLSN) // the latest checkpoint may precede a promotion
-	return loaded, p.loadStandbyPages(ctx, primary, loaded)
+	return loaded, nil
 }
 
 func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, source peers.Peer) error {

@@ -60,16 +60,22 @@ func TestFailoverNeedsPageFromBeforeFirstStart(t *testing.T) {
 	})
 }
 
-func TestFirstStartWarnsOfStandbyThatLacksWAL(t *testing.T) {
+// With wal_log_hints, a standby advances a page's LSN at a visibility record that has no image.
+func TestFailoverToStandbyThatLogsHints(t *testing.T) {
 	t.Parallel()
-	top := topology.CreateForTest(t, newItemOptions("copy"))
+	options := newItemOptions("copy")
+	options.PublisherOptions.Version = 17 // without checksums
+	top := topology.CreateForTest(t, options)
+	createWideTypes(t, top, 1)
 	standby := startStandby(t, top)
-	disconnectStandby(t, top, standby)
-	top.Publisher.MustExec(t, "CHECKPOINT")
+	standby.Server.SetSetting("wal_log_hints", "on")
+	requireNoError(t, standby.Server.Restart(t.Context()))
+	requireSynchronous(t, top)
 	requireNoError(t, top.StartDaemons(t.Context()))
-	requireContains(t, top.Relays[0].ReadLog(), "run CHECKPOINT on it")
+	pauseCheckpointer(t, standby)
+	top.Publisher.MustExec(t, "VACUUM pg_attribute")
 	insertItems(t, top.Publisher, 1)
-	top.RequireConverged(t)
+	requireDDLAfterFailover(t, top, standby)
 }
 
 func TestFailoverNeedsPageFromBeforeCheckpoint(t *testing.T) {

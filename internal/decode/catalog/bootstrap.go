@@ -66,27 +66,6 @@ func (b *Bootstrap) GetCluster() wal.Cluster {
 	return wal.Cluster{SystemID: b.SystemID, MajorVersion: b.MajorVersion, SegmentSize: b.SegmentSize}
 }
 
-// LoadEarlierPages replaces the mirror's page cache with the pages that changed between an earlier
-// checkpoint and StartLSN. readRecords must return the successive records from that checkpoint's redo
-// LSN. After an error the cache is as before, since pages that lack their last changes would be stale.
-func (b *Bootstrap) LoadEarlierPages(readRecords func() ([]wal.Record, error)) (err error) {
-	m, previous := b.Mirror, b.Mirror.pages
-	m.pages.files = nil
-	m.selectFiles()
-	for err == nil {
-		var records []wal.Record
-		records, err = readRecords()
-		for index := 0; err == nil && index < len(records); index++ {
-			if records[index].LSN >= b.StartLSN {
-				return nil
-			}
-			err = m.Observe(&records[index], 0)
-		}
-	}
-	m.pages = previous
-	return err
-}
-
 func (b *Bootstrap) queryCluster(ctx context.Context, conn *pgx.Conn) error {
 	var systemID int64
 	var hasFullPageWrites bool
@@ -115,7 +94,7 @@ func (b *Bootstrap) loadMirror(ctx context.Context, conn *pgx.Conn, logger *slog
 	if err := waitForTransactions(ctx, conn, barrierXID, logger); err != nil {
 		return false, err
 	}
-	if err := runInSnapshot(ctx, conn, func() error { return b.querySnapshot(ctx, conn) }); err != nil {
+	if err := runInSnapshot(ctx, conn, func() error { return b.querySnapshot(ctx, conn, initialFiles) }); err != nil {
 		return false, err
 	}
 	if b.ConsistentLSN, _, err = b.writeBarrier(ctx, conn); err != nil {
@@ -131,12 +110,11 @@ func (b *Bootstrap) loadMirror(ctx context.Context, conn *pgx.Conn, logger *slog
 	}
 	finalFiles, err := queryFileNodes(ctx, conn)
 	b.MajorVersion, b.Database = b.Mirror.database.MajorVersion, b.Mirror.databaseOID
-	b.Mirror.overlayStartLSN, b.Mirror.mappedFiles = overlayStartLSN, finalFiles
-	b.Mirror.selectFiles()
+	b.Mirror.overlayStartLSN = overlayStartLSN
 	return initialFiles == finalFiles, err
 }
 
-func (b *Bootstrap) querySnapshot(ctx context.Context, conn *pgx.Conn) (err error) {
+func (b *Bootstrap) querySnapshot(ctx context.Context, conn *pgx.Conn, fileNodes [len(definitions)]pg.OID) (err error) {
 	var snapshot string
 	if err := conn.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&snapshot); err != nil {
 		return err
@@ -145,6 +123,11 @@ func (b *Bootstrap) querySnapshot(ctx context.Context, conn *pgx.Conn) (err erro
 		return err
 	}
 	if b.Mirror, err = queryMirror(ctx, conn); err != nil {
+		return err
+	}
+	b.Mirror.mappedFiles = fileNodes
+	b.Mirror.selectFiles()
+	if err := b.Mirror.queryPages(ctx, conn); err != nil {
 		return err
 	}
 	return b.Mirror.queryMissingValues(ctx, conn)

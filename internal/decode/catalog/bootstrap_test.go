@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/schema"
 	"pgfanout/testbed/pgserver"
@@ -130,4 +131,15 @@ func TestLoadedMissingValuesFollowAlteredTypes(t *testing.T) {
 	requireEqual(t, "enum value", "blue", string(attributes[0].Missing))
 	requireEqual(t, "unsupported value", []byte{}, attributes[1].Missing)
 	requireEqual(t, "a value without a send function is unknown", true, attributes[2].MissingErr != nil)
+}
+
+func TestClearedMissingValueRewritesUsersOfRowType(t *testing.T) {
+	t.Parallel()
+	p := startPublisher(t, pgserver.Options{})
+	p.execSQL("CREATE TABLE orders (); ALTER TABLE orders ADD currency text DEFAULT 'EUR'; CREATE TABLE order_history (old_rows orders[])")
+	p.startMirror()
+	p.execSQL("VACUUM FULL orders")
+	p.replayWAL()
+	requireEqual(t, "changes", 1, len(p.changes))
+	requireEqual(t, "rewritten tables", []pg.OID{p.queryOID("order_history")}, p.changes[0].Rewritten)
 }

@@ -7,8 +7,9 @@
 // mapping. The mirror therefore has three layers:
 //
 //  1. The page cache holds raw tuples by (file, block, line pointer), whatever the outcome of their
-//     transaction. It starts empty at a checkpoint's redo LSN: with full_page_writes, the image of a
-//     page precedes every later reference to its tuples.
+//     transaction. It starts at a checkpoint's redo LSN: with full_page_writes, the image of a page
+//     precedes every later reference to its tuples. A promoted standby can omit that image, so every
+//     other tuple has a summary, which names its row.
 //  2. The row store holds the needed columns of each catalog row by logical key, and is loaded by
 //     SQL. Each heap record becomes writes to its transaction's overlay, which has an undo log for
 //     savepoints and is merged at COMMIT or COMMIT PREPARED.

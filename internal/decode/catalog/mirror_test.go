@@ -243,7 +243,7 @@ func TestStateIsBoundedUnderChurn(t *testing.T) {
 		cache := p.Mirror.committed
 		for _, file := range p.Mirror.pages.files {
 			for number, cached := range file.pages {
-				if redoLSN := p.queryLSN("SELECT redo_lsn::text FROM pg_control_checkpoint()"); cached.lsn <= redoLSN {
+				if redoLSN := p.queryLSN("SELECT redo_lsn::text FROM pg_control_checkpoint()"); cached.lsn != 0 && cached.lsn <= redoLSN {
 					t.Fatalf("page %d has LSN %s, expected more than the redo LSN %s", number, cached.lsn, redoLSN)
 				}
 			}

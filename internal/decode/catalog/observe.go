@@ -105,7 +105,7 @@ func (c heapChange) applyMultiInsert() error {
 
 func (c heapChange) applyDelete() error {
 	var deletion wal.Delete
-	if err := deletion.Parse(c.record); err != nil {
+	if err := deletion.Parse(c.record); err != nil || !c.file.catalog.isCommitted() {
 		return err
 	}
 	oldTuple, err := c.file.getTuple(deletion.Block, deletion.LinePointer)
@@ -124,11 +124,36 @@ func (c heapChange) applyUpdate() error {
 	if err != nil {
 		return err
 	}
+	if isSummary(oldTuple) && len(update.NewBlock.Image) == 0 && update.PrefixLength+update.SuffixLength > 0 {
+		return c.applyInferredUpdate(&update, oldTuple)
+	}
 	newTuple, err := expandUpdate(&update, oldTuple)
 	if err != nil {
 		return err
 	}
 	return c.writeTuple(oldTuple, update.NewBlock, update.NewLinePointer, newTuple)
+}
+
+// applyInferredUpdate applies an update that omits bytes of a tuple of which only the summary is cached.
+func (c heapChange) applyInferredUpdate(update *wal.Update, old summary) error {
+	id := c.file.catalog
+	before, err := c.mirror.parseOldTuple(id, old, c.topLevelXID)
+	if err != nil {
+		return err
+	}
+	_, middle, err := splitTuple(update.New)
+	if err != nil {
+		return err
+	}
+	after := c.mirror.layouts[id].inferUpdate(id, update, before, old.getDataLength())
+	if after == nil {
+		return fmt.Errorf("update of tuple (%d,%d): %w", update.OldBlock.Number, update.OldLinePointer, ErrMissingTuple)
+	}
+	if c.record.LSN >= c.mirror.overlayStartLSN {
+		c.writeFields(before, after)
+	}
+	_, err = c.file.storeTuple(update.NewBlock, update.NewLinePointer, newSummary(after.getKey(id), update.PrefixLength+len(middle)+update.SuffixLength))
+	return err
 }
 
 // applyInplace changes only the page cache: such a record writes no column that a row stores, but a
@@ -139,7 +164,7 @@ func (c heapChange) applyInplace() error {
 		return err
 	}
 	oldTuple, err := c.file.getTuple(block, linePointer)
-	if err != nil {
+	if err != nil || isSummary(oldTuple) {
 		return err
 	}
 	header, _, err := splitTuple(oldTuple)
@@ -164,25 +189,40 @@ func (c heapChange) writeOverlay(oldTuple, newTuple []byte) (err error) {
 	if c.record.LSN < m.overlayStartLSN {
 		return nil
 	}
-	open := m.transactions[c.topLevelXID]
-	if open == nil {
-		open = newTransaction(m.committed.committed)
-		m.transactions[c.topLevelXID] = open
-	}
 	var before, after *fields
 	if oldTuple != nil {
-		if before, err = m.layouts[id].parseTuple(id, oldTuple, ignoreExternal); err != nil {
+		if before, err = m.parseOldTuple(id, oldTuple, c.topLevelXID); err != nil {
 			return err
 		}
 	}
 	if newTuple != nil {
-		if after, err = m.layouts[id].parseTuple(id, newTuple, open.readExternal); err != nil {
+		if after, err = m.layouts[id].parseTuple(id, newTuple, c.getTransaction().readExternal); err != nil {
 			return err
 		}
 	}
+	c.writeFields(before, after)
+	return nil
+}
+
+// getTransaction returns the record's transaction, which it creates for the first catalog change.
+func (c heapChange) getTransaction() *transaction {
+	open := c.mirror.transactions[c.topLevelXID]
+	if open == nil {
+		open = newTransaction(c.mirror.committed.committed)
+		c.mirror.transactions[c.topLevelXID] = open
+	}
+	return open
+}
+
+func (c heapChange) writeFields(before, after *fields) {
+	m := c.mirror
+	id := c.file.catalog
+	open := c.getTransaction()
 	open.applyChange(c.record.XID, id, before, after)
+	if id == pgAttribute && before != nil && after != nil {
+		m.markClearedMissingValue(open, c.record.XID, before, after)
+	}
 	if id == pgClass && before == nil && after.getOID(classRewrite) != 0 {
 		m.followFile(getTransientFileNode(after), after.getOID(classRewrite))
 	}
-	return nil
 }

@@ -35,9 +35,9 @@ const (
 	maxStandbyPageCount = 8 * retainedPageCount
 )
 
-// page holds the logged tuples of one block, indexed by line pointer - 1.
+// page holds the logged tuples or the summaries of one block, indexed by line pointer - 1.
 type page struct {
-	lsn    pg.LSN // the end of the last record that referred to the block
+	lsn    pg.LSN // the end of the last record that referred to the block; 0 if it has only summaries
 	tuples [][]byte
 }
 
@@ -96,6 +96,17 @@ func (p *page) loadImage(image *[wal.PageSize]byte) error {
 	return nil
 }
 
+func (p *page) setTuple(linePointer uint16, tuple []byte) error {
+	if linePointer == 0 || linePointer > maxLinePointer {
+		return fmt.Errorf("line pointer %d: %w", linePointer, wal.ErrInvalid)
+	}
+	for len(p.tuples) < int(linePointer) {
+		p.tuples = append(p.tuples, nil)
+	}
+	p.tuples[linePointer-1] = tuple
+	return nil
+}
+
 func (f *catalogFile) getTuple(block *wal.Block, linePointer uint16) ([]byte, error) {
 	if cached := f.pages[block.Number]; cached != nil {
 		if index := int(linePointer) - 1; index >= 0 && index < len(cached.tuples) && len(cached.tuples[index]) > 0 {
@@ -109,13 +120,9 @@ func (f *catalogFile) getTuple(block *wal.Block, linePointer uint16) ([]byte, er
 // an image, which already contains it.
 func (f *catalogFile) storeTuple(block *wal.Block, linePointer uint16, tuple []byte) ([]byte, error) {
 	if cached := f.pages[block.Number]; cached != nil && len(block.Image) == 0 {
-		if linePointer == 0 || linePointer > maxLinePointer {
-			return nil, fmt.Errorf("line pointer %d: %w", linePointer, wal.ErrInvalid)
+		if err := cached.setTuple(linePointer, bytes.Clone(tuple)); err != nil {
+			return nil, err
 		}
-		for len(cached.tuples) < int(linePointer) {
-			cached.tuples = append(cached.tuples, nil)
-		}
-		cached.tuples[linePointer-1] = bytes.Clone(tuple)
 	}
 	return f.getTuple(block, linePointer)
 }
@@ -147,7 +154,7 @@ func expandUpdate(update *wal.Update, oldTuple []byte) ([]byte, error) {
 	return slices.Concat(header, oldData[:update.PrefixLength], middle, oldData[len(oldData)-update.SuffixLength:]), nil
 }
 
-// EvictPages bounds the page cache. Call it with the redo LSN of each checkpoint record: the next
+// EvictPages reduces old pages to summaries. Call it with the redo LSN of each checkpoint record: the next
 // change to a page that was last changed before that LSN logs its image again. A promoted
 // standby instead compares with the redo LSN of its last restartpoint, so standbyRedoLSN must be the
 // lowest of those, or at least redoLSN if there is no standby.
@@ -155,7 +162,9 @@ func (m *Mirror) EvictPages(redoLSN, standbyRedoLSN pg.LSN) {
 	var lsns []pg.LSN
 	for _, file := range m.pages.files {
 		for _, cached := range file.pages {
-			lsns = append(lsns, cached.lsn)
+			if cached.lsn != 0 {
+				lsns = append(lsns, cached.lsn)
+			}
 		}
 	}
 	if len(lsns) <= m.pages.retainedCount {
@@ -167,6 +176,8 @@ func (m *Mirror) EvictPages(redoLSN, standbyRedoLSN pg.LSN) {
 	}
 	lastEvictedLSN := min(redoLSN, standbyRedoLSN, lsns[len(lsns)-m.pages.retainedCount-1])
 	for _, file := range m.pages.files {
-		maps.DeleteFunc(file.pages, func(_ uint32, cached *page) bool { return cached.lsn <= lastEvictedLSN })
+		maps.DeleteFunc(file.pages, func(_ uint32, cached *page) bool {
+			return cached.lsn != 0 && cached.lsn <= lastEvictedLSN && !m.summarizePage(file.catalog, cached)
+		})
 	}
 }

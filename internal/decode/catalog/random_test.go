@@ -51,7 +51,9 @@ var ddlTemplates = []string{
 	"CLUSTER {table} USING i{digit}",
 	"CLUSTER {pg_enum USING pg_enum_oid_index|pg_publication_rel USING pg_publication_rel_oid_index|pg_type USING pg_type_oid_index}",
 	"ANALYZE {table}",
-	"GRANT SELECT ON {table} TO observer",
+	"GRANT {SELECT|INSERT} {|(c2)} ON {table} TO observer",
+	"GRANT {SELECT|INSERT} ON leaf{digit} TO observer",
+	"ALTER TABLE {table} {SET (fillfactor = 50)|RESET (fillfactor)|ALTER c2 SET STATISTICS 0|ALTER c2 SET STATISTICS -1}",
 	"CREATE TABLE root{digit} (id int PRIMARY KEY, c0 text) PARTITION BY LIST (id)",
 	"CREATE TABLE leaf{digit} PARTITION OF root{digit} FOR VALUES IN ({number})",
 	"ALTER TABLE root{digit} ATTACH PARTITION {leaf|root}{digit} FOR VALUES IN ({number})",
@@ -200,21 +202,26 @@ func (g *ddlGenerator) requireViewsMirrored(writers []*pgx.Conn) {
 	}
 }
 
+func startDDLGenerator(t *testing.T, version int) *ddlGenerator {
+	g := &ddlGenerator{
+		publisher: startPublisher(t, pgserver.Options{Version: version, Settings: map[string]string{
+			"allow_in_place_tablespaces": "on", "autovacuum": "off",
+		}}),
+		random: rand.New(rand.NewPCG(*seedFlag, uint64(version))),
+	}
+	g.execSQL("CREATE TABLESPACE second LOCATION ''")
+	for range 200 {
+		g.runDDL(g.conn)
+	}
+	g.startMirror()
+	return g
+}
+
 // TestRandomDDL interleaves the DDL of two connections, and restores the mirror from its checkpoint
 // at random records.
 func TestRandomDDL(t *testing.T) {
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
-		g := &ddlGenerator{
-			publisher: startPublisher(t, pgserver.Options{Version: version, Settings: map[string]string{
-				"allow_in_place_tablespaces": "on", "autovacuum": "off",
-			}}),
-			random: rand.New(rand.NewPCG(*seedFlag, uint64(version))),
-		}
-		g.execSQL("CREATE TABLESPACE second LOCATION ''")
-		for range 200 {
-			g.runDDL(g.conn)
-		}
-		g.startMirror()
+		g := startDDLGenerator(t, version)
 		g.Mirror.pages.retainedCount = 0
 		restoreRandom := rand.New(rand.NewPCG(*seedFlag, 0))
 		g.onRecord = func(*wal.Record) {
@@ -242,5 +249,30 @@ func TestRandomDDL(t *testing.T) {
 		if t.Log(summary); len(g.changes) < *stepCountFlag/50 {
 			t.Fatalf("the test exercised too little: %s", summary)
 		}
+	})
+}
+
+// TestRandomDDLOnSummaries reduces the page cache to summaries before each statement, as if a promoted
+// standby had logged no image. They come from SQL and from eviction in turn.
+func TestRandomDDLOnSummaries(t *testing.T) {
+	t.Parallel()
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		g := startDDLGenerator(t, version)
+		for step := range *stepCountFlag / 2 {
+			g.replayWAL()
+			if step%20 == 0 {
+				g.requireMirrored()
+				g.requireSuccess(g.Mirror.queryPages(t.Context(), g.observer))
+			}
+			for _, file := range g.Mirror.pages.files {
+				for _, cached := range file.pages {
+					if cached.lsn != 0 {
+						g.Mirror.summarizePage(file.catalog, cached)
+					}
+				}
+			}
+			g.runDDL(g.conn)
+		}
+		g.requireMirrored()
 	})
 }
