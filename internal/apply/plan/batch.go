@@ -1,6 +1,9 @@
 package plan
 
-import "pgfanout/internal/apply/target"
+import (
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+)
 
 // step is an operation with its position in the execution order.
 type step struct {
@@ -15,6 +18,7 @@ type step struct {
 type tableOrder struct {
 	minDependency Point
 	minRound      int32
+	lastTable     *target.Table
 }
 
 // Batch is the operations of one subscriber transaction, or of a part of one.
@@ -24,7 +28,7 @@ type Batch struct {
 	isFull     bool
 
 	steps       []step
-	tables      map[*target.Table]*tableOrder
+	tables      map[pg.OID]*tableOrder
 	truncations map[int32]*target.Truncation // by round
 	maxRound    int32
 	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all
@@ -112,13 +116,18 @@ func (b *Batch) addStep(next step, isNeutral bool) {
 }
 
 func (b *Batch) orderInTable(next *step) {
-	order := b.tables[next.table]
+	order := b.tables[next.table.OID]
 	if order == nil {
 		if b.tables == nil {
-			b.tables = map[*target.Table]*tableOrder{}
+			b.tables = map[pg.OID]*tableOrder{}
 		}
-		order = &tableOrder{}
-		b.tables[next.table] = order
+		order = &tableOrder{lastTable: next.table}
+		b.tables[next.table.OID] = order
+	}
+	if next.table != order.lastTable {
+		// Each descriptor has its own statements, which only rounds order.
+		order.lastTable = next.table
+		order.minRound++
 	}
 	next.dependency = max(next.dependency, order.minDependency)
 	next.round = max(next.round, order.minRound)

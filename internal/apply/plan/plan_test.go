@@ -289,6 +289,28 @@ func TestUniqueOrderByValueWaitsOnlyForTheValue(t *testing.T) {
 	}
 }
 
+func TestOperationsAfterTruncateDependOnIt(t *testing.T) {
+	variants := loadVariants(t)
+	truncated := variants[0].table
+	var planner Planner
+	batch := NewBatch(3, false, 0)
+	planner.AddTruncate(batch, []*target.Table{truncated}, false)
+	if !batch.NeedsHead() {
+		t.Errorf("dependency of the TRUNCATE: expected %d, actual %d", batch.getHead(), batch.GetDependency())
+	}
+	for index, current := range []*Planner{&planner, {Earlier: &planner}} {
+		for table, expected := range map[*target.Table]Point{truncated: GetCommitPoint(3), variants[1].table: 0} {
+			batch := NewBatch(5, false, 0)
+			if err := current.Add(batch, table, target.Operation{Kind: target.Insert, New: row{fmt.Sprint(index), "", "0"}.encode()}); err != nil {
+				t.Fatal(err)
+			}
+			if actual := batch.GetDependency(); actual != expected {
+				t.Errorf("dependency of an INSERT into %s: expected %d, actual %d", table.Source.Name, expected, actual)
+			}
+		}
+	}
+}
+
 func TestPlanEqualsSerialExecution(t *testing.T) {
 	const seedCount = 3000
 	variants := loadVariants(t)
