@@ -28,3 +28,16 @@ func TestLockedKeylessRowIsNotMissing(t *testing.T) {
 	topology.RequireNoError(t, holder.Close(t.Context()))
 	requireEqualRows(t, top)
 }
+
+func TestTriggerCanSuppressChange(t *testing.T) {
+	const schema = `CREATE TYPE mood AS ENUM ('a', 'b'); CREATE DOMAIN known_mood AS mood;
+		CREATE TABLE item (id known_mood PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY, note text);`
+	top, subscriber := start(t, schema, schema+`CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER keep BEFORE UPDATE OR DELETE ON item FOR EACH ROW EXECUTE FUNCTION keep_row(); ALTER TABLE item ENABLE REPLICA TRIGGER keep`)
+	commitBacklog(t, top, "INSERT INTO item (id, note) VALUES ('a', 'old'), ('b', 'old')", "UPDATE item SET note = 'new'", "DELETE FROM item WHERE number = 1")
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	requireText(t, subscriber.Database, "SELECT string_agg(note, ' ') FROM item", "old old")
+	subscriber.MustExec(t, "DELETE FROM item")
+	top.Publisher.MustExec(t, "DELETE FROM item")
+	requireStop(t, top, "conflict", "the row does not exist")
+}

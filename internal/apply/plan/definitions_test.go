@@ -84,6 +84,9 @@ var tableDefinitions = []tableDefinition{
 		"ALTER TABLE item ADD PRIMARY KEY (id, region); ALTER TABLE item_2 ADD UNIQUE (code), ADD CHECK (quantity < 4); CREATE INDEX ON item (region)"},
 	{"partition_keys", regionKey, idKey, false, createPartitions + "ALTER TABLE item_2 ADD PRIMARY KEY (id)"},
 	{"partition_keys_merged", regionKey, idKey, false, createItem},
+	{"bounds", regionKey, idKey, true, createPartitions + "ALTER TABLE item_2 ADD PRIMARY KEY (id)"},
+	{"bounds_unique", regionKey, idKey, false, alterKeyless + "ADD UNIQUE (code)"},
+	{"bounds_key", regionKey, idKey, false, alterItem + "ADD UNIQUE (code) DEFERRABLE"},
 	{"partition_bound", idKey, idKey, false, indexItem +
 		"TABLE parent (LIKE item) PARTITION BY LIST (region); ALTER TABLE parent ATTACH PARTITION item FOR VALUES IN (1, 2)"},
 

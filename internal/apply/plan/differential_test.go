@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/apply/target/targettest"
+	"pgfanout/internal/format/schema"
 	"pgfanout/testbed/pgserver"
 )
 
@@ -29,6 +31,7 @@ type subscriber struct {
 	server     *pgserver.Server
 	conn       *pgx.Conn
 	table      *target.Table
+	partitions map[string]*target.Table // by region, if the descriptors have bounds
 	isRowByRow bool
 
 	isPruningBlocked atomic.Bool
@@ -47,13 +50,41 @@ func newSubscriber(t *testing.T, server *pgserver.Server, source *publisher, nam
 	return s
 }
 
-func (s *subscriber) planTransaction(planner *plan.Planner, batch *plan.Batch, source *publisher, changes []change) {
-	for _, planned := range changes {
-		if planned == (change{}) {
-			planner.AddTruncate(batch, []*target.Table{s.table}, false)
-		} else if err := planner.Add(batch, s.table, source.encodeChange(planned)); err != nil {
+func (s *subscriber) loadPartitions() {
+	s.partitions = map[string]*target.Table{}
+	for _, region := range columnValues[regionColumn] {
+		descriptor := *s.table.Source
+		descriptor.Bound = &schema.Bound{Terms: []schema.BoundTerm{{
+			Columns: []schema.BoundColumn{{Name: "region", TypeName: "int4"}},
+			Values:  schema.PartitionValues{Strategy: schema.PartitionByList, List: []schema.BoundValue{{Text: region}}},
+		}}}
+		table, err := s.table.MapDescriptor(descriptor.Seal())
+		if err != nil {
 			s.t.Fatal(err)
 		}
+		s.partitions[region] = table
+	}
+}
+
+func (s *subscriber) planChange(planner *plan.Planner, batch *plan.Batch, source *publisher, planned change) {
+	before, after := planned.before, planned.after
+	switch {
+	case planned == change{}:
+		planner.AddTruncate(batch, []*target.Table{s.table}, false)
+	case s.partitions != nil && before != nil && after != nil && before[regionColumn] != after[regionColumn]:
+		s.planChange(planner, batch, source, change{before: before})
+		s.planChange(planner, batch, source, change{after: after})
+	default:
+		table := cmp.Or(s.partitions[cmp.Or(before, after)[regionColumn]], s.table)
+		if err := planner.Add(batch, table, source.encodeChange(planned)); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+}
+
+func (s *subscriber) planTransaction(planner *plan.Planner, batch *plan.Batch, source *publisher, changes []change) {
+	for _, planned := range changes {
+		s.planChange(planner, batch, source, planned)
 	}
 	planner.FinishTransaction(batch)
 }
@@ -175,6 +206,10 @@ func TestBatchEqualsRowByRow(t *testing.T) {
 					batched:   newSubscriber(t, server, source, definition.name+"_batched", definition.sql),
 				}
 				c.reference.isRowByRow = true
+				if strings.HasPrefix(definition.name, "bounds") {
+					c.reference.loadPartitions()
+					c.batched.loadPartitions()
+				}
 				for range *batchCountFlag {
 					c.compareBatch(t)
 				}

@@ -114,6 +114,9 @@ func (c *Column) AppendHashInput(dst []byte, value entry.Value) []byte {
 
 // compareEqual returns a condition that the column of row t equals value.
 func (c *Column) compareEqual(value string) string {
+	if c.columnType.Kind == schema.KindEnum {
+		return "t." + c.name + "::" + c.baseType + " = " + value // a domain over an enum has no operators
+	}
 	return "t." + c.name + " " + c.equalityOperator + " " + value
 }
 

@@ -21,6 +21,9 @@ func (b *builder) getKeyCondition() string {
 	for position, index := range b.matchColumns {
 		conditions[position] = b.Columns[index].compareEqual(b.oldValues[index])
 	}
+	if bound := b.Source.Bound; bound != nil {
+		conditions = append(conditions, bound.FormatCondition("t.")+" IS TRUE") // selects no index
+	}
 	return strings.Join(conditions, " AND ")
 }
 
@@ -38,7 +41,7 @@ func (b *builder) getNewestVersionCondition() string {
 		conditions[position] = b.Columns[index].compareEqual(value)
 	}
 	condition := fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY t.%s DESC LIMIT 1)", b.name, strings.Join(conditions, " AND "), first.name)
-	if b.definition.relation.IsPartitioned {
+	if b.definition.relation.IsPartitioned || b.Source.Bound != nil {
 		// Each partition has its own ctids. The key contains the partition key, and so selects one.
 		return b.getKeyCondition() + " AND " + condition
 	}
@@ -52,6 +55,9 @@ func (b *builder) getIdenticalCondition() string {
 	conditions := []string{"true"}
 	if b.shape.kinds&Insert != 0 {
 		conditions[0] = fmt.Sprintf("%s <> %d", b.kind, Insert)
+	}
+	if bound := b.Source.Bound; bound != nil {
+		conditions = append(conditions, bound.FormatCondition("t."))
 	}
 	var textConditions []string
 	for _, index := range b.matchColumns {
@@ -77,7 +83,7 @@ func (b *builder) getIdenticalCondition() string {
 func (b *builder) buildKeylessLookup() string {
 	matches := fmt.Sprintf("FROM %s t WHERE %s", b.name, b.getIdenticalCondition())
 	if b.Source.Identity == schema.IdentityKey {
-		// The key is unique only within one of the publisher's partitions, or the subscriber has a row of its own.
+		// The key is unique only within a partition whose bound is unknown, or the subscriber has a row of its own.
 		return "SELECT pg_catalog.min(t.tableoid), pg_catalog.min(t.ctid) " + matches +
 			" HAVING CASE WHEN pg_catalog.count(*) > 1 THEN " + raiseAmbiguousRow + " ELSE true END"
 	}

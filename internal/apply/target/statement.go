@@ -174,8 +174,12 @@ func (b *builder) buildMerge() string {
 
 // buildRowChange changes one row with a statement that fires only the triggers of its own kind.
 func (b *builder) buildRowChange() string {
-	const requireRow = " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
 	match := b.getRowCondition()
+	requireRow := " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
+	if b.definition.relation.HasTriggers {
+		// A BEFORE trigger can suppress the change of a row that exists.
+		requireRow += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s t WHERE %s)", b.name, match)
+	}
 	if b.shape.kinds == Delete {
 		return fmt.Sprintf("WITH changed AS (DELETE FROM %s t WHERE %s RETURNING 1)", b.name, match) + requireRow
 	}
@@ -201,7 +205,8 @@ func (b *builder) buildRowChange() string {
 	return fmt.Sprintf("WITH updated AS (%s), deleted AS (DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM updated) AND %s RETURNING t.*), "+
 		"inserted AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM deleted t), "+
 		"changed AS (SELECT FROM updated UNION ALL SELECT FROM deleted)",
-		update, b.name, match, b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireRow
+		update, b.name, match+" AND NOT ("+strings.Join(conditions, " AND ")+")",
+		b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireRow
 }
 
 // buildValidate evaluates the CHECK constraints on values with the scale and collation of their columns.

@@ -1,0 +1,149 @@
+package target
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+)
+
+const (
+	nullLength = 0xffffffff
+	// maxRetainedInputSize bounds the sum of the parameter buffers that a Writer keeps between statements.
+	// It exceeds the size of a batch, because regrowing a buffer allocates five times its size.
+	maxRetainedInputSize = 2 << 20
+)
+
+// input is one parameter: the elements of an array, or a single value, each with its length.
+type input struct {
+	elementType pg.OID
+	elements    []byte
+}
+
+func (w *Writer) addInput(elementType pg.OID) {
+	w.inputs = slices.Grow(w.inputs, 1)[:len(w.inputs)+1]
+	last := &w.inputs[len(w.inputs)-1]
+	last.elementType = elementType
+	last.elements = last.elements[:0]
+}
+
+func (w *Writer) resetInputs(t *Table, s *shape) {
+	w.inputs = w.inputs[:0]
+	if s.hasNew() {
+		for index := range t.Columns {
+			w.addInput(t.Columns[index].parameterType)
+		}
+	}
+	if s.hasOld {
+		for _, index := range t.matchColumns {
+			w.addInput(t.Columns[index].parameterType)
+		}
+	}
+	for range s.unchanged {
+		w.addInput(datum.BoolOID)
+	}
+	if t.needsKindInput(s) {
+		w.addInput(datum.Int2OID)
+	}
+}
+
+var nullValue = entry.Value(entry.AppendNull(nil))
+
+func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err error) {
+	inputs := w.inputs
+	if t.needsKindInput(s) {
+		last := &inputs[len(inputs)-1]
+		last.elements = append(last.elements, 0, 0, 0, 2, 0, byte(operation.Kind))
+	}
+	if s.hasNew() {
+		if operation.Kind == Delete {
+			for index := range w.values {
+				w.values[index] = nullValue
+			}
+		} else if err = operation.New.Split(w.values); err != nil {
+			return err
+		}
+		for index, value := range w.values {
+			if inputs[index].elements, err = t.appendValue(inputs[index].elements, index, value); err != nil {
+				return err
+			}
+		}
+		inputs = inputs[len(w.values):]
+	}
+	flags := inputs
+	if s.hasOld {
+		flags = flags[len(t.matchColumns):]
+	}
+	for position, index := range s.unchanged {
+		flags[position].elements = append(flags[position].elements, 0, 0, 0, 1, 0)
+		if elements := flags[position].elements; w.values[index].IsUnchanged() {
+			elements[len(elements)-1] = 1
+		}
+	}
+	if !s.hasOld {
+		return nil
+	}
+	if len(operation.Old) > 0 {
+		if err = operation.Old.Split(w.values); err != nil {
+			return err
+		}
+	}
+	for position, index := range t.matchColumns {
+		if inputs[position].elements, err = t.appendValue(inputs[position].elements, index, w.values[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendValue appends a value with its length, which is its form in a parameter, an array and COPY.
+// An unchanged value becomes NULL.
+func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, error) {
+	if value.IsNull() || value.IsUnchanged() {
+		return binary.BigEndian.AppendUint32(dst, nullLength), nil
+	}
+	data := value.GetData()
+	if !t.Columns[index].isText {
+		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
+	}
+	start := len(dst)
+	dst, err := datum.AppendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
+	if err != nil {
+		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
+	}
+	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
+	return dst, t.checkLength(index, dst[start+4:])
+}
+
+func (w *Writer) queueInputs(sql string, rowCount int) {
+	conn := w.Conn
+	w.types = w.types[:0]
+	for index := 0; rowCount == 1 && index < len(w.inputs); index++ {
+		w.types = append(w.types, w.inputs[index].elementType)
+	}
+	conn.StartStatement(sql, len(w.inputs), w.types...)
+	for index := range w.inputs {
+		input := &w.inputs[index]
+		if rowCount > 1 {
+			// Length; dimensions, NULL flag, element type; size and lower bound of the dimension.
+			for _, word := range [...]uint32{uint32(20 + len(input.elements)), 1, 1, uint32(input.elementType), uint32(rowCount), 1} {
+				conn.Buffer = binary.BigEndian.AppendUint32(conn.Buffer, word)
+			}
+		}
+		conn.Buffer = append(conn.Buffer, input.elements...)
+	}
+	conn.FinishStatement()
+	w.limitRetainedInputs()
+}
+
+func (w *Writer) limitRetainedInputs() {
+	size := 0
+	for _, input := range w.inputs[:cap(w.inputs)] {
+		size += cap(input.elements)
+	}
+	if size > maxRetainedInputSize {
+		w.inputs = nil
+	}
+}
