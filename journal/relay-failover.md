@@ -51,7 +51,8 @@ Two traps appeared while designing it:
 - A promoted host's WAL position passes the old checkpoints on another timeline. Fallbacks are chosen by
   `pg_last_wal_replay_lsn()`, which stops at the fork.
 
-A subscriber counts as ahead if its position is past the fork, even if only heartbeats took it there.
+A subscriber first counted as ahead if its position was past the fork, even if only heartbeats took it there.
+[Position identity](position-identity.md) replaced that rule.
 
 ## Returning with an old disk
 
