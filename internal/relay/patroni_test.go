@@ -82,6 +82,11 @@ func runPatronictl(t *testing.T, configPath, input string, arguments ...string) 
 	})
 }
 
+func waitForPatroniCycles(t *testing.T, member topology.Database) {
+	t.Helper()
+	waitForQuery(t, member, "true", "now() > '"+member.MustQueryText(t, "SELECT now() + interval '5s'")+"'")
+}
+
 func TestPatroniSwitchoverWhileRelayIsStopped(t *testing.T) {
 	t.Parallel()
 	for name, appliesFix := range map[string]bool{"with the fix of check": true, "without it": false} {
@@ -107,14 +112,15 @@ func TestPatroniSwitchoverWhileRelayIsStopped(t *testing.T) {
 				runPatronictl(t, configPath, fix, "edit-config", "--force", "--quiet", "--apply", "-")
 			}
 			requireNoError(t, top.StartDaemons(t.Context()))
-			// Patroni has read its configuration after some cycles.
-			waitForQuery(t, leader, "true", "now() > '"+leader.MustQueryText(t, "SELECT now() + interval '3s'")+"'")
+			waitForPatroniCycles(t, leader)
 			waitForCheckpoint(t, top, relay)
 			relay.Kill()
 			insertItems(t, leader, 5)
 			runPatronictl(t, configPath, "", "switchover", "--force", "--candidate", "second")
 			waitForQuery(t, replica, "false", "pg_is_in_recovery()")
 			top.Publisher = replica
+			waitForPatroniCycles(t, replica)
+			waitForQuery(t, replica, fmt.Sprint(appliesFix), "EXISTS (SELECT FROM pg_replication_slots WHERE slot_name LIKE 'pgfanout%')")
 			for range 3 {
 				recycleWAL(t, top)
 				waitForQuery(t, replica, "true", fmt.Sprintf("SELECT restart_lsn >= '%s' FROM pg_replication_slots WHERE slot_name = 'first'", markPosition(t, top)))
@@ -125,8 +131,7 @@ func TestPatroniSwitchoverWhileRelayIsStopped(t *testing.T) {
 				top.RequireConverged(t)
 				requireFirstGeneration(t, top, subscriber)
 			} else {
-				waitForLog(t, relay, "ignore_slots")
-				requireLost(t, top, subscriber, "removed WAL")
+				requireLost(t, top, subscriber, "ignore_slots")
 				resyncSubscriber(t, top, subscriber)
 			}
 		})

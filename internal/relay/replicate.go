@@ -254,7 +254,8 @@ func (p *replicator) ingestWAL(ctx context.Context, primary hosts.Primary, warni
 		OnStatistics: func(statistics decode.Statistics) { p.statistics.Store(&statistics) },
 	})
 	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
-		return fmt.Errorf("%w: the publisher has removed WAL that it needs; consider a larger max_slot_wal_keep_size: %w", datastore.ErrUnusable, err)
+		return fmt.Errorf("%w: the publisher has removed WAL that it needs; check max_slot_wal_keep_size, and ignore_slots under Patroni: %w",
+			datastore.ErrUnusable, err)
 	}
 	if errors.Is(err, wal.ErrInvalid) {
 		return fmt.Errorf("%w; if this persists, the publisher's WAL has been replaced: empty the data directory of every relay", err)
