@@ -20,6 +20,7 @@ type recoveredState struct {
 	// externallyCommittedLSNs holds the prepare LSNs of the transactions that were committed before their verdict.
 	externallyCommittedLSNs []pg.LSN
 	skipLSN                 pg.LSN
+	omissions               map[store.Omission]pg.LSN
 }
 
 // recoverState fences the earlier sessions and reads the state that they left.
@@ -54,6 +55,10 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 		clear(preparedAheadGIDs)
 	}
 	recovered := &recoveredState{state: state, preparedAheadGIDs: preparedAheadGIDs, externallyCommittedLSNs: committedLSNs, skipLSN: skipLSN}
+	recovered.omissions, err = subscriberStore.LoadOmissions(ctx, state.Position.LSN)
+	if err != nil {
+		return nil, err
+	}
 	return recovered, subscriberStore.Unfence(ctx)
 }
 

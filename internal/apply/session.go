@@ -140,6 +140,7 @@ func (s *session) applyStream() error {
 	s.planner.UniqueOrder, s.preparePlanner = s.uniqueOrder, plan.Planner{UniqueOrder: s.uniqueOrder, Earlier: &s.planner}
 	s.startBatcher()
 	s.stream = newStreamReader(s.tables, s.submitDueJob)
+	s.stream.omissions.pending = s.omissions
 	s.tasks.Go(func() { s.relayFailed.Store(s.stream.receiveBuffers(s.ctx, stream)) })
 	s.startTask((&monitor{connector: s.connector, progress: s.progress, tables: s.tables, cleanups: s.cleanups}).runChecks)
 

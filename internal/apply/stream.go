@@ -20,6 +20,7 @@ type idleHandler func() (timeout time.Duration, err error)
 type streamReader struct {
 	tables     *tableCache
 	handleIdle idleHandler
+	omissions  omissionFilter
 
 	buffers   chan []byte
 	err       error  // set before buffers is closed
@@ -60,6 +61,9 @@ func (r *streamReader) readMessage() (entry.Message, error) {
 		}
 		message, rest, err := entry.CutMessage(r.buffer)
 		r.buffer = rest
+		if err == nil && r.omissions.isOmitted(message) {
+			continue
+		}
 		if err != nil || message.GetKind() != entry.MessageTable {
 			return message, err
 		}

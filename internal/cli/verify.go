@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/status"
 	"pgfanout/internal/cli/verify"
 	"pgfanout/internal/config"
 )
@@ -27,7 +30,7 @@ func (a *application) newVerifyCommand() *cobra.Command {
 		Long: `Compare each table of the named subscriptions, or of all, with its slice on the publisher.
 
 The load may continue: a row that is merely in flight is not reported. Both servers read and sort
-every row. The applier must be running, and the exit code is 7 if a row differs.`,
+every row. A stopped subscriber is compared at its own position. The exit code is 7 if a row differs.`,
 		Example:           "  pgfanout verify\n  pgfanout verify warehouse_1 --table public.orders --limit 100",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
@@ -43,7 +46,7 @@ every row. The applier must be running, and the exit code is 7 if a row differs.
 				}
 			}
 			if differenceCount > 0 {
-				return &exitError{code: exitFindings, cause: fmt.Errorf("rows that differ: %d; `pgfanout resync NAME --table TABLE` repairs a table", differenceCount)}
+				return &exitError{code: exitFindings, cause: fmt.Errorf("rows that differ: %d; `pgfanout repair NAME` corrects them", differenceCount)}
 			}
 			return nil
 		}),
@@ -67,11 +70,53 @@ func (a *application) verifySubscription(ctx context.Context, options verifyOpti
 	defer collector.Relays.Close()
 	options.Relays = collector.Relays
 	options.WaitForLSN = func(ctx context.Context, lsn pg.LSN) error { return waitForLSN(ctx, collector, lsn, options.timeout) }
-	return verify.Run(ctx, options.Options, func(result *verify.Result) error {
-		if *differenceCount += result.DifferenceCount; options.isJSON {
+	report := func(result *verify.Result) error {
+		*differenceCount += result.DifferenceCount
+		if options.isJSON {
 			return json.NewEncoder(a.stdout).Encode(result)
 		}
 		a.printf("%s", result.Format())
 		return nil
-	})
+	}
+	results, err := verifyIfStopped(ctx, collector, options)
+	if results == nil && err == nil {
+		return verify.Run(ctx, options.Options, report)
+	}
+	for _, result := range results {
+		if err := report(result); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// stopConfirmationTime is how long a subscription may take to resume before it counts as stopped.
+const stopConfirmationTime = 3 * time.Second
+
+// verifyIfStopped returns nil and no error if the subscriber catches up. One that is equal at its position
+// but does not apply its pending changes has results, and the error of the wait.
+func verifyIfStopped(ctx context.Context, collector *status.Collector, options verifyOptions) ([]*verify.Result, error) {
+	lsn, err := resolveLSN(ctx, options.Config, lsnFlag{})
+	if err != nil {
+		return nil, err
+	}
+	err = waitForLSN(ctx, collector, lsn, min(cmp.Or(options.timeout, stopConfirmationTime), stopConfirmationTime))
+	exit, hasCode := errors.AsType[*exitError](err)
+	if !hasCode || exit.code == exitLost {
+		return nil, err
+	} else if exit.code == exitFailure {
+		return nil, nil // it only lags
+	}
+	outcome, compareErr := verify.CompareStopped(ctx, options.Options)
+	if compareErr == nil && outcome.IsConclusive() {
+		return outcome.Results, nil
+	}
+	switch err := options.WaitForLSN(ctx, lsn); {
+	case err == nil:
+		return nil, nil
+	case compareErr != nil:
+		return nil, errors.Join(err, compareErr)
+	default:
+		return outcome.Results, err
+	}
 }

@@ -17,6 +17,9 @@ func (r *Result) Format() string {
 	default:
 		fmt.Fprintf(&text, "%d differ, %d rows", r.DifferenceCount, r.RowCount)
 	}
+	if r.IsBehind && !r.IsSkipped {
+		text.WriteString(", apart from its pending changes")
+	}
 	if r.UndecidedCount > 0 {
 		fmt.Fprintf(&text, ", except %d that changed too often to compare", r.UndecidedCount)
 	}

@@ -88,14 +88,9 @@ func (h *history) readLog(ctx context.Context, startLSN pg.LSN) error {
 		return err
 	}
 	defer stream.Close()
-	for reader := logreader.New(stream.Receive); reader.Header.EndLSN < endLSN || reader.IsInEntry(); {
-		message, err := reader.Next()
-		if err == nil {
-			err = h.addMessage(ctx, reader, message)
-		}
-		if err != nil {
-			return err
-		}
+	reader := logreader.New(stream.Receive)
+	if err := readUntil(reader, endLSN, func(message entry.Message) error { return h.addMessage(ctx, reader, message) }); err != nil {
+		return err
 	}
 	return errors.Join(h.flushBatch(ctx, completeTuple), h.flushBatch(ctx, partialTuple), h.flushBatch(ctx, oldTuple))
 }
@@ -124,29 +119,42 @@ func (h *history) addMessage(ctx context.Context, reader *logreader.Reader, mess
 	return nil
 }
 
-func (h *history) addTuple(ctx context.Context, table *schema.Table, tuple entry.Tuple, kind tupleKind) error {
+// convertTuple returns the texts of a logged tuple by published column, or nil if it is empty, and the
+// indexes of its unchanged TOAST values.
+func (c *comparison) convertTuple(table *schema.Table, tuple entry.Tuple) (texts []*string, unchangedIndexes []int, err error) {
 	if len(tuple) == 0 {
-		return nil
+		return nil, nil, nil
 	}
 	values := make([]entry.Value, len(table.Columns))
 	if err := tuple.Split(values); err != nil {
-		return err
+		return nil, nil, err
 	}
-	texts := make([]*string, len(h.table.Columns))
-	for index, published := range h.table.Columns {
+	texts = make([]*string, len(c.table.Columns))
+	for index, published := range c.table.Columns {
 		match := table.FindColumn(published.Name)
 		switch {
 		case match < 0:
-			return errors.New("the table was altered meanwhile")
+			return nil, nil, errors.New("the table was altered meanwhile")
 		case values[match].IsUnchanged():
-			kind = max(kind, partialTuple)
+			unchangedIndexes = append(unchangedIndexes, index)
 		case !values[match].IsNull():
 			text, err := datum.AppendText(nil, table.Columns[match].Type, values[match].GetData())
 			if err != nil {
-				return err
+				return nil, nil, err
 			}
 			texts[index] = new(string(text))
 		}
+	}
+	return texts, unchangedIndexes, nil
+}
+
+func (h *history) addTuple(ctx context.Context, table *schema.Table, tuple entry.Tuple, kind tupleKind) error {
+	texts, unchangedIndexes, err := h.convertTuple(table, tuple)
+	if texts == nil {
+		return err
+	}
+	if len(unchangedIndexes) > 0 {
+		kind = max(kind, partialTuple)
 	}
 	batch := &h.batches[kind]
 	if batch.values == nil {
@@ -167,8 +175,7 @@ func (h *history) flushBatch(ctx context.Context, kind tupleKind) error {
 		return nil
 	}
 	h.batches[kind] = tupleBatch{}
-	list, arguments := buildValueList(h.publisherSide.columns, values)
-	return h.publisherSide.forEachRow(ctx, h.publisherSide.buildQuery("'0'::xid", "''", list+" AS logged"), arguments, func(logged row) {
+	return h.publisherSide.hashValues(ctx, values, func(logged row) {
 		found := h.rows[logged.key]
 		if found == nil {
 			return

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"strings"
 )
 
 const (
@@ -15,8 +17,10 @@ const (
 
 // keyFile is a queue of keys in an unlinked temporary file. Keys are text, so NUL separates them.
 type keyFile struct {
-	file   *os.File
-	writer *bufio.Writer
+	file     *os.File
+	writer   *bufio.Writer
+	reader   *bufio.Reader
+	keyCount int
 }
 
 func newKeyFile() (*keyFile, error) {
@@ -30,42 +34,57 @@ func newKeyFile() (*keyFile, error) {
 	return &keyFile{file: file, writer: bufio.NewWriter(file)}, nil
 }
 
-func (f *keyFile) close() error { return f.file.Close() }
+func (f *keyFile) close() { _ = f.file.Close() } // the contents are no longer needed
 
 func (f *keyFile) add(key string) error {
+	f.keyCount++
 	_, err := f.writer.WriteString(key + "\x00")
 	return err
 }
 
-// forEachBatch passes all keys to process, in the order of add.
-func (f *keyFile) forEachBatch(process func(keys []string) error) error {
-	if err := f.writer.Flush(); err != nil {
-		return err
-	}
-	if _, err := f.file.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	reader := bufio.NewReader(f.file)
-	for {
-		keys, err := readBatch(reader)
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		if err := process(keys); err != nil {
-			return err
-		}
-	}
+// rewind ends the calls of add, and makes readKey start at the first key.
+func (f *keyFile) rewind() error {
+	f.reader = bufio.NewReader(io.NewSectionReader(f.file, 0, math.MaxInt64))
+	return f.writer.Flush()
 }
 
-func readBatch(reader *bufio.Reader) (keys []string, err error) {
-	for size := 0; size < maxBatchSize && len(keys) < maxBatchKeyCount; {
-		key, err := reader.ReadString(0)
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		keys, size = append(keys, key[:len(key)-1]), size+len(key)
+func (f *keyFile) readKey() (string, error) {
+	key, err := f.reader.ReadString(0)
+	return strings.TrimSuffix(key, "\x00"), err
+}
+
+// forEachKey passes all keys to visit, in the order of add.
+func (f *keyFile) forEachKey(visit func(key string) error) error {
+	if err := f.rewind(); err != nil {
+		return err
 	}
-	return keys, nil
+	for range f.keyCount {
+		key, err := f.readKey()
+		if err == nil {
+			err = visit(key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forEachBatch is forEachKey for batches of bounded size.
+func (f *keyFile) forEachBatch(process func(keys []string) error) error {
+	var keys []string
+	size := 0
+	remainingCount := f.keyCount
+	return f.forEachKey(func(key string) error {
+		keys = append(keys, key)
+		size += len(key)
+		remainingCount--
+		if remainingCount > 0 && size < maxBatchSize && len(keys) < maxBatchKeyCount {
+			return nil
+		}
+		err := process(keys)
+		keys = nil
+		size = 0
+		return err
+	})
 }

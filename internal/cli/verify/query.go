@@ -22,6 +22,7 @@ type comparison struct {
 	*session
 	table                         *schema.Table
 	sources                       []publication.Source
+	subscriberTable               string // as SQL, without its inheritance children
 	hasRowFilter                  bool
 	result                        *Result
 	publisherSide, subscriberSide side
@@ -35,6 +36,8 @@ type side struct {
 	columns     []published.Column
 	expressions []string // for each column, the value that is compared
 	keyIndexes  []int    // into columns
+	// canCompareKeyValues is false without a key, and if its types differ, since a conversion may not be reversible.
+	canCompareKeyValues bool
 }
 
 func (s *session) newComparison(ctx context.Context, target *publication.Target, result *Result) (c *comparison, err error) {
@@ -52,6 +55,7 @@ func (s *session) newComparison(ctx context.Context, target *publication.Target,
 	if err != nil {
 		return nil, err
 	}
+	c.subscriberTable = source
 	c.subscriberSide.source = source + " WHERE true"
 	if c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriberSide.conn, oid, c.table); err != nil {
 		return nil, fmt.Errorf("subscriber: %w", err)
@@ -65,6 +69,11 @@ func (s *session) newComparison(ctx context.Context, target *publication.Target,
 		}
 	}
 	c.subscriberSide.keyIndexes = c.publisherSide.keyIndexes
+	isConverted := func(index int) bool {
+		return c.publisherSide.columns[index].BaseType != c.subscriberSide.columns[index].BaseType
+	}
+	c.publisherSide.canCompareKeyValues = c.publisherSide.hasKey() && !slices.ContainsFunc(c.publisherSide.keyIndexes, isConverted)
+	c.subscriberSide.canCompareKeyValues = c.publisherSide.canCompareKeyValues
 	return c, err
 }
 
@@ -106,27 +115,31 @@ func (s *side) buildQuery(xmin, text, source string) string {
 }
 
 func (s *side) buildScan() string {
-	return "SELECT * FROM (" + s.buildQuery("'0'::xid", "''", s.source) + ") AS scanned (key) ORDER BY key"
+	return "SELECT * FROM (" + s.buildQuery("xmin", "''", s.source) + ") AS scanned (key) ORDER BY key"
 }
 
-// buildLookup returns a query for the rows that have one of the keys.
-func (s *side) buildLookup(keys []string) (query string, arguments []any) {
-	query = s.buildQuery("xmin", s.buildShortText(), s.source)
-	if !s.hasKey() {
-		return query + " AND encode(" + s.buildHash() + ", 'hex') = ANY ($1)", []any{keys}
-	}
-	values := make([][]*string, len(s.keyIndexes))
-	for _, key := range keys {
-		for index, field := range splitRecord(key) {
-			values[index] = append(values[index], field)
+// buildLookup returns the text after FROM that selects at least the rows that have one of the keys. It
+// compares the values, which can use an index, only where that cannot miss a row.
+func (s *side) buildLookup(keys []string) (source string, arguments []any) {
+	var rows [][]*string
+	if s.canCompareKeyValues {
+		for _, key := range keys {
+			rows = append(rows, splitRecord(key))
 		}
+	}
+	if rows == nil || slices.ContainsFunc(rows, func(fields []*string) bool { return slices.Contains(fields, nil) }) {
+		encoded := make([][]byte, len(keys))
+		for index, key := range keys {
+			encoded[index] = []byte(key)
+		}
+		return s.source + " AND " + s.buildKey() + " = ANY ($1)", []any{encoded}
 	}
 	var columns []published.Column
 	for _, index := range s.keyIndexes {
 		columns = append(columns, s.columns[index])
 	}
-	list, arguments := buildValueList(columns, values)
-	return fmt.Sprintf("%s AND (%s) IN %s", query, s.formatKeyNames(), list), arguments
+	list, arguments := buildValueList(columns, transposeRows(rows))
+	return fmt.Sprintf("%s AND (%s) IN %s", s.source, s.formatKeyNames(), list), arguments
 }
 
 func (s *side) buildShortText() string {
@@ -135,6 +148,23 @@ func (s *side) buildShortText() string {
 
 func (s *side) formatKeyNames() string {
 	return s.joinKeyColumns(func(_, index int) string { return pg.QuoteIdentifier(s.columns[index].Name) })
+}
+
+// transposeRows returns the values of one or more rows by column.
+func transposeRows(rows [][]*string) [][]*string {
+	columns := make([][]*string, len(rows[0]))
+	for _, values := range rows {
+		for index, value := range values {
+			columns[index] = append(columns[index], value)
+		}
+	}
+	return columns
+}
+
+// hashValues visits the key and the hash of each row of values, which are by column, in their order.
+func (s *side) hashValues(ctx context.Context, values [][]*string, visit func(row)) error {
+	list, arguments := buildValueList(s.columns, values)
+	return s.forEachRow(ctx, s.buildQuery("'0'::xid", "''", list+" AS logged"), arguments, visit)
 }
 
 // buildValueList returns a subquery that has the given columns, from one array of texts for each.

@@ -38,7 +38,8 @@ func listKeys(candidates []*candidate) []string {
 // readVersions returns the current version of each key that has a row.
 func (s *side) readVersions(ctx context.Context, keys []string) (map[string]version, error) {
 	versions := map[string]version{}
-	query, arguments := s.buildLookup(keys)
+	source, arguments := s.buildLookup(keys)
+	query := s.buildQuery("xmin", s.buildShortText(), source)
 	err := s.forEachRow(ctx, query, arguments, func(r row) { versions[r.key] = versions[r.key].add(r.version) })
 	return versions, err
 }

@@ -66,19 +66,24 @@ func (c *cursor) takeRows(key string) (sum version) {
 	return sum
 }
 
-// scanRows merges both tables and adds the keys that differ to candidates.
-func (c *comparison) scanRows(ctx context.Context, candidates *keyFile) error {
-	// Query returns with the first row, after the sort. Starting both at once keeps the snapshots
-	// close together, and thus the candidates few.
-	var left, right cursor
+// openScan returns with the first row, after the sort.
+func (s *side) openScan(ctx context.Context) *cursor {
+	rows, _ := s.conn.Query(ctx, s.buildScan()) // advanceRow receives the error
+	scan := &cursor{rows: rows}
+	scan.advanceRow()
+	return scan
+}
+
+// mergeRows visits each key of either table.
+func (c *comparison) mergeRows(ctx context.Context, visit func(key string, expected, actual version) error) error {
+	// Starting both scans at once keeps the snapshots close together, and thus the candidates few.
+	var right *cursor
 	started := make(chan struct{})
 	go func() {
 		defer close(started)
-		right.rows, _ = c.subscriberSide.conn.Query(ctx, c.subscriberSide.buildScan()) // advanceRow receives the error
-		right.advanceRow()
+		right = c.subscriberSide.openScan(ctx)
 	}()
-	left.rows, _ = c.publisherSide.conn.Query(ctx, c.publisherSide.buildScan())
-	left.advanceRow()
+	left := c.publisherSide.openScan(ctx)
 	<-started
 	defer left.rows.Close()
 	defer right.rows.Close()
@@ -89,10 +94,11 @@ func (c *comparison) scanRows(ctx context.Context, candidates *keyFile) error {
 		}
 		expected, actual := left.takeRows(key), right.takeRows(key)
 		c.result.RowCount += int64(expected.count)
-		if expected.content != actual.content {
-			if err := candidates.add(key); err != nil {
-				return err
-			}
+		if err := cmp.Or(left.err, right.err); err != nil {
+			return err
+		}
+		if err := visit(key, expected, actual); err != nil {
+			return err
 		}
 	}
 	return errors.Join(left.err, right.err)

@@ -13,16 +13,20 @@
 //     versions that the relay's change log has for the duration of the rounds.
 //
 // Memory is proportional to the batch size. A row that no stage decides is counted, not reported.
+//
+// A stopped subscriber cannot catch up, so it is compared with one snapshot of the publisher minus the
+// commits that the subscriber lacks, which come from the change log (stopped.go, backlog.go). repair.go
+// corrects what that comparison finds.
 package verify
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
@@ -67,7 +71,8 @@ type Result struct {
 	// UndecidedCount counts the hot rows that no stage decided.
 	UndecidedCount int64  `json:"undecided_count"`
 	IsSkipped      bool   `json:"skipped"`
-	Note           string `json:"note"` // why the table was skipped, or rows are undecided
+	IsBehind       bool   `json:"behind"` // a stopped subscriber has pending changes for the table
+	Note           string `json:"note"`   // why the table was skipped, or rows are undecided
 }
 
 // Options describes the comparison of one subscription.
@@ -86,43 +91,70 @@ type session struct {
 	Options
 	publisher  *published.Publisher
 	subscriber *pgx.Conn
-	hasWaited  bool // before the first table
+	targets    []publication.Target
 }
 
-// Run compares the tables of a subscription, and calls report after each.
-func Run(ctx context.Context, options Options, report func(*Result) error) (err error) {
-	s := &session{Options: options}
-	if s.publisher, err = published.OpenPublisher(ctx, options.Config); err != nil {
-		return err
+func openSession(ctx context.Context, options Options) (*session, error) {
+	publisher, err := published.OpenPublisher(ctx, options.Config)
+	if err != nil {
+		return nil, err
 	}
-	defer s.publisher.Close(ctx)
-	targets, err := s.selectTargets()
+	subscriber, err := publisher.ConnectSubscriber(ctx, options.Subscription)
+	if err != nil {
+		publisher.Close(ctx)
+		return nil, err
+	}
+	s := &session{Options: options, publisher: publisher, subscriber: subscriber}
+	s.targets, err = s.selectTargets()
+	for _, conn := range []*pgx.Conn{publisher.Conn, subscriber} {
+		if err == nil {
+			_, err = conn.Exec(ctx, sessionSettings)
+		}
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *session) close() {
+	sqlconn.Close(s.publisher.Conn)
+	sqlconn.Close(s.subscriber)
+}
+
+// Run compares the tables of a subscription whose applier runs, and calls report after each.
+func Run(ctx context.Context, options Options, report func(*Result) error) error {
+	s, err := openSession(ctx, options)
 	if err != nil {
 		return err
 	}
-	if s.subscriber, err = s.publisher.ConnectSubscriber(ctx, options.Subscription); err != nil {
+	defer s.close()
+	// Only a recheck depends on the subscriber's position, and waits itself. A wait takes about 100 ms.
+	if err := s.waitForSubscriber(ctx); err != nil {
 		return err
 	}
-	defer s.subscriber.Close(ctx)
-	for _, conn := range []*pgx.Conn{s.publisher.Conn, s.subscriber} {
-		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
-			return err
-		}
-	}
-	for index := range targets {
-		target := &targets[index]
-		result := &Result{Subscription: options.Subscription.Name, Table: s.publisher.DecodeText(target.Table.Name.String()), Differences: []Difference{}}
-		if !target.IsExact && len(options.Tables) == 0 {
-			result.IsSkipped = true
-			result.Note = "its publications omit some actions or filter them differently, so it may differ by design; name it with --table to compare it"
-		} else if err := s.compareTable(ctx, target, result); err != nil {
-			return fmt.Errorf("table %s: %w", result.Table, err)
+	for index := range s.targets {
+		result := s.newResult(&s.targets[index])
+		if !result.IsSkipped {
+			if err := s.compareTable(ctx, &s.targets[index], result); err != nil {
+				return fmt.Errorf("table %s: %w", result.Table, err)
+			}
 		}
 		if err := report(result); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *session) newResult(target *publication.Target) *Result {
+	result := &Result{Subscription: s.Subscription.Name, Table: s.publisher.DecodeText(target.Table.Name.String()), Differences: []Difference{}}
+	if !target.IsExact && len(s.Tables) == 0 {
+		result.IsSkipped = true
+		result.Note = "its publications omit some actions or filter them differently, so it may differ by design; name it with --table to compare it"
+	}
+	return result
 }
 
 func (s *session) selectTargets() ([]publication.Target, error) {
@@ -142,14 +174,7 @@ func (s *session) waitForSubscriber(ctx context.Context) error {
 	return s.WaitForLSN(ctx, lsn)
 }
 
-func (s *session) compareTable(ctx context.Context, target *publication.Target, result *Result) (err error) {
-	// Only a recheck depends on the subscriber's position, and waits itself. A wait takes about 100 ms.
-	if !s.hasWaited {
-		if err := s.waitForSubscriber(ctx); err != nil {
-			return err
-		}
-		s.hasWaited = true
-	}
+func (s *session) compareTable(ctx context.Context, target *publication.Target, result *Result) error {
 	c, err := s.newComparison(ctx, target, result)
 	if err != nil {
 		return err
@@ -158,9 +183,26 @@ func (s *session) compareTable(ctx context.Context, target *publication.Target, 
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, candidates.close()) }()
-	if err := c.scanRows(ctx, candidates); err != nil {
+	defer candidates.close()
+	err = c.mergeRows(ctx, func(key string, expected, actual version) error {
+		if expected.content == actual.content {
+			return nil
+		}
+		return candidates.add(key)
+	})
+	if err != nil {
 		return err
+	}
+	if !c.publisherSide.canCompareKeyValues && candidates.keyCount > maxBatchKeyCount {
+		remaining, err := newKeyFile()
+		if err != nil {
+			return err
+		}
+		defer remaining.close()
+		if err := c.rescanRows(ctx, candidates, remaining); err != nil {
+			return err
+		}
+		candidates = remaining
 	}
 	return candidates.forEachBatch(func(keys []string) error { return c.recheckRows(ctx, keys) })
 }

@@ -35,7 +35,7 @@ func TestKeyFileReturnsBoundedBatchesInOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = file.close() }()
+	defer file.close()
 	var expected, actual []string
 	for index := range 2*maxBatchKeyCount + 1 {
 		if expected = append(expected, strconv.Itoa(index)); file.add(expected[index]) != nil {

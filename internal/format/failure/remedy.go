@@ -89,6 +89,7 @@ func (e *Error) ListCommands(subscription string) []string {
 	case commandSkip:
 		return []string{
 			"pgfanout dump --lsn " + e.LSN.String() + "  # shows the transaction; repair the row and the applier resumes",
+			"pgfanout repair " + subscription + "  # or correct all rows that differ",
 			"pgfanout skip " + subscription + " --lsn " + e.LSN.String() + "  # or discard the whole transaction",
 		}
 	case commandCheck:

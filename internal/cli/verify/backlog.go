@@ -1,0 +1,307 @@
+package verify
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/logreader"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
+)
+
+const (
+	// maxBacklogSize limits the memory for the rows that a backlog changes.
+	maxBacklogSize = 1 << 30
+	// maxRetainedValueSize limits the memory for their values, which only the earliest changes keep.
+	maxRetainedValueSize = 64 << 20
+	changedRowOverhead   = 100
+	valueOverhead        = 32
+)
+
+// changedRow is what the backlog shows about one key at the subscriber's position.
+type changedRow struct {
+	netCount int // inserted rows minus deleted rows
+	// restoration is nil if the backlog does not start by updating or deleting the row, or has no room for it.
+	restoration *restoration
+}
+
+// restoration lets the first change of a row succeed on a subscriber that lacks the row.
+type restoration struct {
+	values []*string // by column
+	// unchangedIndexes are the columns that the log omits. The publisher's current row supplies them.
+	unchangedIndexes []int
+	// omission replaces values for a DELETE that has only the key.
+	omission *store.Omission
+}
+
+// loggedTuple is a row that a change has added (count 1) or removed (count -1).
+type loggedTuple struct {
+	values      []*string
+	count       int
+	restoration *restoration
+}
+
+// tableBacklog holds the changes of one table.
+type tableBacklog struct {
+	*comparison
+	rows    map[string]changedRow
+	unkeyed []loggedTuple // whose keys the publisher has yet to compute
+}
+
+// backlog is the set of commits that the publisher's snapshot has and the subscriber lacks.
+type backlog struct {
+	*session
+	snapshot pg.Snapshot
+	// startLSN <= positionLSN <= endLSN. The transactions that are prepared at positionLSN follow startLSN.
+	startLSN, positionLSN, endLSN pg.LSN
+
+	tables            map[schema.TableName]*tableBacklog
+	committedPrepares map[pg.LSN]bool // with a verdict after positionLSN
+	size, unkeyedSize int
+}
+
+// readChanges fills the tables. It reads the log twice, because a Prepare entry precedes its verdict.
+func (b *backlog) readChanges(ctx context.Context) error {
+	publications, err := publication.EncodeNames(b.publisher.State, b.Subscription.Publications)
+	if err != nil {
+		return err
+	}
+	if err := b.readVerdicts(ctx, publications); err != nil {
+		return err
+	}
+	stream, err := b.Relays.OpenLog(ctx, b.startLSN)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	start := logreader.New(stream.Receive)
+	if _, err := start.Next(); err != nil {
+		return err
+	}
+	filter := publication.NewFilter(publications, start.State, nil)
+	reader := logreader.New(func() ([]byte, error) {
+		messages, err := stream.Receive()
+		if err != nil {
+			return nil, err
+		}
+		return filter.Process(nil, messages)
+	})
+	err = readUntil(reader, b.endLSN, func(message entry.Message) error {
+		if !b.includesEntry(&reader.Header) {
+			return nil
+		}
+		if err := b.addMessage(reader, message); err != nil || b.unkeyedSize < maxBatchSize {
+			return err
+		}
+		return b.computeKeys(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return b.computeKeys(ctx)
+}
+
+// readUntil visits the messages up to the end of the first entry that reaches endLSN.
+func readUntil(reader *logreader.Reader, endLSN pg.LSN, visit func(entry.Message) error) error {
+	for reader.Header.EndLSN < endLSN || reader.IsInEntry() {
+		message, err := reader.Next()
+		if err == nil {
+			err = visit(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readVerdicts sets committedPrepares, and skips the tables whose definitions have changed.
+func (b *backlog) readVerdicts(ctx context.Context, publications []string) error {
+	stream, err := b.Relays.OpenLog(ctx, b.positionLSN)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	reader := logreader.New(stream.Receive)
+	if _, err := reader.Next(); err != nil {
+		return err
+	}
+	before, beforeErr := describeTargets(reader.State, publications)
+	b.startLSN = b.positionLSN
+	b.committedPrepares = map[pg.LSN]bool{}
+	err = readUntil(reader, b.endLSN, func(entry.Message) error {
+		if reader.Header.Kind == entry.CommitPrepared {
+			b.committedPrepares[reader.Header.PrepareLSN] = true
+			b.startLSN = min(b.startLSN, reader.Header.PrepareLSN)
+		}
+		return nil
+	})
+	after, afterErr := describeTargets(reader.State, publications)
+	for name := range b.tables {
+		if before[name] != after[name] {
+			b.skipTable(name, "its definition has changed since the subscriber's position")
+		}
+	}
+	return errors.Join(err, beforeErr, afterErr)
+}
+
+// describeTargets returns for each table of a slice a text that changes with its columns, filters or partitions.
+func describeTargets(state *schema.State, publications []string) (map[schema.TableName]string, error) {
+	targets, err := publication.ResolveSlice(state, publications)
+	descriptions := map[schema.TableName]string{}
+	for _, target := range targets {
+		var sourceOIDs []pg.OID
+		for _, source := range target.Sources {
+			sourceOIDs = append(sourceOIDs, source.Table.OID)
+		}
+		descriptions[target.Table.Name] = fmt.Sprint(target.Table.ID, target.CopyFilters, sourceOIDs)
+	}
+	return descriptions, err
+}
+
+func (b *backlog) skipTable(name schema.TableName, reason string) {
+	if table := b.tables[name]; table != nil {
+		table.result.IsSkipped = true
+		table.result.IsBehind = true
+		table.result.Note = reason
+		delete(b.tables, name)
+	}
+}
+
+func (b *backlog) includesEntry(header *entry.Header) bool {
+	if header.Kind == entry.Prepare {
+		return b.committedPrepares[header.LSN] && b.snapshot.HasEnded(header.XID)
+	}
+	return header.EndLSN > b.positionLSN && b.snapshot.HasEnded(header.XID)
+}
+
+func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) error {
+	switch message.GetKind() {
+	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+		row, source, err := reader.ParseRow(message)
+		if err != nil || b.tables[source.Name] == nil {
+			return err
+		}
+		b.unkeyedSize += len(message) + valueOverhead*len(source.Columns)
+		return b.tables[source.Name].addRow(source, message.GetKind(), row, func() *store.Omission {
+			return &store.Omission{XID: reader.Header.XID, Digest: sha256.Sum256(message)}
+		})
+	case entry.MessageTruncate:
+		_, sources, err := reader.ParseTruncate(message)
+		if err != nil {
+			return err
+		}
+		for _, source := range sources {
+			b.skipTable(source.Name, "it has been truncated since the subscriber's position")
+		}
+	case entry.MessageCopyRequired:
+		required, err := entry.ParseCopyRequired(message)
+		b.skipTable(required.Table, "it awaits a copy")
+		return err
+	case entry.MessageFailure:
+		failure, err := entry.ParseFailure(message)
+		for name, table := range b.tables {
+			if failure.Table == 0 || failure.Table == table.table.OID {
+				b.skipTable(name, "one of its pending changes cannot be replicated")
+			}
+		}
+		return err
+	}
+	return nil
+}
+
+// addRow records an UPDATE as the removal of one row and the addition of another.
+func (t *tableBacklog) addRow(source *schema.Table, kind entry.MessageKind, row entry.Row, getOmission func() *store.Omission) error {
+	oldValues, _, oldErr := t.convertTuple(source, row.Old)
+	newValues, unchangedIndexes, newErr := t.convertTuple(source, row.New)
+	if err := errors.Join(oldErr, newErr); err != nil {
+		return err
+	}
+	isOldComplete := source.Identity == schema.IdentityFull
+	unchangedIndexes = slices.DeleteFunc(unchangedIndexes, func(index int) bool {
+		if oldValues != nil {
+			newValues[index] = oldValues[index]
+		}
+		return newValues[index] != nil
+	})
+	if kind != entry.MessageInsert && !isOldComplete && !t.publisherSide.hasKey() {
+		return fmt.Errorf("table %s has neither a key nor REPLICA IDENTITY FULL, so its pending changes identify no row", t.result.Table)
+	}
+	switch {
+	case kind == entry.MessageInsert:
+	case isOldComplete:
+		t.unkeyed = append(t.unkeyed, loggedTuple{oldValues, -1, &restoration{values: oldValues}})
+	case newValues == nil:
+		t.unkeyed = append(t.unkeyed, loggedTuple{oldValues, -1, &restoration{omission: getOmission()}})
+	default:
+		previous := t.replaceKey(newValues, oldValues)
+		t.unkeyed = append(t.unkeyed, loggedTuple{previous, -1, &restoration{values: previous, unchangedIndexes: unchangedIndexes}})
+	}
+	if newValues != nil {
+		t.unkeyed = append(t.unkeyed, loggedTuple{values: newValues, count: 1})
+	}
+	return nil
+}
+
+// replaceKey returns values with the key of keyValues, unless that is nil.
+func (t *tableBacklog) replaceKey(values, keyValues []*string) []*string {
+	if keyValues == nil {
+		return values
+	}
+	values = slices.Clone(values)
+	for _, index := range t.publisherSide.keyIndexes {
+		values[index] = keyValues[index]
+	}
+	return values
+}
+
+// computeKeys moves the unkeyed tuples of all tables to their rows.
+func (b *backlog) computeKeys(ctx context.Context) error {
+	b.unkeyedSize = 0
+	for _, table := range b.tables {
+		if len(table.unkeyed) == 0 {
+			continue
+		}
+		rows := make([][]*string, len(table.unkeyed))
+		for index, tuple := range table.unkeyed {
+			rows[index] = tuple.values
+		}
+		err := table.publisherSide.hashValues(ctx, transposeRows(rows), func(hashed row) {
+			b.addTuple(table, hashed.key, table.unkeyed[0])
+			table.unkeyed = table.unkeyed[1:]
+		})
+		if err != nil {
+			return err
+		}
+		table.unkeyed = nil
+	}
+	if b.size > maxBacklogSize {
+		return fmt.Errorf("the keys of the subscriber's pending changes exceed %d MiB; select fewer tables with --table", maxBacklogSize>>20)
+	}
+	return nil
+}
+
+func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
+	changed, isKnown := table.rows[key]
+	if !isKnown {
+		b.size += len(key) + changedRowOverhead
+	}
+	// Equal rows without a key are interchangeable, so any removal supplies the values.
+	isFirst := !isKnown || !table.publisherSide.hasKey() && changed.restoration == nil
+	if isFirst && tuple.restoration != nil && b.size < maxRetainedValueSize {
+		changed.restoration = tuple.restoration
+		for _, value := range tuple.values {
+			if value != nil {
+				b.size += len(*value) + valueOverhead
+			}
+		}
+	}
+	changed.netCount += tuple.count
+	table.rows[key] = changed
+}
