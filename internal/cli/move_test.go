@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
@@ -275,4 +276,61 @@ func TestOnlyTheSubscriptionThatClosesACycleStops(t *testing.T) {
 	second.RequireConverged(t)
 	requireCommand(t, closing, "wait --timeout 1500ms", 5)
 	waitForValue(t, first.Publisher, "SELECT count(*) FROM event", "1")
+}
+
+func TestACycleThroughABuiltInSubscriptionStops(t *testing.T) {
+	t.Parallel()
+	options := newOptions(moveSchema)
+	options.PublisherSQL = "CREATE PUBLICATION everything FOR TABLE event"
+	top := topology.StartForTest(t, options)
+	subscriber := top.Subscribers[0]
+	subscriber.MustExec(t, "CREATE PUBLICATION reverse FOR TABLE item")
+	top.Publisher.MustExec(t, "CREATE SUBSCRIPTION reverse CONNECTION "+pg.QuoteLiteral(subscriber.GetDSN())+" PUBLICATION reverse")
+	requireCommand(t, top, "check", 0)
+	subscriber.MustExec(t, "ALTER PUBLICATION reverse ADD TABLE event")
+	top.Publisher.MustExec(t, "ALTER SUBSCRIPTION reverse REFRESH PUBLICATION")
+	top.RequireState(t, "replica", "blocked")
+	requireCommand(t, top, "check", 7, "replication cycle")
+	top.Publisher.MustExec(t, "DROP SUBSCRIPTION reverse")
+	top.RequireConverged(t)
+}
+
+func TestAdoptRequiresRemovedPartitionsForAPublishedRoot(t *testing.T) {
+	t.Parallel()
+	options := newOptions("CREATE TABLE item (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF item DEFAULT")
+	options.PublisherSQL += " WITH (publish_via_partition_root); INSERT INTO item VALUES (1)"
+	top := topology.CreateForTest(t, options)
+	createBuiltInSubscription(t, top, false)
+	startRelay(t, top)
+	requireCommand(t, top, "adopt replica --from-subscription builtin", 1, "set removed_partitions")
+	top.Subscribers[0].Keys["removed_partitions"] = "keep"
+	topology.RequireNoError(t, top.WriteConfig())
+	requireCommand(t, top, "adopt replica --from-subscription builtin", 0)
+	topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
+	top.Publisher.MustExec(t, "UPDATE item SET id = 2")
+	top.RequireConverged(t)
+}
+
+func TestAdoptSurvivesBeingKilled(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	createBuiltInSubscription(t, top, true)
+	startRelay(t, top)
+	stopLoad := startMixedLoad(t, top)
+	adopt := top.AddCommand("adopt", "adopt", "replica", "--from-subscription", "builtin")
+	for delay := 5 * time.Millisecond; ; delay += delay / 8 {
+		topology.RequireNoError(t, adopt.Start())
+		time.Sleep(delay)
+		adopt.Kill()
+		exitCode, err := adopt.Wait(t.Context())
+		if err != nil || exitCode > 0 {
+			t.Fatalf("adopt: exit code %d, error %v", exitCode, err)
+		} else if exitCode == 0 {
+			break
+		}
+	}
+	topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
+	stopLoad()
+	top.RequireConverged(t)
+	top.Subscribers[0].RequirePreparedGIDs(t)
 }

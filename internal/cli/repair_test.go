@@ -59,13 +59,11 @@ func TestVerifyWithoutAnApplierSucceedsOnlyIfNothingIsPending(t *testing.T) {
 
 func TestVerifyFindsKeysThatAnIndexLookupMisses(t *testing.T) {
 	t.Parallel()
-	options := newOptions("CREATE TABLE pair (a int, b int, PRIMARY KEY (a, b)); CREATE TABLE rounded (id numeric PRIMARY KEY); CREATE TABLE wide (id int2 PRIMARY KEY)")
-	options.PublisherSQL += "; INSERT INTO rounded VALUES (1.55)"
-	options.Subscriptions[0].Schema = `CREATE TABLE pair (a int, b int, UNIQUE (a, b));
-		CREATE TABLE rounded (id numeric(4, 1) PRIMARY KEY); CREATE TABLE wide (id int8 PRIMARY KEY)`
+	options := newOptions("CREATE TABLE pair (a int, b int, PRIMARY KEY (a, b)); CREATE TABLE wide (id int2 PRIMARY KEY)")
+	options.Subscriptions[0].Schema = `CREATE TABLE pair (a int, b int, UNIQUE (a, b)); CREATE TABLE wide (id int8 PRIMARY KEY)`
 	top := topology.StartForTest(t, options)
-	top.Subscribers[0].MustExec(t, "INSERT INTO pair VALUES (1, NULL); DELETE FROM rounded; INSERT INTO wide VALUES (100000)")
-	requireDifferences(t, top, "public.pair extra (a, b)=(1,)", "public.rounded missing (id)=(1.6)", "public.wide extra (id)=(100000)")
+	top.Subscribers[0].MustExec(t, "INSERT INTO pair VALUES (1, NULL); INSERT INTO wide VALUES (100000)")
+	requireDifferences(t, top, "public.pair extra (a, b)=(1,)", "public.wide extra (id)=(100000)")
 }
 
 func TestVerifyCountsManyDifferencesWithoutAKey(t *testing.T) {

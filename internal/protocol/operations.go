@@ -40,7 +40,7 @@ type VerdictRequest struct {
 }
 
 // DatabaseID identifies a database until its server restarts. A system identifier would not do,
-// because the copies of a cluster share it.
+// because the copies of a cluster share it. The publisher of a built-in subscription is "slot SLOT PUBLICATION".
 type DatabaseID string
 
 // TableOrigins lists the databases whose changes reach a table of the slice: the publisher, and those

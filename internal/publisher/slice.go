@@ -29,7 +29,11 @@ func ReadOrigins(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protoco
 	if err != nil || len(tables) == 0 {
 		return nil, err
 	}
-	origins := "ARRAY[" + sqlconn.DatabaseIDSQL + "]"
+	// A built-in subscription's connection string is secret, so its slot and publications identify its origin.
+	origins := sqlconn.DatabaseIDSQL + ` || ARRAY(SELECT DISTINCT concat('slot ', subslotname, ' ', unnest(subpublications))
+		FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid
+		WHERE subenabled AND srrelid = ANY (t.oid || ARRAY(SELECT pg_partition_ancestors(t.oid)::oid UNION SELECT relid FROM pg_partition_tree(t.oid)))
+		ORDER BY 1)`
 	if isSubscriber {
 		origins += ` || ARRAY(SELECT DISTINCT unnest(origins) FROM pgfanout.table_origins o
 			WHERE o.table_oid = ANY (ARRAY(SELECT pg_partition_ancestors(t.oid))) OR o.ancestor_oids @> ARRAY[t.oid::regclass] ORDER BY 1)`

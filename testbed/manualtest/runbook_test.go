@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -24,8 +23,9 @@ func newRunbookOptions() topology.Options {
 // scenario is the situation in which a section of the runbook is followed.
 type scenario struct {
 	*shell
-	top        *topology.Topology
-	subscriber *topology.Subscriber
+	top              *topology.Topology
+	subscriber       *topology.Subscriber
+	endsSubscription bool
 }
 
 // scenarios maps each section that has commands to a function that creates its situation, and
@@ -34,6 +34,10 @@ var scenarios = map[string]func(*scenario) []string{
 	"Conflict": func(s *scenario) []string {
 		s.causeConflict()
 		return []string{`"new":{"id":"42","note":"publisher"}`, "equal, 12 rows"}
+	},
+	"Repairing the rows that differ": func(s *scenario) []string {
+		s.causeConflict()
+		return []string{"extra (id)=(42)", "equal, 12 rows\n"}
 	},
 	"Skipping a transaction": func(s *scenario) []string {
 		s.causeConflict()
@@ -54,12 +58,15 @@ var scenarios = map[string]func(*scenario) []string{
 		s.runConsoleBlock = func() { topology.RequireNoError(s.t, errors.Join(up.Stop(s.t.Context()), up.Start())) }
 		return []string{"streaming"}
 	},
-	"Moving from built-in subscriptions": (*scenario).createBuiltInSubscription,
 }
 
 func TestRunbook(t *testing.T) {
 	t.Parallel()
-	for _, block := range readBlocks(t, runbookPage) {
+	runScenarios(t, runbookPage, scenarios)
+}
+
+func runScenarios(t *testing.T, page string, scenarios map[string]func(*scenario) []string) {
+	for _, block := range readBlocks(t, page) {
 		if scenarios[block.section] == nil {
 			t.Errorf("section %q has commands but no scenario", block.section)
 		}
@@ -71,8 +78,11 @@ func TestRunbook(t *testing.T) {
 			s := &scenario{shell: newShell(t, top, t.TempDir(), top.Binary), top: top, subscriber: top.Subscribers[0]}
 			s.environment = append(s.environment, "PGFANOUT_CONFIG="+top.ConfigPath)
 			expectedTexts := setUp(s)
-			s.runSection(runbookPage, section)
+			s.runSection(page, section)
 			s.requireOutput(expectedTexts...)
+			if s.endsSubscription {
+				return
+			}
 			top.Publisher.MustExec(t, "INSERT INTO orders VALUES (1000)")
 			top.RequireConverged(t)
 		})
@@ -133,21 +143,4 @@ func (s *scenario) prepareFailover() []string {
 		s.top.Publisher = standby
 	}
 	return []string{"streaming"}
-}
-
-func (s *scenario) createBuiltInSubscription() []string {
-	s.subscriber.MustExec(s.t, "CREATE SUBSCRIPTION warehouse CONNECTION "+pg.QuoteLiteral(s.top.Publisher.GetDSN())+" PUBLICATION warehouse")
-	topology.RequireNoError(s.t, topology.WaitUntil(s.t.Context(), func(ctx context.Context) error { return s.top.CompareSlices(ctx) }))
-	topology.RequireNoError(s.t, s.top.Relays[0].Start())
-	topology.RequireNoError(s.t, topology.WaitUntil(s.t.Context(), func(ctx context.Context) error {
-		if result, err := s.top.RunCommand(ctx, "dump"); err != nil || result.ExitCode != 0 {
-			return errors.Join(err, errors.New(result.Stderr))
-		}
-		return nil
-	}))
-	s.runConsoleBlock = func() {
-		s.top.Publisher.MustExec(s.t, "DELETE FROM orders WHERE id = 1")
-		topology.RequireNoError(s.t, s.subscriber.Applier.Start())
-	}
-	return []string{"equal, 9 rows"}
 }

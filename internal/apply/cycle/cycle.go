@@ -2,7 +2,8 @@
 //
 // Each applier records on its subscriber the databases whose changes reach each table. If that subscriber
 // publishes the table, its relay passes the list on with its own database added. An applier that finds
-// its own subscriber in a list closes a cycle, whatever its length.
+// its own subscriber in a list closes a cycle, whatever its length. Built-in subscriptions count too, unless
+// two of them follow each other.
 package cycle
 
 import (
@@ -25,12 +26,14 @@ func IsPossible(ctx context.Context, subscriber *pgx.Conn) (isPossible bool, err
 
 // CheckOrigins returns a failure if the subscriber is among the origins of a table.
 func CheckOrigins(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) error {
-	var own protocol.DatabaseID
-	if err := subscriber.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL).Scan(&own); err != nil {
+	var own []protocol.DatabaseID
+	err := subscriber.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL+` || ARRAY(
+		SELECT concat('slot ', slot_name, ' ', pubname) FROM pg_replication_slots, pg_publication WHERE database = current_database())`).Scan(&own)
+	if err != nil {
 		return err
 	}
 	for _, table := range tables {
-		if slices.Contains(table.Origins, own) {
+		if slices.ContainsFunc(table.Origins, func(origin protocol.DatabaseID) bool { return slices.Contains(own, origin) }) {
 			return failure.New(failure.CodeReplicationCycle, "replication cycle: the publisher receives table %s from this subscriber", table.Table)
 		}
 	}

@@ -59,7 +59,9 @@ func BuildFile(state *schema.State, options Options) (string, error) {
 			})
 		}
 	}
+	usedNames := map[string]bool{}
 	for index := range subscriptions {
+		subscriptions[index].Name = reserveName(usedNames, subscriptions[index].Publications[0])
 		if err := subscriptions[index].describeSlice(state); err != nil {
 			return "", err
 		}
@@ -90,10 +92,20 @@ func selectPublications(names []string, options Options) ([]string, error) {
 
 var invalidNamePattern = regexp.MustCompile(`[^A-Za-z0-9_]+`)
 
-// describeSlice sets Name and Tables.
+// reserveName returns a valid subscription name that is not in usedNames, and adds it.
+func reserveName(usedNames map[string]bool, publicationName string) string {
+	stem := invalidNamePattern.ReplaceAllString(publicationName, "_")
+	name := fmt.Sprintf("%.40s", stem)
+	for number := 2; usedNames[name]; number++ {
+		name = fmt.Sprintf("%.32s_%d", stem, number)
+	}
+	usedNames[name] = true
+	return name
+}
+
+// describeSlice sets Tables.
 func (s *subscription) describeSlice(state *schema.State) error {
 	const maxListedCount = 6
-	s.Name = fmt.Sprintf("%.40s", invalidNamePattern.ReplaceAllString(s.Publications[0], "_"))
 	names, err := publication.EncodeNames(state, s.Publications)
 	if err != nil {
 		return err
