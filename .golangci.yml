@@ -69,6 +69,10 @@ linters:
           list-mode: lax
           allow: [pgfanout/internal/apply, pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format, pgfanout/internal/protocol]
           deny: [{ pkg: pgfanout/ }]
+        schedule:
+          files: ["**/internal/apply/schedule/**", "!$test"]
+          list-mode: strict
+          allow: [cmp, fmt, maps, math$, slices, pgfanout/internal/base/pg]
     errcheck:
       exclude-functions:
         - (*github.com/jackc/pgx/v5.Conn).Close

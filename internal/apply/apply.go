@@ -3,14 +3,13 @@
 // The applier runs one session after another. A session fences the earlier ones, recovers the
 // stored position, opens the stream there, and ends at its first error of any kind.
 //
-// One goroutine reads entries and merges consecutive transactions into jobs (reader.go, batch.go).
-// A job is one subscriber transaction and the verdict after it, if any. Several connections write
-// jobs at once, and the server makes them commit in order (job.go). Prepared transactions run ahead
-// on connections of their own (prepare.go). Whatever does not fit a job, such as a large
-// transaction, a copy or TRUNCATE, is applied alone on one connection (direct.go).
+// One goroutine reads entries (reader.go) and merges consecutive transactions into batches (batch.go).
+// Package schedule orders the batches, PREPAREs and verdicts, and several connections execute its runs
+// (executor.go, worker.go, encoder.go). Whatever does not fit a batch, such as a large transaction, a copy or
+// a schema change, is applied alone on one connection (direct.go).
 //
-// A failed job proves nothing, because merging can invent a conflict. The next session replays its
-// transactions exactly, one row at a time, and only an error there stops the subscription.
+// A failed batch proves nothing, because merging can invent a conflict. The next session replays its
+// transactions one row at a time, and only an error there stops the subscription.
 package apply
 
 import (
@@ -25,7 +24,6 @@ import (
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
@@ -52,14 +50,12 @@ type applier struct {
 	subscription *config.Subscription
 	logger       *slog.Logger
 	progress     *progress
-	pollTime     time.Duration // see busyWaitTime
 
 	epoch             store.Epoch
 	recoveredSequence int64 // see store.Store
 	relayIndex        int
 	poolLimit         poolLimit
-	// Entries that end after exactFrom, and at or below exactUntil, are replayed exactly.
-	exactFrom, exactUntil pg.LSN
+	replay            lsnRange // the entries that are applied alone and one row at a time
 	// uniqueOrder is that of the current session. One that starts after uniqueOrderEnd resets it.
 	uniqueOrder    plan.UniqueOrder
 	uniqueOrderEnd time.Time
@@ -73,7 +69,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		return err
 	}
 	a := &applier{
-		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name), pollTime: getPollTime(subscription),
+		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
 	if err := registerMetrics(registry, a.progress); err != nil {
@@ -104,7 +100,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if replay, needsReplay := errors.AsType[*replayError](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.endLSN, "cause", describeCause(replay.cause))
 			a.progress.replayCount.Add(1)
-			a.exactFrom, a.exactUntil = replay.startLSN, replay.endLSN
+			a.replay = lsnRange{startLSN: replay.startLSN, endLSN: replay.endLSN}
 			a.uniqueOrder, a.uniqueOrderEnd = min(a.uniqueOrder+1, plan.UniqueOrderByStream), time.Now().Add(uniqueOrderDuration)
 			continue
 		}

@@ -5,259 +5,203 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
 
 const (
-	// minBatchSize and maxBatchSize bound the size at which a batch is submitted even though more input
-	// is ready.
-	minBatchSize, maxBatchSize = 192 << 10, 1 << 20
-	// minSubmitInterval and maxSubmitInterval bound the least time between a batch and a next one that is
-	// not full. It is twice the duration of a job, so that a busy subscriber gets fewer and larger
-	// statements. It never delays the first change after a pause.
-	minSubmitInterval, maxSubmitInterval = 4 * time.Millisecond, 20 * time.Millisecond
-	// maxPartialJobCount is the number of unfinished jobs at which a batch that is not full waits.
-	maxPartialJobCount = 3
-	// heartbeatSubmitInterval replaces the interval for a batch that only advances the position.
+	// heartbeatSubmitInterval is the least time between a batch and a next one that only advances the position.
 	heartbeatSubmitInterval = 100 * time.Millisecond
-	// maxJobCount bounds the unfinished jobs, and so how far PREPAREs run ahead.
-	maxJobCount = 64
-	// maxQueuedSize bounds the total size of the unfinished jobs; a single job may exceed it.
-	maxQueuedSize = 24 << 20
-	// minRecordsPerCompaction exceeds maxJobCount, so that no job awaits a record that is deleted.
-	minRecordsPerCompaction = 16 * maxJobCount
+	// maxPreparedKeyCount bounds the keys that are kept for one prepared transaction until its verdict.
+	// Without its keys, everything after the verdict waits for it.
+	maxPreparedKeyCount = 256
 )
 
-// batcher is the part of a session that merges entries into jobs.
+// batcher plans entries, merges consecutive commits into batches, and submits them to the scheduler.
 type batcher struct {
-	planner     plan.Planner
-	open        *job // collects the entries after the last submitted job
-	isBatchOpen bool // open has something to commit
-	// needsCompleteRecord reports a change of state that only a complete record can express.
-	needsCompleteRecord bool
-	resumeLSN           pg.LSN // see progressUpdate
-	lastSubmitTime      time.Time
-	// verdictDistance is the size of the jobs since the last verdict.
-	verdictDistance, averageVerdictDistance int
+	executor *executor
+	records  *recordBuilder
 
-	jobs       []*job // submitted, in order; a prefix may be done
-	queuedSize int
-	// verdicts holds the verdict of each unfinished job, by sequence number modulo its length.
-	verdicts  [2 * maxJobCount]*store.Verdict
-	unstarted chan *job
+	planner, preparePlanner plan.Planner
+	preparedKeys            map[pg.LSN][]plan.Key // by prepare LSN, as far as they are known
 
-	// current and previous describe the records since the last complete one and since the one before.
-	current, previous cleanup
+	open           *batchTransaction // collects the entries after the last submitted batch
+	fullSize       int               // at which open is submitted
+	lastSubmitTime time.Time
 }
 
-// cleanup is a range of records that a complete record has made obsolete.
-type cleanup struct {
-	firstSequence, endSequence int64
-	prepareLSNs                []int64 // of the transactions that were committed in the range
+func newBatcher(executor *executor, records *recordBuilder, uniqueOrder plan.UniqueOrder) *batcher {
+	b := &batcher{executor: executor, records: records, preparedKeys: map[pg.LSN][]plan.Key{}}
+	b.planner.UniqueOrder = uniqueOrder
+	b.preparePlanner = plan.Planner{UniqueOrder: uniqueOrder, Earlier: &b.planner}
+	b.openBatch(0)
+	return b
 }
 
-func (s *session) startBatcher() {
-	s.unstarted = make(chan *job, maxJobCount+1)
-	s.current.firstSequence = s.state.Sequence
-	s.passed.Store(uint64(plan.GetVerdictPoint(s.state.Sequence)))
-	s.openJob(0)
-	s.startTask(s.dispatchJobs)
+func (b *batcher) getOpenSequence() int64 { return b.records.state.Sequence + 1 }
+
+func (b *batcher) openBatch(capacity int) {
+	b.open = &batchTransaction{startLSN: b.records.state.Position.LSN}
+	b.open.rows = plan.NewBatch(b.getOpenSequence(), false, capacity)
+	var completedIndex schedule.CommitIndex
+	b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
+		completedIndex = scheduler.GetCompletedIndex()
+		b.fullSize = scheduler.GetBatchSize()
+	})
+	b.planner.Forget(completedIndex)
 }
 
-func (s *session) openJob(capacity int) {
-	sequence := s.state.Sequence + 1
-	s.open = &job{sequence: sequence, startLSN: s.state.Position.LSN, batch: plan.NewBatch(sequence, false, capacity)}
-	s.isBatchOpen = false
-}
-
-// planEntry adds the current entry, whose rows are staged.
-func (s *session) planEntry() error {
-	switch s.header.Kind {
+// planEntry adds an entry whose rows are all staged.
+func (b *batcher) planEntry(staged *stagedEntry) error {
+	header := &staged.header
+	switch header.Kind {
 	case entry.Commit:
-		if err := planChanges(&s.planner, s.open.batch, s.staged); err != nil {
+		if err := staged.planChanges(&b.planner, b.open.rows); err != nil {
 			// The batch holds a part of the transaction, so it must not be submitted.
-			s.cancel(err)
+			b.executor.group.cancel(err)
 			return err
 		}
-		s.open.size += s.stagedSize
-		s.open.transactionCount++
 	case entry.Prepare:
-		if err := s.planPrepare(); err != nil {
+		if err := b.planPrepare(staged); err != nil {
 			return err
 		}
 	case entry.CommitPrepared, entry.RollbackPrepared:
-		if _, isTracked := s.state.Prepared[s.header.PrepareLSN]; isTracked {
-			return s.planVerdict()
+		if prepared, isTracked := b.records.state.Prepared[header.PrepareLSN]; isTracked {
+			return b.planVerdict(staged, prepared.GID)
 		}
 	case entry.Heartbeat:
-		s.setResumeLSN()
-		if s.state.Generation == 0 {
+		if b.records.state.Generation == 0 {
 			return nil
 		}
 	default:
-		return newSequenceError("an entry of kind %q", s.header.Kind)
+		return newSequenceError("an entry of kind %q", header.Kind)
 	}
-	s.advancePosition()
-	if s.open.size >= s.getBatchSize() || s.open.batch.IsFull() {
-		return s.submitJob(nil)
-	}
-	return nil
-}
-
-// getBatchSize returns the size of a full batch. Between frequent verdicts it is small: a batch that
-// is much larger than those before it is still being written when its turn to commit comes.
-func (s *session) getBatchSize() int {
-	return min(max(minBatchSize, s.averageVerdictDistance, s.verdictDistance/4), maxBatchSize)
-}
-
-func planChanges(planner *plan.Planner, batch *plan.Batch, changes []change) error {
-	for index := range changes {
-		if err := planner.Add(batch, changes[index].table, changes[index].Operation); err != nil {
-			return err
-		}
-	}
-	planner.FinishTransaction(batch)
-	return nil
-}
-
-// setResumeLSN takes the oldest unresolved PREPARE from a Heartbeat or Copy entry.
-func (s *session) setResumeLSN() {
-	if s.resumeLSN = s.header.PrepareLSN; s.resumeLSN == 0 {
-		s.resumeLSN = s.header.EndLSN
-	}
-}
-
-// advancePosition moves the position past the current entry, unless that is an owed PREPARE. A copy
-// at the position itself moves the anchor.
-func (s *session) advancePosition() {
-	if s.header.EndLSN > s.state.Position.LSN || s.header.Kind == entry.Copy {
-		s.state.Position, s.open.time, s.isBatchOpen = getEndPosition(&s.info, s.state.Position, &s.header), s.header.Time, true
-	}
-}
-
-func (s *session) planVerdict() error {
-	header := s.header
-	point := plan.GetVerdictPoint(s.open.sequence)
-	s.planner.AddVerdict(s.pending[header.PrepareLSN], point)
-	delete(s.pending, header.PrepareLSN)
-	s.open.gid, s.open.time = s.state.Prepared[header.PrepareLSN].GID, header.Time
-	if header.Kind == entry.CommitPrepared {
-		s.open.transactionCount++
-	}
-	if s.isExact() {
-		s.open.exactHeader = &header
-	}
-	return s.submitJob(&store.Verdict{PrepareLSN: header.PrepareLSN, IsCommit: header.Kind == entry.CommitPrepared, Position: getEndPosition(&s.info, s.state.Position, &s.header)})
-}
-
-// getSubmitDelay returns how long the open batch should collect further entries.
-func (s *session) getSubmitDelay() time.Duration {
-	interval := max(minSubmitInterval, 2*time.Duration(s.averageJobDuration.Load()))
-	if s.open.size == 0 && len(s.open.prepared) == 0 {
-		interval = heartbeatSubmitInterval
-	}
-	delay := interval - time.Since(s.lastSubmitTime)
-	if delay <= 0 && s.state.Sequence-s.getPassed().GetSequence() >= maxPartialJobCount {
-		return time.Millisecond
-	}
-	return delay
-}
-
-// addJobDuration updates averageJobDuration, which therefore stays below half of maxSubmitInterval.
-func (s *session) addJobDuration(duration time.Duration) {
-	s.averageJobDuration.Add((int64(min(duration, maxSubmitInterval/2)) - s.averageJobDuration.Load()) / 4)
-}
-
-// closeJob gives the open job its record, and opens the next.
-func (s *session) closeJob(verdict *store.Verdict) *job {
-	closed := s.open
-	s.state.Sequence = closed.sequence
-	closed.resumeLSN = s.resumeLSN
-	closed.record = &store.Record{Position: s.state.Position, Prepared: closed.prepared}
-	isCompactionDue := closed.sequence-s.current.firstSequence >= int64(max(minRecordsPerCompaction, len(s.state.Prepared)))
-	if isCompactionDue || s.needsCompleteRecord {
-		closed.record, s.needsCompleteRecord = s.state.ToRecord(), false
-	}
-	if isCompactionDue {
-		closed.cleanup, s.previous = s.previous, s.current
-		s.previous.endSequence, s.current = closed.sequence, cleanup{firstSequence: closed.sequence}
-	}
-	if closed.record.Verdict = verdict; verdict != nil {
-		s.state.ApplyVerdict(verdict)
-		if verdict.IsCommit {
-			s.current.prepareLSNs = append(s.current.prepareLSNs, int64(verdict.PrepareLSN))
-		}
-	}
-	s.openJob(closed.batch.GetOperationCount() * 9 / 8)
-	return closed
-}
-
-// submitJob starts the open job, followed by verdict unless that is nil.
-func (s *session) submitJob(verdict *store.Verdict) error {
-	submitted := s.closeJob(verdict)
-	submitted.submitTime, submitted.isRetired = time.Now(), make(chan struct{})
-	s.verdicts[submitted.sequence%int64(len(s.verdicts))] = verdict
-	s.jobs, s.queuedSize, s.lastSubmitTime = append(s.jobs, submitted), s.queuedSize+submitted.size, submitted.submitTime
-	if s.verdictDistance += submitted.size; verdict != nil {
-		s.averageVerdictDistance += (min(s.verdictDistance, maxBatchSize) - s.averageVerdictDistance) / 16
-		s.verdictDistance = 0
-		s.queuedVerdictCount++
-	}
-	s.activity.awaitCount.Add(1)
-	s.unretired.add(submitted)
-	s.unstarted <- submitted
-
-	s.removeRetiredJobs()
-	if len(s.jobs) >= maxJobCount {
-		if err := s.waitForJobs(maxJobCount / 8); err != nil {
-			return err
-		}
-	}
-	for s.queuedSize > maxQueuedSize {
-		if err := s.waitForJobs(1); err != nil {
-			return err
-		}
+	b.records.addEntry(header)
+	b.open.size += staged.size
+	if b.open.size >= b.fullSize || b.open.rows.IsFull() {
+		return b.submitBatch(nil)
 	}
 	return nil
 }
 
-// waitForJobs waits until the oldest count jobs are done.
-func (s *session) waitForJobs(count int) error {
-	if err := s.waitUntilClosed(s.jobs[count-1].isRetired); err != nil {
+// planPrepare submits a PREPARE, unless an earlier session has run it.
+func (b *batcher) planPrepare(staged *stagedEntry) error {
+	prepare := &prepareTransaction{header: staged.header}
+	header := &prepare.header
+	prepare.rows = plan.NewBatch(b.getOpenSequence()+1, false, len(staged.changes))
+	if err := staged.planChanges(&b.preparePlanner, prepare.rows); err != nil {
 		return err
 	}
-	s.removeRetiredJobs()
-	return nil
-}
-
-func (s *session) removeRetiredJobs() {
-	passed := s.getPassed()
-	for len(s.jobs) > 0 && s.jobs[0].sequence <= passed.GetSequence() {
-		s.queuedSize -= s.jobs[0].size
-		if s.jobs[0].record.Verdict != nil {
-			s.queuedVerdictCount--
-		}
-		s.jobs[0], s.jobs = nil, s.jobs[1:]
+	keys := b.preparePlanner.TakeKeys(make([]plan.Key, 0, len(staged.changes)))
+	if len(keys) <= maxPreparedKeyCount {
+		b.preparedKeys[header.LSN] = keys
 	}
-	s.planner.Forget(passed)
-}
-
-func (s *session) getPassed() plan.Point { return plan.Point(s.passed.Load()) }
-
-// drainJobs returns when all entries before the current one are applied.
-func (s *session) drainJobs() error {
-	if s.ctx.Err() != nil {
-		return context.Cause(s.ctx)
+	if b.executor.getPreparedState(header.LSN) == schedule.PreparedAhead {
+		b.executor.setPreparedState(header.LSN, header.GID, schedule.Prepared)
+		return nil
 	}
-	if s.isBatchOpen {
-		if err := s.submitJob(nil); err != nil {
+	dependencies := b.listPrepareDependencies(prepare.rows, keys)
+	if dependencies[len(dependencies)-1].Index.GetSequence() == b.getOpenSequence() {
+		if err := b.submitBatch(nil); err != nil {
 			return err
 		}
 	}
-	if len(s.jobs) == 0 {
-		return nil
+	b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
+		scheduler.SubmitPrepare(header.LSN, header.GID, schedule.Changes{Dependencies: dependencies, Payload: prepare})
+	})
+	return nil
+}
+
+// listPrepareDependencies returns at least one dependency. rows is planned as if it followed the open batch
+// and a verdict, but only the entries that the open batch already has precede it.
+func (b *batcher) listPrepareDependencies(rows *plan.Batch, keys []plan.Key) []schedule.Dependency {
+	maxIndex := schedule.GetVerdictIndex(b.getOpenSequence() - 1)
+	if b.records.hasChanges {
+		maxIndex = schedule.GetCommitIndex(b.getOpenSequence())
 	}
-	return s.waitForJobs(len(s.jobs))
+	dependencies := rows.ListDependencies()
+	for index := range dependencies {
+		dependencies[index].Index = min(dependencies[index].Index, maxIndex)
+	}
+	if keyIndex := b.planner.GetDependency(keys); len(dependencies) == 0 || keyIndex > dependencies[len(dependencies)-1].Index {
+		dependencies = append(dependencies, schedule.Dependency{Index: keyIndex})
+	}
+	return dependencies
+}
+
+func (b *batcher) planVerdict(staged *stagedEntry, gid string) error {
+	prepareLSN := staged.header.PrepareLSN
+	b.planner.AddVerdict(b.preparedKeys[prepareLSN], schedule.GetVerdictIndex(b.getOpenSequence()))
+	delete(b.preparedKeys, prepareLSN)
+	b.open.verdictGID = gid
+	if staged.isReplayed {
+		b.open.replayedVerdict = new(staged.header)
+	}
+	return b.submitBatch(&staged.header)
+}
+
+// submitDueBatch is the streamReader's idleHandler.
+func (b *batcher) submitDueBatch() (delay time.Duration, err error) {
+	if !b.records.hasChanges {
+		return 0, nil
+	}
+	if b.open.size == 0 && len(b.records.prepared) == 0 {
+		delay = heartbeatSubmitInterval - time.Since(b.lastSubmitTime)
+	} else {
+		b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
+			delay = time.Duration(scheduler.GetSubmitDelay(readClock())) * time.Microsecond
+		})
+	}
+	if delay > 0 {
+		return delay, nil
+	}
+	return 0, b.submitBatch(nil)
+}
+
+// submitBatch submits the open batch, followed by a verdict unless verdictHeader is nil.
+func (b *batcher) submitBatch(verdictHeader *entry.Header) error {
+	closed := b.open
+	closed.recordedBatch = b.records.finishRecord(verdictHeader)
+	b.openBatch(closed.rows.GetOperationCount() * 9 / 8)
+	batch := schedule.Batch{Changes: schedule.Changes{Dependencies: closed.rows.ListDependencies(), Payload: closed}, Size: closed.size}
+	if verdict := closed.record.Verdict; verdict != nil {
+		batch.Verdict = &schedule.Verdict{PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit}
+	}
+	b.lastSubmitTime = time.Now()
+	b.executor.connector.activity.awaitCount.Add(1)
+	isFull := false
+	b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
+		scheduler.SubmitBatch(batch, readClock())
+		isFull = scheduler.IsFull()
+	})
+	if isFull {
+		return b.executor.waitUntil((*schedule.Scheduler).HasCapacity)
+	}
+	return nil
+}
+
+// drainBatches returns when all planned entries are applied.
+func (b *batcher) drainBatches() error {
+	if err := context.Cause(b.executor.group.ctx); err != nil {
+		return err
+	}
+	if b.records.hasChanges {
+		if err := b.submitBatch(nil); err != nil {
+			return err
+		}
+	}
+	return b.executor.waitUntil((*schedule.Scheduler).IsDrained)
+}
+
+// commitRecord lets commit store the next record. No batch may have been submitted since drainBatches.
+func (b *batcher) commitRecord(commit func(sequence int64, record *store.Record) error) error {
+	batch := b.records.finishRecord(nil)
+	if err := commit(batch.sequence, batch.record); err != nil {
+		return err
+	}
+	b.executor.addCommittedBatch(batch)
+	b.openBatch(0)
+	return nil
 }

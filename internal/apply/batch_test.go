@@ -5,13 +5,13 @@ import (
 	"testing"
 )
 
-// A directly applied entry commits the position of all entries before it, so drain must not
+// A directly applied entry commits the position of all entries before it, so drainBatches must not
 // succeed while the open batch is unwritten.
 func TestDrainFailsAfterCancellation(t *testing.T) {
-	s := &session{batcher: batcher{isBatchOpen: true}}
-	s.taskGroup = newTaskGroup(t.Context())
-	s.cancel(errRestart)
-	if err := s.drainJobs(); !errors.Is(err, errRestart) {
-		t.Fatalf("drain: expected %v, actual %v", errRestart, err)
+	group := newTaskGroup(t.Context())
+	b := &batcher{executor: &executor{group: group}, records: &recordBuilder{hasChanges: true}}
+	group.cancel(errRestart)
+	if err := b.drainBatches(); !errors.Is(err, errRestart) {
+		t.Fatalf("drainBatches: expected %v, actual %v", errRestart, err)
 	}
 }

@@ -119,7 +119,7 @@ func TestLockOnSubscriberIsReported(t *testing.T) {
 	_, err := holder.Exec(t.Context(), "BEGIN; LOCK item")
 	topology.RequireNoError(t, err)
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
-	requireStop(t, top, "blocked", "lock timeout", "held or awaited by process")
+	requireStop(t, top, "blocked", "waits for a lock of process")
 	topology.RequireNoError(t, holder.Close(t.Context()))
 	top.RequireConverged(t)
 }

@@ -25,7 +25,7 @@ func TestEmptinessCheckReportsLock(t *testing.T) {
 	_, err := holder.Exec(t.Context(), "BEGIN; LOCK late")
 	topology.RequireNoError(t, err)
 	top.Publisher.MustExec(t, "CREATE TABLE late (id int); INSERT INTO late VALUES (1)")
-	requireStop(t, top, "blocked", "public.late", "lock timeout")
+	requireStop(t, top, "blocked", "public.late", "lock")
 	topology.RequireNoError(t, holder.Close(t.Context()))
 	requireEqualRows(t, top)
 }

@@ -1,158 +1,149 @@
 package apply
 
 import (
-	"context"
 	"errors"
-	"slices"
 
 	"pgfanout/internal/apply/pipeline"
-	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
-// applyDirectly applies the current entry alone. It continues after the staged rows with next,
-// unless that is nil.
-func (s *session) applyDirectly(next entry.Message) error {
-	if err := s.drainJobs(); err != nil {
+// directApplier applies the current entry alone, after all earlier ones, through an entryWriter.
+type directApplier struct {
+	stream      *streamReader
+	batcher     *batcher
+	editor      *stateEditor
+	lockWatcher *lockWatcher
+	staged      *stagedEntry
+	newWriter   func() *entryWriter
+}
+
+// applyEntry continues after the staged changes with next, unless that is nil.
+func (d *directApplier) applyEntry(next entry.Message) error {
+	if err := d.batcher.drainBatches(); err != nil {
 		return err
 	}
-	s.planner.AddVerdict(nil, s.getPassed())
-	w := &entryWriter{
-		controlConnection: s.controlConnection, tables: s.tables, recorder: s, logger: s.logger, progress: s.progress, info: &s.info, header: &s.header,
-		isExactMode: s.isExact(), queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{},
-		firstAddedNumbers: map[pg.OID]int16{},
+	// The planner does not see the entry's keys.
+	d.batcher.planner.AddVerdict(nil, schedule.GetVerdictIndex(d.batcher.getOpenSequence()-1))
+	d.lockWatcher.isFinal.Store(len(d.batcher.executor.listPreparedAhead()) == 0 || d.staged.header.Kind == entry.Copy)
+	defer d.lockWatcher.isFinal.Store(false)
+	w := d.newWriter()
+	err := d.writeChanges(w, next)
+	if err == nil {
+		err = d.finishEntry(w)
 	}
-	s.lockWatcher.isFinal.Store(len(s.preparedAheadGIDs) == 0 || s.header.Kind == entry.Copy)
-	defer s.lockWatcher.isFinal.Store(false)
-	err := s.applyEntry(w, next)
 	if err == nil {
 		return nil
 	}
-	// The session's state may now describe a part of the entry, so no further job is submitted.
-	s.isBatchOpen = false
-	if s.ctx.Err() != nil || s.stream.hasFailed || !isRejection(err) {
+	// The state may now describe a part of the entry, so no further batch is submitted.
+	d.batcher.records.hasChanges = false
+	return d.describeFailure(w, err)
+}
+
+func (d *directApplier) describeFailure(w *entryWriter, err error) error {
+	header := &d.staged.header
+	if w.sessionContext.Err() != nil || d.stream.hasFailed || !isRejection(err) {
 		return err
 	}
 	_, isServerError := errors.AsType[*pipeline.StatementError](err)
-	if isServerError && !w.isExactMode && s.header.Kind != entry.Copy {
-		return &replayError{startLSN: s.header.LSN, endLSN: s.header.EndLSN, cause: err}
+	if isServerError && !w.isExactMode && header.Kind != entry.Copy {
+		return &replayError{startLSN: header.LSN, endLSN: header.EndLSN, cause: err}
 	}
-	stop := newStopError(&s.header, w.describeStatement(err), err)
+	stop := newStopError(header, w.describeStatement(err), err)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		if statement, _ := w.findStatement(err); statement.IsRowByRow && statement.Operations[0].Kind == target.VerifyUnique {
 			stop.state = protocol.StateConflict
 			stop.text += "; a pending prepared transaction has written the same value of a deferrable unique constraint, or holds a lock"
 		}
-		stop.text += s.tables.describeLockHolders()
+		stop.text += w.tables.describeLockHolders()
 	}
 	return stop
 }
 
-func (s *session) applyEntry(w *entryWriter, next entry.Message) (err error) {
-	header := &s.header
-	isSkipped := header.LSN == s.skipLSN && header.Kind != entry.Copy
-	isVerdict := header.Kind == entry.CommitPrepared || header.Kind == entry.RollbackPrepared
-	_, isPrepared := s.preparedAheadGIDs[header.LSN]
-	if !isSkipped && !isVerdict && (!isPrepared || header.Kind != entry.Prepare) {
-		if s.directConnection == nil {
-			if s.directConnection, err = s.connector.openWriter(); err != nil {
-				return err
-			}
-		}
-		w.writer = s.directConnection
-		w.writer.Conn.Begin()
-		w.openPart()
-		for _, staged := range s.staged {
-			if err = w.addOperation(staged.table, staged.Operation); err != nil {
-				return err
-			}
-		}
-		w.partSize = s.stagedSize
+func (d *directApplier) writeChanges(w *entryWriter, next entry.Message) (err error) {
+	header := &d.staged.header
+	isPrepared := header.Kind == entry.Prepare && d.batcher.executor.getPreparedState(header.LSN) == schedule.PreparedAhead
+	if !d.staged.isSkipped && !d.staged.isVerdict() && !isPrepared {
+		err = d.beginTransaction(w)
 	}
-	for ; next == nil || next.GetKind() != entry.MessageEnd; next, err = s.stream.readMessage() {
-		if err == nil && next != nil {
-			err = w.applyMessage(next, isSkipped)
-		}
-		if err != nil {
-			return err
-		}
+	if err == nil && next == nil {
+		next, err = d.stream.readMessage()
 	}
-	if isSkipped {
-		s.logger.Warn("skipped a transaction on request", "lsn", header.LSN, "xid", header.XID)
-		if _, isTracked := s.state.Prepared[header.PrepareLSN]; isVerdict && isTracked {
-			return s.skipVerdict()
+	for err == nil && next.GetKind() != entry.MessageEnd {
+		if err = w.applyMessage(next, d.staged.isSkipped); err == nil {
+			next, err = d.stream.readMessage()
 		}
-	}
-	return s.finishEntry(w, isSkipped, isVerdict)
-}
-
-func (s *session) finishEntry(w *entryWriter, isSkipped, isVerdict bool) error {
-	header := &s.header
-	switch {
-	case isVerdict:
-		if err := s.planEntry(); err != nil {
-			return err
-		}
-		return s.drainJobs()
-	case isSkipped:
-		s.state.OwedPrepares = slices.DeleteFunc(slices.Clone(s.state.OwedPrepares), func(lsn pg.LSN) bool { return lsn == header.LSN })
-		s.needsCompleteRecord, s.isBatchOpen = true, true
-		s.advancePosition()
-		return s.drainJobs()
-	case header.Kind == entry.Prepare:
-		if !s.adoptPrepared() {
-			if err := w.finishWrites(s.queuePrepare); err != nil {
-				return err
-			}
-		}
-		s.trackPrepared()
-		s.advancePosition()
-		return nil
-	case header.Kind == entry.Copy:
-		if err := w.finishCopy(); err != nil {
-			return err
-		}
-		s.setResumeLSN()
-	default:
-		s.open.transactionCount++
-	}
-	s.advancePosition()
-	committed := s.closeJob(nil)
-	err := w.finishWrites(func(conn *pipeline.Conn) {
-		s.store.ID.QueueRecord(conn, committed.sequence, committed.record)
-		conn.Queue("COMMIT")
-	})
-	if err == nil {
-		s.retireJob(committed)
 	}
 	return err
 }
 
-func (s *session) queuePrepare(conn *pipeline.Conn) {
-	s.store.ID.QueueMarker(conn, s.header.LSN, store.NewIdentity(s.header.Time))
-	conn.ParseUnnamed(store.GetPrepareSQL(s.header.GID))
-	conn.QueueUnnamed()
-}
-
-// skipVerdict stops tracking a transaction that was ended by hand. One that is still prepared, as
-// when the entry was stopped for its schema change, gets its verdict.
-func (s *session) skipVerdict() error {
-	err := s.runWithTimeout(func(ctx context.Context) error {
-		prepared, err := s.store.ListPrepared(ctx)
-		if _, isPrepared := prepared[s.header.PrepareLSN]; err == nil && !isPrepared {
-			delete(s.state.Prepared, s.header.PrepareLSN)
-			s.needsCompleteRecord = true
-		}
-		return err
-	})
+func (d *directApplier) beginTransaction(w *entryWriter) error {
+	writer, err := d.batcher.executor.borrowWriter()
 	if err != nil {
 		return err
 	}
-	return s.finishEntry(nil, true, true)
+	w.writer = writer
+	w.writer.Conn.Begin()
+	w.openPart()
+	for _, staged := range d.staged.changes {
+		if err = w.addOperation(staged.table, staged.Operation); err != nil {
+			return err
+		}
+	}
+	w.partSize = d.staged.size
+	d.staged.clearChanges()
+	return nil
+}
+
+func (d *directApplier) finishEntry(w *entryWriter) error {
+	header := &d.staged.header
+	if d.staged.isSkipped {
+		w.logger.Warn("skipped a transaction on request", "lsn", header.LSN, "xid", header.XID)
+		if err := d.editor.skipEntry(); err != nil {
+			return err
+		}
+	}
+	switch {
+	case d.staged.isVerdict():
+		if err := d.batcher.planEntry(d.staged); err != nil {
+			return err
+		}
+		return d.batcher.drainBatches()
+	case d.staged.isSkipped:
+		d.batcher.records.advancePosition(header)
+		return d.batcher.drainBatches()
+	case header.Kind == entry.Prepare:
+		return d.finishPrepare(w)
+	case header.Kind == entry.Copy:
+		if err := w.finishCopy(); err != nil {
+			return err
+		}
+	}
+	d.batcher.records.addEntry(header)
+	return d.batcher.commitRecord(func(sequence int64, record *store.Record) error {
+		return w.finishWrites(func(conn *pipeline.Conn) {
+			w.store.ID.QueueRecord(conn, sequence, record)
+			conn.Queue("COMMIT")
+		})
+	})
+}
+
+func (d *directApplier) finishPrepare(w *entryWriter) error {
+	header := &d.staged.header
+	if w.writer != nil {
+		err := w.finishWrites(func(conn *pipeline.Conn) {
+			(&prepareTransaction{header: *header}).queueStart(conn, w.store.ID)
+			conn.QueueUnnamed()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	d.batcher.executor.setPreparedState(header.LSN, header.GID, schedule.Prepared)
+	d.batcher.records.addEntry(header)
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// allPassed is a point after all others.
-	allPassed = ^plan.Point(0)
+	// maxCommitIndex is a commit index after all others.
+	maxCommitIndex = ^schedule.CommitIndex(0)
 	// maxPartSize is the size of the parts in which a directly applied entry is sent.
 	maxPartSize = 2 << 20
 )

@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 )
@@ -27,7 +28,7 @@ func (w *entryWriter) getPartRowCount() int {
 }
 
 func (w *entryWriter) openPart() {
-	w.partPlanner.Forget(allPassed)
+	w.partPlanner.Forget(maxCommitIndex)
 	w.partSequence++
 	clear(w.leadingInserts.Operations)
 	w.leadingInserts.Operations = w.leadingInserts.Operations[:0]
@@ -43,7 +44,7 @@ func (w *entryWriter) queuePart() error {
 	if w.header.Kind == entry.Copy {
 		w.progress.copiedRowCount.Add(int64(w.getPartRowCount()))
 	}
-	statements := w.part.GetStatements([]plan.Point{allPassed})
+	statements := w.part.GetStatements([]schedule.CommitIndex{maxCommitIndex})
 	if len(w.leadingInserts.Operations) > 0 {
 		statements = slices.Insert(statements, 0, w.leadingInserts)
 	}

@@ -1,52 +1,35 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
-// session is one attempt to apply the stream. Unless noted, its fields belong to the goroutine that
-// reads the stream, or are constant once that has started.
+// session is one attempt to apply the stream. It connects the parts, none of which refers to it.
 type session struct {
 	*applier
-	*taskGroup
-	*controlConnection
-	// Its state is that after all entries read so far, and so is ahead of the subscriber's.
-	recoveredState
+	group   *taskGroup
+	control *controlConnection
+	editor  *stateEditor // nil until the stream is open
 
-	info        protocol.StreamInfo
-	connector   *connector
-	lockWatcher *lockWatcher
-	stream      *streamReader
-	tables      *tableCache
-	adopted     *adoptedTransactions
-
-	reader
-	batcher
-	preparer
-
-	directConnection                     *target.Writer // opened at its first use
-	maxJobLaneCount, maxPrepareLaneCount int
-	// The following fields are shared between goroutines.
-	passed             atomic.Uint64 // the latest plan.Point that is known to have passed
-	averageJobDuration atomic.Int64  // in nanoseconds, from submission to success
-	cleanups           chan cleanup
-	unretired          unretiredJobs
-	prepareLanes       prepareLanes
-	relayFailed        atomic.Bool
+	hasRelayFailed atomic.Bool
 }
 
 func (a *applier) runSession(ctx context.Context) error {
@@ -55,136 +38,169 @@ func (a *applier) runSession(ctx context.Context) error {
 		return err
 	}
 	defer sqlconn.Close(conn)
-	s := &session{applier: a, taskGroup: newTaskGroup(ctx), cleanups: make(chan cleanup, 16)}
-	s.controlConnection = &controlConnection{subscriptionName: a.subscription.Name, processContext: ctx, sessionContext: s.ctx, activity: &activity{}}
-	s.activity.backendPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
-	s.tasks.Go(func() {
-		(&stallWatcher{subscription: a.subscription, progress: a.progress, activity: s.activity}).watchProgress(s.ctx)
+	group := newTaskGroup(ctx)
+	control := &controlConnection{subscriptionName: a.subscription.Name, processContext: ctx, sessionContext: group.ctx, activity: &activity{}}
+	control.activity.backendPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
+	group.tasks.Go(func() {
+		(&stallWatcher{subscription: a.subscription, progress: a.progress, activity: control.activity}).watchProgress(group.ctx)
 	})
-	err = s.runWithTimeout(func(ctx context.Context) error { return s.openStore(ctx, conn) })
-	if err == nil {
-		err = s.applyStream()
-	}
+	s := &session{applier: a, group: group, control: control}
 	// The first error is the cause; the others result from the cancellation.
-	s.cancel(err)
-	err = context.Cause(s.ctx)
-	s.tasks.Wait()
-	if s.relayFailed.Load() {
+	group.cancel(s.recoverAndApply(conn))
+	group.tasks.Wait()
+	if s.hasRelayFailed.Load() {
 		a.switchRelay()
 	}
-	if s.state == nil || classifyError(err) == protocol.StateDisconnected {
-		return err
-	}
-	return s.runWithTimeout(func(ctx context.Context) error { return s.recordStop(ctx, err) })
+	return s.recordStop(context.Cause(group.ctx))
 }
 
-func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (err error) {
-	if err = requireSessionPooling(ctx, conn, s.subscription); err != nil {
+func (s *session) recoverAndApply(conn *pgx.Conn) error {
+	var recovered *recoveredState
+	var limits schedule.Limits
+	err := s.control.runWithTimeout(func(ctx context.Context) (err error) {
+		recovered, err = s.openStore(ctx, conn)
+		if err == nil {
+			limits, err = s.readLimits(ctx, conn)
+		}
 		return err
-	}
-	s.store, err = store.Open(ctx, conn, s.subscription.Name)
+	})
 	if err != nil {
 		return err
 	}
-	recovered, err := s.recoverState(ctx, s.store)
+	stream, err := s.openStream(recovered.state)
 	if err != nil {
 		return err
 	}
-	s.recoveredState = *recovered
-	if s.state.Generation == 0 {
-		s.exactUntil = 0
-	}
-	if err = s.activity.checkHorizon(ctx, conn); err != nil {
+	reader, err := s.startParts(stream, recovered, limits)
+	if err != nil {
 		return err
 	}
-	if err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&s.maxPreparedCount); err != nil {
-		return err
-	}
-	connectionCount, err := limitConnections(ctx, conn, s.poolLimit.getMaxConnections(conn, s.subscription))
-	s.maxPrepareLaneCount = connectionCount / 2
-	s.maxJobLaneCount = connectionCount - s.maxPrepareLaneCount
-	return err
+	err = reader.readEntries()
+	// Everything before the entry that failed is applied first.
+	return cmp.Or(reader.batcher.drainBatches(), err)
 }
 
-func (s *session) applyStream() error {
-	// The stream closes with s.ctx. Closing it earlier would count as a failure of the relay.
-	stream, err := s.progress.getClient().OpenStream(s.ctx, newStreamRequest(s.subscription, s.state, s.progress.getSessionID()))
+func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredState, error) {
+	if err := requireSessionPooling(ctx, conn, s.subscription); err != nil {
+		return nil, err
+	}
+	subscriberStore, err := store.Open(ctx, conn, s.subscription.Name)
 	if err != nil {
-		err = s.runWithTimeout(func(ctx context.Context) error { return rewindPosition(ctx, s.store, s.state, err) })
-		s.relayFailed.Store(!errors.Is(err, errRestart))
-		return err
+		return nil, err
 	}
-	s.info = stream.Info
-	if err := s.runWithTimeout(func(ctx context.Context) error { return sqlconn.SetEncoding(ctx, s.store.Conn, s.info.Encoding) }); err != nil {
-		return err
-	}
-	s.connector = &connector{ctx: s.ctx, subscription: s.subscription, store: s.store, epoch: s.epoch, encoding: s.info.Encoding, activity: s.activity, poolLimit: &s.poolLimit}
-	s.adopted, err = loadAdoptedTransactions(s.controlConnection, s.progress, s.state)
+	s.control.store = subscriberStore
+	recovered, err := s.recoverState(ctx, subscriberStore)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	follower, err := openFollower(s.connector, s.progress.getClient(), s.logger)
-	if err != nil {
-		return err
+	if recovered.state.Generation == 0 {
+		s.replay = lsnRange{}
 	}
-	s.startTask(follower.followPublisher)
-	s.progress.startStream(s.info)
+	return recovered, s.control.activity.checkHorizon(ctx, conn)
+}
 
-	s.tables = newTableCache(s.controlConnection)
-	s.lockWatcher = &lockWatcher{connector: s.connector}
-	s.startTask(s.lockWatcher.watchLocks)
-	s.pending = map[pg.LSN][]plan.Key{}
+func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits schedule.Limits, err error) {
+	limits.IsPollingAllowed = runtime.NumCPU() >= 8
+	if s.subscription.BusyWait != nil {
+		limits.IsPollingAllowed = *s.subscription.BusyWait
+	}
+	limits.MaxWorkerCount, err = limitConnections(ctx, conn, s.poolLimit.getMaxConnections(conn, s.subscription))
+	if err == nil {
+		err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&limits.MaxPreparedCount)
+	}
+	return limits, err
+}
+
+func (s *session) openStream(state *store.State) (*protocol.Stream, error) {
+	control := s.control
+	// The stream closes with the session. Closing it earlier would count as a failure of the relay.
+	stream, err := s.progress.getClient().OpenStream(s.group.ctx, newStreamRequest(s.subscription, state, s.progress.getSessionID()))
+	if err != nil {
+		err = control.runWithTimeout(func(ctx context.Context) error { return rewindPosition(ctx, control.store, state, err) })
+		s.hasRelayFailed.Store(!errors.Is(err, errRestart))
+		return nil, err
+	}
+	return stream, control.runWithTimeout(func(ctx context.Context) error {
+		return sqlconn.SetEncoding(ctx, control.store.Conn, stream.Info.Encoding)
+	})
+}
+
+// startParts starts the session's goroutines, and returns the part that the calling one runs.
+func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState, limits schedule.Limits) (*entryReader, error) {
+	info := &stream.Info
+	connector := &connector{
+		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
+		activity: s.control.activity, poolLimit: &s.poolLimit,
+	}
+	adopted, err := loadAdoptedTransactions(s.control, s.progress, recovered.state)
+	if err != nil {
+		return nil, err
+	}
+	follower, err := openFollower(connector, s.progress.getClient(), s.logger)
+	if err != nil {
+		return nil, err
+	}
+	s.group.startTask(follower.followPublisher)
+	s.progress.startStream(*info)
+
+	tables := newTableCache(s.control)
+	lockWatcher := &lockWatcher{connector: connector}
+	s.group.startTask(lockWatcher.watchLocks)
+	executor := newExecutor(s.group, connector, limits, recovered, s.startMonitor(connector, tables))
+	batcher := newBatcher(executor, newRecordBuilder(info, recovered.state), s.getUniqueOrder())
+	messages := newStreamReader(tables, batcher.submitDueBatch)
+	messages.omissions.pending = recovered.omissions
+	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream)) })
+
+	staged := &stagedEntry{}
+	s.editor = &stateEditor{controlConnection: s.control, batcher: batcher, adopted: adopted, staged: staged, mayHavePreparedAhead: true}
+	direct := &directApplier{stream: messages, batcher: batcher, editor: s.editor, lockWatcher: lockWatcher, staged: staged}
+	direct.newWriter = func() *entryWriter {
+		return &entryWriter{
+			controlConnection: s.control, tables: tables, recorder: s.editor, logger: s.logger, progress: s.progress, info: info,
+			header: &staged.header, isExactMode: staged.isReplayed,
+			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, firstAddedNumbers: map[pg.OID]int16{},
+		}
+	}
+	return &entryReader{
+		stream: messages, tables: tables, batcher: batcher, direct: direct, editor: s.editor,
+		replay: s.replay, skipLSN: recovered.skipLSN, staged: staged,
+	}, nil
+}
+
+// startMonitor returns the function that publishes the effects of a complete batch.
+func (s *session) startMonitor(connector *connector, tables *tableCache) func(*recordedBatch) {
+	cleanups := make(chan cleanup, 16)
+	s.group.startTask((&monitor{connector: connector, progress: s.progress, tables: tables, cleanups: cleanups}).runChecks)
+	return func(batch *recordedBatch) {
+		s.progress.applyRecord(batch.sequence, batch.record, batch.progressUpdate)
+		if batch.obsolete.endSequence != 0 {
+			sendValue(s.group.ctx, cleanups, batch.obsolete)
+		}
+	}
+}
+
+func (s *session) getUniqueOrder() plan.UniqueOrder {
 	if time.Now().After(s.uniqueOrderEnd) {
 		s.uniqueOrder = plan.UniqueOrderNone
 	}
-	s.planner.UniqueOrder, s.preparePlanner = s.uniqueOrder, plan.Planner{UniqueOrder: s.uniqueOrder, Earlier: &s.planner}
-	s.startBatcher()
-	s.stream = newStreamReader(s.tables, s.submitDueJob)
-	s.stream.omissions.pending = s.omissions
-	s.tasks.Go(func() { s.relayFailed.Store(s.stream.receiveBuffers(s.ctx, stream)) })
-	s.startTask((&monitor{connector: s.connector, progress: s.progress, tables: s.tables, cleanups: s.cleanups}).runChecks)
-
-	err = s.readEntries()
-	// Everything before the entry that failed is applied first.
-	if drainErr := s.drainJobs(); drainErr != nil {
-		return drainErr
-	}
-	return err
+	return s.uniqueOrder
 }
 
 // recordStop leaves the subscriber exactly before the transaction that failed. The transactions that were
 // prepared ahead of it are rolled back; since one of them may be the cause, it is then tried again.
-func (s *session) recordStop(ctx context.Context, cause error) error {
+func (s *session) recordStop(cause error) error {
 	stop, isStop := errors.AsType[*stopError](cause)
-	if !isStop || stop.lsn == 0 {
+	if !isStop || stop.lsn == 0 || s.editor == nil || stop.state == protocol.StateDisconnected {
 		return cause
 	}
-	if len(s.preparedAheadGIDs) > 0 {
-		if err := s.rollBackUntracked(ctx, ^pg.LSN(0)); err != nil {
-			return err
-		}
-		return errRestart
+	if len(s.editor.batcher.executor.listPreparedAhead()) > 0 {
+		return cmp.Or(s.editor.rollBackPreparedAhead(func(pg.LSN) bool { return true }), errRestart)
 	}
-	if err := s.store.SetStop(ctx, stop.lsn, toUTF8(s.info.Encoding, stop.text)); err != nil {
-		return err
-	}
-	return cause
-}
-
-// rollBackUntracked rolls back the untracked transactions that were prepared below endLSN.
-func (s *session) rollBackUntracked(ctx context.Context, endLSN pg.LSN) error {
-	selected := map[pg.LSN]bool{}
-	for lsn := range s.preparedAheadGIDs {
-		if lsn < endLSN {
-			selected[lsn] = true
-			delete(s.preparedAheadGIDs, lsn)
-		}
-	}
-	if len(selected) == 0 {
-		return nil
-	}
-	_, err := s.store.RollBackPrepared(ctx, func(lsn pg.LSN) bool { return selected[lsn] })
-	return err
+	err := s.control.runWithTimeout(func(ctx context.Context) error {
+		return s.control.store.SetStop(ctx, stop.lsn, toUTF8(s.editor.batcher.records.info.Encoding, stop.text))
+	})
+	return cmp.Or(err, cause)
 }
 
 // toUTF8 converts text for display. Text that cannot be converted is quoted instead.

@@ -35,3 +35,11 @@ func (g *taskGroup) waitUntilClosed(done <-chan struct{}) error {
 		return context.Cause(g.ctx)
 	}
 }
+
+// sendValue passes a value to a channel, unless ctx ends first.
+func sendValue[T any](ctx context.Context, values chan<- T, value T) {
+	select {
+	case values <- value:
+	case <-ctx.Done():
+	}
+}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 )
@@ -9,23 +10,23 @@ import (
 type step struct {
 	target.Operation
 	table      *target.Table
-	dependency Point
+	dependency schedule.CommitIndex
 	round      int32
 	isRowByRow bool
 }
 
 // tableOrder holds the lower bounds that keep the unique values of one table in stream order.
 type tableOrder struct {
-	minDependency Point
+	minDependency schedule.CommitIndex
 	minRound      int32
 	lastTable     *target.Table
 }
 
 // Batch is the operations of one subscriber transaction, or of a part of one.
 type Batch struct {
-	point      Point
-	isRowByRow bool
-	isFull     bool
+	commitIndex schedule.CommitIndex
+	isRowByRow  bool
+	isFull      bool
 
 	steps       []step
 	tables      map[pg.OID]*tableOrder
@@ -39,7 +40,7 @@ type Batch struct {
 // NewBatch returns the batch with the given sequence number, which starts at 1. If isRowByRow,
 // each operation gets its own statement, in stream order.
 func NewBatch(sequence int64, isRowByRow bool, capacity int) *Batch {
-	return &Batch{point: GetCommitPoint(sequence), isRowByRow: isRowByRow, steps: make([]step, 0, capacity)}
+	return &Batch{commitIndex: schedule.GetCommitIndex(sequence), isRowByRow: isRowByRow, steps: make([]step, 0, capacity)}
 }
 
 // GetOperationCount returns the number of operations that remain after merging.
@@ -48,25 +49,12 @@ func (b *Batch) GetOperationCount() int { return len(b.steps) }
 // IsFull reports whether the batch must commit before the next transaction, whatever its size.
 func (b *Batch) IsFull() bool { return b.isFull }
 
-// getHead returns the point at which all earlier batches and verdicts are done.
-func (b *Batch) getHead() Point { return b.point - 1 }
-
-// NeedsHead reports whether an operation must wait for all earlier batches and verdicts.
-func (b *Batch) NeedsHead() bool {
-	return b.GetDependency() == b.getHead()
-}
-
-// GetDependency returns the latest point for which an operation must wait.
-func (b *Batch) GetDependency() (dependency Point) {
-	for index := range b.steps {
-		dependency = max(dependency, b.steps[index].dependency)
-	}
-	return dependency
-}
+// getPredecessorIndex returns the commit index at which all earlier batches and verdicts are done.
+func (b *Batch) getPredecessorIndex() schedule.CommitIndex { return b.commitIndex - 1 }
 
 // findMergeableStep returns the step of a write, or nil if that is in another batch or precedes a barrier.
 func (b *Batch) findMergeableStep(last write) *step {
-	if last.point != b.point || b.barrierRound > 0 && b.steps[last.index].round <= b.barrierRound {
+	if last.commitIndex != b.commitIndex || b.barrierRound > 0 && b.steps[last.index].round <= b.barrierRound {
 		return nil
 	}
 	return &b.steps[last.index]
@@ -74,8 +62,8 @@ func (b *Batch) findMergeableStep(last write) *step {
 
 // orderAfter orders next after the last write of one of its keys.
 func (b *Batch) orderAfter(next *step, last write) {
-	if last.point != b.point {
-		next.dependency = max(next.dependency, last.point)
+	if last.commitIndex != b.commitIndex {
+		next.dependency = max(next.dependency, last.commitIndex)
 		return
 	}
 	previous := &b.steps[last.index]
@@ -91,7 +79,7 @@ func (b *Batch) orderAfter(next *step, last write) {
 func (b *Batch) addBarrier(next step) {
 	b.maxRound++
 	b.barrierRound = b.maxRound
-	next.dependency = b.getHead()
+	next.dependency = b.getPredecessorIndex()
 	next.round = b.maxRound
 	next.isRowByRow = true
 	b.steps = append(b.steps, next)
@@ -105,7 +93,7 @@ func (b *Batch) addStep(next step, isNeutral bool) {
 		return
 	}
 	if b.barrierRound > 0 {
-		next.dependency = b.getHead()
+		next.dependency = b.getPredecessorIndex()
 		next.round = max(next.round, b.barrierRound+1)
 	}
 	if !isNeutral {

@@ -1,7 +1,7 @@
 // Package plan turns a sequence of row changes into few set-based statements, and tells which of
 // them must wait for an earlier batch. It is a deterministic state machine without I/O.
 //
-// Each operation gets a dependency and a round. The dependency is the latest Point that wrote one of
+// Each operation gets a dependency and a round. The dependency is the latest schedule.CommitIndex that wrote one of
 // its keys. The round orders it within the batch: a statement cannot affect a row twice, so a second
 // change of a row goes into a later round, unless it is merged into the first.
 //
@@ -24,33 +24,16 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
 
-// Point is a moment in the subscriber's commit order. Point 0 has always passed.
-type Point uint64
-
-// GetCommitPoint returns the point at which the batch with the given sequence number commits.
-func GetCommitPoint(sequence int64) Point { return Point(2 * sequence) }
-
-// GetVerdictPoint returns the point at which that batch and the verdict after it, if any, are done.
-func GetVerdictPoint(sequence int64) Point { return Point(2*sequence + 1) }
-
-// GetSequence returns the sequence number of the point's batch.
-func (p Point) GetSequence() int64 { return int64(p / 2) }
-
-// IsVerdict reports whether the point is a verdict point.
-func (p Point) IsVerdict() bool { return p%2 == 1 }
-
 // Key is a hash of a table's key. A collision only adds a dependency.
 type Key uint64
 
 var seed = maphash.MakeSeed()
-
-// GetGIDKey returns the key that orders the successive uses of one GID.
-func GetGIDKey(gid string) Key { return Key(maphash.String(seed, gid)) }
 
 // Planner adds operations to one batch after another.
 type Planner struct {
@@ -59,10 +42,10 @@ type Planner struct {
 	// prepared transactions.
 	Earlier *Planner
 
-	tracker          tracker
-	rowValues        rowValues        // only with UniqueOrderByValue
-	truncationPoints map[pg.OID]Point // of each table's last TRUNCATE
-	transaction      openTransaction
+	tracker           tracker
+	rowValues         rowValues                       // only with UniqueOrderByValue
+	truncationIndexes map[pg.OID]schedule.CommitIndex // of each table's last TRUNCATE
+	transaction       openTransaction
 
 	oldValues, newValues, mergedValues []entry.Value
 	keyBuffer                          []byte
@@ -86,7 +69,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 		if keepsKey && p.mergeUpdate(batch, batch.findMergeableStep(last), &next) {
 			return nil
 		}
-		isNeutral = isNeutral || last.point > p.tracker.barrier && keepsKey && len(next.Old) == 0 && last.uniqueHash == uniqueHash && uniqueHash != 0
+		isNeutral = isNeutral || last.commitIndex > p.tracker.barrier && keepsKey && len(next.Old) == 0 && last.uniqueHash == uniqueHash && uniqueHash != 0
 		batch.orderAfter(&next, last)
 		if newKey != oldKey {
 			last, _ = p.tracker.get(newKey)
@@ -101,11 +84,11 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	case p.UniqueOrder == UniqueOrderByValue && table.Key != nil && !table.HasOpaqueUniqueIndex:
 		p.orderByValue(batch, &next, oldKey, newKey)
 	default:
-		next.dependency = batch.getHead()
+		next.dependency = batch.getPredecessorIndex()
 	}
 	batch.addStep(next, isNeutral)
 	if table.HasIdentity() {
-		write := write{point: batch.point, index: int32(len(batch.steps) - 1), uniqueHash: uniqueHash}
+		write := write{commitIndex: batch.commitIndex, index: int32(len(batch.steps) - 1), uniqueHash: uniqueHash}
 		p.tracker.set(newKey, write)
 		if newKey != oldKey {
 			write.uniqueHash = 0
@@ -206,29 +189,29 @@ func (p *Planner) getUniqueHash(table *target.Table, operation *target.Operation
 	return maphash.Bytes(seed, p.keyBuffer) | 1
 }
 
-// GetDependency returns the latest point that wrote one of keys.
-func (p *Planner) GetDependency(keys []Key) Point {
+// GetDependency returns the latest commit index that wrote one of keys.
+func (p *Planner) GetDependency(keys []Key) schedule.CommitIndex {
 	dependency := p.tracker.barrier
 	for _, key := range keys {
 		last, _ := p.tracker.get(key)
-		dependency = max(dependency, last.point)
+		dependency = max(dependency, last.commitIndex)
 	}
 	return dependency
 }
 
 // AddVerdict records that the keys of a transaction that the planner has not seen are released at
-// point. If the keys are unknown, which nil denotes, every later operation depends on point.
-func (p *Planner) AddVerdict(keys []Key, point Point) {
+// commit index. If the keys are unknown, which nil denotes, every later operation depends on commit index.
+func (p *Planner) AddVerdict(keys []Key, commitIndex schedule.CommitIndex) {
 	if keys == nil {
-		p.tracker.barrier, p.rowValues = point, nil
+		p.tracker.barrier, p.rowValues = commitIndex, nil
 	}
 	for _, key := range keys {
-		p.tracker.set(key, write{point: point})
+		p.tracker.set(key, write{commitIndex: commitIndex})
 	}
 }
 
-// Forget allows the planner to discard what it knows about the points up to and including passed.
-func (p *Planner) Forget(passed Point) { p.tracker.forget(passed) }
+// Forget allows the planner to discard what it knows about the commit indexes up to and including completedIndex.
+func (p *Planner) Forget(completedIndex schedule.CommitIndex) { p.tracker.forget(completedIndex) }
 
 // TakeKeys appends every key that the planner has seen, and resets it.
 func (p *Planner) TakeKeys(dst []Key) []Key { return p.tracker.takeKeys(dst) }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
@@ -82,7 +83,7 @@ type simulation struct {
 	hasFailed         bool
 	jobs              []*job // unfinished, in order
 	sequence          int64  // of the last planned job
-	passed            Point
+	completedIndex    schedule.CommitIndex
 }
 
 func (s *simulation) executeSerially(operations []target.Operation) map[string]row {
@@ -104,7 +105,7 @@ func (s *simulation) addOperations(planner *Planner, batch *Batch, operations []
 		}
 		// The applier forgets while a batch is open, too.
 		if planner == &s.planner {
-			planner.Forget(s.passed)
+			planner.Forget(s.completedIndex)
 		}
 	}
 	planner.FinishTransaction(batch)
@@ -119,25 +120,25 @@ func (s *simulation) planJob(maxOperationCount int) {
 		preparePlanner := Planner{UniqueOrder: s.planner.UniqueOrder, Earlier: &s.planner}
 		batch, operations := NewBatch(s.sequence+1, false, 0), s.generateOperations(3)
 		s.addOperations(&preparePlanner, batch, operations)
-		for _, statement := range batch.GetStatements([]Point{^Point(0)}) {
+		for _, statement := range batch.GetStatements([]schedule.CommitIndex{^schedule.CommitIndex(0)}) {
 			next.prepared = append(next.prepared, statement.Operations...)
 		}
 		keys := preparePlanner.TakeKeys([]Key{})
 		if s.IntN(3) == 0 {
 			keys = nil
 		}
-		s.planner.AddVerdict(keys, GetVerdictPoint(s.sequence))
+		s.planner.AddVerdict(keys, schedule.GetVerdictIndex(s.sequence))
 		next.expected[1] = s.executeSerially(operations)
 	}
 	s.jobs = append(s.jobs, next)
 }
 
-// chooseBoundaries returns the point that has passed, and a random subset of the later dependencies.
-func (s *simulation) chooseBoundaries(batch *Batch) []Point {
-	boundaries := []Point{s.passed}
+// chooseBoundaries returns the commit index that has passed, and a random subset of the later dependencies.
+func (s *simulation) chooseBoundaries(batch *Batch) []schedule.CommitIndex {
+	boundaries := []schedule.CommitIndex{s.completedIndex}
 	for _, dependency := range batch.ListDependencies() {
-		if dependency.Point > s.passed && s.IntN(2) == 0 {
-			boundaries = append(boundaries, dependency.Point)
+		if dependency.Index > s.completedIndex && s.IntN(2) == 0 {
+			boundaries = append(boundaries, dependency.Index)
 		}
 	}
 	return boundaries
@@ -150,12 +151,12 @@ func (s *simulation) stepJob(index int) error {
 	case j.tx == nil:
 		j.tx, j.statements = s.parallel.beginTransaction(), j.batch.GetStatements(s.chooseBoundaries(j.batch))
 	case len(j.statements) > 0:
-		if statement := j.statements[0]; statement.After <= s.passed {
+		if statement := j.statements[0]; statement.After <= s.completedIndex {
 			j.statements = j.statements[1:]
 			return j.tx.executeStatement(statement)
 		}
 	case index > 0:
-	case s.passed.IsVerdict():
+	case s.completedIndex.IsVerdict():
 		s.commitJob(j)
 	default:
 		j.tx = s.parallel.beginTransaction()
@@ -170,11 +171,11 @@ func (s *simulation) stepJob(index int) error {
 
 func (s *simulation) commitJob(j *job) {
 	j.tx.commitRows()
-	s.passed++
-	if expected := j.expected[s.passed%2]; expected == nil {
-		s.t.Fatalf("point %d has passed despite a conflict in the serial execution", s.passed)
+	s.completedIndex++
+	if expected := j.expected[s.completedIndex%2]; expected == nil {
+		s.t.Fatalf("commitIndex %d has completedIndex despite a conflict in the serial execution", s.completedIndex)
 	} else if !maps.Equal(s.parallel.rows, expected) {
-		s.t.Fatalf("rows at point %d: expected %v, actual %v", s.passed, expected, s.parallel.rows)
+		s.t.Fatalf("rows at commitIndex %d: expected %v, actual %v", s.completedIndex, expected, s.parallel.rows)
 	}
 }
 
@@ -191,7 +192,7 @@ func (s *simulation) runJobs(jobCount int64, maxOperationCount int) {
 			continue
 		}
 		if mayInvent := s.variant.hasUniqueCode && s.planner.UniqueOrder == UniqueOrderNone; !mayInvent && s.jobs[index].expected[1] != nil {
-			s.t.Fatalf("job %d fails without a conflict in the serial execution: %v", s.jobs[index].batch.point.GetSequence(), err)
+			s.t.Fatalf("job %d fails without a conflict in the serial execution: %v", s.jobs[index].batch.commitIndex.GetSequence(), err)
 		}
 		for _, aborted := range s.jobs[index:] {
 			delete(s.parallel.open, aborted.tx)
@@ -203,7 +204,7 @@ func (s *simulation) runJobs(jobCount int64, maxOperationCount int) {
 func newSimulation(t *testing.T, v *variant, seed uint64, idCount int) *simulation {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), variant: v, rows: map[string]row{}, idCount: idCount, releasedIDs: map[string]bool{}}
 	g.generateOperations(20)
-	s := &simulation{generator: g, t: t, passed: GetVerdictPoint(0)}
+	s := &simulation{generator: g, t: t, completedIndex: schedule.GetVerdictIndex(0)}
 	s.serial, s.parallel = newDatabase(t, v, g.rows), newDatabase(t, v, g.rows)
 	return s
 }
@@ -231,7 +232,7 @@ func TestBarrierInvalidatesUniqueValues(t *testing.T) {
 		}
 	}
 	addOperation(NewBatch(1, false, 0), update)
-	planner.AddVerdict(nil, GetVerdictPoint(1))
+	planner.AddVerdict(nil, schedule.GetVerdictIndex(1))
 	batch := NewBatch(2, false, 0)
 	addOperation(batch, target.Operation{Kind: target.Insert, New: row{"2", "b", "0"}.encode()})
 	addOperation(batch, target.Operation{Kind: target.Update, New: row{"2", "a", "0"}.encode()})
@@ -255,19 +256,19 @@ func TestUniqueOrderByValueWaitsOnlyForTheValue(t *testing.T) {
 		kind       target.OperationKind
 		id, code   string
 		isPrepared bool
-		expected   Point
+		expected   schedule.CommitIndex
 	}{
 		{kind: target.Insert, id: "1", code: "a"},
 		{kind: target.Insert, id: "2", code: "b"},
-		{kind: target.Update, id: "1", code: "c", expected: GetCommitPoint(1)},
+		{kind: target.Update, id: "1", code: "c", expected: schedule.GetCommitIndex(1)},
 		{kind: target.Insert, id: "3", code: "d", isPrepared: true},
-		{kind: target.Update, id: "2", code: "a", isPrepared: true, expected: GetCommitPoint(3)},
-		{kind: target.Insert, id: "4", code: "a", expected: GetVerdictPoint(5)}, // the last one was rolled back
-		{kind: target.Delete, id: "2", expected: GetCommitPoint(6)},
-		{kind: target.Insert, id: "5", code: "b", expected: GetCommitPoint(7)},
+		{kind: target.Update, id: "2", code: "a", isPrepared: true, expected: schedule.GetCommitIndex(3)},
+		{kind: target.Insert, id: "4", code: "a", expected: schedule.GetVerdictIndex(5)}, // the last one was rolled back
+		{kind: target.Delete, id: "2", expected: schedule.GetCommitIndex(6)},
+		{kind: target.Insert, id: "5", code: "b", expected: schedule.GetCommitIndex(7)},
 		{kind: target.Delete, id: "6"}, // its value is unknown
 		{kind: target.Insert, id: "7"},
-		{kind: target.Insert, id: "8", code: "e", isPrepared: true, expected: GetCommitPoint(9)},
+		{kind: target.Insert, id: "8", code: "e", isPrepared: true, expected: schedule.GetCommitIndex(9)},
 	} {
 		sequence, current := int64(index+1), &planner
 		if test.isPrepared {
@@ -280,11 +281,11 @@ func TestUniqueOrderByValueWaitsOnlyForTheValue(t *testing.T) {
 		if err := current.Add(batch, table, operation); err != nil {
 			t.Fatal(err)
 		}
-		if actual := batch.GetDependency(); actual != test.expected {
+		if actual := getLastDependency(batch); actual != test.expected {
 			t.Errorf("dependency of batch %d: expected %d, actual %d", sequence, test.expected, actual)
 		}
 		if test.isPrepared {
-			planner.AddVerdict(current.TakeKeys(nil), GetVerdictPoint(sequence))
+			planner.AddVerdict(current.TakeKeys(nil), schedule.GetVerdictIndex(sequence))
 		}
 	}
 }
@@ -295,16 +296,16 @@ func TestOperationsAfterTruncateDependOnIt(t *testing.T) {
 	var planner Planner
 	batch := NewBatch(3, false, 0)
 	planner.AddTruncate(batch, []*target.Table{truncated}, false)
-	if !batch.NeedsHead() {
-		t.Errorf("dependency of the TRUNCATE: expected %d, actual %d", batch.getHead(), batch.GetDependency())
+	if getLastDependency(batch) != batch.getPredecessorIndex() {
+		t.Errorf("dependency of the TRUNCATE: expected %d, actual %d", batch.getPredecessorIndex(), getLastDependency(batch))
 	}
 	for index, current := range []*Planner{&planner, {Earlier: &planner}} {
-		for table, expected := range map[*target.Table]Point{truncated: GetCommitPoint(3), variants[1].table: 0} {
+		for table, expected := range map[*target.Table]schedule.CommitIndex{truncated: schedule.GetCommitIndex(3), variants[1].table: 0} {
 			batch := NewBatch(5, false, 0)
 			if err := current.Add(batch, table, target.Operation{Kind: target.Insert, New: row{fmt.Sprint(index), "", "0"}.encode()}); err != nil {
 				t.Fatal(err)
 			}
-			if actual := batch.GetDependency(); actual != expected {
+			if actual := getLastDependency(batch); actual != expected {
 				t.Errorf("dependency of an INSERT into %s: expected %d, actual %d", table.Source.Name, expected, actual)
 			}
 		}
@@ -341,4 +342,9 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 	t.Run("tracker generations", func(t *testing.T) {
 		newSimulation(t, variants[0], 0, 2*minGenerationSize).runJobs(40, minGenerationSize)
 	})
+}
+
+func getLastDependency(batch *Batch) schedule.CommitIndex {
+	dependencies := batch.ListDependencies()
+	return dependencies[len(dependencies)-1].Index
 }

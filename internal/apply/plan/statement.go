@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 )
 
 // Statement is operations on one table that can run as one SQL statement, or a TRUNCATE.
 type Statement struct {
-	// After is the point that must have passed before the statement runs.
-	After      Point
+	// After is the commit index that must be complete before the statement runs.
+	After      schedule.CommitIndex
 	Table      *target.Table
 	Operations []target.Operation
 	// IsRowByRow reports a single operation that must behave exactly like the publisher's.
@@ -28,20 +29,16 @@ func (s *Statement) Queue(writer *target.Writer) error {
 	return writer.Write(s.Table, s.Operations, s.IsRowByRow)
 }
 
-// Dependency is the operations of a batch that wait for the same point.
-type Dependency struct {
-	Point          Point
-	OperationCount int
-}
-
-// ListDependencies returns the dependencies of all operations in ascending order, including point 0.
-func (b *Batch) ListDependencies() (dependencies []Dependency) {
+// ListDependencies returns the dependencies of all operations in ascending order, including commit index 0.
+func (b *Batch) ListDependencies() (dependencies []schedule.Dependency) {
 	for index := range b.steps {
-		point := b.steps[index].dependency
-		position, isListed := slices.BinarySearchFunc(dependencies, point,
-			func(listed Dependency, point Point) int { return cmp.Compare(listed.Point, point) })
+		commitIndex := b.steps[index].dependency
+		position, isListed := slices.BinarySearchFunc(dependencies, commitIndex,
+			func(listed schedule.Dependency, commitIndex schedule.CommitIndex) int {
+				return cmp.Compare(listed.Index, commitIndex)
+			})
 		if !isListed {
-			dependencies = slices.Insert(dependencies, position, Dependency{Point: point})
+			dependencies = slices.Insert(dependencies, position, schedule.Dependency{Index: commitIndex})
 		}
 		dependencies[position].OperationCount++
 	}
@@ -50,13 +47,13 @@ func (b *Batch) ListDependencies() (dependencies []Dependency) {
 
 // statementKey identifies a statement. Statements run in the order of after, then of round.
 type statementKey struct {
-	after Point
+	after schedule.CommitIndex
 	table *target.Table
 	round int32
 	kind  target.OperationKind // 0 if the statement mixes kinds to keep their order
 }
 
-func (s *step) getStatementKey(boundaries []Point) statementKey {
+func (s *step) getStatementKey(boundaries []schedule.CommitIndex) statementKey {
 	key := statementKey{after: s.dependency, table: s.table, round: s.round, kind: s.Kind}
 	if index, _ := slices.BinarySearch(boundaries, s.dependency); index < len(boundaries) {
 		key.after = boundaries[index]
@@ -69,7 +66,7 @@ func (s *step) getStatementKey(boundaries []Point) statementKey {
 
 // GetStatements returns the batch's statements in execution order. Each operation is postponed to the
 // first of the ascending boundaries that is not before its dependency, if there is one.
-func (b *Batch) GetStatements(boundaries []Point) []Statement {
+func (b *Batch) GetStatements(boundaries []schedule.CommitIndex) []Statement {
 	type group struct {
 		statementKey
 		count, offset int32

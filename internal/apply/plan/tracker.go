@@ -1,21 +1,23 @@
 package plan
 
+import "pgfanout/internal/apply/schedule"
+
 // write is the latest change of a key.
 type write struct {
-	point      Point
-	index      int32  // of the step, while point is the current batch
-	uniqueHash uint64 // of the row's other unique values, or 0 if unknown
+	commitIndex schedule.CommitIndex
+	index       int32  // of the step, while commit index is the current batch
+	uniqueHash  uint64 // of the row's other unique values, or 0 if unknown
 }
 
 // minGenerationSize is the number of keys below which a generation is not replaced.
 const minGenerationSize = 4096
 
 // tracker maps keys to their latest writes. It has two generations, and discards the older one
-// whole once all its points have passed.
+// whole once all its commit indexes are complete.
 type tracker struct {
 	current, previous           map[Key]write
-	currentPoint, previousPoint Point // the latest point in each
-	barrier                     Point // every key counts as written at this point
+	currentIndex, previousIndex schedule.CommitIndex // the latest commit index in each
+	barrier                     schedule.CommitIndex // every key counts as written at this commit index
 }
 
 func (t *tracker) get(key Key) (write, bool) {
@@ -31,15 +33,15 @@ func (t *tracker) set(key Key, last write) {
 		t.current = map[Key]write{}
 	}
 	t.current[key] = last
-	t.currentPoint = last.point
+	t.currentIndex = last.commitIndex
 }
 
-func (t *tracker) forget(passed Point) {
-	if t.previousPoint <= passed && len(t.current) >= minGenerationSize {
+func (t *tracker) forget(completedIndex schedule.CommitIndex) {
+	if t.previousIndex <= completedIndex && len(t.current) >= minGenerationSize {
 		discarded := t.previous
 		clear(discarded)
 		t.previous = t.current
-		t.previousPoint = t.currentPoint
+		t.previousIndex = t.currentIndex
 		t.current = discarded
 	}
 }

@@ -55,7 +55,7 @@ func (p *Planner) orderByValue(batch *Batch, next *step, oldKey, newKey Key) {
 	var acquired []Key
 	if next.Kind != target.Delete {
 		if acquired = p.getValueKeys(next.table); slices.Contains(acquired, unknownKey) {
-			next.dependency = batch.getHead()
+			next.dependency = batch.getPredecessorIndex()
 		}
 	}
 	written := slices.Concat(released, acquired)
@@ -65,12 +65,12 @@ func (p *Planner) orderByValue(batch *Batch, next *step, oldKey, newKey Key) {
 	}
 	for _, key := range awaited {
 		// Within the batch, orderInTable keeps the order, and passes on the dependency of the last write.
-		if last, _ := p.tracker.get(key); last.point != batch.point {
-			next.dependency = max(next.dependency, last.point)
+		if last, _ := p.tracker.get(key); last.commitIndex != batch.commitIndex {
+			next.dependency = max(next.dependency, last.commitIndex)
 		}
 	}
 	for _, key := range written {
-		p.tracker.set(key, write{point: batch.point, index: int32(len(batch.steps))})
+		p.tracker.set(key, write{commitIndex: batch.commitIndex, index: int32(len(batch.steps))})
 	}
 	if p.Earlier == nil {
 		if delete(rows, oldKey); next.Kind != target.Delete {

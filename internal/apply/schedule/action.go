@@ -38,7 +38,7 @@ const (
 	AwaitCommit
 	// AwaitVerdict waits until PrepareLSN is not prepared, and fails unless its outcome equals IsCommit.
 	AwaitVerdict
-	// AwaitPrepare waits until PrepareLSN is prepared. That transaction has a Lock step.
+	// AwaitPrepare waits until PrepareLSN is prepared. That transaction's first step is Lock.
 	AwaitPrepare
 	// RequirePrepared fails unless PrepareLSN is prepared.
 	RequirePrepared

@@ -3,7 +3,6 @@ package schedule
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -44,7 +43,7 @@ func (a *modelApplier) getNextEntry() *streamEntry {
 	return &a.entries[a.open.endLSN]
 }
 
-func (a *modelApplier) planEntry(entry *streamEntry, now time.Time) {
+func (a *modelApplier) planEntry(entry *streamEntry, now Microseconds) {
 	switch entry.kind {
 	case commitEntry:
 		a.planWrites(a.open, entry.writes)
@@ -77,7 +76,7 @@ func (a *modelApplier) trackWrites(writes []rowWrite, index CommitIndex) {
 	}
 }
 
-func (a *modelApplier) planPrepare(entry *streamEntry, now time.Time) {
+func (a *modelApplier) planPrepare(entry *streamEntry, now Microseconds) {
 	if a.scheduler.GetPrepared(entry.lsn).State == PreparedAhead {
 		a.scheduler.SetPrepared(PreparedTransaction{LSN: entry.lsn, GID: entry.gid, State: Prepared})
 		return
@@ -90,7 +89,7 @@ func (a *modelApplier) planPrepare(entry *streamEntry, now time.Time) {
 	a.scheduler.SubmitPrepare(entry.lsn, entry.gid, describeChanges(transaction))
 }
 
-func (a *modelApplier) submitBatch(now time.Time) {
+func (a *modelApplier) submitBatch(now Microseconds) {
 	closed := a.open
 	batch := Batch{Changes: describeChanges(closed), Size: 10_000 * len(closed.writes)}
 	endLSN := closed.endLSN

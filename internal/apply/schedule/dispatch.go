@@ -21,9 +21,13 @@ func (s *Scheduler) dispatchPrepares() {
 	if firstIndex < 0 || s.waitingPrepares[firstIndex].sequence > s.completedSequence+prepareLead {
 		return
 	}
+	workerCount := s.policy.getAheadWorkerCount()
+	if s.workers.chooseAhead(workerCount) == nil {
+		return
+	}
 	for _, prepare := range s.waitingPrepares[firstIndex:] {
 		if isReady(prepare) {
-			s.assignPrepare(s.workers.chooseAhead(s.policy.getAheadWorkerCount()), prepare, false)
+			s.assignPrepare(s.workers.chooseAhead(workerCount), prepare, false)
 		}
 	}
 	s.waitingPrepares = slices.DeleteFunc(s.waitingPrepares, isReady)
@@ -46,7 +50,8 @@ func (s *Scheduler) dispatchBatches() {
 // canSendNextBatch reports whether each PREPARE before the next batch has succeeded or can be chained.
 func (s *Scheduler) canSendNextBatch() bool {
 	return s.sentCount < len(s.batches) && !slices.ContainsFunc(s.batches[s.sentCount].prepares, func(prepare *queuedPrepare) bool {
-		return prepare.State == Sent || prepare.State == Waiting && s.sentCount > maxChainDistance
+		canChain := s.sentCount <= maxChainDistance && prepare.dependency > s.GetCompletedIndex()
+		return prepare.State == Sent || prepare.State == Waiting && !canChain
 	})
 }
 

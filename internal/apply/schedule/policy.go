@@ -1,7 +1,5 @@
 package schedule
 
-import "time"
-
 const (
 	// minBatchSize and maxBatchSize bound the size at which a batch is submitted although more input is ready.
 	minBatchSize = 192 << 10
@@ -15,7 +13,7 @@ const (
 	// minRoundLength is the number of small batches that are sent at once.
 	minRoundLength = 8
 	// maxSubmitInterval bounds the time between a batch and a next one that is not full.
-	maxSubmitInterval = 20 * time.Millisecond
+	maxSubmitInterval = 20 * millisecond
 	// maxPartialBatchCount is the number of incomplete batches at which a batch that is not full waits.
 	maxPartialBatchCount = 3
 )
@@ -26,8 +24,8 @@ type policy struct {
 	// verdictDistance is the size of the batches since the last verdict.
 	verdictDistance, averageVerdictDistance int
 	averageOperationCount                   float64
-	averageDuration                         time.Duration // from submission to completion
-	lastSubmitTime                          time.Time
+	averageDuration                         Microseconds // from submission to completion
+	lastSubmitTime                          Microseconds
 	lastSequence, lastChainSequence         int64
 }
 
@@ -46,8 +44,8 @@ func (p *policy) recordSubmission(batch *queuedBatch) {
 	}
 }
 
-func (p *policy) recordCompletion(batch *queuedBatch, now time.Time) {
-	p.averageDuration += (min(now.Sub(batch.submitTime), maxSubmitInterval/2) - p.averageDuration) / 4
+func (p *policy) recordCompletion(batch *queuedBatch, now Microseconds) {
+	p.averageDuration += (min(now-batch.submitTime, maxSubmitInterval/2) - p.averageDuration) / 4
 }
 
 func (p *policy) recordChain(sequence int64) { p.lastChainSequence = sequence }
@@ -75,10 +73,10 @@ func (s *Scheduler) GetBatchSize() int {
 
 // GetSubmitDelay returns how long a batch that is not full should collect further transactions. The interval
 // between batches is twice their duration, so that a busy subscriber gets fewer and larger statements.
-func (s *Scheduler) GetSubmitDelay(now time.Time) time.Duration {
-	delay := 2*s.policy.averageDuration - now.Sub(s.policy.lastSubmitTime)
+func (s *Scheduler) GetSubmitDelay(now Microseconds) Microseconds {
+	delay := 2*s.policy.averageDuration - (now - s.policy.lastSubmitTime)
 	if len(s.batches) >= maxPartialBatchCount {
-		return max(delay, time.Millisecond)
+		return max(delay, millisecond)
 	}
 	return delay
 }

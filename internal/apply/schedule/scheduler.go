@@ -15,7 +15,6 @@ package schedule
 
 import (
 	"slices"
-	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -26,6 +25,11 @@ const (
 	// maxQueuedSize bounds the total size of the incomplete batches; the last one may exceed it.
 	maxQueuedSize = 24 << 20
 )
+
+// Microseconds is a duration, or a reading of the caller's monotonic clock.
+type Microseconds int64
+
+const millisecond Microseconds = 1000
 
 // Limits describes the subscriber.
 type Limits struct {
@@ -59,7 +63,7 @@ type Batch struct {
 type queuedBatch struct {
 	Batch
 	sequence   int64
-	submitTime time.Time
+	submitTime Microseconds
 	prepares   []*queuedPrepare // since the previous batch
 }
 
@@ -132,7 +136,7 @@ func (s *Scheduler) SubmitPrepare(lsn pg.LSN, gid string, changes Changes) {
 }
 
 // SubmitBatch adds the batch with the next sequence number.
-func (s *Scheduler) SubmitBatch(batch Batch, now time.Time) {
+func (s *Scheduler) SubmitBatch(batch Batch, now Microseconds) {
 	queued := &queuedBatch{Batch: batch, sequence: s.getNextSequence(), submitTime: now, prepares: s.nextPrepares}
 	s.nextPrepares = nil
 	if batch.Verdict != nil {
@@ -147,7 +151,7 @@ func (s *Scheduler) SubmitBatch(batch Batch, now time.Time) {
 func (s *Scheduler) SkipSequence() { s.completedSequence++ }
 
 // CompleteRun records the success of the worker's oldest run.
-func (s *Scheduler) CompleteRun(worker WorkerID, now time.Time) {
+func (s *Scheduler) CompleteRun(worker WorkerID, now Microseconds) {
 	run := s.workers.takeOldestRun(worker)
 	for _, transaction := range run.prepared {
 		if transaction.State == Sent {
@@ -160,7 +164,7 @@ func (s *Scheduler) CompleteRun(worker WorkerID, now time.Time) {
 	}
 }
 
-func (s *Scheduler) completeOldestBatch(now time.Time) {
+func (s *Scheduler) completeOldestBatch(now Microseconds) {
 	batch := s.batches[0]
 	s.batches = slices.Delete(s.batches, 0, 1)
 	s.sentCount--

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -42,7 +41,7 @@ type simulation struct {
 	hasUntrackedRow bool
 	submitShare     float64 // probability that the reader submits the open batch
 	faultCount      int     // remaining
-	now             time.Time
+	now             Microseconds
 
 	subscriber  *modelSubscriber
 	applier     *modelApplier
@@ -68,7 +67,7 @@ func runSimulation(seed uint64, bug plantedBug) error {
 		if eventCount > 5_000_000 {
 			return newViolation("livelock", "the position is %d after %d events", s.subscriber.visibleLSN, eventCount)
 		}
-		s.now = s.now.Add(time.Duration(random.IntN(2000)) * time.Microsecond)
+		s.now += Microseconds(random.IntN(2000))
 		err = s.runRandomEvent()
 	}
 	if errors.Is(err, errFinished) {

@@ -61,10 +61,10 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) [
 
 func (b *stepBuilder) buildPrepare(prepare *queuedPrepare, isChained bool) []Step {
 	b.finalIndex = prepare.dependency
-	b.addStep(Step{Kind: Begin})
 	if isChained {
 		b.addStep(Step{Kind: Lock})
 	}
+	b.addStep(Step{Kind: Begin})
 	b.addWrites(prepare.Dependencies, 0)
 	b.addAwait(b.finalIndex)
 	b.addStep(Step{Kind: PrepareTransaction})

@@ -2,6 +2,9 @@ package schedule
 
 import "slices"
 
+// maxAheadRunCount is the number of runs at which a worker gets no further PREPAREs to run ahead.
+const maxAheadRunCount = 2
+
 // runEffects is what the success of a run proves.
 type runEffects struct {
 	lastSequence int64 // of its batches, or 0
@@ -45,12 +48,12 @@ func (p *workerPool) rotateOrdered(count int) {
 	}
 }
 
-// chooseAhead returns the first worker with the shortest queue among the first count.
-func (p *workerPool) chooseAhead(count int) *worker {
-	chosen := &p.ahead[0]
+// chooseAhead returns the first worker with the shortest queue among the first count, or nil if all are busy.
+func (p *workerPool) chooseAhead(count int) (chosen *worker) {
 	for index := range min(count, len(p.ahead)) {
-		if p.ahead[index].getQueueLength() < chosen.getQueueLength() {
-			chosen = &p.ahead[index]
+		candidate := &p.ahead[index]
+		if len(candidate.sentRuns) < maxAheadRunCount && (chosen == nil || candidate.getQueueLength() < chosen.getQueueLength()) {
+			chosen = candidate
 		}
 	}
 	return chosen

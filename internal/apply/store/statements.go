@@ -8,11 +8,6 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-const (
-	lockSQL   = "SELECT pg_catalog.pg_advisory_lock($1::int8)"
-	unlockSQL = "SELECT pg_catalog.pg_advisory_unlock($1::int8)"
-)
-
 // QueueRecord queues the insertion of a record, and takes the lock of its sequence number.
 func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
 	conn.StartStatement("INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $4::bytea WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL", 4)
@@ -25,24 +20,26 @@ func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
 	conn.FinishStatement()
 }
 
-// QueueStartJob queues a statement that makes QueueAwaitCommit sleep until QueueFinishJob.
-func (id ID) QueueStartJob(conn *pipeline.Conn, sequence int64) {
-	conn.Queue(lockSQL, id.getLockKey(lockJob, sequence))
+// WakeLock is the key of a session-level lock on which the waiters for a transaction sleep.
+type WakeLock int64
+
+// GetBatchWakeLock returns the lock for QueueAwaitCommit, which is held until after the batch's verdict.
+func (id ID) GetBatchWakeLock(sequence int64) WakeLock {
+	return WakeLock(id.getLockKey(lockJob, sequence))
 }
 
-// QueueFinishJob queues the statement that follows a verdict after QueueStartJob.
-func (id ID) QueueFinishJob(conn *pipeline.Conn, sequence int64) {
-	conn.Queue(unlockSQL, id.getLockKey(lockJob, sequence))
+// GetPrepareWakeLock returns the lock for QueueAwaitPrepare. It must be held from before QueueMarker until
+// after PREPARE TRANSACTION.
+func (id ID) GetPrepareWakeLock(lsn pg.LSN) WakeLock { return WakeLock(id.getPreparingLockKey(lsn)) }
+
+// QueueLock queues the acquisition of the lock.
+func (l WakeLock) QueueLock(conn *pipeline.Conn) {
+	conn.Queue("SELECT pg_catalog.pg_advisory_lock($1::int8)", int64(l))
 }
 
-// QueueStartPreparing queues a statement that makes QueueAwaitPrepare wait until QueueFinishPreparing.
-func (id ID) QueueStartPreparing(conn *pipeline.Conn, lsn pg.LSN) {
-	conn.Queue(lockSQL, id.getPreparingLockKey(lsn))
-}
-
-// QueueFinishPreparing queues the statement that follows PREPARE TRANSACTION after QueueStartPreparing.
-func (id ID) QueueFinishPreparing(conn *pipeline.Conn, lsn pg.LSN) {
-	conn.Queue(unlockSQL, id.getPreparingLockKey(lsn))
+// QueueUnlock queues the release of the lock.
+func (l WakeLock) QueueUnlock(conn *pipeline.Conn) {
+	conn.Queue("SELECT pg_catalog.pg_advisory_unlock($1::int8)", int64(l))
 }
 
 // QueueAwaitPrepare queues a statement that waits until the transaction is prepared. Like the other
@@ -77,14 +74,14 @@ func (id ID) QueueAwaitCommit(conn *pipeline.Conn, sequence, wakeSequence int64,
 }
 
 // QueueAwaitVerdict queues a statement that waits until a prepared transaction has ended, and fails
-// unless it has the verdict's outcome.
-func (id ID) QueueAwaitVerdict(conn *pipeline.Conn, verdict *Verdict, pollTime time.Duration) {
+// unless its outcome equals isCommit.
+func (id ID) QueueAwaitVerdict(conn *pipeline.Conn, lsn pg.LSN, isCommit bool, pollTime time.Duration) {
 	markerCount := int64(0)
-	if verdict.IsCommit {
+	if isCommit {
 		markerCount = 1
 	}
 	conn.Queue("SELECT pgfanout.await_verdict($1, $2, $3, $4, $5)",
-		id.getPrepareLockKey(verdict.PrepareLSN), int64(id), int64(verdict.PrepareLSN), markerCount, pollTime.Microseconds())
+		id.getPrepareLockKey(lsn), int64(id), int64(lsn), markerCount, pollTime.Microseconds())
 }
 
 // QueueAddTable queues a statement that records a table as replicated, so that a copy may replace

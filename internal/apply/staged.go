@@ -1,0 +1,60 @@
+package apply
+
+import (
+	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/entry"
+)
+
+// maxStagedSize is the size above which a transaction is streamed to one connection instead of joining a batch.
+const maxStagedSize = 4 << 20
+
+// change is a parsed row message.
+type change struct {
+	table *target.Table
+	target.Operation
+}
+
+// stagedEntry is the header of the current entry and the changes that have been read of it.
+type stagedEntry struct {
+	header  entry.Header
+	changes []change
+	size    int
+	// isReplayed reports that the entry is applied alone and one row at a time.
+	isReplayed bool
+	isSkipped  bool // on an operator's request
+}
+
+func (e *stagedEntry) clearChanges() {
+	clear(e.changes)
+	e.changes = e.changes[:0]
+	e.size = 0
+}
+
+func (e *stagedEntry) isVerdict() bool {
+	return e.header.Kind == entry.CommitPrepared || e.header.Kind == entry.RollbackPrepared
+}
+
+func (e *stagedEntry) planChanges(planner *plan.Planner, batch *plan.Batch) error {
+	for index := range e.changes {
+		if err := planner.Add(batch, e.changes[index].table, e.changes[index].Operation); err != nil {
+			return err
+		}
+	}
+	planner.FinishTransaction(batch)
+	return nil
+}
+
+// getChangeSize estimates the memory that a row occupies until its batch is done.
+func getChangeSize(message entry.Message) int { return len(message) + 150 }
+
+func newOperation(message entry.Message, row entry.Row) target.Operation {
+	operation := target.Operation{Kind: target.Update, Old: row.Old, New: row.New}
+	switch message.GetKind() {
+	case entry.MessageInsert:
+		operation.Kind = target.Insert
+	case entry.MessageDelete:
+		operation.Kind = target.Delete
+	}
+	return operation
+}

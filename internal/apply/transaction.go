@@ -1,0 +1,85 @@
+package apply
+
+import (
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+// transaction is the payload of a scheduled batch or PREPARE.
+type transaction interface {
+	// queueStart queues the record or marker, and parses the two-phase command as the unnamed statement.
+	queueStart(*pipeline.Conn, store.ID)
+	// takeRows returns the row changes, and releases the transaction's reference to them.
+	takeRows() *plan.Batch
+	getWakeLock(store.ID) store.WakeLock
+	// describeFailure returns the error with which the session ends if the transaction fails with err.
+	describeFailure(err error) error
+}
+
+type plannedRows struct{ rows *plan.Batch }
+
+func (p *plannedRows) takeRows() *plan.Batch {
+	rows := p.rows
+	p.rows = nil
+	return rows
+}
+
+// batchTransaction is consecutive entries that commit together, and the verdict after them, if any.
+type batchTransaction struct {
+	plannedRows
+	*recordedBatch        // set when the batch is closed
+	startLSN       pg.LSN // the position before the batch
+	size           int
+	verdictGID     string
+	// replayedVerdict is the verdict's entry if that is replayed alone, so that its failure is a conflict.
+	replayedVerdict *entry.Header
+}
+
+func (b *batchTransaction) queueStart(conn *pipeline.Conn, id store.ID) {
+	id.QueueRecord(conn, b.sequence, b.record)
+	if verdict := b.record.Verdict; verdict != nil {
+		conn.ParseUnnamed(store.GetVerdictSQL(b.verdictGID, verdict.IsCommit))
+	}
+}
+
+func (b *batchTransaction) getWakeLock(id store.ID) store.WakeLock {
+	return id.GetBatchWakeLock(b.sequence)
+}
+
+func (b *batchTransaction) describeFailure(err error) error {
+	switch verdict := b.record.Verdict; {
+	case !isRejection(err), b.size == 0 && verdict == nil:
+		return err
+	case b.replayedVerdict != nil:
+		return newStopError(b.replayedVerdict, "", err)
+	case verdict != nil:
+		return &replayError{startLSN: b.startLSN, endLSN: verdict.Position.LSN, cause: err}
+	default:
+		return &replayError{startLSN: b.startLSN, endLSN: b.record.Position.LSN, cause: err}
+	}
+}
+
+// prepareTransaction is one Prepare entry.
+type prepareTransaction struct {
+	plannedRows
+	header entry.Header
+}
+
+func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID) {
+	id.QueueMarker(conn, p.header.LSN, store.NewIdentity(p.header.Time))
+	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
+}
+
+func (p *prepareTransaction) getWakeLock(id store.ID) store.WakeLock {
+	return id.GetPrepareWakeLock(p.header.LSN)
+}
+
+func (p *prepareTransaction) describeFailure(err error) error {
+	if isRejection(err) {
+		return &replayError{startLSN: p.header.LSN, endLSN: p.header.EndLSN, cause: err}
+	}
+	return err
+}

@@ -1,0 +1,74 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/schedule"
+	"pgfanout/internal/apply/target"
+)
+
+// worker is a connection that executes runs. It sends each in one write with one Sync, without waiting for the
+// result of the previous one.
+type worker struct {
+	// runs never blocks its sender: each unsent run of an ordered worker belongs to another incomplete batch.
+	runs chan schedule.Run
+	// idleWriter yields the connection while the worker is sending nothing.
+	idleWriter chan *target.Writer
+}
+
+// sentRun is a run that awaits its result.
+type sentRun struct {
+	schedule.Run
+	// statementCounts holds, for each transaction, the number of statements up to its end.
+	statementCounts []int
+}
+
+func startWorker(group *taskGroup, connector *connector, completeRun func(schedule.WorkerID)) *worker {
+	w := &worker{runs: make(chan schedule.Run, schedule.MaxBatchCount), idleWriter: make(chan *target.Writer)}
+	group.startTask(func() error {
+		writer, err := connector.openWriter()
+		if err != nil {
+			return err
+		}
+		sent := make(chan sentRun, schedule.MaxBatchCount)
+		defer close(sent)
+		group.startTask(func() error { return receiveResults(writer.Conn, sent, completeRun) })
+		return w.sendRuns(group.ctx, &stepEncoder{writer: writer, id: connector.store.ID}, sent)
+	})
+	return w
+}
+
+func (w *worker) sendRuns(ctx context.Context, encoder *stepEncoder, sent chan<- sentRun) error {
+	for {
+		select {
+		case run := <-w.runs:
+			statementCounts, err := encoder.queueRun(run)
+			if err != nil {
+				return err
+			}
+			sendValue(ctx, sent, sentRun{Run: run, statementCounts: statementCounts})
+			encoder.writer.Conn.SendSync()
+		case w.idleWriter <- encoder.writer:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func receiveResults(conn *pipeline.Conn, sent <-chan sentRun, completeRun func(schedule.WorkerID)) error {
+	for run := range sent {
+		err := conn.Await()
+		if statementError, isServerError := errors.AsType[*pipeline.StatementError](err); isServerError {
+			index, _ := slices.BinarySearch(run.statementCounts, statementError.Index+1)
+			return run.Transactions[min(index, len(run.Transactions)-1)].Payload.(transaction).describeFailure(err)
+		}
+		if err != nil {
+			return err
+		}
+		completeRun(run.Worker)
+	}
+	return nil
+}
