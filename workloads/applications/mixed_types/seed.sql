@@ -1,0 +1,2 @@
+INSERT INTO assets SELECT md5(n::text)::uuid, 'low', ROW('Main Street', n)::address, n % 100, ARRAY['a', md5(n::text)], ARRAY[random(), random(), random()], jsonb_build_object('number', n, 'labels', ARRAY[1, 2]), '{"a": 1}', '10.0.0.0'::inet + n, '08:00:2b:01:02:03', point(n, n), '[2026-01-01,2028-01-01)', n * interval '1 s', B'10101010', n, sha512(int4send(n)), 'ab', to_tsvector('simple', 'pump valve ' || n), '08:00', 0 FROM generate_series(1, :size) n;
+ANALYZE;

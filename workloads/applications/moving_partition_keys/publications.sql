@@ -1,0 +1,1 @@
+CREATE PUBLICATION everything FOR TABLE tickets WITH (publish_via_partition_root = true);
