@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -60,6 +61,8 @@ func (a *adoptedTransactions) applyVerdict(header *entry.Header, isSkipped bool)
 	}
 	return err
 }
+
+func (a *adoptedTransactions) listPending() []pg.LSN { return slices.Collect(maps.Keys(a.pending)) }
 
 // rollBackResent rolls back the transactions whose Prepare entries the stored state requests again.
 func (a *adoptedTransactions) rollBackResent(prepareLSNs []pg.LSN) error {

@@ -54,6 +54,7 @@ type applier struct {
 	epoch             store.Epoch
 	recoveredSequence int64 // see store.Store
 	relayIndex        int
+	copy              copyAttempt
 	poolLimit         poolLimit
 	replay            lsnRange // the entries that are applied alone and one row at a time
 	// uniqueOrder is that of the current session. One that starts after uniqueOrderEnd resets it.

@@ -4,13 +4,14 @@ import (
 	"context"
 
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
 // hasRows reports whether the subscriber's table has a row. The scan visits every dead row before the
 // first live one, so it has no timeout; the monitor detects a silent connection, as for a writer.
 func (c *controlConnection) hasRows(table *target.Table) (bool, error) {
-	pid := c.store.Conn.PgConn().PID()
+	pid := sqlconn.GetBackendPID(c.store.Conn.PgConn())
 	c.activity.writerPIDs.Store(pid, true)
 	defer c.activity.writerPIDs.Delete(pid)
 	c.activity.awaitCount.Add(1)

@@ -1,82 +1,247 @@
 package apply
 
 import (
+	"context"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
-// startCopy empties the tables of a Copy entry, in the entry's transaction.
+// copySwitch is what the entryWriter of a Copy entry needs.
+type copySwitch struct {
+	copyAttempt
+	openWriter func() (*target.Writer, error)
+
+	owedPrepares []pg.LSN
+	// shouldSwap means that the entry's changes go to the staging tables, which are installed at its end.
+	shouldSwap bool
+	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
+}
+
+// recordPendingCopy records that the current entry requires a copy. If the stream must be held, it stores
+// that with the position before the entry, and returns errRestart.
+func (w *entryWriter) recordPendingCopy(required entry.CopyRequired) error {
+	w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
+	w.recorder.addPendingCopy(entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN})
+	if required.Mode != entry.CopyModeHold {
+		return nil
+	}
+	if err := w.runWithTimeout(w.recorder.storeState); err != nil {
+		return err
+	}
+	return errRestart
+}
+
+// startCopy leaves prepared only the transactions whose rows the copy does not change, and adds those that
+// need no copied row. A reader of the copied rows then finds their GIDs.
 func (w *entryWriter) startCopy(message entry.Message) error {
 	start, err := entry.ParseCopyStart(message)
 	if err != nil {
 		return err
 	}
-	if err = w.tables.prefetchTables(start.Tables); err != nil {
+	if w.copy.staged == nil {
+		return newSequenceError("a copy of tables that are not staged")
+	}
+	if err = w.runWithTimeout(func(ctx context.Context) error { return w.copy.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err
 	}
-	var tables []*target.Table
-	for _, id := range start.Tables {
-		table, err := w.getTable(id)
-		if err != nil {
-			return err
-		}
-		tables = append(tables, table)
+	var ids []schema.TableID
+	for _, source := range w.copy.staged.ListSources() {
+		w.tables.sources[source.ID] = source
+		ids = append(ids, source.ID)
 	}
-	for _, table := range tables {
-		if err = w.requireReplaceable(table); err != nil {
-			return err
-		}
-	}
-	w.logger.Info("copying tables", "table_count", len(tables), "estimated_row_count", start.EstimatedRowCount)
-	w.progress.startCopy(start.EstimatedRowCount)
-	if err = w.recorder.releasePrepares(start.OwedPrepares); err != nil {
+	if err = w.tables.prefetchTables(ids); err != nil {
 		return err
 	}
-	// Unlike TRUNCATE, DELETE leaves the old rows to readers whose snapshots precede the copy.
-	for _, table := range tables {
-		w.store.ID.QueueAddTable(w.writer.Conn, table.OID)
-		w.writer.Conn.Queue(w.getColumnNumbersSQL(table))
-		w.writer.WriteEmptinessCheck(table)
-		w.writer.Conn.Queue("DELETE FROM " + table.GetSQLName())
+	w.logger.Info("copying tables", "table_count", len(ids), "lsn", w.header.EndLSN)
+	w.copy.owedPrepares, err = w.recorder.settlePrepares(start.Prepares, w.copy.wasBlockedByLock)
+	if err != nil {
+		return err
 	}
-	w.copyStart = &start
+	preparedCount, err := w.prepareEarly(start.Prepares)
+	w.copy.shouldSwap = w.copy.staged.ShouldSwap && preparedCount == 0
+	return err
+}
+
+// prepareEarly prepares transactions ahead of the position, on another connection. The next session adopts
+// them. One that fails here is tried again then.
+func (w *entryWriter) prepareEarly(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
+	var writer *target.Writer
+	for _, prepare := range prepares {
+		if _, isOwed := slices.BinarySearch(w.copy.owedPrepares, prepare.LSN); !isOwed || len(prepare.Messages) == 0 || w.copy.wasBlockedByLock {
+			continue
+		}
+		if writer == nil {
+			if writer, err = w.copy.openWriter(); err != nil {
+				return 0, err
+			}
+		}
+		early := &entryWriter{controlConnection: w.controlConnection, header: &entry.Header{}, writer: writer, queued: map[int]plan.Statement{}}
+		if err = early.prepareInserts(prepare.Messages, w.copy.staged); isRejection(err) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		preparedCount++
+	}
+	return preparedCount, nil
+}
+
+func (w *entryWriter) prepareInserts(messages []byte, staged *copier.Result) error {
+	w.writer.Conn.Begin()
+	w.openPart()
+	return entry.ForEachMessage(messages, func(message entry.Message) error {
+		switch message.GetKind() {
+		case entry.MessageBegin:
+			return entry.ParseBegin(message, w.header)
+		case entry.MessageEnd:
+			return w.finishWrites(func(conn *pipeline.Conn) {
+				(&prepareTransaction{header: *w.header}).queueStart(conn, w.store.ID)
+				conn.QueueUnnamed()
+			})
+		default:
+			row, err := entry.ParseRow(message)
+			if err != nil {
+				return err
+			}
+			table, err := staged.GetDestination(row.Table)
+			if err != nil {
+				return err
+			}
+			return w.addOperation(table, newOperation(message, row))
+		}
+	})
+}
+
+// queueTableSQL queues a statement whose error names the table.
+func (w *entryWriter) queueTableSQL(table *target.Table, sql string) {
+	w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
+	w.writer.Conn.ParseUnnamed(sql)
+	w.writer.Conn.QueueUnnamed()
+}
+
+// applyCopyInstall makes the staged rows the subject of the entry's remaining changes.
+func (w *entryWriter) applyCopyInstall() error {
+	if w.copy.staged == nil {
+		return newSequenceError("a copy of tables that are not staged")
+	}
+	if !w.copy.shouldSwap {
+		return w.installTables()
+	}
+	w.copy.stagingIDs = map[schema.TableID]schema.TableID{}
 	return nil
 }
 
-// requireReplaceable refuses a table with rows that the subscription has not written, unless an
-// operator asked to replace them.
-func (w *entryWriter) requireReplaceable(table *target.Table) error {
-	if w.recorder.getSettings().Generation == 0 && w.store.MayReplaceRows {
-		return nil
+// redirectTable returns the descriptor under which the changes of a published one are written.
+func (w *entryWriter) redirectTable(id schema.TableID) schema.TableID {
+	if w.copy.stagingIDs == nil || w.tables.sources[id] == nil {
+		return id
 	}
+	if _, isKnown := w.copy.stagingIDs[id]; !isKnown {
+		descriptor := w.copy.staged.GetStagingDescriptor(w.tables.sources[id])
+		w.tables.sources[descriptor.ID] = descriptor
+		w.copy.stagingIDs[id] = descriptor.ID
+	}
+	return w.copy.stagingIDs[id]
+}
+
+// installTables makes the subscriber's tables equal to the staging tables.
+func (w *entryWriter) installTables() error {
+	staged := w.copy.staged
+	if err := w.sendPart(); err != nil {
+		return err
+	}
+	if w.copy.shouldSwap {
+		w.writer.Conn.Queue("COMMIT AND CHAIN")
+	}
+	var tables []*target.Table
+	for index, source := range staged.ListSources() {
+		table, err := w.getTable(source.ID)
+		if err != nil {
+			return err
+		}
+		var claimSQL string
+		err = w.runWithTimeout(func(ctx context.Context) (err error) {
+			claimSQL, err = staged.GetClaimSQL(ctx, w.store.Conn, index, table)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		w.queueTableSQL(table, claimSQL)
+		w.queueTableSQL(table, w.getColumnNumbersSQL(table))
+		tables = append(tables, table)
+	}
+	if w.copy.shouldSwap {
+		w.writer.Conn.Queue(staged.GetSwapSQL())
+	}
+	for index, table := range tables {
+		w.queueTableSQL(table, staged.GetInstallSQL(index, table))
+		if len(table.DeferrableKeys) == 0 {
+			continue
+		}
+		w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
+		if err := w.writer.Write(table, []target.Operation{{Kind: target.VerifyUnique}}, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finishCopy sets the state that commits with the copied rows.
+func (w *entryWriter) finishCopy() error {
+	if w.copy.staged == nil {
+		return newSequenceError("a copy of tables that are not staged")
+	}
+	w.copy.stagingIDs = nil
+	if w.copy.shouldSwap {
+		if err := w.installTables(); err != nil {
+			return err
+		}
+	}
+	// A PREPARE that was skipped before the copy is not skipped again after it.
+	w.writer.Conn.Queue("UPDATE pgfanout.subscriptions SET stop_lsn = NULL, stop_error = NULL WHERE id = $1::int8 AND stop_lsn IS NOT NULL", int64(w.store.ID))
+	w.recorder.setSettings(store.Settings{
+		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, OwedPrepares: w.copy.owedPrepares,
+	})
+	return nil
+}
+
+// requireReplaceable refuses a table that the subscription has not written so far, if it has rows or
+// another subscription writes it.
+func (w *entryWriter) requireReplaceable(table *target.Table) error {
 	if record, err := w.readTableRecord(table); err != nil || record.IsReplicated {
+		return err
+	}
+	guard, err := w.findGuard(table, true)
+	if guard == nil {
 		return err
 	}
 	if hasRows, err := w.hasRows(table); !hasRows {
 		return err
 	}
-	return newBlockedError("table %s is not empty on the subscriber; empty it, or run `%s` to replace its rows",
-		table.Source.Name, w.getResyncCommand(table.Source.Name))
+	return guard.Failure
+}
+
+// findGuard returns the condition under which the stream must not replace a table's rows, or nil.
+func (w *entryWriter) findGuard(table *target.Table, isFullyPublished bool) (guard *copier.Guard, err error) {
+	policy := &copier.Policy{StoreID: w.store.ID, IsRequested: func(schema.TableName) bool { return false }}
+	err = w.runWithTimeout(func(ctx context.Context) error {
+		guard, err = policy.FindGuard(ctx, w.store.Conn, table, isFullyPublished)
+		return err
+	})
+	return guard, err
 }
 
 // getResyncCommand returns the command that replaces the rows of a table.
 func (w *entryWriter) getResyncCommand(name schema.TableName) string {
-	command := "pgfanout resync " + w.subscriptionName
-	if w.recorder.getSettings().Generation != 0 {
-		command += " --table " + name.String()
-	}
-	return command
-}
-
-// finishCopy sets the state that commits with the copied rows.
-func (w *entryWriter) finishCopy() error {
-	if w.copyStart == nil {
-		return newSequenceError("a copy without its list of tables")
-	}
-	w.recorder.setSettings(store.Settings{
-		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, OwedPrepares: w.copyStart.OwedPrepares,
-	})
-	return w.finishInsertSequence()
+	return fmt.Sprintf("pgfanout resync %s --table %s", w.subscriptionName, name)
 }

@@ -37,7 +37,7 @@ func TestCreatedTableStartsEmpty(t *testing.T) {
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 	subscriber.MustExec(t, "CREATE TABLE late AS SELECT 7 AS number; CREATE TABLE early AS SELECT 7 AS id")
 	top.Publisher.MustExec(t, "INSERT INTO late VALUES (1)")
-	requireStop(t, top, "blocked", "public.late is not empty", "resync copy --table public.late")
+	requireStop(t, top, "blocked", "public.late: it is not empty", "resync copy --table public.late")
 	subscriber.MustExec(t, "DELETE FROM late")
 	requireEqualRows(t, top)
 	requireCopyCount(t, subscriber, 0)

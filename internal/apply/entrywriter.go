@@ -26,13 +26,12 @@ type stateRecorder interface {
 	// getSettings returns the settings after all earlier entries and changes. The caller must not modify its slices.
 	getSettings() store.Settings
 	setSettings(store.Settings)
-	// addCopyTable records that a table must be copied.
-	addCopyTable(schema.TableName)
+	addPendingCopy(entry.PendingCopy)
 	// storeState commits the changes at once, with the position before the current entry.
 	storeState(context.Context) error
-	// releasePrepares rolls back the prepared transactions with the given LSNs, which lack their changes to
-	// copied tables and may hold locks on them. They are prepared again whether or not the copy succeeds.
-	releasePrepares([]pg.LSN) error
+	// settlePrepares rolls back the prepared transactions that a Copy entry resolves or changes, and with
+	// releasesOverlapping all that write its tables. It returns the LSNs of those to prepare after the copy.
+	settlePrepares(unresolved []entry.UnresolvedPrepare, releasesOverlapping bool) ([]pg.LSN, error)
 }
 
 // entryWriter applies one entry of any size while no job runs. It sends the entry in parts, and
@@ -48,12 +47,10 @@ type entryWriter struct {
 
 	writer      *target.Writer // nil if the entry's changes are not to be written
 	isExactMode bool
-	copyStart   *entry.CopyStart
+	copy        copySwitch
 	locked      map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
 	// firstAddedNumbers holds the lowest attnum that the entry has added, by the publisher's table OID.
 	firstAddedNumbers map[pg.OID]int16
-
-	insertSequence insertSequence
 
 	leadingInserts plan.Statement // of the current part; they precede the operations of part
 	partPlanner    plan.Planner
@@ -67,17 +64,13 @@ type entryWriter struct {
 
 func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error {
 	kind := message.GetKind()
-	if kind != entry.MessageInsert {
-		if err := w.finishInsertSequence(); err != nil {
-			return err
-		}
-	}
 	switch {
 	case kind == entry.MessageCopyRequired:
 		required, err := entry.ParseCopyRequired(message)
-		w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
-		w.recorder.addCopyTable(required.Table)
-		return err
+		if err != nil {
+			return err
+		}
+		return w.recordPendingCopy(required)
 	case kind == entry.MessageFailure && !isSkipped:
 		failure, err := entry.ParseFailure(message)
 		if err != nil {
@@ -100,6 +93,8 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 		return w.applyFill(message)
 	case kind == entry.MessageCopyStart && w.header.Kind == entry.Copy:
 		return w.startCopy(message)
+	case kind == entry.MessageCopyInstall && w.header.Kind == entry.Copy:
+		return w.applyCopyInstall()
 	default:
 		return newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN)
 	}
@@ -111,19 +106,8 @@ func (w *entryWriter) applyRow(message entry.Message) error {
 		return err
 	}
 	table, err := w.getTable(row.Table)
-	if err == nil && w.copyStart != nil && message.GetKind() == entry.MessageInsert {
-		err = w.countCopiedRow(table)
-	}
 	if err != nil {
 		return err
-	}
-	// A copy is never replayed, so the commits that follow its rows must not cause a false conflict.
-	if w.header.Kind == entry.Copy && !w.isExactMode && message.GetKind() != entry.MessageInsert {
-		if err = w.sendPart(); err != nil {
-			return err
-		}
-		w.isExactMode = true
-		w.openPart()
 	}
 	if err = w.addOperation(table, newOperation(message, row)); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -36,6 +37,7 @@ type stopError struct {
 	lsn   pg.LSN // of the transaction that cannot be applied, or 0
 	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
 	isAtEntry bool
+	isCopy    bool   // the error is that of a copy, which cannot be skipped
 	text      string // in the publisher's encoding
 	cause     error  // what text describes, or nil
 }
@@ -130,8 +132,11 @@ func describeCause(err error) string {
 
 // newStopError describes the rejection of an entry. subject names the change, if it is known.
 func newStopError(header *entry.Header, subject string, cause error) *stopError {
+	if raised := target.ConvertRaisedFailure(cause); !errors.Is(cause, raised) {
+		return newStopError(header, "", raised)
+	}
 	if header.Kind == entry.Copy {
-		return &stopError{state: protocol.StateBlocked, isAtEntry: true, cause: cause, text: "copy: " + subject + describeCause(cause)}
+		return &stopError{state: protocol.StateBlocked, isAtEntry: true, isCopy: true, cause: cause, text: "copy: " + subject + describeCause(cause)}
 	}
 	text := fmt.Sprintf("transaction %d at LSN %s", header.XID, header.LSN)
 	if header.Kind != entry.Commit {

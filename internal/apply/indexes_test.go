@@ -82,7 +82,7 @@ func TestCopyRebuildsOnlyReproducibleIndexes(t *testing.T) {
 				CREATE INDEX computed ON item (lower(label)); CREATE INDEX partial ON item (id) WHERE code > 5;
 				CREATE INDEX hashed ON item USING hash (id);
 				CREATE INDEX renamed_column ON item (old_name); ALTER TABLE item RENAME old_name TO new_name`)
-			copyAndCompare(t, top, `"Key'%" ordered unique_label`)
+			copyAndCompare(t, top, `"Key'%" computed hashed ordered partial unique_label`)
 			top.Publisher.MustExec(t, "UPDATE item SET label = 'changed' WHERE id = 7")
 			top.RequireConverged(t)
 		})
@@ -178,7 +178,7 @@ func TestFailedIndexBuildLeavesNothing(t *testing.T) {
 }
 
 // blockingIndexSchema adds an index, the last to be built, whose build waits for advisory lock 1.
-const blockingIndexSchema = `CREATE FUNCTION compare_codes(a int, b int) RETURNS int LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+const blockingIndexSchema = `CREATE FUNCTION compare_codes(a int, b int) RETURNS int LANGUAGE plpgsql AS $$
 	BEGIN
 		IF current_query() LIKE 'DO %' THEN PERFORM pg_advisory_xact_lock_shared(1); END IF;
 		RETURN btint4cmp(a, b);

@@ -89,5 +89,8 @@ func (m *Maintenance) ClearState(ctx context.Context, isDropped bool) error {
 	if _, err := m.Store.Clear(ctx, isDropped); err != nil {
 		return err
 	}
+	if err := m.Store.ID.DropAllStaging(ctx, m.Store.Conn); err != nil {
+		return err
+	}
 	return cycle.RecordOrigins(ctx, m.Store.Conn, m.Store.ID, nil)
 }

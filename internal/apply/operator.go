@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -46,9 +47,6 @@ func Skip(ctx context.Context, subscription *config.Subscription, lsn pg.LSN) er
 // RequestCopy makes the applier replace the rows of tables, whose names are in UTF-8.
 func RequestCopy(ctx context.Context, subscription *config.Subscription, names []schema.TableName) error {
 	return withStore(ctx, subscription, store.Find, func(s *store.Store) error {
-		if err := s.AddTables(ctx, names...); err != nil {
-			return err
-		}
 		if err := s.Fence(ctx, 0); err != nil {
 			return err
 		}
@@ -67,7 +65,7 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 				}
 				*part = string(converted)
 			}
-			state.AddCopyTable(name)
+			state.AddPendingCopy(entry.PendingCopy{Table: name, IsRequested: true})
 		}
 		return s.ReplaceState(ctx, state)
 	})

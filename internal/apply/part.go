@@ -9,7 +9,6 @@ import (
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/format/entry"
 )
 
 // addOperation adds a change to the part. INSERTs into one table at its start need no planning.
@@ -41,9 +40,6 @@ func (w *entryWriter) openPart() {
 
 // queuePart queues the planned rows.
 func (w *entryWriter) queuePart() error {
-	if w.header.Kind == entry.Copy {
-		w.progress.copiedRowCount.Add(int64(w.getPartRowCount()))
-	}
 	statements := w.part.GetStatements([]schedule.CommitIndex{maxCommitIndex})
 	if len(w.leadingInserts.Operations) > 0 {
 		statements = slices.Insert(statements, 0, w.leadingInserts)

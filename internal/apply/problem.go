@@ -23,6 +23,7 @@ type problem struct {
 	cause *failure.Error
 	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
 	isAtEntry bool
+	isCopy    bool // see stopError
 	// recurrenceDeadline is that of retryPolicy.getRecurrenceDeadline.
 	recurrenceDeadline time.Time
 }
@@ -44,6 +45,7 @@ func newProblem(err error, subscription, encoding string) *problem {
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
 		described.lsn = stop.lsn
 		described.isAtEntry = stop.isAtEntry
+		described.isCopy = stop.isCopy
 	}
 	if described.lsn != 0 {
 		described.cause.LSN = described.lsn

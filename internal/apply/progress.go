@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -42,10 +43,12 @@ type freshness struct {
 
 // progress is the applier's state as the relay and the metrics see it.
 type progress struct {
-	subscription                string
-	replayCount, copiedRowCount atomic.Int64
-	adopted                     atomic.Pointer[map[pg.LSN]store.Adopted]
-	checked                     chan struct{} // signals finishCheck to sendReports
+	subscription    string
+	replayCount     atomic.Int64
+	copy            copier.Progress
+	settingsApplied chan struct{} // signals a complete record
+	adopted         atomic.Pointer[map[pg.LSN]store.Adopted]
+	checked         chan struct{} // signals finishCheck to sendReports
 
 	mutex       sync.Mutex
 	client      *protocol.Client
@@ -56,8 +59,7 @@ type progress struct {
 	total       progressUpdate
 	sessionID   protocol.SessionID
 	// sessionSequence is applied.Sequence at the start of the session.
-	sessionSequence   int64
-	estimatedRowCount int64
+	sessionSequence int64
 	// problem is the last session's error. It is cleared when a stream opens, or, if it stopped the
 	// subscription at a change, when a later session applies something.
 	problem *problem
@@ -69,7 +71,7 @@ type progress struct {
 }
 
 func newProgress(subscription string) *progress {
-	return &progress{subscription: subscription, applied: &store.State{}, checked: make(chan struct{}, 1)}
+	return &progress{subscription: subscription, applied: &store.State{}, checked: make(chan struct{}, 1), settingsApplied: make(chan struct{}, 1)}
 }
 
 func (p *progress) setClient(client *protocol.Client) {
@@ -92,7 +94,7 @@ func (p *progress) getClient() *protocol.Client {
 func (p *progress) startSession(state *store.State) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if state.Generation == 0 && p.applied.Generation != 0 {
+	if !hasSamePendingCopies(&state.Settings, &p.applied.Settings) {
 		p.problem = nil
 		p.recurring = nil
 	}
@@ -124,12 +126,24 @@ func (p *progress) startStream(info protocol.StreamInfo) {
 	}
 }
 
-func (p *progress) startCopy(estimatedRowCount int64) {
+func (p *progress) clearCopyProblem() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.estimatedRowCount = estimatedRowCount
-	p.problem = nil
-	p.copiedRowCount.Store(0)
+	if p.problem != nil && (p.problem.isCopy || p.problem.lsn == 0) {
+		p.problem = nil
+	}
+}
+
+func (p *progress) getCopyLSN() pg.LSN {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return getCopyLSN(p.applied)
+}
+
+func (p *progress) getSettings() store.Settings {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.applied.Settings
 }
 
 func (p *progress) applyRecord(sequence int64, record *store.Record, update progressUpdate) {
@@ -137,14 +151,24 @@ func (p *progress) applyRecord(sequence int64, record *store.Record, update prog
 	defer p.mutex.Unlock()
 	p.applied.Sequence = sequence
 	p.recurring = nil
+	wasCopying := p.needsCopy()
 	p.applied.Apply(record)
+	if wasCopying && !p.needsCopy() {
+		p.problem = nil
+	}
+	if record.Settings != nil {
+		select {
+		case p.settingsApplied <- struct{}{}:
+		default:
+		}
+	}
 	if record.Verdict != nil {
 		p.applied.ApplyVerdict(record.Verdict)
 	}
 	p.total = progressUpdate{
 		time: max(p.total.time, update.time), transactionCount: p.total.transactionCount + update.transactionCount, resumeLSN: update.resumeLSN,
 	}
-	if p.problem != nil && p.problem.lsn != 0 && p.applied.Position.LSN > p.problem.lsn {
+	if p.problem != nil && p.problem.lsn != 0 && !p.problem.isCopy && p.applied.Position.LSN > p.problem.lsn {
 		p.problem = nil
 	}
 }

@@ -21,7 +21,7 @@ func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 		}
 	}
 	p.startStream(protocol.StreamInfo{Generation: 1})
-	p.startCopy(0)
+	p.clearCopyProblem()
 	if state := p.getReport().State; state != protocol.StateCopying {
 		t.Fatalf("state after the start of the copy: expected copying, actual %s", state)
 	}

@@ -81,8 +81,8 @@ func newStreamRequest(subscription *config.Subscription, state *store.State, ses
 	request := protocol.StreamRequest{
 		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, OwedPrepares: state.OwedPrepares, SessionID: sessionID,
 	}
-	for _, name := range state.CopyTables {
-		request.CopyTables = append(request.CopyTables, protocol.TableName{Namespace: []byte(name.Namespace), Name: []byte(name.Name)})
+	for _, pending := range state.CopyTables {
+		request.CopyTables = append(request.CopyTables, protocol.PendingCopy{TableName: protocol.NewTableName(pending.Table), Mode: pending.Mode, LSN: pending.LSN})
 	}
 	return request
 }

@@ -35,13 +35,7 @@ func (w *entryWriter) applyRenamed(message entry.Message) error {
 				"drop that column and run RENAME COLUMN instead, or run `%s`, which also deletes the rows that only the subscriber has; "+
 				"if the column has the values, skip the transaction", renamed.OldName, source.Name, renamed.NewName, w.getResyncCommand(source.Name))
 		}
-		w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, source.Name.String()),
-			"reason", "a renamed column may lack its values on the subscriber")
-		w.recorder.addCopyTable(source.Name)
-		if err = w.recorder.storeState(ctx); err != nil {
-			return err
-		}
-		return errRestart
+		return w.recordPendingCopy(entry.CopyRequired{Table: source.Name, Reason: "a renamed column may lack its values on the subscriber"})
 	})
 }
 

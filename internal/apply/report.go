@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
 const (
 	// reportInterval applies while no check succeeds, since each check triggers a report.
-	reportInterval = confirmInterval + 50*time.Millisecond
-	reportTimeout  = 2 * time.Second
+	reportInterval      = confirmInterval + 50*time.Millisecond
+	maxCopyWaitDuration = 2 * time.Second
+	reportTimeout       = 2 * time.Second
 	// maxReportedPreparedCount bounds protocol.Report.OldestPrepared.
 	maxReportedPreparedCount = 100
 )
@@ -48,11 +50,31 @@ func (p *progress) getReport() protocol.Report {
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected
 	case report.Check.HasPendingCopy:
-		report.State = protocol.StateCopying
-		report.CopiedRowCount = p.copiedRowCount.Load()
-		report.EstimatedRowCount = p.estimatedRowCount
+		p.describeCopy(&report)
+	}
+	if p.needsCopy() {
+		report.RestartLSN = 0 // the confirmed mark may precede the pending copy
 	}
 	return report
+}
+
+// describeCopy reports a copy as blocked once it has waited for maxCopyWaitDuration.
+func (p *progress) describeCopy(report *protocol.Report) {
+	status := p.copy.GetStatus(time.Now())
+	report.State = protocol.StateCopying
+	report.CopiedRowCount = status.RowCount
+	report.EstimatedRowCount = status.EstimatedRowCount
+	if status.RowsPerSecond > 0 {
+		report.CopyTable = toUTF8(p.info.Encoding, status.Table.String())
+		report.CopyRowsPerSecond = status.RowsPerSecond
+		report.CopyRemainingSeconds = status.RemainingTime.Seconds()
+	}
+	if status.WaitDuration >= maxCopyWaitDuration {
+		report.State = protocol.StateBlocked
+		report.ErrorLSN = getCopyLSN(p.applied)
+		report.Failure = failure.New(failure.CodeCopyWaiting, "the copy waits: %s", status.WaitReason)
+		report.Error = report.Failure.Describe(p.subscription)
+	}
 }
 
 func listPrepared(state *store.State, maxCount int) []protocol.PreparedTransaction {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -27,6 +29,7 @@ type session struct {
 	*applier
 	group   *taskGroup
 	control *controlConnection
+	attempt copyAttempt
 	editor  *stateEditor // nil until the stream is open
 
 	hasRelayFailed atomic.Bool
@@ -44,14 +47,19 @@ func (a *applier) runSession(ctx context.Context) error {
 	group.tasks.Go(func() {
 		(&stallWatcher{subscription: a.subscription, progress: a.progress, activity: control.activity}).watchProgress(group.ctx)
 	})
-	s := &session{applier: a, group: group, control: control}
+	s := &session{applier: a, group: group, control: control, attempt: a.copy}
+	a.copy.staged = nil
 	// The first error is the cause; the others result from the cancellation.
 	group.cancel(s.recoverAndApply(conn))
 	group.tasks.Wait()
 	if s.hasRelayFailed.Load() {
 		a.switchRelay()
 	}
-	return s.recordStop(context.Cause(group.ctx))
+	err = s.recordStop(context.Cause(group.ctx))
+	if s.attempt.staged != nil {
+		return a.copy.finishSession(err)
+	}
+	return err
 }
 
 func (s *session) recoverAndApply(conn *pgx.Conn) error {
@@ -67,7 +75,7 @@ func (s *session) recoverAndApply(conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	stream, err := s.openStream(recovered.state)
+	stream, err := s.openStream(recovered)
 	if err != nil {
 		return err
 	}
@@ -111,10 +119,20 @@ func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits schedu
 	return limits, err
 }
 
-func (s *session) openStream(state *store.State) (*protocol.Stream, error) {
+func (s *session) openStream(recovered *recoveredState) (*protocol.Stream, error) {
 	control := s.control
+	state := recovered.state
+	request := newStreamRequest(s.subscription, state, s.progress.getSessionID())
+	request.SkippedLSNs = slices.DeleteFunc(append([]pg.LSN{recovered.skipLSN}, recovered.externallyCommittedLSNs...), func(lsn pg.LSN) bool { return lsn == 0 })
+	if !hasSamePendingCopies(&s.attempt.settings, &state.Settings) {
+		s.attempt = copyAttempt{settings: state.Settings}
+		s.copy = s.attempt
+	}
+	if s.attempt.staged != nil {
+		request.Staged = s.attempt.staged.Staged
+	}
 	// The stream closes with the session. Closing it earlier would count as a failure of the relay.
-	stream, err := s.progress.getClient().OpenStream(s.group.ctx, newStreamRequest(s.subscription, state, s.progress.getSessionID()))
+	stream, err := s.progress.getClient().OpenStream(s.group.ctx, request)
 	if err != nil {
 		err = control.runWithTimeout(func(ctx context.Context) error { return rewindPosition(ctx, control.store, state, err) })
 		s.hasRelayFailed.Store(!errors.Is(err, errRestart))
@@ -158,14 +176,44 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	direct.newWriter = func() *entryWriter {
 		return &entryWriter{
 			controlConnection: s.control, tables: tables, recorder: s.editor, logger: s.logger, progress: s.progress, info: info,
-			header: &staged.header, isExactMode: staged.isReplayed,
+			header: &staged.header, isExactMode: staged.isReplayed || staged.header.Kind == entry.Copy && s.attempt.wasRejected,
+			copy:   copySwitch{copyAttempt: s.attempt, openWriter: connector.openWriter},
 			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, firstAddedNumbers: map[pg.OID]int16{},
 		}
+	}
+	stager := &stager{connector: connector, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}
+	if err = s.startStager(stager); err != nil {
+		return nil, err
 	}
 	return &entryReader{
 		stream: messages, tables: tables, batcher: batcher, direct: direct, editor: s.editor,
 		replay: s.replay, skipLSN: recovered.skipLSN, staged: staged,
 	}, nil
+}
+
+// startStager starts the step of a copy that is due, unless that is the Copy entry.
+func (s *session) startStager(stager *stager) error {
+	s.group.startTask(stager.awaitPendingChange)
+	return s.control.runWithTimeout(func(ctx context.Context) error {
+		switch {
+		case s.attempt.staged != nil:
+			return nil
+		case isHeld(&stager.settings):
+			// Such a transaction has ended by the time of the snapshot, or else it is prepared again.
+			lsns, err := s.control.store.ListExclusivePrepares(ctx)
+			if err = cmp.Or(err, s.editor.releasePrepares(lsns)); err != nil {
+				return err
+			}
+		case len(stager.settings.CopyTables) == 0:
+			hasStaging, err := s.control.store.HasStaging(ctx)
+			if hasStaging {
+				s.group.startTask(stager.dropStaging)
+			}
+			return err
+		}
+		s.group.startTask(func() error { return stager.stageTables(&s.copy) })
+		return nil
+	})
 }
 
 // startMonitor returns the function that publishes the effects of a complete batch.
@@ -191,6 +239,10 @@ func (s *session) getUniqueOrder() plan.UniqueOrder {
 // prepared ahead of it are rolled back; since one of them may be the cause, it is then tried again.
 func (s *session) recordStop(cause error) error {
 	stop, isStop := errors.AsType[*stopError](cause)
+	if isStop && stop.isCopy {
+		stop.lsn = s.progress.getCopyLSN()
+		return cause
+	}
 	if !isStop || stop.lsn == 0 || s.editor == nil || stop.state == protocol.StateDisconnected {
 		return cause
 	}

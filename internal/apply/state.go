@@ -2,13 +2,13 @@ package apply
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/schema"
 )
 
 // stateEditor makes the changes of the state and of prepared transactions that no batch expresses. It implements
@@ -136,6 +136,23 @@ func (e *stateEditor) untrackPrepared(lsn pg.LSN, newState schedule.PreparedStat
 	delete(e.batcher.preparedKeys, lsn)
 }
 
+func (e *stateEditor) settlePrepares(unresolved []entry.UnresolvedPrepare, releasesOverlapping bool) (owed []pg.LSN, err error) {
+	released := map[pg.LSN]bool{}
+	for _, lsn := range slices.AppendSeq(e.adopted.listPending(), maps.Keys(e.batcher.records.state.Prepared)) {
+		released[lsn] = true
+	}
+	for _, prepare := range unresolved {
+		if prepare.Effect == entry.PrepareUnaffected || prepare.Effect == entry.PrepareOverlapping && released[prepare.LSN] && !releasesOverlapping {
+			delete(released, prepare.LSN)
+		} else {
+			owed = append(owed, prepare.LSN)
+		}
+	}
+	return owed, e.releasePrepares(slices.Sorted(maps.Keys(released)))
+}
+
+// releasePrepares rolls back the given transactions, and those that are prepared ahead. They are first
+// recorded as owed, so each is prepared again unless a Copy entry commits its outcome.
 func (e *stateEditor) releasePrepares(lsns []pg.LSN) error {
 	state := e.batcher.records.state
 	for _, lsn := range lsns {
@@ -156,7 +173,7 @@ func (e *stateEditor) releasePrepares(lsns []pg.LSN) error {
 	if err := e.adopted.rollBackResent(lsns); err != nil {
 		return err
 	}
-	return e.rollBackPreparedAhead(func(lsn pg.LSN) bool { return lsn < e.staged.header.EndLSN })
+	return e.rollBackPreparedAhead(func(pg.LSN) bool { return true })
 }
 
 func (e *stateEditor) storeState(ctx context.Context) error {
@@ -171,7 +188,7 @@ func (e *stateEditor) setSettings(settings store.Settings) {
 	e.batcher.records.needsCompleteRecord = true
 }
 
-func (e *stateEditor) addCopyTable(name schema.TableName) {
-	e.batcher.records.state.AddCopyTable(name)
+func (e *stateEditor) addPendingCopy(pending entry.PendingCopy) {
+	e.batcher.records.state.AddPendingCopy(pending)
 	e.batcher.records.needsCompleteRecord = true
 }

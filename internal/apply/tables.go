@@ -101,6 +101,7 @@ func (t *tableCache) hasTableChanged(ctx context.Context, conn *pgx.Conn) (bool,
 }
 
 func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
+	id = w.redirectTable(id)
 	if table := w.tables.loaded[id]; table != nil {
 		return table, nil
 	}

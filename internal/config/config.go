@@ -63,9 +63,13 @@ type Subscription struct {
 	// BusyWait lets a backend on the subscriber poll for its turn to commit; nil selects the default.
 	BusyWait *bool `toml:"busy_wait"`
 	// MaxConnections limits the connections that write to the subscriber; 0 selects the default.
-	MaxConnections int    `toml:"max_connections"`
-	Machine        string `toml:"machine"`
-	MetricsAddress string `toml:"metrics_address"`
+	MaxConnections int `toml:"max_connections"`
+	// MaxCopyConnections limits the ranges that a copy reads and writes at once; 0 selects the default.
+	MaxCopyConnections int `toml:"max_copy_connections"`
+	// MaxCopyRate limits the bytes of rows that a copy reads in a second; 0 means no limit.
+	MaxCopyRate    ByteSize `toml:"max_copy_rate"`
+	Machine        string   `toml:"machine"`
+	MetricsAddress string   `toml:"metrics_address"`
 }
 
 // IsTwoPhase reports whether prepared transactions are delivered as prepared.

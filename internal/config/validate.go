@@ -89,12 +89,17 @@ func (v validator) validateSubscription(prefix string, subscription *Subscriptio
 	}
 	checkChoice(v, prefix, "schema_changes", subscription.SchemaChanges, SchemaChangesAdditive, SchemaChangesAll, SchemaChangesNone)
 	checkChoice(v, prefix, "removed_partitions", subscription.RemovedPartitions, RemovedPartitionsDelete, RemovedPartitionsKeep)
-	if _, isSet := v.lines[prefix+"max_connections"]; isSet && (subscription.MaxConnections < 0 || subscription.MaxConnections > maxConnectionsLimit) {
-		v.addError(prefix+"max_connections", "max_connections is %d: write 1 to %d, or remove the key", subscription.MaxConnections, maxConnectionsLimit)
+	v.checkConnectionCount(prefix, "max_connections", subscription.MaxConnections)
+	v.checkConnectionCount(prefix, "max_copy_connections", subscription.MaxCopyConnections)
+	v.checkSize(prefix+"max_copy_rate", subscription.MaxCopyRate)
+}
+
+func (v validator) checkConnectionCount(prefix, key string, count int) {
+	if _, isSet := v.lines[prefix+key]; isSet && (count < 0 || count > maxConnectionsLimit) {
+		v.addError(prefix+key, "%s is %d: write 1 to %d, or remove the key", key, count, maxConnectionsLimit)
 	}
 }
 
-// checkSize rejects a size so small that its unit was probably omitted.
 func (v validator) checkSize(key string, size ByteSize) {
 	const minimumSize ByteSize = 4 << 10
 	if _, isSet := v.lines[key]; isSet && size < minimumSize {

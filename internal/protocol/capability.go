@@ -14,11 +14,14 @@ type Capability string
 const (
 	// CapabilityTypedFailures covers the fields of a Failure message after its text.
 	CapabilityTypedFailures Capability = "typed_failures"
+	// CapabilityStagedCopy covers the requests of copy.go, and the messages of a copy.
+	CapabilityStagedCopy Capability = "staged_copy"
 )
 
 // SupportedCapabilities lists the capabilities of this release.
 var SupportedCapabilities = Capabilities{
 	CapabilityTypedFailures,
+	CapabilityStagedCopy,
 }
 
 // Capabilities is the set of capabilities of one process.

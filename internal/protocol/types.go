@@ -54,8 +54,12 @@ type StreamRequest struct {
 	SessionID SessionID `json:"session_id,string"`
 	// OwedPrepares lists Prepare entries below Position that the relay sends before all others.
 	OwedPrepares []pg.LSN `json:"owed_prepares"`
-	// CopyTables lists the tables that the stream omits until a Copy entry includes them.
-	CopyTables []TableName `json:"copy_tables"`
+	// CopyTables lists the pending copies. A stream that is held for one has no entries, unless Staged is set.
+	CopyTables []PendingCopy `json:"copy_tables"`
+	// Staged requests the Copy entry for staged tables. Its last element has the latest snapshot.
+	Staged []StagedTables `json:"staged,omitzero"`
+	// SkippedLSNs lists the transactions that a Copy entry omits, except from the copied tables.
+	SkippedLSNs []pg.LSN `json:"skipped_lsns,omitzero"`
 	// Capabilities are those of the applier. OpenStream sets them.
 	Capabilities Capabilities `json:"capabilities"`
 }
@@ -116,6 +120,7 @@ type Report struct {
 	OldestPrepared    []PreparedTransaction `json:"oldest_prepared"`
 	CopiedRowCount    int64                 `json:"copied_row_count"`
 	EstimatedRowCount int64                 `json:"estimated_row_count"`
+	CopyRate
 	// Check is nil if the applier or the relay is of release 0.1.0.
 	Check *StateCheck `json:"check"`
 }
@@ -136,6 +141,13 @@ type StateCheck struct {
 // ReportReceipt is the relay's answer to a Report.
 type ReportReceipt struct {
 	Time RelayTime `json:"time,string"`
+}
+
+// CopyRate describes the row transfer of a running copy.
+type CopyRate struct {
+	CopyTable            string  `json:"copy_table,omitzero"`
+	CopyRowsPerSecond    float64 `json:"copy_rows_per_second,omitzero"`
+	CopyRemainingSeconds float64 `json:"copy_remaining_seconds,omitzero"`
 }
 
 // ErrorCode classifies a relay's refusal.

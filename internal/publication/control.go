@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -56,9 +57,9 @@ func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error
 	for index := range effect.targets {
 		target := &effect.targets[index]
 		previous := effect.replaced.findPredecessor(target)
-		switch reason := findCopyReason(previous, target, change); {
+		switch reason := cmp.Or(findCopyReason(previous, target, change), f.findWideningConflict(previous, target, change)); {
 		case reason != "":
-			dst = f.requireCopy(dst, target, reason, previous == nil || (previous.IsExact && target.IsExact))
+			dst = f.requireCopyInMode(dst, target, reason, previous == nil || (previous.IsExact && target.IsExact), f.chooseCopyMode(previous, target, change))
 		case f.excluded[target.Table.Name]:
 		case previous == nil:
 			dst = entry.AppendCreated(f.startEntry(dst), entry.Created{Table: target.Table.Name, IsExact: target.IsExact})
@@ -105,6 +106,10 @@ func (f *Filter) appendAddedColumns(dst []byte, previous, target *Target) []byte
 // requireCopy excludes the target until it is copied. A copy is not safe if the subscriber's table
 // may hold rows that the publisher no longer has; then the operator decides.
 func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe bool) []byte {
+	return f.requireCopyInMode(dst, target, reason, isSafe, entry.CopyModeHold)
+}
+
+func (f *Filter) requireCopyInMode(dst []byte, target *Target, reason string, isSafe bool, mode entry.CopyMode) []byte {
 	name := target.Table.Name
 	if f.excluded[name] {
 		return dst
@@ -115,9 +120,11 @@ func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe b
 			"because not all of its changes were published and a copy would remove the rows that only the subscriber has", reason)
 		return entry.AppendFailure(dst, entry.Failure{Table: target.Table.OID, Error: cause.WithTable(name)})
 	}
-	f.excluded[name] = true
+	if mode != entry.CopyModeWiden {
+		f.excluded[name] = true
+	}
 	f.discardRoutes()
-	return entry.AppendCopyRequired(dst, entry.CopyRequired{Table: name, Reason: reason})
+	return entry.AppendCopyRequired(dst, entry.CopyRequired{Table: name, Reason: reason, Mode: mode})
 }
 
 // processCopyRequired excludes the target of a table that a prepared transaction has rewritten. A target

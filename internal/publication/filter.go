@@ -18,7 +18,9 @@ type Filter struct {
 	state        *schema.State
 	slice        *slice
 	excluded     map[schema.TableName]bool
-	isFixed      bool // Schema messages do not change state
+	// earlierTargets has the versions that stay in force until the copies in entry.CopyModeWiden commit.
+	earlierTargets map[schema.TableName]*Target
+	isFixed        bool // Schema messages do not change state
 
 	tables     map[schema.TableID]*schema.Table // the log's descriptors since the last Schema message
 	routes     map[schema.TableID]*route
@@ -46,7 +48,7 @@ type entryDetails struct {
 // excluded targets, which await a copy.
 func NewFilter(publications []string, state *schema.State, excluded []schema.TableName) *Filter {
 	f := &Filter{
-		publications: publications, state: state, slice: newSlice(),
+		publications: publications, state: state, slice: newSlice(), earlierTargets: map[schema.TableName]*Target{},
 		tables: map[schema.TableID]*schema.Table{}, routes: map[schema.TableID]*route{},
 	}
 	f.slice.addTargets(state, publications)
@@ -214,6 +216,7 @@ func (f *Filter) getRoute(id schema.TableID) (*route, error) {
 func (f *Filter) newRoute(table *schema.Table) *route {
 	member, isPublished := f.slice.bySource[table.OID]
 	if isPublished && !f.excluded[member.target.Table.Name] {
+		member = f.getMemberInForce(member)
 		return member.target.newRoute(member.source, table, false)
 	}
 	r := &route{id: table.ID, input: table}

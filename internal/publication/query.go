@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 )
 
 // ErrFilterChanged reports that the publisher's row filter differs from that of the schema.State.
@@ -22,11 +23,33 @@ func (t *Target) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error)
 	if err != nil {
 		return "", err
 	}
+	return t.buildSelect() + source, nil
+}
+
+// BuildSourceQueries is BuildQuery for each source by itself.
+func (t *Target) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+	condition, err := t.readCondition(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	queries := make([]string, len(t.Sources))
+	for index, source := range t.Sources {
+		queries[index] = fmt.Sprintf("%sONLY %s WHERE (%s)", t.buildSelect(), source.Table.Name.Quote(), condition)
+	}
+	return queries, nil
+}
+
+// buildSelect returns a query up to its table. A column of an unsupported type, which may lack a send
+// function, yields true for any value other than NULL.
+func (t *Target) buildSelect() string {
 	columns := make([]string, len(t.Table.Columns))
 	for index, column := range t.Table.Columns {
 		columns[index] = pg.QuoteIdentifier(column.Name)
+		if datum.CheckSupported(column.Type) != nil {
+			columns[index] = "CASE WHEN num_nulls(" + columns[index] + ") = 0 THEN true END"
+		}
 	}
-	return "SELECT " + strings.Join(columns, ", ") + " FROM " + source, nil
+	return "SELECT " + strings.Join(columns, ", ") + " FROM "
 }
 
 // BuildSource returns the part of BuildQuery after FROM: the table and a WHERE clause, to which

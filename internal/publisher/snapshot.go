@@ -2,11 +2,11 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,10 +15,16 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+const codeInvalidParameter = "22023"
+
+// ErrRewritten reports a table that was truncated or rewritten after a snapshot, in which its rows are
+// then missing or in other blocks.
+var ErrRewritten = errors.New("it was truncated or rewritten after the snapshot")
+
 // ConnectForCopy opens a connection that transfers names and values in the server's encoding. Its
-// lock_timeout is short because locks are taken one by one, which could deadlock with DDL.
+// lock_timeout is short because it may hold one lock while it waits for the next.
 func (h *Host) ConnectForCopy(ctx context.Context, database schema.Database) (*pgx.Conn, error) {
-	return h.Connect(ctx, sqlconn.Settings{"client_encoding": database.Encoding, "lock_timeout": "500ms"})
+	return h.Connect(ctx, sqlconn.Settings{"client_encoding": database.Encoding, "lock_timeout": "500ms", "max_parallel_workers_per_gather": "0"})
 }
 
 // ReadInsertPosition returns the timeline and the LSN at which a primary inserts WAL. The LSN may
@@ -31,32 +37,116 @@ func ReadInsertPosition(ctx context.Context, conn *pgx.Conn) (timeline pg.Timeli
 	return timeline, lsn, nil
 }
 
-// TableLock names a table to lock, with its partitions if it is partitioned.
-type TableLock struct {
-	Name          schema.TableName
-	IsPartitioned bool
+// ExportedSnapshot is a snapshot that other connections can import while its transaction lasts.
+type ExportedSnapshot struct {
+	Name                string
+	XIDs                pg.Snapshot
+	FreeConnectionCount int // that the server and the role's limit still allow
 }
 
-// BeginSnapshot starts a REPEATABLE READ transaction on conn and returns its snapshot. It locks the
-// tables first, because a table that is truncated or rewritten after a snapshot appears empty in it.
-func BeginSnapshot(ctx context.Context, conn *pgx.Conn, tables []TableLock) (pg.Snapshot, error) {
-	var script strings.Builder
-	script.WriteString("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-	for _, table := range tables {
-		script.WriteString("; LOCK TABLE ")
-		if !table.IsPartitioned {
-			script.WriteString("ONLY ")
-		}
-		script.WriteString(table.Name.Quote() + " IN ACCESS SHARE MODE")
-	}
-	if err := conn.PgConn().Exec(ctx, script.String()).Close(); err != nil {
-		return pg.Snapshot{}, fmt.Errorf("lock the tables to copy: %w", err)
+// ExportSnapshot starts a transaction on conn and exports its snapshot. It locks no table.
+func ExportSnapshot(ctx context.Context, conn *pgx.Conn) (exported ExportedSnapshot, err error) {
+	if _, err = conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
+		return exported, err
 	}
 	var text string
-	if err := conn.QueryRow(ctx, `SELECT pg_current_snapshot()::text`).Scan(&text); err != nil {
-		return pg.Snapshot{}, fmt.Errorf("take a snapshot: %w", err)
+	err = conn.QueryRow(ctx, `SELECT pg_export_snapshot(), pg_current_snapshot()::text, least(
+		current_setting('max_connections')::int - (SELECT sum(numbackends) FROM pg_stat_database),
+		(SELECT nullif(rolconnlimit, -1) FROM pg_roles WHERE rolname = session_user))::int`).Scan(&exported.Name, &text, &exported.FreeConnectionCount)
+	if err != nil {
+		return exported, fmt.Errorf("take a snapshot: %w", err)
 	}
-	return pg.ParseSnapshot(text)
+	exported.XIDs, err = pg.ParseSnapshot(text)
+	return exported, err
+}
+
+// Scan is a relation from which a copy selects rows.
+type Scan struct {
+	Relation string   // as SQL, with ONLY unless it is partitioned
+	LeafOIDs []pg.OID // the tables that store the selected rows
+}
+
+// ImportSnapshot starts a transaction with an exported snapshot, and locks the scan's tables.
+func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan) error {
+	script := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " + pg.QuoteLiteral(name) +
+		"; LOCK TABLE " + scan.Relation + " IN ACCESS SHARE MODE"
+	if err := conn.PgConn().Exec(ctx, script).Close(); sqlconn.HasErrorCode(err, codeInvalidParameter) {
+		return errors.New("the transaction that exported the snapshot has ended")
+	} else if err != nil {
+		return err
+	}
+	return checkFiles(ctx, conn, scan)
+}
+
+// checkFiles compares the snapshot's rows of pg_class with the current ones, which pg_relation_filenode reads.
+func checkFiles(ctx context.Context, conn *pgx.Conn, scan Scan) error {
+	var isRewritten bool
+	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid))",
+		scan.LeafOIDs).Scan(&isRewritten)
+	if isRewritten {
+		return ErrRewritten
+	}
+	return err
+}
+
+// RunAndUnlock calls run inside conn's transaction, and then releases the locks that it has taken.
+func RunAndUnlock(ctx context.Context, conn *pgx.Conn, run func() error) error {
+	if _, err := conn.Exec(ctx, "SAVEPOINT unlocked"); err != nil {
+		return err
+	}
+	runErr := run()
+	_, err := conn.Exec(ctx, "ROLLBACK TO unlocked; RELEASE unlocked")
+	return errors.Join(runErr, err)
+}
+
+// CanReadDirectly reports whether the role may select all rows of each table by its own name. A
+// privilege on a partitioned table does not extend to its partitions.
+func CanReadDirectly(ctx context.Context, conn *pgx.Conn, tables []pg.OID) (canRead bool, err error) {
+	err = conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1)
+		AND (row_security_active(oid) OR NOT has_table_privilege(oid, 'SELECT') OR NOT has_schema_privilege(relnamespace, 'USAGE')))`, tables).Scan(&canRead)
+	return canRead, err
+}
+
+// Storage describes the files of a scan.
+type Storage struct {
+	FileHash   int64 // changes when a table is truncated or rewritten
+	BlockCount int64 // of the largest table
+	Size       int64 // of all tables in bytes, with TOAST
+}
+
+// ReadStorage returns the files that the scan has in conn's snapshot, with their current sizes.
+func ReadStorage(ctx context.Context, conn *pgx.Conn, scan Scan) (storage Storage, err error) {
+	err = conn.QueryRow(ctx, `SELECT hashtextextended(coalesce(string_agg(oid || ':' || relfilenode, ',' ORDER BY oid), ''), 0),
+		coalesce(max(pg_relation_size(oid)), 0) / current_setting('block_size')::int, coalesce(sum(pg_table_size(oid)), 0)::int8
+		FROM pg_class WHERE oid = ANY ($1)`, scan.LeafOIDs).Scan(&storage.FileHash, &storage.BlockCount, &storage.Size)
+	if err != nil {
+		return storage, err
+	}
+	return storage, checkFiles(ctx, conn, scan)
+}
+
+// DescribeLockHolders names the sessions and prepared transactions that hold or await an exclusive lock
+// on one of the tables. It returns "" if there is none.
+func DescribeLockHolders(ctx context.Context, conn *pgx.Conn, tables []pg.OID) (holders string, err error) {
+	err = conn.QueryRow(ctx, `WITH locks AS MATERIALIZED (TABLE pg_locks)
+		SELECT coalesce(string_agg(DISTINCT coalesce('process ' || l.pid, 'the prepared transaction ' || (
+			SELECT quote_literal(min(gid)) FROM locks own JOIN pg_prepared_xacts ON transaction = own.transactionid
+			WHERE own.pid IS NULL AND own.virtualtransaction = l.virtualtransaction)), ', '), '')
+		FROM locks l WHERE relation = ANY ($1) AND mode = 'AccessExclusiveLock' AND locktype = 'relation'
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, tables).Scan(&holders)
+	return holders, err
+}
+
+// TerminateBlockers ends those of the backends that hold a table lock for which another one waits. It
+// fails if conn has ended.
+func TerminateBlockers(ctx context.Context, conn *pgx.Conn, pids []uint32) error {
+	if len(pids) == 0 {
+		return conn.Ping(ctx)
+	}
+	_, err := conn.Exec(ctx, `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE locktype = 'relation')
+		SELECT pg_terminate_backend(pid) FROM (SELECT DISTINCT held.pid FROM locks held JOIN locks awaited USING (database, relation)
+			WHERE held.granted AND held.pid = ANY ($1::int8[]) AND NOT awaited.granted AND awaited.mode = 'AccessExclusiveLock') blockers`, pids)
+	return err
 }
 
 var rowEstimatePattern = regexp.MustCompile(` rows=(\d{1,18}) width=\d+\)$`)
@@ -78,5 +168,17 @@ func EstimateRowCount(ctx context.Context, conn *pgx.Conn, query string) (int64,
 // row or the trailer; the first also has the header.
 func CopyRows(ctx context.Context, conn *pgx.Conn, query string, writer io.Writer) error {
 	_, err := conn.PgConn().CopyTo(ctx, writer, "COPY ("+query+") TO STDOUT (FORMAT binary)")
+	return err
+}
+
+// RequireAttached fails while DETACH PARTITION CONCURRENTLY hides one of the tables from its ancestors.
+func RequireAttached(ctx context.Context, conn *pgx.Conn, tables []pg.OID) error {
+	var isDetaching bool
+	err := conn.QueryRow(ctx, `WITH RECURSIVE links AS (SELECT * FROM pg_inherits WHERE inhrelid = ANY ($1)
+		UNION SELECT i.* FROM pg_inherits i JOIN links ON i.inhrelid = links.inhparent)
+		SELECT EXISTS (SELECT FROM links WHERE inhdetachpending)`, tables).Scan(&isDetaching)
+	if isDetaching {
+		return errors.New("a DETACH PARTITION CONCURRENTLY is unfinished")
+	}
 	return err
 }

@@ -68,7 +68,12 @@ func receiveCopy(t *testing.T, client *protocol.Client, name string) {
 			return err
 		}
 		defer stream.Close()
-		return errors.Join(getError(stream.Receive()), getError(stream.Receive()))
+		snapshot, err := client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: name})
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		return getError(snapshot.ReceivePlan())
 	})
 }
 
@@ -82,11 +87,13 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 
 	for name, client := range map[string]*protocol.Client{"subscription": own, "relay": peer} {
 		for request, err := range map[string]error{
-			"stream": getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
-			"report": getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
-			"reset":  client.ResetSlot(ctx, "other"),
-			"drop":   client.DropSlot(ctx, "other"),
-			"log":    getError(client.OpenLog(ctx, 0)),
+			"stream":   getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
+			"snapshot": getError(client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: "other"})),
+			"range":    client.ReadRange(ctx, protocol.RangeRequest{Subscription: "other"}, nil),
+			"report":   getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
+			"reset":    client.ResetSlot(ctx, "other"),
+			"drop":     client.DropSlot(ctx, "other"),
+			"log":      getError(client.OpenLog(ctx, 0)),
 		} {
 			requireCode(t, name+" "+request, protocol.CodeForbidden, err)
 		}

@@ -105,7 +105,12 @@ func BenchmarkLatency(b *testing.B) {
 			}
 			requireNoError(b, top.Relays[0].Start())
 			waitForCheckpoint(b, top, top.Relays[0])
-			stream, err := newClient(b, &config.Config{}, top.Relays[0].Address, credential.Identity{}).OpenStream(b.Context(), protocol.StreamRequest{Subscription: "copy"})
+			requireNoError(b, top.StartDaemons(b.Context()))
+			top.Subscribers[0].Applier.Kill()
+			status := waitForStatus(b, top.Relays[0], "any status", func(*protocol.Status) bool { return true }).Relay
+			position := pg.Position{SystemID: status.SystemID, Timeline: status.Timeline, LSN: status.EndLSN}
+			stream, err := newClient(b, &config.Config{}, top.Relays[0].Address, credential.Identity{}).
+				OpenStream(b.Context(), protocol.StreamRequest{Subscription: "copy", Generation: 1, Position: position})
 			requireNoError(b, err)
 			defer stream.Close()
 			conn := top.Publisher.ConnectForTest(b)

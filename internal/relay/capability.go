@@ -9,8 +9,9 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// version1MessageKinds holds the kinds of message that an applier of release 0.1.0 accepts.
-const version1MessageKinds = "BETIUDXLFRCNMA"
+// version1MessageKinds holds the kinds of message that an applier of release 0.1.0 accepts, apart from
+// those of a copy.
+const version1MessageKinds = "BETIUDXLFNMA"
 
 // adaptToApplier returns send, restricted to the messages that the applier of request can read.
 func adaptToApplier(request protocol.StreamRequest, send func([]byte) error) func([]byte) error {

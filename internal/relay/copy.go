@@ -44,12 +44,9 @@ func (s *subscriptionStream) PinHorizon(ctx context.Context, timeline pg.Timelin
 		if horizon, err = s.getHorizon(timeline); err != nil {
 			return current, err
 		}
-		s.slots.Pin(current.Name, horizon)
+		s.slots.DiscardRestartLSN(current.Name)
 		current.RestartLSN = min(current.RestartLSN, horizon)
 		return current, current.CheckGeneration(s.generation)
 	})
 	return horizon, err
 }
-
-// ReleaseHorizon implements stream.Relay.
-func (s *subscriptionStream) ReleaseHorizon(lsn pg.LSN) { s.slots.ReleasePin(s.subscription.Name, lsn) }

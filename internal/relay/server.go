@@ -34,17 +34,19 @@ func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error 
 	var activeRequests sync.RWMutex // read-locked by each request; Server.Close waits for none
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
-		"POST " + protocol.PathStream:    r.handleStream,
-		"POST " + protocol.PathLog:       r.handleLog,
-		"POST " + protocol.PathReport:    r.handleReport,
-		"POST " + protocol.PathResetSlot: r.newSlotHandler(r.resetSlot),
-		"POST " + protocol.PathDropSlot:  r.newSlotHandler(r.dropSlot),
-		"POST " + protocol.PathAdoptSlot: newOperationHandler(r, operation.adoptSlot),
-		"POST " + protocol.PathVerdicts:  newOperationHandler(r, operation.findVerdicts),
-		"POST " + protocol.PathOrigins:   newOperationHandler(r, operation.readOrigins),
-		"POST " + protocol.PathSequences: newOperationHandler(r, operation.readSequences),
-		"GET " + protocol.PathStatus:     r.handleStatus,
-		"GET " + protocol.PathData:       r.handleData,
+		"POST " + protocol.PathStream:       r.handleStream,
+		"POST " + protocol.PathCopySnapshot: r.handleSnapshot,
+		"POST " + protocol.PathCopyRange:    r.newRangeHandler(),
+		"POST " + protocol.PathLog:          r.handleLog,
+		"POST " + protocol.PathReport:       r.handleReport,
+		"POST " + protocol.PathResetSlot:    r.newSlotHandler(r.resetSlot),
+		"POST " + protocol.PathDropSlot:     r.newSlotHandler(r.dropSlot),
+		"POST " + protocol.PathAdoptSlot:    newOperationHandler(r, operation.adoptSlot),
+		"POST " + protocol.PathVerdicts:     newOperationHandler(r, operation.findVerdicts),
+		"POST " + protocol.PathOrigins:      newOperationHandler(r, operation.readOrigins),
+		"POST " + protocol.PathSequences:    newOperationHandler(r, operation.readSequences),
+		"GET " + protocol.PathStatus:        r.handleStatus,
+		"GET " + protocol.PathData:          r.handleData,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			activeRequests.RLock()

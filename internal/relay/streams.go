@@ -14,10 +14,11 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/stream"
 )
 
 // reportTimeout is the time without a report after which a stream is closed. An applier may block its
-// stream indefinitely, so only reports show that it is alive; a copy holds locks on the publisher.
+// stream indefinitely, so only reports show that it is alive; a copy holds a snapshot on the publisher.
 const reportTimeout = time.Minute
 
 // maxPeerLead is the time by which a relay may be behind a peer before it sends its appliers there.
@@ -26,7 +27,9 @@ const maxPeerLead = 1500 * time.Millisecond
 // activeStream is a stream that is being admitted or served.
 type activeStream struct {
 	subscription *config.Subscription
-	generation   atomic.Int64 // 0 until the stream is admitted
+	generation   atomic.Int64                   // 0 until the stream is admitted
+	options      atomic.Pointer[stream.Options] // nil until the stream is admitted
+	snapshot     atomic.Pointer[heldSnapshot]
 	startedAt    time.Time
 	cancel       func(cause error)
 	done         chan struct{}
@@ -119,6 +122,10 @@ func (r *relay) checkStream(active *activeStream) error {
 	}
 	if time.Since(active.startedAt) > reportTimeout && time.Since(r.slots.GetReport(name).ReceivedAt) > reportTimeout {
 		return fmt.Errorf("the applier has sent no report to relay %s for %s", r.name, reportTimeout)
+	}
+	// A held stream sends nothing, and another relay would need a new snapshot.
+	if active.options.Load().IsHeld() && active.snapshot.Load() != nil {
+		return nil
 	}
 	return r.checkPreferredRelay(name)
 }

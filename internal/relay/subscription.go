@@ -11,8 +11,8 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
-	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher/slot"
@@ -83,13 +83,14 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 
 	registered := r.streams.registerStream(subscription, output.Cancel)
 	defer r.streams.unregisterStream(registered)
-	defer r.slots.ReleasePin(subscription.Name, 0)
 	if request.Generation == 0 {
 		err = s.createSlot(ctx)
 	} else {
 		err = s.resumeSlot(ctx, options)
 	}
 	if err == nil {
+		options.Generation = protocol.Generation(s.generation)
+		registered.options.Store(&options)
 		registered.generation.Store(s.generation)
 		r.slots.AdmitSession(subscription.Name, request.SessionID, s.log)
 		r.refusals.removeRefusal(subscription.Name)
@@ -102,7 +103,7 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 		options.Logger.Info("stream started", "generation", s.generation, "lsn", options.Position)
 		err = stream.Run(ctx, options)
 	}
-	return s.handleLogError(ctx, err)
+	return s.HandleLogError(ctx, err)
 }
 
 func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Options, error) {
@@ -114,6 +115,12 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 	if options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications); err != nil {
 		return options, protocol.NewError(protocol.CodeBlocked, "%v", err)
 	}
+	if s.request.Generation == 0 || len(s.request.CopyTables) > 0 {
+		if err = s.request.Capabilities.RequireOfApplier(protocol.CapabilityStagedCopy); err != nil {
+			return options, err
+		}
+	}
+	options.Staged = s.request.Staged
 	if s.request.Generation == 0 {
 		return options, nil
 	}
@@ -122,14 +129,19 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 		return options, protocol.NewError(protocol.CodeBlocked, "invalid stream request: expected 0 < owed_prepares < position, actual position %s", options.Position)
 	}
 	for _, table := range s.request.CopyTables {
-		options.CopyTables = append(options.CopyTables, schema.TableName{Namespace: string(table.Namespace), Name: string(table.Name)})
+		options.PendingCopies = append(options.PendingCopies, entry.PendingCopy{Table: table.ToSchema(), Mode: table.Mode, LSN: table.LSN})
 	}
+	options.SkippedLSNs = s.request.SkippedLSNs
 	return options, nil
 }
 
 func (s *subscriptionStream) createSlot(ctx context.Context) error {
 	created, err := s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
 		horizon, horizonErr := s.getHorizon(s.hosts.GetLastPrimary().Status.Timeline)
+		// Staged rows need the log from the horizon of an earlier attempt, unless that would endanger the slot.
+		if earlier := current.RestartLSN; earlier >= s.log.GetFloor() && earlier < horizon && uint64(horizon-earlier) < uint64(s.config.getConfig().MaxSlotLag)/2 {
+			horizon = earlier
+		}
 		next, err := current.StartCopy(s.subscription.Publications, horizon)
 		next.IsTwoPhase = s.subscription.IsTwoPhase()
 		if err != nil {
@@ -155,6 +167,9 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 	}
 
 	oldestLSN := slices.Min(append([]pg.LSN{position.LSN}, s.request.OwedPrepares...))
+	if options.IsHeld() {
+		oldestLSN = max(oldestLSN, min(position.LSN, s.log.GetFloor())) // the copy can replace a Prepare entry
+	}
 	if oldestLSN < s.log.GetFloor() {
 		return &stream.ReadError{LSN: oldestLSN, Cause: changelog.ErrBelowFloor}
 	}
@@ -178,8 +193,8 @@ func checkDefinition(current slot.Slot, subscription *config.Subscription) error
 		current.Name, current.Publications, current.IsTwoPhase, subscription.Publications, subscription.IsTwoPhase()), current.Name)
 }
 
-// handleLogError marks the slot as lost if err shows that no relay can serve it.
-func (s *subscriptionStream) handleLogError(ctx context.Context, err error) error {
+// HandleLogError marks the slot as lost if err shows that no relay can serve it.
+func (s *subscriptionStream) HandleLogError(ctx context.Context, err error) error {
 	if gap, isGap := errors.AsType[*stream.GapError](err); isGap {
 		return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, gap.Error(), gap.LSN)
 	}

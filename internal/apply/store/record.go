@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -32,7 +33,7 @@ type Settings struct {
 	IsTwoPhase bool
 	// OwedPrepares lists Prepare entries below the position that the subscriber has yet to prepare.
 	OwedPrepares []pg.LSN
-	CopyTables   []schema.TableName // omitted from the stream until they are copied
+	CopyTables   []entry.PendingCopy
 }
 
 // Record is one row of pgfanout.positions.
@@ -72,13 +73,6 @@ func (s *State) AddPrepared(prepared Prepared) {
 	}
 }
 
-// AddCopyTable records that a table must be copied.
-func (s *State) AddCopyTable(name schema.TableName) {
-	if !slices.Contains(s.CopyTables, name) {
-		s.CopyTables = append(slices.Clip(s.CopyTables), name)
-	}
-}
-
 // ApplyVerdict advances the state past a verdict.
 func (s *State) ApplyVerdict(verdict *Verdict) {
 	delete(s.Prepared, verdict.PrepareLSN)
@@ -103,6 +97,13 @@ func (s *State) Clone() *State {
 	return &clone
 }
 
+func (r *Record) listPendingCopies() []entry.PendingCopy {
+	if r.Settings == nil {
+		return nil
+	}
+	return r.Settings.CopyTables
+}
+
 func appendRecord(dst []byte, record *Record) []byte {
 	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared Prepared) []byte {
 		return codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, prepared.LSN), prepared.GID), prepared.Time)
@@ -115,11 +116,16 @@ func appendRecord(dst []byte, record *Record) []byte {
 	if settings := record.Settings; settings != nil {
 		dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, settings.Generation), settings.Encoding), settings.IsTwoPhase)
 		dst = codec.AppendList(dst, settings.OwedPrepares, codec.AppendInteger)
-		dst = codec.AppendList(dst, settings.CopyTables, schema.AppendTableName)
+		dst = codec.AppendList(dst, settings.CopyTables, func(dst []byte, pending entry.PendingCopy) []byte {
+			return schema.AppendTableName(dst, pending.Table)
+		})
 	}
 	dst = codec.AppendAnchor(dst, record.Position.Anchor)
 	if record.Verdict != nil {
 		dst = codec.AppendAnchor(dst, record.Verdict.Position.Anchor)
+	}
+	for _, pending := range record.listPendingCopies() {
+		dst = codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, pending.Mode), pending.LSN), pending.IsRequested)
 	}
 	return dst
 }
@@ -135,7 +141,11 @@ func parseRecord(src []byte) (*Record, error) {
 	if r.ReadBool() {
 		record.Settings = &Settings{
 			Generation: codec.ReadInteger[protocol.Generation](r), Encoding: r.ReadString(), IsTwoPhase: r.ReadBool(),
-			OwedPrepares: codec.ReadList(r, codec.ReadInteger[pg.LSN]), CopyTables: codec.ReadList(r, schema.ReadTableName),
+			OwedPrepares: codec.ReadList(r, codec.ReadInteger[pg.LSN]),
+			// In format version 1 the stream has omitted these tables, so it is held from the position.
+			CopyTables: codec.ReadList(r, func(r *codec.Reader) entry.PendingCopy {
+				return entry.PendingCopy{Table: schema.ReadTableName(r), LSN: record.Position.LSN}
+			}),
 		}
 	}
 	if !r.HasInput() {
@@ -144,6 +154,12 @@ func parseRecord(src []byte) (*Record, error) {
 	record.Position.Anchor = r.ReadAnchor()
 	if record.Verdict != nil {
 		record.Verdict.Position.Anchor = r.ReadAnchor()
+	}
+	for index := range record.listPendingCopies() {
+		pending := &record.Settings.CopyTables[index]
+		pending.Mode = codec.ReadInteger[entry.CopyMode](r)
+		pending.LSN = codec.ReadInteger[pg.LSN](r)
+		pending.IsRequested = r.ReadBool()
 	}
 	return record, r.Finish()
 }

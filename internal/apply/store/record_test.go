@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
@@ -30,7 +31,7 @@ var goldenRecords = []struct {
 			Verdict:  &Verdict{PrepareLSN: 0x10, IsCommit: true, Position: pg.Position{SystemID: 7, Timeline: 3, LSN: 1<<32 + 8}},
 			Settings: &Settings{
 				Generation: 5, Encoding: "LATIN1", IsTwoPhase: true,
-				OwedPrepares: []pg.LSN{0x08, 0x30}, CopyTables: []schema.TableName{{Namespace: "s", Name: "t"}},
+				OwedPrepares: []pg.LSN{0x08, 0x30}, CopyTables: []entry.PendingCopy{{Table: schema.TableName{Namespace: "s", Name: "t"}, LSN: 1 << 32}},
 			},
 		},
 	},
@@ -47,6 +48,12 @@ func TestRecordFormat(t *testing.T) {
 		t.Fatalf("bytes: expected %s, actual %s", expected, actual)
 	}
 	requireParsed(t, encoded, &record)
+}
+
+func TestRecordKeepsPendingCopies(t *testing.T) {
+	pending := entry.PendingCopy{Table: schema.TableName{Namespace: "s", Name: "t"}, Mode: entry.CopyModeWiden, LSN: 0x28, IsRequested: true}
+	record := Record{Settings: &Settings{CopyTables: []entry.PendingCopy{pending}}}
+	requireParsed(t, appendRecord(nil, &record), &record)
 }
 
 func TestRecordFormatVersion1(t *testing.T) {

@@ -83,6 +83,7 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscri
 		s.reportTime = now.Add(-slot.ReportAge)
 		s.Error, errorLSN = report.Error, report.ErrorLSN
 		s.TransactionCount, s.CopiedRowCount, s.EstimatedRowCount = report.TransactionCount, report.CopiedRowCount, report.EstimatedRowCount
+		s.CopyRate = report.CopyRate
 		s.PreparedCount, s.Prepared = report.PreparedCount, report.OldestPrepared
 		if s.LagBytes > 0 && !report.AppliedTime.IsZero() {
 			s.LagSeconds = new(max(now.Sub(report.AppliedTime).Seconds(), 0))

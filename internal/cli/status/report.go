@@ -53,6 +53,7 @@ type Subscription struct {
 	Prepared          []protocol.PreparedTransaction `json:"prepared"` // the oldest first
 	CopiedRowCount    int64                          `json:"copied_row_count"`
 	EstimatedRowCount int64                          `json:"estimated_row_count"`
+	protocol.CopyRate
 	// NextSteps holds the commands that an operator should consider, each with a shell comment.
 	NextSteps []string `json:"next_steps"`
 

@@ -61,6 +61,9 @@ func (s *Subscription) formatRow(now time.Time) []string {
 		if s.EstimatedRowCount > 0 {
 			state += fmt.Sprintf(" (%d%%)", min(100*s.CopiedRowCount/s.EstimatedRowCount, 99))
 		}
+		if s.CopyRowsPerSecond > 0 {
+			state += fmt.Sprintf(", %s, %.0f rows/s, %s left", s.CopyTable, s.CopyRowsPerSecond, time.Duration(s.CopyRemainingSeconds)*time.Second)
+		}
 	}
 	if s.AppliedLSN != 0 {
 		applied, lag = s.AppliedLSN.String(), formatSize(s.LagBytes)

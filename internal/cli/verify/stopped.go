@@ -62,8 +62,8 @@ func compareAtPosition(ctx context.Context, options Options, shouldRepair bool) 
 	}
 	b := &backlog{session: s, positionLSN: maintenance.State.Position.LSN, tables: map[schema.TableName]*tableBacklog{}}
 	outcome := &Outcome{LSN: b.positionLSN, Results: b.addTables(ctx)}
-	for _, name := range maintenance.State.CopyTables {
-		b.skipTable(name, "it awaits a copy")
+	for _, pending := range maintenance.State.CopyTables {
+		b.skipTable(pending.Table, "it awaits a copy")
 	}
 	if err := b.takeSnapshot(ctx); err != nil {
 		return nil, err

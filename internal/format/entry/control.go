@@ -2,7 +2,6 @@ package entry
 
 import (
 	"pgfanout/internal/base/codec"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
 
@@ -67,26 +66,6 @@ func ParseFill(message Message) (Fill, error) {
 	})
 }
 
-// CopyRequired states that row changes alone no longer keep a table equal to its slice. The stream
-// omits the table from here until a Copy entry includes it.
-type CopyRequired struct {
-	Table  schema.TableName
-	Reason string
-}
-
-// AppendCopyRequired appends a CopyRequired message.
-func AppendCopyRequired(dst []byte, required CopyRequired) []byte {
-	message := schema.AppendTableName(StartMessage(dst, MessageCopyRequired), required.Table)
-	return FinishMessage(codec.AppendBytes(message, required.Reason), len(dst))
-}
-
-// ParseCopyRequired decodes a CopyRequired message.
-func ParseCopyRequired(message Message) (CopyRequired, error) {
-	return parseBody(message, func(r *codec.Reader) CopyRequired {
-		return CopyRequired{Table: schema.ReadTableName(r), Reason: r.ReadString()}
-	})
-}
-
 // Created states that a table enters the slice without rows. It precedes the entry's row changes.
 type Created struct {
 	Table schema.TableName
@@ -144,33 +123,5 @@ func AppendAdded(dst []byte, added Added) []byte {
 func ParseAdded(message Message) (Added, error) {
 	return parseBody(message, func(r *codec.Reader) Added {
 		return Added{Table: codec.ReadInteger[schema.TableID](r), ColumnIndex: codec.ReadInteger[uint16](r)}
-	})
-}
-
-// CopyStart precedes the rows of a Copy entry. The entry settles every required copy: a table that
-// is absent from Tables has left the slice.
-type CopyStart struct {
-	Tables []schema.TableID
-	// OwedPrepares lists the LSNs of the Prepare entries that are unresolved at the entry's EndLSN and
-	// change one of Tables. They follow the entry, in LSN order.
-	OwedPrepares      []pg.LSN
-	EstimatedRowCount int64
-}
-
-// AppendCopyStart appends a CopyStart message.
-func AppendCopyStart(dst []byte, start CopyStart) []byte {
-	message := codec.AppendList(StartMessage(dst, MessageCopyStart), start.Tables, codec.AppendInteger)
-	message = codec.AppendList(message, start.OwedPrepares, codec.AppendInteger)
-	return FinishMessage(codec.AppendInteger(message, start.EstimatedRowCount), len(dst))
-}
-
-// ParseCopyStart decodes a CopyStart message.
-func ParseCopyStart(message Message) (CopyStart, error) {
-	return parseBody(message, func(r *codec.Reader) CopyStart {
-		return CopyStart{
-			Tables:            codec.ReadList(r, codec.ReadInteger[schema.TableID]),
-			OwedPrepares:      codec.ReadList(r, codec.ReadInteger[pg.LSN]),
-			EstimatedRowCount: codec.ReadInteger[int64](r),
-		}
 	})
 }

@@ -30,7 +30,7 @@ func FuzzParseControl(f *testing.F) {
 	for _, message := range []Message{
 		AppendTable(nil, table), AppendSchema(nil, &schema.Change{Relations: []schema.Relation{{Table: table}}}),
 		AppendCreated(nil, Created{Table: name, IsExact: true}), AppendRenamed(nil, Renamed{Table: 1, OldName: "a", NewName: "b"}),
-		AppendFill(nil, Fill{Value: AppendNull(nil)}), AppendCopyStart(nil, CopyStart{Tables: []schema.TableID{1}}),
+		AppendFill(nil, Fill{Value: AppendNull(nil)}), AppendCopyStart(nil, CopyStart{Prepares: []UnresolvedPrepare{{LSN: 1}}}),
 		AppendAdded(nil, Added{Table: 1, ColumnIndex: 2}),
 	} {
 		f.Add(message.GetBody())

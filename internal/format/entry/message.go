@@ -44,6 +44,7 @@ const (
 	MessageFailure        MessageKind = 'F' // Failure
 	MessageCopyRequired   MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
 	MessageCopyStart      MessageKind = 'C' // CopyStart; only to an applier
+	MessageCopyInstall    MessageKind = 'c' // empty; the point in a Copy entry at which the staged rows are installed
 	MessageCreated        MessageKind = 'N' // Created; only to an applier
 	MessageRenamed        MessageKind = 'M' // Renamed; only to an applier
 	MessageAdded          MessageKind = 'A' // Added; only to an applier, in a CommitPrepared entry

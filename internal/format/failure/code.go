@@ -38,6 +38,14 @@ const (
 	CodeRelayStalled       Code = "relay_stalled"
 )
 
+// The failures of a copy.
+const (
+	CodeForeignRows Code = "foreign_rows"
+	CodeSharedTable Code = "shared_table"
+	CodeRoutedRows  Code = "routed_rows"
+	CodeCopyWaiting Code = "copy_waiting"
+)
+
 // The failures on a subscriber.
 const (
 	CodeReplicationCycle    Code = "replication_cycle"

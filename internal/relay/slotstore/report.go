@@ -3,7 +3,6 @@ package slotstore
 import (
 	"time"
 
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
@@ -25,13 +24,6 @@ type Report struct {
 	protocol.Report
 	ReceivedAt time.Time
 	isPending  bool // not yet written to the table
-}
-
-// pin holds a slot's restart_lsn at the horizon of a copy. Reports that the applier sent before it
-// learned of the copy would otherwise advance it.
-type pin struct {
-	lsn        pg.LSN
-	releaseLSN pg.LSN // the reported restart position that ends the pin; 0 until the copy is sent
 }
 
 // admission records that the position of an applier's session is part of the history of a log. A log is
@@ -86,21 +78,13 @@ func (s *Store) DiscardReport(name string) {
 	delete(s.reports, name)
 }
 
-// Pin prevents reports from advancing a slot's restart_lsn beyond lsn.
-func (s *Store) Pin(name string, lsn pg.LSN) {
+// DiscardRestartLSN keeps the last report from advancing restart_lsn. The later ones of an applier
+// that has a pending copy do not advance it either.
+func (s *Store) DiscardRestartLSN(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pins[name] = pin{lsn: lsn}
-}
-
-// ReleasePin ends a pin once the applier reports a restart position of at least releaseLSN.
-func (s *Store) ReleasePin(name string, releaseLSN pg.LSN) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if current, exists := s.pins[name]; exists && releaseLSN != 0 {
-		s.pins[name] = pin{lsn: current.lsn, releaseLSN: releaseLSN}
-	} else {
-		delete(s.pins, name)
+	if report := s.reports[name]; report != nil {
+		report.RestartLSN = 0
 	}
 }
 
@@ -120,12 +104,6 @@ func (s *Store) takeProgress(current slot.Slot, isDue bool) slot.Slot {
 		return current
 	}
 	report.isPending = false
-	restartLSN := report.RestartLSN
-	if pinned, exists := s.pins[current.Name]; exists && (pinned.releaseLSN == 0 || restartLSN < pinned.releaseLSN) {
-		restartLSN = min(restartLSN, pinned.lsn)
-	} else {
-		delete(s.pins, current.Name)
-	}
-	next, _ := current.Advance(int64(report.Generation), restartLSN, report.ConfirmedLSN) // a refused report changes nothing
+	next, _ := current.Advance(int64(report.Generation), report.RestartLSN, report.ConfirmedLSN) // a refused report changes nothing
 	return next
 }

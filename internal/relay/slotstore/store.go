@@ -58,7 +58,6 @@ type Store struct {
 	mutex      sync.Mutex // guards the fields below
 	local      localCopy
 	reports    map[string]*Report
-	pins       map[string]pin
 	admissions map[string]admission
 }
 
@@ -66,7 +65,7 @@ type Store struct {
 func New(monitor *hosts.Monitor, data *datastore.Store, filesystem vfs.FS, path string, logger *slog.Logger) *Store {
 	s := &Store{
 		hosts: monitor, data: data, filesystem: filesystem, path: path, logger: logger, saveFailures: task.NewFailureLog(logger, "save the local copy of the slots"),
-		reports: map[string]*Report{}, pins: map[string]pin{}, admissions: map[string]admission{},
+		reports: map[string]*Report{}, admissions: map[string]admission{},
 		local: localCopy{Anchors: map[string]ConfirmedAnchor{}, UncheckedAnchors: map[string]ConfirmedAnchor{}},
 	}
 	if err := statefile.Load(filesystem, path, &s.local); err != nil {

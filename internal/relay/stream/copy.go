@@ -2,8 +2,6 @@ package stream
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,157 +10,203 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
-	"pgfanout/internal/publisher"
 )
 
-// copyPlan is everything that a Copy entry needs, apart from its rows.
-type copyPlan struct {
-	header  entry.Header
-	start   entry.CopyStart
-	targets []publication.Target
-	names   []schema.TableName
-	queries []string
-}
+// maxEarlyPrepareSize limits the sum of entry.UnresolvedPrepare.Messages.
+const maxEarlyPrepareSize = 8 << 20
 
-// copyTables copies all tables if the session has no position, and otherwise the excluded ones.
-func (s *session) copyTables(ctx context.Context) error {
-	var releaseLSN pg.LSN
-	defer func() { s.Relay.ReleaseHorizon(releaseLSN) }()
-	taken, err := s.takeSnapshot(ctx)
+// sendSwitch performs step 4. The last element of Staged has the latest snapshot.
+func (o *Options) sendSwitch(ctx context.Context) error {
+	latest := &o.Staged[len(o.Staged)-1].Snapshot
+	// A range can have been read after DDL that follows its snapshot, so the check extends to the present.
+	present, err := o.readPresentPosition(ctx)
 	if err != nil {
-		return s.classifyStartError(err)
+		return o.classifyCopyError(err)
 	}
-	defer sqlconn.Close(taken.conn)
-
-	if s.Position == 0 {
-		err = s.classifyStartError(s.startAt(ctx, taken.end.LSN, nil))
-	} else {
-		err = s.cursor.readUntil(ctx, taken.end.LSN, s.output)
+	if latest.Generation != o.Generation || latest.End.Timeline != present.Timeline || latest.HorizonLSN < o.Log.GetFloor() {
+		return protocol.NewError(protocol.CodeCopyOutdated, "the snapshot of the staged rows is not in this change log")
 	}
+	valid, err := o.compareStaged(ctx, present)
+	if err != nil {
+		return o.classifyCopyError(err)
+	}
+	end := present
+	end.LSN = max(o.Position, latest.End.LSN)
+	selected, err := o.selectTargets(ctx, end.LSN)
 	if err != nil {
 		return err
 	}
-	plan, err := s.planCopy(ctx, taken)
-	if err != nil {
-		return s.classifyStartError(err)
+	stagedCount := 0
+	for _, staged := range o.Staged {
+		stagedCount += len(staged.Tables)
 	}
-	s.Logger.Info("copy started", "tables", s.formatNames(plan.names), "lsn", taken.end.LSN, "estimated_row_count", plan.start.EstimatedRowCount)
-	if err := s.sendCopyEntry(ctx, taken, plan); err != nil {
-		return fmt.Errorf("copy at %s: %w", taken.end.LSN, err)
+	isMissing := func(target publication.Target) bool { return !valid[target.Table.Name].canAdvance(&target) }
+	if stagedCount != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
+		return protocol.NewError(protocol.CodeCopyOutdated, "the published tables changed during the copy")
 	}
-	s.Logger.Info("copy sent", "lsn", taken.end.LSN, "owed_prepare_count", len(plan.start.OwedPrepares))
-	s.Position, releaseLSN = taken.end.LSN, taken.end.LSN
-	s.filter.SetExcluded(nil)
-	return readPrepares(ctx, s.Log, plan.start.OwedPrepares, s.output)
+	if !o.IsHeld() {
+		if err = o.sendEntries(ctx, end.LSN); err != nil {
+			return err
+		}
+	}
+	return o.sendCopyEntry(ctx, selected, latest.HorizonLSN, end)
 }
 
-// planCopy requires the session's cursor to be at the snapshot's end.
-func (s *session) planCopy(ctx context.Context, taken *snapshot) (*copyPlan, error) {
-	targets, err := s.resolveTargets(s.filter.GetState())
+func (o *Options) readPresentPosition(ctx context.Context) (pg.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	host, err := o.Relay.GetPrimary()
 	if err != nil {
-		return nil, err
+		return pg.Position{}, err
 	}
-	if !slices.EqualFunc(targets, taken.locked, hasSameTables) {
-		return nil, errors.New("the published tables changed while the snapshot was taken")
-	}
-	plan := &copyPlan{targets: targets, header: entry.Header{
-		Kind: entry.Copy, Timeline: taken.end.Timeline, LSN: taken.end.LSN, EndLSN: taken.end.LSN, Time: pg.NewTimestamp(time.Now()),
-	}}
-	plan.header.Anchor, err = s.Log.FindAnchor(ctx, taken.end)
+	conn, err := host.Connect(ctx, nil)
 	if err != nil {
-		return nil, err
+		return pg.Position{}, err
 	}
-	for _, target := range targets {
-		query, err := target.BuildQuery(ctx, taken.conn)
-		if err != nil {
-			return nil, err
-		}
-		rowCount, err := publisher.EstimateRowCount(ctx, taken.conn, query)
-		if err != nil {
-			return nil, fmt.Errorf("plan the copy of table %s: %w", target.Table.Name, err)
-		}
-		plan.names, plan.queries = append(plan.names, target.Table.Name), append(plan.queries, query)
-		plan.start.Tables = append(plan.start.Tables, target.Table.ID)
-		plan.start.EstimatedRowCount += rowCount
-	}
-	return plan, s.findUnresolvedPrepares(ctx, taken, plan)
+	defer sqlconn.Close(conn)
+	return o.waitForPublisher(ctx, conn)
 }
 
-// newSourceFilter returns a filter that passes every change to the sources of targets. A transaction
-// is owed even if the present row filters reject its changes, because the subscriber may have prepared
-// it under earlier ones.
-func newSourceFilter(state *schema.State, targets []publication.Target) *publication.Filter {
+// sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyInstall,
+// and the changes that the staged rows lack.
+func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, horizon pg.LSN, end pg.Position) error {
+	anchor, err := o.Log.FindAnchor(ctx, end)
+	if err != nil {
+		return err
+	}
+	prepares, err := o.listUnresolvedPrepares(ctx, selected, horizon, end.LSN)
+	if err != nil {
+		return o.classifyCopyError(err)
+	}
+	header := entry.Header{Kind: entry.Copy, Timeline: end.Timeline, LSN: end.LSN, EndLSN: end.LSN, Time: pg.NewTimestamp(time.Now()), Anchor: anchor}
+	if len(prepares) > 0 {
+		header.PrepareLSN = prepares[0].LSN
+	}
+	if !o.IsTwoPhase {
+		prepares = nil
+	}
+	// If the copy failed, a stream with earlier targets would adopt a transaction that has the later ones' rows.
+	if !slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Mode == entry.CopyModeWiden }) {
+		if err = o.attachEarlyPrepares(ctx, selected, prepares); err != nil {
+			return err
+		}
+	}
+	output := &outputBuffer{next: o.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), entry.CopyStart{Prepares: prepares})}
+	if o.IsHeld() && selected.excluded != nil {
+		if _, err = o.readSkippedEntries(ctx, end.LSN, selected.excluded, output.write); err != nil {
+			return err
+		}
+	}
+	if err = output.write(entry.StartMessage(nil, entry.MessageCopyInstall)); err != nil {
+		return err
+	}
+	for _, staged := range o.Staged {
+		names := make([]schema.TableName, len(staged.Tables))
+		for index, name := range staged.Tables {
+			names[index] = name.ToSchema()
+		}
+		if err = o.readMissingChanges(ctx, &staged.Snapshot, end.LSN, selected.state, names, output.write); err != nil {
+			return err
+		}
+	}
+	if err = output.write(entry.AppendEnd(nil)); err != nil {
+		return err
+	}
+	o.Logger.Info("copy sent", "lsn", end.LSN, "table_count", len(selected.targets), "unresolved_prepare_count", len(prepares))
+	return output.flush()
+}
+
+// newSourceFilter returns a filter that passes every change to the sources of the selected targets. The
+// subscriber may have prepared a transaction under earlier row filters than the present ones.
+func newSourceFilter(selected *selection) *publication.Filter {
 	var names []schema.TableName
-	for _, target := range targets {
+	for _, target := range selected.targets {
 		for _, source := range target.Sources {
 			names = append(names, source.Table.Name)
 		}
 	}
-	everything := schema.Publication{Name: "everything", IsAllTables: true, Actions: schema.AllActions}
-	unfiltered := &schema.State{Database: state.Database, Relations: state.Relations, Publications: []schema.Publication{everything}}
-	return publication.NewFixedFilter([]string{everything.Name}, unfiltered, names)
+	unfiltered := *selected.state
+	unfiltered.Publications = []schema.Publication{{Name: "everything", IsAllTables: true, Actions: schema.AllActions}}
+	return publication.NewFixedFilter([]string{"everything"}, &unfiltered, names)
 }
 
-// findUnresolvedPrepares stores the plan's PrepareLSN and OwedPrepares.
-func (s *session) findUnresolvedPrepares(ctx context.Context, taken *snapshot, plan *copyPlan) error {
-	isOwed := map[pg.LSN]bool{} // has a key for each unresolved Prepare entry
-	markOwed := newSelector(func(header *entry.Header) bool {
-		if _, isUnresolved := isOwed[header.LSN]; isUnresolved {
-			isOwed[header.LSN] = true
+// listUnresolvedPrepares returns the Prepare entries that have no verdict at endLSN.
+func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selection, horizon, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
+	isOverlapping := map[pg.LSN]bool{} // has a key for each unresolved Prepare entry
+	markOverlapping := newSelector(func(header *entry.Header) bool {
+		if _, isUnresolved := isOverlapping[header.LSN]; isUnresolved {
+			isOverlapping[header.LSN] = true
 		}
 		return false
 	}, func([]byte) error { return nil })
 	trackPrepares := newSelector(func(header *entry.Header) bool {
 		switch header.Kind {
 		case entry.Prepare:
-			isOwed[header.LSN] = false
-			return s.IsTwoPhase
+			isOverlapping[header.LSN] = false
+			return o.IsTwoPhase
 		case entry.CommitPrepared, entry.RollbackPrepared:
-			delete(isOwed, header.PrepareLSN)
+			delete(isOverlapping, header.PrepareLSN)
 		default:
 		}
 		return false
-	}, newFilterStage(newSourceFilter(s.filter.GetState(), plan.targets), markOwed))
-	if err := readRange(ctx, s.Log, taken.horizon, taken.end.LSN, trackPrepares); err != nil {
-		return err
+	}, newFilterStage(newSourceFilter(selected), markOverlapping))
+	if err := readRange(ctx, o.Log, horizon, endLSN, trackPrepares); err != nil {
+		return nil, err
 	}
-	for index, lsn := range slices.Sorted(maps.Keys(isOwed)) {
-		if index == 0 {
-			plan.header.PrepareLSN = lsn
+	hasSliceChanged := slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.LSN != 0 }) ||
+		len(selected.excluded) != len(o.PendingCopies)
+	var prepares []entry.UnresolvedPrepare
+	for _, lsn := range slices.Sorted(maps.Keys(isOverlapping)) {
+		isUnsent := o.IsHeld() && (lsn >= o.Position || slices.Contains(o.OwedPrepares, lsn)) && !slices.Contains(o.SkippedLSNs, lsn)
+		prepare := entry.UnresolvedPrepare{LSN: lsn}
+		switch {
+		case isUnsent, isOverlapping[lsn] && hasSliceChanged:
+			prepare.Effect = entry.PrepareChanged
+		case isOverlapping[lsn]:
+			prepare.Effect = entry.PrepareOverlapping
 		}
-		if isOwed[lsn] {
-			plan.start.OwedPrepares = append(plan.start.OwedPrepares, lsn)
-		}
+		prepares = append(prepares, prepare)
 	}
-	return nil
+	return prepares, nil
 }
 
-func (s *session) sendCopyEntry(ctx context.Context, taken *snapshot, plan *copyPlan) error {
-	start := entry.AppendBegin(nil, &plan.header)
-	for _, target := range plan.targets {
-		start = entry.AppendTable(start, target.Table)
+// attachEarlyPrepares sets the Messages of the prepared transactions that only insert into copied tables.
+func (o *Options) attachEarlyPrepares(ctx context.Context, selected *selection, prepares []entry.UnresolvedPrepare) error {
+	isCopied := map[schema.TableID]bool{}
+	for _, target := range selected.targets {
+		isCopied[target.Table.ID] = true
 	}
-	if err := s.Send(entry.AppendCopyStart(start, plan.start)); err != nil {
-		return err
-	}
-	output := &outputBuffer{next: s.Send}
-	for index, target := range plan.targets {
-		if err := publisher.CopyRows(ctx, taken.conn, plan.queries[index], &rowWriter{table: target.Table, next: output.write}); err != nil {
-			return fmt.Errorf("table %s: %w", target.Table.Name, err)
+	byLSN := map[pg.LSN]*entry.UnresolvedPrepare{}
+	for index := range prepares {
+		if prepares[index].Effect != entry.PrepareUnaffected {
+			byLSN[prepares[index].LSN] = &prepares[index]
 		}
 	}
-	sqlconn.Close(taken.conn) // releases the locks
-
-	filter := publication.NewFixedFilter(s.Publications, s.filter.GetState(), plan.names)
-	selectMissing := newSelector(func(header *entry.Header) bool {
-		return header.Kind != entry.Heartbeat && !taken.xids.HasEnded(header.XID)
-	}, newResolver(ctx, s.Log, newFilterStage(filter, newUnwrapper(output.write))))
-	if err := readRange(ctx, s.Log, taken.horizon, taken.end.LSN, selectMissing); err != nil {
-		return err
+	availableSize := maxEarlyPrepareSize
+	var header entry.Header
+	var collected []byte // nil once the open entry does not qualify
+	collectMessage := func(message entry.Message) error {
+		switch kind := message.GetKind(); {
+		case kind == entry.MessageBegin:
+			collected = slices.Clone(message)
+			return entry.ParseBegin(message, &header)
+		case kind == entry.MessageTable || collected == nil:
+		case kind == entry.MessageEnd:
+			byLSN[header.LSN].Messages = append(collected, message...)
+			availableSize -= len(collected)
+		default:
+			row, err := entry.ParseRow(message)
+			if kind == entry.MessageInsert && err == nil && isCopied[row.Table] && len(collected)+len(message) <= availableSize {
+				collected = append(collected, message...)
+			} else {
+				collected = nil
+			}
+		}
+		return nil
 	}
-	if err := output.write(entry.AppendEnd(nil)); err != nil {
-		return err
-	}
-	return output.flush()
+	filter := publication.NewFilter(o.Publications, selected.state, nil)
+	return readPrepares(ctx, o.Log, slices.Sorted(maps.Keys(byLSN)),
+		newFilterStage(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
 }

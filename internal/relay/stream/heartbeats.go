@@ -28,15 +28,12 @@ func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN,
 			return errTransactionFound
 		})
 	}
-	s := &session{Options: options}
-	err := s.startAt(ctx, s.Position, s.CopyTables)
-	if err == nil {
-		defer s.cursor.close()
-		err = s.cursor.readUntil(ctx, limit, s.output)
-	}
+	options.OwedPrepares = nil
+	options.PendingCopies = nil
+	err := options.sendEntries(ctx, limit)
 	if errors.Is(err, errTransactionFound) {
-		return max(header.LSN, s.Position), nil
+		return max(header.LSN, options.Position), nil
 	}
-	s.reportCorruption(err)
+	options.reportCorruption(err)
 	return limit, err
 }

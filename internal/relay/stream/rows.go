@@ -7,7 +7,9 @@ import (
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -18,19 +20,32 @@ type rowWriter struct {
 	next      stage
 	message   []byte
 	hasHeader bool
+	// unsupported has, for each column, the reason why only NULL can be replicated, or nil.
+	unsupported []error
+}
+
+func newRowWriter(table *schema.Table, next stage) *rowWriter {
+	w := &rowWriter{table: table, next: next, unsupported: make([]error, len(table.Columns))}
+	for index, column := range table.Columns {
+		if err := datum.CheckSupported(column.Type); err != nil {
+			w.unsupported[index] = failure.FromError(err, failure.CodeUnsupportedType).WithTable(table.Name).WithColumn(column.Name)
+		}
+	}
+	return w
 }
 
 func (w *rowWriter) Write(data []byte) (int, error) {
 	rest := data
 	if !w.hasHeader {
-		if rest, w.hasHeader = bytes.CutPrefix(data, []byte(pg.CopyHeader)); !w.hasHeader {
+		rest, w.hasHeader = bytes.CutPrefix(data, []byte(pg.CopyHeader))
+		if !w.hasHeader {
 			return 0, w.newMalformedError()
 		}
 	}
 	for len(rest) > 0 && string(rest) != pg.CopyTrailer {
-		var isValid bool
-		if rest, isValid = w.convertRow(rest); !isValid {
-			return 0, w.newMalformedError()
+		var err error
+		if rest, err = w.convertRow(rest); err != nil {
+			return 0, err
 		}
 		if err := w.next(w.message); err != nil {
 			return 0, err
@@ -39,27 +54,31 @@ func (w *rowWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (w *rowWriter) convertRow(data []byte) (rest []byte, isValid bool) {
+func (w *rowWriter) convertRow(data []byte) (rest []byte, err error) {
 	if len(data) < 2 || int(binary.BigEndian.Uint16(data)) != len(w.table.Columns) {
-		return nil, false
+		return nil, w.newMalformedError()
 	}
 	data = data[2:]
 	output := entry.StartRow(w.message[:0], entry.MessageInsert, w.table.ID)
-	for range w.table.Columns {
+	for _, unsupported := range w.unsupported {
 		if len(data) < 4 {
-			return nil, false
+			return nil, w.newMalformedError()
 		}
 		switch size := int(int32(binary.BigEndian.Uint32(data))); {
 		case size == -1:
-			output, data = entry.AppendNull(output), data[4:]
+			output = entry.AppendNull(output)
+			data = data[4:]
+		case unsupported != nil:
+			return nil, unsupported
 		case size >= 0 && size <= len(data)-4:
-			output, data = entry.AppendValue(output, data[4:4+size]), data[4+size:]
+			output = entry.AppendValue(output, data[4:4+size])
+			data = data[4+size:]
 		default:
-			return nil, false
+			return nil, w.newMalformedError()
 		}
 	}
 	w.message = entry.FinishMessage(output, 0)
-	return data, true
+	return data, nil
 }
 
 func (w *rowWriter) newMalformedError() error {

@@ -2,145 +2,187 @@ package stream
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/format/datum"
-	"pgfanout/internal/format/failure"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 )
 
-// snapshotTimeout limits the steps of a copy up to its snapshot and position.
-const snapshotTimeout = 20 * time.Second
+const (
+	// snapshotTimeout limits the steps of a copy up to its snapshot and position.
+	snapshotTimeout = 8 * time.Second
+	// yieldInterval is the longest time for which a range does not notice that it blocks another backend.
+	yieldInterval = 200 * time.Millisecond
+	// connectionShare is the divisor of the publisher's free connections that gives the limit of one copy.
+	connectionShare = 4
+)
 
-// postponedError reports a copy that has sent nothing and may succeed later without an operator.
-type postponedError struct{ cause string }
+// Snapshot is an exported snapshot of the publisher, with the tables that a subscription must copy. It
+// holds no lock. SendRange is safe for concurrent use while Hold runs.
+type Snapshot struct {
+	Plan protocol.CopyPlan
 
-func (e *postponedError) Error() string { return "the copy cannot start yet: " + e.cause }
-
-// newBlockedError returns a refusal for a cause whose text is in the server encoding.
-func (s *session) newBlockedError(cause error) error {
-	decodeText := func(text string) string { return datum.DecodeText(s.Log.GetState(), text) }
-	return protocol.NewBlockedError(failure.FromError(cause, failure.CodeUnclassified).ConvertText(decodeText), "NAME")
+	options    *Options
+	host       *publisher.Host
+	conn       *pgx.Conn // has the exporting transaction
+	name       string
+	state      *schema.State
+	tables     map[schema.TableName]*copiedTable
+	readerPIDs sync.Map // of the backends that read ranges
 }
 
-// classifyStartError classifies an error that occurs before a copy has sent anything. The result
-// does not wrap a *ReadError or *GapError, because a later horizon avoids that part of the log.
-func (s *session) classifyStartError(err error) error {
-	s.reportCorruption(err)
-	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal || err == nil {
-		return err
+// TakeSnapshot performs step 1. The caller closes the result.
+func TakeSnapshot(ctx context.Context, options Options) (*Snapshot, error) {
+	s := &Snapshot{options: &options, tables: map[schema.TableName]*copiedTable{}}
+	err := s.exportSnapshot(ctx)
+	if err != nil {
+		err = options.classifyCopyError(err)
+	} else {
+		err = s.planTables(ctx)
 	}
-	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
-		return s.newBlockedError(fmt.Errorf(
-			"%w; on the publisher, grant the relay's role SELECT on the table and USAGE on its schema, and BYPASSRLS if the table has row security", err))
+	if err != nil {
+		s.Close()
+		return nil, err
 	}
-	return &postponedError{cause: datum.DecodeText(s.Log.GetState(), err.Error())}
+	options.Logger.Info("copy started", "table_count", len(s.tables), "lsn", s.Plan.Snapshot.End.LSN)
+	return s, nil
 }
 
-// snapshot is a transaction on the publisher that has locked the tables to copy.
-type snapshot struct {
-	conn    *pgx.Conn
-	xids    pg.Snapshot
-	locked  []publication.Target
-	horizon pg.LSN
-	end     pg.Position // every commit that the snapshot contains is at or below it
+// Close ends the exporting transaction.
+func (s *Snapshot) Close() {
+	if s.conn != nil {
+		sqlconn.Close(s.conn)
+	}
 }
 
-// takeSnapshot performs steps 1 and 2. The caller closes the connection.
-func (s *session) takeSnapshot(ctx context.Context) (*snapshot, error) {
+// Hold keeps the snapshot until ctx is done, and ends the ranges that block DDL.
+func (s *Snapshot) Hold(ctx context.Context) error {
+	for {
+		if err := task.Sleep(ctx, yieldInterval); err != nil {
+			return err
+		}
+		var pids []uint32
+		for pid := range s.readerPIDs.Range {
+			pids = append(pids, pid.(uint32))
+		}
+		queryCtx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+		err := publisher.TerminateBlockers(queryCtx, s.conn, pids)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	host, err := s.Relay.GetPrimary()
+	o := s.options
+	s.host, err = o.Relay.GetPrimary()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	taken := &snapshot{}
-	if taken.conn, err = host.ConnectForCopy(ctx, s.Log.GetState().Database); err != nil {
-		return nil, err
+	s.conn, err = s.host.ConnectForCopy(ctx, o.Log.GetState().Database)
+	if err != nil {
+		return err
 	}
-	if err := s.fillSnapshot(ctx, taken); err != nil {
-		sqlconn.Close(taken.conn)
-		return nil, err
-	}
-	return taken, nil
-}
-
-func (s *session) fillSnapshot(ctx context.Context, taken *snapshot) error {
-	findings, err := publisher.Check(ctx, taken.conn)
+	findings, err := publisher.Check(ctx, s.conn)
 	if err != nil {
 		return err
 	}
 	if len(findings) > 0 {
-		return s.newBlockedError(findings[0])
+		return o.newBlockedError(findings[0])
 	}
-	start, err := s.waitForPublisher(ctx, taken.conn)
+	timeline, _, err := publisher.ReadInsertPosition(ctx, s.conn)
 	if err != nil {
 		return err
 	}
-	if taken.locked, err = s.resolveTargets(s.Log.GetState()); err != nil {
+	horizon, err := o.Relay.PinHorizon(ctx, timeline)
+	if err != nil {
 		return err
 	}
-	if taken.horizon, err = s.Relay.PinHorizon(ctx, start.Timeline); err != nil {
+	exported, err := publisher.ExportSnapshot(ctx, s.conn)
+	if err != nil {
 		return err
 	}
-	locks := make([]publisher.TableLock, len(taken.locked))
-	for index, target := range taken.locked {
-		locks[index] = publisher.TableLock{Name: target.Table.Name, IsPartitioned: target.IsPartitioned}
-	}
-	if taken.xids, err = publisher.BeginSnapshot(ctx, taken.conn, locks); err != nil {
+	end, err := o.waitForPublisher(ctx, s.conn)
+	if err != nil {
 		return err
 	}
-	taken.end, err = s.waitForPublisher(ctx, taken.conn)
+	end.Anchor, err = o.Log.FindAnchor(ctx, end)
+	s.name = exported.Name
+	s.Plan.MaxConnectionCount = max(1, exported.FreeConnectionCount/connectionShare)
+	s.Plan.Snapshot = protocol.CopySnapshot{ID: protocol.SnapshotID(rand.Int64()), Generation: o.Generation, XIDs: exported.XIDs, HorizonLSN: horizon, End: end}
 	return err
 }
 
 // waitForPublisher returns the end of the log once that holds all WAL that existed at the call.
-func (s *session) waitForPublisher(ctx context.Context, conn *pgx.Conn) (pg.Position, error) {
+func (o *Options) waitForPublisher(ctx context.Context, conn *pgx.Conn) (pg.Position, error) {
 	timeline, lsn, err := publisher.ReadInsertPosition(ctx, conn)
 	if err != nil {
 		return pg.Position{}, err
 	}
-	if err := s.Relay.FlushWAL(ctx); err != nil {
+	if err := o.Relay.FlushWAL(ctx); err != nil {
 		return pg.Position{}, err
 	}
-	if err := s.Log.WaitForLSN(ctx, lsn); err != nil {
+	if err := o.Log.WaitForLSN(ctx, lsn); err != nil {
 		return pg.Position{}, fmt.Errorf("wait for the change log to reach the publisher's LSN %s: %w", lsn, err)
 	}
-	end := s.Log.GetEnd()
+	end := o.Log.GetEnd()
 	if end.Timeline != timeline {
 		return pg.Position{}, fmt.Errorf("the change log is on timeline %d, but the publisher is on timeline %d", end.Timeline, timeline)
 	}
 	return end, nil
 }
 
-// resolveTargets returns the targets to copy under state.
-func (s *session) resolveTargets(state *schema.State) ([]publication.Target, error) {
-	targets, err := publication.ResolveSlice(state, s.Publications)
-	if s.Position != 0 {
-		excluded := s.filter.GetExcluded()
-		targets = slices.DeleteFunc(targets, func(target publication.Target) bool { return !slices.Contains(excluded, target.Table.Name) })
-	}
-	for index := 0; err == nil && index < len(targets); index++ {
-		err = targets[index].Check()
-	}
+func (s *Snapshot) planTables(ctx context.Context) error {
+	o := s.options
+	end := s.Plan.Snapshot.End
+	// An error of this step concerns the log after the subscriber's position, and so keeps its type.
+	selected, err := o.selectTargets(ctx, end.LSN)
 	if err != nil {
-		return nil, s.newBlockedError(err)
+		o.reportCorruption(err)
+		return err
 	}
-	return targets, nil
-}
-
-// hasSameTables reports whether two targets read the same tables of the publisher.
-func hasSameTables(a, b publication.Target) bool {
-	return a.Table.OID == b.Table.OID && a.Table.Name == b.Table.Name &&
-		slices.EqualFunc(a.Sources, b.Sources, func(a, b publication.Source) bool { return a.Table.OID == b.Table.OID })
+	s.state = selected.state
+	comparison, err := o.compareSnapshot(ctx, &s.Plan.Snapshot, end.LSN)
+	if err != nil {
+		return o.classifyCopyError(err)
+	}
+	staged, err := o.compareStaged(ctx, end)
+	if err != nil {
+		return o.classifyCopyError(err)
+	}
+	for index := range selected.targets {
+		table := &copiedTable{target: &selected.targets[index]}
+		name := table.target.Table.Name
+		if !comparison.canAdvance(table.target) {
+			return o.classifyCopyError(fmt.Errorf("table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", name))
+		}
+		var plan protocol.TablePlan
+		err := publisher.RunAndUnlock(ctx, s.conn, func() (err error) {
+			plan, err = table.planScans(ctx, s.conn)
+			return err
+		})
+		if err != nil {
+			return o.classifyCopyError(table.describeError(ctx, s.conn, err))
+		}
+		if staged[name].canAdvance(table.target) {
+			table.staged = staged[name]
+		}
+		plan.IsStagedValid = table.staged != nil
+		plan.HasChanges = plan.IsStagedValid && table.staged.hasChanges(table.target)
+		s.tables[name] = table
+		s.Plan.Tables = append(s.Plan.Tables, plan)
+	}
+	return nil
 }

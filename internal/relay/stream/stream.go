@@ -1,39 +1,36 @@
-// Package stream produces the messages of one subscription: the filtered change log, and the copies
-// of tables that join it.
+// Package stream produces what one subscription receives: the filtered change log, and the copies of
+// the tables that join it.
 //
-// A copy, whether of all tables or of those that the stream omits, works as follows. The horizon is
-// an LSN below which every transaction has ended.
+// A copy has these steps. The horizon is an LSN below which every transaction has ended.
 //
-//  1. Retain the log from the horizon.
-//  2. Lock the tables and take a snapshot S. L is the end of the log once it holds all WAL that
-//     existed when S was taken.
-//  3. Stream the other tables up to L.
-//  4. Send a Copy entry: the rows of S, then the tables' changes from the commits up to L that S
-//     lacks. A snapshot corresponds to no LSN, so those are selected by XID. The tables then equal
-//     their state at L.
-//  5. Send the Prepare entries that are unresolved at L and change the tables.
-//  6. Continue after L with all tables.
+//  1. Snapshot (snapshot.go). Retain the log from the horizon, and export a snapshot S. Its end L is
+//     the end of the log once that holds all WAL that existed when S was taken.
+//  2. Ranges (ranges.go). The applier reads block ranges of S in parallel and stages them.
+//  3. Refresh (changes.go). After an interruption, the remaining ranges are read in a later snapshot.
+//     A row that nobody has modified is still in its block, and the log has the keys of all others,
+//     which are read again. The staged rows then equal the later snapshot.
+//  4. Switch (copy.go). The stream has a Copy entry at L, in which the applier installs the staged
+//     rows. It continues with the tables' changes from the commits up to L that S lacks. A snapshot
+//     corresponds to no LSN, so those are selected by XID.
 //
-// No step waits for an open or prepared transaction, unless that holds an exclusive lock.
+// Until the switch, the stream follows each table's entry.CopyMode. No step waits for an open or
+// prepared transaction, unless that holds an exclusive lock.
 package stream
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"time"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
-	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
 )
-
-// copyRetryInterval is the time for which the other tables are streamed after a copy could not start.
-const copyRetryInterval = 2 * time.Second
 
 // Relay is what a copy needs from its relay.
 type Relay interface {
@@ -43,8 +40,8 @@ type Relay interface {
 	FlushWAL(ctx context.Context) error
 	// PinHorizon durably retains the log from the horizon of a timeline, and returns that horizon.
 	PinHorizon(ctx context.Context, timeline pg.TimelineID) (pg.LSN, error)
-	// ReleaseHorizon ends the pin once the applier reports a restart position of at least lsn.
-	ReleaseHorizon(lsn pg.LSN)
+	// HandleLogError marks the slot as lost if err shows that no relay can serve it.
+	HandleLogError(ctx context.Context, err error) error
 }
 
 // Options describes a stream.
@@ -54,106 +51,100 @@ type Options struct {
 	Logger       *slog.Logger
 	Publications []string // in the server encoding
 	IsTwoPhase   bool
+	Generation   protocol.Generation
 	// Send transmits whole messages, which are valid only during the call.
 	Send func(messages []byte) error
 	// OnCorruption receives each error that reports a corrupt log.
 	OnCorruption func(error)
 
-	// Position is the LSN after which the stream starts; 0 requests a copy of all tables.
-	Position     pg.LSN
-	OwedPrepares []pg.LSN // ascending, below Position
-	CopyTables   []schema.TableName
+	// Position is the LSN after which the stream starts, or 0 before the initial copy.
+	Position      pg.LSN
+	OwedPrepares  []pg.LSN // ascending, below Position
+	PendingCopies []entry.PendingCopy
+	Staged        []protocol.StagedTables
+	SkippedLSNs   []pg.LSN
 }
 
-type session struct {
-	Options
-	cursor *cursor // nil until the initial copy has a position
-	filter *publication.Filter
-	output stage // from log messages to Send
+// IsHeld reports whether the next entry must be the Copy entry.
+func (o *Options) IsHeld() bool {
+	return o.Position == 0 || slices.ContainsFunc(o.PendingCopies, entry.PendingCopy.IsHeld)
 }
 
-// Run sends the stream until ctx is done or an error occurs. A *ReadError or *GapError means that
-// the subscriber cannot continue from this log; a *protocol.Error names a remedy.
-func Run(ctx context.Context, options Options) error {
-	s := &session{Options: options}
-	defer func() {
-		if s.cursor != nil {
-			s.cursor.close()
-		}
-	}()
-	var err error
-	if s.Position == 0 {
-		err = s.copyTables(ctx)
-	} else if err = s.startAt(ctx, s.Position, s.CopyTables); err == nil {
-		err = readPrepares(ctx, s.Log, s.OwedPrepares, s.output)
+// Run sends the stream until ctx is done or an error occurs. With Staged, its last entry is a Copy entry.
+// A *ReadError or *GapError means that the subscriber cannot continue from this log; a *protocol.Error
+// names a remedy.
+func Run(ctx context.Context, options Options) (err error) {
+	switch {
+	case len(options.Staged) > 0:
+		err = options.sendSwitch(ctx)
+	case options.IsHeld():
+	default:
+		err = options.sendEntries(ctx, noLimit)
 	}
-	for err == nil {
-		if len(s.filter.GetExcluded()) == 0 {
-			err = s.forwardBuffer(ctx)
-		} else {
-			err = s.copyExcludedTables(ctx)
-		}
+	if err == nil {
+		<-ctx.Done() // the applier disconnects once it has staged or committed the copy
+		return ctx.Err()
 	}
-	s.reportCorruption(err)
+	options.reportCorruption(err)
 	return err
 }
 
-func (s *session) reportCorruption(err error) {
+func (o *Options) reportCorruption(err error) {
 	if errors.Is(err, changelog.ErrCorrupt) {
-		s.OnCorruption(err)
+		o.OnCorruption(err)
 	}
 }
 
-func (s *session) startAt(ctx context.Context, position pg.LSN, excluded []schema.TableName) (err error) {
-	if s.cursor, err = openCursor(ctx, s.Log, position); err != nil {
-		return err
-	}
-	s.filter = publication.NewFilter(s.Publications, s.cursor.reader.GetState(), excluded)
-	s.output = newFilterStage(s.filter, s.Send)
-	if !s.IsTwoPhase {
-		s.output = newResolver(ctx, s.Log, s.output)
-	}
-	return nil
-}
-
-func (s *session) forwardBuffer(ctx context.Context) error {
-	messages, err := s.cursor.read(ctx, noLimit)
+// sendEntries sends the owed Prepare entries, and then the entries after the position up to limit.
+func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
+	source, err := openCursor(ctx, o.Log, o.Position)
 	if err != nil {
 		return err
 	}
-	return s.output(messages)
+	defer source.close()
+	filter, err := o.newFilter(ctx, source.reader.GetState())
+	if err != nil {
+		return err
+	}
+	output := newFilterStage(filter, o.Send)
+	if !o.IsTwoPhase {
+		output = newResolver(ctx, o.Log, output)
+	}
+	if err := readPrepares(ctx, o.Log, o.OwedPrepares, output); err != nil {
+		return err
+	}
+	return source.readUntil(ctx, limit, output)
 }
 
-// copyExcludedTables catches up first, so that the snapshot and its locks are held briefly. If the
-// copy cannot start, the other tables continue.
-func (s *session) copyExcludedTables(ctx context.Context) error {
-	if err := s.cursor.readUntil(ctx, max(s.Log.GetEnd().LSN, s.cursor.position), s.output); err != nil {
-		return err
-	}
-	err := s.copyTables(ctx)
-	if _, isPostponed := errors.AsType[*postponedError](err); !isPostponed || ctx.Err() != nil {
-		return err
-	}
-	s.Logger.Warn("table copy postponed", "tables", s.formatNames(s.filter.GetExcluded()), "error", err)
-	retryCtx, cancel := context.WithTimeout(ctx, copyRetryInterval)
-	defer cancel()
-	for retryCtx.Err() == nil {
-		if err := s.forwardBuffer(retryCtx); err != nil && !errors.Is(err, context.DeadlineExceeded) {
-			return err
+// newFilter returns a filter for the slice that is in force at the position of a stream that is not held.
+func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publication.Filter, error) {
+	filter := publication.NewFilter(o.Publications, state, nil)
+	var omitted []schema.TableName
+	earlierStates := map[pg.LSN]*schema.State{}
+	for _, pending := range o.PendingCopies {
+		if pending.Mode == entry.CopyModeOmit {
+			omitted = append(omitted, pending.Table)
+			continue
 		}
+		if earlierStates[pending.LSN] == nil {
+			earlierState, err := readState(ctx, o.Log, pending.LSN)
+			if err != nil {
+				return nil, err
+			}
+			earlierStates[pending.LSN] = earlierState
+		}
+		filter.KeepEarlierTarget(pending.Table, earlierStates[pending.LSN])
 	}
-	return ctx.Err()
+	filter.SetExcluded(omitted)
+	return filter, nil
 }
 
-// formatNames returns the first names for a log record.
-func (s *session) formatNames(names []schema.TableName) []string {
-	const maxNameCount = 20
-	if len(names) > maxNameCount {
-		return append(s.formatNames(names[:maxNameCount]), fmt.Sprintf("and %d more", len(names)-maxNameCount))
+// readState returns the schema after the entries that end at or below lsn.
+func readState(ctx context.Context, log *changelog.Log, lsn pg.LSN) (*schema.State, error) {
+	source, err := openCursor(ctx, log, lsn)
+	if err != nil {
+		return nil, err
 	}
-	formatted := make([]string, len(names))
-	for index, name := range names {
-		formatted[index] = datum.DecodeText(s.Log.GetState(), name.String())
-	}
-	return formatted
+	defer source.close()
+	return source.reader.GetState(), nil
 }

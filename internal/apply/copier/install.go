@@ -1,0 +1,169 @@
+package copier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	// minLargeRowCount is the number of rows from which a table is analyzed, and its indexes are rebuilt
+	// if it is empty. A smaller table gains too little to justify an exclusive lock.
+	minLargeRowCount = 20000
+	// maxRebuildTableCount bounds the entries that rebuilt indexes add to the server's lock table.
+	maxRebuildTableCount = 200
+	// A swap waits for readers for swapTimeout while other tables wait for it, and otherwise for initialSwapTimeout.
+	swapTimeout        = 500 * time.Millisecond
+	initialSwapTimeout = 3 * time.Second
+)
+
+// ErrStagingLost reports that a crash or a failover of the subscriber has undone a part of Load.
+var ErrStagingLost = errors.New("the subscriber has lost staged rows")
+
+// Result is the outcome of Load.
+type Result struct {
+	// Staged is for the protocol.StreamRequest that receives the Copy entry.
+	Staged []protocol.StagedTables
+	// ShouldSwap reports that all staging tables can replace the subscriber's tables.
+	ShouldSwap bool
+
+	policy Policy
+	tables []*stagedTable // in descending order of size
+}
+
+func getRegclassSQL(name schema.TableName) string {
+	return pg.QuoteLiteral(name.Quote()) + "::regclass"
+}
+
+// getBlockSQL returns a statement that executes PL/pgSQL statements.
+func getBlockSQL(body string) string { return "DO " + pg.QuoteLiteral("BEGIN "+body+" END") }
+
+// ListSources returns the descriptors of the copied tables. The other methods take indexes into it.
+func (r *Result) ListSources() []*schema.Table {
+	sources := make([]*schema.Table, len(r.tables))
+	for index, table := range r.tables {
+		sources[index] = table.source
+	}
+	return sources
+}
+
+// CheckStaging returns ErrStagingLost unless the subscriber still has everything that Load committed.
+func (r *Result) CheckStaging(ctx context.Context, conn *pgx.Conn) error {
+	stored, err := r.policy.StoreID.ListStaging(ctx, conn)
+	if err != nil {
+		return err
+	}
+	snapshotIDs := map[string]protocol.SnapshotID{}
+	for _, staging := range stored {
+		if len(staging.Ranges) == 0 {
+			snapshotIDs[staging.Name] = staging.SnapshotID
+		}
+	}
+	for _, table := range r.tables {
+		if snapshotIDs[table.staging.Name] != table.staging.SnapshotID {
+			return ErrStagingLost
+		}
+	}
+	return nil
+}
+
+// GetDestination returns the model that Load has read of the subscriber's table for a copied descriptor.
+func (r *Result) GetDestination(id schema.TableID) (*target.Table, error) {
+	for _, table := range r.tables {
+		if table.source.ID == id && table.destination != nil && !table.destination.IsSequential {
+			return table.destination, nil
+		}
+	}
+	return nil, failure.New(failure.CodeSubscriberSchema, "descriptor %x has no table that can be written before its copy", id)
+}
+
+// GetStagingDescriptor returns the descriptor under which a change of source is written to its staging
+// table, or source if the table is not copied.
+func (r *Result) GetStagingDescriptor(source *schema.Table) *schema.Table {
+	for _, table := range r.tables {
+		if table.source.Name == source.Name {
+			return renameDescriptor(source, table.staging.GetTableName(), nil)
+		}
+	}
+	return source
+}
+
+// GetClaimSQL returns the statement that fails if a table's rows may not be replaced, and otherwise
+// records the table as the subscription's.
+func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, destination *target.Table) (string, error) {
+	table := r.tables[index]
+	guard, err := r.policy.FindGuard(ctx, conn, destination, table.plan.IsFullyPublished)
+	if err != nil {
+		return "", err
+	}
+	record := fmt.Sprintf("%d, %s", r.policy.StoreID, getRegclassSQL(table.source.Name))
+	// The claim serializes the copies of two subscriptions, neither of which FindGuard could see.
+	body := fmt.Sprintf(`PERFORM pgfanout.claim_key('table ' || %s::oid);
+		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
+		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
+		DELETE FROM pgfanout.partially_published_tables WHERE (subscription_id, table_oid) = (%[2]s);
+		INSERT INTO pgfanout.partially_published_tables SELECT %[2]s WHERE NOT %t;`, getRegclassSQL(table.source.Name), record, table.plan.IsFullyPublished)
+	if guard != nil {
+		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
+	}
+	return getBlockSQL(body), nil
+}
+
+// GetSQL returns a statement that fails if the guard's condition holds.
+func (g *Guard) GetSQL() string {
+	return "SELECT " + target.GetRaiseSQL(g.Failure) + " WHERE " + g.Condition
+}
+
+// GetSwapSQL returns the statement that swaps all tables or none. The changes to the staging tables must
+// have committed. It makes the statements of GetInstallSQL do nothing if it succeeds.
+func (r *Result) GetSwapSQL() string {
+	var names, stagingNames []string
+	for _, table := range r.tables {
+		names = append(names, getRegclassSQL(table.source.Name))
+		stagingNames = append(stagingNames, getRegclassSQL(table.staging.GetTableName()))
+	}
+	timeout := swapTimeout
+	if r.policy.IsInitial {
+		timeout = initialSwapTimeout
+	}
+	return fmt.Sprintf("SELECT pgfanout.swap_tables(ARRAY[%s], ARRAY[%s], '%d ms')", strings.Join(names, ", "), strings.Join(stagingNames, ", "), timeout.Milliseconds())
+}
+
+// GetInstallSQL returns the statement that makes a table equal to its staging table.
+func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
+	table := r.tables[index]
+	rows := table.staging.GetTableName().Quote()
+	if table.destination == nil {
+		rows = destination.GetConversionSQL(rows)
+	}
+	mergeStatements := destination.GetMergeSQL(rows, "")
+	if r.policy.IsRequested(table.source.Name) {
+		mergeStatements = destination.GetForcedMergeSQL(rows)
+	}
+	var merge strings.Builder
+	for _, sql := range mergeStatements {
+		merge.WriteString("PERFORM pgfanout.execute_bulk(" + pg.QuoteLiteral(sql) + ");")
+	}
+	insert := pg.QuoteLiteral(destination.GetInsertSQL(rows))
+	insertCall := "execute_bulk(" + insert + ")"
+	analyze := ""
+	if table.staging.RowCount >= minLargeRowCount {
+		analyze = "PERFORM pgfanout.analyze_table(" + getRegclassSQL(table.source.Name) + ");"
+		// A trigger may need the indexes.
+		if !destination.IsSequential && index < maxRebuildTableCount {
+			insertCall = "insert_and_rebuild(" + getRegclassSQL(table.source.Name) + ", " + insert + ")"
+		}
+	}
+	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF EXISTS (SELECT FROM %s) THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
+		getRegclassSQL(table.source.Name), table.model.OID, destination.GetSQLName(), merge.String(), insertCall, analyze))
+}

@@ -1,0 +1,90 @@
+package copier
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// Policy decides which rows of the subscriber a subscription may replace.
+type Policy struct {
+	StoreID   store.ID
+	IsInitial bool // the subscriber has no position
+	// IsRequested reports whether an operator has asked to replace the rows of a table.
+	IsRequested func(schema.TableName) bool
+}
+
+// tableHistory is what the subscriber knows about the origin of a table's rows.
+type tableHistory struct {
+	OtherWriter      string
+	IsReplicated     bool
+	HasRetainedRows  bool
+	HasInsertTrigger bool
+	HasChildren      bool // by inheritance
+	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
+	UserRowCondition string
+}
+
+// Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
+const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
+	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2),
+	EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = $2),
+	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),
+	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
+	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), '')`
+
+// Guard is a condition under which a table's rows must not be replaced.
+type Guard struct {
+	Condition string // SQL, which reads the table
+	Failure   *failure.Error
+}
+
+// FindGuard returns the guard for replacing the rows of a table, or nil if there is none. It returns an
+// error if the subscription must not write the table at all. It takes no lock on the table.
+func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Table, isFullyPublished bool) (*Guard, error) {
+	rows, _ := conn.Query(ctx, tableHistorySQL, p.StoreID, table.OID)
+	history, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[tableHistory])
+	name := table.Source.Name
+	guard := &Guard{Condition: "EXISTS (SELECT FROM " + table.GetSQLName() + ")"}
+	switch {
+	case err != nil:
+		return nil, err
+	case history.OtherWriter != "":
+		return nil, newSharedTableError(name, history.OtherWriter)
+	case history.HasInsertTrigger && history.HasChildren && (history.IsReplicated || p.IsRequested(name)):
+		guard.Condition = "EXISTS (SELECT FROM " + name.Quote() + ")"
+		guard.Failure = failure.New(failure.CodeRoutedRows, "a trigger may have moved its rows to inheritance children, where a copy would duplicate them")
+	case p.IsRequested(name):
+		return nil, nil
+	case !history.IsReplicated:
+		guard.Condition = "EXISTS (SELECT FROM " + table.GetSQLName() + " " + history.UserRowCondition + ")"
+		guard.Failure = p.newForeignRowsError(name)
+		return guard, nil
+	case !isFullyPublished || history.HasRetainedRows:
+		guard.Failure = failure.New(failure.CodeCopyRequired, "it is not copied automatically, "+
+			"because not all of its changes were published and a copy would remove the rows that only the subscriber has")
+	default:
+		return nil, nil
+	}
+	guard.Failure = guard.Failure.WithTable(name)
+	return guard, nil
+}
+
+// newForeignRowsError reports rows that the subscription has not written.
+func (p *Policy) newForeignRowsError(name schema.TableName) *failure.Error {
+	if p.IsInitial {
+		return failure.New(failure.CodeForeignRows, "table %s is not empty on the subscriber", name)
+	}
+	return failure.New(failure.CodeForeignRows, "it is not empty on the subscriber").WithTable(name)
+}
+
+// newSharedTableError reports a table that another subscription writes.
+func newSharedTableError(name schema.TableName, otherWriter string) *failure.Error {
+	return failure.New(failure.CodeSharedTable, "subscription %q also writes it on the subscriber, and a copy or TRUNCATE of either would remove the other's rows",
+		otherWriter).WithTable(name).WithRepairSQL("DELETE FROM pgfanout.replicated_tables WHERE table_oid = " + getRegclassSQL(name))
+}

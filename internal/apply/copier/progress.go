@@ -1,0 +1,90 @@
+package copier
+
+import (
+	"sync"
+	"time"
+
+	"pgfanout/internal/format/schema"
+)
+
+// rateWindow is the shortest time over which Status.RowsPerSecond is measured, once the copy is that old.
+const rateWindow = 10 * time.Second
+
+// Status describes a running copy.
+type Status struct {
+	Table             schema.TableName // that received rows or an index last
+	RowCount          int64            // staged, including those of earlier attempts
+	EstimatedRowCount int64
+	RowsPerSecond     float64
+	RemainingTime     time.Duration // of the row transfer; 0 if unknown
+	// WaitReason tells why the copy has made no progress for WaitDuration, or is empty.
+	WaitReason   string
+	WaitDuration time.Duration
+}
+
+type rateSample struct {
+	time     time.Time
+	rowCount int64
+}
+
+// Progress collects the Status of one copy. It is safe for concurrent use.
+type Progress struct {
+	mutex          sync.Mutex
+	status         Status
+	earlier, later rateSample
+	waitStartTime  time.Time
+}
+
+// GetStatus returns the status at the time now.
+func (p *Progress) GetStatus(now time.Time) Status {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	status := p.status
+	if status.WaitReason != "" {
+		status.WaitDuration = now.Sub(p.waitStartTime)
+	}
+	if p.earlier.time.IsZero() {
+		return status
+	}
+	if now.Sub(p.later.time) >= rateWindow {
+		p.earlier = p.later
+		p.later = rateSample{time: now, rowCount: status.RowCount}
+	}
+	if elapsed := now.Sub(p.earlier.time); elapsed > 0 && status.RowCount > p.earlier.rowCount {
+		status.RowsPerSecond = float64(status.RowCount-p.earlier.rowCount) / elapsed.Seconds()
+		remainingSeconds := float64(max(0, status.EstimatedRowCount-status.RowCount)) / status.RowsPerSecond
+		status.RemainingTime = time.Duration(remainingSeconds * float64(time.Second))
+	}
+	return status
+}
+
+func (p *Progress) startRound(now time.Time, rowCount, estimatedRowCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status = Status{Table: p.status.Table, RowCount: rowCount, EstimatedRowCount: estimatedRowCount}
+	p.earlier = rateSample{time: now, rowCount: rowCount}
+	p.later = p.earlier
+}
+
+// addRows takes a negative rowCount for a range that was rolled back.
+func (p *Progress) addRows(table schema.TableName, rowCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.status.Table = table
+	p.status.RowCount += rowCount
+	if rowCount > 0 {
+		p.status.WaitReason = ""
+	}
+}
+
+// recordWait reports whether the reason differs from the previous one.
+func (p *Progress) recordWait(now time.Time, reason string) (isNew bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.status.WaitReason == "" {
+		p.waitStartTime = now
+	}
+	isNew = reason != p.status.WaitReason
+	p.status.WaitReason = reason
+	return isNew
+}

@@ -1,0 +1,36 @@
+package copier
+
+import (
+	"testing"
+	"time"
+
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+func TestRateExcludesRowsOfEarlierAttempts(t *testing.T) {
+	var progress Progress
+	startTime := time.Now()
+	table := schema.TableName{Namespace: "public", Name: "item"}
+	progress.startRound(startTime, 1000, 2000)
+	progress.addRows(table, 200)
+	expected := Status{Table: table, RowCount: 1200, EstimatedRowCount: 2000, RowsPerSecond: 100, RemainingTime: 8 * time.Second}
+	if actual := progress.GetStatus(startTime.Add(2 * time.Second)); actual != expected {
+		t.Fatalf("expected %+v, actual %+v", expected, actual)
+	}
+}
+
+func TestRangesCoverEachBlockOnce(t *testing.T) {
+	for _, scan := range []protocol.Scan{{}, {BlockCount: 1, Size: 8192}, {BlockCount: 3, Size: 1 << 30}, {BlockCount: 1001, Size: 1001 * 8192}} {
+		var endBlock int64
+		for _, blocks := range splitScans([]protocol.Scan{scan}, minRangeSize) {
+			if blocks.FirstBlock != endBlock || blocks.EndBlock <= endBlock {
+				t.Fatalf("scan %+v: expected a range from block %d, actual %+v", scan, endBlock, blocks)
+			}
+			endBlock = blocks.EndBlock
+		}
+		if endBlock != scan.BlockCount {
+			t.Fatalf("scan %+v: the ranges end at block %d", scan, endBlock)
+		}
+	}
+}

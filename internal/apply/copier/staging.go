@@ -1,0 +1,259 @@
+package copier
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	// A range has between minRangeSize and maxRangeSize bytes of the publisher's files.
+	minRangeSize = 1 << 20
+	maxRangeSize = 32 << 20
+	// maxRangeSeconds limits the time of a range under a rate limit, which an interruption loses.
+	maxRangeSeconds = 10
+	// A copy swaps tables only from minSwapSize bytes, and up to maxSwapTableCount, which bounds its locks.
+	minSwapSize       = 4 << 20
+	maxSwapTableCount = 200
+)
+
+// stagedTable is one table of a copy.
+type stagedTable struct {
+	plan   *protocol.TablePlan
+	source *schema.Table
+	// destination is the subscriber's table, or nil if a schema change in the Copy entry may be needed to map it.
+	destination *target.Table
+	keyColumns  []int // nil if the table cannot be refreshed
+
+	staging          *store.Staging
+	model, keyModel  *target.Table // of the staging table, and of its key table if a refresh is due
+	indexStatements  []string
+	needsStatistics  bool
+	isRefreshRefused bool
+}
+
+func (t *stagedTable) getSize() (size int64) {
+	for _, scan := range t.plan.Scans {
+		size += scan.Size
+	}
+	return size
+}
+
+func (t *stagedTable) getFingerprint() int64 {
+	if t.destination == nil {
+		return 0
+	}
+	return t.destination.GetFingerprint()
+}
+
+func (t *stagedTable) listScanIDs() []protocol.ScanID {
+	ids := make([]protocol.ScanID, len(t.plan.Scans))
+	for index, scan := range t.plan.Scans {
+		ids[index] = scan.ID
+	}
+	return ids
+}
+
+// TableError is an error while one table was staged.
+type TableError struct {
+	Table schema.TableName
+	Cause error
+}
+
+func (e *TableError) Error() string { return fmt.Sprintf("table %s: %v", e.Table, e.Cause) }
+
+func (e *TableError) Unwrap() error { return e.Cause }
+
+// wrapError names the table in an error of the subscriber.
+func (t *stagedTable) wrapError(err error) error {
+	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal || err == nil {
+		return err
+	}
+	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
+		return cause.WithTable(t.source.Name)
+	}
+	return &TableError{Table: t.source.Name, Cause: err}
+}
+
+// renameDescriptor returns a descriptor of another table, with some or all of the columns of source.
+func renameDescriptor(source *schema.Table, name schema.TableName, columnIndexes []int) *schema.Table {
+	renamed := *source
+	renamed.Name = name
+	if columnIndexes != nil {
+		renamed.Columns = nil
+		for _, index := range columnIndexes {
+			renamed.Columns = append(renamed.Columns, source.Columns[index])
+		}
+	}
+	return renamed.Seal()
+}
+
+// splitScans returns ranges of about rangeSize bytes that cover the scans.
+func splitScans(scans []protocol.Scan, rangeSize int64) []protocol.BlockRange {
+	ranges := []protocol.BlockRange{}
+	for _, scan := range scans {
+		count := min(scan.BlockCount, scan.Size/rangeSize+1)
+		for index := range count {
+			ranges = append(ranges, protocol.BlockRange{ScanID: scan.ID, FirstBlock: scan.BlockCount * index / count, EndBlock: scan.BlockCount * (index + 1) / count})
+		}
+	}
+	return ranges
+}
+
+func (l *loader) readStaging(ctx context.Context) (map[schema.TableName]*store.Staging, error) {
+	all, err := l.Policy.StoreID.ListStaging(ctx, l.Conn)
+	stored := map[schema.TableName]*store.Staging{}
+	for _, staging := range all {
+		source, err := entry.ParseTable(staging.Descriptor)
+		if err != nil {
+			return nil, err
+		}
+		stored[source.Name] = staging
+	}
+	return stored, err
+}
+
+// prepareTables gives each table of the plan a staging table, and drops the stored ones that are of no use.
+func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, stored map[schema.TableName]*store.Staging) (*Result, error) {
+	result := &Result{policy: l.Policy}
+	var totalSize, rowCount, estimatedRowCount int64
+	for index := range plan.Tables {
+		table, err := l.inspectTable(ctx, &plan.Tables[index])
+		if err != nil {
+			return nil, err
+		}
+		if staging := stored[table.source.Name]; staging != nil && l.canKeep(table, staging) {
+			table.staging = staging
+			rowCount += staging.RowCount
+			delete(stored, table.source.Name)
+		}
+		for _, scan := range table.plan.Scans {
+			estimatedRowCount += scan.EstimatedRowCount
+		}
+		totalSize += table.getSize()
+		result.tables = append(result.tables, table)
+	}
+	for _, staging := range stored {
+		if err := staging.Drop(ctx, l.Conn); err != nil {
+			return nil, err
+		}
+	}
+	// The largest table starts first, because its indexes take longest.
+	slices.SortStableFunc(result.tables, func(left, right *stagedTable) int { return cmp.Compare(right.getSize(), left.getSize()) })
+	l.Progress.startRound(time.Now(), rowCount, estimatedRowCount)
+	l.Logger.Info("staging tables", "table_count", len(plan.Tables), "estimated_row_count", estimatedRowCount, "kept_row_count", rowCount)
+	return result, l.createStagingTables(ctx, result, &plan.Snapshot, totalSize)
+}
+
+// inspectTable reads the subscriber's table, and refuses it before any row is transferred.
+func (l *loader) inspectTable(ctx context.Context, plan *protocol.TablePlan) (*stagedTable, error) {
+	source, err := entry.ParseTable(plan.Descriptor)
+	if err != nil {
+		return nil, err
+	}
+	table := &stagedTable{plan: plan, source: source}
+	destination, err := target.Load(ctx, l.Conn, source)
+	if failure.HasCode(err, failure.CodeSubscriberSchema) && l.IsHeld && !l.Policy.IsInitial {
+		return table, nil
+	} else if err != nil {
+		return nil, err
+	}
+	table.destination = destination
+	if !slices.ContainsFunc(destination.Key, func(index int) bool { return !slices.Contains(plan.IdentityColumns, index) }) {
+		table.keyColumns = destination.Key
+	}
+	guard, err := l.Policy.FindGuard(ctx, l.Conn, destination, plan.IsFullyPublished)
+	if guard == nil {
+		return table, err
+	}
+	var isRefused bool
+	if err = l.Conn.QueryRow(ctx, "SELECT "+guard.Condition).Scan(&isRefused); err == nil && isRefused {
+		return nil, guard.Failure
+	}
+	return table, err
+}
+
+func (l *loader) canKeep(table *stagedTable, staging *store.Staging) bool {
+	scanIDs := table.listScanIDs()
+	hasLostScan := slices.ContainsFunc(staging.ScanIDs, func(id protocol.ScanID) bool { return !slices.Contains(scanIDs, id) })
+	return table.plan.IsStagedValid && !hasLostScan && slices.Equal(staging.Descriptor, table.plan.Descriptor) &&
+		staging.Fingerprint == table.getFingerprint() && (table.keyColumns != nil || l.singleSnapshotNames[staging.Name])
+}
+
+func (l *loader) createStagingTables(ctx context.Context, result *Result, snapshot *protocol.CopySnapshot, totalSize int64) (err error) {
+	if err = l.Policy.StoreID.InsertSnapshot(ctx, l.Conn, snapshot); err != nil {
+		return err
+	}
+	// The other changes of a held stream would become visible later than the swapped rows.
+	result.ShouldSwap = (l.Policy.IsInitial || !l.IsHeld) && totalSize >= minSwapSize && len(result.tables) <= maxSwapTableCount
+	for index := 0; err == nil && result.ShouldSwap && index < len(result.tables); index++ {
+		result.ShouldSwap, err = result.tables[index].destination.IsSwappable(ctx, l.Conn)
+	}
+	rangeSize := min(max(totalSize/int64(2*l.MaxConnectionCount), minRangeSize), maxRangeSize)
+	if l.MaxBytesPerSecond > 0 {
+		rangeSize = min(rangeSize, max(rateBurstSize, l.MaxBytesPerSecond*maxRangeSeconds/int64(l.MaxConnectionCount)))
+	}
+	for index := 0; err == nil && index < len(result.tables); index++ {
+		table := result.tables[index]
+		if table.staging == nil {
+			err = l.createStaging(ctx, table, snapshot.ID, rangeSize, result.ShouldSwap)
+		}
+		if err == nil {
+			err = l.loadModels(ctx, table, snapshot.ID)
+		}
+		if err == nil && result.ShouldSwap {
+			err = l.Conn.QueryRow(ctx, "SELECT pgfanout.describe_table($1) = pgfanout.describe_table($2)", table.destination.OID, table.model.OID).Scan(&result.ShouldSwap)
+		}
+		err = table.wrapError(err)
+	}
+	for index := 0; err == nil && result.ShouldSwap && index < len(result.tables); index++ {
+		table := result.tables[index]
+		table.indexStatements, err = table.listMissingIndexes(ctx, l.Conn)
+		table.needsStatistics = table.needsStatistics || len(table.indexStatements) > 0
+	}
+	return err
+}
+
+func (l *loader) createStaging(ctx context.Context, table *stagedTable, snapshotID protocol.SnapshotID, rangeSize int64, shouldSwap bool) error {
+	table.staging = &store.Staging{
+		Name: fmt.Sprintf("copy_%d_%016x", l.Policy.StoreID, rand.Uint64()), Descriptor: table.plan.Descriptor, Fingerprint: table.getFingerprint(),
+		ScanIDs: table.listScanIDs(), SnapshotID: snapshotID, Ranges: splitScans(table.plan.Scans, rangeSize),
+	}
+	name := table.staging.GetTableName().Quote()
+	var sql string
+	switch {
+	case shouldSwap:
+		sql = fmt.Sprintf("SELECT pgfanout.create_replacement(%d::oid, '%s')", table.destination.OID, table.staging.Name)
+	case table.destination != nil:
+		sql = table.destination.GetStagingSQL(name)
+	default:
+		sql = target.GetUnmappedStagingSQL(table.source, name)
+	}
+	// A publication of all tables would otherwise refuse the DELETE of a refresh.
+	return l.Policy.StoreID.CreateStaging(ctx, l.Conn, table.staging, sql+"; ALTER TABLE "+name+" REPLICA IDENTITY FULL, SET (autovacuum_enabled = false)")
+}
+
+func (l *loader) loadModels(ctx context.Context, table *stagedTable, snapshotID protocol.SnapshotID) (err error) {
+	table.needsStatistics = len(table.staging.Ranges) > 0
+	table.model, err = target.Load(ctx, l.Conn, renameDescriptor(table.source, table.staging.GetTableName(), nil))
+	if err != nil || table.keyColumns == nil || table.staging.SnapshotID == snapshotID || !table.plan.HasChanges {
+		return err
+	}
+	keyTable := table.staging.GetKeyTableName()
+	if _, err = l.Conn.Exec(ctx, table.model.GetKeyTableSQL(keyTable.Quote(), table.keyColumns)); err != nil {
+		return err
+	}
+	table.keyModel, err = target.Load(ctx, l.Conn, renameDescriptor(table.source, keyTable, table.keyColumns))
+	return err
+}

@@ -1,0 +1,135 @@
+package copier
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/protocol"
+)
+
+// tableTransfer moves the rows of one table in one snapshot to its staging table.
+type tableTransfer struct {
+	*loader
+	table      *stagedTable
+	snapshotID protocol.SnapshotID
+	rowCount   atomic.Int64 // of the ranges that it has committed
+}
+
+func (t *tableTransfer) transferRows(ctx context.Context) error {
+	staging := t.table.staging
+	ranges, rangeCtx := errgroup.WithContext(ctx)
+	ranges.SetLimit(t.MaxConnectionCount)
+	for _, blocks := range staging.Ranges {
+		ranges.Go(func() error {
+			return t.runTransaction(rangeCtx, func(w *worker) error { return t.loadRange(rangeCtx, w, blocks) })
+		})
+	}
+	if err := ranges.Wait(); err != nil {
+		return err
+	}
+	staging.Ranges = nil
+	staging.RowCount += t.rowCount.Load()
+	if staging.SnapshotID == t.snapshotID || t.table.plan.HasChanges && t.table.keyModel == nil {
+		return nil
+	}
+	if err := t.runTransaction(ctx, func(w *worker) error { return t.refreshRows(ctx, w) }); err != nil {
+		t.table.isRefreshRefused = HasCode(err, protocol.CodeCopyOutdated)
+		return err
+	}
+	staging.SnapshotID = t.snapshotID
+	return nil
+}
+
+// runTransaction calls write, which commits, until the relay does not postpone its request.
+func (t *tableTransfer) runTransaction(ctx context.Context, write func(*worker) error) error {
+	for {
+		err := t.workers.useWorker(ctx, func(w *worker) error {
+			w.Conn.Begin()
+			err := write(w)
+			// Any other error ends Load, and can leave an incomplete statement in the buffer.
+			if HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) || err != nil && ctx.Err() != nil {
+				return cmp.Or(w.runStatements("ROLLBACK"), err)
+			}
+			return err
+		})
+		if !HasCode(err, protocol.CodeCopyPostponed) {
+			return err
+		}
+		if err = t.waitToRetry(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// readRange passes rows to consume no faster than the rate limit.
+func (t *tableTransfer) readRange(ctx context.Context, request protocol.RangeRequest, consume func([]entry.Message) error) error {
+	request.Subscription = t.Subscription
+	request.SnapshotID = t.snapshotID
+	request.Table = protocol.NewTableName(t.table.source.Name)
+	return t.Client.ReadRange(ctx, request, func(rows []entry.Message) error {
+		size := 0
+		for _, row := range rows {
+			size += len(row)
+		}
+		for ; size > 0; size -= rateBurstSize {
+			if err := t.limiter.WaitN(ctx, min(size, rateBurstSize)); err != nil {
+				return err
+			}
+		}
+		return consume(rows)
+	})
+}
+
+func (t *tableTransfer) loadRange(ctx context.Context, w *worker, blocks protocol.BlockRange) error {
+	var rowCount int64
+	err := t.readRange(ctx, protocol.RangeRequest{Blocks: blocks}, func(rows []entry.Message) error {
+		rowCount += int64(len(rows))
+		t.Progress.addRows(t.table.source.Name, int64(len(rows)))
+		return w.sendRows(t.table.model, rows)
+	})
+	if err != nil {
+		t.Progress.addRows(t.table.source.Name, -rowCount)
+		return err
+	}
+	t.rowCount.Add(rowCount)
+	return w.runStatements(t.table.staging.GetRangeLoadedSQL(blocks, rowCount), "COMMIT")
+}
+
+// refreshRows replaces the staged rows of the keys that have changed since the staging table's snapshot.
+func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
+	table := t.table
+	if table.plan.HasChanges {
+		areKeysDeleted := false
+		deleteKeys := func() {
+			if !areKeysDeleted {
+				w.queueStatement(getAnalyzeSQL(table.staging.GetKeyTableName()))
+				w.queueStatement(table.model.GetKeyDeletionSQL(table.staging.GetKeyTableName().Quote(), table.keyColumns))
+			}
+			areKeysDeleted = true
+		}
+		w.queueStatement("SET LOCAL enable_seqscan = on")
+		w.queueStatement("SET LOCAL enable_hashjoin = on")
+		w.queueStatement("TRUNCATE " + table.staging.GetKeyTableName().Quote())
+		err := t.readRange(ctx, protocol.RangeRequest{KeyColumns: table.keyColumns}, func(rows []entry.Message) error {
+			keyCount := slices.IndexFunc(rows, func(row entry.Message) bool { return row.GetKind() != entry.MessageDelete })
+			if keyCount < 0 {
+				return w.sendRows(table.keyModel, rows)
+			}
+			if err := w.sendRows(table.keyModel, rows[:keyCount]); err != nil {
+				return err
+			}
+			deleteKeys()
+			return w.sendRows(table.model, rows[keyCount:])
+		})
+		if err != nil {
+			return err
+		}
+		deleteKeys()
+	}
+	return w.runStatements(table.staging.GetRefreshedSQL(t.snapshotID), "COMMIT")
+}

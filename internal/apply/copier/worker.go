@@ -1,0 +1,111 @@
+package copier
+
+import (
+	"context"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/entry"
+)
+
+// workerSettings bound the memory of maxIndexBuildCount builds. Each process of a build needs 32 MB.
+var workerSettings = []string{
+	"SET maintenance_work_mem = '128MB'", "SET max_parallel_maintenance_workers = 3", "SET default_tablespace = ''",
+}
+
+// worker is a connection that writes staging tables.
+type worker struct {
+	*target.Writer
+	subscriber Subscriber
+	operations []target.Operation
+	isPartSent bool // and not yet awaited
+}
+
+// queueStatement queues a statement that is used once.
+func (w *worker) queueStatement(sql string) {
+	w.Conn.ParseUnnamed(sql)
+	w.Conn.QueueUnnamed()
+}
+
+// sendRows inserts the tuples of row messages. It waits for the rows of the previous call, so that the
+// server works while the next ones arrive.
+func (w *worker) sendRows(table *target.Table, rows []entry.Message) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	w.operations = w.operations[:0]
+	defer func() { clear(w.operations) }()
+	for _, message := range rows {
+		row, err := entry.ParseRow(message)
+		if err != nil {
+			return err
+		}
+		if message.GetKind() == entry.MessageDelete {
+			row.New = row.Old
+		}
+		w.operations = append(w.operations, target.Operation{Kind: target.Insert, New: row.New})
+	}
+	if err := w.Write(table, w.operations, false); err != nil {
+		return err
+	}
+	w.Conn.QueueMark()
+	defer w.subscriber.StartWait()()
+	w.Conn.Send()
+	if !w.isPartSent {
+		w.isPartSent = true
+		return nil
+	}
+	return w.Conn.Await()
+}
+
+// runStatements executes statements after all that are queued, and waits for them.
+func (w *worker) runStatements(statements ...string) error {
+	for _, sql := range statements {
+		w.queueStatement(sql)
+	}
+	defer w.subscriber.StartWait()()
+	w.Conn.SendSync()
+	if w.isPartSent {
+		w.isPartSent = false
+		if err := w.Conn.Await(); err != nil {
+			return err
+		}
+	}
+	return w.Conn.Await()
+}
+
+// workerPool opens connections as they are needed. It is safe for concurrent use.
+type workerPool struct {
+	subscriber Subscriber
+	permits    chan struct{}
+	idle       chan *worker
+}
+
+func newWorkerPool(subscriber Subscriber, size int) *workerPool {
+	return &workerPool{subscriber: subscriber, permits: make(chan struct{}, size), idle: make(chan *worker, size)}
+}
+
+// useWorker waits for a free connection and calls run with it. Callers are served in order.
+func (p *workerPool) useWorker(ctx context.Context, run func(*worker) error) error {
+	select {
+	case p.permits <- struct{}{}:
+		defer func() { <-p.permits }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	var w *worker
+	select {
+	case w = <-p.idle:
+	default:
+		writer, err := p.subscriber.OpenWriter()
+		if err != nil {
+			return err
+		}
+		w = &worker{Writer: writer, subscriber: p.subscriber}
+		if err = w.runStatements(workerSettings...); err != nil {
+			return err
+		}
+	}
+	err := run(w)
+	p.idle <- w
+	return err
+}

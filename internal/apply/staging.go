@@ -1,0 +1,150 @@
+package apply
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+// DefaultMaxCopyConnections is the default of max_copy_connections.
+const DefaultMaxCopyConnections = 16
+
+// A copy takes three sessions. The first stages the rows beside its stream, the second receives the Copy
+// entry that installs them, and the third drops the staging tables.
+
+// copyAttempt is what one session of a copy passes to the next.
+type copyAttempt struct {
+	settings store.Settings // has the pending copies to which the other fields refer
+	staged   *copier.Result // nil unless the next session can request the Copy entry
+	// wasRejected reports that the previous Copy entry failed, which its merged changes can have caused.
+	wasRejected bool
+	// wasBlockedByLock reports that it waited for a lock, which a transaction that stayed prepared can hold.
+	wasBlockedByLock bool
+}
+
+// finishSession updates the attempt from the error of a session that had requested the Copy entry, and
+// returns the error to report. The first rejection of each kind is not reported.
+func (a *copyAttempt) finishSession(err error) error {
+	if errors.Is(err, copier.ErrStagingLost) || copier.HasCode(err, protocol.CodeCopyOutdated) {
+		return errRestart
+	}
+	stop, isStop := errors.AsType[*stopError](err)
+	if !isStop || !stop.isCopy {
+		return err
+	}
+	previous := *a
+	a.wasRejected = true
+	a.wasBlockedByLock = sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable)
+	if !previous.wasRejected || a.wasBlockedByLock && !previous.wasBlockedByLock {
+		return errRestart
+	}
+	return err
+}
+
+func hasSamePendingCopies(left, right *store.Settings) bool {
+	return left.Generation == right.Generation && slices.Equal(left.CopyTables, right.CopyTables)
+}
+
+// isHeld reports whether no entry is applied until a copy commits.
+func isHeld(settings *store.Settings) bool {
+	return settings.Generation == 0 || slices.ContainsFunc(settings.CopyTables, entry.PendingCopy.IsHeld)
+}
+
+// getCopyLSN returns the LSN that a failed copy reports: that of the first entry which awaits it.
+func getCopyLSN(state *store.State) pg.LSN {
+	for _, pending := range state.CopyTables {
+		if pending.LSN != 0 {
+			return pending.LSN
+		}
+	}
+	return state.Position.LSN
+}
+
+// stager does a session's work on staging tables. It implements copier.Subscriber.
+type stager struct {
+	*connector
+	progress           *progress
+	logger             *slog.Logger
+	settings           store.Settings // at the start of the session
+	maxConnectionCount int
+}
+
+func (s *stager) OpenWriter() (*target.Writer, error) { return s.openWriter() }
+
+func (s *stager) StartWait() func() {
+	s.activity.awaitCount.Add(1)
+	return func() { s.activity.awaitCount.Add(-1) }
+}
+
+// stageTables stores its result in attempt, and returns errRestart.
+func (s *stager) stageTables(attempt *copyAttempt) error {
+	// A later commit of the applier flushes the staging tables, and copier.Result.CheckStaging detects their loss.
+	conn, err := s.joinSession("SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'")
+	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
+		_, err = s.openWriter() // names the remedy
+	}
+	if conn == nil {
+		return cmp.Or(err, errRestart)
+	}
+	defer sqlconn.Close(conn)
+	isInitial := s.settings.Generation == 0
+	isRequested := func(name schema.TableName) bool {
+		return isInitial && s.store.MayReplaceRows ||
+			slices.ContainsFunc(s.settings.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
+	}
+	attempt.staged, err = copier.Load(s.ctx, copier.Options{
+		Subscription: s.subscription.Name, Client: s.progress.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
+		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: isHeld(&s.settings),
+		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
+		OnAccepted: func() {
+			// A rejection of the Copy entry is reported until one commits.
+			if !attempt.wasRejected {
+				s.progress.clearCopyProblem()
+			}
+		},
+		MaxBytesPerSecond: int64(s.subscription.MaxCopyRate),
+	})
+	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && isRejection(err) {
+		subject := ""
+		if tableError, hasTable := errors.AsType[*copier.TableError](err); hasTable {
+			subject = "table " + tableError.Table.String() + ": "
+			err = tableError.Cause
+		}
+		return newStopError(&entry.Header{Kind: entry.Copy}, subject, err)
+	}
+	return cmp.Or(err, errRestart)
+}
+
+// dropStaging removes the staging tables of a copy that has committed.
+func (s *stager) dropStaging() error {
+	conn, err := s.joinSession("")
+	if err != nil {
+		return err
+	}
+	defer sqlconn.Close(conn)
+	return s.store.ID.DropAllStaging(s.ctx, conn)
+}
+
+// awaitPendingChange ends the session once a record has committed that adds or settles a pending copy.
+func (s *stager) awaitPendingChange() error {
+	for {
+		select {
+		case <-s.progress.settingsApplied:
+		case <-s.ctx.Done():
+			return nil
+		}
+		if applied := s.progress.getSettings(); !hasSamePendingCopies(&applied, &s.settings) {
+			return errRestart
+		}
+	}
+}

@@ -1,0 +1,93 @@
+-- A writer's settings permit only index lookups, whereas these statements join whole tables.
+CREATE OR REPLACE FUNCTION pgfanout.execute_bulk(statement text) RETURNS void LANGUAGE plpgsql
+SET enable_seqscan = on SET enable_hashjoin = on SET enable_mergejoin = on SET enable_material = on SET enable_nestloop = off
+SET work_mem = '32MB' AS $$
+BEGIN
+    EXECUTE statement;
+END $$;
+
+-- The indexes of a table that can be created again exactly. definition is the text after the table's name.
+CREATE OR REPLACE FUNCTION pgfanout.list_rebuildable_indexes(table_oid oid)
+RETURNS TABLE (index_oid oid, index_name name, create_command text, definition text, constraint_kind text) LANGUAGE sql STABLE AS $$
+    SELECT c.oid, c.relname, command,
+        substr(pg_get_indexdef(c.oid), length(format('%s %I ON %s.%I ', command, c.relname, t.relnamespace::regnamespace, t.relname)) + 1),
+        CASE k.contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' END
+    FROM pg_index i
+    JOIN pg_class t ON t.oid = i.indrelid
+    JOIN pg_class c ON c.oid = i.indexrelid
+    LEFT JOIN pg_constraint k ON k.conrelid = t.oid AND k.conindid = c.oid AND k.contype IN ('p', 'u'),
+    LATERAL (SELECT CASE WHEN i.indisunique THEN 'CREATE UNIQUE INDEX' ELSE 'CREATE INDEX' END) prefix(command)
+    WHERE t.oid = table_oid AND t.relkind = 'r' AND pg_has_role(t.relowner, 'USAGE') AND has_schema_privilege(t.relnamespace, 'CREATE')
+        -- A build needs temporary files, and event triggers would observe the DDL.
+        AND current_setting('temp_file_limit') = '-1' AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A'))
+        -- The lock would also block the readers of a parent, which need not be empty.
+        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = t.oid) AND NOT t.relhassubclass
+        AND i.indisvalid AND i.indimmediate AND NOT i.indisexclusion
+        -- From version 17, a build calls functions with another search_path.
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND refclassid = 'pg_proc'::regclass)
+        -- The definition omits the remaining properties.
+        AND NOT i.indisclustered AND NOT i.indisreplident AND c.reltablespace = 0
+        AND NOT EXISTS (SELECT FROM pg_attribute a WHERE a.attrelid = c.oid AND (a.attstattarget >= 0
+            OR a.attname <> (SELECT attname FROM pg_attribute WHERE attrelid = t.oid AND attnum = i.indkey[a.attnum - 1])))
+        AND NOT EXISTS (SELECT FROM (VALUES ('pg_class'::regclass, c.oid), ('pg_constraint', k.oid)) object(class, id)
+            WHERE EXISTS (SELECT FROM pg_description WHERE classoid = class AND objoid = id OFFSET 0)
+                OR EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = id AND deptype IN ('e', 'x') OFFSET 0)
+                OR EXISTS (SELECT FROM pg_depend WHERE refclassid = class AND refobjid = id AND deptype <> 'i' OFFSET 0))
+        -- A definition can name an operator class or a collation only in a schema that the role may use.
+        AND NOT EXISTS (SELECT FROM (SELECT opcnamespace FROM pg_opclass WHERE oid = ANY (i.indclass)
+                UNION ALL SELECT collnamespace FROM pg_collation WHERE oid = ANY (i.indcollation)) used(namespace)
+            WHERE NOT has_schema_privilege(namespace, 'USAGE'))
+    ORDER BY c.oid
+$$;
+
+-- Inserts into an empty table without its indexes, and then builds them, which costs a quarter as much.
+CREATE OR REPLACE FUNCTION pgfanout.insert_and_rebuild(table_oid regclass, insert_statement text) RETURNS void LANGUAGE plpgsql
+SET default_tablespace = '' SET enable_seqscan = on AS $$
+DECLARE
+    writer_lock_timeout constant text := current_setting('lock_timeout');
+    script text := '';
+    selected record;
+BEGIN
+    IF EXISTS (SELECT FROM pgfanout.list_rebuildable_indexes(table_oid)) THEN
+        BEGIN
+            -- A short wait lets a polling reader finish. A longer reader keeps its lock, and the table its indexes.
+            SET LOCAL lock_timeout = '100ms';
+            EXECUTE format('LOCK TABLE ONLY %s IN ACCESS EXCLUSIVE MODE', table_oid);
+            PERFORM set_config('lock_timeout', writer_lock_timeout, true);
+            FOR selected IN SELECT * FROM pgfanout.list_rebuildable_indexes(table_oid) WITH ORDINALITY LOOP
+                script := script || format('%s %I ON %s %s;', selected.create_command, selected.index_name, table_oid, selected.definition);
+                IF selected.constraint_kind IS NULL THEN
+                    EXECUTE format('DROP INDEX %s', selected.index_oid::regclass);
+                ELSE
+                    script := script || format('ALTER TABLE %s ADD %s USING INDEX %I;', table_oid, selected.constraint_kind, selected.index_name);
+                    EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', table_oid, selected.index_name);
+                END IF;
+            END LOOP;
+        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            script := '';
+        END;
+    END IF;
+    PERFORM pgfanout.execute_bulk(insert_statement);
+    EXECUTE script;
+END $$;
+
+-- The name of another subscription that writes the table, a partition of it, or a table of which it is a partition.
+CREATE OR REPLACE FUNCTION pgfanout.find_other_writer(own_id bigint, checked_oid oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT min(s.name) FROM pgfanout.subscriptions s JOIN pgfanout.replicated_tables r ON r.subscription_id = s.id
+    WHERE s.id <> own_id AND NOT s.is_dropped AND (r.table_oid = checked_oid
+        OR r.table_oid IN (SELECT pg_partition_ancestors(checked_oid)) OR checked_oid IN (SELECT pg_partition_ancestors(r.table_oid)))
+$$;
+
+-- Statistics are optional, and a type's comparison can refuse stored values, as that of vectors of two sizes does.
+CREATE OR REPLACE FUNCTION pgfanout.analyze_table(table_oid regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('ANALYZE (SKIP_LOCKED) %s', table_oid);
+EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation THEN
+    RAISE LOG 'pgfanout cannot analyze table %: %', table_oid, SQLERRM;
+END $$;
+
+-- Raises the error that target.ConvertRaisedFailure converts to a failure.
+CREATE OR REPLACE FUNCTION pgfanout.raise_failure(code text, schema_name text, table_name text, cause text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE EXCEPTION USING ERRCODE = 'PF001', CONSTRAINT = code, SCHEMA = schema_name, TABLE = table_name, MESSAGE = cause;
+END $$;

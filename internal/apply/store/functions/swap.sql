@@ -1,0 +1,156 @@
+-- These functions replace an empty table by a staging table that has the same definition.
+
+-- Whether the role may drop the table, and nothing would be lost with it that swap_table does not restore.
+CREATE OR REPLACE FUNCTION pgfanout.is_swappable(table_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT t.relkind = 'r' AND pg_has_role(t.relowner, 'USAGE') AND has_schema_privilege(t.relowner, t.relnamespace, 'CREATE')
+        AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A'))
+        -- The snapshots of a standby cannot be awaited, and a publication would not send the staged rows.
+        AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid IN (SELECT pid FROM pg_stat_replication) AND datid IS NULL)
+        AND NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)
+        AND NOT EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = t.relnamespace)
+        AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid)
+        AND NOT EXISTS (SELECT FROM pg_seclabel WHERE objoid = t.oid)
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = t.oid AND objsubid = 0
+            AND refclassid <> 'pg_namespace'::regclass)
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype <> 'i'
+            AND refobjid = ANY (ARRAY[t.reltype, (SELECT typarray FROM pg_type WHERE oid = t.reltype)]))
+        AND NOT EXISTS (SELECT FROM pg_depend d WHERE refclassid = 'pg_class'::regclass AND refobjid = t.oid AND CASE classid
+            WHEN 'pg_type'::regclass THEN objid = t.reltype
+            WHEN 'pg_attrdef'::regclass THEN (SELECT adrelid = t.oid AND (d.refobjsubid > 0) FROM pg_attrdef WHERE oid = objid)
+            WHEN 'pg_constraint'::regclass THEN (SELECT conrelid = t.oid AND contype IN ('c', 'n', 'p', 'u') FROM pg_constraint WHERE oid = objid)
+            WHEN 'pg_class'::regclass THEN (SELECT relkind IN ('i', 't') OR relkind = 'S'
+                AND (deptype = 'a' OR relacl IS NULL AND obj_description(oid, 'pg_class') IS NULL) FROM pg_class WHERE oid = objid)
+            END IS NOT TRUE)
+        AND (SELECT count(*) FROM pg_index WHERE indrelid = t.oid) = (SELECT count(*) FROM pgfanout.list_rebuildable_indexes(t.oid))
+    FROM pg_class t WHERE t.oid = table_oid
+$$;
+
+CREATE OR REPLACE FUNCTION pgfanout.create_replacement(old_table regclass, staging_name name) RETURNS void LANGUAGE plpgsql
+SET default_tablespace = '' AS $$
+BEGIN
+    EXECUTE format('CREATE TABLE pgfanout.%I (LIKE %s INCLUDING ALL EXCLUDING INDEXES) %s', staging_name, old_table,
+        (SELECT 'WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')'
+            FROM pg_class, pg_options_to_table(reloptions) WHERE oid = old_table));
+END $$;
+
+-- The properties of a table that its replacement must already have.
+CREATE OR REPLACE FUNCTION pgfanout.describe_table(table_oid oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT ROW(relam, reltablespace, relpersistence, relrowsecurity, relforcerowsecurity, nullif(array_remove(reloptions, 'autovacuum_enabled=false'), '{}'),
+        (SELECT reloptions FROM pg_class WHERE oid = t.reltoastrelid),
+        ARRAY(SELECT ROW(attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attstorage, attcompression, attidentity,
+                attgenerated, attstattarget, attoptions, attacl, col_description(attrelid, attnum),
+                (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum))
+            FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+        ARRAY(SELECT ROW(conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint'))
+            FROM pg_constraint WHERE conrelid = t.oid AND contype NOT IN ('p', 'u') ORDER BY conname))::text
+    FROM pg_class t WHERE t.oid = table_oid
+$$;
+
+-- The counterpart of each index is named after the staging table and the OID of that index.
+CREATE OR REPLACE FUNCTION pgfanout.swap_table(old_table regclass, staging_table regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    old constant pg_class := (SELECT c FROM pg_class c WHERE oid = old_table);
+    staging_name constant name := (SELECT relname FROM pg_class WHERE oid = staging_table);
+    table_name constant text := format('%s.%I', old.relnamespace::regnamespace, old.relname);
+    privileges constant aclitem[] := coalesce(old.relacl, acldefault('r', old.relowner));
+    script text := format('COMMENT ON TABLE %s IS %L; ALTER TABLE %1$s OWNER TO %3$s, REPLICA IDENTITY %s;', table_name,
+        obj_description(old_table, 'pg_class'), old.relowner::regrole, CASE old.relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'f' THEN 'FULL' ELSE 'NOTHING' END);
+    selected record;
+    is_used boolean;
+    has_rows boolean;
+BEGIN
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s)', old_table) INTO has_rows;
+    IF has_rows OR NOT pgfanout.is_swappable(old_table) OR pgfanout.describe_table(old_table) <> pgfanout.describe_table(staging_table) THEN
+        RAISE EXCEPTION 'table % has changed during its copy', old_table;
+    END IF;
+    FOR selected IN SELECT * FROM pgfanout.list_rebuildable_indexes(old_table) LOOP
+        script := script || format('ALTER INDEX %s.%I RENAME TO %I;', old.relnamespace::regnamespace, staging_name || '_' || selected.index_oid, selected.index_name);
+        IF selected.constraint_kind IS NOT NULL THEN
+            script := script || format('ALTER TABLE %s ADD %s USING INDEX %I;', table_name, selected.constraint_kind, selected.index_name);
+        END IF;
+    END LOOP;
+    FOR selected IN SELECT s.oid::regclass AS sequence, s.relname, attname, deptype FROM pg_depend JOIN pg_class s ON s.oid = objid AND s.relkind = 'S'
+        JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = old_table AND classid = 'pg_class'::regclass
+    LOOP
+        IF selected.deptype = 'a' THEN
+            EXECUTE format('ALTER SEQUENCE %s OWNED BY NONE', selected.sequence);
+            script := script || format('ALTER SEQUENCE %s OWNED BY %s.%I;', selected.sequence, table_name, selected.attname);
+        ELSE
+            -- The staging table has an identity sequence of its own, which began at the start value.
+            EXECUTE format('SELECT is_called OR last_value <> seqstart FROM %s, pg_sequence WHERE seqrelid = $1', selected.sequence)
+                INTO is_used USING selected.sequence;
+            IF is_used THEN RAISE EXCEPTION 'sequence % is in use', selected.sequence; END IF;
+            script := script || format('ALTER SEQUENCE %s.%I RENAME TO %I;', old.relnamespace::regnamespace,
+                (SELECT relname FROM pg_class WHERE oid = pg_get_serial_sequence(staging_table::text, selected.attname)::regclass), selected.relname);
+        END IF;
+    END LOOP;
+    -- Autovacuum is disabled on a staging table, because its lock would prevent the swap.
+    IF ('autovacuum_enabled=false' = ANY (old.reloptions)) IS NOT TRUE THEN
+        script := script || format('ALTER TABLE %s RESET (autovacuum_enabled);', table_name);
+    END IF;
+    EXECUTE format('DROP TABLE %s; ALTER TABLE %s SET SCHEMA %s; ALTER TABLE %3$s.%I RENAME TO %I;',
+        old_table, staging_table, old.relnamespace::regnamespace, staging_name, old.relname) || script;
+
+    -- Default privileges can have granted more than the old table did.
+    FOR selected IN SELECT DISTINCT grantee FROM pg_class, aclexplode(coalesce(relacl, acldefault('r', relowner)))
+        WHERE oid = staging_table AND (relacl IS NOT NULL OR old.relacl IS NOT NULL)
+    LOOP
+        EXECUTE format('REVOKE ALL ON %s FROM %s', table_name, coalesce(nullif(selected.grantee, 0)::regrole::text, 'PUBLIC'));
+    END LOOP;
+    FOR selected IN SELECT e.* FROM pg_class, aclexplode(privileges) e WHERE oid = staging_table AND relacl IS NOT NULL LOOP
+        EXECUTE format('GRANT %s ON %s TO %s %s', selected.privilege_type, table_name, coalesce(nullif(selected.grantee, 0)::regrole::text, 'PUBLIC'),
+            CASE WHEN selected.is_grantable THEN 'WITH GRANT OPTION' END);
+    END LOOP;
+    IF (SELECT NOT (relacl @> privileges AND privileges @> relacl) FROM pg_class WHERE oid = staging_table) THEN
+        RAISE EXCEPTION 'table % has a privilege that its owner did not grant', table_name;
+    END IF;
+
+    UPDATE pgfanout.replicated_columns SET recorded_oid = staging_table WHERE table_oid = old_table AND recorded_oid = old_table;
+    FOR selected IN SELECT attrelid::regclass AS records FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attname = 'table_oid'
+        WHERE relnamespace = 'pgfanout'::regnamespace AND relkind = 'r' AND relname NOT IN (SELECT name FROM pgfanout.copy_tables)
+    LOOP
+        EXECUTE format('UPDATE %s SET table_oid = $1 WHERE table_oid = $2', selected.records) USING staging_table, old_table;
+    END LOOP;
+END $$;
+
+-- Waits until the transactions that have a snapshot at the call have ended, or until the deadline.
+CREATE OR REPLACE FUNCTION pgfanout.await_snapshots(deadline timestamptz) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    reader_pids integer[];
+    readers text[];
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    -- Autovacuum has no user.
+    reader_pids := ARRAY(SELECT pid FROM pg_stat_activity
+        WHERE backend_xmin IS NOT NULL AND datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid());
+    readers := ARRAY(SELECT virtualxid FROM pg_locks WHERE pid = ANY (reader_pids) AND virtualxid = virtualtransaction);
+    WHILE EXISTS (SELECT FROM pg_locks WHERE virtualxid = ANY (readers) AND virtualxid = virtualtransaction) LOOP
+        IF clock_timestamp() >= deadline THEN RETURN false; END IF;
+        PERFORM pg_sleep(0.005);
+    END LOOP;
+    RETURN true;
+END $$;
+
+-- Swaps all tables or none, and returns which. The staged rows must be final and committed: a snapshot
+-- that precedes this transaction finds the new tables by their names, and must see every row of all of them.
+CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_tables regclass[], timeout interval) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '100ms' SET enable_seqscan = on AS $$
+DECLARE
+    deadline constant timestamptz := clock_timestamp() + timeout;
+BEGIN
+    IF NOT pgfanout.await_snapshots(deadline) THEN RETURN false; END IF;
+    LOOP
+        BEGIN
+            EXECUTE format('LOCK TABLE %s IN ACCESS EXCLUSIVE MODE', array_to_string(old_tables, ', '));
+            PERFORM pgfanout.swap_table(old_table, staging_table) FROM unnest(old_tables, staging_tables) pairs(old_table, staging_table);
+            RETURN true;
+        EXCEPTION
+            WHEN lock_not_available OR deadlock_detected THEN
+                IF clock_timestamp() >= deadline THEN RETURN false; END IF;
+            WHEN raise_exception OR syntax_error_or_access_rule_violation OR dependent_objects_still_exist THEN
+                RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: %', SQLERRM;
+                RETURN false;
+        END;
+    END LOOP;
+END $$;

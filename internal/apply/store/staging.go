@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+// Staging is the record of a staging table, which receives the rows of one copied table.
+type Staging struct {
+	Name        string
+	Descriptor  entry.Message // the Table message of the copied table
+	Fingerprint int64         // of the subscriber's table when the staging table was created
+	ScanIDs     []protocol.ScanID
+	// SnapshotID identifies the oldest snapshot from which a staged row may be.
+	SnapshotID protocol.SnapshotID
+	RowCount   int64                 // of the loaded ranges
+	Ranges     []protocol.BlockRange // not yet loaded
+}
+
+// GetTableName returns the name of the staging table.
+func (s *Staging) GetTableName() schema.TableName {
+	return schema.TableName{Namespace: "pgfanout", Name: s.Name}
+}
+
+// GetKeyTableName returns the name of the table that holds the changed keys during a refresh.
+func (s *Staging) GetKeyTableName() schema.TableName {
+	return schema.TableName{Namespace: "pgfanout", Name: s.Name + "_keys"}
+}
+
+// ListStaging returns the subscription's staging tables.
+func (id ID) ListStaging(ctx context.Context, conn *pgx.Conn) ([]*Staging, error) {
+	rows, _ := conn.Query(ctx, `SELECT name, descriptor, fingerprint, scan_ids, snapshot_id, ranges.* FROM pgfanout.copy_tables t,
+		LATERAL (SELECT coalesce(sum(row_count), 0)::int8, coalesce(jsonb_agg(
+			jsonb_build_object('scan_id', scan_id::text, 'first_block', first_block, 'end_block', end_block)
+			ORDER BY scan_id, first_block) FILTER (WHERE row_count IS NULL), '[]') FROM pgfanout.copy_ranges WHERE name = t.name) ranges
+		WHERE subscription_id = $1`, id)
+	return pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[Staging])
+}
+
+// ListSnapshots returns the snapshots to which the subscription's staging tables refer.
+func (id ID) ListSnapshots(ctx context.Context, conn *pgx.Conn) ([]protocol.CopySnapshot, error) {
+	rows, _ := conn.Query(ctx, `SELECT snapshot FROM pgfanout.copy_snapshots
+		WHERE subscription_id = $1 AND id IN (SELECT snapshot_id FROM pgfanout.copy_tables)`, id)
+	return pgx.CollectRows(rows, pgx.RowTo[protocol.CopySnapshot])
+}
+
+const deleteUnusedSnapshotsSQL = "DELETE FROM pgfanout.copy_snapshots WHERE subscription_id = $1 AND id NOT IN (SELECT snapshot_id FROM pgfanout.copy_tables)"
+
+// InsertSnapshot records a snapshot, and deletes those to which no staging table refers.
+func (id ID) InsertSnapshot(ctx context.Context, conn *pgx.Conn, snapshot *protocol.CopySnapshot) error {
+	_, err := conn.Exec(ctx, "WITH unused AS ("+deleteUnusedSnapshotsSQL+") INSERT INTO pgfanout.copy_snapshots VALUES ($1, $2, $3)", id, snapshot.ID, snapshot)
+	return err
+}
+
+// CreateStaging runs createSQL, which creates the staging table, and records the table in the same transaction.
+func (id ID) CreateStaging(ctx context.Context, conn *pgx.Conn, staging *Staging, createSQL string) error {
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, createSQL); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, `WITH ranges AS (INSERT INTO pgfanout.copy_ranges SELECT $2, scan_id, first_block, end_block
+				FROM jsonb_to_recordset($7) AS listed(scan_id int8, first_block int8, end_block int8))
+			INSERT INTO pgfanout.copy_tables VALUES ($1, $2, $3, $4, coalesce($5::int8[], '{}'), $6)`,
+			id, staging.Name, []byte(staging.Descriptor), staging.Fingerprint, staging.ScanIDs, staging.SnapshotID, staging.Ranges)
+		return err
+	})
+}
+
+// GetRangeLoadedSQL returns the statement that commits with the rows of a range.
+func (s *Staging) GetRangeLoadedSQL(blocks protocol.BlockRange, rowCount int64) string {
+	return fmt.Sprintf("UPDATE pgfanout.copy_ranges SET row_count = %d WHERE (name, scan_id, first_block) = (%s, '%d', %d)",
+		rowCount, pg.QuoteLiteral(s.Name), blocks.ScanID, blocks.FirstBlock)
+}
+
+// GetRefreshedSQL returns the statement that commits with the refresh to a later snapshot.
+func (s *Staging) GetRefreshedSQL(snapshotID protocol.SnapshotID) string {
+	return fmt.Sprintf("UPDATE pgfanout.copy_tables SET snapshot_id = %d WHERE name = %s", snapshotID, pg.QuoteLiteral(s.Name))
+}
+
+// Drop removes the staging table, unless a swap has renamed it, and its records.
+func (s *Staging) Drop(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL synchronous_commit = off; DROP TABLE IF EXISTS %s, %s;
+		DELETE FROM pgfanout.copy_ranges WHERE name = %s; DELETE FROM pgfanout.copy_tables WHERE name = %[3]s`,
+		s.GetTableName().Quote(), s.GetKeyTableName().Quote(), pg.QuoteLiteral(s.Name)))
+	return err
+}
+
+// DropAllStaging removes whatever the subscription's copies have staged.
+func (id ID) DropAllStaging(ctx context.Context, conn *pgx.Conn) error {
+	all, err := id.ListStaging(ctx, conn)
+	if err != nil || len(all) == 0 {
+		return err
+	}
+	for _, staging := range all {
+		if err = staging.Drop(ctx, conn); err != nil {
+			return err
+		}
+	}
+	_, err = conn.Exec(ctx, deleteUnusedSnapshotsSQL, id)
+	return err
+}
+
+// AddPendingCopy records that a table must be copied. A stream that is held for the table stays held.
+func (s *State) AddPendingCopy(added entry.PendingCopy) {
+	s.CopyTables = slices.Clone(s.CopyTables)
+	index := slices.IndexFunc(s.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == added.Table })
+	if index < 0 {
+		s.CopyTables = append(s.CopyTables, added)
+		return
+	}
+	pending := &s.CopyTables[index]
+	if !pending.IsHeld() {
+		pending.Mode = added.Mode
+	}
+	if pending.LSN == 0 {
+		pending.LSN = added.LSN
+	}
+	pending.IsRequested = pending.IsRequested || added.IsRequested
+}
+
+// ListExclusivePrepares returns the prepare LSNs of the subscription's transactions that keep a table from being read.
+func (s *Store) ListExclusivePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
+	prepared, err := s.ListPrepared(ctx)
+	if err != nil || len(prepared) == 0 {
+		return nil, err
+	}
+	var gids []string
+	err = s.Conn.QueryRow(ctx, `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid IS NULL)
+		SELECT ARRAY(SELECT gid FROM pg_prepared_xacts JOIN locks ON transactionid = transaction
+			WHERE virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'))`).Scan(&gids)
+	for lsn, gid := range prepared {
+		if slices.Contains(gids, gid) {
+			lsns = append(lsns, lsn)
+		}
+	}
+	return lsns, err
+}
+
+// HasStaging reports whether the subscription has a staging table.
+func (s *Store) HasStaging(ctx context.Context) (hasStaging bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.copy_tables WHERE subscription_id = $1)", s.ID).Scan(&hasStaging)
+	return hasStaging, err
+}

@@ -1,0 +1,104 @@
+package entry
+
+import (
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// CopyMode tells what the stream does from the entry that requires a copy until the copy commits.
+type CopyMode uint8
+
+// The copy modes.
+const (
+	// CopyModeHold stops the stream before the entry. That entry and all later ones commit with the copy.
+	CopyModeHold CopyMode = iota
+	// CopyModeOmit continues without the table, which is new to the slice.
+	CopyModeOmit
+	// CopyModeWiden continues with the table's earlier rows and columns, which are a subset of the later ones.
+	CopyModeWiden
+)
+
+// CopyRequired states that row changes alone no longer keep a table equal to its slice.
+type CopyRequired struct {
+	Table  schema.TableName
+	Reason string
+	Mode   CopyMode
+}
+
+// AppendCopyRequired appends a CopyRequired message.
+func AppendCopyRequired(dst []byte, required CopyRequired) []byte {
+	message := codec.AppendBytes(schema.AppendTableName(StartMessage(dst, MessageCopyRequired), required.Table), required.Reason)
+	if required.Mode != CopyModeHold {
+		message = codec.AppendInteger(message, required.Mode)
+	}
+	return FinishMessage(message, len(dst))
+}
+
+// ParseCopyRequired decodes a CopyRequired message.
+func ParseCopyRequired(message Message) (CopyRequired, error) {
+	return parseBody(message, func(r *codec.Reader) CopyRequired {
+		required := CopyRequired{Table: schema.ReadTableName(r), Reason: r.ReadString()}
+		if r.HasInput() {
+			required.Mode = codec.ReadInteger[CopyMode](r)
+		}
+		return required
+	})
+}
+
+// PendingCopy is a copy that a subscriber has recorded and not yet committed.
+type PendingCopy struct {
+	Table schema.TableName
+	Mode  CopyMode
+	// LSN is that of the first entry that required the copy, or 0 if only an operator did.
+	LSN pg.LSN
+	// IsRequested reports that an operator has permitted the copy to replace any row.
+	IsRequested bool
+}
+
+// IsHeld reports whether the stream is held for the copy.
+func (p PendingCopy) IsHeld() bool { return p.Mode == CopyModeHold }
+
+// PrepareEffect tells how a copy affects a transaction that is prepared at the copy's position.
+type PrepareEffect uint8
+
+// The effects of a copy on a prepared transaction.
+const (
+	// PrepareUnaffected means that the subscriber has received the transaction, and needs nothing more of it.
+	PrepareUnaffected PrepareEffect = iota
+	// PrepareOverlapping means that it changes a copied table, with the rows that the subscriber has received.
+	PrepareOverlapping
+	// PrepareChanged means that the subscriber has received none of its rows, or different ones.
+	PrepareChanged
+)
+
+// UnresolvedPrepare is a Prepare entry whose verdict follows a Copy entry.
+type UnresolvedPrepare struct {
+	LSN    pg.LSN
+	Effect PrepareEffect
+	// Messages is the whole entry if it only inserts into copied tables, and otherwise empty. Such a
+	// transaction needs no copied row, and so can be prepared before the copy commits.
+	Messages []byte
+}
+
+// CopyStart is the first message of a Copy entry. The entry settles every pending copy.
+type CopyStart struct {
+	Prepares []UnresolvedPrepare // in LSN order
+}
+
+// AppendCopyStart appends a CopyStart message.
+func AppendCopyStart(dst []byte, start CopyStart) []byte {
+	message := codec.AppendList(StartMessage(dst, MessageCopyStart), start.Prepares, func(dst []byte, prepare UnresolvedPrepare) []byte {
+		return codec.AppendBytes(codec.AppendInteger(codec.AppendInteger(dst, prepare.LSN), prepare.Effect), prepare.Messages)
+	})
+	return FinishMessage(message, len(dst))
+}
+
+// ParseCopyStart decodes a CopyStart message. The result aliases the message.
+func ParseCopyStart(message Message) (CopyStart, error) {
+	return parseBody(message, func(r *codec.Reader) CopyStart {
+		return CopyStart{Prepares: codec.ReadList(r, func(r *codec.Reader) UnresolvedPrepare {
+			return UnresolvedPrepare{LSN: codec.ReadInteger[pg.LSN](r), Effect: codec.ReadInteger[PrepareEffect](r), Messages: r.ReadBytes()}
+		})}
+	})
+}

@@ -1,0 +1,109 @@
+package publication
+
+import (
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// ListChangedTargets advances the filter by a Schema message, without output. It returns the names of
+// the targets whose rows differ afterwards by more than the entry's row changes.
+func (f *Filter) ListChangedTargets(message entry.Message) (names []schema.TableName, err error) {
+	change, effect, err := f.applySchema(message)
+	if err != nil {
+		return nil, err
+	}
+	for name := range effect.replaced.byName {
+		if f.slice.byName[name] == nil {
+			names = append(names, name)
+		}
+	}
+	for index := range effect.targets {
+		target := &effect.targets[index]
+		if !hasSameRows(effect.replaced.byName[target.Table.Name], target, change) {
+			names = append(names, target.Table.Name)
+		}
+	}
+	return names, nil
+}
+
+// hasSameRows reports whether change has left a target as it was, apart from new empty partitions.
+func hasSameRows(previous, target *Target, change *schema.Change) bool {
+	if previous == nil || previous.Table.ID != target.Table.ID || previous.Actions != target.Actions || previous.IsExact != target.IsExact ||
+		previous.findNonHeapSource() != nil || target.findNonHeapSource() != nil {
+		return false
+	}
+	existingOIDs := slices.DeleteFunc(target.getSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
+	isRewritten := slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool { return slices.Contains(existingOIDs, oid) })
+	return !isRewritten && slices.Equal(previous.getSourceOIDs(), existingOIDs) && coversRows(previous, target) && coversRows(target, previous)
+}
+
+// isWidened reports whether target provably has every row, column and action of previous, an earlier
+// version of the same relation.
+func isWidened(previous, target *Target) bool {
+	lacksColumn := slices.ContainsFunc(previous.Table.Columns, func(column schema.Column) bool { return target.Table.FindColumn(column.Name) < 0 })
+	hasSameSources := slices.EqualFunc(previous.Sources, target.Sources, func(earlier, later Source) bool {
+		return earlier.Table.ID == later.Table.ID && earlier.Actions&^later.Actions == 0 && !earlier.isNonHeap && !later.isNonHeap
+	})
+	return previous.relation.ID == target.relation.ID && hasSameSources && !lacksColumn && coversRows(target, previous)
+}
+
+// coversRows reports whether each filter of outer passes every row that the same filter of inner passes.
+func coversRows(outer, inner *Target) bool {
+	return coversFilters(outer.CopyFilters, inner.CopyFilters) && !slices.ContainsFunc(rowActions, func(action schema.Action) bool {
+		return inner.Actions&action != 0 && !coversFilters(outer.actionFilters[action], inner.actionFilters[action])
+	})
+}
+
+func coversFilters(outer, inner []RowFilter) bool {
+	if outer == nil || inner == nil {
+		return outer == nil
+	}
+	outerTrees := getDistinctTrees(outer)
+	return !slices.ContainsFunc(getDistinctTrees(inner), func(tree string) bool { return !slices.Contains(outerTrees, tree) })
+}
+
+// chooseCopyMode returns what the stream can do while it awaits the copy that change requires. For
+// entry.CopyModeWiden, it keeps previous in force.
+func (f *Filter) chooseCopyMode(previous, target *Target, change *schema.Change) entry.CopyMode {
+	isRewritten := slices.ContainsFunc(target.Sources, func(source Source) bool { return slices.Contains(change.Rewritten, source.Table.OID) })
+	switch {
+	case f.findWideningConflict(previous, target, change) != "":
+		return entry.CopyModeHold
+	case previous == nil:
+		return entry.CopyModeOmit
+	case previous.IsExact && !isRewritten && isWidened(previous, target):
+		f.earlierTargets[target.Table.Name] = previous
+		return entry.CopyModeWiden
+	default:
+		return entry.CopyModeHold
+	}
+}
+
+// findWideningConflict tells why the earlier version of a target cannot stay in force after change, or returns "".
+func (f *Filter) findWideningConflict(previous, target *Target, change *schema.Change) string {
+	isWidening := f.earlierTargets[target.Table.Name] != nil || previous != nil && f.earlierTargets[previous.Table.Name] != nil
+	if isWidening && (!hasSameRows(previous, target, change) || !isWidened(previous, target)) {
+		return "it changed again before its copy had committed"
+	}
+	return ""
+}
+
+// KeepEarlierTarget resumes entry.CopyModeWiden: the filter passes the rows and columns that the named
+// target had in earlierState. Call it between entries.
+func (f *Filter) KeepEarlierTarget(name schema.TableName, earlierState *schema.State) {
+	earlier := newSlice()
+	earlier.addTargets(earlierState, f.publications)
+	f.earlierTargets[name] = earlier.byName[name]
+	f.discardRoutes()
+}
+
+// getMemberInForce returns the version of a source and its target that the stream follows.
+func (f *Filter) getMemberInForce(current member) member {
+	if earlier := f.earlierTargets[current.target.Table.Name]; earlier != nil {
+		current.target = earlier
+	}
+	return current
+}

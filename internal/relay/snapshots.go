@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/stream"
+)
+
+// maxRangeCount is the number of connections on which a relay reads ranges, for all subscriptions together.
+const maxRangeCount = 24
+
+var errSnapshotEnded = errors.New("the snapshot of the copy has ended")
+
+// heldSnapshot is the snapshot of a stream's copy.
+type heldSnapshot struct {
+	*stream.Snapshot
+	ctx    context.Context // ends with the snapshot
+	cancel func(cause error)
+}
+
+func (r *streamRegistry) findStream(name string) *activeStream {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.streams[name]
+}
+
+func (r *relay) handleSnapshot(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var snapshotRequest protocol.SnapshotRequest
+	if err := protocol.ReadRequest(writer, request, protocol.MaxBodySize, &snapshotRequest); err != nil {
+		return err
+	}
+	if err := sender.requireSlot(snapshotRequest.Subscription); err != nil {
+		return err
+	}
+	active := r.streams.findStream(snapshotRequest.Subscription)
+	if active == nil || active.options.Load() == nil {
+		return errors.New("a snapshot needs an open stream")
+	}
+	// The client receives the error.
+	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
+		return active.serveSnapshot(ctx, snapshotRequest.Staged, output)
+	})
+	return nil
+}
+
+// serveSnapshot holds a snapshot until its client disconnects, another replaces it, or the stream ends.
+func (a *activeStream) serveSnapshot(ctx context.Context, staged []protocol.StagedTables, output *protocol.Sender) error {
+	go func() {
+		select {
+		case <-a.done:
+			output.Cancel(errSnapshotEnded)
+		case <-ctx.Done():
+		}
+	}()
+	options := *a.options.Load()
+	options.Staged = staged
+	snapshot, err := stream.TakeSnapshot(ctx, options)
+	if err != nil {
+		return convertLostError(options.Relay.HandleLogError(ctx, err))
+	}
+	defer snapshot.Close()
+	held := &heldSnapshot{Snapshot: snapshot, ctx: ctx, cancel: output.Cancel}
+	if previous := a.snapshot.Swap(held); previous != nil {
+		previous.cancel(errSnapshotEnded)
+	}
+	defer a.snapshot.CompareAndSwap(held, nil)
+	if err = errors.Join(output.SendInfo(protocol.StreamInfo{}), output.SendPlan(&snapshot.Plan)); err != nil {
+		return err
+	}
+	return snapshot.Hold(ctx)
+}
+
+func (r *relay) newRangeHandler() handler {
+	connections := semaphore.NewWeighted(maxRangeCount)
+	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
+		var rangeRequest protocol.RangeRequest
+		if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &rangeRequest); err != nil {
+			return err
+		}
+		if err := sender.requireSlot(rangeRequest.Subscription); err != nil {
+			return err
+		}
+		var held *heldSnapshot
+		if active := r.streams.findStream(rangeRequest.Subscription); active != nil {
+			held = active.snapshot.Load()
+		}
+		if held == nil || held.Plan.Snapshot.ID != rangeRequest.SnapshotID {
+			return errSnapshotEnded
+		}
+		// The client receives the error.
+		_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
+			// Without the snapshot's connection, nothing would make the range yield its lock.
+			defer context.AfterFunc(held.ctx, func() { output.Cancel(errSnapshotEnded) })()
+			if err := connections.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer connections.Release(1)
+			if err := output.SendInfo(protocol.StreamInfo{}); err != nil {
+				return err
+			}
+			return held.SendRange(ctx, &rangeRequest, output.SendMessages)
+		})
+		return nil
+	}
+}

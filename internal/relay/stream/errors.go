@@ -1,0 +1,43 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
+)
+
+func (o *Options) decodeText(text string) string { return datum.DecodeText(o.Log.GetState(), text) }
+
+// newBlockedError returns a refusal for a cause whose text is in the server encoding.
+func (o *Options) newBlockedError(cause error) error {
+	return protocol.NewBlockedError(failure.FromError(cause, failure.CodeUnclassified).ConvertText(o.decodeText), "NAME")
+}
+
+// classifyCopyError converts an error of a snapshot or a range to a refusal. The result does not wrap a
+// *ReadError or *GapError, because a later horizon avoids that part of the log.
+func (o *Options) classifyCopyError(err error) error {
+	o.reportCorruption(err)
+	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal || err == nil {
+		return err
+	}
+	_, isFailure := errors.AsType[*failure.Error](err)
+	_, isUnreadable := errors.AsType[*ReadError](err)
+	sqlState := sqlconn.GetErrorCode(err)
+	class := sqlState[:min(len(sqlState), 2)]
+	switch {
+	case sqlState == sqlconn.CodeInsufficientPrivilege:
+		return o.newBlockedError(fmt.Errorf(
+			"%w; on the publisher, grant the relay's role SELECT on the table and USAGE on its schema, and BYPASSRLS if the table has row security", err))
+	case isFailure, class == "22": // data exception: the row filter fails for a row
+		return o.newBlockedError(err)
+	case isUnreadable, errors.Is(err, publisher.ErrRewritten), class == "42", class == "3F": // DDL has removed a name
+		return &protocol.Error{Code: protocol.CodeCopyOutdated, Message: o.decodeText(err.Error())}
+	default:
+		return &protocol.Error{Code: protocol.CodeCopyPostponed, Message: o.decodeText(err.Error())}
+	}
+}

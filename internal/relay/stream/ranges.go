@@ -1,0 +1,71 @@
+package stream
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
+)
+
+// rangeReader reads rows of one table on a connection of its own.
+type rangeReader struct {
+	snapshot *Snapshot
+	table    *copiedTable
+	conn     *pgx.Conn
+	output   outputBuffer
+}
+
+// SendRange performs step 2 or 3 for one request.
+func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest, send func(messages []byte) error) error {
+	table := s.tables[request.Table.ToSchema()]
+	if table == nil {
+		return protocol.NewError(protocol.CodeBlocked, "invalid range request: the table is not in the snapshot's plan")
+	}
+	conn, err := s.host.ConnectForCopy(ctx, s.state.Database)
+	if err != nil {
+		return s.options.classifyCopyError(err)
+	}
+	defer sqlconn.Close(conn)
+	pid := sqlconn.GetBackendPID(conn.PgConn())
+	s.readerPIDs.Store(pid, true)
+	defer s.readerPIDs.Delete(pid)
+
+	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: outputBuffer{next: send}}
+	if len(request.KeyColumns) > 0 {
+		err = reader.sendChangedRows(ctx, request.KeyColumns)
+	} else {
+		err = reader.sendBlocks(ctx, request.Blocks)
+	}
+	if err != nil {
+		return s.options.classifyCopyError(table.describeError(ctx, conn, err))
+	}
+	if err := reader.output.write(entry.AppendEnd(nil)); err != nil {
+		return err
+	}
+	return reader.output.flush()
+}
+
+func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange) error {
+	for _, scan := range r.table.scans {
+		if scan.id == blocks.ScanID {
+			return r.readRows(ctx, scan, fmt.Sprintf("ctid >= '(%d,0)' AND ctid < '(%d,0)'", blocks.FirstBlock, blocks.EndBlock), r.output.write)
+		}
+	}
+	return protocol.NewError(protocol.CodeBlocked, "invalid range request: scan_id %d is not in the snapshot's plan", blocks.ScanID)
+}
+
+// readRows passes an Insert message to next for each row of the scan that satisfies condition. It holds
+// locks only until it returns.
+func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next stage) error {
+	err := publisher.ImportSnapshot(ctx, r.conn, r.snapshot.name, scan.Scan)
+	if err == nil {
+		err = publisher.CopyRows(ctx, r.conn, scan.query+" AND "+condition, newRowWriter(r.table.target.Table, next))
+	}
+	_, _ = r.conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
+	return err
+}

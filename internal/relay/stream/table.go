@@ -1,0 +1,105 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
+)
+
+// copiedTable is a target with the queries that read its rows.
+type copiedTable struct {
+	target *publication.Target
+	scans  []tableScan
+	staged *snapshotComparison // nil unless the subscriber has staged rows that it can keep
+}
+
+type tableScan struct {
+	publisher.Scan
+	id    protocol.ScanID
+	query string // ends in a WHERE clause, to which AND and a condition can be appended
+}
+
+func (t *copiedTable) listSourceOIDs() []pg.OID {
+	oids := make([]pg.OID, len(t.target.Sources))
+	for index, source := range t.target.Sources {
+		oids[index] = source.Table.OID
+	}
+	return oids
+}
+
+// buildScans reads each source by its own name if the role may, which neither locks a partitioned table
+// nor scans its foreign partitions.
+func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
+	canReadSources, err := publisher.CanReadDirectly(ctx, conn, t.listSourceOIDs())
+	if err != nil {
+		return err
+	}
+	if t.target.IsPartitioned && !canReadSources {
+		query, err := t.target.BuildQuery(ctx, conn)
+		t.scans = []tableScan{{Scan: publisher.Scan{Relation: t.target.Table.Name.Quote(), LeafOIDs: t.listSourceOIDs()}, query: query}}
+		return cmp.Or(err, publisher.RequireAttached(ctx, conn, t.listSourceOIDs()))
+	}
+	queries, err := t.target.BuildSourceQueries(ctx, conn)
+	for index, query := range queries {
+		source := t.target.Sources[index].Table
+		t.scans = append(t.scans, tableScan{Scan: publisher.Scan{Relation: "ONLY " + source.Name.Quote(), LeafOIDs: []pg.OID{source.OID}}, query: query})
+	}
+	return err
+}
+
+// planScans sets scans, and describes them.
+func (t *copiedTable) planScans(ctx context.Context, conn *pgx.Conn) (protocol.TablePlan, error) {
+	plan := protocol.TablePlan{Descriptor: entry.AppendTable(nil, t.target.Table), IsFullyPublished: t.target.IsExact, IdentityColumns: t.listIdentityColumns()}
+	if err := t.buildScans(ctx, conn); err != nil {
+		return plan, err
+	}
+	for index := range t.scans {
+		scan := &t.scans[index]
+		storage, err := publisher.ReadStorage(ctx, conn, scan.Scan)
+		if err != nil {
+			return plan, err
+		}
+		rowCount, err := publisher.EstimateRowCount(ctx, conn, scan.query)
+		if err != nil {
+			return plan, err
+		}
+		scan.id = protocol.ScanID(storage.FileHash)
+		plan.Scans = append(plan.Scans, protocol.Scan{ID: scan.id, BlockCount: storage.BlockCount, Size: storage.Size, EstimatedRowCount: rowCount})
+	}
+	return plan, nil
+}
+
+// listIdentityColumns returns the columns whose old values the stream has for every change of the table.
+func (t *copiedTable) listIdentityColumns() (indexes []int) {
+	for index, column := range t.target.Table.Columns {
+		isMissing := slices.ContainsFunc(t.target.Sources, func(source publication.Source) bool {
+			sourceIndex := source.Table.FindColumn(column.Name)
+			return sourceIndex < 0 || !source.Table.Columns[sourceIndex].IsKey
+		})
+		if t.target.IsExact && !isMissing && column.Type.GetBaseType().OID < pg.FirstNormalOID {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// describeError names the table, and the holders of a lock that was not available. conn must accept queries.
+func (t *copiedTable) describeError(ctx context.Context, conn *pgx.Conn, err error) error {
+	name := t.target.Table.Name
+	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		if holders, _ := publisher.DescribeLockHolders(ctx, conn, append(t.listSourceOIDs(), t.target.Table.OID)); holders != "" {
+			return fmt.Errorf("table %s is locked on the publisher by %s", name, holders)
+		}
+	}
+	return fmt.Errorf("read table %s on the publisher: %w", name, err)
+}
