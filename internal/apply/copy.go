@@ -207,6 +207,8 @@ func (w *entryWriter) finishCopy() error {
 			return err
 		}
 	}
+	w.writer.Conn.Queue("INSERT INTO pgfanout.copies VALUES ($1::int8, '0/0'::pg_lsn + $2::int8, $3::int8)",
+		int64(w.store.ID), int64(w.header.EndLSN), int64(len(w.copy.staged.ListSources())))
 	// A PREPARE that was skipped before the copy is not skipped again after it.
 	w.writer.Conn.Queue("UPDATE pgfanout.subscriptions SET stop_lsn = NULL, stop_error = NULL WHERE id = $1::int8 AND stop_lsn IS NOT NULL", int64(w.store.ID))
 	w.recorder.setSettings(store.Settings{

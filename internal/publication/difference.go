@@ -12,7 +12,7 @@ import (
 // findCopyReason tells why change, which turned previous into target, makes a copy necessary. It
 // returns "" if the row changes suffice. previous is nil if the target is new to the slice.
 func findCopyReason(previous, target *Target, change *schema.Change) string {
-	existingOIDs := slices.DeleteFunc(target.getSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
+	existingOIDs := slices.DeleteFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
 	switch {
 	case target.findNonHeapSource() != nil:
 		// No row change would report the table. Target.Check refuses the copy until the cause is removed.
@@ -25,7 +25,7 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 		return "its name or its rows belonged to another published table"
 	case previous.Table.Name != target.Table.Name:
 		return "it was renamed from " + previous.Table.Name.String()
-	case !slices.Equal(previous.getSourceOIDs(), existingOIDs):
+	case !slices.Equal(previous.GetSourceOIDs(), existingOIDs):
 		return "a partition was attached, detached or dropped"
 	case slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool { return slices.Contains(existingOIDs, oid) }):
 		return "a schema change modified its values"
@@ -43,7 +43,8 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 	return ""
 }
 
-func (t *Target) getSourceOIDs() []pg.OID {
+// GetSourceOIDs returns the OIDs of Sources.
+func (t *Target) GetSourceOIDs() []pg.OID {
 	oids := make([]pg.OID, len(t.Sources))
 	for index, source := range t.Sources {
 		oids[index] = source.Table.OID

@@ -110,7 +110,7 @@ func describeSlice(state *schema.State, publications []string) (lines []string) 
 	targets, err := ResolveSlice(state, publications)
 	for _, target := range targets {
 		lines = append(lines, fmt.Sprintf("target %s sources=%v copy_filters=%d exact=%t",
-			describeTable(target.Table), target.getSourceOIDs(), len(target.CopyFilters), target.IsExact))
+			describeTable(target.Table), target.GetSourceOIDs(), len(target.CopyFilters), target.IsExact))
 		err = errors.Join(err, target.Check(), target.CheckIdentity())
 	}
 	if err != nil {

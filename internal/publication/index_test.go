@@ -47,7 +47,7 @@ func TestUpdatedSliceEqualsResolvedSlice(t *testing.T) {
 func listSources(s *slice) map[schema.TableName][]pg.OID {
 	sources := map[schema.TableName][]pg.OID{}
 	for name, target := range s.byName {
-		sources[name] = target.getSourceOIDs()
+		sources[name] = target.GetSourceOIDs()
 	}
 	return sources
 }

@@ -35,9 +35,9 @@ func hasSameRows(previous, target *Target, change *schema.Change) bool {
 		previous.findNonHeapSource() != nil || target.findNonHeapSource() != nil {
 		return false
 	}
-	existingOIDs := slices.DeleteFunc(target.getSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
+	existingOIDs := slices.DeleteFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
 	isRewritten := slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool { return slices.Contains(existingOIDs, oid) })
-	return !isRewritten && slices.Equal(previous.getSourceOIDs(), existingOIDs) && coversRows(previous, target) && coversRows(target, previous)
+	return !isRewritten && slices.Equal(previous.GetSourceOIDs(), existingOIDs) && coversRows(previous, target) && coversRows(target, previous)
 }
 
 // isWidened reports whether target provably has every row, column and action of previous, an earlier

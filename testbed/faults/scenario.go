@@ -74,7 +74,6 @@ func (a *actor) copyTable() (err error) {
 	subscriber, publication := a.Subscribers[index], subscriptions[index].Publication
 	a.logf("  %s: %s of %s", a.name, table, subscriber.Name)
 	a.sleepUpTo(maxFaultDelay)
-	defer a.recorder.StartTableCopy(index, table)()
 	if table == "account" && a.random.IntN(3) > 0 {
 		sql := fmt.Sprintf("ALTER PUBLICATION %[1]s DROP TABLE history.account; ALTER PUBLICATION %[1]s ADD TABLE history.account %s",
 			publication, fmt.Sprintf(accountDefinitions[publication], -1-a.random.Int32N(1<<30)))

@@ -2,7 +2,6 @@ package history
 
 import (
 	"slices"
-	"time"
 )
 
 // bothReceipts is the mask of a transaction's first and last receipt.
@@ -107,17 +106,11 @@ func (s *subscriberChecker) compareChecksums(visible *visibleSet, sample Sample)
 	s.result.ChecksumCount++
 	for index, c := range checksums {
 		expected, actual := visible.checksums[index], sample.Checksums[index]
-		if actual != expected && c.isPublished(s.subscriber.Publication) && !s.isBeingCopied(c.table, sample.Time) {
+		if actual != expected && c.isPublished(s.subscriber.Publication) {
 			s.reportf(KindWrongRows, "the snapshot at %s ends with %s; checksum %s: expected %d, actual %d",
 				sample.Time, s.describe(s.order[visible.prefixLength-1]), c.getName(), expected, actual)
 		}
 	}
-}
-
-func (s *subscriberChecker) isBeingCopied(table string, sampleTime time.Duration) bool {
-	return slices.ContainsFunc(s.subscriber.TableCopies, func(period TableCopy) bool {
-		return period.Table == table && period.StartTime <= sampleTime && sampleTime <= period.EndTime
-	})
 }
 
 // checkStop checks that a stopped subscriber names the conflicting transaction, and has committed and

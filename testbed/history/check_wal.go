@@ -53,6 +53,11 @@ func (s *subscriberChecker) mustArrivePrepared(id int) bool {
 	return s.subscriber.IsTwoPhase && s.fates[id].prepareLSN != 0 && s.isInSlice(id) && !s.isSkipped[id]
 }
 
+// getCopyXIDs returns the transactions that have committed a copy, with everything that a held stream had skipped.
+func (s *subscriberChecker) getCopyXIDs() []pg.XID {
+	return s.subscriber.Samples[len(s.subscriber.Samples)-1].CopyXIDs
+}
+
 // listArrivals returns the arrivals between each copy and the next. A reconnect discards the
 // current ones, because the server may have lost them, and the complete sample restores the rest.
 func (s *subscriberChecker) listArrivals() []arrivals {
@@ -70,7 +75,7 @@ func (s *subscriberChecker) listArrivals() []arrivals {
 		streamed := all[len(all)-1]
 		for _, receipt := range sample.Receipts {
 			id := int(receipt.Key / 2)
-			if receipt.Key < 0 || id >= len(s.ranks) || s.ranks[id] < 0 || receipt.XID == copyXID {
+			if receipt.Key < 0 || id >= len(s.ranks) || s.ranks[id] < 0 || receipt.XID == copyXID || slices.Contains(s.getCopyXIDs(), receipt.XID) {
 				continue
 			}
 			if other := streamed[s.ranks[id]]; other != 0 && other != receipt.XID {
@@ -127,7 +132,10 @@ func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 	}
 	nextRank := w.countCommitsBefore(f.endLSN + 1)
 	previousLSN, nextLSN := w.getCommitLSN(streamed, verdictRank-1), w.getCommitLSN(streamed, nextRank)
-	if previousLSN == 0 || nextLSN == 0 {
+	isBetween := func(xid pg.XID) bool {
+		return previousLSN < w.localFates[xid].endLSN && w.localFates[xid].endLSN < nextLSN
+	}
+	if previousLSN == 0 || nextLSN == 0 || slices.ContainsFunc(w.getCopyXIDs(), isBetween) {
 		return // a copy covers it
 	}
 	w.result.VerdictCount++

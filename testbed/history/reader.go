@@ -73,6 +73,18 @@ func (r *reader) takeSample(ctx context.Context, needsChecksums bool) (sample Sa
 	return sample, nil
 }
 
+// listCopyXIDs returns nil for a server that is not a subscriber of pgfanout.
+func (r *reader) listCopyXIDs(ctx context.Context) (xids []pg.XID, err error) {
+	err = r.run(ctx, sampleTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		var hasCopies bool
+		if err := conn.QueryRow(ctx, "SELECT to_regclass('pgfanout.copies') IS NOT NULL").Scan(&hasCopies); !hasCopies {
+			return err
+		}
+		return conn.QueryRow(ctx, "SELECT ARRAY(SELECT xid::xid::text::bigint FROM pgfanout.copies)").Scan(&xids)
+	})
+	return xids, err
+}
+
 // runSampling adds samples to the record until ctx ends.
 func (r *reader) runSampling(ctx context.Context, subscriber *subscriberRecorder) {
 	defer r.close()
@@ -102,6 +114,9 @@ func (r *Recorder) readCompleteSample(ctx context.Context, dsn, publication stri
 	err = topology.WaitUntil(ctx, func(ctx context.Context) (err error) {
 		if gids, err = reader.listPreparedGIDs(ctx); err == nil {
 			sample, err = reader.takeSample(ctx, true)
+		}
+		if err == nil {
+			sample.CopyXIDs, err = reader.listCopyXIDs(ctx)
 		}
 		return err
 	})

@@ -54,6 +54,9 @@ type Receipt struct {
 
 // Sample is one snapshot of a subscriber.
 type Sample struct {
+	// CopyXIDs lists the transactions in which pgfanout has committed a copy. It is read after the load and at a stop.
+	CopyXIDs []pg.XID
+
 	Time time.Duration // when the query returned
 	// IsComplete is true if Receipts holds all visible receipts, and false if it holds those that the
 	// previous sample lacked.
@@ -103,7 +106,6 @@ type SubscriberRecord struct {
 	// PreparedGIDs lists the clients' transactions that are still prepared after the load.
 	PreparedGIDs []string
 	Stops        []Stop
-	TableCopies  []TableCopy
 }
 
 // Stop is the state of a subscriber that reports an injected conflict.
@@ -113,12 +115,6 @@ type Stop struct {
 	Sample        Sample
 	PreparedGIDs  []string // of the clients' transactions
 	IsSkipped     bool
-}
-
-// TableCopy is a period in which a table is copied again, and so is behind the others.
-type TableCopy struct {
-	Table              string
-	StartTime, EndTime time.Duration
 }
 
 // Save writes the record into a directory.

@@ -272,16 +272,6 @@ func (r *Recorder) RecordStop(ctx context.Context, subscriberIndex, id int, repo
 	return err
 }
 
-// StartTableCopy exempts the checksums of one table of a subscriber until the result is called.
-func (r *Recorder) StartTableCopy(subscriberIndex int, table string) (finish func()) {
-	startTime := r.getTime()
-	return func() {
-		r.subscribers[subscriberIndex].update(func(record *SubscriberRecord) {
-			record.TableCopies = append(record.TableCopies, TableCopy{Table: table, StartTime: startTime, EndTime: r.getTime()})
-		})
-	}
-}
-
 // Finish ends the load, waits up to catchUpTimeout for the subscribers, and returns the record. What
 // a subscriber lacks then is a violation.
 func (r *Recorder) Finish(ctx context.Context, catchUpTimeout time.Duration) (*Record, error) {

@@ -79,8 +79,15 @@ func (t *Table) GetKeyDeletionSQL(name string, keyColumns []int) string {
 }
 
 // IsSwappable reports whether the table is empty, and can be dropped for another with the same definition.
+// The default of an unpublished column prevents that if it may depend on the transaction that inserts the row.
 func (t *Table) IsSwappable(ctx context.Context, conn *pgx.Conn) (isSwappable bool, err error) {
-	err = conn.QueryRow(ctx, "SELECT pgfanout.is_swappable($1) AND NOT EXISTS (SELECT FROM "+t.name+")", t.OID).Scan(&isSwappable)
+	publishedNumbers := make([]int16, len(t.Columns))
+	for index := range t.Columns {
+		publishedNumbers[index] = t.Columns[index].Number
+	}
+	err = conn.QueryRow(ctx, `SELECT pgfanout.is_swappable($1) AND NOT EXISTS (SELECT FROM `+t.name+`)
+		AND NOT EXISTS (SELECT FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = $1 AND adnum <> ALL ($2)
+			AND attgenerated = '' AND adbin NOT LIKE '{CONST%' AND pg_get_expr(adbin, adrelid) NOT LIKE 'nextval(%')`, t.OID, publishedNumbers).Scan(&isSwappable)
 	return isSwappable, err
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,6 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 	} else if len(s.targets) == 0 {
 		c.addFinding(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")
 	}
-	c.checkLockTable("publisher", &c.primary, estimateCopyLockCount(s.targets))
 	for index := range s.targets {
 		target := &s.targets[index]
 		if err := target.Check(); err != nil {
@@ -37,11 +37,26 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 		if err := target.CheckIdentity(); err != nil {
 			c.addEncodedFinding(SeverityWarning, failure.DescribeError(err, s.Name), "")
 		}
-		if err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target)); err != nil {
+		if err := c.checkStoredRows(ctx, target); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkStoredRows runs the checks that lock the table, or reports who prevents that.
+func (c *checker) checkStoredRows(ctx context.Context, target *publication.Target) error {
+	if _, err := c.publisher.Conn.Exec(ctx, "SET lock_timeout = '1s'"); err != nil {
+		return err
+	}
+	err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target))
+	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		return err
+	}
+	holders, err := publisher.DescribeLockHolders(ctx, c.publisher.Conn, append(target.GetSourceOIDs(), target.Table.OID))
+	c.addEncodedFinding(SeverityWarning, fmt.Sprintf("table %s was not examined, and a copy would wait, because it is locked on the publisher by %s",
+		target.Table.Name, cmp.Or(holders, "another transaction")), "")
+	return err
 }
 
 func (c *checker) checkReadAccess(ctx context.Context, target *publication.Target) error {

@@ -29,25 +29,17 @@ type tableScan struct {
 	query string // ends in a WHERE clause, to which AND and a condition can be appended
 }
 
-func (t *copiedTable) listSourceOIDs() []pg.OID {
-	oids := make([]pg.OID, len(t.target.Sources))
-	for index, source := range t.target.Sources {
-		oids[index] = source.Table.OID
-	}
-	return oids
-}
-
 // buildScans reads each source by its own name if the role may, which neither locks a partitioned table
 // nor scans its foreign partitions.
 func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
-	canReadSources, err := publisher.CanReadDirectly(ctx, conn, t.listSourceOIDs())
+	canReadSources, err := publisher.CanReadDirectly(ctx, conn, t.target.GetSourceOIDs())
 	if err != nil {
 		return err
 	}
 	if t.target.IsPartitioned && !canReadSources {
 		query, err := t.target.BuildQuery(ctx, conn)
-		t.scans = []tableScan{{Scan: publisher.Scan{Relation: t.target.Table.Name.Quote(), LeafOIDs: t.listSourceOIDs()}, query: query}}
-		return cmp.Or(err, publisher.RequireAttached(ctx, conn, t.listSourceOIDs()))
+		t.scans = []tableScan{{Scan: publisher.Scan{Relation: t.target.Table.Name.Quote(), LeafOIDs: t.target.GetSourceOIDs()}, query: query}}
+		return cmp.Or(err, publisher.RequireAttached(ctx, conn, t.target.GetSourceOIDs()))
 	}
 	queries, err := t.target.BuildSourceQueries(ctx, conn)
 	for index, query := range queries {
@@ -97,7 +89,7 @@ func (t *copiedTable) listIdentityColumns() (indexes []int) {
 func (t *copiedTable) describeError(ctx context.Context, conn *pgx.Conn, err error) error {
 	name := t.target.Table.Name
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
-		if holders, _ := publisher.DescribeLockHolders(ctx, conn, append(t.listSourceOIDs(), t.target.Table.OID)); holders != "" {
+		if holders, _ := publisher.DescribeLockHolders(ctx, conn, append(t.target.GetSourceOIDs(), t.target.Table.OID)); holders != "" {
 			return fmt.Errorf("table %s is locked on the publisher by %s", name, holders)
 		}
 	}

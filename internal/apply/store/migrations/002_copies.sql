@@ -30,3 +30,12 @@ CREATE TABLE pgfanout.partially_published_tables (
     table_oid       regclass NOT NULL,
     PRIMARY KEY (subscription_id, table_oid)
 );
+
+-- The copies that have committed, for operators.
+CREATE TABLE pgfanout.copies (
+    subscription_id bigint NOT NULL,
+    lsn             pg_lsn NOT NULL,
+    table_count     integer NOT NULL,
+    xid             xid8 NOT NULL DEFAULT pg_current_xact_id(),
+    installed_at    timestamptz NOT NULL DEFAULT now()
+);
