@@ -50,6 +50,10 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 	if w.copy.staged == nil {
 		return newSequenceError("a copy of tables that are not staged")
 	}
+	// An entry just before this one can have required another copy, which this one must not settle.
+	if settings := w.recorder.getSettings(); !hasSamePendingCopies(&settings, &w.copy.settings) {
+		return errRestart
+	}
 	if err = w.runWithTimeout(func(ctx context.Context) error { return w.copy.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err
 	}
@@ -207,10 +211,7 @@ func (w *entryWriter) finishCopy() error {
 			return err
 		}
 	}
-	w.writer.Conn.Queue("INSERT INTO pgfanout.copies VALUES ($1::int8, '0/0'::pg_lsn + $2::int8, $3::int8)",
-		int64(w.store.ID), int64(w.header.EndLSN), int64(len(w.copy.staged.ListSources())))
-	// A PREPARE that was skipped before the copy is not skipped again after it.
-	w.writer.Conn.Queue("UPDATE pgfanout.subscriptions SET stop_lsn = NULL, stop_error = NULL WHERE id = $1::int8 AND stop_lsn IS NOT NULL", int64(w.store.ID))
+	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
 	w.recorder.setSettings(store.Settings{
 		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, OwedPrepares: w.copy.owedPrepares,
 	})

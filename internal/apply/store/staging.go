@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -83,6 +84,14 @@ func (s *Staging) GetRangeLoadedSQL(blocks protocol.BlockRange, rowCount int64) 
 // GetRefreshedSQL returns the statement that commits with the refresh to a later snapshot.
 func (s *Staging) GetRefreshedSQL(snapshotID protocol.SnapshotID) string {
 	return fmt.Sprintf("UPDATE pgfanout.copy_tables SET snapshot_id = %d WHERE name = %s", snapshotID, pg.QuoteLiteral(s.Name))
+}
+
+// QueueFinishCopy queues the statements that commit with a Copy entry. They record the copy, detach its staging
+// tables from their snapshots so that no later copy keeps them, and end the skip of a PREPARE that is sent again.
+func (id ID) QueueFinishCopy(conn *pipeline.Conn, lsn pg.LSN) {
+	conn.Queue(`WITH installed AS (UPDATE pgfanout.copy_tables SET snapshot_id = 0 WHERE subscription_id = $1::int8 RETURNING name)
+		INSERT INTO pgfanout.copies SELECT $1, '0/0'::pg_lsn + $2::int8, count(*) FROM installed`, int64(id), int64(lsn))
+	conn.Queue("UPDATE pgfanout.subscriptions SET stop_lsn = NULL, stop_error = NULL WHERE id = $1::int8 AND stop_lsn IS NOT NULL", int64(id))
 }
 
 // Drop removes the staging table, unless a swap has renamed it, and its records.
