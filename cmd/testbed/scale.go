@@ -56,7 +56,7 @@ func newScaleCommand() *cobra.Command {
 		}
 	}
 	flags := command.Flags()
-	flags.StringVar(&size, "size", "", "`SIZE` of the rows (open, large) or of the WAL (backlog); a quarter of it is measured first")
+	flags.StringVar(&size, "size", "", "`SIZE` of the rows (open, large, copy) or of the WAL (backlog); a quarter of it is measured first")
 	flags.IntVar(&options.OpenCount, "open", 5000, "open: number of transactions")
 	flags.IntVar(&options.SubscriberCount, "subscribers", 1, "open, large: number of subscribers")
 	flags.StringVar(&options.Workload, "workload", "freight", "prepared: name of the workload")

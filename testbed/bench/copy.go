@@ -3,11 +3,18 @@ package bench
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"pgfanout/testbed/load"
 	"pgfanout/testbed/topology"
+	"pgfanout/testbed/workload"
 )
+
+// copyTargetRatio is the target of an initial copy's rate, relative to that of built-in replication.
+const copyTargetRatio = 5
 
 // runCopy times the initial copy of the freight tables after a million transactions.
 func runCopy(ctx context.Context, r *runner) error {
@@ -20,18 +27,73 @@ func runCopy(ctx context.Context, r *runner) error {
 	if _, err := load.Run(ctx, options); err != nil {
 		return err
 	}
-	if err := d.Publisher.Exec(ctx, "VACUUM ANALYZE"); err != nil {
-		return err
-	}
 	rowCount, err := topology.QueryValue[int64](ctx, d.Publisher.GetDSN(),
 		"SELECT (SELECT count(*) FROM orders) + (SELECT count(*) FROM shipment_events) + (SELECT count(*) FROM dock_capacity)")
 	if err != nil {
+		return err
+	}
+	return d.timeCopies(ctx, "Initial copy, analytics", rowCount)
+}
+
+// generatedCopy is the initial copy of tables whose rows have about 100 bytes.
+type generatedCopy struct {
+	title     string
+	rowCounts []int64 // of each table
+	// hasSecondaryIndexes adds an index on random text, and one on two columns, to the primary key.
+	hasSecondaryIndexes bool
+}
+
+var (
+	largeTableCopy = generatedCopy{title: "Initial copy, one large table", rowCounts: []int64{20_000_000}}
+	unevenCopy     = generatedCopy{
+		title: "Initial copy, uneven tables with three indexes each", hasSecondaryIndexes: true,
+		rowCounts: []int64{6_000_000, 2_000_000, 1_000_000, 500_000, 250_000, 100_000, 10_000, 1_000},
+	}
+)
+
+func (c generatedCopy) run(ctx context.Context, r *runner) error {
+	tables := &workload.Workload{Name: "copy", Subscriptions: []workload.Subscription{{Name: "copy", Publications: []string{"everything"}}}}
+	tables.Publications = "CREATE PUBLICATION everything;"
+	for index := range c.rowCounts {
+		tables.Schema += fmt.Sprintf("CREATE TABLE reading_%d (id bigint PRIMARY KEY, device int NOT NULL, taken_at timestamptz, value numeric(12, 2), note text);", index)
+		if c.hasSecondaryIndexes {
+			tables.Schema += fmt.Sprintf("CREATE INDEX ON reading_%d (note); CREATE INDEX ON reading_%[1]d (device, taken_at);", index)
+		}
+		tables.Publications += fmt.Sprintf("ALTER PUBLICATION everything ADD TABLE reading_%d;", index)
+	}
+	d, err := r.deploy(ctx, layout{generated: tables, subscriberCount: 1}, r.Contenders[0])
+	if err != nil {
+		return err
+	}
+	var totalRowCount int64
+	var inserts errgroup.Group
+	for index, rowCount := range c.rowCounts {
+		totalRowCount += r.scaleCount(rowCount)
+		inserts.Go(func() error {
+			return d.Publisher.Exec(ctx, fmt.Sprintf(`INSERT INTO reading_%d SELECT g, 100000 * random() ^ 3, now() + g * interval '1 ms',
+				1000 * random(), md5(g::text) FROM (SELECT generate_series(1, %d)) series(g)`, index, r.scaleCount(rowCount)))
+		})
+	}
+	if err := inserts.Wait(); err != nil {
+		return err
+	}
+	return d.timeCopies(ctx, c.title, totalRowCount)
+}
+
+// timeCopies runs one initial copy for each turn.
+func (d *deployment) timeCopies(ctx context.Context, title string, rowCount int64) error {
+	r := d.runner
+	if err := d.Publisher.Exec(ctx, "VACUUM ANALYZE"); err != nil {
 		return err
 	}
 	for _, contender := range r.listTurns() {
 		if _, err := d.addReplicaSet(ctx, contender); err != nil {
 			return err
 		}
+	}
+	// A new relay reads the WAL since the last checkpoint, which is no part of a copy.
+	if err := r.cluster.writeCheckpoints(ctx); err != nil {
+		return err
 	}
 	if _, err := d.startRelay(ctx, 0); err != nil {
 		return err
@@ -49,7 +111,7 @@ func runCopy(ctx context.Context, r *runner) error {
 		if err := set.finish(ctx); err != nil {
 			return err
 		}
-		r.report.add(measure{key: r.scenarioName, title: "Initial copy, analytics", unit: "rows/s", targetRatio: 2}, set.contender, rate)
+		r.report.add(measure{key: r.scenarioName, title: title, unit: "rows/s", targetRatio: copyTargetRatio}, set.contender, rate)
 	}
 	return nil
 }

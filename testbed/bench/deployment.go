@@ -23,7 +23,9 @@ type layout struct {
 	serverProfile
 	workloadName string
 	// suiteCase, if not nil, replaces the named workload.
-	suiteCase       *workload.Case
+	suiteCase *workload.Case
+	// generated, if not nil, does too.
+	generated       *workload.Workload
 	subscriberCount int
 	// isTwoPhaseOff sets two_phase = false for every contender.
 	isTwoPhaseOff bool
@@ -35,6 +37,9 @@ type layout struct {
 }
 
 func (l layout) loadWorkload() (*workload.Workload, error) {
+	if l.generated != nil {
+		return l.generated, nil
+	}
 	if l.suiteCase != nil {
 		return &workload.Workload{Name: l.suiteCase.Name, Subscriptions: l.suiteCase.Subscriptions}, nil
 	}

@@ -108,6 +108,8 @@ var fixedScenarios = []scenario{
 		title:  "Catch-up, two_phase = false, 5% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.05, targetRatio: 1,
 	}),
 	{"copy", extendedGroup, "Initial copy", runCopy},
+	{"copy-large", extendedGroup, largeTableCopy.title, largeTableCopy.run},
+	{"copy-uneven", extendedGroup, unevenCopy.title, unevenCopy.run},
 	{"slots-14", extendedGroup, "Relay and publisher cost of 14 slots", newSlotScenario(14)},
 	{"slots-100", extendedGroup, "Relay and publisher cost of 100 slots", newSlotScenario(100)},
 	{"sweep", extendedGroup, "Lag against load, with a plot", runSweep},

@@ -20,7 +20,7 @@ const sizeRatio = 4
 
 // Options describes a run.
 type Options struct {
-	// Size is the larger of the two sizes: the bytes of rows in "open" and "large", and of WAL in
+	// Size is the larger of the two sizes: the bytes of rows in "open", "large" and "copy", and of WAL in
 	// "backlog". 0 selects the scenario's default.
 	Size config.ByteSize
 	// OpenCount is the number of transactions in "open".
@@ -55,6 +55,7 @@ var Scenarios = []Scenario{
 	{"large", "one large transaction", 10 << 30, (*runner).runLargeTransaction},
 	{"prepared", "two transactions stay prepared under load while every process restarts", 0, (*runner).runPrepared},
 	{"backlog", "two subscribers far behind; one catches up, and one passes max_slot_lag", 20 << 30, (*runner).runBacklog},
+	{"copy", "an added table is copied under load while each process and server is killed", 20 << 30, (*runner).runCopy},
 }
 
 type runner struct {

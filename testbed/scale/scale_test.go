@@ -26,6 +26,7 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 		{"large", 24 << 20, "size of those files, peak"},
 		{"prepared", 0, "commits since PREPARE"},
 		{"backlog", 16 << 20, "change log before and after the loss"},
+		{"copy", 32 << 20, "interrupted copy"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
