@@ -1,6 +1,7 @@
 package pgserver
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,8 +12,24 @@ import (
 	"sync"
 )
 
-// Versions lists the supported major versions in ascending order.
-var Versions = []int{15, 16, 17, 18}
+// PostGISVersion is the major version that scripts/install-postgres installs with PostGIS.
+const PostGISVersion = 18
+
+// Versions lists the major versions to test, in ascending order: those in $PGFANOUT_TEST_VERSIONS, which
+// commas separate, or else those that scripts/install-postgres can install.
+var Versions = parseVersions(cmp.Or(os.Getenv("PGFANOUT_TEST_VERSIONS"), "15,16,17,18"))
+
+func parseVersions(list string) (versions []int) {
+	for field := range strings.SplitSeq(list, ",") {
+		version, err := strconv.Atoi(field)
+		if err != nil {
+			panic(fmt.Errorf("PGFANOUT_TEST_VERSIONS: %w", err))
+		}
+		versions = append(versions, version)
+	}
+	slices.Sort(versions)
+	return versions
+}
 
 // binaryDirectories caches the successful results of FindBinaries by major version.
 var binaryDirectories sync.Map

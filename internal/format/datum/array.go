@@ -96,10 +96,7 @@ func appendArrayText(dst []byte, element *schema.Type, data []byte) ([]byte, err
 		return c.finish(append(dst, "{}"...), "array")
 	}
 	dst = shape.appendBounds(dst)
-	specialCharacters := `,"\{}` + whitespace
-	if hasSemicolonDelimiter(element) {
-		specialCharacters = `;"\{}` + whitespace
-	}
+	specialCharacters := listArraySpecialCharacters(element)
 	for index := range shape.elementCount {
 		dst = append(appendSeparator(dst, index, specialCharacters[:1]), "{{{{{{"[:shape.countBoundaries(index)]...)
 		if value, isNull := c.readPrefixed(); isNull {
@@ -141,13 +138,21 @@ func (s *arrayShape) appendBounds(dst []byte) []byte {
 	return append(dst, '=')
 }
 
-// hasSemicolonDelimiter reports whether typdelim is a semicolon, as it is for box and for the
-// domains and arrays that inherit from it.
-func hasSemicolonDelimiter(t *schema.Type) bool {
+// listArraySpecialCharacters returns the characters that make an element need quotes. The first is
+// typdelim, which domains and arrays inherit.
+func listArraySpecialCharacters(t *schema.Type) string {
+	const others = `"\{}` + whitespace
 	for t.Kind == schema.KindDomain || t.Kind == schema.KindArray {
 		t = t.Element
 	}
-	return t.OID == BoxOID
+	switch {
+	case t.OID == BoxOID:
+		return ";" + others
+	case findBaseType(t) == spatialType:
+		return ":" + others
+	default:
+		return "," + others
+	}
 }
 
 // newCatalogVectorType describes int2vector or oidvector: an array of one dimension without NULLs,

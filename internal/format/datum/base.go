@@ -36,6 +36,7 @@ var builtinTypes = map[pg.OID]*baseType{
 	DateOID:        {4, convertWord4, appendDateText},
 	Int8OID:        {8, convertWord8, appendSignedText},
 	XID8OID:        {8, convertWord8, appendUnsignedText},
+	OID8OID:        {8, convertWord8, appendUnsignedText},
 	Float8OID:      {8, convertWord8, appendFloatText},
 	MoneyOID:       {8, convertWord8, appendMoneyText},
 	LSNOID:         {8, convertWord8, appendLSNText},
@@ -84,6 +85,8 @@ var extensionTypes = map[extensionKey]*baseType{
 	{"cube", 8}:      {convert: convertCube, appendText: appendCubeText},
 	{"vector", 4}:    newDenseVectorType(4),
 	{"halfvec", 4}:   newDenseVectorType(2),
+	{"geometry", 8}:  spatialType,
+	{"geography", 8}: spatialType,
 	{"sparsevec", 4}: {convert: convertSparseVector, appendText: appendSparseVectorText},
 }
 

@@ -54,5 +54,6 @@ const (
 	JSONBOID        pg.OID = 3802
 	JSONPathOID     pg.OID = 4072
 	SnapshotOID     pg.OID = 5038
+	OID8OID         pg.OID = 6437
 	XID8OID         pg.OID = 5069
 )
