@@ -60,6 +60,9 @@ func listDocumentTypes(version int) []Type {
 		paths = append(paths, "$.bigint().boolean().date().integer().number().string()", "$.decimal().decimal(4).decimal(4,-2)",
 			"$.time().time(1).time_tz().time_tz(2).timestamp().timestamp(3).timestamp_tz().timestamp_tz(4)")
 	}
+	if version >= 19 {
+		paths = append(paths, `$.replace("a","b").lower().upper().initcap().split_part(",",-2)`, `$.ltrim().ltrim("a").rtrim().rtrim("b").btrim().btrim("c")`)
+	}
 	lexeme := newQuoted("'", newList(1, 4, "", generateFragment))
 	position := newTemplate("##", newInteger(1, 16383), newChoice("", "A", "B", "C"))
 	term := newTemplate("##", lexeme, newChoice("", "", ":*", ":A", ":*BD", ":ABCD"))

@@ -163,8 +163,11 @@ func listExtensionTypes(version int) []Type {
 		newOrderedType("hstore", newList(0, 6, ",", newTemplate("#=>#", quotedText)), "", `a=>NULL`, `""=>"",b=>NULL,c=>"NULL"`, `a=>1,a=>2`),
 		newOrderedType("ltree", newList(0, 8, ".", newList(1, 20, "", generateHex)), "", "a", "sixsix.seven_7", strings.Repeat("x", 255)),
 		newOrderedType("cube", newTemplate("(#,#,#),(#,#,#)", newFloat(64, 1022)), "()", "(1)", "(1,2),(1,2)", "(NaN,-Infinity),(3,-0)"),
-		newUnorderedType("vector", newTemplate("[#]", newList(1, 700, ",", element)), "[0]", "[-0,3.4028235e38,1e-45]"),
 	}
+	if version >= 19 { // no package has pgvector for it
+		return types
+	}
+	types = append(types, newUnorderedType("vector", newTemplate("[#]", newList(1, 700, ",", element)), "[0]", "[-0,3.4028235e38,1e-45]"))
 	if version == 15 {
 		return types
 	}

@@ -15,7 +15,8 @@ import (
 // Setup is SQL that creates the extensions and the user-defined types that ListTypes refers to.
 const Setup = `
 	CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION ltree;
-	CREATE EXTENSION cube; CREATE EXTENSION vector;
+	CREATE EXTENSION cube;
+	DO $$ BEGIN IF current_setting('server_version_num')::int < 190000 THEN CREATE EXTENSION vector; END IF; END $$;
 	CREATE TYPE mood AS ENUM ('sad', 'so so', 'NULL', '', 'héureux');
 	ALTER TYPE mood ADD VALUE 'calm' BEFORE 'so so';
 	CREATE DOMAIN amount AS numeric;
@@ -54,6 +55,9 @@ func (t Type) Quote(value string) string { return pg.QuoteLiteral(value) + "::" 
 func ListTypes(version int) []Type {
 	types := slices.Concat(listNumberTypes(), listStringTypes(), listTemporalTypes(version),
 		listStructuredTypes(), listDocumentTypes(version), listExtensionTypes(version))
+	if version >= 19 {
+		types = append(types, newOrderedType("oid8", newInteger(0, 1<<62), "0", "18446744073709551615"))
+	}
 	types = append(types, listDerivedTypes(types)...)
 	for _, element := range slices.Clone(types) {
 		types = append(types, newArrayType(element))

@@ -81,7 +81,7 @@ func QuoteLiteral(text string) string { return "E'" + literalEscaper.Replace(tex
 // The major versions whose catalogs and WAL pgfanout can read.
 const (
 	MinMajorVersion = 15
-	MaxMajorVersion = 18
+	MaxMajorVersion = 19
 )
 
 // The delimiters of the binary COPY format.

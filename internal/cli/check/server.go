@@ -36,7 +36,7 @@ func readServer(ctx context.Context, conn *pgx.Conn) (server, error) {
 	rows, _ := conn.Query(ctx, query) // CollectOneRow returns the error
 	properties, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[server])
 	if err != nil {
-		return server{}, fmt.Errorf("read the settings of PostgreSQL %s (15 to 18 are supported): %w", conn.PgConn().ParameterStatus("server_version"), err)
+		return server{}, fmt.Errorf("read the settings of PostgreSQL %s (15 to 19 are supported): %w", conn.PgConn().ParameterStatus("server_version"), err)
 	}
 	return properties, nil
 }

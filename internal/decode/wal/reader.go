@@ -16,14 +16,13 @@ const (
 
 	pageIsContinuation = 1
 	pageHasLongHeader  = 2
-	pageIsOverwritten  = 8
 
 	maxRecordSize = 1 << 30
 	// maxRetainedBufferSize limits the capacity that stays allocated after a long record.
 	maxRetainedBufferSize = 1 << 20
 )
 
-var pageMagicByVersion = map[int]uint16{15: 0xD110, 16: 0xD113, 17: 0xD116, 18: 0xD118}
+var pageMagicByVersion = map[int]uint16{15: 0xD110, 16: 0xD113, 17: 0xD116, 18: 0xD118, 19: 0xD122}
 
 // Cluster holds the properties against which a Reader checks page headers.
 type Cluster struct {
@@ -37,6 +36,14 @@ func (c Cluster) getPageHeaderSize(pageLSN pg.LSN) int {
 		return longPageHeaderSize
 	}
 	return shortPageHeaderSize
+}
+
+// getOverwrittenFlag returns XLP_FIRST_IS_OVERWRITE_CONTRECORD.
+func (c Cluster) getOverwrittenFlag() uint16 {
+	if c.MajorVersion >= 19 {
+		return 4
+	}
+	return 8
 }
 
 // Cursor is a position between two records.
@@ -67,7 +74,7 @@ type Reader struct {
 func NewReader(cluster Cluster, cursor Cursor) (*Reader, error) {
 	pageMagic, isSupported := pageMagicByVersion[cluster.MajorVersion]
 	if !isSupported {
-		return nil, fmt.Errorf("PostgreSQL major version %d is not supported: expected 15 to 18", cluster.MajorVersion)
+		return nil, fmt.Errorf("PostgreSQL major version %d is not supported: expected %d to %d", cluster.MajorVersion, pg.MinMajorVersion, pg.MaxMajorVersion)
 	}
 	if size := cluster.SegmentSize; size < PageSize || size&(size-1) != 0 {
 		return nil, fmt.Errorf("invalid WAL segment size %d: expected a power of two of at least %d", size, PageSize)
@@ -189,7 +196,7 @@ func (r *Reader) readPageHeader() error {
 	}
 	header := r.pageHeader
 	r.pageHeader = r.pageHeader[:0]
-	if binary.LittleEndian.Uint16(header[2:])&pageIsOverwritten != 0 {
+	if binary.LittleEndian.Uint16(header[2:])&r.cluster.getOverwrittenFlag() != 0 {
 		// The publisher crashed before the rest of the record was durable.
 		r.partial = r.partial[:0]
 	}

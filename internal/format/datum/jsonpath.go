@@ -69,7 +69,11 @@ var pathSyntaxes = [...]pathSyntax{
 	47: newMethodSyntax("integer", operandNone), 48: newMethodSyntax("number", operandNone),
 	49: newMethodSyntax("string", operandNone), 50: newMethodSyntax("time", operandUnary),
 	51: newMethodSyntax("time_tz", operandUnary), 52: newMethodSyntax("timestamp", operandUnary),
-	53: newMethodSyntax("timestamp_tz", operandUnary),
+	53: newMethodSyntax("timestamp_tz", operandUnary), 54: newMethodSyntax("replace", operandBinary),
+	55: newMethodSyntax("lower", operandNone), 56: newMethodSyntax("upper", operandNone),
+	57: newMethodSyntax("ltrim", operandUnary), 58: newMethodSyntax("rtrim", operandUnary),
+	59: newMethodSyntax("btrim", operandUnary), 60: newMethodSyntax("initcap", operandNone),
+	61: newMethodSyntax("split_part", operandBinary),
 }
 
 // pathPrinter prints a JsonPath. Items refer to their operands and their successor by relative
