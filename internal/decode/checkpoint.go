@@ -14,7 +14,7 @@ import (
 
 const (
 	checkpointMagic   = "pgfanout-dckp"
-	checkpointVersion = 1
+	checkpointVersion = 2
 	// maxInlineSize limits the bytes of a buffer that a checkpoint contains. A larger buffer is spilled,
 	// so that it is written once and not for every checkpoint.
 	maxInlineSize = 4096
@@ -90,8 +90,8 @@ func checkCheckpoint(contents []byte) ([]byte, error) {
 	if _, err := codec.CutChecksum(contents); err != nil {
 		return nil, fmt.Errorf("%w: the checkpoint file: %w", ErrCorrupt, err)
 	}
-	if version := binary.LittleEndian.Uint32(contents[len(checkpointMagic):]); version != checkpointVersion {
-		return nil, fmt.Errorf("the checkpoint has format version %d: expected %d; run the release of pgfanout that wrote it", version, checkpointVersion)
+	if version := binary.LittleEndian.Uint32(contents[len(checkpointMagic):]); version < 1 || version > checkpointVersion {
+		return nil, fmt.Errorf("the checkpoint has format version %d: expected 1 to %d; run the release of pgfanout that wrote it", version, checkpointVersion)
 	}
 	return contents[bodyStart:bodyEnd], nil
 }

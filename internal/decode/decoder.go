@@ -63,6 +63,7 @@ type Decoder struct {
 	buffers      bufferPool
 	directory    *directory
 	output       output
+	omitter      omitter
 	err          error
 
 	// The remaining fields are reused for each record.
@@ -86,6 +87,7 @@ type Statistics struct {
 func newDecoder(options Options) *Decoder {
 	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64, maxRowSize: entry.MaxRowSize}
 	d.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
+	d.omitter = newOmitter()
 	d.transactions.pages = map[uint32]*xidPage{}
 	d.output = output{write: options.Output, definedTables: map[schema.TableID]struct{}{}}
 	return d
@@ -237,6 +239,10 @@ func (d *Decoder) decodeRecord(record *wal.Record) error {
 	switch record.ResourceManager {
 	case wal.ManagerXLOG:
 		return d.decodeControlRecord(record)
+	case wal.ManagerStandby:
+		if record.GetOpcode() == wal.OpcodeRunningTransactions {
+			return d.omitter.removeVisibleXIDs(record)
+		}
 	case wal.ManagerHeap, wal.ManagerHeap2:
 		if owner != nil && d.gap == noGap {
 			return d.decodeHeapRecord(owner, record)

@@ -208,7 +208,7 @@ func TestFillAndSchemaMessages(t *testing.T) {
 	BEGIN; SAVEPOINT s; ALTER TABLE items ADD aborted text; INSERT INTO other VALUES ('aborted'); ROLLBACK TO s; COMMIT
 	BEGIN; ALTER TABLE other ADD d text DEFAULT 'z'; PREPARE TRANSACTION 'altered'
 	COMMIT PREPARED 'altered'
-	DROP PUBLICATION oracle_5
+	ALTER PUBLICATION oracle_5 SET (publish = 'insert')
 	INSERT INTO other VALUES ('without identity'); DELETE FROM other`)
 	f.decodeAll().requireSummary(
 		`c S L a="x"`,

@@ -4,8 +4,8 @@
 //
 // A row is converted to its log message when its record arrives, with the table descriptor of that
 // LSN, and is appended to the buffer of its top-level transaction. COMMIT and PREPARE stream the
-// buffer to the output, omitting the rows of aborted subtransactions. A prepared transaction then
-// retains only its LSN and GID until the verdict.
+// buffer to the output, omitting the rows of aborted subtransactions and, at COMMIT, those of tables
+// that no publication contains. A prepared transaction then retains only its LSN and GID until the verdict.
 //
 // # Spill files
 //
@@ -25,7 +25,8 @@
 //
 // The file named checkpoint is replaced atomically, after the spill files that it refers to are
 // synced. Its version covers the spill files too. The body, encoded with package codec, holds the
-// WAL position, the catalog mirror, and the open and prepared transactions.
+// WAL position, the open and prepared transactions, the catalog mirror, and from version 2 the recent
+// commits whose changes were omitted.
 //
 //	+------------------+-------------+------+---------------------------------+
 //	| "pgfanout-dckp"  | version u32 | body | CRC-32C of all that precedes u32|

@@ -217,7 +217,7 @@ func (r *run) compareWithPgoutput(minCount int) {
 // requireNothingHeld requires that every transaction has ended and released its memory and disk.
 func (r *run) requireNothingHeld() {
 	r.fixture.t.Helper()
-	if statistics := r.GetStatistics(); statistics != (Statistics{}) || len(r.transactions.pages) > 0 || len(r.mirror.GetOpenXIDs()) > 0 {
+	if statistics := r.GetStatistics(); statistics != (Statistics{ConsistentLSN: statistics.ConsistentLSN}) || len(r.transactions.pages) > 0 || len(r.mirror.GetOpenXIDs()) > 0 {
 		r.fixture.t.Fatalf("the decoder holds %+v, %d XID pages and catalog changes of %v", statistics, len(r.transactions.pages), r.mirror.GetOpenXIDs())
 	}
 }

@@ -55,12 +55,13 @@ func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err e
 	if err = d.bufferAddedColumns(t, t.xid); err != nil {
 		return err
 	}
-	change := d.mirror.Commit(t.xid, d.transactionEnd.SubXIDs)
+	change := d.commitCatalog(t)
 	if d.gap != noGap {
 		err = d.writeGap(*header, change)
 	} else {
 		err = d.releaseTransaction(t, header, change)
 	}
+	d.omitter.finishCommit(t.xid)
 	d.removeTransaction(t)
 	return err
 }
@@ -79,7 +80,9 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	defer d.removeTransaction(t)
 	var change *schema.Change
 	if header.Kind == entry.CommitPrepared {
-		change = d.mirror.CommitPrepared(t.xid, d.transactionEnd.SubXIDs)
+		if change = d.commitCatalog(t); change != nil {
+			change.Created = nil // their rows precede it
+		}
 	} else {
 		d.mirror.Discard(t.xid)
 	}

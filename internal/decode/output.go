@@ -17,8 +17,9 @@ type output struct {
 	pending []byte
 	// definedTables holds the descriptors that were output since the last Schema message. Checkpoints
 	// include it, so that every relay outputs the same messages.
-	definedTables map[schema.TableID]struct{}
-	assembly      []byte // a message that spans pieces of a buffer
+	definedTables   map[schema.TableID]struct{}
+	omittedMessages []byte // follow the next Schema message
+	assembly        []byte // a message that spans pieces of a buffer
 }
 
 func (o *output) flush() error {
@@ -58,6 +59,9 @@ func (o *output) beginEntry(header *entry.Header, gid []byte, change *schema.Cha
 	if change != nil {
 		clear(o.definedTables)
 		if err := o.writeMessages(entry.AppendSchema(nil, change)); err != nil {
+			return err
+		}
+		if err := entry.ForEachMessage(o.omittedMessages, func(message entry.Message) error { return o.writeMessages(message) }); err != nil {
 			return err
 		}
 	}

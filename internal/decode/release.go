@@ -60,7 +60,7 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 		return d.output.beginEntry(header, t.gid, change, t.tables.list)
 	}
 	size := t.changes.getSize()
-	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize
+	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize && len(d.omitter.selected) == 0
 	if header.Kind == entry.Prepare || change != nil || (isPlain && size > 0) {
 		if err := beginOnce(); err != nil {
 			return err
@@ -78,6 +78,9 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 		d.output.pending = t.changes.appendMemoryTo(d.output.pending)
 	} else {
 		err = d.visitCommittedMessages(t, func(message entry.Message) error {
+			if d.omitter.omitMessage(message) {
+				return nil
+			}
 			if err := beginOnce(); err != nil {
 				return err
 			}

@@ -29,7 +29,7 @@ func (d *Decoder) appendState(dst []byte) []byte {
 		}
 	}
 	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
-	return codec.AppendBytes(d.appendSubtransactions(dst), d.mirror.AppendCheckpoint(nil))
+	return d.omitter.appendState(codec.AppendBytes(d.appendSubtransactions(dst), d.mirror.AppendCheckpoint(nil)))
 }
 
 func (d *Decoder) readState(r *codec.Reader) (err error) {
@@ -51,6 +51,9 @@ func (d *Decoder) readState(r *codec.Reader) (err error) {
 	}
 	d.readSubtransactions(r)
 	encodedMirror := r.ReadBytes()
+	if r.HasInput() { // version 1 ends here
+		d.omitter.readState(r)
+	}
 	if err := r.Finish(); err != nil {
 		return err
 	}

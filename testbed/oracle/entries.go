@@ -59,7 +59,7 @@ func (p *entryParser) parseMessage(message entry.Message) (err error) {
 	switch kind {
 	case entry.MessageBegin:
 		return entry.ParseBegin(message, &transaction.Header)
-	case entry.MessageEnd, entry.MessageCopyRequired:
+	case entry.MessageEnd, entry.MessageOmitted, entry.MessageCopyRequired:
 	case entry.MessageSchema:
 		if transaction.Schema, err = entry.ParseSchema(message); err == nil {
 			p.applyChange(transaction.Schema)

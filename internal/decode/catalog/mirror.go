@@ -25,6 +25,7 @@ type Mirror struct {
 
 	committed    *descriptors // has a Relation for every class
 	publications []schema.Publication
+	published    publishedCache
 	generation   uint64                  // counts the commits that changed a row
 	transactions map[pg.XID]*transaction // by top-level XID; only those with catalog changes
 

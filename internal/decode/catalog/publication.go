@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
 
@@ -41,4 +42,41 @@ func (v view) buildPublications() []schema.Publication {
 	}
 	slices.SortStableFunc(publications, func(a, b schema.Publication) int { return cmp.Compare(a.Name, b.Name) })
 	return publications
+}
+
+// GetPublications returns the committed publications, sorted by name.
+func (m *Mirror) GetPublications() []schema.Publication { return m.publications }
+
+// publishedCache holds the results of IsPublished for one generation of the mirror.
+type publishedCache struct {
+	generation uint64
+	results    map[pg.OID]bool
+}
+
+// IsPublished reports whether a committed publication contains a table or a partition ancestor of it.
+func (m *Mirror) IsPublished(oid pg.OID) bool {
+	if m.published.results == nil || m.published.generation != m.generation {
+		m.published = publishedCache{m.generation, map[pg.OID]bool{}}
+	}
+	isPublished, isCached := m.published.results[oid]
+	if !isCached && isTable(m.committed.relations[oid]) {
+		isPublished = slices.ContainsFunc(m.publications, func(publication schema.Publication) bool { return m.containsTable(&publication, oid) })
+		m.published.results[oid] = isPublished
+	}
+	return isPublished
+}
+
+func (m *Mirror) containsTable(publication *schema.Publication, oid pg.OID) bool {
+	for range maxSkippedAncestors {
+		relation := m.committed.relations[oid]
+		_, isListed := slices.BinarySearchFunc(publication.Tables, oid, func(table schema.PublishedTable, oid pg.OID) int { return cmp.Compare(table.OID, oid) })
+		if isListed || slices.Contains(publication.Namespaces, relation.Namespace) {
+			return true
+		}
+		if !isTable(m.committed.relations[relation.Parent]) {
+			break
+		}
+		oid = relation.Parent
+	}
+	return publication.IsAllTables && !slices.Contains(publication.ExceptedTables, oid)
 }

@@ -37,7 +37,6 @@ var ddlTemplates = []string{
 	"ALTER TABLE {table} ADD COLUMN {column} {type}",
 	"ALTER TABLE {table} ADD COLUMN {column} {int DEFAULT 7|text DEFAULT repeat('ab', 9000)|int[] DEFAULT ARRAY[1, 2]|float8 DEFAULT random()}",
 	"ALTER TABLE {table} ADD COLUMN {column} e{digit} DEFAULT 'l0'",
-	"ALTER TABLE {table} ADD COLUMN {column} {k|t}{digit} DEFAULT {'(,)'|'(1,1)'|'(1,,)'}",
 	"ALTER TABLE {table} DROP COLUMN {column} CASCADE",
 	"ALTER TABLE {table} RENAME COLUMN {column} TO {column}",
 	"ALTER TABLE {table} ALTER COLUMN {column} TYPE {type} {|USING NULL}",
@@ -272,6 +271,9 @@ func TestRandomDDLOnSummaries(t *testing.T) {
 				}
 			}
 			g.runDDL(g.conn)
+			if step%5 == 0 { // Reading such a value locks its type, so TestRandomDDL would wait for its own writers.
+				g.trySQL(g.conn, g.expandTemplate("ALTER TABLE {table} ADD COLUMN {column} {k|t}{digit} DEFAULT {'(,)'|'(1,1)'|'(1,,)'}"))
+			}
 		}
 		g.requireMirrored()
 	})

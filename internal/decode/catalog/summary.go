@@ -148,9 +148,18 @@ func querySummaries(ctx context.Context, conn *pgx.Conn, id catalogID, attribute
 	return pages, err
 }
 
-// writeOnceColumns lists the variable-length columns of which no update replaces one value by another.
+// isValueRetained reports whether a variable-length column keeps its old value unless it becomes NULL.
 // ALTER COLUMN TYPE changes only the element type in the array header of attmissingval.
-var writeOnceColumns = []string{"attmissingval", "indkey", "relpartbound"}
+func isValueRetained(columnName string, before *fields) bool {
+	switch columnName {
+	case "attmissingval":
+		return before.getBool(attributeHasMissing)
+	case "relpartbound":
+		return before.getBool(classIsPartition)
+	default:
+		return columnName == "indkey"
+	}
+}
 
 // inferUpdate returns the new fields of an update that omits a prefix or a suffix of a tuple of which
 // only the old fields and the data length are known. It returns nil if the record and those do not determine them.
@@ -182,7 +191,7 @@ func (l layout) inferUpdate(id catalogID, update *wal.Update, before *fields, ol
 		field := l[index].field
 		switch {
 		case field == noField || isAttributeNull(header, index):
-		case isTailUnchanged, len(before[field]) > 0 && slices.Contains(writeOnceColumns, definitions[id].columns[field].name):
+		case isTailUnchanged, isValueRetained(definitions[id].columns[field].name, before):
 			after[field] = before[field]
 		default:
 			return nil

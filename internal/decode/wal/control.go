@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 )
@@ -30,6 +31,21 @@ func ParseRedoLSN(record *Record) (pg.LSN, error) {
 		return 0, record.newMalformedError("checkpoint")
 	}
 	return pg.LSN(binary.LittleEndian.Uint64(record.MainData)), nil
+}
+
+// OpcodeRunningTransactions is an opcode of ManagerStandby.
+const OpcodeRunningTransactions = 0x10
+
+// ParseRunningTransactions returns the snapshot in an xl_running_xacts.
+func ParseRunningTransactions(record *Record) (pg.Snapshot, error) {
+	const xidsOffset = 24
+	main := record.MainData
+	if len(main) < xidsOffset || xidsOffset+4*int(binary.LittleEndian.Uint32(main)) > len(main) {
+		return pg.Snapshot{}, record.newMalformedError("list of running transactions")
+	}
+	xids := appendIdentifiers[pg.XID](nil, main[xidsOffset:][:4*binary.LittleEndian.Uint32(main)])
+	slices.Sort(xids)
+	return pg.Snapshot{Xmin: readXID(main[16:]), Xmax: readXID(main[12:]), InProgress: xids}, nil
 }
 
 // RelationMap is xl_relmap_update: the file nodes of all mapped catalogs of one database.

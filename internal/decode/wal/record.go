@@ -1,4 +1,4 @@
-// Package wal frames, checks and parses the physical WAL of PostgreSQL 15 to 18 (64-bit,
+// Package wal frames, checks and parses the physical WAL of PostgreSQL 15 to 19 (64-bit,
 // little-endian, 8 kB pages). It performs no I/O and does not allocate for a record.
 //
 // A Reader turns the bytes of a replication stream into Records. The Parse functions interpret the
@@ -24,6 +24,7 @@ const (
 	ManagerXLOG        ResourceManager = 0
 	ManagerTransaction ResourceManager = 1
 	ManagerRelationMap ResourceManager = 7
+	ManagerStandby     ResourceManager = 8
 	ManagerHeap2       ResourceManager = 9
 	ManagerHeap        ResourceManager = 10
 )

@@ -1,0 +1,148 @@
+package decode
+
+import (
+	"maps"
+	"slices"
+
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// omitter removes from a Commit entry the changes of tables that no publication contains, either before
+// or after the commit. A Prepare entry keeps all changes, since a table can be published before the verdict.
+type omitter struct {
+	// recentXIDs holds, for each table, the commits with omitted changes that may not be visible on the
+	// publisher yet; see entry.Omitted.
+	recentXIDs map[pg.OID][]pg.XID
+	// keepsNextChange is true from the removal of a publication until the next change of an unpublished
+	// table, at which the subscriptions to that publication must stop.
+	keepsNextChange bool
+
+	selected map[schema.TableID]pg.OID // the unpublished tables of the commit that is being output
+}
+
+func newOmitter() omitter {
+	return omitter{recentXIDs: map[pg.OID][]pg.XID{}, selected: map[schema.TableID]pg.OID{}}
+}
+
+// commitCatalog applies the catalog changes of the commit in d.transactionEnd, and selects the tables
+// whose changes its entry omits. The result is nil if the schema is unaffected.
+func (d *Decoder) commitCatalog(t *transaction) *schema.Change {
+	d.omitter.selectTables(d.mirror, t.tables.list)
+	previous := d.mirror.GetPublications()
+	change := d.mirror.Commit(t.xid, d.transactionEnd.SubXIDs)
+	if change != nil {
+		d.output.omittedMessages = d.omitter.applySchemaChange(d.mirror, previous)
+	}
+	return change
+}
+
+// selectTables starts a commit, before its catalog changes are applied.
+func (o *omitter) selectTables(mirror *catalog.Mirror, tables []*schema.Table) {
+	for _, table := range tables {
+		if !mirror.IsPublished(table.OID) {
+			o.selected[table.ID] = table.OID
+		}
+	}
+}
+
+// applySchemaChange follows the catalog changes of a commit, and returns its Omitted messages.
+func (o *omitter) applySchemaChange(mirror *catalog.Mirror, previous []schema.Publication) (messages []byte) {
+	for _, publication := range previous {
+		if !slices.ContainsFunc(mirror.GetPublications(), func(current schema.Publication) bool { return current.Name == publication.Name }) {
+			o.keepsNextChange = true
+		}
+	}
+	maps.DeleteFunc(o.selected, func(_ schema.TableID, oid pg.OID) bool { return mirror.IsPublished(oid) })
+	for _, oid := range slices.Sorted(maps.Keys(o.recentXIDs)) {
+		if mirror.IsPublished(oid) {
+			messages = entry.AppendOmitted(messages, entry.Omitted{Table: oid, XIDs: slices.Sorted(slices.Values(o.recentXIDs[oid]))})
+			delete(o.recentXIDs, oid)
+		}
+	}
+	return messages
+}
+
+// omitMessage reports whether a message of the current commit is left out.
+func (o *omitter) omitMessage(message entry.Message) bool {
+	if len(o.selected) == 0 || !o.isUnpublished(message) {
+		return false
+	}
+	isKept := o.keepsNextChange
+	o.keepsNextChange = false
+	return !isKept
+}
+
+func (o *omitter) isUnpublished(message entry.Message) bool {
+	isPublished := func(id schema.TableID) bool { return o.selected[id] == 0 }
+	switch message.GetKind() {
+	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+		row, err := entry.ParseRow(message)
+		return err == nil && !isPublished(row.Table)
+	case entry.MessageTruncate:
+		truncate, err := entry.ParseTruncate(message)
+		return err == nil && !slices.ContainsFunc(truncate.Tables, isPublished)
+	case entry.MessageFailure:
+		failure, err := entry.ParseFailure(message)
+		return err == nil && slices.Contains(slices.Collect(maps.Values(o.selected)), failure.Table)
+	default:
+		return false
+	}
+}
+
+// finishCommit records the commit for its unpublished tables.
+func (o *omitter) finishCommit(xid pg.XID) {
+	if len(o.selected) == 0 {
+		return
+	}
+	for _, oid := range o.selected {
+		o.recentXIDs[oid] = append(o.recentXIDs[oid], xid)
+	}
+	const maxReusedCount = 8 // iterating costs as much as the map's greatest size
+	if len(o.selected) > maxReusedCount {
+		o.selected = map[schema.TableID]pg.OID{}
+	}
+	clear(o.selected)
+}
+
+// removeVisibleXIDs forgets the commits that a snapshot of the publisher contains. A busy publisher logs one every 15 s.
+func (o *omitter) removeVisibleXIDs(record *wal.Record) error {
+	snapshot, err := wal.ParseRunningTransactions(record)
+	if err != nil {
+		return err
+	}
+	for oid, xids := range o.recentXIDs {
+		o.recentXIDs[oid] = slices.DeleteFunc(xids, snapshot.HasEnded)
+		if len(o.recentXIDs[oid]) == 0 {
+			delete(o.recentXIDs, oid)
+		}
+	}
+	return nil
+}
+
+func (o *omitter) appendState(dst []byte) []byte {
+	return codec.AppendList(codec.AppendBool(dst, o.keepsNextChange), slices.Sorted(maps.Keys(o.recentXIDs)), func(dst []byte, oid pg.OID) []byte {
+		var previousXID pg.XID
+		return codec.AppendList(codec.AppendInteger(dst, oid), slices.Sorted(slices.Values(o.recentXIDs[oid])), func(dst []byte, xid pg.XID) []byte {
+			dst = codec.AppendInteger(dst, xid-previousXID)
+			previousXID = xid
+			return dst
+		})
+	})
+}
+
+func (o *omitter) readState(r *codec.Reader) {
+	o.keepsNextChange = r.ReadBool()
+	for range r.ReadCount() {
+		var xid pg.XID
+		oid := codec.ReadInteger[pg.OID](r)
+		o.recentXIDs[oid] = codec.ReadList(r, func(r *codec.Reader) pg.XID {
+			xid += codec.ReadInteger[pg.XID](r)
+			return xid
+		})
+	}
+}

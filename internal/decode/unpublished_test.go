@@ -1,0 +1,73 @@
+package decode
+
+import (
+	"slices"
+	"testing"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/testbed/pgserver"
+)
+
+func TestChangesOfUnpublishedTablesAreOmitted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, itemsTable+`
+	CREATE TABLE other (id text); CREATE TABLE late (id text); CREATE SCHEMA listed; CREATE TABLE listed.member (id text)
+	CREATE TABLE root (id text) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF root DEFAULT
+	CREATE PUBLICATION some_tables FOR TABLE items, root, TABLES IN SCHEMA listed`)
+	f.runScript(`
+	DROP PUBLICATION oracle_5
+	INSERT INTO other VALUES ('stops the subscriptions of oracle_5'), ('omitted')
+	INSERT INTO other VALUES ('omitted'); TRUNCATE other
+	INSERT INTO items VALUES ('a'); INSERT INTO other VALUES ('omitted'); INSERT INTO leaf VALUES ('b'); INSERT INTO listed.member VALUES ('c')
+	TRUNCATE other, items
+	a> BEGIN; INSERT INTO late VALUES ('open')
+	BEGIN; INSERT INTO late VALUES ('prepared'); PREPARE TRANSACTION 'pending'
+	INSERT INTO late VALUES ('publishing'); ALTER PUBLICATION some_tables ADD TABLE late
+	a> COMMIT
+	INSERT INTO items VALUES ('last'); ALTER PUBLICATION some_tables DROP TABLE items
+	INSERT INTO items VALUES ('omitted')`)
+	f.decodeAll().requireSummary("c S", `c I id="stops the subscriptions of oracle_5"`, `c I id="a" I id="b" I id="c"`, "c X",
+		`p pending I id="prepared"`, `c S I id="publishing"`, `c I id="open"`, `c S I id="last"`)
+}
+
+// A commit that waits for a synchronous standby is in WAL, but in no snapshot.
+func TestPublishingEntryListsInvisibleOmittedCommits(t *testing.T) {
+	t.Parallel()
+	settings := map[string]string{"synchronous_standby_names": "absent", "synchronous_commit": "local"}
+	f := startFixture(t, pgserver.Options{Settings: settings}, itemsTable)
+	f.runScript(`
+	DROP PUBLICATION oracle_5
+	INSERT INTO items VALUES ('kept'), ('visible')
+	a> SET synchronous_commit = on; BEGIN; INSERT INTO items VALUES ('invisible')`)
+	waiting := f.getConnection("a")
+	expected := []pg.XID{pg.XID(pgserver.MustQueryValue[int64](t, waiting, "SELECT txid_current()"))}
+	result := make(chan error, 1)
+	go func() {
+		_, err := waiting.Exec(t.Context(), "COMMIT")
+		result <- err
+	}()
+	waitUntil(t, "the commit waits", func() bool {
+		return pgserver.MustQueryValue[bool](t, f.getConnection("main"), "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	})
+	f.runScript("CHECKPOINT")
+	r := f.decodeAll()
+	requireNoError(t, r.commitCheckpoint())
+	requireNoError(t, r.Close())
+	requireNoError(t, r.restore())
+	f.runScript("CREATE PUBLICATION late FOR TABLE items\nSELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	requireNoError(t, <-result)
+	f.readWAL()
+	requireNoError(t, r.feedRemainder())
+
+	var omitted entry.Omitted
+	requireNoError(t, entry.ForEachMessage(r.messages, func(message entry.Message) (err error) {
+		if message.GetKind() == entry.MessageOmitted {
+			omitted, err = entry.ParseOmitted(message)
+		}
+		return err
+	}))
+	if !slices.Equal(omitted.XIDs, expected) {
+		t.Fatalf("expected the XIDs %v, actual %v", expected, omitted.XIDs)
+	}
+}
