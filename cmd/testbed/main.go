@@ -27,6 +27,7 @@ func main() {
 		newLagCommand(),
 		newLoadCommand(),
 		newPaceCommand(),
+		newRegressCommand(),
 		newScaleCommand(),
 		newServerCommand(),
 		newSetupCommand(),
