@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 )
@@ -17,6 +19,8 @@ import (
 type Maintenance struct {
 	Store *store.Store // its connection uses State.Encoding
 	State *store.State
+
+	startTime time.Time
 }
 
 // StartMaintenance fences the subscription's applier. It creates the store if there is none.
@@ -37,11 +41,20 @@ func StartMaintenance(ctx context.Context, subscription *config.Subscription) (*
 		sqlconn.Close(conn)
 		return nil, err
 	}
+	m.startTime = time.Now()
 	return m, nil
 }
 
 // Close lets the applier continue.
 func (m *Maintenance) Close() { sqlconn.Close(m.Store.Conn) }
+
+// IsApplierRunning reports whether an applier has reconnected within the time that a disconnected one needs.
+func (m *Maintenance) IsApplierRunning(ctx context.Context) (bool, error) {
+	if err := task.Sleep(ctx, 3*maxReconnectDelay-time.Since(m.startTime)); err != nil {
+		return false, err
+	}
+	return m.Store.HasWaitingApplier(ctx)
+}
 
 // PendingTransaction is a transaction of the subscription that is prepared on the subscriber.
 // PreparedAt is zero if it ran ahead of the position.

@@ -222,8 +222,13 @@ func TestPromoteAdvancesSequencesAndUninstallLeavesNothing(t *testing.T) {
 	waitForValue(t, subscriber.Database, sequencesQuery, "-3 4 501")
 
 	requireCommand(t, top, "uninstall", 1, "relay relay1 is running")
+	requireCommand(t, top, "resync replica", 0)
 	subscriber.Applier.Kill()
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
 	top.Relays[0].Kill()
+	requireCommand(t, top, "uninstall", 1, "applier replica is running")
+	subscriber.Applier.Kill()
 	for _, command := range []string{"uninstall --dry-run", "uninstall"} {
 		requireCommand(t, top, command, 0, "to remove: replication slot pgfanout_relay1_", "the schema pgfanout on the subscriber of replica")
 	}

@@ -9,10 +9,10 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/builtin"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/builtin"
 )
 
 // removal is one step of `pgfanout uninstall`.
@@ -26,6 +26,7 @@ type uninstallation struct {
 	*application
 	isForced, isDryRun bool
 	removals           []removal
+	releases           []*release
 	connections        []*pgx.Conn
 }
 
@@ -55,6 +56,9 @@ or a prepared transaction is in doubt.`,
 }
 
 func (u *uninstallation) closeConnections() {
+	for _, released := range u.releases {
+		released.Close()
+	}
 	for _, conn := range u.connections {
 		sqlconn.Close(conn)
 	}
@@ -79,10 +83,9 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 			return err
 		}
 	}
-	statuses, _ := relays.GetStatuses(ctx)
-	for _, current := range statuses {
-		if current != nil && !u.isDryRun {
-			return fmt.Errorf("relay %s is running, and would create its slot again; stop the relays and the appliers first", current.Relay.Name)
+	if !u.isDryRun {
+		if err := u.requireStoppedProcesses(ctx, relays); err != nil {
+			return err
 		}
 	}
 	hosts, err := publisher.ParseHosts(cfg.Publisher.DSN)
@@ -92,6 +95,24 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 	for _, host := range hosts {
 		if err := u.planHost(ctx, host); err != nil {
 			return fmt.Errorf("publisher %s: %w", host, err)
+		}
+	}
+	return nil
+}
+
+func (u *uninstallation) requireStoppedProcesses(ctx context.Context, relays *relayset.Set) error {
+	const format = "%s %s is running, and would create its objects again; stop the relays and the appliers first"
+	statuses, _ := relays.GetStatuses(ctx)
+	for _, current := range statuses {
+		if current != nil {
+			return fmt.Errorf(format, "relay", current.Relay.Name)
+		}
+	}
+	for _, released := range u.releases {
+		if isRunning, err := released.IsApplierRunning(ctx); err != nil {
+			return err
+		} else if isRunning {
+			return fmt.Errorf(format, "applier", released.name)
 		}
 	}
 	return nil
@@ -116,7 +137,7 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 	if err != nil {
 		return err
 	}
-	u.connections = append(u.connections, released.Store.Conn)
+	u.releases = append(u.releases, released)
 	if err := released.requireVerdicts(); err != nil && !u.isForced {
 		return err
 	}

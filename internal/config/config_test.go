@@ -113,3 +113,11 @@ func FuzzParseConfig(f *testing.F) {
 		}
 	})
 }
+
+func TestSyntaxErrorsOfConvertedFilesNameTheCause(t *testing.T) {
+	for text, expected := range map[string]string{"[publisher]\rdsn = ''\r": "LF or CRLF", "```toml\n[publisher]\n```\n": "Markdown code fence"} {
+		if _, err := parseConfig("pgfanout.toml", []byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: expected an error with %q, actual %v", text, expected, err)
+		}
+	}
+}

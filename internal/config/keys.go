@@ -72,13 +72,21 @@ func (s *source) indexKeys(data []byte) {
 	var parserError *unstable.ParserError
 	if errors.As(parser.Error(), &parserError) {
 		offset := min(max(cap(data)-cap(parserError.Highlight), 0), len(data))
-		cause := parserError.Message
-		if character, size := utf8.DecodeRune(data[offset:]); size > 1 {
-			cause = fmt.Sprintf("%#U, probably pasted from formatted text", character) // the parser names only its first byte
-		}
-		s.addErrorAtLine(bytes.Count(data[:offset], []byte("\n"))+1,
-			`invalid TOML (%s): write key = "text" with plain spaces and straight quotes, and start comments with #`, cause)
+		s.addErrorAtLine(bytes.Count(data[:offset], []byte("\n"))+1, "%s", describeSyntaxError(parserError.Message, data[offset:]))
 	}
+}
+
+// describeSyntaxError returns the cause and the remedy of an error at the start of rest.
+func describeSyntaxError(cause string, rest []byte) string {
+	switch character, size := utf8.DecodeRune(rest); {
+	case character == '\r':
+		return "invalid TOML (a line ends with a carriage return alone): save the file with LF or CRLF line endings"
+	case bytes.HasPrefix(rest, []byte("```")):
+		return "invalid TOML (a Markdown code fence): delete the lines that start with ```"
+	case size > 1:
+		cause = fmt.Sprintf("%#U, probably pasted from formatted text", character) // the parser names only its first byte
+	}
+	return fmt.Sprintf(`invalid TOML (%s): write key = "text" with plain spaces and straight quotes, and start comments with #`, cause)
 }
 
 func getKey(parser *unstable.Parser, node *unstable.Node) (key string, line int) {

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -87,13 +88,17 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 
 	for name, client := range map[string]*protocol.Client{"subscription": own, "relay": peer} {
 		for request, err := range map[string]error{
-			"stream":   getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
-			"snapshot": getError(client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: "other"})),
-			"range":    client.ReadRange(ctx, protocol.RangeRequest{Subscription: "other"}, nil),
-			"report":   getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
-			"reset":    client.ResetSlot(ctx, "other"),
-			"drop":     client.DropSlot(ctx, "other"),
-			"log":      getError(client.OpenLog(ctx, 0)),
+			"stream":    getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
+			"snapshot":  getError(client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: "other"})),
+			"range":     client.ReadRange(ctx, protocol.RangeRequest{Subscription: "other"}, nil),
+			"report":    getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
+			"reset":     client.ResetSlot(ctx, "other"),
+			"adopt":     getError(client.AdoptSlot(ctx, protocol.AdoptRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
+			"verdicts":  getError(client.GetVerdicts(ctx, protocol.VerdictRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
+			"origins":   getError(client.GetOrigins(ctx, "other")),
+			"sequences": getError(client.GetSequences(ctx, "other")),
+			"drop":      client.DropSlot(ctx, "other"),
+			"log":       getError(client.OpenLog(ctx, 0)),
 		} {
 			requireCode(t, name+" "+request, protocol.CodeForbidden, err)
 		}
@@ -220,4 +225,28 @@ func TestRevocationEndsOnlyTheStreamsOfEarlierCredentials(t *testing.T) {
 	requireNoError(t, getError(credential.Generate(server.config)))
 	requireCode(t, "reissued", protocol.CodeForbidden, getError(previous.GetStatus(t.Context())))
 	receiveCopy(t, current, "own")
+}
+
+func TestStreamOmitsTheGIDsOutsideItsSlice(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	requireNoError(t, top.Relays[0].Start())
+	waitForCheckpoint(t, top, top.Relays[0])
+	request := protocol.StreamRequest{Subscription: "copy"}
+	stream, err := newClient(t, &config.Config{}, top.Relays[0].Address, credential.Identity{}).OpenStream(t.Context(), request)
+	requireNoError(t, err)
+	defer stream.Close()
+	// The first round may precede the copy's snapshot.
+	for round, verdict := range []string{"COMMIT", "COMMIT", "ROLLBACK"} {
+		marker := fmt.Sprint("inside", round)
+		top.Publisher.MustExec(t, fmt.Sprintf("BEGIN; INSERT INTO extra VALUES (%d); PREPARE TRANSACTION 'outside'", round))
+		top.Publisher.MustExec(t, verdict+" PREPARED 'outside'")
+		top.Publisher.MustExec(t, "INSERT INTO item (payload) VALUES ($1)", marker)
+		for messages := []byte{}; !strings.Contains(string(messages), marker); {
+			messages, err = stream.Receive()
+			if err != nil || strings.Contains(string(messages), "outside") {
+				t.Fatalf("actual messages %q, error %v", messages, err)
+			}
+		}
+	}
 }

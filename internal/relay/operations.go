@@ -13,8 +13,8 @@ import (
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
-	"pgfanout/internal/publisher"
 	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/slicequery"
 )
 
 // subscriptionRequest is a request that its subscription and the operator may send.
@@ -57,11 +57,11 @@ func newOperationHandler[Request subscriptionRequest, Response any](r *relay, ru
 }
 
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {
-	return querySlice(ctx, o, publisher.ReadOrigins)
+	return querySlice(ctx, o, slicequery.ReadOrigins)
 }
 
 func (o operation) readSequences(ctx context.Context, _ protocol.SlotRequest) ([]protocol.SequenceValue, error) {
-	return querySlice(ctx, o, publisher.ReadSequences)
+	return querySlice(ctx, o, slicequery.ReadSequences)
 }
 
 // maxQueriedTableCount bounds the locks of one query, and the time for which it occupies the relay's
@@ -69,7 +69,7 @@ func (o operation) readSequences(ctx context.Context, _ protocol.SlotRequest) ([
 const maxQueriedTableCount = 200
 
 // querySlice runs query on the primary for the subscription's tables.
-func querySlice[Row any](ctx context.Context, o operation, query func(context.Context, *pgx.Conn, []publisher.Table) ([]Row, error)) ([]Row, error) {
+func querySlice[Row any](ctx context.Context, o operation, query func(context.Context, *pgx.Conn, []slicequery.Table) ([]Row, error)) ([]Row, error) {
 	tables, err := o.listTables()
 	if err != nil {
 		return nil, err
@@ -89,16 +89,16 @@ func querySlice[Row any](ctx context.Context, o operation, query func(context.Co
 	return allRows, nil
 }
 
-func (o operation) listTables() ([]publisher.Table, error) {
+func (o operation) listTables() ([]slicequery.Table, error) {
 	state := o.log.GetState()
 	names, err := publication.EncodeNames(state, o.subscription.Publications)
 	if err != nil {
 		return nil, err
 	}
 	targets, err := publication.ResolveSlice(state, names)
-	tables := make([]publisher.Table, len(targets))
+	tables := make([]slicequery.Table, len(targets))
 	for index, target := range targets {
-		tables[index] = publisher.Table{OID: target.Table.OID, Name: datum.DecodeText(state, target.Table.Name.Quote())}
+		tables[index] = slicequery.Table{OID: target.Table.OID, Name: datum.DecodeText(state, target.Table.Name.Quote())}
 		for _, column := range target.Table.Columns {
 			tables[index].ColumnNumbers = append(tables[index].ColumnNumbers, column.Number)
 		}

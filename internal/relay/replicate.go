@@ -10,11 +10,11 @@ import (
 
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
-	"pgfanout/internal/builtin"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/builtin"
 	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/ingest"

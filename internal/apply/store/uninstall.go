@@ -27,3 +27,10 @@ func (s *Store) RemoveSubscription(ctx context.Context) error {
 	batch.Queue("DELETE FROM pgfanout.subscriptions WHERE id = $1", s.ID)
 	return s.Conn.SendBatch(ctx, batch).Close()
 }
+
+// HasWaitingApplier reports whether an applier waits for the fence that the store holds.
+func (s *Store) HasWaitingApplier(ctx context.Context) (isWaiting bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks l WHERE NOT granted AND "+advisoryLockCondition+" AND "+lockKeyExpression+" = $1)",
+		s.ID.getLockKey(lockFence, 0)).Scan(&isWaiting)
+	return isWaiting, err
+}

@@ -11,10 +11,10 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
-	"pgfanout/internal/builtin"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher/builtin"
 )
 
 func (a *adopter) adoptBuiltIn(ctx context.Context) error {

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pgfanout/internal/builtin"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/config"
 	"pgfanout/internal/publisher"
+	"pgfanout/internal/publisher/builtin"
 )
 
 // Severity tells whether a finding needs action.

@@ -8,16 +8,16 @@ import (
 
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/format/failure"
-	"pgfanout/internal/publisher"
+	"pgfanout/internal/relay/slicequery"
 )
 
 // checkCycle reports a table that the publisher receives from the subscriber.
 func (c *checker) checkCycle(ctx context.Context, conn *pgx.Conn, s *subscriber) error {
-	tables := make([]publisher.Table, len(s.targets))
+	tables := make([]slicequery.Table, len(s.targets))
 	for index, target := range s.targets {
-		tables[index] = publisher.Table{OID: target.Table.OID, Name: strconv.QuoteToASCII(c.publisher.DecodeText(target.Table.Name.String()))}
+		tables[index] = slicequery.Table{OID: target.Table.OID, Name: strconv.QuoteToASCII(c.publisher.DecodeText(target.Table.Name.String()))}
 	}
-	origins, err := publisher.ReadOrigins(ctx, c.publisher.Conn, tables)
+	origins, err := slicequery.ReadOrigins(ctx, c.publisher.Conn, tables)
 	if err != nil {
 		return err
 	}

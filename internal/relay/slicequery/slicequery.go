@@ -1,8 +1,8 @@
-package publisher
+// Package slicequery reads from the publisher the properties of a slice that the change log lacks.
+package slicequery
 
 import (
 	"context"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -58,17 +58,4 @@ func ReadSequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]proto
 		return err
 	})
 	return values, err
-}
-
-// ReadPrepareTimes returns the times of the database's prepared transactions, which identify them even
-// if a GID is reused.
-func ReadPrepareTimes(ctx context.Context, conn *pgx.Conn) (map[pg.Timestamp]bool, error) {
-	times := map[pg.Timestamp]bool{}
-	var preparedAt time.Time
-	rows, _ := conn.Query(ctx, "SELECT prepared FROM pg_prepared_xacts WHERE database = current_database()") // ForEachRow returns the error
-	_, err := pgx.ForEachRow(rows, []any{&preparedAt}, func() error {
-		times[pg.NewTimestamp(preparedAt)] = true
-		return nil
-	})
-	return times, err
 }
