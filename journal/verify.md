@@ -40,3 +40,23 @@ or if its table has no key. Under a row filter, stage 3 accepts the absence of a
 not evaluate the filter; the applier reports such a row as a conflict at its next update.
 
 The parser of record literals was fuzzed for ten minutes (3.5 million inputs) with no finding.
+
+## Tables without a key
+
+Each batch of 50,000 candidates needed five sequential scans, so the time grew with rows times differences. With
+more than one batch, the five reads now run once, as sorted scans that are spooled to files. Half of the rows were
+changed; one run each, on a loaded machine:
+
+| Rows | Batches | Sorted scans |
+|---|---|---|
+| 100,000 | 4.3 s | 5.3 s |
+| 1,000,000 | 184 s | 29.9 s |
+
+## A stopped subscriber
+
+Comparing it with the current publisher would report every pending change, and would miss the usual conflict: a row
+that exists before its INSERT, with equal values. The expected state is therefore one snapshot minus the commits in
+it that follow the subscriber's position. The log lacks the old values of a keyed row, so only its existence is known.
+
+For a missing row with a pending DELETE, `repair` could insert an invented row, but readers would see it and NOT NULL
+constraints refuse it. The applier omits that one message instead, identified by XID and digest.

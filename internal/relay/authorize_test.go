@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
@@ -229,24 +230,23 @@ func TestRevocationEndsOnlyTheStreamsOfEarlierCredentials(t *testing.T) {
 
 func TestStreamOmitsTheGIDsOutsideItsSlice(t *testing.T) {
 	t.Parallel()
-	top := topology.CreateForTest(t, newItemOptions("copy"))
-	requireNoError(t, top.Relays[0].Start())
-	waitForCheckpoint(t, top, top.Relays[0])
-	request := protocol.StreamRequest{Subscription: "copy"}
-	stream, err := newClient(t, &config.Config{}, top.Relays[0].Address, credential.Identity{}).OpenStream(t.Context(), request)
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	stopApplier(t, top, top.Subscribers[0])
+	current := waitForStatus(t, top.Relays[0], "a status", func(*protocol.Status) bool { return true }).Relay
+	for id, verdict := range []string{"COMMIT", "ROLLBACK"} {
+		top.Publisher.MustExec(t, fmt.Sprintf("BEGIN; INSERT INTO extra VALUES (%d); PREPARE TRANSACTION 'outside'", id))
+		top.Publisher.MustExec(t, verdict+" PREPARED 'outside'")
+	}
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'inside'")
+	stream, err := newClient(t, &config.Config{}, top.Relays[0].Address, credential.Identity{}).OpenStream(t.Context(), protocol.StreamRequest{
+		Subscription: "copy", Generation: 1, Position: pg.Position{SystemID: current.SystemID, Timeline: current.Timeline, LSN: current.EndLSN},
+	})
 	requireNoError(t, err)
 	defer stream.Close()
-	// The first round may precede the copy's snapshot.
-	for round, verdict := range []string{"COMMIT", "COMMIT", "ROLLBACK"} {
-		marker := fmt.Sprint("inside", round)
-		top.Publisher.MustExec(t, fmt.Sprintf("BEGIN; INSERT INTO extra VALUES (%d); PREPARE TRANSACTION 'outside'", round))
-		top.Publisher.MustExec(t, verdict+" PREPARED 'outside'")
-		top.Publisher.MustExec(t, "INSERT INTO item (payload) VALUES ($1)", marker)
-		for messages := []byte{}; !strings.Contains(string(messages), marker); {
-			messages, err = stream.Receive()
-			if err != nil || strings.Contains(string(messages), "outside") {
-				t.Fatalf("actual messages %q, error %v", messages, err)
-			}
+	for messages := []byte{}; !strings.Contains(string(messages), "inside"); {
+		messages, err = stream.Receive()
+		if err != nil || strings.Contains(string(messages), "outside") {
+			t.Fatalf("actual messages %q, error %v", messages, err)
 		}
 	}
 }
