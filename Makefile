@@ -10,6 +10,7 @@ build:
 
 test: build
 	scripts/install-postgres 15 16 17 18
+	-scripts/install-pgbouncer # if this fails, so do only the tests that need it
 	go test -count=1 -timeout=45m $(TEST_FLAGS) ./...
 
 lint:

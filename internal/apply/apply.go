@@ -51,12 +51,14 @@ type applier struct {
 	logger       *slog.Logger
 	progress     *progress
 
-	epoch             store.Epoch
-	recoveredSequence int64 // see store.Store
-	relayIndex        int
-	copy              copyAttempt
-	poolLimit         poolLimit
-	replay            lsnRange // the entries that are applied alone and one row at a time
+	epoch              store.Epoch
+	recoveredSequence  int64 // see store.Store
+	subscriberTimeline subscriberTimeline
+	replacements       replacementDetector
+	relayIndex         int
+	copy               copyAttempt
+	poolLimit          poolLimit
+	replay             lsnRange // the entries that are applied alone and one row at a time
 	// uniqueOrder is that of the current session. One that starts after uniqueOrderEnd resets it.
 	uniqueOrder    plan.UniqueOrder
 	uniqueOrderEnd time.Time

@@ -2,7 +2,6 @@ package apply
 
 import (
 	"context"
-	"errors"
 
 	"github.com/jackc/pgx/v5"
 
@@ -20,10 +19,7 @@ const writerSettings = `SET session_replication_role = replica; SET synchronous_
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
 	conn, err := sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, nil)
-	if errors.Is(err, sqlconn.ErrPoolExhausted) {
-		return nil, failure.New(failure.CodeConnectionPool, "connect to the subscriber: %v", sqlconn.ErrPoolExhausted)
-	}
-	return conn, err
+	return conn, convertPoolError(err)
 }
 
 // connector opens the further connections of a session. It is safe for concurrent use.
@@ -39,7 +35,7 @@ type connector struct {
 
 // openConnection restarts the session with fewer writers if a connection pooler has too few connections.
 func (c *connector) openConnection() (*pgx.Conn, error) {
-	conn, err := sqlconn.ConnectSameSubscriber(c.ctx, c.store.Conn)
+	conn, err := connectWithinPool(c.ctx, c.store.Conn)
 	if failure.HasCode(err, failure.CodeConnectionPool) && c.poolLimit.lowerLimit(len(c.activity.listWriterPIDs())) {
 		return nil, errRestart
 	}

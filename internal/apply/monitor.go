@@ -62,9 +62,10 @@ func (m *monitor) runChecks() error {
 
 type monitor struct {
 	*connector
-	progress *progress
-	tables   *tableCache
-	cleanups <-chan cleanup
+	progress     *progress
+	replacements *replacementDetector
+	tables       *tableCache
+	cleanups     <-chan cleanup
 
 	conn              *pgx.Conn
 	nextTableCheck    time.Time
@@ -106,6 +107,9 @@ func (m *monitor) checkAll(ctx context.Context) error {
 func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 	m.progress.startCheck()
 	mark, isConfirmed := m.progress.getApplied()
+	if err = m.replacements.checkSession(ctx, m.conn, m.store.ID); err != nil {
+		return err
+	}
 	if isConfirmed {
 		err = m.conn.Ping(ctx)
 	} else {

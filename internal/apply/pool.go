@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -54,4 +55,27 @@ func requireSessionPooling(ctx context.Context, conn *pgx.Conn, subscription *co
 		return failure.New(failure.CodeConnectionPool, "the subscriber's connection pooler shares one backend between connections")
 	}
 	return nil
+}
+
+// connectWithinPool opens a further connection to the server of first. It never takes the last connection
+// of a pool, which a command such as resync needs.
+func connectWithinPool(ctx context.Context, first *pgx.Conn) (*pgx.Conn, error) {
+	conn, err := sqlconn.ConnectSameSubscriber(ctx, first)
+	if err != nil || !sqlconn.IsPooled(conn.PgConn()) {
+		return conn, convertPoolError(err)
+	}
+	spare, err := sqlconn.ConnectSameSubscriber(ctx, first)
+	if err != nil {
+		sqlconn.Close(conn)
+		return nil, convertPoolError(err)
+	}
+	sqlconn.Close(spare)
+	return conn, nil
+}
+
+func convertPoolError(err error) error {
+	if errors.Is(err, sqlconn.ErrPoolExhausted) {
+		return failure.New(failure.CodeConnectionPool, "connect to the subscriber: %v", sqlconn.ErrPoolExhausted)
+	}
+	return err
 }

@@ -25,6 +25,9 @@ type recoveredState struct {
 
 // recoverState fences the earlier sessions and reads the state that they left.
 func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store) (*recoveredState, error) {
+	if err := a.subscriberTimeline.checkConnection(subscriberStore.Conn); err != nil {
+		return nil, err
+	}
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
 		return nil, err
 	}
@@ -42,6 +45,9 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 	}
 	committedLSNs, err := subscriberStore.ListCommitted(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err = a.replacements.requestCopies(ctx, subscriberStore, state); err != nil {
 		return nil, err
 	}
 	a.recoveredSequence = state.Sequence

@@ -219,7 +219,8 @@ func (s *session) startStager(stager *stager) error {
 // startMonitor returns the function that publishes the effects of a complete batch.
 func (s *session) startMonitor(connector *connector, tables *tableCache) func(*recordedBatch) {
 	cleanups := make(chan cleanup, 16)
-	s.group.startTask((&monitor{connector: connector, progress: s.progress, tables: tables, cleanups: cleanups}).runChecks)
+	s.group.startTask((&monitor{connector: connector, progress: s.progress, replacements: &s.replacements, tables: tables, cleanups: cleanups}).runChecks)
+	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.subscription) })
 	return func(batch *recordedBatch) {
 		s.progress.applyRecord(batch.sequence, batch.record, batch.progressUpdate)
 		if batch.obsolete.endSequence != 0 {

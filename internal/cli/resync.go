@@ -74,7 +74,7 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 	if current.State == protocol.StateLost {
 		return &exitError{code: exitLost, cause: fmt.Errorf("%s; run resync without --table", current.DescribeState())}
 	}
-	names, err := published.ResolveTableNames(ctx, cfg, subscription, tables, current.Error)
+	names, err := published.ResolveTableNames(ctx, cfg, subscription, tables, current.Failure)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,8 @@ func (a *application) newWaitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait [NAME...]",
 		Short: "Wait until subscribers have applied an LSN",
-		Long: `Wait until the named subscriptions, or all, have applied an LSN and have no copy in progress.
+		Long: `Wait until the named subscriptions, or all, have durably applied an LSN of the current publisher
+and have no copy outstanding. Their appliers must be running.
 
 Without --lsn, wait for everything that the publisher has committed so far. A lost slot ends the wait
 with exit code 3. After a timeout the exit code is that of status, or 1 if the subscription only lags.`,

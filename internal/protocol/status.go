@@ -44,6 +44,8 @@ type RelayStatus struct {
 	Incarnation pg.Incarnation `json:"incarnation,omitzero"`
 	// AcceptedIncarnation is that of a former primary which an operator has chosen, or zero.
 	AcceptedIncarnation pg.Incarnation `json:"accepted_incarnation,omitzero"`
+	// PublisherIncarnation is that of the last primary that the relay has seen, or zero.
+	PublisherIncarnation pg.Incarnation `json:"publisher_incarnation,omitzero"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
 	PublisherLSN  pg.LSN        `json:"publisher_lsn"`
 	PublisherAge  time.Duration `json:"publisher_age_nanoseconds"`

@@ -23,7 +23,8 @@ func (t *Target) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error)
 	if err != nil {
 		return "", err
 	}
-	return t.buildSelect() + source, nil
+	selectSQL, err := t.buildSelect(ctx, conn)
+	return selectSQL + source, err
 }
 
 // BuildSourceQueries is BuildQuery for each source by itself.
@@ -32,24 +33,34 @@ func (t *Target) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]stri
 	if err != nil {
 		return nil, err
 	}
+	selectSQL, err := t.buildSelect(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
 	queries := make([]string, len(t.Sources))
 	for index, source := range t.Sources {
-		queries[index] = fmt.Sprintf("%sONLY %s WHERE (%s)", t.buildSelect(), source.Table.Name.Quote(), condition)
+		queries[index] = fmt.Sprintf("%sONLY %s WHERE (%s)", selectSQL, source.Table.Name.Quote(), condition)
 	}
 	return queries, nil
 }
 
 // buildSelect returns a query up to its table. A column of an unsupported type, which may lack a send
 // function, yields true for any value other than NULL.
-func (t *Target) buildSelect() string {
+func (t *Target) buildSelect(ctx context.Context, conn *pgx.Conn) (string, error) {
 	columns := make([]string, len(t.Table.Columns))
 	for index, column := range t.Table.Columns {
 		columns[index] = pg.QuoteIdentifier(column.Name)
 		if datum.CheckSupported(column.Type) != nil {
 			columns[index] = "CASE WHEN num_nulls(" + columns[index] + ") = 0 THEN true END"
+			continue
+		}
+		var err error
+		columns[index], err = buildSendableExpression(ctx, conn, t.Table.Name, column)
+		if err != nil {
+			return "", err
 		}
 	}
-	return "SELECT " + strings.Join(columns, ", ") + " FROM "
+	return "SELECT " + strings.Join(columns, ", ") + " FROM ", nil
 }
 
 // BuildSource returns the part of BuildQuery after FROM: the table and a WHERE clause, to which

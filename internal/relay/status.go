@@ -58,6 +58,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		status.Error = failure.DescribeError(current.err, "NAME")
 	}
 	if !primary.ObservedAt.IsZero() {
+		status.PublisherIncarnation = primary.Status.GetIncarnation()
 		status.PublisherAge = time.Since(primary.ObservedAt)
 	}
 	if log := r.store.GetLog(); log != nil {

@@ -27,12 +27,6 @@ const (
 
 var subscriptionNames = [2]string{"everything", "filtered"}
 
-// unusualSettings are server defaults that change how values are written or read as text.
-var unusualSettings = map[string]string{
-	"datestyle": "SQL, DMY", "intervalstyle": "sql_standard", "timezone": "Asia/Kathmandu", "extra_float_digits": "-3", "bytea_output": "escape",
-	"standard_conforming_strings": "off", "escape_string_warning": "off", "array_nulls": "off", "xmloption": "document",
-}
-
 // round is a publisher, a relay and two subscribers, with their cases.
 type round struct {
 	seed       uint64
@@ -132,6 +126,9 @@ func (r *round) start(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if err = r.addRoleSettings(ctx); err != nil {
+		return err
 	}
 	if r.log.recorder, err = oracle.StartRecorder(ctx, r.top.Publisher.Server, r.top.Publisher.DatabaseName); err != nil {
 		return err
@@ -265,7 +262,7 @@ func (r *round) renameColumns(ctx context.Context) error {
 var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber).*`pgfanout resync \\w+ --table (.*)`")
 
 // transientStopPattern matches the stops that end at a retry.
-var transientStopPattern = regexp.MustCompile("lock timeout|because the publisher renamed it")
+var transientStopPattern = regexp.MustCompile("lock timeout|waits for a lock|because the publisher renamed it")
 
 // waitUntilApplied follows the remedy of a documented stop, and fails at any other stop.
 func (r *round) waitUntilApplied(ctx context.Context) error {
@@ -291,7 +288,11 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 			switch {
 			case match != nil && !repaired[stop]:
 				repaired[stop] = true
-				stopErr = r.resyncTable(ctx, name, match[1])
+				table := match[1]
+				if actual.Failure.Table.Name != "" {
+					table = actual.Failure.Table.String()
+				}
+				stopErr = r.resyncTable(ctx, name, table)
 			case match == nil && slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State) && !transientStopPattern.MatchString(actual.Error):
 				stopErr = pendingErr
 			}

@@ -30,12 +30,16 @@ func GetBinary(name string) (string, error) {
 	return getPath.(func() (string, error))()
 }
 
-func buildBinary(name string) (string, error) {
+func findModuleDirectory() (string, error) {
 	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "pgfanout").Output()
+	return strings.TrimSpace(string(output)), err
+}
+
+func buildBinary(name string) (string, error) {
+	moduleDirectory, err := findModuleDirectory()
 	if err != nil {
 		return "", fmt.Errorf("find the source of %s: run `make build` and use bin/testbed, or run inside the checkout: %w", name, err)
 	}
-	moduleDirectory := strings.TrimSpace(string(output))
 	info, ok := debug.ReadBuildInfo()
 	hasRaceDetector := ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	path := filepath.Join(moduleDirectory, "bin", "test", name)

@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/format/failure"
 )
 
 const (
@@ -27,14 +28,15 @@ type CommandResult struct {
 
 // SubscriptionStatus holds some fields of a subscription in `pgfanout status --json`.
 type SubscriptionStatus struct {
-	Name         string `json:"name"`
-	State        string `json:"state"`
-	AppliedLSN   pg.LSN `json:"applied_lsn"`
-	ConfirmedLSN pg.LSN `json:"confirmed_lsn"`
-	RestartLSN   pg.LSN `json:"restart_lsn"`
-	LagBytes     int64  `json:"lag_bytes"`
-	Error        string `json:"error"`
-	ErrorLSN     pg.LSN `json:"error_lsn"`
+	Name         string        `json:"name"`
+	State        string        `json:"state"`
+	AppliedLSN   pg.LSN        `json:"applied_lsn"`
+	ConfirmedLSN pg.LSN        `json:"confirmed_lsn"`
+	RestartLSN   pg.LSN        `json:"restart_lsn"`
+	LagBytes     int64         `json:"lag_bytes"`
+	Error        string        `json:"error"`
+	ErrorLSN     pg.LSN        `json:"error_lsn"`
+	Failure      failure.Error `json:"failure"`
 
 	TransactionCount int64 `json:"transaction_count"`
 	PreparedCount    int   `json:"prepared_count"`

@@ -64,6 +64,10 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Targe
 	if err == nil {
 		_, err = publisher.EstimateRowCount(ctx, c.publisher.Conn, query)
 	}
+	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
+		c.addEncodedFinding(SeverityError, cause.Describe("NAME"), "")
+		return nil
+	}
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return err
 	}

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 )
@@ -31,9 +31,10 @@ func FindSubscriberTable(ctx context.Context, conn *pgx.Conn, name schema.TableN
 }
 
 // ResolveTableNames converts names that a user typed to tables of the slice, in UTF-8. It also accepts
-// a table of the subscriber that stopText, the subscription's error, names, since the publisher may have
-// dropped or renamed it after that transaction. If cfg has no publisher DSN, it accepts all of them.
-func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *config.Subscription, typed []string, stopText string) ([]schema.TableName, error) {
+// a table of the subscriber that stop, the subscription's failure or nil, names, since the publisher may have
+// dropped or renamed it after that transaction. If stop names no table or cfg has no publisher DSN, it
+// accepts all of them.
+func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *config.Subscription, typed []string, stop *failure.Error) ([]schema.TableName, error) {
 	candidates, err := listSubscriberTables(ctx, subscription)
 	if err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *co
 	}
 	published := p.decodeTargetNames(targets)
 	candidates = slices.DeleteFunc(candidates, func(name schema.TableName) bool {
-		return slices.Contains(published, name) || !strings.Contains(stopText, name.String())
+		return slices.Contains(published, name) || stop == nil || stop.Table != name && stop.Table != schema.TableName{}
 	})
 	return matchTables(append(published, candidates...), typed)
 }

@@ -8,13 +8,14 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
 // relaySlot is one relay's view of a slot.
 type relaySlot struct {
 	*protocol.SlotStatus
-	relay string
+	relay *protocol.RelayStatus
 }
 
 // isBetterThan orders the views of one slot by accuracy.
@@ -41,7 +42,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 		report.Relays = append(report.Relays, Relay{RelayStatus: status.Relay, Address: cfg.Relays[index].Address})
 		publisherLSN = max(publisherLSN, status.Relay.PublisherLSN)
 		for slotIndex := range status.Slots {
-			if slot := (relaySlot{&status.Slots[slotIndex], status.Relay.Name}); slot.isBetterThan(slots[slot.Name]) {
+			if slot := (relaySlot{&status.Slots[slotIndex], &status.Relay}); slot.isBetterThan(slots[slot.Name]) {
 				slots[slot.Name] = slot
 			}
 		}
@@ -71,7 +72,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 
 func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscription {
 	s := Subscription{
-		Name: slot.Name, State: slot.State, Generation: slot.Generation, Relay: slot.relay, IsConfigured: slot.IsConfigured,
+		Name: slot.Name, State: slot.State, Generation: slot.Generation, Relay: slot.relay.Name, view: slot, IsConfigured: slot.IsConfigured,
 		AppliedLSN: slot.AppliedLSN, ConfirmedLSN: slot.ConfirmedLSN, RestartLSN: slot.RestartLSN, LagBytes: slot.LagBytes,
 		RemainingLagBytes: slot.RemainingLagBytes, RemainingLogBytes: slot.RemainingLogBytes,
 	}
@@ -81,10 +82,20 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscri
 	var errorLSN pg.LSN
 	if report := slot.Report; report != nil {
 		s.reportTime = now.Add(-slot.ReportAge)
-		s.Error, errorLSN = report.Error, report.ErrorLSN
-		s.TransactionCount, s.CopiedRowCount, s.EstimatedRowCount = report.TransactionCount, report.CopiedRowCount, report.EstimatedRowCount
 		s.CopyRate = report.CopyRate
-		s.PreparedCount, s.Prepared = report.PreparedCount, report.OldestPrepared
+		checkAge, hasPendingCopy := slot.getCheck()
+		s.checkTime = now.Add(-checkAge)
+		s.HasPendingCopy = hasPendingCopy
+		s.Error = report.Error
+		errorLSN = report.ErrorLSN
+		if s.State == report.State {
+			s.Failure = report.Failure
+		}
+		s.TransactionCount = report.TransactionCount
+		s.CopiedRowCount = report.CopiedRowCount
+		s.EstimatedRowCount = report.EstimatedRowCount
+		s.PreparedCount = report.PreparedCount
+		s.Prepared = report.OldestPrepared
 		if s.LagBytes > 0 && !report.AppliedTime.IsZero() {
 			s.LagSeconds = new(max(now.Sub(report.AppliedTime).Seconds(), 0))
 		}
@@ -94,12 +105,21 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscri
 	}
 	switch {
 	case slot.LostReason != "":
-		s.Error, errorLSN = slot.LostReason, slot.LostLSN
+		s.Error = slot.LostReason
+		errorLSN = slot.LostLSN
+	case s.GetHealth() == Healthy && slot.relay.State == protocol.RelayStalled:
+		// Nothing that the publisher commits arrives, although the applier's stream is open.
+		s.State = protocol.StateDisconnected
+		s.Failure = failure.New(failure.CodeRelayStalled, "relay %s is stalled: %s", slot.relay.Name, slot.relay.Error)
+		s.Error = s.Failure.Cause
 	case s.State == protocol.StateDisconnected && s.Error == "":
 		s.Error = describeDisconnection(slot)
 	}
 	if errorLSN != 0 {
 		s.ErrorLSN = &errorLSN
+	}
+	if s.Failure == nil && s.GetHealth() != Healthy {
+		s.Failure = &failure.Error{Code: s.State.GetDefaultFailureCode(), LSN: errorLSN, Cause: s.Error}
 	}
 	return s
 }
@@ -120,17 +140,8 @@ func (s *Subscription) listNextSteps() []string {
 	switch {
 	case !s.IsConfigured:
 		return []string{fmt.Sprintf("pgfanout drop %s  # or restore its [[subscription]] table", s.Name)}
-	case s.State == protocol.StateLost:
-		return []string{fmt.Sprintf("pgfanout resync %s  # replaces the subscriber's rows with a new copy", s.Name)}
-	case s.State == protocol.StateConflict && s.ErrorLSN != nil:
-		return []string{
-			fmt.Sprintf("pgfanout dump --lsn %s  # shows the transaction; repair the row and the applier resumes", s.ErrorLSN),
-			fmt.Sprintf("pgfanout skip %s --lsn %s  # or discard the whole transaction", s.Name, s.ErrorLSN),
-		}
-	case s.State == protocol.StateBlocked:
-		return []string{fmt.Sprintf("pgfanout check %s  # lists the fixes; the applier retries by itself", s.Name)}
-	case s.State == protocol.StateDisconnected && s.Relay != "":
-		return []string{fmt.Sprintf("pgfanout apply %s  # if it is not running; otherwise read its log", s.Name)}
+	case s.Failure != nil:
+		return append([]string{}, s.Failure.ListCommands(s.Name)...)
 	}
 	return []string{}
 }

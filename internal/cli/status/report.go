@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -54,10 +55,15 @@ type Subscription struct {
 	CopiedRowCount    int64                          `json:"copied_row_count"`
 	EstimatedRowCount int64                          `json:"estimated_row_count"`
 	protocol.CopyRate
+	HasPendingCopy bool `json:"pending_copy"`
+	// Failure is the typed form of Error.
+	Failure *failure.Error `json:"failure"`
 	// NextSteps holds the commands that an operator should consider, each with a shell comment.
 	NextSteps []string `json:"next_steps"`
 
 	reportTime time.Time // when the relay received the applier's report; zero if there is none
+	checkTime  time.Time // see protocol.StateCheck
+	view       relaySlot
 }
 
 // Health summarizes a report. Greater values are worse.

@@ -18,6 +18,7 @@ const (
 const (
 	CodeMissingPublication Code = "missing_publication"
 	CodeUnsupportedType    Code = "unsupported_type"
+	CodeOutdatedExtension  Code = "outdated_extension"
 	CodeRowFilter          Code = "row_filter"
 	CodeReplicaIdentity    Code = "replica_identity"
 	CodeIncompleteRow      Code = "incomplete_row"

@@ -34,6 +34,7 @@ var remedies = map[Code]remedy{
 
 	CodeMissingPublication: {"create it on the publisher or remove it from the subscription", commandResync},
 	CodeUnsupportedType:    {command: commandResync},
+	CodeOutdatedExtension:  {"update the extension on the publisher", commandCheck},
 	CodeRowFilter:          {"correct the filter or the row on the publisher", commandResync},
 	CodeReplicaIdentity:    {"correct the table's replica identity on the publisher", commandResync},
 	CodeIncompleteRow:      {command: commandResync},
@@ -92,6 +93,9 @@ func (e *Error) ListCommands(subscription string) []string {
 	case commandResync:
 		return []string{e.formatResync(subscription) + "  # replaces the subscriber's rows with a new copy"}
 	case commandSkip:
+		if e.LSN == 0 {
+			return nil
+		}
 		return []string{
 			"pgfanout dump --lsn " + e.LSN.String() + "  # shows the transaction; repair the row and the applier resumes",
 			"pgfanout repair " + subscription + "  # or correct all rows that differ",
