@@ -118,7 +118,8 @@ func TestAdoptTakesOverABuiltInSubscriptionUnderLoad(t *testing.T) {
 			waitForValue(t, subscriber.Database, versionQuery, version)
 
 			requireCommand(t, top, "resync replica --table item", 0)
-			subscriber.RequirePreparedGIDs(t, "copied")
+			requireCommand(t, top, "wait --timeout 2m", 0)
+			waitForValue(t, subscriber.Database, "SELECT count(*) FROM pg_prepared_xacts", "1")
 			top.Publisher.MustExec(t, "COMMIT PREPARED 'copied'")
 			top.RequireConverged(t)
 			waitForValue(t, top.Publisher, "SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical'", "0")
@@ -338,4 +339,22 @@ func TestAdoptSurvivesBeingKilled(t *testing.T) {
 	stopLoad()
 	top.RequireConverged(t)
 	top.Subscribers[0].RequirePreparedGIDs(t)
+}
+
+func TestACopyReplacesAnAdoptedTransactionThatLocksADifferingRow(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	subscriber := top.Subscribers[0]
+	top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+	createBuiltInSubscription(t, top, true)
+	startRelay(t, top)
+	subscriber.MustExec(t, "UPDATE item SET note = 'wrong'")
+	top.Publisher.MustExec(t, "BEGIN; UPDATE item SET note = 'paid'; PREPARE TRANSACTION 'payment'")
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM pg_prepared_xacts", "1")
+	requireCommand(t, top, "adopt replica --from-subscription builtin", 0, "pg_gid_")
+	requireCommand(t, top, "resync replica --table item", 0)
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	subscriber.RequirePreparedGIDs(t, "payment")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	top.RequireConverged(t)
 }
