@@ -121,7 +121,7 @@ func TestSilentPublisherConnectionsTimeOut(t *testing.T) {
 	top.RequireConverged(t)
 }
 
-func startProxy(t *testing.T, address string) *proxy.Proxy {
+func startProxy(t testing.TB, address string) *proxy.Proxy {
 	t.Helper()
 	link, err := proxy.Start(address)
 	requireNoError(t, err)
