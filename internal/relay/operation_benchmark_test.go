@@ -45,8 +45,6 @@ func readIdleCounters(b *testing.B, top *topology.Topology) map[string]float64 {
 	const nextXID = "pg_snapshot_xmax(pg_current_snapshot())"
 	counters := map[string]float64{
 		"relay-cores":       readCPUSeconds(top.Relays[0].GetPID()),
-		"publisher-cores":   readCPUSeconds(top.Publisher.Server.GetPID()),
-		"subscriber-cores":  readCPUSeconds(top.Subscribers[0].Server.GetPID()),
 		"publisher-XIDs/s":  queryNumber(b, top.Publisher, nextXID),
 		"subscriber-XIDs/s": queryNumber(b, top.Subscribers[0].Database, nextXID),
 	}

@@ -43,9 +43,10 @@ var scenarios = map[string]func(*scenario) []string{
 		s.causeConflict()
 		return []string{"different (id)=(42)", "missing (id)=(43)"}
 	},
-	"Lost slot":          (*scenario).loseSlot,
-	"Schema change":      func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
-	"Publisher failover": (*scenario).prepareFailover,
+	"Lost slot":           (*scenario).loseSlot,
+	"Schema change":       func(s *scenario) []string { s.startUp(); return []string{"public.carriers: equal, 1 rows"} },
+	"Subscriber failover": (*scenario).prepareSubscriberFailover,
+	"Publisher failover":  (*scenario).prepareFailover,
 	"Replacing a credential": func(s *scenario) []string {
 		s.top.Keys = topology.Keys{"credentials_directory": "credentials"}
 		topology.RequireNoError(s.t, s.top.WriteConfig())
@@ -127,16 +128,34 @@ func (s *scenario) loseSlot() []string {
 	return []string{`in doubt: GID "payment"`, `prepared transaction "payment" (the publisher's verdict: `}
 }
 
-func (s *scenario) prepareFailover() []string {
-	ctx, primary := s.t.Context(), s.top.Publisher
-	server, err := primary.Server.StartStandby(ctx, "standby", pgserver.Options{})
+// startStandby sets $STANDBY, and returns the standby and a DSN that lists both servers.
+func (s *scenario) startStandby(primary topology.Database) (standby topology.Database, dsn string) {
+	server, err := primary.Server.StartStandby(s.t.Context(), "standby", pgserver.Options{})
 	topology.RequireNoError(s.t, err)
 	server.CloseAfterTest(s.t)
-	standby := topology.Database{Server: server, DatabaseName: primary.DatabaseName}
-	dsn := fmt.Sprintf("%s host=%s,%s port=%d,%d", primary.GetDSN(), primary.Server.Host, server.Host, primary.Server.Port, server.Port)
+	standby = topology.Database{Server: server, DatabaseName: primary.DatabaseName}
+	s.environment = append(s.environment, "STANDBY="+standby.GetDSN())
+	return standby, fmt.Sprintf("%s host=%s,%s port=%d,%d", primary.GetDSN(), primary.Server.Host, server.Host, primary.Server.Port, server.Port)
+}
+
+func (s *scenario) prepareSubscriberFailover() []string {
+	standby, dsn := s.startStandby(s.subscriber.Database)
+	s.subscriber.Keys = topology.Keys{"dsn": dsn}
+	topology.RequireNoError(s.t, s.top.WriteConfig())
+	s.startUp()
+	s.runConsoleBlock = func() {
+		topology.RequireNoError(s.t, s.subscriber.Server.Stop(s.t.Context()))
+		s.subscriber.Database = standby
+		s.top.Publisher.MustExec(s.t, "INSERT INTO orders VALUES (11)")
+	}
+	return []string{"equal, 11 rows"}
+}
+
+func (s *scenario) prepareFailover() []string {
+	ctx, primary := s.t.Context(), s.top.Publisher
+	standby, dsn := s.startStandby(primary)
 	s.top.Keys = topology.Keys{"publisher": topology.Keys{"dsn": dsn}}
 	topology.RequireNoError(s.t, s.top.WriteConfig())
-	s.environment = append(s.environment, "STANDBY="+standby.GetDSN())
 	s.startUp()
 	s.runConsoleBlock = func() {
 		topology.RequireNoError(s.t, primary.Server.Stop(ctx))

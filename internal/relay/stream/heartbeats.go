@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -29,7 +30,9 @@ func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN,
 		})
 	}
 	options.OwedPrepares = nil
-	options.PendingCopies = nil
+	if options.IsHeld() {
+		options.PendingCopies = slices.DeleteFunc(slices.Clone(options.PendingCopies), func(pending entry.PendingCopy) bool { return pending.Mode != entry.CopyModeOmit })
+	}
 	err := options.sendEntries(ctx, limit)
 	if errors.Is(err, errTransactionFound) {
 		return max(header.LSN, options.Position), nil
