@@ -56,7 +56,9 @@ func compareTransaction(expected, actual Transaction, allowsPrefix bool) error {
 		}
 	}
 	if count := len(expected.Changes); count > len(actual.Changes) || (count < len(actual.Changes) && !allowsPrefix) {
-		return fmt.Errorf("expected %s, actual %s", expected, actual)
+		commonCount := min(count, len(actual.Changes))
+		unmatched := slices.Concat(expected.Changes[commonCount:], actual.Changes[commonCount:])
+		return fmt.Errorf("expected %s, actual %s; the first unmatched change is %s", expected, actual, unmatched[0])
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func (m *Mirror) IsPublished(oid pg.OID) bool {
 		m.published = publishedCache{m.generation, map[pg.OID]bool{}}
 	}
 	isPublished, isCached := m.published.results[oid]
-	if !isCached && isTable(m.committed.relations[oid]) {
+	if !isCached {
 		isPublished = slices.ContainsFunc(m.publications, func(publication schema.Publication) bool { return m.containsTable(&publication, oid) })
 		m.published.results[oid] = isPublished
 	}
@@ -67,6 +67,9 @@ func (m *Mirror) IsPublished(oid pg.OID) bool {
 }
 
 func (m *Mirror) containsTable(publication *schema.Publication, oid pg.OID) bool {
+	if !isTable(m.committed.relations[oid]) {
+		return publication.IsAllTables // it exists only inside a transaction
+	}
 	for range maxSkippedAncestors {
 		relation := m.committed.relations[oid]
 		_, isListed := slices.BinarySearchFunc(publication.Tables, oid, func(table schema.PublishedTable, oid pg.OID) int { return cmp.Compare(table.OID, oid) })

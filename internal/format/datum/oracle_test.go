@@ -17,7 +17,7 @@ import (
 )
 
 // differentText matches the types whose text differs from the server's in form only.
-var differentText = regexp.MustCompile(`float|money|interval|inet|tsquery|vec$|vec\[|^vector|cube|item|parcel|point|lseg|box|frame|line|circle|^path|polygon`)
+var differentText = regexp.MustCompile(`pg_lsn|float|money|interval|inet|tsquery|vec$|vec\[|^vector|cube|item|parcel|point|lseg|box|frame|line|circle|^path|polygon`)
 
 // oracle compares conversions with those of a server.
 type oracle struct {
