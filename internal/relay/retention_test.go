@@ -11,7 +11,7 @@ import (
 func TestSlotThatMatchesNothingAdvancesAndFreesLog(t *testing.T) {
 	t.Parallel()
 	options := newItemOptions("idle")
-	options.PublisherSQL = "CREATE PUBLICATION items FOR TABLE extra"
+	options.PublisherSQL = "CREATE PUBLICATION items FOR TABLE extra; CREATE PUBLICATION unused FOR TABLE item"
 	top := topology.StartForTest(t, options)
 	insertItems(t, top.Publisher, 20)
 	middleLSN := markPosition(t, top)

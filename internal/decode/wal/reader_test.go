@@ -176,7 +176,7 @@ func TestInvalidStreamIsRefused(t *testing.T) {
 func TestInvalidArgumentsAreRefused(t *testing.T) {
 	t.Parallel()
 	cluster := wal.Cluster{MajorVersion: 18, SegmentSize: 1 << 24}
-	_, versionErr := wal.NewReader(wal.Cluster{MajorVersion: 19, SegmentSize: 1 << 24}, wal.Cursor{})
+	_, versionErr := wal.NewReader(wal.Cluster{MajorVersion: pg.MaxMajorVersion + 1, SegmentSize: 1 << 24}, wal.Cursor{})
 	_, sizeErr := wal.NewReader(wal.Cluster{MajorVersion: 18, SegmentSize: 3 << 20}, wal.Cursor{})
 	_, boundaryErr := wal.NewReader(cluster, wal.Cursor{LSN: 1<<24 + 24})
 	reader, err := wal.NewReader(cluster, wal.Cursor{LSN: 1 << 24})
