@@ -91,9 +91,9 @@ func (m *Maintenance) ListPending(ctx context.Context) ([]PendingTransaction, er
 	return pending, nil
 }
 
-// EndPending commits a transaction if that is its Verdict, and otherwise rolls it back.
-func (m *Maintenance) EndPending(ctx context.Context, transaction PendingTransaction) error {
-	return m.Store.EndPrepared(ctx, transaction.encodedGID, transaction.Verdict == protocol.VerdictCommit)
+// EndPending commits a transaction, or rolls it back.
+func (m *Maintenance) EndPending(ctx context.Context, transaction PendingTransaction, isCommit bool) error {
+	return m.Store.EndPrepared(ctx, transaction.encodedGID, isCommit)
 }
 
 // ClearState deletes the position, after the pending transactions have ended. The applier then copies all

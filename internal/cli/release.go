@@ -18,6 +18,9 @@ type release struct {
 	name    string
 	relays  *relayset.Set
 	pending []apply.PendingTransaction // with the verdicts that the relays know
+	// isCopyNext is set if a copy will deliver the outcomes. A commit before it would show readers a
+	// transaction without the earlier ones that the subscriber lacks.
+	isCopyNext bool
 }
 
 // startRelease changes nothing. The caller closes the result.
@@ -57,14 +60,15 @@ func (r *release) requireVerdicts() error {
 		"\nrepeat the command after their verdicts, end them on the subscriber by hand, or pass --force to roll them back")
 }
 
-// endPending applies the known verdicts, and rolls back the other transactions.
+// endPending applies the known verdicts unless a copy is next, and rolls back the other transactions.
 func (a *application) endPending(ctx context.Context, r *release) error {
 	for _, transaction := range r.pending {
-		if err := r.EndPending(ctx, transaction); err != nil {
+		isCommit := transaction.Verdict == protocol.VerdictCommit && !r.isCopyNext
+		if err := r.EndPending(ctx, transaction, isCommit); err != nil {
 			return fmt.Errorf("end prepared transaction %q: %w", transaction.GID, err)
 		}
 		action := "rolled back"
-		if transaction.Verdict == protocol.VerdictCommit {
+		if isCommit {
 			action = "committed"
 		}
 		a.printf("%s prepared transaction %q (the publisher's verdict: %s)\n", action, transaction.GID, transaction.Verdict)

@@ -20,11 +20,11 @@ func (a *application) newResyncCommand() *cobra.Command {
 		Short: "Copy a subscription, or some of its tables, again",
 		Long: `Replace the subscriber's rows with a new copy of the slice, under a new slot.
 
-Prepared transactions on the subscriber get the publisher's verdicts. One without a known verdict is
-rolled back, and the copy delivers its rows or prepares it again.
+Prepared transactions on the subscriber are rolled back. The copy delivers the rows of each that
+the publisher has committed, and prepares again each that is still in doubt.
 
-With --table, only those tables are copied, and
-the slot is kept. The applier performs the copy, in one transaction; pgfanout wait awaits it.`,
+With --table, only those tables are copied, and the slot is kept. The applier performs the copy;
+pgfanout wait awaits it.`,
 		Example: "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
@@ -52,7 +52,7 @@ func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
 		return fmt.Errorf("reset the slot: %w", err)
 	}
-	// A transaction in doubt loses nothing by its rollback: the copy has its rows or prepares it again.
+	released.isCopyNext = true
 	err = a.endPending(ctx, released)
 	if err == nil {
 		err = released.ClearState(ctx, false)
