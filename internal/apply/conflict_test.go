@@ -98,9 +98,9 @@ func TestPreparedTransactionEndedByHandIsConflict(t *testing.T) {
 }
 
 func TestMissingColumnBlocksUntilAdded(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
+	top, subscriber := startWithoutDDL(t, "CREATE TABLE item (id int PRIMARY KEY)")
 	commitBacklog(t, top, "INSERT INTO item VALUES (1)", "ALTER TABLE item ADD COLUMN price numeric(8, 3) DEFAULT 1.125", "INSERT INTO item VALUES (2, 5)")
-	requireStop(t, top, "blocked", `column "price" of table public.item: it does not exist`)
+	requireStop(t, top, "blocked", `ADD COLUMN "price" numeric(8,3)`)
 	requireText(t, subscriber.Database, "SELECT count(*) FROM item", "1")
 	subscriber.MustExec(t, "ALTER TABLE item ADD COLUMN price numeric(8, 3)")
 	top.RequireConverged(t)

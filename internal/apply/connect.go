@@ -76,7 +76,7 @@ func (c *connector) openWriter() (*target.Writer, error) {
 		return nil, err
 	}
 	c.activity.writerPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
-	pipelineConn, err := pipeline.New(c.ctx, conn.PgConn(), c.activity.lockCancellation.translateError)
+	pipelineConn, err := pipeline.NewShared(c.ctx, conn, c.activity.lockCancellation.translateError)
 	if err != nil {
 		return nil, err
 	}

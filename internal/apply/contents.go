@@ -1,11 +1,8 @@
 package apply
 
 import (
-	"context"
-
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/format/schema"
 )
 
 // hasRows reports whether the subscriber's table has a row. The scan visits every dead row before the
@@ -21,17 +18,4 @@ func (c *controlConnection) hasRows(table *target.Table) (bool, error) {
 		return false, newBlockedError("read table %s on the subscriber: %s", table.Source.Name, describeCause(err))
 	}
 	return hasRows, err
-}
-
-// locateRows returns the subscriber's table with the given name, without its columns, or nil if it
-// does not exist or is empty.
-func (c *controlConnection) locateRows(name schema.TableName) (table *target.Table, err error) {
-	err = c.runWithTimeout(func(ctx context.Context) error { table, err = target.Locate(ctx, c.store.Conn, name); return err })
-	if table == nil {
-		return nil, err
-	}
-	if hasRows, err := c.hasRows(table); !hasRows {
-		return nil, err
-	}
-	return table, nil
 }

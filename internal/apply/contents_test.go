@@ -8,7 +8,7 @@ import (
 
 // The foreign partition stands for a table with so many dead rows that a scan exceeds controlTimeout.
 func TestEmptinessCheckHasNoTimeout(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE item (id int)", "")
+	top, subscriber := startWithoutDDL(t, "CREATE TABLE item (id int)")
 	top.Publisher.MustExec(t, "CREATE TABLE late (id int)")
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 	subscriber.MustExec(t, `CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;

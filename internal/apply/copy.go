@@ -59,7 +59,7 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 	}
 	var ids []schema.TableID
 	for _, source := range w.copy.staged.ListSources() {
-		w.tables.sources[source.ID] = source
+		w.tables.putSource(source)
 		ids = append(ids, source.ID)
 	}
 	if err = w.tables.prefetchTables(ids); err != nil {
@@ -146,12 +146,12 @@ func (w *entryWriter) applyCopyInstall() error {
 
 // redirectTable returns the descriptor under which the changes of a published one are written.
 func (w *entryWriter) redirectTable(id schema.TableID) schema.TableID {
-	if w.copy.stagingIDs == nil || w.tables.sources[id] == nil {
+	if w.copy.stagingIDs == nil || w.tables.getSource(id) == nil {
 		return id
 	}
 	if _, isKnown := w.copy.stagingIDs[id]; !isKnown {
-		descriptor := w.copy.staged.GetStagingDescriptor(w.tables.sources[id])
-		w.tables.sources[descriptor.ID] = descriptor
+		descriptor := w.copy.staged.GetStagingDescriptor(w.tables.getSource(id))
+		w.tables.putSource(descriptor)
 		w.copy.stagingIDs[id] = descriptor.ID
 	}
 	return w.copy.stagingIDs[id]

@@ -25,9 +25,19 @@ func requireEqualRows(t *testing.T, top *topology.Topology) {
 	top.RequireConverged(t)
 }
 
+// startWithoutDDL is start with schema_changes = "none".
+func startWithoutDDL(t *testing.T, schema string) (*topology.Topology, *topology.Subscriber) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema: schema, PublisherSQL: "CREATE PUBLICATION everything FOR ALL TABLES",
+		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"everything"}, Keys: topology.Keys{"schema_changes": "none"}}},
+	})
+	return top, top.Subscribers[0]
+}
+
 func TestCreatedTableStartsEmpty(t *testing.T) {
 	const createItem = "CREATE TABLE item (id int PRIMARY KEY)"
-	top, subscriber := start(t, createItem, "")
+	top, subscriber := startWithoutDDL(t, createItem)
 	commitBacklog(t, top, "INSERT INTO item VALUES (1)", "DROP TABLE item", createItem)
 	top.RequireConverged(t)
 
@@ -43,7 +53,7 @@ func TestCreatedTableStartsEmpty(t *testing.T) {
 	requireCopyCount(t, subscriber, 0)
 
 	top.Publisher.MustExec(t, "CREATE TABLE early (id int)")
-	requireStop(t, top, "blocked", "public.early is not empty")
+	requireStop(t, top, "blocked", "public.early: it is not empty")
 	top.MustRunCommand(t, "resync", "copy", "--table", "public.early")
 	requireEqualRows(t, top)
 }
@@ -83,7 +93,7 @@ func TestRenamedColumnKeepsItsValues(t *testing.T) {
 	}
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
-			top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, price int)", "")
+			top, subscriber := startWithoutDDL(t, "CREATE TABLE item (id int PRIMARY KEY, price int)")
 			top.Publisher.MustExec(t, "INSERT INTO item VALUES (1, 10), (2, 20)")
 			top.Publisher.MustExec(t, "ALTER TABLE item RENAME price TO cost; INSERT INTO item VALUES (3, 30)")
 			requireStop(t, top, "blocked", `RENAME COLUMN "price" TO "cost"`)
@@ -187,10 +197,10 @@ func TestColumnReplacedAfterPreparedAddStops(t *testing.T) {
 }
 
 func TestPreparedRenameCopiesTable(t *testing.T) {
-	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, price int)", "")
+	top, subscriber := startWithoutDDL(t, "CREATE TABLE item (id int PRIMARY KEY, price int)")
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1, 10); ALTER TABLE item RENAME price TO cost; PREPARE TRANSACTION 'rename'")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'rename'")
-	requireStop(t, top, "blocked", `column "cost"`)
+	requireStop(t, top, "blocked", `RENAME COLUMN "price" TO "cost"`)
 	subscriber.MustExec(t, "ALTER TABLE item ADD cost int")
 	requireEqualRows(t, top)
 }

@@ -34,6 +34,9 @@ func (d *directApplier) applyEntry(next entry.Message) error {
 	w := d.newWriter()
 	err := d.writeChanges(w, next)
 	if err == nil {
+		err = w.finishSchemaChanges()
+	}
+	if err == nil {
 		err = d.finishEntry(w)
 	}
 	if err == nil {

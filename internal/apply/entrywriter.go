@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
@@ -49,8 +50,7 @@ type entryWriter struct {
 	isExactMode bool
 	copy        copySwitch
 	locked      map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
-	// firstAddedNumbers holds the lowest attnum that the entry has added, by the publisher's table OID.
-	firstAddedNumbers map[pg.OID]int16
+	schema      schemaState
 
 	leadingInserts plan.Statement // of the current part; they precede the operations of part
 	partPlanner    plan.Planner
@@ -77,26 +77,20 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 			return err
 		}
 		return failure.Error
-	case kind == entry.MessageAdded:
-		return w.applyAdded(message)
+	case kind == entry.MessageSchemaChange:
+		return w.applySchemaChange(message)
 	case w.writer == nil:
 		return nil
 	case kind == entry.MessageInsert || kind == entry.MessageUpdate || kind == entry.MessageDelete:
 		return w.applyRow(message)
 	case kind == entry.MessageTruncate:
 		return w.applyTruncate(message)
-	case kind == entry.MessageCreated:
-		return w.applyCreated(message)
-	case kind == entry.MessageRenamed:
-		return w.applyRenamed(message)
-	case kind == entry.MessageFill:
-		return w.applyFill(message)
 	case kind == entry.MessageCopyStart && w.header.Kind == entry.Copy:
 		return w.startCopy(message)
 	case kind == entry.MessageCopyInstall && w.header.Kind == entry.Copy:
 		return w.applyCopyInstall()
 	default:
-		return newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN)
+		return cmp.Or(w.info.Capabilities.RequireOfRelay(protocol.CapabilitySchemaChanges), newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN))
 	}
 }
 
@@ -105,7 +99,7 @@ func (w *entryWriter) applyRow(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	table, err := w.getTable(row.Table)
+	table, err := w.getRowTable(message.GetKind(), row.Table)
 	if err != nil {
 		return err
 	}

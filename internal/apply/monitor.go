@@ -169,7 +169,7 @@ func (t *tableCache) describeLockHolders() string {
 			SELECT DISTINCT coalesce('process ' || pid, 'a prepared transaction') AS holder FROM pg_catalog.pg_locks
 			WHERE relation = ANY ($1::oid[]) AND (pid <> ALL ($2::int8[])) IS NOT FALSE
 			AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()) LIMIT 10) holders`,
-			slices.Collect(maps.Keys(t.active)), t.activity.listWriterPIDs()).Scan(&holders)
+			slices.Collect(maps.Keys(t.tables)), t.activity.listWriterPIDs()).Scan(&holders)
 	})
 	if err != nil {
 		return ""

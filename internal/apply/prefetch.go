@@ -14,18 +14,11 @@ import (
 // maxPrefetchCount is the number of tables whose definitions are read within one controlTimeout.
 const maxPrefetchCount = 500
 
-// prefetchedTable is a model that was read before its first use.
-type prefetchedTable struct {
-	table *target.Table // nil if target.Prefetch has omitted it
-	// isRecorded reports that the store has the table and all of its columns, so that
-	// entryWriter.getTable would find nothing to refuse or to record.
-	isRecorded bool
-}
-
-// activateRecordedTable activates a descriptor while jobs run, which spares a session one wait for all
-// jobs for each of its tables. It returns nil if the descriptor needs entryWriter.getTable.
+// activateRecordedTable activates a descriptor while batches run, which spares a session one wait for all
+// batches for each of its tables. It returns nil if the descriptor needs entryWriter.getTable.
 func (t *tableCache) activateRecordedTable(id schema.TableID, unread []byte) (*target.Table, error) {
-	if _, isTried := t.prefetched[id]; !isTried && t.inactive[id] == nil {
+	descriptor := t.descriptors[id]
+	if descriptor.needsPrefetch() {
 		ids, err := t.addBufferedSources(unread)
 		if err == nil {
 			err = t.prefetchTables(append(ids, id))
@@ -34,12 +27,14 @@ func (t *tableCache) activateRecordedTable(id schema.TableID, unread []byte) (*t
 			return nil, err
 		}
 	}
-	if prefetched := t.prefetched[id]; !prefetched.isRecorded || t.active[prefetched.table.OID] != nil {
+	if descriptor == nil || !descriptor.isRecorded || len(t.listRivals(descriptor)) > 0 {
 		return nil, nil
 	}
-	table, _, err := t.activateTable(id, nil)
-	return table, err
+	t.activateDescriptor(descriptor)
+	return descriptor.model, nil
 }
+
+func (d *cachedDescriptor) needsPrefetch() bool { return d != nil && d.model == nil && !d.isPrefetched }
 
 // addBufferedSources adds the descriptors in the unread part of the buffer, and returns their IDs.
 func (t *tableCache) addBufferedSources(buffer []byte) (ids []schema.TableID, err error) {
@@ -64,8 +59,9 @@ func (t *tableCache) addBufferedSources(buffer []byte) (ids []schema.TableID, er
 func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 	var sources []*schema.Table
 	for _, id := range ids {
-		if _, isTried := t.prefetched[id]; !isTried && t.sources[id] != nil && t.loaded[id] == nil && t.inactive[id] == nil {
-			t.prefetched[id], sources = prefetchedTable{}, append(sources, t.sources[id])
+		if descriptor := t.descriptors[id]; descriptor.needsPrefetch() {
+			descriptor.isPrefetched = true
+			sources = append(sources, descriptor.source)
 		}
 	}
 	for chunk := range slices.Chunk(sources, maxPrefetchCount) {
@@ -91,8 +87,8 @@ func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Tabl
 		return err
 	}
 	for _, table := range tables {
-		t.recordFingerprint(table)
-		t.prefetched[table.Source.ID] = prefetchedTable{table: table, isRecorded: isRecorded(table, records[table.OID])}
+		t.addModel(table, false)
+		t.descriptors[table.Source.ID].isRecorded = isRecorded(table, records[table.OID])
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (r *entryReader) stageRow(message entry.Message) (isStaged bool, err error)
 
 // findTable returns nil if the first use of the descriptor needs the directApplier.
 func (r *entryReader) findTable(id schema.TableID) (*target.Table, error) {
-	if table := r.tables.loaded[id]; table != nil {
+	if table := r.tables.getActiveModel(id); table != nil {
 		return table, nil
 	}
 	return r.tables.activateRecordedTable(id, r.stream.buffer)

@@ -18,6 +18,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -161,6 +162,9 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	s.group.startTask(follower.followPublisher)
 	s.progress.startStream(*info)
 
+	if s.subscription.GetSchemaChanges() == config.SchemaChangesAll {
+		s.group.startTask((&indexBuilder{connector: connector, logger: s.logger}).runStatements)
+	}
 	tables := newTableCache(s.control)
 	lockWatcher := &lockWatcher{connector: connector}
 	s.group.startTask(lockWatcher.watchLocks)
@@ -178,7 +182,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 			controlConnection: s.control, tables: tables, recorder: s.editor, logger: s.logger, progress: s.progress, info: info,
 			header: &staged.header, isExactMode: staged.isReplayed || staged.header.Kind == entry.Copy && s.attempt.wasRejected,
 			copy:   copySwitch{copyAttempt: s.attempt, openWriter: connector.openWriter},
-			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, firstAddedNumbers: map[pg.OID]int16{},
+			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription},
 		}
 	}
 	stager := &stager{connector: connector, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}

@@ -3,11 +3,13 @@ package apply
 import (
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -18,30 +20,35 @@ import (
 type tableCache struct {
 	*controlConnection
 
-	sources map[schema.TableID]*schema.Table
-	// loaded holds at most one descriptor for each table of the subscriber: the planner cannot order
-	// the changes of two, so all changes of one are written before those of the next are planned.
-	loaded map[schema.TableID]*target.Table
-	active map[pg.OID]*target.Table
-	// inactive keeps the models that were replaced in loaded.
-	inactive map[schema.TableID]*target.Table
-	// prefetched has a key for each descriptor that prefetchTables has tried and that was never in loaded.
-	prefetched map[schema.TableID]prefetchedTable
+	descriptors map[schema.TableID]*cachedDescriptor
 
-	fingerprintMutex sync.Mutex
-	fingerprints     map[pg.OID]int64 // of the tables as they were first loaded
+	mutex  sync.Mutex // guards tables against the monitor, which reads the fingerprints
+	tables map[pg.OID]*cachedTable
+}
+
+// cachedDescriptor is what is known about one descriptor of the stream.
+type cachedDescriptor struct {
+	source *schema.Table
+	model  *target.Table // nil until it is loaded
+	// isActive means that changes can be planned. The planner cannot order the changes of two versions of a
+	// table, so all changes of one are written before the next becomes active.
+	isActive     bool
+	isPrefetched bool // prefetchTables has tried to load it
+	// isRecorded means that the store has the table and all of its columns, so that entryWriter.getTable
+	// would find nothing to refuse or to record.
+	isRecorded bool
+}
+
+// cachedTable is a table of the subscriber that has a model.
+type cachedTable struct {
+	descriptors []*cachedDescriptor
+	fingerprint int64
+	// isUncommitted means that only the current entry's transaction sees the definition.
+	isUncommitted bool
 }
 
 func newTableCache(control *controlConnection) *tableCache {
-	return &tableCache{
-		controlConnection: control,
-		sources:           map[schema.TableID]*schema.Table{},
-		loaded:            map[schema.TableID]*target.Table{},
-		active:            map[pg.OID]*target.Table{},
-		inactive:          map[schema.TableID]*target.Table{},
-		prefetched:        map[schema.TableID]prefetchedTable{},
-		fingerprints:      map[pg.OID]int64{},
-	}
+	return &tableCache{controlConnection: control, descriptors: map[schema.TableID]*cachedDescriptor{}, tables: map[pg.OID]*cachedTable{}}
 }
 
 func (t *tableCache) addSource(message entry.Message) (schema.TableID, error) {
@@ -49,80 +56,173 @@ func (t *tableCache) addSource(message entry.Message) (schema.TableID, error) {
 	if err != nil {
 		return 0, err
 	}
-	t.sources[source.ID] = source
+	t.putSource(source)
 	return source.ID, nil
 }
 
-// activateTable adds a descriptor to loaded. No planned change of another descriptor of its table may
-// be unsent. locked holds the tables that the applier has locked exclusively, so that reading their
-// definitions would deadlock.
-func (t *tableCache) activateTable(id schema.TableID, locked map[schema.TableName]*target.Table) (table *target.Table, isFirstUse bool, err error) {
-	table = t.inactive[id]
-	if table == nil {
-		source := t.sources[id]
-		if source == nil {
-			return nil, false, newSequenceError("a change of table %x without its descriptor", id)
-		}
-		if lockedTable := locked[source.Name]; lockedTable != nil {
-			table, err = lockedTable.MapDescriptor(source)
-		} else if table = t.prefetched[id].table; table == nil {
-			err = t.runWithTimeout(func(ctx context.Context) error { table, err = target.Load(ctx, t.store.Conn, source); return err })
-		}
-		if err != nil {
-			return nil, false, err
-		}
-		t.recordFingerprint(table)
-		delete(t.prefetched, id)
+func (t *tableCache) putSource(source *schema.Table) {
+	if t.descriptors[source.ID] == nil {
+		t.descriptors[source.ID] = &cachedDescriptor{source: source}
 	}
-	previous := t.active[table.OID]
-	if previous != nil {
-		delete(t.loaded, previous.Source.ID)
-		t.inactive[previous.Source.ID] = previous
-	}
-	t.loaded[id], t.active[table.OID] = table, table
-	return table, previous == nil, nil
 }
 
-func (t *tableCache) recordFingerprint(table *target.Table) {
-	t.fingerprintMutex.Lock()
-	defer t.fingerprintMutex.Unlock()
-	if _, isKnown := t.fingerprints[table.OID]; !isKnown {
-		t.fingerprints[table.OID] = table.GetFingerprint()
+// getSource returns a descriptor, or nil if the stream has not defined it.
+func (t *tableCache) getSource(id schema.TableID) *schema.Table {
+	if descriptor := t.descriptors[id]; descriptor != nil {
+		return descriptor.source
 	}
+	return nil
+}
+
+// getActiveModel returns nil unless the descriptor is active.
+func (t *tableCache) getActiveModel(id schema.TableID) *target.Table {
+	if descriptor := t.descriptors[id]; descriptor != nil && descriptor.isActive {
+		return descriptor.model
+	}
+	return nil
+}
+
+func (t *tableCache) addModel(model *target.Table, isUncommitted bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.tables[model.OID] == nil {
+		t.tables[model.OID] = &cachedTable{fingerprint: model.GetFingerprint(), isUncommitted: isUncommitted}
+	}
+	descriptor := t.descriptors[model.Source.ID]
+	descriptor.model = model
+	t.tables[model.OID].descriptors = append(t.tables[model.OID].descriptors, descriptor)
+}
+
+// discardModels forgets the subscriber's tables that have a model for one of the publisher's.
+func (t *tableCache) discardModels(isOutdated func(source *schema.Table) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for oid, table := range t.tables {
+		if slices.ContainsFunc(table.descriptors, func(descriptor *cachedDescriptor) bool { return isOutdated(descriptor.source) }) {
+			delete(t.tables, oid)
+			for _, descriptor := range table.descriptors {
+				*descriptor = cachedDescriptor{source: descriptor.source}
+			}
+		}
+	}
+}
+
+// listRivals returns the active descriptors that cannot stay so beside the given one. Those of the partitions
+// of one version of a table can, since they share no row.
+func (t *tableCache) listRivals(descriptor *cachedDescriptor) []*cachedDescriptor {
+	return slices.DeleteFunc(slices.Clone(t.tables[descriptor.model.OID].descriptors), func(other *cachedDescriptor) bool {
+		bound := descriptor.source.Bound
+		return !other.isActive || bound != nil && other.source.Bound != nil && !reflect.DeepEqual(bound, other.source.Bound)
+	})
+}
+
+// activateDescriptor requires a model. No planned change of a rival may be unsent.
+func (t *tableCache) activateDescriptor(descriptor *cachedDescriptor) {
+	for _, rival := range t.listRivals(descriptor) {
+		rival.isActive = false
+	}
+	descriptor.isActive = true
 }
 
 // hasTableChanged reports whether DDL on the subscriber has outdated a model.
 func (t *tableCache) hasTableChanged(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	t.fingerprintMutex.Lock()
-	expected := maps.Clone(t.fingerprints)
-	t.fingerprintMutex.Unlock()
-	actual, err := target.ReadFingerprints(ctx, conn, slices.Collect(maps.Keys(expected)))
-	return err == nil && !maps.Equal(expected, actual), err
+	t.mutex.Lock()
+	checked := maps.Clone(t.tables)
+	t.mutex.Unlock()
+	actual, err := target.ReadFingerprints(ctx, conn, slices.Collect(maps.Keys(checked)))
+	if err != nil {
+		return false, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for oid, table := range checked {
+		if t.tables[oid] == table && !table.isUncommitted && table.fingerprint != actual[oid] {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// findChangedTable returns nil unless the entry has changed the schema of a descriptor's table.
+func (w *entryWriter) findChangedTable(id schema.TableID) *changedTable {
+	if len(w.schema.changedTables) == 0 || w.tables.getSource(id) == nil {
+		return nil
+	}
+	return w.schema.changedTables[w.tables.getSource(id).OID]
 }
 
 func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
-	id = w.redirectTable(id)
-	if table := w.tables.loaded[id]; table != nil {
-		return table, nil
-	}
-	if err := w.sendPart(); err != nil {
+	changed := w.findChangedTable(id)
+	if err := w.finishRefill(changed); err != nil {
 		return nil, err
 	}
-	table, isFirstUse, err := w.tables.activateTable(id, w.locked)
+	descriptor := w.tables.descriptors[w.redirectTable(id)]
+	if descriptor == nil {
+		return nil, newSequenceError("a change of table %x without its descriptor", id)
+	}
+	if descriptor.isActive {
+		return descriptor.model, nil
+	}
+	err := w.sendPart()
+	if err == nil && changed == nil {
+		err = w.activateTable(descriptor, false)
+	} else if err == nil {
+		err = w.queryTransaction(func() error { return w.activateChangedTable(descriptor, changed) })
+	}
+	return descriptor.model, err
+}
+
+// activateChangedTable first adds the table's new key if the descriptor has it, so that its changes find their rows.
+func (w *entryWriter) activateChangedTable(descriptor *cachedDescriptor, changed *changedTable) error {
+	change := &changed.change
+	keyNumbers := descriptor.source.ListKeyNumbers()
+	if changed.isEditable && keyNumbers != nil && slices.Equal(keyNumbers, change.After.Table.ListKeyNumbers()) {
+		if err := newSchemaEditor(w, change).runOptional(func(g *ddl.Generator) { g.AddKeys(change) }); err != nil {
+			return err
+		}
+	}
+	return w.activateTable(descriptor, true)
+}
+
+func (w *entryWriter) activateTable(descriptor *cachedDescriptor, isUncommitted bool) error {
+	if descriptor.model == nil {
+		model, err := w.loadModel(descriptor.source, isUncommitted)
+		if err != nil {
+			return err
+		}
+		w.tables.addModel(model, isUncommitted)
+	}
+	w.tables.activateDescriptor(descriptor)
 	// A copy records its tables in its own transaction, once it has seen that it may write them.
-	if err != nil || w.header.Kind == entry.Copy {
-		return table, err
+	if descriptor.isRecorded || w.header.Kind == entry.Copy {
+		return nil
 	}
-	if isFirstUse {
-		if err = w.requireOriginalTable(table); err != nil {
-			return nil, err
-		}
-		if err = w.requireReplaceable(table); err != nil {
-			return nil, err
-		}
-		if err = w.runWithTimeout(func(ctx context.Context) error { return w.store.AddTables(ctx, table.Source.Name) }); err != nil {
-			return nil, err
-		}
+	descriptor.isRecorded = true
+	return w.recordTable(descriptor.model)
+}
+
+func (w *entryWriter) loadModel(source *schema.Table, isUncommitted bool) (model *target.Table, err error) {
+	// Another connection would wait for the entry's exclusive lock.
+	if locked := w.locked[source.Name]; locked != nil && !isUncommitted {
+		return locked.MapDescriptor(source)
 	}
-	return table, w.checkColumnNumbers(table)
+	err = w.runWithTimeout(func(ctx context.Context) error {
+		model, err = target.Load(ctx, w.store.Conn, source)
+		return err
+	})
+	return model, err
+}
+
+// recordTable refuses a table that is not the subscription's, and records its columns.
+func (w *entryWriter) recordTable(table *target.Table) error {
+	if err := w.requireOriginalTable(table); err != nil {
+		return err
+	}
+	if err := w.requireReplaceable(table); err != nil {
+		return err
+	}
+	if err := w.runWithTimeout(func(ctx context.Context) error { return w.store.AddTables(ctx, table.Source.Name) }); err != nil {
+		return err
+	}
+	return w.checkColumnNumbers(table)
 }

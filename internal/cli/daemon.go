@@ -13,8 +13,8 @@ import (
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/base/task"
-	"pgfanout/internal/cli/ddl"
 	"pgfanout/internal/cli/monitoring"
+	"pgfanout/internal/cli/provision"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay"
@@ -104,7 +104,7 @@ func createTablesAndApply(ctx context.Context, cfg *config.Config, name string, 
 	group.Go(func() {
 		defer close(created)
 		for {
-			err := ddl.CreateTables(ctx, cfg, subscription, logger)
+			err := provision.CreateTables(ctx, cfg, subscription, logger)
 			if err == nil || ctx.Err() != nil {
 				return
 			}

@@ -53,6 +53,7 @@ type Decoder struct {
 	snapshot       pg.Snapshot
 	consistentLSN  pg.LSN
 	gap            gapCause
+	logEndLSN      pg.LSN // see CompleteDefinitions
 	standbyRedoLSN pg.LSN
 	maxRowSize     int // entry.MaxRowSize, except in tests
 

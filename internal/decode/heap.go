@@ -105,7 +105,7 @@ func (d *Decoder) decodeRow(t *transaction, record *wal.Record, change *rowChang
 }
 
 func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalog.Relation, change *rowChange) error {
-	if err := d.bufferAddedColumns(t, record.XID); err != nil {
+	if err := d.bufferSchemaEffects(t, record.XID); err != nil {
 		return err
 	}
 	if err := d.encodeRow(t, relation, change); err != nil {
@@ -146,26 +146,10 @@ func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {
 			truncate.Tables = append(truncate.Tables, relation.Table.ID)
 		}
 	}
-	if err := d.bufferAddedColumns(t, record.XID); err != nil || len(truncate.Tables) == 0 {
+	if err := d.bufferSchemaEffects(t, record.XID); err != nil || len(truncate.Tables) == 0 {
 		return err
 	}
 	return d.bufferMessage(t, record.XID, entry.AppendTruncate(nil, truncate))
-}
-
-// bufferAddedColumns buffers a Fill message for each column that t added since the last call.
-func (d *Decoder) bufferAddedColumns(t *transaction, xid pg.XID) error {
-	for _, added := range d.mirror.TakeAddedColumns(t.xid, xid) {
-		t.tables.add(added.Table)
-		fill := entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: appendMissing(nil, added.Missing)}
-		message := entry.AppendFill(nil, fill)
-		if added.MissingErr != nil {
-			message = d.encodeFailure(added.Table, added.MissingErr)
-		}
-		if err := d.bufferMessage(t, xid, message); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // encodeFailure returns the Failure message that replaces a change of the current record. It has an
@@ -180,4 +164,26 @@ func (d *Decoder) encodeFailure(table *schema.Table, cause error) []byte {
 		message = entry.Failure{Table: table.OID, Error: message.Error.WithTable(table.Name)}
 	}
 	return entry.AppendFailure(nil, message)
+}
+
+// bufferSchemaEffects buffers a Fill message for each column that t added since the last call, and
+// a Refill message for each rewrite that it started.
+func (d *Decoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
+	for _, added := range d.mirror.TakeAddedColumns(t.xid, xid) {
+		t.tables.add(added.Table)
+		fill := entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: appendMissing(nil, added.Missing)}
+		message := entry.AppendFill(nil, fill)
+		if added.MissingErr != nil {
+			message = d.encodeFailure(added.Table, added.MissingErr)
+		}
+		if err := d.bufferMessage(t, xid, message); err != nil {
+			return err
+		}
+	}
+	for _, refill := range d.mirror.TakeRefills(t.xid, xid) {
+		if err := d.bufferMessage(t, xid, entry.AppendRefill(nil, refill)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

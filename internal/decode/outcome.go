@@ -52,10 +52,10 @@ func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
 }
 
 func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err error) {
-	if err = d.bufferAddedColumns(t, t.xid); err != nil {
+	if err = d.bufferSchemaEffects(t, t.xid); err != nil {
 		return err
 	}
-	change := d.commitCatalog(t)
+	change := d.announceDefinitions(header, d.commitCatalog(t))
 	if d.gap != noGap {
 		err = d.writeGap(*header, change)
 	} else {
@@ -68,8 +68,8 @@ func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err e
 
 func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err error) {
 	t.prepareLSN, t.gid, t.isIncomplete = header.LSN, append(t.gid[:0], d.transactionEnd.GID...), d.gap != noGap
-	err = d.bufferAddedColumns(t, t.xid)
-	if d.mirror.Prepare(t.xid); err == nil && !t.isIncomplete {
+	err = d.bufferSchemaEffects(t, t.xid)
+	if err == nil && !t.isIncomplete {
 		err = d.releaseTransaction(t, header, nil)
 	}
 	d.resetBuffers(t)
@@ -80,9 +80,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	defer d.removeTransaction(t)
 	var change *schema.Change
 	if header.Kind == entry.CommitPrepared {
-		if change = d.commitCatalog(t); change != nil {
-			change.Created = nil // their rows precede it
-		}
+		change = d.commitCatalog(t)
 	} else {
 		d.mirror.Discard(t.xid)
 	}

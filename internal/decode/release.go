@@ -68,7 +68,7 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 	}
 	var err error
 	if header.Kind == entry.Prepare {
-		err = d.writeRewrites(t)
+		err = d.writePreparedSchema(t)
 	}
 	if err != nil {
 		return err
@@ -91,18 +91,6 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 		return err
 	}
 	return d.output.endEntry()
-}
-
-// writeRewrites names the tables that a prepared transaction has rewritten. Its Schema message comes
-// only with the verdict, but its row changes already refer to the rewritten values.
-func (d *Decoder) writeRewrites(t *transaction) error {
-	for _, name := range d.mirror.ListRewrittenNames(t.xid) {
-		required := entry.CopyRequired{Table: name, Reason: "a prepared schema change modified its values"}
-		if err := d.output.writeMessages(entry.AppendCopyRequired(nil, required)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // visitCommittedMessages calls visit for each message that t itself wrote, or one of the
@@ -138,4 +126,14 @@ func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Messag
 		return fmt.Errorf("%w: the buffer of transaction %d ends inside a message", ErrCorrupt, t.xid)
 	}
 	return err
+}
+
+// writePreparedSchema outputs the schema under which the rows of a Prepare entry are read. The Schema
+// message, which applies to all later entries, comes with the verdict.
+func (d *Decoder) writePreparedSchema(t *transaction) error {
+	change := d.mirror.Prepare(t.xid)
+	if change == nil {
+		return nil
+	}
+	return d.output.writeMessages(entry.AppendPreparedSchema(nil, change))
 }

@@ -16,12 +16,15 @@ const (
 	CapabilityTypedFailures Capability = "typed_failures"
 	// CapabilityStagedCopy covers the requests of copy.go, and the messages of a copy.
 	CapabilityStagedCopy Capability = "staged_copy"
+	// CapabilitySchemaChanges covers the SchemaChange message and the Bound of a table descriptor.
+	CapabilitySchemaChanges Capability = "schema_changes"
 )
 
 // SupportedCapabilities lists the capabilities of this release.
 var SupportedCapabilities = Capabilities{
 	CapabilityTypedFailures,
 	CapabilityStagedCopy,
+	CapabilitySchemaChanges,
 }
 
 // Capabilities is the set of capabilities of one process.

@@ -1,7 +1,7 @@
 package publication
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -15,6 +15,10 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 	switch message.GetKind() {
 	case entry.MessageSchema:
 		return f.processSchema(dst, message)
+	case entry.MessagePreparedSchema:
+		return f.processPreparedSchema(dst, message)
+	case entry.MessageRefill:
+		return dst, f.processRefill(message)
 	case entry.MessageTruncate:
 		return f.processTruncate(dst, message)
 	case entry.MessageFill:
@@ -30,81 +34,6 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 	}
 }
 
-// transition is the effect of a Schema message on the slice.
-type transition struct {
-	replaced *slice   // the earlier versions of targets, and the targets that left the slice
-	targets  []Target // those that the message may affect, sorted by name
-}
-
-func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effect transition, err error) {
-	if change, err = entry.ParseSchema(message); err != nil {
-		return nil, effect, err
-	}
-	clear(f.tables)
-	f.discardRoutes()
-	if !f.isFixed {
-		previous := f.state
-		f.state = previous.Apply(change)
-		effect.replaced, effect.targets = f.slice.applyChange(previous, f.state, change, f.publications)
-	}
-	return change, effect, nil
-}
-
-func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error) {
-	change, effect, err := f.applySchema(message)
-	if err != nil || f.isFixed {
-		return dst, err
-	}
-	f.details.isUsed, f.details.change = true, change
-	for index := range effect.targets {
-		target := &effect.targets[index]
-		previous := effect.replaced.findPredecessor(target)
-		switch reason := cmp.Or(findCopyReason(previous, target, change), f.findWideningConflict(previous, target, change)); {
-		case reason != "":
-			dst = f.requireCopyInMode(dst, target, reason, previous == nil || (previous.IsExact && target.IsExact), f.chooseCopyMode(previous, target, change))
-		case f.excluded[target.Table.Name]:
-		case previous == nil:
-			dst = entry.AppendCreated(f.startEntry(dst), entry.Created{Table: target.Table.Name, IsExact: target.IsExact})
-		default:
-			dst = f.appendAddedColumns(f.appendRenamedColumns(dst, previous, target), previous, target)
-		}
-	}
-	return dst, nil
-}
-
-// appendRenamedColumns lets the applier check that the subscriber has renamed the columns too.
-func (f *Filter) appendRenamedColumns(dst []byte, previous, target *Target) []byte {
-	for _, column := range target.Table.Columns {
-		index := findColumnByNumber(previous.Table, column.Number)
-		if index < 0 || previous.Table.Columns[index].Name == column.Name {
-			continue
-		}
-		// The applier cannot wait for the subscriber's DDL before a verdict: the prepared transaction
-		// may hold a lock that blocks it.
-		if f.getEntryKind() != entry.Commit {
-			return f.requireCopy(dst, target, "a prepared transaction renamed one of its columns", target.IsExact)
-		}
-		dst = entry.AppendRenamed(entry.AppendTable(f.startEntry(dst), target.Table), entry.Renamed{
-			Table: target.Table.ID, OldName: previous.Table.Columns[index].Name, NewName: column.Name, IsExact: target.IsExact,
-		})
-	}
-	return dst
-}
-
-// appendAddedColumns gives the applier the attnums of the columns that had provisional numbers in the
-// Prepare entry.
-func (f *Filter) appendAddedColumns(dst []byte, previous, target *Target) []byte {
-	if !target.IsPartitioned || f.getEntryKind() != entry.CommitPrepared {
-		return dst
-	}
-	for index, column := range target.Table.Columns {
-		if findColumnByNumber(previous.Table, column.Number) < 0 {
-			dst = entry.AppendAdded(entry.AppendTable(dst, target.Table), entry.Added{Table: target.Table.ID, ColumnIndex: uint16(index)})
-		}
-	}
-	return dst
-}
-
 // requireCopy excludes the target until it is copied. A copy is not safe if the subscriber's table
 // may hold rows that the publisher no longer has; then the operator decides.
 func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe bool) []byte {
@@ -118,8 +47,7 @@ func (f *Filter) requireCopyInMode(dst []byte, target *Target, reason string, is
 	}
 	dst = f.startEntry(dst)
 	if !isSafe {
-		cause := failure.New(failure.CodeCopyRequired, "it differs from its publication because %s; it is not copied automatically, "+
-			"because not all of its changes were published and a copy would remove the rows that only the subscriber has", reason)
+		cause := failure.NewUnsafeCopy(reason)
 		return entry.AppendFailure(dst, entry.Failure{Table: target.Table.OID, Error: cause.WithTable(name)})
 	}
 	if mode != entry.CopyModeWiden {
@@ -173,7 +101,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	for _, r := range routes {
 		switch {
 		case len(sourceOIDs[r.target]) < len(r.target.Sources):
-			dst = f.requireCopy(dst, r.target, "only some of its partitions were truncated", r.target.IsExact)
+			dst = f.appendPartialTruncate(dst, r.target, slices.Sorted(maps.Keys(sourceOIDs[r.target])))
 		case hasExcluded && r.target.IsExact:
 			// TRUNCATE without the excluded table fails if that has a foreign key to this one.
 			dst = f.requireCopy(dst, r.target, "it was truncated together with a table that awaits its copy", true)
@@ -189,12 +117,21 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	return dst, nil
 }
 
+func (f *Filter) appendPartialTruncate(dst []byte, target *Target, sourceOIDs []pg.OID) []byte {
+	if f.isFixed || f.isAwaitingCopy(target) || f.lacksRefilledRows(target) {
+		return f.requireCopy(dst, target, "only some of its partitions were truncated", target.IsExact)
+	}
+	change := newTableChange(target, target)
+	change.Removals = f.listRemovals(schema.RemovalTruncated, target, sourceOIDs)
+	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change})
+}
+
 type fillKey struct {
 	target *Target
 	column string
 }
 
-// processFill passes the Fill of a published column. Every partition of a target has its own Fill,
+// processFill adds a published column. Every partition of a target has its own Fill,
 // but the applier assigns the value to the whole target, so only the first is passed.
 func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) {
 	fill, err := entry.ParseFill(message)
@@ -220,7 +157,7 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 		if isSent && sentValue == string(fill.Value) {
 			return dst, nil
 		}
-		if isSent || isCreated {
+		if isSent || isCreated || f.lacksRefilledRows(r.target) {
 			return f.requireCopy(dst, r.target, "a column was added to one of its partitions separately", r.target.IsExact), nil
 		}
 		if f.details.fills == nil {
@@ -228,7 +165,11 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 		}
 		f.details.fills[key] = string(fill.Value)
 	}
-	return entry.AppendFill(f.defineOutput(dst, r), entry.Fill{Table: r.output.ID, ColumnIndex: uint16(index), Value: fill.Value}), nil
+	before := r.target.newDescriptor(slices.Delete(slices.Clone(r.output.Columns), index, index+1), r.output)
+	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{{
+		Before: r.target.describeColumns(before), After: r.target.describeColumns(r.output), IsFullyPublished: r.target.IsExact,
+		AddedValue: &schema.AddedValue{Column: r.output.Columns[index].Name, Value: fill.Value},
+	}}), nil
 }
 
 func (f *Filter) processFailure(dst []byte, message entry.Message) ([]byte, error) {

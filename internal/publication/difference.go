@@ -1,7 +1,6 @@
 package publication
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 
@@ -12,7 +11,7 @@ import (
 // findCopyReason tells why change, which turned previous into target, makes a copy necessary. It
 // returns "" if the row changes suffice. previous is nil if the target is new to the slice.
 func findCopyReason(previous, target *Target, change *schema.Change) string {
-	existingOIDs := slices.DeleteFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
+	existingOIDs := listExistingOIDs(target, change)
 	switch {
 	case target.findNonHeapSource() != nil:
 		// No row change would report the table. Target.Check refuses the copy until the cause is removed.
@@ -22,12 +21,13 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 	case previous == nil:
 		return "it was added to the publication"
 	case previous.Table.OID != target.Table.OID:
-		return "its name or its rows belonged to another published table"
-	case previous.Table.Name != target.Table.Name:
-		return "it was renamed from " + previous.Table.Name.String()
-	case !slices.Equal(previous.GetSourceOIDs(), existingOIDs):
-		return "a partition was attached, detached or dropped"
-	case slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool { return slices.Contains(existingOIDs, oid) }):
+		return "its rows belonged to another published table"
+	case slices.ContainsFunc(existingOIDs, func(oid pg.OID) bool { return previous.members[oid].Table == nil }):
+		return "a partition was attached"
+	case slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool {
+		_, isRefilled := findRefill(change, oid)
+		return slices.Contains(existingOIDs, oid) && (!isRefilled || !target.IsExact)
+	}):
 		return "a schema change modified its values"
 	case previous.findNonHeapSource() != nil:
 		return "its table access method was not heap"
@@ -35,12 +35,17 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 		return "its row filter changed"
 	case haveColumnsChanged(previous, target):
 		return "its published columns changed"
-	case hasOutdatedValues(previous.Table, target.Table):
+	case previous.Table.HasChangedType(target.Table, hasReplacedField):
 		return "a field of a composite type was renamed or replaced"
 	case target.IsExact && !previous.IsExact:
 		return "changes that were not published before are now"
 	}
 	return ""
+}
+
+// listExistingOIDs returns the sources of target that may have had rows before change.
+func listExistingOIDs(target *Target, change *schema.Change) []pg.OID {
+	return slices.DeleteFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
 }
 
 // GetSourceOIDs returns the OIDs of Sources.
@@ -53,51 +58,36 @@ func (t *Target) GetSourceOIDs() []pg.OID {
 }
 
 // haveColumnsChanged reports whether the published columns differ by more than DROP COLUMN, RENAME
-// COLUMN to an unused name, and ADD COLUMN without a column list, which has a Fill message.
+// COLUMN, and ADD COLUMN without a column list, which has a Fill message.
 func haveColumnsChanged(previous, target *Target) bool {
 	return slices.ContainsFunc(target.relation.Columns, func(column schema.Column) bool {
-		isPublished := findColumnByNumber(target.Table, column.Number) >= 0
-		if findColumnByNumber(previous.relation, column.Number) < 0 {
+		isPublished := target.Table.FindColumnByNumber(column.Number) >= 0
+		if previous.relation.FindColumnByNumber(column.Number) < 0 {
 			return isPublished != previous.isNewColumnPublished(column)
 		}
-		// The subscriber's column of this name holds the values of another column.
-		index := previous.Table.FindColumn(column.Name)
-		hasTakenName := isPublished && index >= 0 && previous.Table.Columns[index].Number != column.Number
-		return hasTakenName || isPublished != (findColumnByNumber(previous.Table, column.Number) >= 0)
+		return isPublished != (previous.Table.FindColumnByNumber(column.Number) >= 0)
 	})
 }
 
-// hasOutdatedValues reports whether a column of both versions of a table has an outdated type in earlier.
+// hasOutdatedValues reports whether a value of the earlier version of a table can differ from the same
+// stored value under the later version, in a way that the subscriber would accept.
 func hasOutdatedValues(earlier, later *schema.Table) bool {
-	return slices.ContainsFunc(earlier.Columns, func(column schema.Column) bool {
-		index := findColumnByNumber(later, column.Number)
-		return index >= 0 && isTypeOutdated(column.Type, later.Columns[index].Type)
+	return earlier.HasChangedType(later, func(earlier, later *schema.Type) bool {
+		return len(earlier.ListRenamedLabels(later)) > 0 || hasReplacedField(earlier, later)
 	})
 }
 
-// isTypeOutdated reports whether a value of the earlier version of a type can differ from the same
-// stored value under the later version, in a way that the subscriber would accept: a label or a field
-// was renamed, or a field was added that may take the position and the name of a dropped one.
-func isTypeOutdated(earlier, later *schema.Type) bool {
-	if earlier == nil || later == nil || earlier.OID != later.OID {
-		return false
-	}
-	for _, label := range earlier.Labels {
-		index, exists := slices.BinarySearchFunc(later.Labels, label.OID,
-			func(candidate schema.EnumLabel, oid pg.OID) int { return cmp.Compare(candidate.OID, oid) })
-		if exists && later.Labels[index].Name != label.Name {
-			return true
-		}
-	}
+// hasReplacedField reports whether a field was renamed, or one was added that may take the position and
+// the name of a dropped one.
+func hasReplacedField(earlier, later *schema.Type) bool {
 	for index, field := range later.Fields[:min(len(earlier.Fields), len(later.Fields))] {
 		before := earlier.Fields[index]
 		isRenamed := field.Type != nil && before.Type != nil && field.Name != before.Name
-		mayBeReplaced := field.Type == nil && len(later.Fields) > len(earlier.Fields)
-		if isRenamed || mayBeReplaced || isTypeOutdated(before.Type, field.Type) {
+		if isRenamed || field.Type == nil && len(later.Fields) > len(earlier.Fields) {
 			return true
 		}
 	}
-	return isTypeOutdated(earlier.Element, later.Element)
+	return false
 }
 
 func areFiltersEqual(a, b []RowFilter) bool {

@@ -1,11 +1,13 @@
 package publication
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -41,7 +43,13 @@ type entryDetails struct {
 	isUsed    bool // any other field is set
 	hasFailed bool // a row was replaced by a Failure message
 	change    *schema.Change
-	fills     map[fillKey]string // the values already sent
+	replaced  *slice // as in transition, for change
+	// awaitedRefills holds the refill before which the changes of a source are omitted.
+	awaitedRefills map[pg.OID]schema.Refill
+	// committedState and committedSlice are restored at the end of a Prepare entry that changes the schema.
+	committedState *schema.State
+	committedSlice *slice
+	fills          map[fillKey]string // the values already sent
 }
 
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
@@ -171,11 +179,11 @@ func (f *Filter) startEntry(dst []byte) []byte {
 }
 
 func (f *Filter) processEnd(dst []byte) []byte {
+	if f.details.isUsed {
+		dst = f.finishDetails(dst)
+	}
 	if f.isStarted {
 		dst = entry.AppendEnd(dst)
-	}
-	if f.details.isUsed {
-		f.details = entryDetails{}
 	}
 	f.begin, f.isStarted = nil, false
 	return dst
@@ -207,7 +215,7 @@ func (f *Filter) getRoute(id schema.TableID) (*route, error) {
 	}
 	if r.prepared == nil {
 		f.routeCache[uint8(id)] = r
-	} else if f.getEntryKind() == entry.Prepare {
+	} else if f.getEntryKind() == entry.Prepare && f.details.change == nil {
 		r = r.prepared
 	}
 	return r, nil
@@ -215,9 +223,15 @@ func (f *Filter) getRoute(id schema.TableID) (*route, error) {
 
 func (f *Filter) newRoute(table *schema.Table) *route {
 	member, isPublished := f.slice.bySource[table.OID]
-	if isPublished && !f.excluded[member.target.Table.Name] {
+	_, isAwaited := f.details.awaitedRefills[table.OID]
+	if isPublished && !f.excluded[member.target.Table.Name] && !isAwaited {
 		member = f.getMemberInForce(member)
-		return member.target.newRoute(member.source, table, false)
+		r := member.target.newRoute(member.source, table, false)
+		if f.lacksRefilledRows(member.target) {
+			r.update.err = errInterleavedRefill
+			r.delete.err = errInterleavedRefill
+		}
+		return r
 	}
 	r := &route{id: table.ID, input: table}
 	if f.slice.missingErr != nil && !isPublished && !f.isFixed {
@@ -243,6 +257,9 @@ func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	// A copy would resend a Prepare entry, which would then require the next copy.
 	if failure.HasCode(cause, failure.CodeOutdatedValue) && r.target.IsExact && !f.isFixed && f.getEntryKind() == entry.Commit {
 		return f.requireCopy(dst, r.target, errOutdatedValue.Error(), true)
+	}
+	if errors.Is(cause, errInterleavedRefill) {
+		return f.requireCopy(dst, r.target, cause.Error(), true)
 	}
 	if f.details.hasFailed {
 		return dst

@@ -84,17 +84,14 @@ func (p printer) describeMessage(message entry.Message) string {
 			line += " " + p[id].Name.Name
 		}
 		return line
-	case entry.MessageFill:
-		fill := must(entry.ParseFill(message))
-		columns := p[fill.Table].Columns[fill.ColumnIndex:][:1]
-		return "fill " + p[fill.Table].Name.Name + " " + columns[0].Name + describeTuple(columns, entry.Tuple(fill.Value))
 	case entry.MessageFailure:
 		return "failure: " + must(entry.ParseFailure(message)).Error.Describe("NAME")
-	case entry.MessageCreated:
-		return "created " + must(entry.ParseCreated(message)).Table.Name
-	case entry.MessageRenamed:
-		renamed := must(entry.ParseRenamed(message))
-		return "renamed " + p[renamed.Table].Name.Name + " " + renamed.OldName + " " + renamed.NewName
+	case entry.MessageSchemaChange:
+		var lines []string
+		for _, change := range must(entry.ParseSchemaChange(message)) {
+			lines = append(lines, describeChange(change))
+		}
+		return strings.Join(lines, "; ")
 	case entry.MessageCopyRequired:
 		required := must(entry.ParseCopyRequired(message))
 		return "copy " + required.Table.Name + ": " + required.Reason
@@ -104,6 +101,27 @@ func (p printer) describeMessage(message entry.Message) string {
 		return map[entry.MessageKind]string{'I': "insert ", 'U': "update ", 'D': "delete "}[kind] +
 			describeTable(table) + describeTuple(table.Columns, row.Old) + describeTuple(table.Columns, row.New)
 	}
+}
+
+func describeChange(change schema.TableChange) string {
+	describeVersion := func(version *schema.SliceTable) string {
+		if version == nil {
+			return "none"
+		}
+		return describeTable(version.Table)
+	}
+	line := "change " + describeVersion(change.Before) + " to " + describeVersion(change.After) + []string{"", " created", " detached", " copied"}[change.Rows]
+	for _, removal := range change.Removals {
+		line += " " + []string{"drop", "detach", "truncate", "rewrite"}[removal.Kind] + "=" + removal.Partition.Name
+		if removal.IsUnpublished {
+			line += ":kept"
+		}
+	}
+	if added := change.AddedValue; added != nil {
+		columns := change.After.Table.Columns[change.After.Table.FindColumn(added.Column):][:1]
+		line += " fill " + added.Column + describeTuple(columns, added.Value)
+	}
+	return line
 }
 
 func describeSlice(state *schema.State, publications []string) (lines []string) {

@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 type slice struct {
 	missingErr error // names the publications that do not exist
 	byName     map[schema.TableName]*Target
+	byOID      map[pg.OID]*Target
 	bySource   map[pg.OID]member
 }
 
@@ -22,7 +24,11 @@ type member struct {
 }
 
 func newSlice() *slice {
-	return &slice{byName: map[schema.TableName]*Target{}, bySource: map[pg.OID]member{}}
+	return &slice{byName: map[schema.TableName]*Target{}, byOID: map[pg.OID]*Target{}, bySource: map[pg.OID]member{}}
+}
+
+func (s *slice) cloneIndexes() *slice {
+	return &slice{missingErr: s.missingErr, byName: maps.Clone(s.byName), byOID: maps.Clone(s.byOID), bySource: maps.Clone(s.bySource)}
 }
 
 // addTargets adds the targets of state and returns them, sorted by name.
@@ -36,6 +42,7 @@ func (s *slice) addTargets(state *schema.State, publications []string) (targets 
 
 func (s *slice) addTarget(target *Target) {
 	s.byName[target.Table.Name] = target
+	s.byOID[target.Table.OID] = target
 	for _, source := range target.Sources {
 		s.bySource[source.Table.OID] = member{target, source}
 	}
@@ -43,6 +50,7 @@ func (s *slice) addTarget(target *Target) {
 
 func (s *slice) removeTarget(target *Target) {
 	delete(s.byName, target.Table.Name)
+	delete(s.byOID, target.Table.OID)
 	for _, source := range target.Sources {
 		delete(s.bySource, source.Table.OID)
 	}
@@ -99,7 +107,7 @@ func listAffectedOIDs(previous, next *schema.State, change *schema.Change) []pg.
 	return oids
 }
 
-// findRoot returns the last element of getLineage.
+// findRoot returns the last element of listAncestors.
 func findRoot(state *schema.State, relation schema.Relation) schema.Relation {
 	for range len(state.Relations) {
 		parent, exists := state.Relations[relation.Parent]
@@ -111,10 +119,10 @@ func findRoot(state *schema.State, relation schema.Relation) schema.Relation {
 	return relation
 }
 
-// findPredecessor returns the target that has the name of a later target or one of its sources, or
+// findPredecessor returns the earlier version of a later target, or the target that had one of its sources, or
 // nil if the later target is new to the slice.
 func (s *slice) findPredecessor(later *Target) *Target {
-	if target := s.byName[later.Table.Name]; target != nil {
+	if target := s.byOID[later.Table.OID]; target != nil {
 		return target
 	}
 	for _, source := range later.Sources {

@@ -27,7 +27,8 @@ type route struct {
 	input  *schema.Table
 	target *Target // nil if the rows are not published
 	source Source
-	// prepared replaces the route in a Prepare entry if input has columns beyond those of the state.
+	// prepared replaces the route in a Prepare entry without a PreparedSchema message, as version 1
+	// wrote them, if input has columns beyond those of the state.
 	// Such a column was dropped later in a committed transaction, but was added by a prepared one.
 	prepared *route
 
@@ -81,15 +82,6 @@ func (r *route) wrapError(err error) error {
 	return wrapped
 }
 
-func findColumnByNumber(table *schema.Table, number int16) int {
-	index, exists := slices.BinarySearchFunc(table.Columns, number,
-		func(column schema.Column, number int16) int { return cmp.Compare(column.Number, number) })
-	if !exists {
-		return -1
-	}
-	return index
-}
-
 func getLastNumber(table *schema.Table) int16 {
 	if len(table.Columns) == 0 {
 		return 0
@@ -104,7 +96,7 @@ func (r *route) findInputIndex(name string) int {
 	if index < 0 {
 		return -1
 	}
-	return findColumnByNumber(r.input, r.source.Table.Columns[index].Number)
+	return r.input.FindColumnByNumber(r.source.Table.Columns[index].Number)
 }
 
 func (t *Target) isNewColumnPublished(column schema.Column) bool {
@@ -129,7 +121,7 @@ func (r *route) mapColumns(isPrepare bool) {
 	for inputIndex, column := range r.input.Columns {
 		if isPrepare && column.Number > getLastNumber(r.source.Table) && r.target.isNewColumnPublished(column) {
 			// The applier records numbers. A partition does not tell the attnum in its ancestor, so the
-			// column has a number that no committed column can have, until the verdict's Added message.
+			// column has a number that no committed column can have.
 			if r.target.IsPartitioned {
 				provisionalNumber++
 				column.Number = provisionalNumber
@@ -138,6 +130,11 @@ func (r *route) mapColumns(isPrepare bool) {
 		}
 	}
 	r.output = r.target.newDescriptor(columns, r.input)
+	isMatchedByKey := r.output.Identity == schema.IdentityKey && r.source.Actions&(schema.ActionUpdate|schema.ActionDelete) != 0
+	if isMatchedByKey && !r.isKeyUniqueInTarget() {
+		r.output.Bound = r.target.findBound(r.input.OID)
+		r.output.Seal()
+	}
 	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes)
 }
 
@@ -192,7 +189,7 @@ func (r *route) compileFilters(filters []RowFilter) (*rowfilter.Predicate, error
 		trees[index] = filter.Tree
 	}
 	return rowfilter.Compile(trees, r.target.database, func(number int16) (int, *schema.Type, error) {
-		index := findColumnByNumber(r.target.relation, number)
+		index := r.target.relation.FindColumnByNumber(number)
 		if index < 0 {
 			return 0, nil, fmt.Errorf("column number %d is not a column of the table", number)
 		}

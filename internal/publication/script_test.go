@@ -25,7 +25,9 @@ import (
 //	drop_table OID, drop_publication NAME
 //	start PUBLICATION... [/excluded=NAME] [/fixed=NAME]
 //	begin KIND, end
-//	schema [/created=OID,...] [/rewritten=OID,...]     carries the definitions since the last one
+//	schema [/created=OID,...] [/rewritten=OID,...] [/refilled=OID,...]     carries the definitions since the last one
+//	prepared_schema [OPTION...]      the same, but the next schema carries them again
+//	refill OID [/earlier]
 //	insert TABLE NEW, update TABLE [OLD] NEW, delete TABLE OLD
 //	truncate TABLE..., fill TABLE INDEX VALUE, failure OID
 //
@@ -178,10 +180,17 @@ func parseTuple(text string) (tuple entry.Tuple) {
 	return tuple
 }
 
+// lastFileNode is the file of the last refill of each table.
+const lastFileNode = 2
+
 // takeChange returns the definitions since the last call, and applies them to state.
 func (s *script) takeChange(c command) *schema.Change {
 	change := s.change
 	change.Created, change.Rewritten = parseNumbers[pg.OID](c.options["created"]), parseNumbers[pg.OID](c.options["rewritten"])
+	for _, oid := range parseNumbers[pg.OID](c.options["refilled"]) {
+		change.Rewritten = append(change.Rewritten, oid)
+		change.Refills = append(change.Refills, schema.Refill{Table: oid, FileNode: lastFileNode})
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.publications)) {
 		change.Publications = append(change.Publications, s.publications[name])
 	}
@@ -231,6 +240,14 @@ func (s *script) appendMessage(c command) {
 		s.log = entry.AppendEnd(s.log)
 	case "schema":
 		s.log = entry.AppendSchema(s.log, s.takeChange(c))
+	case "prepared_schema":
+		s.log = entry.AppendPreparedSchema(s.log, new(*s).takeChange(c))
+	case "refill":
+		refill := schema.Refill{Table: parseOID(c.arguments[0]), FileNode: lastFileNode}
+		if c.options["earlier"] != "" {
+			refill.FileNode--
+		}
+		s.log = entry.AppendRefill(s.log, refill)
 	case "insert", "update", "delete":
 		row := entry.Row{Table: s.defineTable(c.arguments[0])}
 		if c.name == "delete" || len(c.arguments) == 3 {

@@ -59,11 +59,16 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 	var targets []Target
 	database := state.Database // a copy, so that a target does not retain state
 	sources := map[pg.OID][]Source{}
+	members := map[pg.OID]map[pg.OID]schema.Relation{}
 	for oid, relation := range state.Relations {
 		member := resolveMembership(state, publications, relation)
 		if len(member.publications) == 0 {
 			continue
 		}
+		if members[member.target] == nil {
+			members[member.target] = map[pg.OID]schema.Relation{}
+		}
+		members[member.target][oid] = relation
 		if member.target == oid {
 			targets = append(targets, newTarget(&database, relation, member.publications))
 		}
@@ -72,6 +77,7 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 		}
 	}
 	for index := range targets {
+		targets[index].members = members[targets[index].Table.OID]
 		targets[index].setSources(sources[targets[index].Table.OID])
 	}
 	slices.SortFunc(targets, func(a, b Target) int { return compareNames(a.Table.Name, b.Table.Name) })
@@ -90,15 +96,16 @@ type membership struct {
 }
 
 func resolveMembership(state *schema.State, publications []*schema.Publication, relation schema.Relation) membership {
-	lineage := getLineage(state, relation)
+	ancestors := listAncestors(state, relation)
 	var member membership
 	targetLevel := -1
 	for _, publication := range publications {
-		level := len(lineage) - 1
-		for level >= 0 && !isListed(publication, lineage[level]) {
+		level := len(ancestors) - 1
+		for level >= 0 && !isListed(publication, ancestors[level]) {
 			level--
 		}
-		if level < 0 || (relation.IsPartitioned && !publication.IsViaRoot) {
+		isExcepted := slices.Contains(publication.ExceptedTables, ancestors[len(ancestors)-1].Table.OID)
+		if level < 0 || isExcepted || (relation.IsPartitioned && !publication.IsViaRoot) {
 			continue
 		}
 		if !publication.IsViaRoot {
@@ -106,7 +113,7 @@ func resolveMembership(state *schema.State, publications []*schema.Publication, 
 		}
 		member.actions |= publication.Actions
 		if level > targetLevel {
-			targetLevel, member.target, member.publications = level, lineage[level].Table.OID, nil
+			targetLevel, member.target, member.publications = level, ancestors[level].Table.OID, nil
 		}
 		if level == targetLevel {
 			member.publications = append(member.publications, publication)
@@ -115,17 +122,17 @@ func resolveMembership(state *schema.State, publications []*schema.Publication, 
 	return member
 }
 
-// getLineage returns the relation, followed by its partition ancestors from the nearest to the root.
-func getLineage(state *schema.State, relation schema.Relation) []schema.Relation {
-	lineage := []schema.Relation{relation}
-	for len(lineage) < len(state.Relations) {
-		parent, exists := state.Relations[lineage[len(lineage)-1].Parent]
+// listAncestors returns the relation, followed by its partition ancestors from the nearest to the root.
+func listAncestors(state *schema.State, relation schema.Relation) []schema.Relation {
+	ancestors := []schema.Relation{relation}
+	for len(ancestors) < len(state.Relations) {
+		parent, exists := state.Relations[ancestors[len(ancestors)-1].Parent]
 		if !exists {
 			break
 		}
-		lineage = append(lineage, parent)
+		ancestors = append(ancestors, parent)
 	}
-	return lineage
+	return ancestors
 }
 
 func isListed(publication *schema.Publication, relation schema.Relation) bool {

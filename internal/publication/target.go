@@ -22,7 +22,8 @@ type Target struct {
 	// every action is published and that all of them use CopyFilters.
 	IsExact bool
 
-	relation           *schema.Table // with all columns
+	relation           *schema.Table              // with all columns
+	members            map[pg.OID]schema.Relation // the relation and the partitions below it
 	database           *schema.Database
 	actionFilters      map[schema.Action][]RowFilter
 	hasColumnList      bool

@@ -10,8 +10,8 @@ import (
 )
 
 // version1MessageKinds holds the kinds of message that an applier of release 0.1.0 accepts, apart from
-// those of a copy.
-const version1MessageKinds = "BETIUDXLFNMA"
+// those of a copy or a schema change.
+const version1MessageKinds = "BETIUDXF"
 
 // adaptToApplier returns send, restricted to the messages that the applier of request can read.
 func adaptToApplier(request protocol.StreamRequest, send func([]byte) error) func([]byte) error {
@@ -31,6 +31,12 @@ func convertToVersion1(messages []byte, subscription string) ([]byte, error) {
 		kind := message.GetKind()
 		if !strings.ContainsRune(version1MessageKinds, rune(kind)) {
 			return protocol.NewBlockedError(failure.New(failure.CodeOutdatedApplier, "the applier cannot read a message of kind %q", kind), subscription)
+		}
+		if kind == entry.MessageTable {
+			if table, err := entry.ParseTable(message); err == nil && table.Bound != nil {
+				cause := failure.New(failure.CodeOutdatedApplier, "the applier cannot match a key that is unique only within a partition")
+				return protocol.NewBlockedError(cause.WithTable(table.Name), subscription)
+			}
 		}
 		if kind != entry.MessageFailure {
 			converted = append(converted, message...)

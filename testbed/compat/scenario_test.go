@@ -2,9 +2,11 @@ package compat_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,6 +27,9 @@ const stepTimeout = time.Minute
 //	p> SQL, s> SQL, both> SQL                        runs SQL on the publisher, the subscriber or both
 //	a> SQL                                           runs SQL in a second session on the publisher
 //	publications NAME...                             changes the subscription in the configuration file
+//	key NAME VALUE                                   sets a key of the subscription
+//	subscriber_role NAME                             selects the applier's role
+//	repair                                           runs on the subscriber the SQL that the status of a stop has
 //	role NAME                                        selects the relay's role on the publisher
 //	start                                            starts the daemons that are not running
 //	kill relay|applier
@@ -60,7 +65,7 @@ type scenario struct {
 
 // createScenario consumes the server steps, and returns the others.
 func createScenario(t *testing.T, steps []string) (*scenario, []string) {
-	options := topology.Options{Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"p"}}}}
+	options := topology.Options{Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"p"}, Keys: topology.Keys{}}}}
 	servers := map[string]*pgserver.Options{"publisher": &options.PublisherOptions, "subscriber": &options.SubscriberOptions}
 	for ; len(steps) > 0 && strings.HasPrefix(steps[0], "server "); steps = steps[1:] {
 		fields := strings.Fields(steps[0])
@@ -105,6 +110,17 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 	case "publications":
 		subscriber.Publications = strings.Fields(argument)
 		return s.top.WriteConfig()
+	case "key":
+		name, value, _ := strings.Cut(argument, " ")
+		subscriber.Keys[name] = value
+		if isSet, err := strconv.ParseBool(value); err == nil {
+			subscriber.Keys[name] = isSet
+		}
+		return s.top.WriteConfig()
+	case "subscriber_role":
+		return s.runStep(ctx, "key dsn "+subscriber.GetDSN()+" user="+argument)
+	case "repair":
+		return s.runRepair(ctx)
 	case "role":
 		s.top.Keys["publisher"] = topology.Keys{"dsn": s.top.Publisher.GetDSN() + " user=" + argument}
 		return s.top.WriteConfig()
@@ -150,4 +166,22 @@ func (s *scenario) checkStop(ctx context.Context, fragment string) error {
 		return fmt.Errorf("expected a stop with %q, actual %+v", fragment, actual)
 	}
 	return nil
+}
+
+var repairPattern = regexp.MustCompile(`"repair_sql": ?("(?:[^"\\]|\\.)*")`)
+
+func (s *scenario) runRepair(ctx context.Context) error {
+	result, err := s.top.RunCommand(ctx, "status", "--json")
+	if err != nil {
+		return err
+	}
+	match := repairPattern.FindStringSubmatch(result.Stdout)
+	if match == nil {
+		return fmt.Errorf("expected repair_sql, actual %s", result.Stdout)
+	}
+	var sql string
+	if err = json.Unmarshal([]byte(match[1]), &sql); err != nil {
+		return err
+	}
+	return s.runStep(ctx, "s> "+sql)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Compare returns an error for the first difference between pgoutput's transactions and a change
-// log's. It allows for what only the log has: heartbeats, Fill messages and entries without rows. Of
+// log's. It allows for what only the log has: heartbeats, Fill messages, rewritten rows and entries without rows. Of
 // a prepared transaction that is later rolled back, pgoutput may send any prefix.
 func Compare(expected, actual []Transaction) error {
 	isRolledBack, isOmitted := map[pg.LSN]bool{}, map[pg.LSN]bool{}
@@ -20,6 +20,11 @@ func Compare(expected, actual []Transaction) error {
 	}
 	for _, transaction := range actual {
 		transaction.Changes = slices.DeleteFunc(slices.Clone(transaction.Changes), func(change Change) bool { return change.Kind == entry.MessageFill })
+		var expectedChanges []Change
+		if len(expected) > 0 && expected[0].EndLSN <= transaction.EndLSN {
+			expectedChanges = expected[0].Changes
+		}
+		transaction.Changes, _ = removeRewrittenRows(transaction.Changes, expectedChanges)
 		isVerdict := transaction.Kind == entry.CommitPrepared || transaction.Kind == entry.RollbackPrepared
 		switch {
 		case transaction.Kind == entry.Heartbeat:
@@ -50,8 +55,7 @@ func compareTransaction(expected, actual Transaction, allowsPrefix bool) error {
 		return fmt.Errorf("expected %s, actual %s", expected, actual)
 	}
 	for index := range min(len(expected.Changes), len(actual.Changes)) {
-		if a, b := expected.Changes[index], actual.Changes[index]; a.Kind != b.Kind || a.Table != b.Table || a.Text != b.Text ||
-			!slices.EqualFunc(a.Old, b.Old, isValueEqual) || !slices.EqualFunc(a.New, b.New, isValueEqual) {
+		if a, b := expected.Changes[index], actual.Changes[index]; !isChangeEqual(a, b) {
 			return fmt.Errorf("change %d of %s differs in a value, a type or a key flag:\nexpected %s\nactual   %s", index, actual, a, b)
 		}
 	}
@@ -68,4 +72,32 @@ func isValueEqual(expected, actual Value) bool {
 		expected.Form, expected.Data = actual.Form, actual.Data
 	}
 	return expected == actual
+}
+
+func isChangeEqual(expected, actual Change) bool {
+	return expected.Kind == actual.Kind && expected.Table == actual.Table && expected.Text == actual.Text &&
+		slices.EqualFunc(expected.Old, actual.Old, isValueEqual) && slices.EqualFunc(expected.New, actual.New, isValueEqual)
+}
+
+// removeRewrittenRows removes a prefix of the inserts after each Refill message, since no message marks the
+// end of a rewrite. It reports whether the remainder equals expected.
+func removeRewrittenRows(actual, expected []Change) (remainder []Change, isEqual bool) {
+	start := slices.IndexFunc(actual, func(change Change) bool { return change.refillFile != 0 })
+	if start < 0 {
+		return actual, slices.EqualFunc(expected, actual, isChangeEqual)
+	}
+	end := start
+	for end < len(actual) && actual[end].refillFile == actual[start].refillFile {
+		end++
+	}
+	for firstKept := end; firstKept >= start && start+end-firstKept <= len(expected); firstKept-- {
+		kept := slices.Concat(actual[:start], actual[firstKept:end])
+		if slices.EqualFunc(expected[:len(kept)], kept, isChangeEqual) {
+			if rest, isEqual := removeRewrittenRows(actual[end:], expected[len(kept):]); isEqual {
+				return append(kept, rest...), true
+			}
+		}
+	}
+	rest, _ := removeRewrittenRows(actual[end:], nil)
+	return slices.Concat(actual[:start], rest), false
 }

@@ -17,6 +17,7 @@ type entryParser struct {
 	isPartitioned map[pg.OID]bool
 	tables        map[schema.TableID]*schema.Table
 	previousKind  entry.MessageKind
+	refill        schema.Refill // zero unless only inserts have followed it
 	transactions  []Transaction
 }
 
@@ -55,11 +56,16 @@ func (p *entryParser) parseMessage(message entry.Message) (err error) {
 	if kind == entry.MessageBegin {
 		p.transactions = append(p.transactions, Transaction{})
 	}
+	if kind != entry.MessageInsert {
+		p.refill = schema.Refill{}
+	}
 	transaction := &p.transactions[len(p.transactions)-1]
 	switch kind {
 	case entry.MessageBegin:
 		return entry.ParseBegin(message, &transaction.Header)
-	case entry.MessageEnd, entry.MessageOmitted, entry.MessageCopyRequired:
+	case entry.MessageEnd, entry.MessageOmitted, entry.MessageCopyRequired, entry.MessagePreparedSchema:
+	case entry.MessageRefill:
+		p.refill, err = entry.ParseRefill(message)
 	case entry.MessageSchema:
 		if transaction.Schema, err = entry.ParseSchema(message); err == nil {
 			p.applyChange(transaction.Schema)
@@ -103,6 +109,9 @@ func (p *entryParser) parseChange(message entry.Message, change *Change) error {
 			return errors.Join(err, errUndefinedTable)
 		}
 		change.Table = table.Name.String()
+		if table.OID == p.refill.Table {
+			change.refillFile = p.refill.FileNode
+		}
 		if change.Old, err = p.convertTuple(table, row.Old); err == nil {
 			change.New, err = p.convertTuple(table, row.New)
 		}

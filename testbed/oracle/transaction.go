@@ -28,6 +28,9 @@ type Change struct {
 	Table    string
 	Old, New []Value // for a Fill, New is its one column
 	Text     string  // the cause of a Failure, or the options of a Truncate
+
+	// refillFile identifies the rewrite that an Insert belongs to or directly follows, or is 0.
+	refillFile pg.OID
 }
 
 // Value is one column of a row. Generated columns are omitted where pgoutput cannot send them.

@@ -111,6 +111,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	body := fmt.Sprintf(`PERFORM pgfanout.claim_key('table ' || %s::oid);
 		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
 		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
+		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);
 		DELETE FROM pgfanout.partially_published_tables WHERE (subscription_id, table_oid) = (%[2]s);
 		INSERT INTO pgfanout.partially_published_tables SELECT %[2]s WHERE NOT %t;`, getRegclassSQL(table.source.Name), record, table.plan.IsFullyPublished)
 	if guard != nil {

@@ -13,7 +13,9 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"sync/atomic"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -52,6 +54,13 @@ type Conn struct {
 	messageStart   int               // offset in Buffer of the message being built
 	statementCount int               // in the current sequence
 
+	errorHooks []func(*pgconn.PgError)
+
+	source         *pgx.Conn // set by NewShared
+	hasDeallocated bool      // the prepared statements of source no longer exist
+	// loan makes the receiving goroutine pause after the next Sync, until the channel is closed.
+	loan atomic.Pointer[chan struct{}]
+
 	// The receiving goroutine sends one acknowledgment for each mark and Sync. It sets err, then
 	// closes acknowledgments.
 	acknowledgments chan struct{}
@@ -65,23 +74,23 @@ func New(ctx context.Context, source *pgconn.PgConn, errorHooks ...func(*pgconn.
 	if err := source.SyncConn(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
 	}
-	hijacked, err := source.Hijack()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrConnection, err)
-	}
-	conn := &Conn{OnProgress: func() {}, socket: hijacked.Conn, statementNames: map[string]string{}, acknowledgments: make(chan struct{}, 4)}
+	conn := &Conn{OnProgress: func() {}, socket: source.Conn(), errorHooks: errorHooks, statementNames: map[string]string{}, acknowledgments: make(chan struct{}, 4)}
 	context.AfterFunc(ctx, func() { _ = conn.socket.Close() })
 	go func() {
 		conn.err = conn.receive(ctx, pgproto3.NewFrontend(conn.socket, nil))
-		if statementError, isServerError := errors.AsType[*StatementError](conn.err); isServerError {
-			for _, hook := range errorHooks {
-				hook(statementError.PgError)
-			}
-		}
+		conn.runErrorHooks(conn.err)
 		close(conn.acknowledgments)
 		_ = conn.socket.Close()
 	}()
 	return conn, nil
+}
+
+func (c *Conn) runErrorHooks(err error) {
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		for _, hook := range c.errorHooks {
+			hook(serverError)
+		}
+	}
 }
 
 func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
@@ -95,13 +104,18 @@ func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
 		case *pgproto3.CommandComplete:
 			completedCount++
 		case *pgproto3.CloseComplete, *pgproto3.ReadyForQuery:
+			var loan *chan struct{}
 			if _, isSync := message.(*pgproto3.ReadyForQuery); isSync {
+				loan = c.loan.Swap(nil)
 				completedCount = 0
 			}
 			select {
 			case c.acknowledgments <- struct{}{}:
 			case <-ctx.Done():
 				return fmt.Errorf("%w: %w", ErrConnection, ctx.Err())
+			}
+			if loan != nil {
+				<-*loan
 			}
 		case *pgproto3.ErrorResponse:
 			return &StatementError{PgError: pgconn.ErrorResponseToPgError(message), Index: completedCount}
@@ -185,6 +199,7 @@ func (c *Conn) Begin() {
 		c.ParseUnnamed("DEALLOCATE ALL")
 		c.QueueUnnamed()
 		clear(c.statementNames)
+		c.hasDeallocated = true
 	}
 	c.Queue("BEGIN")
 }

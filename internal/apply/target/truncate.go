@@ -29,9 +29,10 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		}
 		return
 	}
-	sql := "TRUNCATE " + strings.Join(names, ", ")
+	w.Conn.Queue("TRUNCATE " + strings.Join(names, ", "))
 	if truncation.RestartsIdentity {
-		sql += " RESTART IDENTITY"
+		for _, table := range truncation.Tables {
+			w.Conn.Queue("SELECT pgfanout.restart_sequences($1::int8::oid)", int64(table.OID))
+		}
 	}
-	w.Conn.Queue(sql)
 }

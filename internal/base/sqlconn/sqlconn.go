@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -72,6 +73,9 @@ func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
 const (
 	CodeInvalidAuthorization  = "28000"
 	CodeInsufficientPrivilege = "42501"
+	CodeUndefinedObject       = "42704"
+	CodeUndefinedColumn       = "42703"
+	CodeInvalidSchemaName     = "3F000"
 	CodeUndefinedTable        = "42P01"
 	CodeLockNotAvailable      = "55P03"
 	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
@@ -87,4 +91,4 @@ func GetErrorCode(err error) string {
 }
 
 // HasErrorCode reports whether err is a server's error with the given SQLSTATE.
-func HasErrorCode(err error, code string) bool { return GetErrorCode(err) == code }
+func HasErrorCode(err error, codes ...string) bool { return slices.Contains(codes, GetErrorCode(err)) }

@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/cli/ddl"
+	"pgfanout/internal/cli/provision"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -97,13 +96,13 @@ func (c *checker) checkToastValues(ctx context.Context, target *publication.Targ
 }
 
 func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *subscriber) error {
-	plan, err := ddl.BuildPlan(ctx, c.publisher, conn, s.targets)
+	plan, err := provision.BuildPlan(ctx, c.publisher, conn, s.targets)
 	if err != nil {
 		return err
 	}
 	if len(plan.Tables) > 0 && !c.WillCreateTables {
 		c.addEncodedFinding(SeverityError, fmt.Sprintf("the subscriber lacks the tables %v", plan.Tables),
-			"pass --create-tables to check, apply and up, or run on the subscriber:\n"+strings.Join(plan.Statements, ";\n")+";")
+			"pass --create-tables to check, apply and up, or run on the subscriber:\n"+plan.FormatScript())
 	}
 	c.checkLockTable("subscriber", &s.server, max(estimateCopyLockCount(s.targets), createdTableLockCount*len(plan.Tables)))
 	progress, err := apply.ReadProgress(ctx, s.Subscription)

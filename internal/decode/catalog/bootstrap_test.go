@@ -52,7 +52,7 @@ func TestLoadWaitsForOlderTransactions(t *testing.T) {
 		p.adoptBootstrap(bootstrap)
 		requireEqual(t, "relation count", 3, len(p.state.Relations))
 		p.execSQL("COMMIT PREPARED 'third'")
-		requireEqual(t, "effects", "define third, commit", p.summarizeEffects())
+		requireEqual(t, "effects", "define third, create third, commit", p.summarizeEffects())
 		p.requireMirrored()
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-const checkpointVersion = 1
+const checkpointVersion = 2
 
 // AppendCheckpoint appends the mirror's whole state, including that of open and prepared
 // transactions. Equal mirrors give equal bytes.
@@ -40,18 +40,25 @@ func ReadCheckpoint(src []byte) (*Mirror, error) {
 		return nil, fmt.Errorf("read catalog checkpoint of %d bytes: %w: %w", len(src), err, codec.ErrMalformed)
 	}
 	reader := codec.NewReader(body)
-	if version := codec.ReadInteger[int](reader); version != checkpointVersion {
-		return nil, fmt.Errorf("read catalog checkpoint: expected format version %d, actual %d", checkpointVersion, version)
+	version := codec.ReadInteger[int](reader)
+	if version < 1 || version > checkpointVersion {
+		return nil, fmt.Errorf("read catalog checkpoint: expected format version 1 to %d, actual %d", checkpointVersion, version)
 	}
 	m := newMirror(schema.ReadChange(reader).Database, codec.ReadInteger[pg.OID](reader))
 	m.overlayStartLSN = codec.ReadInteger[pg.LSN](reader)
 	for id := range m.mappedFiles {
-		m.mappedFiles[id] = codec.ReadInteger[pg.OID](reader)
+		if version > 1 || slices.Contains(version1CatalogIDs, catalogID(id)) {
+			m.mappedFiles[id] = codec.ReadInteger[pg.OID](reader)
+		}
 	}
-	m.buildDescriptors(readStore(reader))
+	rows := readStore(reader, version)
+	if version == 1 {
+		markIncompleteClasses(rows)
+	}
+	m.buildDescriptors(rows)
 	for range reader.ReadCount() {
 		xid, open := codec.ReadInteger[pg.XID](reader), newTransaction(m.committed.committed)
-		for _, logged := range codec.ReadList(reader, readOperation) {
+		for _, logged := range codec.ReadList(reader, func(*codec.Reader) operation { return readOperation(reader, version) }) {
 			open.writeRow(logged.xid, logged.key, logged.row)
 		}
 		m.transactions[xid] = open
@@ -74,9 +81,12 @@ func appendGroupKey(dst []byte, group groupKey) []byte {
 	return codec.AppendInteger(codec.AppendInteger(dst, group.catalog), group.oid)
 }
 
-func readGroupKey(reader *codec.Reader) groupKey {
+func readGroupKey(reader *codec.Reader, version int) groupKey {
 	group := groupKey{codec.ReadInteger[catalogID](reader), codec.ReadInteger[pg.OID](reader)}
-	if group.catalog >= catalogIDCount {
+	switch {
+	case version == 1 && int(group.catalog) < len(version1CatalogIDs):
+		group.catalog = version1CatalogIDs[group.catalog]
+	case version == 1 || group.catalog >= catalogIDCount:
 		reader.Fail()
 	}
 	return group
@@ -99,10 +109,10 @@ func appendStore(dst []byte, rows store) []byte {
 	})
 }
 
-func readStore(reader *codec.Reader) store {
+func readStore(reader *codec.Reader, version int) store {
 	rows := store{}
 	for range reader.ReadCount() {
-		group := readGroupKey(reader)
+		group := readGroupKey(reader, version)
 		for _, stored := range codec.ReadList(reader, readItem) {
 			if stored.row == nil || !group.catalog.isCommitted() {
 				reader.Fail()
@@ -117,8 +127,8 @@ func appendOperation(dst []byte, logged operation) []byte {
 	return appendItem(appendGroupKey(codec.AppendInteger(dst, logged.xid), logged.key.group), item{logged.key.member, logged.row})
 }
 
-func readOperation(reader *codec.Reader) operation {
-	xid, group, written := codec.ReadInteger[pg.XID](reader), readGroupKey(reader), readItem(reader)
+func readOperation(reader *codec.Reader, version int) operation {
+	xid, group, written := codec.ReadInteger[pg.XID](reader), readGroupKey(reader, version), readItem(reader)
 	return operation{xid: xid, key: rowKey{group, written.member}, row: written.row}
 }
 

@@ -10,13 +10,14 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// Commit makes a transaction's catalog changes visible to all. subXIDs is the list in its COMMIT
-// record. The result is nil if the schema.State and the tables' values are unaffected.
+// Commit makes a transaction's catalog changes visible to all. subXIDs is the list in its COMMIT or
+// COMMIT PREPARED record. The result is nil if the schema.State and the tables' values are unaffected.
 func (m *Mirror) Commit(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 	if len(m.transactions) == 0 || m.transactions[xid] == nil {
 		return nil
 	}
-	open, isCommitted := newTransaction(m.committed.committed), makeSet(subXIDs)
+	open := newTransaction(m.committed.committed)
+	isCommitted := makeSet(subXIDs)
 	for _, logged := range m.transactions[xid].operations {
 		if logged.xid == xid || isCommitted[logged.xid] {
 			open.writeRow(logged.xid, logged.key, logged.row)
@@ -27,57 +28,38 @@ func (m *Mirror) Commit(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 	if hasPublicationRows {
 		m.publications = m.committed.buildPublications()
 	}
-	change := m.rebuildDescriptors(open, staleNodes)
+	previous := m.listRelations(staleNodes)
+	m.discardDescriptors(staleNodes)
+	change := m.describeChange(open, previous, m.committed)
 	m.Discard(xid)
-	if len(change.Relations)+len(change.Dropped)+len(change.Rewritten) == 0 &&
-		(!hasPublicationRows || reflect.DeepEqual(previousPublications, m.publications)) {
+	if !affectsTables(change) && (!hasPublicationRows || reflect.DeepEqual(previousPublications, m.publications)) {
 		return nil
 	}
 	return change
 }
 
-// CommitPrepared is like Commit for a COMMIT PREPARED record. The change has no Created relations,
-// because their rows precede it.
-func (m *Mirror) CommitPrepared(xid pg.XID, subXIDs []pg.XID) *schema.Change {
-	change := m.Commit(xid, subXIDs)
-	if change != nil {
-		change.Created = nil
+// Prepare returns the change that Commit would return, but with the committed publications. The
+// transaction's locks keep its tables from changing until its verdict.
+func (m *Mirror) Prepare(xid pg.XID) *schema.Change {
+	if len(m.transactions) == 0 || m.transactions[xid] == nil {
+		return nil
+	}
+	open := m.transactions[xid]
+	staleNodes := map[groupKey]bool{}
+	for group := range open.overlay {
+		if owner, hasOwner := getOwner(group); hasOwner {
+			m.committed.graph.collectDependents(staleNodes, owner)
+		}
+	}
+	change := m.describeChange(open, m.listRelations(staleNodes), m.getDescriptors(xid))
+	if !affectsTables(change) {
+		return nil
 	}
 	return change
 }
 
-// Prepare must be called at a PREPARE record, after TakeAddedColumns. It marks a table as rewritten if
-// the transaction renamed a column that it had added: its changes keep the name that the column had
-// at each record, because no schema.State precedes them that would give the final one.
-func (m *Mirror) Prepare(xid pg.XID) {
-	if len(m.transactions) == 0 || m.transactions[xid] == nil {
-		return
-	}
-	open, names := m.transactions[xid], map[rowKey]string{}
-	for _, logged := range open.operations {
-		if logged.key.group.catalog != pgAttribute || logged.row == nil || m.committed.getRow(logged.key) != nil {
-			continue
-		}
-		attribute := logged.row.split()
-		name := attribute.getString(attributeName)
-		if previous, exists := names[logged.key]; exists && previous != name && !attribute.getBool(attributeIsDropped) {
-			open.setMarker(xid, rewrittenClasses, logged.key.group.oid)
-		}
-		names[logged.key] = name
-	}
-}
-
-// ListRewrittenNames returns the committed names of the tables that an open transaction has rewritten.
-func (m *Mirror) ListRewrittenNames(xid pg.XID) (names []schema.TableName) {
-	if len(m.transactions) == 0 || m.transactions[xid] == nil {
-		return nil
-	}
-	for _, oid := range m.transactions[xid].listMarkers(rewrittenClasses) {
-		if relation := m.committed.relations[oid]; isTable(relation) {
-			names = append(names, relation.Table.Name)
-		}
-	}
-	return names
+func affectsTables(change *schema.Change) bool {
+	return len(change.Relations)+len(change.Dropped)+len(change.Rewritten) > 0
 }
 
 // Discard removes the catalog changes of a top-level transaction that aborted, or that the
@@ -145,61 +127,60 @@ func (m *Mirror) mergeOverlay(overlay store) (staleNodes map[groupKey]bool, hasP
 	return staleNodes, hasPublicationRows
 }
 
-// rebuildDescriptors replaces the stale descriptors and returns the difference.
-func (m *Mirror) rebuildDescriptors(committing *transaction, staleNodes map[groupKey]bool) *schema.Change {
-	cache, previous := m.committed, map[pg.OID]*Relation{}
-	for node := range staleNodes {
-		cache.graph.removeEdges(node)
-		switch node.catalog {
-		case pgType:
-			delete(cache.types, node.oid)
-		case pgClass:
-			previous[node.oid] = cache.relations[node.oid]
-			delete(cache.relations, node.oid)
+// listRelations returns the committed descriptor, or nil, of each class among nodes.
+func (m *Mirror) listRelations(nodes map[groupKey]bool) map[pg.OID]*Relation {
+	relations := map[pg.OID]*Relation{}
+	for node := range nodes {
+		if node.catalog == pgClass {
+			relations[node.oid] = m.committed.relations[node.oid]
 		}
 	}
-	change := &schema.Change{Publications: m.publications}
+	return relations
+}
+
+func (m *Mirror) discardDescriptors(nodes map[groupKey]bool) {
+	for node := range nodes {
+		m.committed.graph.removeEdges(node)
+		switch node.catalog {
+		case pgType:
+			delete(m.committed.types, node.oid)
+		case pgClass:
+			delete(m.committed.relations, node.oid)
+		}
+	}
+}
+
+// describeChange returns the difference between the descriptors in previous and those in next.
+func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relation, next *descriptors) *schema.Change {
+	change := &schema.Change{Publications: m.publications, Refills: ending.listRefills(refilledClasses)}
 	for _, oid := range slices.Sorted(maps.Keys(previous)) {
-		before, after := previous[oid], cache.getRelation(oid)
+		before := previous[oid]
+		after := next.getRelation(oid)
 		switch {
 		case isTable(after) && (!isTable(before) || !areRelationsEqual(before.Relation, after.Relation)):
 			change.Relations = append(change.Relations, after.Relation)
+			hasAllRows := ending.hasMarker(refilledClasses, oid) || ending.hasMarker(createdClasses, oid) && !ending.hasUnknownValues(oid)
+			if !isTable(before) && hasAllRows {
+				change.Created = append(change.Created, oid)
+			}
 		case isTable(before) && !isTable(after):
 			change.Dropped = append(change.Dropped, oid)
+			if after != nil {
+				change.Withdrawn = append(change.Withdrawn, oid)
+			}
 		}
 	}
-	change.Rewritten = m.listRewrittenTables(committing)
-	for _, oid := range committing.listMarkers(createdClasses) {
-		if _, isRewritten := slices.BinarySearch(change.Rewritten, oid); !isRewritten && isTable(cache.relations[oid]) {
-			change.Created = append(change.Created, oid)
+	for _, oid := range ending.listMarkers(rewrittenClasses) {
+		if isTable(next.getRelation(oid)) {
+			change.Rewritten = append(change.Rewritten, oid)
 		}
 	}
 	return change
-}
-
-// listRewrittenTables returns, in ascending order, the tables that a committed transaction has
-// rewritten or that contain an enum type with a renamed label.
-func (m *Mirror) listRewrittenTables(committed *transaction) []pg.OID {
-	nodes := map[groupKey]bool{}
-	for _, oid := range committed.listMarkers(renamedEnums) {
-		m.committed.graph.collectDependents(nodes, groupKey{pgType, oid})
-	}
-	for _, oid := range committed.listMarkers(rewrittenClasses) {
-		nodes[groupKey{pgClass, oid}] = true
-	}
-	var oids []pg.OID
-	for node := range nodes {
-		if node.catalog == pgClass && isTable(m.committed.relations[node.oid]) {
-			oids = append(oids, node.oid)
-		}
-	}
-	slices.Sort(oids)
-	return oids
 }
 
 func isTable(relation *Relation) bool { return relation != nil && relation.Kind == KindTable }
 
 func areRelationsEqual(a, b schema.Relation) bool {
 	return a.Table.ID == b.Table.ID && a.Namespace == b.Namespace && a.Parent == b.Parent && a.IsPartitioned == b.IsPartitioned &&
-		a.IsNonHeap == b.IsNonHeap
+		a.IsNonHeap == b.IsNonHeap && reflect.DeepEqual(a.Definition, b.Definition)
 }

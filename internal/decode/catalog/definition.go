@@ -19,17 +19,25 @@ const (
 	pgPublicationRel
 	pgPublicationNamespace
 	filterChunks // the TOAST relation of pg_publication_rel; its rows are never committed
+	pgPartitionedTable
 
 	// Secondary indexes.
 	classesByFile      // file node, class OID: the pg_class row
 	rangesByMultirange // multirange OID: the pg_range row
 
+	// Markers of an upgrade from version 1; see upgrade.go.
+	incompleteClasses      // class OID, 0
+	unannouncedDefinitions // 0, 0
+
 	// Markers, which exist only in an overlay.
 	createdClasses   // 0, class OID
 	rewrittenClasses // 0, class OID
-	renamedEnums     // 0, type OID
+	renamedEnums     // 0, type OID; only version 1 wrote it
 	addedColumns     // 0, class OID and attnum: the pg_attribute row
 	transientFiles   // 0, file node: the pg_class row of the transient heap
+	writtenFiles     // 0, file node of a transient heap
+	refilledClasses  // 0, class OID: the last schema.Refill
+	startedRefills   // like refilledClasses, until TakeRefills returns it
 
 	catalogIDCount
 )
@@ -41,11 +49,13 @@ func (id catalogID) isCommitted() bool { return id != filterChunks && id < creat
 type valueKind uint8
 
 const (
-	kindFixed   valueKind = iota // stored little-endian
-	kindName                     // stored without padding
-	kindBytes                    // stored decompressed
-	kindVector                   // an int2vector, stored as its little-endian elements
-	kindMissing                  // attmissingval; see missing.go
+	kindFixed     valueKind = iota // stored little-endian
+	kindName                       // stored without padding
+	kindBytes                      // stored decompressed
+	kindVector                     // an int2vector, stored as its little-endian elements
+	kindOIDVector                  // an oidvector, stored like kindVector
+	kindPresence                   // stored as a boolean that tells whether it is not NULL
+	kindMissing                    // attmissingval; see missing.go
 )
 
 type columnDefinition struct {
@@ -80,6 +90,7 @@ const (
 	classIsPartition
 	classRewrite
 	classAccessMethod
+	classPartitionBound
 )
 
 // The fields of a pg_attribute row.
@@ -95,6 +106,7 @@ const (
 	attributeIsDropped
 	attributeHasMissing
 	attributeMissing
+	attributeIsNotNull
 )
 
 // The fields of a pg_type row.
@@ -123,6 +135,11 @@ const (
 	indexIsLive
 	indexIsIdentity
 	indexColumns
+	indexIsUnique
+	indexIsExclusion
+	indexOperatorClasses
+	indexOptions
+	indexHasPredicate
 )
 
 // The fields of a pg_namespace row.
@@ -136,6 +153,7 @@ const (
 	enumType = iota
 	enumOID
 	enumLabel
+	enumSortOrder
 )
 
 // The fields of a pg_inherits row.
@@ -172,6 +190,16 @@ const (
 	memberOID
 	memberFilter
 	memberColumns
+	memberIsExcepted
+)
+
+// The fields of a pg_partitioned_table row.
+const (
+	partitionKeyClass = iota
+	partitionKeyStrategy
+	partitionKeyColumns
+	partitionKeyOperatorClasses
+	partitionKeyCollations
 )
 
 // The fields of a TOAST chunk.
@@ -182,7 +210,7 @@ const (
 )
 
 // maxFieldCount is the number of fields of the widest row.
-const maxFieldCount = classAccessMethod + 1
+const maxFieldCount = max(classPartitionBound, indexHasPredicate) + 1
 
 var definitions = [...]definition{
 	pgClass: {name: "pg_class", oid: 1259, groupField: classOID, keyField: noField, columns: []columnDefinition{
@@ -190,13 +218,14 @@ var definitions = [...]definition{
 		classFileNode: {name: "relfilenode"}, classTablespace: {name: "reltablespace"}, classToast: {name: "reltoastrelid"},
 		classPersistence: {name: "relpersistence"}, classKind: {name: "relkind"}, classAttributeCount: {name: "relnatts"},
 		classIdentity: {name: "relreplident"}, classIsPartition: {name: "relispartition"}, classRewrite: {name: "relrewrite"},
-		classAccessMethod: {name: "relam"},
+		classAccessMethod: {name: "relam"}, classPartitionBound: {name: "relpartbound", kind: kindBytes},
 	}},
 	pgAttribute: {name: "pg_attribute", oid: 1249, groupField: attributeClass, keyField: attributeNumber, columns: []columnDefinition{
 		attributeClass: {name: "attrelid"}, attributeNumber: {name: "attnum"}, attributeName: {name: "attname", kind: kindName},
 		attributeType: {name: "atttypid"}, attributeLength: {name: "attlen"}, attributeTypeModifier: {name: "atttypmod"},
 		attributeAlignment: {name: "attalign"}, attributeGenerated: {name: "attgenerated"}, attributeIsDropped: {name: "attisdropped"},
 		attributeHasMissing: {name: "atthasmissing"}, attributeMissing: {name: "attmissingval", kind: kindMissing},
+		attributeIsNotNull: {name: "attnotnull"},
 	}},
 	pgType: {name: "pg_type", oid: 1247, groupField: typeOID, keyField: noField, columns: []columnDefinition{
 		typeOID: {name: "oid"}, typeName: {name: "typname", kind: kindName}, typeNamespace: {name: "typnamespace"},
@@ -208,12 +237,15 @@ var definitions = [...]definition{
 		indexClass: {name: "indrelid"}, indexOID: {name: "indexrelid"}, indexKeyCount: {name: "indnkeyatts"},
 		indexIsPrimary: {name: "indisprimary"}, indexIsImmediate: {name: "indimmediate"}, indexIsValid: {name: "indisvalid"},
 		indexIsLive: {name: "indislive"}, indexIsIdentity: {name: "indisreplident"}, indexColumns: {name: "indkey", kind: kindVector},
+		indexIsUnique: {name: "indisunique"}, indexIsExclusion: {name: "indisexclusion"}, indexOperatorClasses: {name: "indclass", kind: kindOIDVector},
+		indexOptions: {name: "indoption", kind: kindVector}, indexHasPredicate: {name: "indpred", kind: kindPresence},
 	}},
 	pgNamespace: {name: "pg_namespace", oid: 2615, groupField: namespaceOID, keyField: noField, columns: []columnDefinition{
 		namespaceOID: {name: "oid"}, namespaceName: {name: "nspname", kind: kindName},
 	}},
 	pgEnum: {name: "pg_enum", oid: 3501, groupField: enumType, keyField: enumOID, columns: []columnDefinition{
 		enumType: {name: "enumtypid"}, enumOID: {name: "oid"}, enumLabel: {name: "enumlabel", kind: kindName},
+		enumSortOrder: {name: "enumsortorder"},
 	}},
 	pgInherits: {name: "pg_inherits", oid: 2611, groupField: inheritsChild, keyField: inheritsSequence, columns: []columnDefinition{
 		inheritsChild: {name: "inhrelid"}, inheritsSequence: {name: "inhseqno"}, inheritsParent: {name: "inhparent"},
@@ -231,9 +263,14 @@ var definitions = [...]definition{
 	pgPublicationRel: {name: "pg_publication_rel", oid: 6106, groupField: memberPublication, keyField: memberOID, columns: []columnDefinition{
 		memberPublication: {name: "prpubid"}, memberOID: {name: "prrelid"},
 		memberFilter: {name: "prqual", kind: kindBytes}, memberColumns: {name: "prattrs", kind: kindVector},
+		memberIsExcepted: {name: "prexcept", firstVersion: 19},
 	}},
 	pgPublicationNamespace: {name: "pg_publication_namespace", oid: 6237, groupField: memberPublication, keyField: memberOID, columns: []columnDefinition{
 		memberPublication: {name: "pnpubid"}, memberOID: {name: "pnnspid"},
+	}},
+	pgPartitionedTable: {name: "pg_partitioned_table", oid: 3350, groupField: partitionKeyClass, keyField: noField, columns: []columnDefinition{
+		partitionKeyClass: {name: "partrelid"}, partitionKeyStrategy: {name: "partstrat"}, partitionKeyColumns: {name: "partattrs", kind: kindVector},
+		partitionKeyOperatorClasses: {name: "partclass", kind: kindOIDVector}, partitionKeyCollations: {name: "partcollation", kind: kindOIDVector},
 	}},
 	filterChunks: {name: "pg_toast_6106", oid: 6228, groupField: chunkValue, keyField: chunkSequence, columns: []columnDefinition{
 		chunkValue: {name: "chunk_id"}, chunkSequence: {name: "chunk_seq"}, chunkData: {name: "chunk_data", kind: kindBytes},

@@ -66,17 +66,3 @@ func (m *Mirror) applyRelationMap(record *wal.Record) error {
 	m.selectFiles()
 	return nil
 }
-
-// markRewrite records an insert into a transient heap. ALTER TABLE fills one with heap inserts of
-// recomputed rows, whereas VACUUM FULL and CLUSTER log whole pages of unchanged rows.
-func (t *transaction) markRewrite(xid pg.XID, fileNode pg.OID) {
-	created := t.getRow(makeKey(transientFiles, 0, fileNode))
-	if created == nil {
-		return
-	}
-	class := created.split()
-	// After the rewrite the file belongs to the table, and the transient heap no longer exists.
-	if t.getRow(makeKey(pgClass, class.getOID(classOID), 0)) != nil {
-		t.setMarker(xid, rewrittenClasses, class.getOID(classRewrite))
-	}
-}

@@ -58,19 +58,23 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 		if attribute.field == noField || form == datum.FormNull || form == datum.FormAbsent {
 			continue
 		}
+		column := definitions[id].columns[attribute.field]
+		if column.kind == kindPresence {
+			values[attribute.field] = []byte{1}
+			continue
+		}
 		if form == datum.FormExternal {
 			data, err = readExternal(data)
 		} else {
 			data, err = datum.ExpandInline(data, form)
 		}
-		column := definitions[id].columns[attribute.field]
 		if err != nil {
 			return nil, fmt.Errorf("column %s: %w", column.name, err)
 		}
 		switch column.kind {
 		case kindName:
 			data, _, _ = bytes.Cut(data, []byte{0})
-		case kindVector:
+		case kindVector, kindOIDVector:
 			data = data[min(len(data), vectorHeaderSize):]
 		case kindMissing:
 			data = append([]byte{missingOnDisk}, data...)

@@ -29,7 +29,8 @@ type Mirror struct {
 	generation   uint64                  // counts the commits that changed a row
 	transactions map[pg.XID]*transaction // by top-level XID; only those with catalog changes
 
-	encodedRows []byte // the checkpoint encoding of the committed rows, or nil if that is stale
+	hasUnannouncedDefinitions bool   // the committed rows have unannouncedKey
+	encodedRows               []byte // the checkpoint encoding of the committed rows, or nil if that is stale
 }
 
 func newMirror(database schema.Database, databaseOID pg.OID) *Mirror {
@@ -43,6 +44,7 @@ func newMirror(database schema.Database, databaseOID pg.OID) *Mirror {
 func (m *Mirror) buildDescriptors(rows store) {
 	m.committed = newDescriptors(view{committed: rows}, newDependencyGraph())
 	m.publications = m.committed.buildPublications()
+	m.hasUnannouncedDefinitions = m.committed.getRow(unannouncedKey) != nil
 	for _, group := range slices.SortedFunc(maps.Keys(rows), compareGroupKeys) {
 		if group.catalog == pgClass {
 			m.committed.getRelation(group.oid)
@@ -121,7 +123,7 @@ type AddedColumn struct {
 // its end. If currentXID aborts and the columns remain, a later call returns them again.
 //
 // The columns of a table are in ascending order of attnum. It omits generated columns, partitioned
-// tables, and tables that the transaction has rewritten.
+// tables, and tables whose values WAL no longer shows.
 func (m *Mirror) TakeAddedColumns(topLevelXID, currentXID pg.XID) []AddedColumn {
 	if len(m.transactions) == 0 {
 		return nil
@@ -139,7 +141,7 @@ func (m *Mirror) TakeAddedColumns(topLevelXID, currentXID pg.XID) []AddedColumn 
 		open.writeRow(currentXID, rowKey{groupKey{catalog: addedColumns}, added.member}, nil)
 		attribute := added.row.split()
 		relation := visible.getRelation(attribute.getOID(attributeClass))
-		if relation == nil || relation.Kind != KindTable || relation.IsPartitioned || open.hasMarker(rewrittenClasses, relation.OID) {
+		if relation == nil || relation.Kind != KindTable || relation.IsPartitioned || open.hasUnknownValues(relation.OID) {
 			continue
 		}
 		for index, column := range relation.Table.Columns {

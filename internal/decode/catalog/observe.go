@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -38,14 +39,17 @@ func (m *Mirror) observeBlocks(record *wal.Record, topLevelXID pg.XID) error {
 			if err := file.updatePage(block, record.EndLSN); err != nil {
 				return fmt.Errorf("mirror %s at LSN %s: %w", definitions[file.catalog].name, record.LSN, err)
 			}
-		} else if open := m.transactions[topLevelXID]; open != nil && record.ResourceManager == wal.ManagerHeap {
-			open.markRewrite(record.XID, block.File.FileNode)
+		} else if open := m.transactions[topLevelXID]; open != nil {
+			open.observeTransientBlock(record.XID, block.File.FileNode, record.ResourceManager == wal.ManagerHeap)
 		}
 	}
 	if file == nil {
 		return nil
 	}
-	if err := (heapChange{m, file, record, topLevelXID}).applyRecord(); err != nil {
+	err := (heapChange{m, file, record, topLevelXID}).applyRecord()
+	// A version 1 checkpoint has no pages of pg_partitioned_table. No update changes a stored column, and the
+	// row of a dropped table is never read.
+	if err != nil && (file.catalog != pgPartitionedTable || !errors.Is(err, ErrMissingTuple)) {
 		return fmt.Errorf("mirror %s at LSN %s: %w", definitions[file.catalog].name, record.LSN, err)
 	}
 	return nil

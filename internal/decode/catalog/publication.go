@@ -34,6 +34,10 @@ func (v view) buildPublications() []schema.Publication {
 			publication.Namespaces = append(publication.Namespaces, member.getOID(memberOID))
 		}
 		for _, member := range v.listRows(pgPublicationRel, source.getOID(publicationOID)) {
+			if member.getBool(memberIsExcepted) {
+				publication.ExceptedTables = append(publication.ExceptedTables, member.getOID(memberOID))
+				continue
+			}
 			publication.Tables = append(publication.Tables, schema.PublishedTable{
 				OID: member.getOID(memberOID), Filter: member.getString(memberFilter), Columns: member.getVector(memberColumns),
 			})

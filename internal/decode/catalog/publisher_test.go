@@ -159,7 +159,7 @@ func (p *publisher) endTransaction(record *wal.Record) {
 	case opcode == wal.OpcodeAbort || opcode == wal.OpcodeAbortPrepared || p.Snapshot.HasEnded(end.XID):
 		p.Mirror.Discard(end.XID)
 	case opcode == wal.OpcodeCommitPrepared:
-		change = p.Mirror.CommitPrepared(end.XID, end.SubXIDs)
+		change = p.Mirror.Commit(end.XID, end.SubXIDs)
 	default:
 		p.added = append(p.added, p.Mirror.TakeAddedColumns(end.XID, end.XID)...)
 		if p.isPrepared[end.XID] = opcode == wal.OpcodePrepare; opcode == wal.OpcodeCommit {

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -31,17 +31,8 @@ func LoadState(ctx context.Context, conn *pgx.Conn) (*schema.State, error) {
 // runInSnapshot calls read with one snapshot, without encoding conversion, and with only pg_catalog
 // in the search path. It then restores the connection's settings and transaction state.
 func runInSnapshot(ctx context.Context, conn *pgx.Conn, read func() error) error {
-	begin, end := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "ROLLBACK"
-	if conn.PgConn().TxStatus() != 'I' {
-		begin, end = "SAVEPOINT pgfanout_catalog", "ROLLBACK TO pgfanout_catalog; RELEASE pgfanout_catalog"
-	}
-	_, err := conn.Exec(ctx, begin+`; SET LOCAL search_path = pg_catalog, pg_temp;
-		SELECT set_config('client_encoding', current_setting('server_encoding'), true)`)
-	if err == nil {
-		err = read()
-	}
-	_, endErr := conn.Exec(ctx, end)
-	return cmp.Or(err, endErr)
+	return sqlconn.RunInTransaction(ctx, conn, `SET LOCAL search_path = pg_catalog, pg_temp;
+		SELECT set_config('client_encoding', current_setting('server_encoding'), true)`, read)
 }
 
 // queryMirror returns a mirror that has rows and descriptors, but no files and no missing values.
@@ -51,7 +42,10 @@ func queryMirror(ctx context.Context, conn *pgx.Conn) (*Mirror, error) {
 		return nil, err
 	}
 	rows := store{}
-	for id := range filterChunks {
+	for id := range catalogID(len(definitions)) {
+		if id == filterChunks {
+			continue
+		}
 		if err := queryRows(ctx, conn.PgConn(), id, m.database.MajorVersion, rows); err != nil {
 			return nil, fmt.Errorf("query %s: %w", definitions[id].name, err)
 		}
@@ -115,12 +109,22 @@ func convertSentValue(kind valueKind, sent []byte) []byte {
 	case kindFixed:
 		slices.Reverse(sent)
 	case kindVector:
-		const sentElementSize = 6 // a length, then the value
-		var elements []byte
-		for rest := sent[min(len(sent), vectorHeaderSize):]; len(rest) >= sentElementSize; rest = rest[sentElementSize:] {
-			elements = append(elements, rest[5], rest[4])
+		return convertSentVector(sent, 2)
+	case kindOIDVector:
+		return convertSentVector(sent, 4)
+	case kindPresence:
+		if sent != nil {
+			return []byte{1}
 		}
-		return elements
 	}
 	return sent
+}
+
+func convertSentVector(sent []byte, valueSize int) (elements []byte) {
+	const lengthSize = 4
+	for rest := sent[min(len(sent), vectorHeaderSize):]; len(rest) >= lengthSize+valueSize; rest = rest[lengthSize+valueSize:] {
+		elements = append(elements, rest[lengthSize:][:valueSize]...)
+		slices.Reverse(elements[len(elements)-valueSize:])
+	}
+	return elements
 }

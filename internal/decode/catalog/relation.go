@@ -33,10 +33,9 @@ type Kind uint8
 
 // The kinds of relation.
 const (
-	KindIgnored   Kind = iota // cannot be published
-	KindTable                 // can be published
-	KindToast                 // the TOAST relation of a table or of an ignored relation
-	KindTransient             // the new heap, or its TOAST relation, during a table rewrite
+	KindIgnored Kind = iota // cannot be published
+	KindTable               // can be published
+	KindToast               // the TOAST relation of a table or of an ignored relation
 )
 
 // Relation is an immutable descriptor for decoding the tuples of one relation.
@@ -125,10 +124,14 @@ func (d *descriptors) getRelation(oid pg.OID) *Relation {
 	relation := &Relation{OID: oid}
 	d.relations[oid] = relation
 	switch {
-	case class.getOID(classRewrite) != 0:
-		relation.Kind = KindTransient
 	case class.getByte(classKind) == classKindToast && oid >= pg.FirstNormalOID:
 		relation.Kind = KindToast
+	case class.getOID(classRewrite) != 0:
+		// The rows of a transient heap are those of its table, whose columns have already changed.
+		if rewritten, _ := d.getObject(pgClass, class.getOID(classRewrite)); d.isRefillable(rewritten) {
+			relation.OID = rewritten.getOID(classOID)
+			d.describeTable(relation, rewritten)
+		}
 	case isUserTable(class):
 		d.graph.addEdge(groupKey{pgClass, oid}, groupKey{pgNamespace, class.getOID(classNamespace)})
 		if d.isPublishable(class) {
@@ -167,6 +170,7 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		// The access method of a partitioned table is only a default for new partitions.
 		IsNonHeap: class.getByte(classKind) == classKindTable && class.getOID(classAccessMethod) != heapAccessMethodOID,
 	}
+	relation.Definition = d.buildDefinition(class, &relation.Relation)
 }
 
 // getIdentity returns the effective replica identity and the attribute numbers of its index.
@@ -184,8 +188,7 @@ func (v view) getIdentity(class *fields) (schema.Identity, []int16) {
 	}
 	for _, index := range v.listRows(pgIndex, class.getOID(classOID)) {
 		if index.getBool(selector) && index.getBool(indexIsImmediate) && index.getBool(indexIsValid) && index.getBool(indexIsLive) {
-			numbers := index.getVector(indexColumns) // the key columns, then those of INCLUDE
-			return schema.IdentityKey, numbers[:min(len(numbers), int(index.getInteger(indexKeyCount)))]
+			return schema.IdentityKey, getKeyColumns(&index)
 		}
 	}
 	return schema.IdentityNone, nil
@@ -194,13 +197,13 @@ func (v view) getIdentity(class *fields) (schema.Identity, []int16) {
 // maxSkippedAncestors bounds the walk of findParent if the rows describe a cycle.
 const maxSkippedAncestors = 1000
 
-// findParent returns the nearest publishable partition ancestor, or 0. Like PostgreSQL's
-// publications, it treats a partition as detached from the first step of DETACH CONCURRENTLY.
+// findParent returns the nearest publishable partition ancestor, or 0. A partition stays attached until
+// the final step of DETACH CONCURRENTLY, as its bound does.
 func (d *descriptors) findParent(class *fields) pg.OID {
 	dependent := groupKey{pgClass, class.getOID(classOID)}
 	for range maxSkippedAncestors {
 		links := d.listRows(pgInherits, class.getOID(classOID))
-		if !class.getBool(classIsPartition) || len(links) == 0 || links[0].getBool(inheritsIsDetachPending) {
+		if !class.getBool(classIsPartition) || len(links) == 0 {
 			break
 		}
 		parent := links[0].getOID(inheritsParent)

@@ -53,6 +53,14 @@ func (f *fields) getVector(index int) []int16 {
 	return elements
 }
 
+func (f *fields) getOIDVector(index int) []pg.OID {
+	var elements []pg.OID
+	for data := f[index]; len(data) >= 4; data = data[4:] {
+		elements = append(elements, pg.OID(binary.LittleEndian.Uint32(data)))
+	}
+	return elements
+}
+
 func (f *fields) getStorage(lengthIndex, alignmentIndex int) schema.Storage {
 	storage := schema.Storage{Length: f.getInt16(lengthIndex), Alignment: 1}
 	switch f.getByte(alignmentIndex) {

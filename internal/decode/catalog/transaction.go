@@ -30,6 +30,8 @@ type transaction struct {
 	generation  uint64
 	// hasAddedColumns is false only if addedColumns has no row.
 	hasAddedColumns bool
+	// hasStartedRefills is false only if TakeRefills has nothing to return.
+	hasStartedRefills bool
 	// hasTransientFiles is true if transientFiles ever had a row.
 	hasTransientFiles bool
 }
@@ -49,6 +51,7 @@ func (t *transaction) writeRow(xid pg.XID, key rowKey, value row) {
 func (t *transaction) invalidateKey(key rowKey) {
 	t.descriptors = nil
 	t.hasAddedColumns = t.hasAddedColumns || key.group.catalog == addedColumns
+	t.hasStartedRefills = t.hasStartedRefills || key.group.catalog == startedRefills
 	t.hasTransientFiles = t.hasTransientFiles || key.group.catalog == transientFiles
 }
 
@@ -118,14 +121,9 @@ func (t *transaction) markEffects(xid pg.XID, id catalogID, before, after *field
 			t.setMarker(xid, createdClasses, after.getOID(classOID))
 		}
 	case id == pgClass:
-		// Row changes are not replicated while a table is unlogged or in the private schema.
-		if t.isPublishable(after) && !t.isPublishable(before) {
-			t.setMarker(xid, rewrittenClasses, after.getOID(classOID))
-		}
+		t.markClassUpdate(xid, before, after)
 	case id == pgAttribute:
 		t.markAttributeEffects(xid, before, after)
-	case id == pgEnum && before != nil:
-		t.setMarker(xid, renamedEnums, after.getOID(enumType))
 	}
 }
 
@@ -149,7 +147,7 @@ func (t *transaction) markAttributeEffects(xid pg.XID, before, after *fields) {
 	}
 	if before.getByte(attributeGenerated) != after.getByte(attributeGenerated) ||
 		t.getRepresentation(before.getOID(attributeType)) != t.getRepresentation(after.getOID(attributeType)) {
-		t.setMarker(xid, rewrittenClasses, oid)
+		t.markValuesUnknown(xid, oid)
 	}
 }
 

@@ -27,11 +27,20 @@ func FuzzParseControl(f *testing.F) {
 		{Name: "price", Type: &schema.Type{Kind: schema.KindDomain, Element: numeric, BaseModifier: 524295}, TypeModifier: -1}, {},
 	}}
 	table := &schema.Table{Name: name, Columns: []schema.Column{{Name: "value", Number: 1, Type: composite}}}
+	version := &schema.SliceTable{Table: table, Definition: &schema.Definition{
+		NotNullColumns: []int16{1}, Indexes: []schema.Index{{Name: "key", Columns: []int16{1}}}, Enums: []schema.Enum{{Type: 1, Labels: []string{"a"}}},
+	}}
+	values := schema.PartitionValues{Strategy: schema.PartitionByList, List: []schema.BoundValue{{Text: "1"}}}
+	bound := &schema.Bound{Terms: []schema.BoundTerm{{Columns: []schema.BoundColumn{{Name: "value"}}, Values: values}}}
 	for _, message := range []Message{
 		AppendTable(nil, table), AppendSchema(nil, &schema.Change{Relations: []schema.Relation{{Table: table}}}),
-		AppendCreated(nil, Created{Table: name, IsExact: true}), AppendRenamed(nil, Renamed{Table: 1, OldName: "a", NewName: "b"}),
+		AppendSchemaChange(nil, []schema.TableChange{{
+			Before: version, After: version, Removals: []schema.Removal{{Partition: name, Bound: bound}},
+			Partitions: []schema.Partition{{Name: name, KeyColumns: []string{"value"}, Values: values}},
+			AddedValue: &schema.AddedValue{Column: "value", Value: AppendNull(nil)},
+		}}),
 		AppendFill(nil, Fill{Value: AppendNull(nil)}), AppendCopyStart(nil, CopyStart{Prepares: []UnresolvedPrepare{{LSN: 1}}}),
-		AppendAdded(nil, Added{Table: 1, ColumnIndex: 2}),
+		AppendRefill(nil, schema.Refill{Table: 1, FileNode: 2}),
 	} {
 		f.Add(message.GetBody())
 	}
@@ -44,8 +53,7 @@ func FuzzParseControl(f *testing.F) {
 		requireStableEncoding(t, message, ParseFailure, AppendFailure)
 		requireStableEncoding(t, message, ParseCopyRequired, AppendCopyRequired)
 		requireStableEncoding(t, message, ParseCopyStart, AppendCopyStart)
-		requireStableEncoding(t, message, ParseCreated, AppendCreated)
-		requireStableEncoding(t, message, ParseRenamed, AppendRenamed)
-		requireStableEncoding(t, message, ParseAdded, AppendAdded)
+		requireStableEncoding(t, message, ParseSchemaChange, AppendSchemaChange)
+		requireStableEncoding(t, message, ParseRefill, AppendRefill)
 	})
 }

@@ -27,7 +27,7 @@ import (
 // MessageKind is the first byte of a message.
 type MessageKind uint8
 
-// The kinds of message, with the type of each body.
+// The kinds of message, with the type of each body. Version 1 also sent 'N', 'M' and 'A' to an applier.
 const (
 	MessageBegin          MessageKind = 'B' // Header
 	MessageEnd            MessageKind = 'E' // empty
@@ -40,14 +40,11 @@ const (
 	MessageUpdate         MessageKind = 'U' // Row
 	MessageDelete         MessageKind = 'D' // Row
 	MessageTruncate       MessageKind = 'X' // Truncate
-	MessageFill           MessageKind = 'L' // Fill
+	MessageFill           MessageKind = 'L' // Fill; only in the change log
 	MessageFailure        MessageKind = 'F' // Failure
 	MessageCopyRequired   MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
 	MessageCopyStart      MessageKind = 'C' // CopyStart; only to an applier
 	MessageCopyInstall    MessageKind = 'c' // empty; the point in a Copy entry at which the staged rows are installed
-	MessageCreated        MessageKind = 'N' // Created; only to an applier
-	MessageRenamed        MessageKind = 'M' // Renamed; only to an applier
-	MessageAdded          MessageKind = 'A' // Added; only to an applier, in a CommitPrepared entry
 )
 
 // MessageHeaderSize is the size of a message without its body.

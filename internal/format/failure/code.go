@@ -51,6 +51,7 @@ const (
 const (
 	CodeReplicationCycle    Code = "replication_cycle"
 	CodeConflict            Code = "conflict"
+	CodeRetainedRows        Code = "retained_rows"
 	CodeSubscriberSchema    Code = "subscriber_schema"
 	CodeSubscriberPrivilege Code = "subscriber_privilege"
 	CodeLockWait            Code = "lock_wait"

@@ -95,3 +95,9 @@ func (e *Error) Error() string {
 		return e.Cause
 	}
 }
+
+// NewUnsafeCopy reports a table that needs a copy which only an operator may request.
+func NewUnsafeCopy(reason string) *Error {
+	return New(CodeCopyRequired, "it differs from its publication because %s; it is not copied automatically, "+
+		"because not all of its changes were published and a copy would remove the rows that only the subscriber has", reason)
+}

@@ -2,9 +2,11 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
 )
 
 // SliceTable is one version of a table as a subscription sees it. It holds nothing outside the slice.
@@ -78,6 +80,32 @@ type TableChange struct {
 func (c *TableChange) HasEffect() bool {
 	return len(c.Removals)+len(c.Partitions) > 0 ||
 		!bytes.Equal(appendOptional(nil, c.Before, appendSliceTable), appendOptional(nil, c.After, appendSliceTable))
+}
+
+// GetTableOID returns the publisher's OID of the table.
+func (c *TableChange) GetTableOID() pg.OID { return cmp.Or(c.After, c.Before).Table.OID }
+
+// IsColumnNew reports whether Before lacks the column with the given number.
+func (c *TableChange) IsColumnNew(number int16) bool {
+	return c.Before == nil || c.Before.Table.FindColumnByNumber(number) < 0
+}
+
+// HasRenamedLabel reports whether a label of an enum type has a new name.
+func (c *TableChange) HasRenamedLabel() bool {
+	return c.Before != nil && c.After != nil &&
+		c.Before.Table.HasChangedType(c.After.Table, func(earlier, later *Type) bool { return len(earlier.ListRenamedLabels(later)) > 0 })
+}
+
+// AffectsRows reports whether a subscriber that ignored the change could have wrong rows without noticing.
+func (c *TableChange) AffectsRows() bool {
+	if c.Before == nil || c.After == nil {
+		return c.After != nil
+	}
+	hasRenamedColumn := slices.ContainsFunc(c.After.Table.Columns, func(column Column) bool {
+		index := c.Before.Table.FindColumnByNumber(column.Number)
+		return index >= 0 && c.Before.Table.Columns[index].Name != column.Name
+	})
+	return c.Rows != RowsKept || len(c.Removals) > 0 || c.Before.Table.Name != c.After.Table.Name || hasRenamedColumn || c.HasRenamedLabel()
 }
 
 // HasRemoval reports whether the change has a removal of the given kind.

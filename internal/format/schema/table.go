@@ -61,6 +61,20 @@ type EnumLabel struct {
 	Name string
 }
 
+// ListRenamedLabels returns the old and the new name of each label that has another name in later.
+func (t *Type) ListRenamedLabels(later *Type) (renamed [][2]string) {
+	for _, label := range t.Labels {
+		index, exists := slices.BinarySearchFunc(later.Labels, label.OID, func(candidate EnumLabel, oid pg.OID) int { return cmp.Compare(candidate.OID, oid) })
+		if exists && later.Labels[index].Name != label.Name {
+			renamed = append(renamed, [2]string{label.Name, later.Labels[index].Name})
+		}
+	}
+	return renamed
+}
+
+// GetName returns the schema-qualified name of the type.
+func (t *Type) GetName() TableName { return TableName{Namespace: t.Namespace, Name: t.Name} }
+
 // GetBaseType returns the type with all enclosing domains removed.
 func (t *Type) GetBaseType() *Type {
 	for t.Kind == KindDomain {
@@ -133,6 +147,33 @@ func (t *Table) ListTypes() (types []*Type) {
 		visitType(column.Type)
 	}
 	return types
+}
+
+// IndexTypes returns the result of ListTypes by OID.
+func (t *Table) IndexTypes() map[pg.OID]*Type {
+	types := map[pg.OID]*Type{}
+	for _, contained := range t.ListTypes() {
+		types[contained.OID] = contained
+	}
+	return types
+}
+
+// HasChangedType reports whether isChanged holds for the two versions of a type that both tables contain.
+func (t *Table) HasChangedType(later *Table, isChanged func(earlier, later *Type) bool) bool {
+	earlierTypes := t.IndexTypes()
+	return slices.ContainsFunc(later.ListTypes(), func(laterType *Type) bool {
+		return earlierTypes[laterType.OID] != nil && isChanged(earlierTypes[laterType.OID], laterType)
+	})
+}
+
+// ListKeyNumbers returns the attnums of the replica identity, or nil unless that is IdentityKey.
+func (t *Table) ListKeyNumbers() (numbers []int16) {
+	for _, column := range t.Columns {
+		if column.IsKey && t.Identity == IdentityKey {
+			numbers = append(numbers, column.Number)
+		}
+	}
+	return numbers
 }
 
 // FindColumnByNumber returns the index in Columns of the column with the given attnum, or -1.

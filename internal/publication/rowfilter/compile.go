@@ -152,7 +152,7 @@ func compileConstant(r *nodetree.Reader) (*expression, error) {
 	if constantType == nil {
 		return nil, newUnsupportedError(fmt.Sprintf("a constant of the type that SELECT %d::regtype names", typeOID), rewriteRemedy)
 	}
-	data, err := convertDatum(constantType, r.Node.Fields["constvalue"].Datum)
+	data, err := nodetree.ConvertConstant(r.Node, constantType)
 	if err != nil {
 		return nil, newMalformedError(r.Node, "an invalid datum: "+err.Error())
 	}
@@ -180,24 +180,6 @@ func describeType(oid pg.OID) *schema.Type {
 		result.Storage = schema.Storage{Length: int16(scalar.size), Alignment: uint8(min(scalar.size, 8))}
 	}
 	return result
-}
-
-func convertDatum(t *schema.Type, data []byte) ([]byte, error) {
-	convert, err := datum.NewConverter(t, nil)
-	if err != nil {
-		return nil, err
-	}
-	if t.Storage.Length > 0 { // a type that is passed by value is padded to 8 bytes
-		return convert(nil, data[:min(len(data), int(t.Storage.Length))])
-	}
-	data, form, _, err := datum.ParseVarlena(data)
-	if err != nil {
-		return nil, err
-	}
-	if data, err = datum.ExpandInline(data, form); err != nil {
-		return nil, err
-	}
-	return convert(nil, data)
 }
 
 // compileRelabel compiles a cast that leaves the bytes unchanged.

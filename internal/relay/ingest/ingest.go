@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/decode"
@@ -80,6 +82,10 @@ type pipeline struct {
 // Run ingests WAL until ctx is done or an error occurs, and then makes its progress durable.
 func Run(ctx context.Context, options Options) error {
 	decoder := options.Store.GetDecoder()
+	connect := func() (*pgx.Conn, error) { return options.Primary.Host.Connect(ctx, nil) }
+	if err := decoder.CompleteDefinitions(ctx, options.Store.GetLog().GetEnd().LSN, connect); err != nil {
+		return err
+	}
 	p := &pipeline{Options: options, decoder: decoder, checkpointLSN: options.Store.GetCheckpoint().LSN}
 	p.fingerprint = options.Store.GetMetadata().FindFingerprint(decoder.GetPosition().LSN)
 	source := newReceiver(options, decoder.Rewind())

@@ -1,4 +1,4 @@
-package ddl
+package provision
 
 import (
 	"context"

@@ -1,0 +1,89 @@
+// Package ddl generates the statements that make a subscriber's tables follow those of a slice.
+//
+// A Generator is a pure function of table changes and of a Catalog, which holds the subscriber's objects of
+// the same names. It omits what the subscriber already has, so an operator may run any change first. Its
+// statements contain names, types and constants, and never an expression of the publisher.
+//
+// A table receives its published columns, NOT NULL constraints, primary key and replica identity index,
+// preceded by the schemas and types that it needs. Defaults, collations, other constraints and privileges
+// are left to the subscriber's owner.
+package ddl
+
+import (
+	"fmt"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// Statement is one SQL command, in the publisher's encoding.
+type Statement struct {
+	SQL string
+	// IgnoredStates lists the SQLSTATEs, or their classes, with which the statement may fail, because
+	// replication does not depend on it.
+	IgnoredStates []string
+	// ConcurrentIndex names, as SQL, the index of a statement that must run outside any transaction, after the current one.
+	ConcurrentIndex string
+}
+
+// Obstacle is a reason why DDL cannot give a table the publisher's values.
+type Obstacle struct {
+	Change *schema.TableChange
+	Reason string
+	// LocalColumn is a column of the subscriber's own whose values a copy would overwrite, or "".
+	LocalColumn string
+}
+
+// Extension names the extension that owns a type.
+type Extension struct{ Name, Namespace string }
+
+// Generator accumulates statements. It adds the schemas and types that they create to its Catalog; after
+// any other statement the caller must read a new one.
+type Generator struct {
+	Catalog *Catalog
+	// FollowsAll also drops tables and columns, and follows plain indexes.
+	FollowsAll bool
+	// Extensions holds the extensions to create, by the publisher's OID of their types. Only an operator's
+	// command sets it.
+	Extensions map[pg.OID]Extension
+
+	Statements []Statement
+	Obstacles  []Obstacle
+}
+
+func (g *Generator) addStatement(format string, arguments ...any) *Statement {
+	g.Statements = append(g.Statements, Statement{SQL: fmt.Sprintf(format, arguments...)})
+	return &g.Statements[len(g.Statements)-1]
+}
+
+func (g *Generator) addObstacle(obstacle Obstacle) {
+	if obstacle.Change.Rows == schema.RowsKept {
+		g.Obstacles = append(g.Obstacles, obstacle)
+	}
+}
+
+func (g *Generator) createNamespace(name string) {
+	if _, exists := g.Catalog.Namespaces[name]; !exists {
+		g.Catalog.Namespaces[name] = 0
+		g.addStatement("CREATE SCHEMA %s", pg.QuoteIdentifier(name))
+	}
+}
+
+// FormatScript returns statements as one script for an operator.
+func FormatScript(statements []Statement) string {
+	return joinFormatted(statements, "; ", func(statement Statement) string { return statement.SQL })
+}
+
+func joinFormatted[T any](values []T, separator string, format func(T) string) string {
+	formatted := make([]string, len(values))
+	for index, value := range values {
+		formatted[index] = format(value)
+	}
+	return strings.Join(formatted, separator)
+}
+
+// JoinIdentifiers returns a list of quoted names.
+func JoinIdentifiers(names []string) string {
+	return joinFormatted(names, ", ", func(name string) string { return pg.QuoteIdentifier(name) })
+}

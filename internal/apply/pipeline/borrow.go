@@ -1,0 +1,49 @@
+package pipeline
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// NewShared is like New, and lets Borrow use source.
+func NewShared(ctx context.Context, source *pgx.Conn, errorHooks ...func(*pgconn.PgError)) (*Conn, error) {
+	conn, err := New(ctx, source.PgConn(), errorHooks...)
+	if err == nil {
+		conn.source = source
+	}
+	return conn, err
+}
+
+// Borrow ends the sequence, but not its transaction, and calls run with the connection, so that queries can
+// see the transaction's changes. Every mark must have been awaited.
+func (c *Conn) Borrow(ctx context.Context, run func(*pgx.Conn) error) error {
+	returned := make(chan struct{})
+	defer close(returned)
+	c.loan.Store(&returned)
+	c.SendSync()
+	if err := c.Await(); err != nil {
+		return err
+	}
+	// The answer tells source the status of the transaction.
+	err := c.source.Ping(ctx)
+	if err == nil && c.hasDeallocated {
+		c.hasDeallocated = false
+		clear(c.statementNames)
+		err = c.source.DeallocateAll(ctx)
+	}
+	if err == nil {
+		err = run(c.source)
+	}
+	if err != nil {
+		c.runErrorHooks(err)
+		_ = c.socket.Close()
+		return err
+	}
+	if err = c.source.PgConn().SyncConn(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrConnection, err)
+	}
+	return nil
+}

@@ -1,0 +1,368 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// schemaEditor performs the changes of one SchemaChange message, within entryWriter.queryTransaction.
+type schemaEditor struct {
+	*entryWriter
+	changes []*schema.TableChange
+	mode    config.SchemaChanges
+	catalog *ddl.Catalog // nil after a statement
+}
+
+func newSchemaEditor(w *entryWriter, changes ...*schema.TableChange) *schemaEditor {
+	return &schemaEditor{entryWriter: w, changes: changes, mode: w.schema.subscription.GetSchemaChanges()}
+}
+
+// applyChanges first gives all types and tables their names, and then changes one table after another.
+func (e *schemaEditor) applyChanges() error {
+	if e.mode != config.SchemaChangesNone {
+		if err := e.commitLabels(); err != nil {
+			return err
+		}
+	}
+	if err := e.runRequired(func(g *ddl.Generator) { g.RenameNamespaces(e.changes...) }); err != nil {
+		return err
+	}
+	for _, change := range e.changes {
+		if err := newSchemaEditor(e.entryWriter, change).renameTypes(change); err != nil {
+			return err
+		}
+	}
+	e.catalog = nil
+	err := e.runRequired(func(g *ddl.Generator) {
+		g.DropTables(e.changes...)
+		g.RenameTables(e.changes...)
+	})
+	remaining := slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool { return change.After == nil })
+	// A detached table takes its rows before they are removed from its former root.
+	isDetached := func(change *schema.TableChange) bool { return change.Rows == schema.RowsDetached }
+	for _, isFirstPass := range []bool{true, false} {
+		for _, change := range remaining {
+			if err == nil && isDetached(change) == isFirstPass {
+				err = newSchemaEditor(e.entryWriter, change).applyTableChange(change, remaining)
+			}
+		}
+	}
+	return err
+}
+
+// commitLabels adds enum labels outside the entry's transaction, which could not use them otherwise.
+func (e *schemaEditor) commitLabels() error {
+	generator, err := e.generateStatements(func(g *ddl.Generator) { g.AddLabels(e.changes...) })
+	if err != nil {
+		return err
+	}
+	control := e.tables.controlConnection
+	for _, statement := range generator.Statements {
+		err := control.runWithTimeout(func(ctx context.Context) error {
+			_, err := control.store.Conn.Exec(ctx, statement.SQL)
+			return err
+		})
+		// If the entry has created or renamed the type, renameTypes adds the label.
+		if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedObject, sqlconn.CodeInvalidSchemaName) {
+			return describeRefusal(err, generator.Statements)
+		}
+	}
+	return nil
+}
+
+// renameTypes leaves the types as they are under schema_changes = "none", where a renamed label needs a copy.
+func (e *schemaEditor) renameTypes(change *schema.TableChange) error {
+	if e.mode != config.SchemaChangesNone {
+		return e.runRequired(func(g *ddl.Generator) {
+			g.RenameTypes(change)
+			g.AddLabels(&schema.TableChange{After: change.After})
+		})
+	}
+	generator, err := e.generateStatements(func(g *ddl.Generator) { g.RenameTypes(change) })
+	if err == nil && change.Rows == schema.RowsKept && change.HasRenamedLabel() && len(generator.Statements)+len(generator.Obstacles) > 0 {
+		return e.requestCopy(change, "an enum label was renamed")
+	}
+	return err
+}
+
+// applyTableChange changes one table. allChanges are those of the message.
+func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges []*schema.TableChange) error {
+	changed := e.schema.trackChange(change)
+	err := e.runOptional(func(g *ddl.Generator) {
+		if g.CreateTable(change) {
+			changed.change.Before = nil
+		}
+	})
+	if err != nil {
+		return e.addConstraintsToRepair(err, change)
+	}
+	table, err := e.findOwnTable(change)
+	if table == nil || err != nil {
+		return err
+	}
+	changed.isEditable = true
+	isEmpty := change.Rows == schema.RowsCreated
+	if err = e.runOptional(func(g *ddl.Generator) { g.RetireColumns(change) }); err != nil {
+		return err
+	}
+	if err = e.runRequired(func(g *ddl.Generator) { g.RenameColumns(change) }); err != nil {
+		return err
+	}
+	if len(change.Removals) > 0 {
+		if isEmpty, err = e.removeRows(change, changed); err != nil {
+			return err
+		}
+	}
+	err = e.runOptional(func(g *ddl.Generator) {
+		changed.relaxedColumns = append(changed.relaxedColumns, g.AlterColumns(change, isEmpty)...)
+		g.CreatePartitions(change)
+	})
+	if err == nil && change.Rows == schema.RowsDetached {
+		err = e.moveDetachedRows(change, allChanges)
+	}
+	if err != nil {
+		return err
+	}
+	return e.recordNewColumns(change)
+}
+
+// findOwnTable returns the subscriber's table, or nil if it is missing or has rows from elsewhere; a row
+// change or the copy then reports that. It empties the table of one that the publisher has created.
+func (e *schemaEditor) findOwnTable(change *schema.TableChange) (*ddl.Table, error) {
+	table, err := e.readTable(change)
+	switch {
+	case table == nil && err == nil && change.Rows == schema.RowsDetached:
+		return nil, e.requestCopy(change, "it was detached from a published table")
+	case table == nil:
+		return nil, err
+	case table.IsReplicated:
+		guard, err := e.findTableGuard(table)
+		if err != nil {
+			return nil, err
+		}
+		change.IsFullyPublished = change.IsFullyPublished && guard == nil
+	}
+	if change.Rows == schema.RowsCreated || change.Rows == schema.RowsDetached && !table.IsPartition {
+		return table, e.emptyTable(change, table)
+	}
+	if table.IsReplicated || change.Rows == schema.RowsDetached {
+		return table, nil
+	}
+	if hasRows, err := e.hasMatchingRows(table, "true"); hasRows || err != nil {
+		return nil, err
+	}
+	return table, nil
+}
+
+// findTableGuard returns nil if the stream may replace all rows of a table that is fully published.
+func (e *schemaEditor) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
+	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+	if err != nil {
+		return nil, err
+	}
+	return e.findGuard(located, true)
+}
+
+// emptyTable deletes the rows that a dropped table of the same name has left.
+func (e *schemaEditor) emptyTable(change *schema.TableChange, table *ddl.Table) error {
+	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+	if err == nil {
+		err = e.requireReplaceable(located)
+	}
+	if err != nil {
+		return err
+	}
+	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
+		return err
+	}
+	if !change.IsFullyPublished {
+		return failure.New(failure.CodeCopyRequired, "it is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
+			"because not all changes are published: move them to another table, or replace them").WithTable(table.Name)
+	}
+	return e.executeSQL("DELETE FROM " + table.GetSQLName())
+}
+
+// recordNewColumns records the columns that the change has added, and the table that it has created.
+func (e *schemaEditor) recordNewColumns(change *schema.TableChange) error {
+	table, err := e.readTable(change)
+	if err != nil || change.Rows == schema.RowsCopied {
+		return err
+	}
+	numbers := store.ColumnNumbers{}
+	for _, after := range change.After.Table.Columns {
+		if column := table.FindColumn(after.Name); column != nil && change.IsColumnNew(after.Number) {
+			numbers[after.Number] = column.Number
+		}
+	}
+	if change.Before == nil {
+		err = e.store.AddTables(e.sessionContext, table.Name)
+	}
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	return e.executeSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
+}
+
+// addConstraints follows the last row of a table.
+func (e *schemaEditor) addConstraints(changed *changedTable) error {
+	return e.runOptional(func(g *ddl.Generator) { g.AddConstraints(&changed.change, changed.relaxedColumns) })
+}
+
+// addConstraintsToRepair completes the script with which an operator creates a table.
+func (e *schemaEditor) addConstraintsToRepair(err error, change *schema.TableChange) error {
+	refusal, isRefusal := errors.AsType[*failure.Error](err)
+	if !isRefusal {
+		return err
+	}
+	name := change.After.Table.Name
+	generator := &ddl.Generator{Catalog: &ddl.Catalog{Tables: map[schema.TableName]*ddl.Table{name: {Name: name}}}}
+	generator.AddConstraints(&schema.TableChange{After: change.After}, nil)
+	ownership := ddl.Statement{SQL: fmt.Sprintf("ALTER TABLE %s OWNER TO %s", name.Quote(), pg.QuoteIdentifier(e.store.Conn.Config().User))}
+	return refusal.WithRepairSQL(refusal.RepairSQL + "; " + ddl.FormatScript(append(generator.Statements, ownership)))
+}
+
+// readTable returns the subscriber's table of the change's new name, or nil.
+func (e *schemaEditor) readTable(change *schema.TableChange) (*ddl.Table, error) {
+	if err := e.readCatalog(); err != nil {
+		return nil, err
+	}
+	return e.catalog.Tables[change.After.Table.Name], nil
+}
+
+func (e *schemaEditor) readCatalog() error {
+	if e.catalog != nil {
+		return nil
+	}
+	catalog, err := ddl.ReadCatalog(e.sessionContext, e.store.Conn, e.changes...)
+	if err != nil {
+		return err
+	}
+	var oids []pg.OID
+	for _, table := range catalog.Tables {
+		oids = append(oids, table.OID)
+	}
+	records, err := e.store.ReadTableRecords(e.sessionContext, oids...)
+	for _, table := range catalog.Tables {
+		table.IsReplicated = records[table.OID].IsReplicated
+		table.Records = records[table.OID].Columns
+	}
+	e.catalog = catalog
+	return err
+}
+
+func (e *schemaEditor) generateStatements(generate func(*ddl.Generator)) (*ddl.Generator, error) {
+	if err := e.readCatalog(); err != nil {
+		return nil, err
+	}
+	generator := &ddl.Generator{Catalog: e.catalog, FollowsAll: e.mode == config.SchemaChangesAll}
+	generate(generator)
+	if len(generator.Statements) > 0 {
+		e.catalog = nil
+	}
+	return generator, nil
+}
+
+// runOptional does nothing under schema_changes = "none", where the first row that needs a statement stops.
+func (e *schemaEditor) runOptional(generate func(*ddl.Generator)) error {
+	if e.mode == config.SchemaChangesNone {
+		return nil
+	}
+	return e.runRequired(generate)
+}
+
+// runRequired executes statements without which later rows could reach the wrong table or column.
+func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
+	generator, err := e.generateStatements(generate)
+	if err != nil {
+		return err
+	}
+	if len(generator.Obstacles) > 0 {
+		return e.reportObstacle(generator.Obstacles[0])
+	}
+	if e.mode == config.SchemaChangesNone && len(generator.Statements) > 0 {
+		err = failure.New(failure.CodeSubscriberSchema, `the publisher changed the schema, and schema_changes is "none"`).
+			WithRepairSQL(ddl.FormatScript(generator.Statements))
+	}
+	for _, statement := range generator.Statements {
+		if err == nil {
+			err = describeRefusal(e.executeStatement(statement), generator.Statements)
+		}
+	}
+	if refusal, isRefusal := errors.AsType[*failure.Error](err); isRefusal && len(e.changes) == 1 && e.changes[0].After != nil {
+		return refusal.WithTable(e.changes[0].After.Table.Name)
+	}
+	return err
+}
+
+func (e *schemaEditor) executeStatement(statement ddl.Statement) error {
+	if statement.ConcurrentIndex != "" {
+		return e.executeSQL("INSERT INTO pgfanout.pending_statements (subscription_id, index_name, statement) VALUES ($1, $2, $3)",
+			e.store.ID, statement.ConcurrentIndex, statement.SQL)
+	}
+	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, statement)
+	if ignoredErr != nil {
+		e.logger.Warn("omitted a schema change", "statement", toUTF8(e.info.Encoding, statement.SQL), "cause", toUTF8(e.info.Encoding, describeCause(ignoredErr)))
+	} else if err == nil {
+		e.logger.Info("changed the schema", "statement", toUTF8(e.info.Encoding, statement.SQL), "lsn", e.header.LSN)
+	}
+	return err
+}
+
+// describeRefusal turns the subscriber's rejection of one of statements into a failure with all of them.
+func describeRefusal(err error, statements []ddl.Statement) error {
+	if err == nil || !isRejection(err) || sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s", describeCause(err)).WithRepairSQL(ddl.FormatScript(statements))
+}
+
+// reportObstacle requests a copy, unless that would overwrite the subscriber's own values.
+func (e *schemaEditor) reportObstacle(obstacle ddl.Obstacle) error {
+	if obstacle.LocalColumn != "" {
+		table, err := e.readTable(obstacle.Change)
+		if err == nil {
+			err = e.requireNoLocalValues(table, obstacle.LocalColumn, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return e.requestCopy(obstacle.Change, obstacle.Reason)
+}
+
+// requireNoLocalValues refuses a column that has a value other than NULL and the given ones, which are in text form.
+func (e *schemaEditor) requireNoLocalValues(table *ddl.Table, column string, expectedValues []string) error {
+	name := pg.QuoteIdentifier(column)
+	hasValues, err := e.hasMatchingRows(table, fmt.Sprintf(`%s IS DISTINCT FROM NULL AND concat(%[1]s) COLLATE "C" <> ALL ($1::text[])`, name), append([]string{}, expectedValues...))
+	if !hasValues {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher now has a column of this name, and the subscriber's has values of its own").
+		WithTable(table.Name).WithColumn(column).
+		WithRepairSQL(fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s", table.Name.Quote(), name, pg.QuoteIdentifier("local_"+column)))
+}
+
+func (e *schemaEditor) hasMatchingRows(table *ddl.Table, condition string, arguments ...any) (hasRows bool, err error) {
+	arguments = slices.Insert(arguments, 0, any(pgx.QueryExecModeDescribeExec))
+	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM "+table.GetSQLName()+" WHERE "+condition+")", arguments...).Scan(&hasRows)
+	return hasRows, err
+}
+
+func (e *schemaEditor) executeSQL(sql string, arguments ...any) error {
+	_, err := e.store.Conn.Exec(e.sessionContext, sql, arguments...)
+	return err
+}

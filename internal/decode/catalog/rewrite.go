@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// A rewrite fills a transient heap and then gives its file to the table. ALTER TABLE logs the recomputed
+// rows as heap inserts, which the decoder delivers: a refill. VACUUM FULL and CLUSTER log whole pages of
+// unchanged rows. If nothing is logged, the table is empty, which is a refill without rows.
+
+// observeTransientBlock records a WAL record for a file, if that is a transient heap's.
+func (t *transaction) observeTransientBlock(xid pg.XID, fileNode pg.OID, isHeapRecord bool) {
+	created := t.getRow(makeKey(transientFiles, 0, fileNode))
+	if created == nil || t.hasMarker(writtenFiles, fileNode) {
+		return
+	}
+	t.setMarker(xid, writtenFiles, fileNode)
+	class := created.split()
+	table := class.getOID(classRewrite)
+	switch {
+	case !isHeapRecord || t.getRow(makeKey(pgClass, class.getOID(classOID), 0)) == nil:
+	case isVersion1Row(created, pgClass):
+		// Version 1 discarded the rows that precede its checkpoint.
+		t.markValuesUnknown(xid, table)
+	default:
+		t.setMarker(xid, rewrittenClasses, table)
+		t.startRefill(xid, schema.Refill{Table: table, FileNode: fileNode})
+	}
+}
+
+// markClassUpdate records what an update of a pg_class row does to the table's contents.
+func (t *transaction) markClassUpdate(xid pg.XID, before, after *fields) {
+	oid := after.getOID(classOID)
+	fileNode := after.getOID(classFileNode)
+	transient := t.getRow(makeKey(transientFiles, 0, fileNode))
+	isSwap := fileNode != before.getOID(classFileNode) && transient != nil && !isVersion1Row(transient, pgClass) && isUserTable(after)
+	if isSwap && !t.hasMarker(writtenFiles, fileNode) {
+		t.setMarker(xid, writtenFiles, fileNode)
+		t.startRefill(xid, schema.Refill{Table: oid, FileNode: fileNode, IsEmpty: true})
+	}
+	// Row changes are not replicated while a table is unlogged or in the private schema.
+	switch isEntering := t.isPublishable(after) && !t.isPublishable(before); {
+	case isEntering && isSwap:
+		t.setMarker(xid, rewrittenClasses, oid)
+	case isEntering:
+		t.markValuesUnknown(xid, oid)
+	}
+}
+
+func (t *transaction) startRefill(xid pg.XID, refill schema.Refill) {
+	value := schema.AppendRefill(nil, refill)
+	t.writeRow(xid, makeKey(refilledClasses, 0, refill.Table), value)
+	t.writeRow(xid, makeKey(startedRefills, 0, refill.Table), value)
+}
+
+// markValuesUnknown records that a table's values have changed in a way that WAL does not show.
+func (t *transaction) markValuesUnknown(xid pg.XID, table pg.OID) {
+	t.setMarker(xid, rewrittenClasses, table)
+	if t.hasMarker(refilledClasses, table) {
+		t.writeRow(xid, makeKey(refilledClasses, 0, table), nil)
+	}
+}
+
+func (t *transaction) hasUnknownValues(table pg.OID) bool {
+	return t.hasMarker(rewrittenClasses, table) && !t.hasMarker(refilledClasses, table)
+}
+
+// listRefills returns the rows of refilledClasses or startedRefills that belong to tables.
+func (t *transaction) listRefills(id catalogID) (refills []schema.Refill) {
+	for _, marked := range t.overlay[groupKey{catalog: id}] {
+		if class, _ := t.getObject(pgClass, pg.OID(marked.member)); marked.row != nil && t.isRefillable(class) {
+			refills = append(refills, schema.ReadRefill(codec.NewReader(marked.row)))
+		}
+	}
+	return refills
+}
+
+// isRefillable is like isPublishable, but includes an unlogged table, which SET LOGGED refills.
+func (v view) isRefillable(class *fields) bool {
+	return class.getByte(classKind) == classKindTable && class.getOID(classOID) >= pg.FirstNormalOID &&
+		class.getOID(classRewrite) == 0 && v.getNamespaceName(class.getOID(classNamespace)) != privateNamespace
+}
+
+// TakeRefills returns the refills that a transaction has started since the last call. Call it like, and
+// after, TakeAddedColumns.
+func (m *Mirror) TakeRefills(topLevelXID, currentXID pg.XID) []schema.Refill {
+	if len(m.transactions) == 0 {
+		return nil
+	}
+	open := m.transactions[topLevelXID]
+	if open == nil || !open.hasStartedRefills {
+		return nil
+	}
+	refills := open.listRefills(startedRefills)
+	for _, refill := range refills {
+		open.writeRow(currentXID, makeKey(startedRefills, 0, refill.Table), nil)
+	}
+	open.hasStartedRefills = false
+	return refills
+}

@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/format/schema"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// version1FieldCounts holds the number of fields in a version 1 checkpoint, for the catalogs that have more now.
+var version1FieldCounts = map[catalogID]int{
+	pgClass: classPartitionBound, pgAttribute: attributeIsNotNull, pgIndex: indexIsUnique, pgEnum: enumSortOrder,
+}
+
+// version1CatalogIDs maps the values of catalogID in a version 1 checkpoint.
+var version1CatalogIDs = []catalogID{
+	pgClass, pgAttribute, pgType, pgIndex, pgNamespace, pgEnum, pgInherits, pgRange, pgPublication, pgPublicationRel,
+	pgPublicationNamespace, filterChunks, classesByFile, rangesByMultirange,
+	createdClasses, rewrittenClasses, renamedEnums, addedColumns, transientFiles,
+}
+
+// unannouncedKey has a marker while the change log lacks the definitions that CompleteDefinitions has read.
+var unannouncedKey = makeKey(unannouncedDefinitions, 0, 0)
+
+// markIncompleteClasses marks the tables of a version 1 checkpoint.
+func markIncompleteClasses(rows store) {
+	for _, group := range slices.Collect(maps.Keys(rows)) {
+		if class := rows[group][0].row.split(); group.catalog == pgClass && isUserTable(&class) {
+			rows.putRow(makeKey(incompleteClasses, group.oid, 0), marker)
+		}
+	}
+	rows.putRow(makeKey(incompleteClasses, 0, 0), marker)
+}
+
+// isVersion1Row reports whether a row lacks the fields that version 2 added to its catalog.
+func isVersion1Row(stored row, id catalogID) bool {
+	values := stored.split()
+	return len(values.join(id)) > len(stored)
+}
+
+// LacksDefinitions reports whether the mirror comes from a version 1 checkpoint and needs CompleteDefinitions.
+func (m *Mirror) LacksDefinitions() bool {
+	return m.committed.getRow(makeKey(incompleteClasses, 0, 0)) != nil
+}
+
+// CompleteDefinitions reads by SQL the fields that a version 1 checkpoint lacks.
+// The publisher may be ahead of the mirror, so a table stays without a
+// definition if it no longer exists or has another parent.
+func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error {
+	var current *Mirror
+	err := runInSnapshot(ctx, conn, func() (err error) {
+		current, err = queryMirror(ctx, conn)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("read the publisher's table definitions: %w", err)
+	}
+	rows := m.committed.committed
+	for group, items := range current.committed.committed {
+		for _, source := range items {
+			m.completeRow(rowKey{group, source.member}, source.row)
+		}
+		parentKey := makeKey(pgInherits, group.oid, 1)
+		if group.catalog == pgClass && slices.Equal(m.committed.getRow(parentKey), current.committed.getRow(parentKey)) {
+			rows.removeRow(makeKey(incompleteClasses, group.oid, 0))
+		}
+	}
+	rows.removeRow(makeKey(incompleteClasses, 0, 0))
+	rows.putRow(unannouncedKey, marker)
+	m.generation++
+	m.encodedRows = nil
+	m.buildDescriptors(rows)
+	return nil
+}
+
+func (m *Mirror) completeRow(key rowKey, source row) {
+	rows := m.committed.committed
+	if key.group.catalog == pgPartitionedTable {
+		rows.putRow(key, source)
+	}
+	fieldCount, hasNewFields := version1FieldCounts[key.group.catalog]
+	if stored, exists := rows.getRow(key); exists && hasNewFields {
+		completed := source.split()
+		known := stored.split()
+		copy(completed[:], known[:fieldCount])
+		rows.putRow(key, completed.join(key.group.catalog))
+	}
+}
+
+// AnnounceDefinitions adds all relations to the result of Commit, once after CompleteDefinitions.
+func (m *Mirror) AnnounceDefinitions(change *schema.Change) *schema.Change {
+	if !m.hasUnannouncedDefinitions {
+		return change
+	}
+	m.hasUnannouncedDefinitions = false
+	m.committed.committed.removeRow(unannouncedKey)
+	m.encodedRows = nil
+	if change == nil {
+		change = &schema.Change{Publications: m.publications}
+	}
+	change.Relations = m.GetState().ToChange().Relations
+	return change
+}

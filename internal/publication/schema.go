@@ -1,0 +1,185 @@
+package publication
+
+import (
+	"cmp"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// firstUnvalidatedNotNullVersion is the major version from which a NOT NULL column can hold NULL.
+const firstUnvalidatedNotNullVersion = 18
+
+// transition is the effect of a Schema message on the slice.
+type transition struct {
+	replaced *slice   // the earlier versions of targets, and the targets that left the slice
+	targets  []Target // those that the message may affect, sorted by name
+}
+
+func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effect transition, err error) {
+	if change, err = entry.ParseSchema(message); err != nil {
+		return nil, effect, err
+	}
+	clear(f.tables)
+	f.discardRoutes()
+	if !f.isFixed {
+		effect = f.applyChange(change)
+	}
+	return change, effect, nil
+}
+
+func (f *Filter) applyChange(change *schema.Change) transition {
+	previous := f.state
+	f.state = previous.Apply(change)
+	replaced, targets := f.slice.applyChange(previous, f.state, change, f.publications)
+	return transition{replaced: replaced, targets: targets}
+}
+
+func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error) {
+	change, effect, err := f.applySchema(message)
+	if err != nil || f.isFixed {
+		return dst, err
+	}
+	return f.appendTransition(dst, change, effect), nil
+}
+
+// processPreparedSchema puts a prepared transaction's schema in force until the end of its Prepare entry.
+// If the transaction is delivered at its commit, the verdict's Schema message has preceded.
+func (f *Filter) processPreparedSchema(dst []byte, message entry.Message) ([]byte, error) {
+	change, err := entry.ParseSchema(message)
+	if err != nil || f.getEntryKind() != entry.Prepare {
+		return dst, err
+	}
+	if f.isFixed {
+		return f.startEntry(dst), nil
+	}
+	change.Publications = f.state.Publications
+	f.details.committedState = f.state
+	f.details.committedSlice = f.slice
+	f.slice = f.slice.cloneIndexes()
+	f.discardRoutes()
+	return f.appendTransition(dst, change, f.applyChange(change)), nil
+}
+
+// appendTransition appends the SchemaChange message of a transition, and requires the copies that remain.
+func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect transition) []byte {
+	f.details.isUsed = true
+	f.details.change = change
+	f.details.replaced = effect.replaced
+	changes := listDroppedTables(change, effect.replaced)
+	var requireCopies []func([]byte) []byte
+	for index := range effect.targets {
+		target := &effect.targets[index]
+		previous := effect.replaced.findPredecessor(target)
+		reason := cmp.Or(findCopyReason(previous, target, change), f.findWideningConflict(previous, target, change), f.findPendingRename(previous, target))
+		tableChange := f.describeTableChange(previous, target, reason != "")
+		if tableChange.HasEffect() {
+			changes = append(changes, tableChange)
+		}
+		switch isSafe := previous == nil || previous.IsExact && target.IsExact; {
+		case reason == "" || tableChange.Rows != schema.RowsCopied:
+		case f.getEntryKind() == entry.Prepare:
+			// No snapshot has the transaction's rows before its verdict, which requires the copy.
+			f.omitRows(target)
+		default:
+			mode := f.chooseCopyMode(previous, target, change)
+			requireCopies = append(requireCopies, func(dst []byte) []byte { return f.requireCopyInMode(dst, target, reason, isSafe, mode) })
+		}
+	}
+	if len(changes) > 0 {
+		dst = entry.AppendSchemaChange(f.startEntry(dst), changes)
+	}
+	for _, requireCopy := range requireCopies {
+		dst = requireCopy(dst)
+	}
+	return dst
+}
+
+// findPendingRename returns the reason for a copy of a target that awaited one under another name, or "".
+func (f *Filter) findPendingRename(previous, target *Target) string {
+	if previous != nil && previous.Table.Name != target.Table.Name && f.isAwaitingCopy(previous) {
+		return "it was renamed while it awaited a copy"
+	}
+	return ""
+}
+
+func (f *Filter) isAwaitingCopy(target *Target) bool {
+	return f.excluded[target.Table.Name] || f.earlierTargets[target.Table.Name] != nil
+}
+
+func listDroppedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
+	for _, oid := range change.Dropped {
+		if dropped := replaced.byOID[oid]; dropped != nil && !slices.Contains(change.Withdrawn, oid) {
+			changes = append(changes, schema.TableChange{Before: dropped.Describe(), IsFullyPublished: dropped.IsExact})
+		}
+	}
+	return changes
+}
+
+// describeTableChange returns what the entry's Schema message does to a target. predecessor may be nil or another table.
+func (f *Filter) describeTableChange(predecessor, target *Target, needsCopy bool) schema.TableChange {
+	previous := f.details.replaced.byOID[target.Table.OID]
+	result := newTableChange(previous, target)
+	result.Partitions = listNewPartitions(f.state, previous, target)
+	switch {
+	case previous == nil && f.isMovable(predecessor, target):
+		result.Rows = schema.RowsDetached
+	case needsCopy || f.excluded[target.Table.Name]:
+		result.Rows = schema.RowsCopied
+		if previous == nil && result.After.Definition != nil && f.state.Database.MajorVersion >= firstUnvalidatedNotNullVersion {
+			result.After.Definition.NotNullColumns = nil
+		}
+	case previous == nil:
+		result.Rows = schema.RowsCreated
+		f.awaitRefills(target)
+	default:
+		refilledOIDs := f.awaitRefills(target)
+		result.Removals = listRemovedPartitions(f.state, previous, target)
+		result.Removals = append(result.Removals, f.listRemovals(schema.RemovalRewritten, target, refilledOIDs)...)
+		if len(refilledOIDs) < len(listExistingOIDs(target, f.details.change)) {
+			result.After.Table = removeAddedColumns(previous, target)
+		}
+	}
+	return result
+}
+
+func (f *Filter) isMovable(former, target *Target) bool {
+	return former != nil && !f.isAwaitingCopy(former) && !f.isAwaitingCopy(target) &&
+		canMoveRows(former, f.slice.byOID[former.Table.OID], target, f.details.change)
+}
+
+// listRemovals returns the removals of all rows that some sources of a target have at this point of the entry.
+func (f *Filter) listRemovals(kind schema.RemovalKind, target *Target, sourceOIDs []pg.OID) (removals []schema.Removal) {
+	if len(sourceOIDs) > 0 && len(sourceOIDs) == len(target.Sources) {
+		return []schema.Removal{{Kind: kind, Partition: target.Table.Name, Bound: &schema.Bound{}}}
+	}
+	// The entry's earlier rows may have been routed by other bounds than the final ones.
+	hasStableBounds := f.details.change == nil || !slices.Contains(f.details.change.Created, target.Table.OID)
+	if f.details.replaced != nil && f.details.replaced.byOID[target.Table.OID] != nil {
+		hasStableBounds = haveSamePartitions(f.details.replaced.byOID[target.Table.OID], target)
+	}
+	for _, oid := range sourceOIDs {
+		removal := schema.Removal{Kind: kind, Partition: f.state.Relations[oid].Table.Name}
+		if hasStableBounds {
+			removal.Bound = target.findBound(oid)
+		}
+		removals = append(removals, removal)
+	}
+	return removals
+}
+
+// finishDetails ends an entry that has entryDetails.
+func (f *Filter) finishDetails(dst []byte) []byte {
+	dst = f.requireMissingRefills(dst)
+	if f.details.committedState != nil {
+		f.state = f.details.committedState
+		f.slice = f.details.committedSlice
+	}
+	if f.details.change != nil {
+		f.discardRoutes()
+	}
+	f.details = entryDetails{}
+	return dst
+}
