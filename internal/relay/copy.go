@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 
 	"github.com/jackc/pgx/v5"
 
@@ -10,6 +9,7 @@ import (
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/stream"
 )
 
 // getHorizon returns the horizon if a slot may start there.
@@ -19,7 +19,7 @@ func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) 
 	case metadata.History.GetTimeline() != timeline || !s.isCurrent(s.log) || s.health.getState().needsRebuild:
 		return 0, s.newNotReadyError()
 	case horizon < s.log.GetFloor() || (horizon < endLSN && uint64(endLSN-horizon) > uint64(s.config.getConfig().MaxSlotLag)):
-		return 0, errors.New("a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
+		return 0, stream.ErrHorizonNotRetained
 	default:
 		return horizon, nil
 	}

@@ -83,6 +83,7 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 	if options.MaxBytesPerSecond > 0 {
 		l.limiter.SetLimit(rate.Limit(options.MaxBytesPerSecond))
 	}
+	l.Progress.recordWait(time.Now(), "")
 	var previousDuration time.Duration
 	for {
 		startTime := time.Now()

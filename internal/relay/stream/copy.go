@@ -23,7 +23,7 @@ func (o *Options) sendSwitch(ctx context.Context) error {
 	// A range can have been read after DDL that follows its snapshot, so the check extends to the present.
 	present, err := o.readPresentPosition(ctx)
 	if err != nil {
-		return o.classifyCopyError(err)
+		return o.classifyAccessError(err)
 	}
 	if latest.Generation != o.Generation || latest.End.Timeline != present.Timeline || latest.HorizonLSN < o.Log.GetFloor() {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the snapshot of the staged rows is not in this change log")

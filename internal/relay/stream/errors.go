@@ -11,11 +11,27 @@ import (
 	"pgfanout/internal/publisher"
 )
 
+// ErrHorizonNotRetained is the error of Relay.PinHorizon that another relay would have too.
+var ErrHorizonNotRetained = errors.New(
+	"a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
+
 func (o *Options) decodeText(text string) string { return datum.DecodeText(o.Log.GetState(), text) }
 
 // newBlockedError returns a refusal for a cause whose text is in the server encoding.
 func (o *Options) newBlockedError(cause error) error {
 	return protocol.NewBlockedError(failure.FromError(cause, failure.CodeUnclassified).ConvertText(o.decodeText), "NAME")
+}
+
+// classifyAccessError is classifyCopyError for a step that reads no table. If it fails because the publisher
+// is unreachable or the log is behind, the applier tries another relay.
+func (o *Options) classifyAccessError(err error) error {
+	const codeTooManyConnections = "53300"
+	_, isRefusal := errors.AsType[*protocol.Error](err)
+	if isRefusal || errors.Is(err, ErrHorizonNotRetained) || sqlconn.HasErrorCode(err, codeTooManyConnections) {
+		return o.classifyCopyError(err)
+	}
+	o.reportCorruption(err)
+	return err
 }
 
 // classifyCopyError converts an error of a snapshot or a range to a refusal. The result does not wrap a

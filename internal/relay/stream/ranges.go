@@ -28,7 +28,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	}
 	conn, err := s.host.ConnectForCopy(ctx, s.state.Database)
 	if err != nil {
-		return s.options.classifyCopyError(err)
+		return s.options.classifyAccessError(err)
 	}
 	defer sqlconn.Close(conn)
 	pid := sqlconn.GetBackendPID(conn.PgConn())

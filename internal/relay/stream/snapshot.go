@@ -45,7 +45,7 @@ func TakeSnapshot(ctx context.Context, options Options) (*Snapshot, error) {
 	s := &Snapshot{options: &options, tables: map[schema.TableName]*copiedTable{}}
 	err := s.exportSnapshot(ctx)
 	if err != nil {
-		err = options.classifyCopyError(err)
+		err = options.classifyAccessError(err)
 	} else {
 		err = s.planTables(ctx)
 	}
