@@ -17,6 +17,8 @@ const (
 	// maxPreparedKeyCount bounds the keys that are kept for one prepared transaction until its verdict.
 	// Without its keys, everything after the verdict waits for it.
 	maxPreparedKeyCount = 256
+	// maxVerdictCount bounds the consecutive verdicts that share a batch, and so need no commit between them.
+	maxVerdictCount = 32
 )
 
 // batcher plans entries, merges consecutive commits into batches, and submits them to the scheduler.
@@ -56,6 +58,16 @@ func (b *batcher) openBatch(capacity int) {
 // planEntry adds an entry whose rows are all staged.
 func (b *batcher) planEntry(staged *stagedEntry) error {
 	header := &staged.header
+	if staged.isVerdict() {
+		if prepared, isTracked := b.records.state.Prepared[header.PrepareLSN]; isTracked {
+			return b.planVerdict(staged, prepared.GID)
+		}
+	}
+	if b.hasVerdicts() {
+		if err := b.submitBatch(); err != nil {
+			return err
+		}
+	}
 	switch header.Kind {
 	case entry.Commit:
 		if err := staged.planChanges(&b.planner, b.open.rows); err != nil {
@@ -68,9 +80,6 @@ func (b *batcher) planEntry(staged *stagedEntry) error {
 			return err
 		}
 	case entry.CommitPrepared, entry.RollbackPrepared:
-		if prepared, isTracked := b.records.state.Prepared[header.PrepareLSN]; isTracked {
-			return b.planVerdict(staged, prepared.GID)
-		}
 	case entry.Heartbeat:
 		if b.records.state.Generation == 0 {
 			return nil
@@ -81,7 +90,7 @@ func (b *batcher) planEntry(staged *stagedEntry) error {
 	b.records.addEntry(header)
 	b.open.size += staged.size
 	if b.open.size >= b.fullSize || b.open.rows.IsFull() {
-		return b.submitBatch(nil)
+		return b.submitBatch()
 	}
 	return nil
 }
@@ -104,7 +113,7 @@ func (b *batcher) planPrepare(staged *stagedEntry) error {
 	}
 	dependencies := b.listPrepareDependencies(prepare.rows, keys)
 	if dependencies[len(dependencies)-1].Index.GetSequence() == b.getOpenSequence() {
-		if err := b.submitBatch(nil); err != nil {
+		if err := b.submitBatch(); err != nil {
 			return err
 		}
 	}
@@ -131,19 +140,32 @@ func (b *batcher) listPrepareDependencies(rows *plan.Batch, keys []plan.Key) []s
 	return dependencies
 }
 
+// hasVerdicts reports that the open batch has its record, and accepts only further verdicts.
+func (b *batcher) hasVerdicts() bool { return len(b.open.verdictGIDs) > 0 }
+
 func (b *batcher) planVerdict(staged *stagedEntry, gid string) error {
+	if !b.hasVerdicts() {
+		b.open.recordedBatch = b.records.finishRecord()
+	}
+	b.open.verdictGIDs = append(b.open.verdictGIDs, gid)
+	b.records.addVerdict(b.open.recordedBatch, &staged.header)
 	prepareLSN := staged.header.PrepareLSN
-	b.planner.AddVerdict(b.preparedKeys[prepareLSN], schedule.GetVerdictIndex(b.getOpenSequence()))
+	b.planner.AddVerdict(b.preparedKeys[prepareLSN], schedule.GetVerdictIndex(b.open.sequence))
 	delete(b.preparedKeys, prepareLSN)
-	b.open.verdictGID = gid
 	if staged.isReplayed {
 		b.open.replayedVerdict = new(staged.header)
 	}
-	return b.submitBatch(&staged.header)
+	if len(b.open.verdictGIDs) < maxVerdictCount {
+		return nil
+	}
+	return b.submitBatch()
 }
 
 // submitDueBatch is the streamReader's idleHandler.
 func (b *batcher) submitDueBatch() (delay time.Duration, err error) {
+	if b.hasVerdicts() {
+		return 0, b.submitBatch()
+	}
 	if !b.records.hasChanges {
 		return 0, nil
 	}
@@ -157,17 +179,18 @@ func (b *batcher) submitDueBatch() (delay time.Duration, err error) {
 	if delay > 0 {
 		return delay, nil
 	}
-	return 0, b.submitBatch(nil)
+	return 0, b.submitBatch()
 }
 
-// submitBatch submits the open batch, followed by a verdict unless verdictHeader is nil.
-func (b *batcher) submitBatch(verdictHeader *entry.Header) error {
+func (b *batcher) submitBatch() error {
 	closed := b.open
-	closed.recordedBatch = b.records.finishRecord(verdictHeader)
+	if !b.hasVerdicts() {
+		closed.recordedBatch = b.records.finishRecord()
+	}
 	b.openBatch(closed.rows.GetOperationCount() * 9 / 8)
 	batch := schedule.Batch{Changes: schedule.Changes{Dependencies: closed.rows.ListDependencies(), Payload: closed}, Size: closed.size}
-	if verdict := closed.record.Verdict; verdict != nil {
-		batch.Verdict = &schedule.Verdict{PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit}
+	for _, verdict := range closed.record.Verdicts {
+		batch.Verdicts = append(batch.Verdicts, schedule.Verdict{PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit})
 	}
 	b.lastSubmitTime = time.Now()
 	b.executor.connector.activity.awaitCount.Add(1)
@@ -187,8 +210,8 @@ func (b *batcher) drainBatches() error {
 	if err := context.Cause(b.executor.group.ctx); err != nil {
 		return err
 	}
-	if b.records.hasChanges {
-		if err := b.submitBatch(nil); err != nil {
+	if b.records.hasChanges || b.hasVerdicts() {
+		if err := b.submitBatch(); err != nil {
 			return err
 		}
 	}
@@ -197,7 +220,7 @@ func (b *batcher) drainBatches() error {
 
 // commitRecord lets commit store the next record. No batch may have been submitted since drainBatches.
 func (b *batcher) commitRecord(commit func(sequence int64, record *store.Record) error) error {
-	batch := b.records.finishRecord(nil)
+	batch := b.records.finishRecord()
 	if err := commit(batch.sequence, batch.record); err != nil {
 		return err
 	}

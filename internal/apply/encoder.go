@@ -68,15 +68,15 @@ func (e *stepEncoder) queueStep(current transaction, step schedule.Step) {
 	case schedule.AwaitCommit:
 		e.id.QueueAwaitCommit(conn, step.Index.GetSequence(), step.WakeSequence, stepPollTime)
 	case schedule.AwaitVerdict:
-		e.id.QueueAwaitVerdict(conn, step.PrepareLSN, step.IsCommit, stepPollTime)
+		e.id.QueueAwaitVerdicts(conn, step.Verdicts, stepPollTime)
 	case schedule.AwaitPrepare:
 		e.id.QueueAwaitPrepare(conn, step.PrepareLSN, stepPollTime)
 	case schedule.RequirePrepared:
-		e.id.QueueRequirePrepared(conn, step.PrepareLSN)
+		e.id.QueueRequirePrepared(conn, step.Verdicts)
 	case schedule.Commit:
 		conn.Queue("COMMIT")
 	case schedule.PrepareTransaction, schedule.EndPrepared:
-		conn.QueueUnnamed()
+		current.queueTwoPhaseCommands(conn)
 	case schedule.Lock:
 		current.getWakeLock(e.id).QueueLock(conn)
 	case schedule.Unlock:

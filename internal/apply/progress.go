@@ -162,9 +162,7 @@ func (p *progress) applyRecord(sequence int64, record *store.Record, update prog
 		default:
 		}
 	}
-	if record.Verdict != nil {
-		p.applied.ApplyVerdict(record.Verdict)
-	}
+	p.applied.ApplyVerdicts(record.Verdicts...)
 	p.total = progressUpdate{
 		time: max(p.total.time, update.time), transactionCount: p.total.transactionCount + update.transactionCount, resumeLSN: update.resumeLSN,
 	}

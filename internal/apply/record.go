@@ -71,8 +71,8 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 	b.advancePosition(header)
 }
 
-// finishRecord returns the next batch's record, which announces verdictHeader unless that is nil.
-func (b *recordBuilder) finishRecord(verdictHeader *entry.Header) *recordedBatch {
+// finishRecord returns the next batch's record.
+func (b *recordBuilder) finishRecord() *recordedBatch {
 	b.state.Sequence++
 	batch := &recordedBatch{sequence: b.state.Sequence, record: &store.Record{Position: b.state.Position, Prepared: b.prepared}}
 	if batch.sequence-b.current.firstSequence >= int64(max(minRecordsPerCompaction, len(b.state.Prepared))) {
@@ -85,9 +85,6 @@ func (b *recordBuilder) finishRecord(verdictHeader *entry.Header) *recordedBatch
 	if b.needsCompleteRecord {
 		batch.record = b.state.ToRecord()
 	}
-	if verdictHeader != nil {
-		batch.record.Verdict = b.addVerdict(verdictHeader)
-	}
 	batch.progressUpdate = b.update
 	b.update.transactionCount = 0
 	b.prepared = nil
@@ -96,15 +93,16 @@ func (b *recordBuilder) finishRecord(verdictHeader *entry.Header) *recordedBatch
 	return batch
 }
 
-func (b *recordBuilder) addVerdict(header *entry.Header) *store.Verdict {
-	verdict := &store.Verdict{
+// addVerdict announces a verdict in the last record. No other entry may have been added since finishRecord.
+func (b *recordBuilder) addVerdict(last *recordedBatch, header *entry.Header) {
+	verdict := store.Verdict{
 		PrepareLSN: header.PrepareLSN, IsCommit: header.Kind == entry.CommitPrepared, Position: getEndPosition(b.info, b.state.Position, header),
 	}
-	b.state.ApplyVerdict(verdict)
-	b.update.time = header.Time
+	last.record.Verdicts = append(last.record.Verdicts, verdict)
+	last.time = header.Time
+	b.state.ApplyVerdicts(verdict)
 	if verdict.IsCommit {
-		b.update.transactionCount++
+		last.transactionCount++
 		b.current.prepareLSNs = append(b.current.prepareLSNs, int64(verdict.PrepareLSN))
 	}
-	return verdict
 }

@@ -10,8 +10,9 @@ import (
 
 // transaction is the payload of a scheduled batch or PREPARE.
 type transaction interface {
-	// queueStart queues the record or marker, and parses the two-phase command as the unnamed statement.
+	// queueStart queues the record or marker, and parses the first two-phase command as the unnamed statement.
 	queueStart(*pipeline.Conn, store.ID)
+	queueTwoPhaseCommands(*pipeline.Conn)
 	// takeRows returns the row changes, and releases the transaction's reference to them.
 	takeRows() *plan.Batch
 	getWakeLock(store.ID) store.WakeLock
@@ -33,15 +34,27 @@ type batchTransaction struct {
 	*recordedBatch        // set when the batch is closed
 	startLSN       pg.LSN // the position before the batch
 	size           int
-	verdictGID     string
+	verdictGIDs    []string
 	// replayedVerdict is the verdict's entry if that is replayed alone, so that its failure is a conflict.
 	replayedVerdict *entry.Header
 }
 
 func (b *batchTransaction) queueStart(conn *pipeline.Conn, id store.ID) {
 	id.QueueRecord(conn, b.sequence, b.record)
-	if verdict := b.record.Verdict; verdict != nil {
-		conn.ParseUnnamed(store.GetVerdictSQL(b.verdictGID, verdict.IsCommit))
+	if len(b.verdictGIDs) > 0 {
+		b.parseVerdict(conn, 0)
+	}
+}
+
+func (b *batchTransaction) parseVerdict(conn *pipeline.Conn, index int) {
+	conn.ParseUnnamed(store.GetVerdictSQL(b.verdictGIDs[index], b.record.Verdicts[index].IsCommit))
+}
+
+func (b *batchTransaction) queueTwoPhaseCommands(conn *pipeline.Conn) {
+	conn.QueueUnnamed()
+	for index := 1; index < len(b.verdictGIDs); index++ {
+		b.parseVerdict(conn, index)
+		conn.QueueUnnamed()
 	}
 }
 
@@ -50,13 +63,13 @@ func (b *batchTransaction) getWakeLock(id store.ID) store.WakeLock {
 }
 
 func (b *batchTransaction) describeFailure(err error) error {
-	switch verdict := b.record.Verdict; {
-	case !isRejection(err), b.size == 0 && verdict == nil:
+	switch verdicts := b.record.Verdicts; {
+	case !isRejection(err), b.size == 0 && len(verdicts) == 0:
 		return err
 	case b.replayedVerdict != nil:
 		return newStopError(b.replayedVerdict, "", err)
-	case verdict != nil:
-		return &replayError{startLSN: b.startLSN, endLSN: verdict.Position.LSN, cause: err}
+	case len(verdicts) > 0:
+		return &replayError{startLSN: b.startLSN, endLSN: verdicts[len(verdicts)-1].Position.LSN, cause: err}
 	default:
 		return &replayError{startLSN: b.startLSN, endLSN: b.record.Position.LSN, cause: err}
 	}
@@ -72,6 +85,8 @@ func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID) {
 	id.QueueMarker(conn, p.header.LSN, store.NewIdentity(p.header.Time))
 	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
 }
+
+func (p *prepareTransaction) queueTwoPhaseCommands(conn *pipeline.Conn) { conn.QueueUnnamed() }
 
 func (p *prepareTransaction) getWakeLock(id store.ID) store.WakeLock {
 	return id.GetPrepareWakeLock(p.header.LSN)

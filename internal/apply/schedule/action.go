@@ -36,17 +36,17 @@ const (
 	Write
 	// AwaitCommit waits until the batch of Index has committed.
 	AwaitCommit
-	// AwaitVerdict waits until PrepareLSN is not prepared, and fails unless its outcome equals IsCommit.
+	// AwaitVerdict waits until no transaction of Verdicts is prepared, and fails if one has the wrong outcome.
 	AwaitVerdict
 	// AwaitPrepare waits until PrepareLSN is prepared. That transaction's first step is Lock.
 	AwaitPrepare
-	// RequirePrepared fails unless PrepareLSN is prepared.
+	// RequirePrepared fails unless all transactions of Verdicts are prepared.
 	RequirePrepared
 	// Commit commits a batch without a flush.
 	Commit
 	// PrepareTransaction prepares the transaction, which flushes the subscriber's WAL.
 	PrepareTransaction
-	// EndPrepared commits or rolls back PrepareLSN, which flushes the subscriber's WAL.
+	// EndPrepared executes Verdicts in order. Each flushes the subscriber's WAL.
 	EndPrepared
 	// Lock takes the lock on which the transaction's waiters sleep. It outlasts the transaction.
 	Lock
@@ -59,7 +59,7 @@ type Step struct {
 	Kind StepKind
 	// IsPolling makes a wait poll for a short time before it sleeps.
 	IsPolling  bool
-	IsCommit   bool
+	Verdicts   []Verdict
 	PrepareLSN pg.LSN
 	Index      CommitIndex
 	// WakeSequence is the batch until whose Unlock an AwaitCommit sleeps first. It is not after Index.

@@ -33,17 +33,20 @@ func (a *modelApplier) openBatch(sequence int64, startLSN pg.LSN) {
 	a.open = &modelTransaction{sequence: sequence, startLSN: startLSN, endLSN: startLSN}
 }
 
-func (a *modelApplier) hasOpenEntries() bool { return a.open.endLSN > a.open.startLSN }
+func (a *modelApplier) hasOpenEntries() bool { return a.open.getFinalLSN() > a.open.startLSN }
 
 // getNextEntry returns nil at the end of the stream.
 func (a *modelApplier) getNextEntry() *streamEntry {
-	if int(a.open.endLSN) == len(a.entries) {
+	if int(a.open.getFinalLSN()) == len(a.entries) {
 		return nil
 	}
-	return &a.entries[a.open.endLSN]
+	return &a.entries[a.open.getFinalLSN()]
 }
 
 func (a *modelApplier) planEntry(entry *streamEntry, now Microseconds) {
+	if len(a.open.verdicts) > 0 && entry.kind != verdictEntry {
+		a.submitBatch(now)
+	}
 	switch entry.kind {
 	case commitEntry:
 		a.planWrites(a.open, entry.writes)
@@ -52,8 +55,8 @@ func (a *modelApplier) planEntry(entry *streamEntry, now Microseconds) {
 		a.planPrepare(entry, now)
 	case verdictEntry:
 		a.trackWrites(a.entries[entry.verdict.PrepareLSN-1].writes, GetVerdictIndex(a.open.sequence))
-		a.open.verdict = entry
-		a.submitBatch(now)
+		a.open.verdicts = append(a.open.verdicts, entry.verdict)
+		return
 	}
 	a.open.endLSN = entry.lsn
 }
@@ -91,14 +94,9 @@ func (a *modelApplier) planPrepare(entry *streamEntry, now Microseconds) {
 
 func (a *modelApplier) submitBatch(now Microseconds) {
 	closed := a.open
-	batch := Batch{Changes: describeChanges(closed), Size: 10_000 * len(closed.writes)}
-	endLSN := closed.endLSN
-	if closed.verdict != nil {
-		batch.Verdict = &closed.verdict.verdict
-		endLSN = closed.verdict.lsn
-	}
+	batch := Batch{Changes: describeChanges(closed), Size: 10_000 * len(closed.writes), Verdicts: closed.verdicts}
 	a.scheduler.SubmitBatch(batch, now)
-	a.openBatch(closed.sequence+1, endLSN)
+	a.openBatch(closed.sequence+1, closed.getFinalLSN())
 }
 
 func describeChanges(transaction *modelTransaction) Changes {

@@ -71,8 +71,8 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) {
 	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch, chained)})
 	w.unsentEffects.lastSequence = batch.sequence
 	w.lastSequence = batch.sequence
-	if batch.Verdict != nil {
-		s.prepared.setState(s.prepared.byLSN[batch.Verdict.PrepareLSN], Ending)
+	for _, verdict := range batch.Verdicts {
+		s.prepared.setState(s.prepared.byLSN[verdict.PrepareLSN], Ending)
 	}
 }
 
@@ -97,7 +97,7 @@ func (s *Scheduler) chooseOrdered(dependencies []Dependency, followsPrepare bool
 // canOverlap reports whether a transaction has enough work to do before previous and its verdict are complete.
 func canOverlap(dependencies []Dependency, previous *queuedBatch) bool {
 	independentCount := countOperations(dependencies, GetCommitIndex(previous.sequence)-1)
-	return previous.Verdict != nil || minOverlapShare*independentCount > countOperations(dependencies, ^CommitIndex(0))
+	return len(previous.Verdicts) > 0 || minOverlapShare*independentCount > countOperations(dependencies, ^CommitIndex(0))
 }
 
 // countOperations returns the number of operations whose dependency is at most maxIndex.

@@ -38,7 +38,7 @@ func (p *policy) recordSubmission(batch *queuedBatch) {
 	p.lastSequence = batch.sequence
 	p.averageOperationCount += (float64(countOperations(batch.Dependencies, ^CommitIndex(0))) - p.averageOperationCount) / 16
 	p.verdictDistance += batch.Size
-	if batch.Verdict != nil {
+	if len(batch.Verdicts) > 0 {
 		p.averageVerdictDistance += (min(p.verdictDistance, maxBatchSize) - p.averageVerdictDistance) / 16
 		p.verdictDistance = 0
 	}

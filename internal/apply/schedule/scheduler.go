@@ -4,7 +4,7 @@
 // The caller submits batches and PREPAREs in stream order, sends the runs from TakeActions, and reports each
 // run's success. After any failure it discards the scheduler and recovers from the subscriber's state.
 //
-// Batches commit in order, each followed by at most one verdict. They are sent ahead and wait for each other on
+// Batches commit in order, each followed by any number of verdicts. They are sent ahead and wait for each other on
 // the subscriber, so no round trip lies between two commits. A PREPARE runs after its dependencies and before
 // the commit of the next batch.
 //
@@ -56,8 +56,8 @@ type Batch struct {
 	Changes
 	// Size is the memory of the batch and of the PREPAREs since the previous batch, in bytes.
 	Size int
-	// Verdict, if not nil, directly follows the commit. Its transaction must not be Absent.
-	Verdict *Verdict
+	// Verdicts directly follow the commit. Their transactions must not be Absent.
+	Verdicts []Verdict
 }
 
 type queuedBatch struct {
@@ -139,8 +139,8 @@ func (s *Scheduler) SubmitPrepare(lsn pg.LSN, gid string, changes Changes) {
 func (s *Scheduler) SubmitBatch(batch Batch, now Microseconds) {
 	queued := &queuedBatch{Batch: batch, sequence: s.getNextSequence(), submitTime: now, prepares: s.nextPrepares}
 	s.nextPrepares = nil
-	if batch.Verdict != nil {
-		s.prepared.addVerdict(s.prepared.byLSN[batch.Verdict.PrepareLSN], GetVerdictIndex(queued.sequence))
+	for _, verdict := range batch.Verdicts {
+		s.prepared.addVerdict(s.prepared.byLSN[verdict.PrepareLSN], GetVerdictIndex(queued.sequence))
 	}
 	s.batches = append(s.batches, queued)
 	s.queuedSize += batch.Size
@@ -175,8 +175,8 @@ func (s *Scheduler) completeOldestBatch(now Microseconds) {
 			s.prepared.setState(prepare.PreparedTransaction, Prepared)
 		}
 	}
-	if batch.Verdict != nil {
-		s.prepared.completeVerdict(s.prepared.byLSN[batch.Verdict.PrepareLSN])
+	for _, verdict := range batch.Verdicts {
+		s.prepared.completeVerdict(s.prepared.byLSN[verdict.PrepareLSN])
 	}
 	s.policy.recordCompletion(batch, now)
 	s.actions.Completed = append(s.actions.Completed, batch.Payload)

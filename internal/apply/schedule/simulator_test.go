@@ -81,8 +81,8 @@ func (s *simulation) restartSession(recordCount int) error {
 	if err := s.subscriber.recoverWAL(recordCount); err != nil {
 		return err
 	}
-	if last := s.subscriber.lastBatch; last.verdict != nil && s.subscriber.visibleLSN < last.verdict.lsn {
-		if err := s.subscriber.appendRecord(walRecord{transaction: last, isVerdict: true}); err != nil {
+	for s.subscriber.visibleLSN < s.subscriber.lastBatch.getFinalLSN() {
+		if err := s.subscriber.appendRecord(walRecord{verdict: s.subscriber.entries[s.subscriber.visibleLSN].verdict}); err != nil {
 			return err
 		}
 	}
@@ -191,7 +191,7 @@ func (s *simulation) performActions() error {
 	}
 	for _, payload := range actions.Completed {
 		batch := payload.(*modelTransaction)
-		if batch.endLSN > s.subscriber.visibleLSN || batch.verdict != nil && batch.verdict.lsn > s.subscriber.visibleLSN {
+		if batch.getFinalLSN() > s.subscriber.visibleLSN {
 			return newViolation("P1", "batch %d is reported complete at position %d", batch.sequence, s.subscriber.visibleLSN)
 		}
 	}
@@ -222,6 +222,8 @@ func (s *simulation) executeStep(connection *modelConnection) error {
 		connection.finishRun(runResult{failed: transaction, err: err})
 	case err != nil:
 		return err
+	case len(current.Steps[0].Verdicts) > 1:
+		current.Steps[0].Verdicts = current.Steps[0].Verdicts[1:]
 	case len(current.Steps) > 1:
 		current.Steps = current.Steps[1:]
 	case len(connection.runs[0]) > 1:

@@ -28,9 +28,9 @@ func (b *stepBuilder) addStep(step Step) { b.steps = append(b.steps, step) }
 // buildBatch writes the rows that depend on the previous batch, typically the hot ones, while the subscriber
 // flushes that batch's verdict. Only the commit lies between two verdicts.
 func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) []Step {
-	verdict := batch.Verdict
+	verdicts := batch.Verdicts
 	// A backend wakes the waiters for its commit before it continues, which would delay the verdict.
-	needsLock := verdict != nil && b.scheduler.policy.getOrderedWorkerCount() > 1
+	needsLock := len(verdicts) > 0 && b.scheduler.policy.getOrderedWorkerCount() > 1
 	b.finalIndex = GetVerdictIndex(batch.sequence - 1)
 	b.addStep(Step{Kind: Begin})
 	if needsLock {
@@ -45,13 +45,13 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) [
 			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: b.scheduler.policy.isPolling()})
 		}
 	}
-	if verdict != nil {
-		b.addStep(Step{Kind: RequirePrepared, PrepareLSN: verdict.PrepareLSN})
+	if len(verdicts) > 0 {
+		b.addStep(Step{Kind: RequirePrepared, Verdicts: verdicts})
 	}
 	b.addAwait(b.finalIndex)
 	b.addStep(Step{Kind: Commit})
-	if verdict != nil {
-		b.addStep(Step{Kind: EndPrepared, PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit})
+	if len(verdicts) > 0 {
+		b.addStep(Step{Kind: EndPrepared, Verdicts: verdicts})
 	}
 	if needsLock {
 		b.addStep(Step{Kind: Unlock})
@@ -104,16 +104,16 @@ func (b *stepBuilder) addAwait(index CommitIndex) {
 	}
 	sequence := index.GetSequence()
 	finalSequence := b.finalIndex.GetSequence()
-	verdict := b.scheduler.batches[sequence-b.scheduler.completedSequence-1].Verdict
-	isPolling := verdict != nil && sequence == finalSequence && b.scheduler.policy.isPolling()
+	verdicts := b.scheduler.batches[sequence-b.scheduler.completedSequence-1].Verdicts
+	isPolling := len(verdicts) > 0 && sequence == finalSequence && b.scheduler.policy.isPolling()
 	// AwaitVerdict alone would also end if the transaction were not yet prepared.
 	if commitIndex := GetCommitIndex(sequence); commitIndex > b.knownIndex {
 		b.addStep(Step{Kind: AwaitCommit, Index: commitIndex, WakeSequence: min(sequence, finalSequence-1), IsPolling: isPolling})
 	}
 	b.knownIndex = index
-	if verdict == nil {
+	if len(verdicts) == 0 {
 		b.knownIndex = GetVerdictIndex(sequence)
 	} else if index.IsVerdict() {
-		b.addStep(Step{Kind: AwaitVerdict, PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit, IsPolling: isPolling})
+		b.addStep(Step{Kind: AwaitVerdict, Verdicts: verdicts, IsPolling: isPolling})
 	}
 }

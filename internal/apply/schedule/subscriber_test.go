@@ -29,15 +29,17 @@ type modelTransaction struct {
 	writes           []rowWrite
 	prepare          *streamEntry // nil for a batch
 	sequence         int64
-	verdict          *streamEntry // announced by the batch's record; it follows endLSN
+	verdicts         []Verdict // announced by the batch's record; their entries follow endLSN
 
 	unwritten []rowWrite
 }
 
-// walRecord is a commit or PREPARE, or the verdict that the transaction announced.
+func (t *modelTransaction) getFinalLSN() pg.LSN { return t.endLSN + pg.LSN(len(t.verdicts)) }
+
+// walRecord is a commit or PREPARE, or a verdict if transaction is nil.
 type walRecord struct {
 	transaction *modelTransaction
-	isVerdict   bool
+	verdict     Verdict
 }
 
 // modelSubscriber models PostgreSQL's row locks, prepared transactions and asynchronous commits. It checks
@@ -76,12 +78,12 @@ func (s *modelSubscriber) recoverWAL(recordCount int) error {
 func (s *modelSubscriber) appendRecord(record walRecord) error {
 	s.wal = append(s.wal, record)
 	transaction := record.transaction
-	if !record.isVerdict && transaction.prepare == nil {
+	if transaction != nil && transaction.prepare == nil {
 		return s.commitBatch(transaction)
 	}
 	s.flushedCount = max(s.flushedCount, len(s.wal))
-	if record.isVerdict {
-		return s.endPrepared(transaction.verdict)
+	if transaction == nil {
+		return s.endPrepared(record.verdict)
 	}
 	s.prepared[transaction.prepare.lsn] = transaction
 	for _, write := range transaction.writes {
@@ -111,18 +113,18 @@ func (s *modelSubscriber) commitBatch(batch *modelTransaction) error {
 	return s.publishWrites(batch.writes)
 }
 
-func (s *modelSubscriber) endPrepared(entry *streamEntry) error {
-	transaction := s.prepared[entry.verdict.PrepareLSN]
-	if transaction == nil || entry.lsn != s.visibleLSN+1 {
-		return newViolation("P3", "verdict %d runs at position %d, prepared: %t", entry.lsn, s.visibleLSN, transaction != nil)
+func (s *modelSubscriber) endPrepared(verdict Verdict) error {
+	transaction := s.prepared[verdict.PrepareLSN]
+	if transaction == nil || s.entries[s.visibleLSN].verdict != verdict {
+		return newViolation("P3", "the verdict of %d runs at position %d, prepared: %t", verdict.PrepareLSN, s.visibleLSN, transaction != nil)
 	}
-	delete(s.prepared, entry.verdict.PrepareLSN)
-	s.visibleLSN = entry.lsn
+	delete(s.prepared, verdict.PrepareLSN)
+	s.visibleLSN++
 	s.releaseLocks(transaction)
-	if !entry.verdict.IsCommit {
+	if !verdict.IsCommit {
 		return nil
 	}
-	s.isCommitted[entry.verdict.PrepareLSN] = true
+	s.isCommitted[verdict.PrepareLSN] = true
 	return s.publishWrites(transaction.writes)
 }
 
@@ -151,9 +153,13 @@ func (s *modelSubscriber) releaseLocks(transaction *modelTransaction) {
 	}
 }
 
-// executeStep returns errBlocked if the step must be executed again later.
+// executeStep returns errBlocked if the step must be executed again later. It handles only the first verdict.
 func (s *modelSubscriber) executeStep(transaction *modelTransaction, step Step) error {
-	isPrepared := s.prepared[step.PrepareLSN] != nil
+	verdict := Verdict{PrepareLSN: step.PrepareLSN}
+	if len(step.Verdicts) > 0 {
+		verdict = step.Verdicts[0]
+	}
+	isPrepared := s.prepared[verdict.PrepareLSN] != nil
 	switch step.Kind {
 	case Begin:
 		transaction.unwritten = slices.Clone(transaction.writes)
@@ -171,17 +177,17 @@ func (s *modelSubscriber) executeStep(transaction *modelTransaction, step Step) 
 		if isPrepared {
 			return errBlocked
 		}
-		if s.isCommitted[step.PrepareLSN] != step.IsCommit {
-			return newViolation("false conflict", "transaction %d has the wrong outcome", step.PrepareLSN)
+		if s.isCommitted[verdict.PrepareLSN] != verdict.IsCommit {
+			return newViolation("false conflict", "transaction %d has the wrong outcome", verdict.PrepareLSN)
 		}
 	case RequirePrepared:
 		if !isPrepared {
-			return newViolation("false conflict", "transaction %d is not prepared", step.PrepareLSN)
+			return newViolation("false conflict", "transaction %d is not prepared", verdict.PrepareLSN)
 		}
 	case Commit, PrepareTransaction:
 		return s.finishTransaction(transaction)
 	case EndPrepared:
-		return s.appendRecord(walRecord{transaction: transaction, isVerdict: true})
+		return s.appendRecord(walRecord{verdict: verdict})
 	}
 	return nil
 }

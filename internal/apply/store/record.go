@@ -19,7 +19,7 @@ type Prepared struct {
 	Time pg.Timestamp
 }
 
-// Verdict is the COMMIT PREPARED or ROLLBACK PREPARED that directly follows a commit.
+// Verdict is the COMMIT PREPARED or ROLLBACK PREPARED that a record announces.
 type Verdict struct {
 	PrepareLSN pg.LSN
 	IsCommit   bool
@@ -41,7 +41,7 @@ type Record struct {
 	Position pg.Position
 	// Prepared lists the transactions prepared since the last record, or all if Settings is not nil.
 	Prepared []Prepared
-	Verdict  *Verdict
+	Verdicts []Verdict // directly follow the commit, in order
 	Settings *Settings // makes the record complete: it does not depend on earlier ones
 }
 
@@ -73,10 +73,12 @@ func (s *State) AddPrepared(prepared Prepared) {
 	}
 }
 
-// ApplyVerdict advances the state past a verdict.
-func (s *State) ApplyVerdict(verdict *Verdict) {
-	delete(s.Prepared, verdict.PrepareLSN)
-	s.Position = verdict.Position
+// ApplyVerdicts advances the state past verdicts.
+func (s *State) ApplyVerdicts(verdicts ...Verdict) {
+	for _, verdict := range verdicts {
+		delete(s.Prepared, verdict.PrepareLSN)
+		s.Position = verdict.Position
+	}
 }
 
 // ListPrepared returns the tracked transactions in LSN order.
@@ -108,10 +110,9 @@ func appendRecord(dst []byte, record *Record) []byte {
 	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared Prepared) []byte {
 		return codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, prepared.LSN), prepared.GID), prepared.Time)
 	})
-	dst = codec.AppendBool(dst, record.Verdict != nil)
-	if verdict := record.Verdict; verdict != nil {
-		dst = codec.AppendPosition(codec.AppendBool(codec.AppendInteger(dst, verdict.PrepareLSN), verdict.IsCommit), verdict.Position)
-	}
+	dst = codec.AppendList(dst, record.Verdicts, func(dst []byte, verdict Verdict) []byte {
+		return codec.AppendPosition(codec.AppendBool(codec.AppendInteger(dst, verdict.PrepareLSN), verdict.IsCommit), verdict.Position)
+	})
 	dst = codec.AppendBool(dst, record.Settings != nil)
 	if settings := record.Settings; settings != nil {
 		dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, settings.Generation), settings.Encoding), settings.IsTwoPhase)
@@ -121,8 +122,8 @@ func appendRecord(dst []byte, record *Record) []byte {
 		})
 	}
 	dst = codec.AppendAnchor(dst, record.Position.Anchor)
-	if record.Verdict != nil {
-		dst = codec.AppendAnchor(dst, record.Verdict.Position.Anchor)
+	for _, verdict := range record.Verdicts {
+		dst = codec.AppendAnchor(dst, verdict.Position.Anchor)
 	}
 	for _, pending := range record.listPendingCopies() {
 		dst = codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, pending.Mode), pending.LSN), pending.IsRequested)
@@ -135,9 +136,9 @@ func parseRecord(src []byte) (*Record, error) {
 	record := &Record{Position: r.ReadPosition(), Prepared: codec.ReadList(r, func(r *codec.Reader) Prepared {
 		return Prepared{LSN: codec.ReadInteger[pg.LSN](r), GID: r.ReadString(), Time: codec.ReadInteger[pg.Timestamp](r)}
 	})}
-	if r.ReadBool() {
-		record.Verdict = &Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: r.ReadPosition()}
-	}
+	record.Verdicts = codec.ReadList(r, func(r *codec.Reader) Verdict {
+		return Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: r.ReadPosition()}
+	})
 	if r.ReadBool() {
 		record.Settings = &Settings{
 			Generation: codec.ReadInteger[protocol.Generation](r), Encoding: r.ReadString(), IsTwoPhase: r.ReadBool(),
@@ -152,8 +153,8 @@ func parseRecord(src []byte) (*Record, error) {
 		return record, r.Finish() // format version 1
 	}
 	record.Position.Anchor = r.ReadAnchor()
-	if record.Verdict != nil {
-		record.Verdict.Position.Anchor = r.ReadAnchor()
+	for index := range record.Verdicts {
+		record.Verdicts[index].Position.Anchor = r.ReadAnchor()
 	}
 	for index := range record.listPendingCopies() {
 		pending := &record.Settings.CopyTables[index]

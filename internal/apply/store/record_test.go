@@ -19,7 +19,7 @@ var goldenRecords = []struct {
 	{"position", "07 01 8001  00  00  00", Record{Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x80}}},
 	{"rollback", "07 01 20  00  01 10 00 07 02 28  00", Record{
 		Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x20},
-		Verdict:  &Verdict{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28}},
+		Verdicts: []Verdict{{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28}}},
 	}},
 	{
 		"complete",
@@ -28,7 +28,7 @@ var goldenRecords = []struct {
 		Record{
 			Position: pg.Position{SystemID: 1<<64 - 1, Timeline: 3, LSN: 1 << 32},
 			Prepared: []Prepared{{LSN: 0x10, GID: "g\xe9", Time: 300}, {LSN: 0x18, Time: -1}},
-			Verdict:  &Verdict{PrepareLSN: 0x10, IsCommit: true, Position: pg.Position{SystemID: 7, Timeline: 3, LSN: 1<<32 + 8}},
+			Verdicts: []Verdict{{PrepareLSN: 0x10, IsCommit: true, Position: pg.Position{SystemID: 7, Timeline: 3, LSN: 1<<32 + 8}}},
 			Settings: &Settings{
 				Generation: 5, Encoding: "LATIN1", IsTwoPhase: true,
 				OwedPrepares: []pg.LSN{0x08, 0x30}, CopyTables: []entry.PendingCopy{{Table: schema.TableName{Namespace: "s", Name: "t"}, LSN: 1 << 32}},
@@ -40,7 +40,7 @@ var goldenRecords = []struct {
 func TestRecordFormat(t *testing.T) {
 	record := Record{
 		Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x20, Anchor: pg.Anchor{Timeline: 1, LSN: 0x18, XID: 5, Time: 6}},
-		Verdict:  &Verdict{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28, Anchor: pg.Anchor{Timeline: 2, LSN: 0x28, XID: 3, Time: 9}}},
+		Verdicts: []Verdict{{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28, Anchor: pg.Anchor{Timeline: 2, LSN: 0x28, XID: 3, Time: 9}}}},
 	}
 	encoded := appendRecord(nil, &record)
 	expected := strings.ReplaceAll("07 01 20  00  01 10 00 07 02 28  00  01 18 05 06  02 28 03 09", " ", "")

@@ -13,10 +13,10 @@ import (
 	"pgfanout/internal/base/sqlconn"
 )
 
-// ReadState returns the stored state, and the verdict that its last record announces, if any.
-func (s *Store) ReadState(ctx context.Context) (*State, *Verdict, error) {
+// ReadState returns the stored state, and the verdicts that its last record announces.
+func (s *Store) ReadState(ctx context.Context) (*State, []Verdict, error) {
 	state := &State{Prepared: map[pg.LSN]Prepared{}}
-	var verdict *Verdict
+	var verdicts []Verdict
 	var encoded []byte
 	rows, _ := s.Conn.Query(ctx, "SELECT sequence, record FROM pgfanout.positions WHERE subscription_id = $1 ORDER BY sequence", s.ID)
 	_, err := pgx.ForEachRow(rows, []any{&state.Sequence, &encoded}, func() error {
@@ -24,21 +24,19 @@ func (s *Store) ReadState(ctx context.Context) (*State, *Verdict, error) {
 		if err != nil {
 			return fmt.Errorf("read row %d of pgfanout.positions: %w", state.Sequence, err)
 		}
-		// A record commits only after the verdict of its predecessor.
-		if verdict != nil {
-			state.ApplyVerdict(verdict)
-		}
+		// A record commits only after the verdicts of its predecessor.
+		state.ApplyVerdicts(verdicts...)
 		state.Apply(record)
-		verdict = record.Verdict
+		verdicts = record.Verdicts
 		return nil
 	})
-	return state, verdict, err
+	return state, verdicts, err
 }
 
 // ReadVisibleState returns the state for display, without changing anything. Its Prepared also has the
 // transactions that ran ahead of the position, with the subscriber's time of their PREPARE.
 func (s *Store) ReadVisibleState(ctx context.Context) (*State, error) {
-	state, verdict, err := s.ReadState(ctx)
+	state, verdicts, err := s.ReadState(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -49,10 +47,11 @@ func (s *Store) ReadVisibleState(ctx context.Context) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if verdict != nil {
-		if _, isPrepared := gids[verdict.PrepareLSN]; !isPrepared {
-			state.ApplyVerdict(verdict)
+	for _, verdict := range verdicts {
+		if _, isPrepared := gids[verdict.PrepareLSN]; isPrepared {
+			break
 		}
+		state.ApplyVerdicts(verdict)
 	}
 	for lsn, gid := range gids {
 		if _, isTracked := state.Prepared[lsn]; isTracked {
@@ -81,11 +80,11 @@ func (s *Store) EndPrepared(ctx context.Context, gid string, isCommit bool) erro
 	return s.Conn.PgConn().Exec(ctx, GetVerdictSQL(gid, isCommit)).Close()
 }
 
-// Recover settles an announced verdict and returns the state, with the GIDs of the transactions
+// Recover settles the announced verdicts and returns the state, with the GIDs of the transactions
 // that are prepared but not tracked, because they ran ahead of the position. The store must be
 // fenced. Afterwards its connection uses the publisher's encoding.
 func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN]string, err error) {
-	state, verdict, err := s.ReadState(ctx)
+	state, verdicts, err := s.ReadState(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -95,10 +94,15 @@ func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN
 	if untracked, err = s.ListPrepared(ctx); err != nil {
 		return nil, nil, err
 	}
-	if verdict != nil {
-		if err = s.settleVerdict(ctx, state, verdict, untracked); err != nil {
+	for _, verdict := range verdicts {
+		hasOutcome, err := s.settleVerdict(ctx, verdict, untracked)
+		if err != nil {
 			return nil, nil, err
 		}
+		if !hasOutcome {
+			break
+		}
+		state.ApplyVerdicts(verdict)
 	}
 	for lsn := range state.Prepared {
 		delete(untracked, lsn)
@@ -109,22 +113,19 @@ func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN
 	return state, untracked, err
 }
 
-// settleVerdict leaves the state before the verdict if the transaction was ended by hand with the
-// other outcome. The verdict then arrives again, and is a conflict.
-func (s *Store) settleVerdict(ctx context.Context, state *State, verdict *Verdict, prepared map[pg.LSN]string) error {
+// settleVerdict ends the transaction if it is still prepared. hasOutcome is false if it was ended by hand
+// with the other outcome. The verdict then arrives again, and is a conflict.
+func (s *Store) settleVerdict(ctx context.Context, verdict Verdict, prepared map[pg.LSN]string) (hasOutcome bool, err error) {
 	if gid, isPrepared := prepared[verdict.PrepareLSN]; isPrepared {
 		if err := s.EndPrepared(ctx, gid, verdict.IsCommit); err != nil {
-			return err
+			return false, err
 		}
 		delete(prepared, verdict.PrepareLSN)
 	}
 	var isCommitted bool
-	err := s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn = $2)",
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn = $2)",
 		s.ID, int64(verdict.PrepareLSN)).Scan(&isCommitted)
-	if err == nil && isCommitted == verdict.IsCommit {
-		state.ApplyVerdict(verdict)
-	}
-	return err
+	return isCommitted == verdict.IsCommit, err
 }
 
 // ListCommitted returns the prepare LSNs that have a marker. After Recover, these transactions were

@@ -26,7 +26,7 @@ func TestRecoverSettlesAnnouncedVerdict(t *testing.T) {
 		requireNoError(store.InsertRecord(t.Context(), 1, &Record{
 			Settings: &Settings{Generation: 1, IsTwoPhase: true}, Position: pg.Position{LSN: verdictLSN - 8},
 			Prepared: []Prepared{{LSN: prepareLSN, GID: "payment"}},
-			Verdict:  &Verdict{PrepareLSN: prepareLSN, IsCommit: isCommit, Position: pg.Position{LSN: verdictLSN}},
+			Verdicts: []Verdict{{PrepareLSN: prepareLSN, IsCommit: isCommit, Position: pg.Position{LSN: verdictLSN}}},
 		}))
 
 		state, untracked, err := store.Recover(t.Context())

@@ -2,9 +2,12 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
+	"strconv"
 	"time"
 
 	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/base/pg"
 )
 
@@ -60,10 +63,28 @@ func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN, identity Identity) {
 // GetPrepareSQL returns the statement that prepares a transaction.
 func GetPrepareSQL(gid string) string { return "PREPARE TRANSACTION " + pg.QuoteLiteral(gid) }
 
-// QueueRequirePrepared queues a statement that fails unless the transaction is still prepared.
-func (id ID) QueueRequirePrepared(conn *pipeline.Conn, lsn pg.LSN) {
-	conn.Queue(`SELECT pgfanout.raise_conflict('the prepared transaction was committed or rolled back by hand on the subscriber')
-		WHERE pg_catalog.pg_try_advisory_xact_lock_shared($1::int8)`, id.getPrepareLockKey(lsn))
+// QueueRequirePrepared queues a statement that fails unless the transactions of all verdicts are still prepared.
+func (id ID) QueueRequirePrepared(conn *pipeline.Conn, verdicts []schedule.Verdict) {
+	sql := "SELECT pgfanout.raise_conflict('the prepared transaction was committed or rolled back by hand on the subscriber') WHERE false"
+	var keys []int64
+	for _, verdict := range verdicts {
+		keys = append(keys, id.getPrepareLockKey(verdict.PrepareLSN))
+		sql += " OR pg_catalog.pg_try_advisory_xact_lock_shared($" + strconv.Itoa(len(keys)) + "::int8)"
+	}
+	conn.Queue(sql, keys...)
+}
+
+// QueueAwaitVerdicts queues statements that wait until the prepared transactions have ended, and fail unless
+// each has its verdict's outcome. The last comes first, so that no other verdict has a waiter to wake.
+func (id ID) QueueAwaitVerdicts(conn *pipeline.Conn, verdicts []schedule.Verdict, pollTime time.Duration) {
+	for _, verdict := range slices.Backward(verdicts) {
+		markerCount := int64(0)
+		if verdict.IsCommit {
+			markerCount = 1
+		}
+		conn.Queue("SELECT pgfanout.await_verdict($1, $2, $3, $4, $5)",
+			id.getPrepareLockKey(verdict.PrepareLSN), int64(id), int64(verdict.PrepareLSN), markerCount, pollTime.Microseconds())
+	}
 }
 
 // QueueAwaitCommit queues a statement that waits until the batch with the given sequence number has
@@ -71,17 +92,6 @@ func (id ID) QueueRequirePrepared(conn *pipeline.Conn, lsn pg.LSN) {
 func (id ID) QueueAwaitCommit(conn *pipeline.Conn, sequence, wakeSequence int64, pollTime time.Duration) {
 	conn.Queue("SELECT pgfanout.await_commit($1, $2, $3, $4, $5)",
 		id.getLockKey(lockSequence, sequence), int64(id), sequence, id.getLockKey(lockJob, wakeSequence), pollTime.Microseconds())
-}
-
-// QueueAwaitVerdict queues a statement that waits until a prepared transaction has ended, and fails
-// unless its outcome equals isCommit.
-func (id ID) QueueAwaitVerdict(conn *pipeline.Conn, lsn pg.LSN, isCommit bool, pollTime time.Duration) {
-	markerCount := int64(0)
-	if isCommit {
-		markerCount = 1
-	}
-	conn.Queue("SELECT pgfanout.await_verdict($1, $2, $3, $4, $5)",
-		id.getPrepareLockKey(lsn), int64(id), int64(lsn), markerCount, pollTime.Microseconds())
 }
 
 // QueueAddTable queues a statement that records a table as replicated, so that a copy may replace
