@@ -93,7 +93,12 @@ func (d *directApplier) beginTransaction(w *entryWriter) error {
 	w.writer.Conn.Begin()
 	w.openPart()
 	for _, staged := range d.staged.changes {
-		if err = w.addOperation(staged.table, staged.Operation); err != nil {
+		if staged.truncation != nil {
+			err = w.applyMessage(staged.truncation.message, false)
+		} else {
+			err = w.addOperation(staged.table, staged.Operation)
+		}
+		if err != nil {
 			return err
 		}
 	}

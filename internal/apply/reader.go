@@ -69,6 +69,8 @@ func (r *entryReader) readChanges() error {
 			return r.batcher.planEntry(r.staged)
 		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 			isStaged, err = r.stageRow(message)
+		case entry.MessageTruncate:
+			isStaged, err = r.stageTruncate(message)
 		}
 		if err != nil {
 			return err
@@ -90,6 +92,25 @@ func (r *entryReader) stageRow(message entry.Message) (isStaged bool, err error)
 	}
 	r.staged.changes = append(r.staged.changes, change{table: table, Operation: newOperation(message, row)})
 	r.staged.size += getChangeSize(message)
+	return true, nil
+}
+
+// stageTruncate stages no TRUNCATE of a prepared transaction, whose table locks the planner does not track.
+func (r *entryReader) stageTruncate(message entry.Message) (isStaged bool, err error) {
+	truncate, err := entry.ParseTruncate(message)
+	if err != nil || r.staged.header.Kind != entry.Commit || r.staged.size >= maxStagedSize || len(truncate.Tables) == 0 {
+		return false, err
+	}
+	truncation := &stagedTruncation{Truncation: target.Truncation{RestartsIdentity: truncate.RestartIdentity}, message: message}
+	for _, id := range truncate.Tables {
+		table, err := r.findTable(id)
+		if table == nil {
+			return false, err
+		}
+		truncation.Tables = append(truncation.Tables, table)
+	}
+	r.staged.changes = append(r.staged.changes, change{truncation: truncation})
+	r.staged.size += truncatedTableSize * len(truncate.Tables)
 	return true, nil
 }
 

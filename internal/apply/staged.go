@@ -6,13 +6,23 @@ import (
 	"pgfanout/internal/format/entry"
 )
 
-// maxStagedSize is the size above which a transaction is streamed to one connection instead of joining a batch.
-const maxStagedSize = 4 << 20
+const (
+	// maxStagedSize is the size above which a transaction is streamed to one connection instead of joining a batch.
+	maxStagedSize = 4 << 20
+	// truncatedTableSize is the size that each table of a TRUNCATE counts as. It bounds a batch's exclusive locks.
+	truncatedTableSize = 16 << 10
+)
 
-// change is a parsed row message.
+// change is a parsed row message, or a Truncate message.
 type change struct {
 	table *target.Table
 	target.Operation
+	truncation *stagedTruncation // nil for a row
+}
+
+type stagedTruncation struct {
+	target.Truncation
+	message entry.Message
 }
 
 // stagedEntry is the header of the current entry and the changes that have been read of it.
@@ -37,7 +47,10 @@ func (e *stagedEntry) isVerdict() bool {
 
 func (e *stagedEntry) planChanges(planner *plan.Planner, batch *plan.Batch) error {
 	for index := range e.changes {
-		if err := planner.Add(batch, e.changes[index].table, e.changes[index].Operation); err != nil {
+		next := &e.changes[index]
+		if next.truncation != nil {
+			planner.AddTruncate(batch, next.truncation.Tables, next.truncation.RestartsIdentity)
+		} else if err := planner.Add(batch, next.table, next.Operation); err != nil {
 			return err
 		}
 	}

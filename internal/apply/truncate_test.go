@@ -1,6 +1,7 @@
 package apply_test
 
 import (
+	"fmt"
 	"testing"
 
 	"pgfanout/internal/apply/target"
@@ -37,4 +38,22 @@ func TestFingerprintTakesNoTableLock(t *testing.T) {
 	if third := readFingerprint("BEGIN; TRUNCATE item; PREPARE TRANSACTION 'held'"); first == second || second != third {
 		t.Fatalf("fingerprints: expected a change by ALTER TABLE only, actual %d, %d, %d", first, second, third)
 	}
+}
+
+func TestTruncateSharesBatchesWithOtherTransactions(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE staging (id int PRIMARY KEY, round int); CREATE TABLE item (id int PRIMARY KEY)", "")
+	top.RequireConverged(t)
+	var statements []string
+	for round := range 60 {
+		statements = append(statements, fmt.Sprintf("INSERT INTO item VALUES (%d)", round),
+			fmt.Sprintf("UPDATE staging SET round = -1; TRUNCATE staging; INSERT INTO staging SELECT generate_series(1, 20), %d", round))
+		if round%10 == 0 {
+			statements = append(statements, "BEGIN; INSERT INTO staging VALUES (0, 0); PREPARE TRANSACTION 'g'", "COMMIT PREPARED 'g'")
+		}
+	}
+	// The last transaction exceeds a batch only after its TRUNCATE.
+	commitBacklog(t, top, append(statements, "TRUNCATE staging; INSERT INTO staging SELECT generate_series(1, 40000)")...)
+	top.RequireConverged(t)
+	requireNoReplay(t, subscriber)
+	requireText(t, subscriber.Database, "SELECT (count(DISTINCT xmin::text) < 60)::text FROM item", "true")
 }
