@@ -24,9 +24,11 @@ const (
 )
 
 // cancelLockWaitsSQL cancels the lock waits of the writers $1 in row changes, if no writer is running and they
-// wait for no running process. pg_blocking_pids returns 0 for a prepared transaction.
+// wait for no running process. pg_blocking_pids returns 0 for a prepared transaction. A backend counts as running
+// while it waits for a lock that is held only within a statement, such as that to extend a table.
 const cancelLockWaitsSQL = `
-	WITH RECURSIVE backends AS MATERIALIZED (SELECT pid, wait_event_type, wait_event, state, query FROM pg_catalog.pg_stat_get_activity(NULL)),
+	WITH RECURSIVE backends AS MATERIALIZED (SELECT pid, wait_event, state, query,
+		CASE WHEN wait_event NOT IN ('extend', 'page', 'spectoken') THEN wait_event_type END AS wait_event_type FROM pg_catalog.pg_stat_get_activity(NULL)),
 	writers AS (SELECT * FROM backends WHERE pid = ANY ($1::int8[])),
 	waiters AS (SELECT pid FROM writers WHERE wait_event_type = 'Lock'
 		AND (wait_event <> 'advisory' OR state = 'active' AND query NOT LIKE '%pgfanout.await%')),

@@ -100,7 +100,7 @@ func (l *largeCopy) changeRows(ctx context.Context) error {
 // waitForStagedRows returns the number of durably staged rows once it reaches minRowCount, or all rows of
 // the table once its copy has committed.
 func (l *largeCopy) waitForStagedRows(ctx context.Context, table string, minRowCount int64) (int64, error) {
-	sql := "SELECT CASE WHEN EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid::text = $1) THEN $2 " +
+	sql := "SELECT CASE WHEN EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid::text = $1) THEN $2::bigint " +
 		"ELSE least(coalesce(sum(row_count), 0)::bigint, $2 - 1) END FROM pgfanout.copy_ranges"
 	for {
 		rowCount, err := topology.QueryValue[int64](ctx, l.subscriber.GetDSN(), sql, table, l.rowCounts[table])

@@ -171,7 +171,11 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 	}
 	builds.Go(func() error {
 		defer releaseSnapshot()
-		return transfers.Wait()
+		err := transfers.Wait()
+		if err == nil {
+			l.Logger.Info("all rows are staged")
+		}
+		return err
 	})
 	err := builds.Wait()
 	for _, table := range tables {
