@@ -12,6 +12,9 @@ import (
 // slow one, a wake-up is negligible.
 const pollTime = time.Millisecond
 
+// maxUnsentSize is the size from which a part of a run is sent, so that the subscriber can start on it.
+const maxUnsentSize = 256 << 10
+
 // stepEncoder translates the scheduler's steps into statements on one connection.
 type stepEncoder struct {
 	writer *target.Writer
@@ -50,6 +53,9 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 				return err
 			}
 			statements = statements[1:]
+			if len(e.writer.Conn.Buffer) >= maxUnsentSize {
+				e.writer.Conn.Send()
+			}
 		}
 	}
 	return nil

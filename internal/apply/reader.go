@@ -83,7 +83,7 @@ func (r *entryReader) readChanges() error {
 
 func (r *entryReader) stageRow(message entry.Message) (isStaged bool, err error) {
 	row, err := entry.ParseRow(message)
-	if err != nil || r.staged.size >= maxStagedSize {
+	if err != nil || r.staged.size+len(message) > maxStagedSize {
 		return false, err
 	}
 	table, err := r.findTable(row.Table)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -109,10 +108,7 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 }
 
 func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits schedule.Limits, err error) {
-	limits.IsPollingAllowed = runtime.NumCPU() >= 8
-	if s.subscription.BusyWait != nil {
-		limits.IsPollingAllowed = *s.subscription.BusyWait
-	}
+	limits.IsPollingAllowed = s.subscription.BusyWait == nil || *s.subscription.BusyWait
 	limits.MaxWorkerCount, err = limitConnections(ctx, conn, s.poolLimit.getMaxConnections(conn, s.subscription))
 	if err == nil {
 		err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&limits.MaxPreparedCount)

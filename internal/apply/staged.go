@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxStagedSize is the size above which a transaction is streamed to one connection instead of joining a batch.
-	maxStagedSize = 4 << 20
+	maxStagedSize = 16 << 20
 	// truncatedTableSize is the size that each table of a TRUNCATE counts as. It bounds a batch's exclusive locks.
 	truncatedTableSize = 16 << 10
 )

@@ -52,7 +52,7 @@ func TestTruncateSharesBatchesWithOtherTransactions(t *testing.T) {
 		}
 	}
 	// The last transaction exceeds a batch only after its TRUNCATE.
-	commitBacklog(t, top, append(statements, "TRUNCATE staging; INSERT INTO staging SELECT generate_series(1, 40000)")...)
+	commitBacklog(t, top, append(statements, "TRUNCATE staging; INSERT INTO staging SELECT generate_series(1, 120000)")...)
 	top.RequireConverged(t)
 	requireNoReplay(t, subscriber)
 	requireText(t, subscriber.Database, "SELECT (count(DISTINCT xmin::text) < 60)::text FROM item", "true")

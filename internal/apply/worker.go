@@ -10,7 +10,7 @@ import (
 	"pgfanout/internal/apply/target"
 )
 
-// worker is a connection that executes runs. It sends each in one write with one Sync, without waiting for the
+// worker is a connection that executes runs. It sends each with one Sync, without waiting for the
 // result of the previous one.
 type worker struct {
 	// runs never blocks its sender: each unsent run of an ordered worker belongs to another incomplete batch.

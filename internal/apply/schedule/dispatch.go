@@ -37,8 +37,11 @@ func (s *Scheduler) dispatchPrepares() {
 // dispatchBatches sends the batches in rounds of at most one run for each worker. It keeps more than two rounds
 // on the subscriber, so that a worker has its next run when it finishes one.
 func (s *Scheduler) dispatchBatches() {
-	roundLength := s.policy.getRoundLength()
-	for s.sentCount <= 2*roundLength && s.canSendNextBatch() {
+	for s.canSendNextBatch() {
+		roundLength := max(minRoundLength, s.batches[s.sentCount].workerCount)
+		if s.sentCount > 2*roundLength {
+			return
+		}
 		for count := 0; count < roundLength && s.canSendNextBatch(); count++ {
 			s.assignBatch(s.batches[s.sentCount])
 			s.sentCount++
@@ -63,7 +66,7 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) {
 		prepare := s.waitingPrepares[0]
 		s.waitingPrepares[0] = nil
 		s.waitingPrepares = s.waitingPrepares[1:]
-		s.policy.recordChain(batch.sequence)
+		s.policy.lastChainSequence = batch.sequence
 		s.assignPrepare(s.chooseOrdered(prepare.Dependencies, len(chained) > 0), prepare, true)
 		chained = append(chained, prepare)
 	}
@@ -89,7 +92,7 @@ func (s *Scheduler) chooseOrdered(dependencies []Dependency, followsPrepare bool
 	case s.sentCount == 0:
 		s.workers.lastOrderedIndex = 0
 	case followsPrepare || canOverlap(dependencies, s.batches[s.sentCount-1]):
-		s.workers.rotateOrdered(s.policy.getOrderedWorkerCount())
+		s.workers.rotateOrdered(s.batches[s.sentCount].workerCount)
 	}
 	return &s.workers.ordered[s.workers.lastOrderedIndex]
 }

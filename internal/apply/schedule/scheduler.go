@@ -23,7 +23,7 @@ const (
 	// MaxBatchCount bounds the incomplete batches, and so how far PREPAREs run ahead.
 	MaxBatchCount = 64
 	// maxQueuedSize bounds the total size of the incomplete batches; the last one may exceed it.
-	maxQueuedSize = 24 << 20
+	maxQueuedSize = 40 << 20
 )
 
 // Microseconds is a duration, or a reading of the caller's monotonic clock.
@@ -62,6 +62,8 @@ type Batch struct {
 
 type queuedBatch struct {
 	Batch
+	batchSettings
+	period     *period
 	sequence   int64
 	submitTime Microseconds
 	prepares   []*queuedPrepare // since the previous batch
@@ -144,7 +146,7 @@ func (s *Scheduler) SubmitBatch(batch Batch, now Microseconds) {
 	}
 	s.batches = append(s.batches, queued)
 	s.queuedSize += batch.Size
-	s.policy.recordSubmission(queued)
+	s.policy.recordSubmission(queued, len(s.batches), len(s.batches) >= MaxBatchCount/2 || s.queuedSize >= maxQueuedSize/2)
 }
 
 // SkipSequence records that the caller has committed the next batch outside a run. IsDrained must be true.

@@ -4,7 +4,7 @@ import "slices"
 
 // minGroupSize is the number of operations that justifies a wait and statements of their own. Fewer are
 // postponed to the next Write.
-const minGroupSize = 2
+const minGroupSize = 8
 
 // stepBuilder builds the steps of the next transaction of one worker.
 type stepBuilder struct {
@@ -30,7 +30,7 @@ func (b *stepBuilder) addStep(step Step) { b.steps = append(b.steps, step) }
 func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) []Step {
 	verdicts := batch.Verdicts
 	// A backend wakes the waiters for its commit before it continues, which would delay the verdict.
-	needsLock := len(verdicts) > 0 && b.scheduler.policy.getOrderedWorkerCount() > 1
+	needsLock := len(verdicts) > 0 && batch.workerCount > 1
 	b.finalIndex = GetVerdictIndex(batch.sequence - 1)
 	b.addStep(Step{Kind: Begin})
 	if needsLock {
@@ -42,7 +42,7 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) [
 	b.addAwait(GetCommitIndex(batch.sequence - 1))
 	for _, prepare := range chained {
 		if !slices.Contains(b.worker.unsentEffects.prepared, prepare.PreparedTransaction) {
-			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: b.scheduler.policy.isPolling()})
+			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
 		}
 	}
 	if len(verdicts) > 0 {
@@ -105,7 +105,7 @@ func (b *stepBuilder) addAwait(index CommitIndex) {
 	sequence := index.GetSequence()
 	finalSequence := b.finalIndex.GetSequence()
 	verdicts := b.scheduler.batches[sequence-b.scheduler.completedSequence-1].Verdicts
-	isPolling := len(verdicts) > 0 && sequence == finalSequence && b.scheduler.policy.isPolling()
+	isPolling := len(verdicts) > 0 && sequence == finalSequence && b.scheduler.batches[b.scheduler.sentCount].isPolling
 	// AwaitVerdict alone would also end if the transaction were not yet prepared.
 	if commitIndex := GetCommitIndex(sequence); commitIndex > b.knownIndex {
 		b.addStep(Step{Kind: AwaitCommit, Index: commitIndex, WakeSequence: min(sequence, finalSequence-1), IsPolling: isPolling})
