@@ -75,6 +75,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
+	a.progress.defersPrepares = subscription.IsCoalescing()
 	if err := registerMetrics(registry, a.progress); err != nil {
 		return err
 	}

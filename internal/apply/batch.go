@@ -28,6 +28,7 @@ type batcher struct {
 
 	planner, preparePlanner plan.Planner
 	preparedKeys            map[pg.LSN][]plan.Key // by prepare LSN, as far as they are known
+	deferred                deferredPrepares
 
 	open           *batchTransaction // collects the entries after the last submitted batch
 	fullSize       int               // at which open is submitted
@@ -36,6 +37,7 @@ type batcher struct {
 
 func newBatcher(executor *executor, records *recordBuilder, uniqueOrder plan.UniqueOrder) *batcher {
 	b := &batcher{executor: executor, records: records, preparedKeys: map[pg.LSN][]plan.Key{}}
+	b.deferred.entries = map[pg.LSN]*stagedEntry{}
 	b.planner.UniqueOrder = uniqueOrder
 	b.preparePlanner = plan.Planner{UniqueOrder: uniqueOrder, Earlier: &b.planner}
 	b.openBatch(0)
@@ -63,10 +65,8 @@ func (b *batcher) planEntry(staged *stagedEntry) error {
 			return b.planVerdict(staged, prepared.GID)
 		}
 	}
-	if b.hasVerdicts() {
-		if err := b.submitBatch(); err != nil {
-			return err
-		}
+	if err := b.submitVerdicts(); err != nil {
+		return err
 	}
 	switch header.Kind {
 	case entry.Commit:
@@ -143,6 +143,14 @@ func (b *batcher) listPrepareDependencies(rows *plan.Batch, keys []plan.Key) []s
 // hasVerdicts reports that the open batch has its record, and accepts only further verdicts.
 func (b *batcher) hasVerdicts() bool { return len(b.open.verdictGIDs) > 0 }
 
+// submitVerdicts must precede every entry other than a verdict of a tracked transaction.
+func (b *batcher) submitVerdicts() error {
+	if !b.hasVerdicts() {
+		return nil
+	}
+	return b.submitBatch()
+}
+
 func (b *batcher) planVerdict(staged *stagedEntry, gid string) error {
 	if !b.hasVerdicts() {
 		b.open.recordedBatch = b.records.finishRecord()
@@ -163,6 +171,11 @@ func (b *batcher) planVerdict(staged *stagedEntry, gid string) error {
 
 // submitDueBatch is the streamReader's idleHandler.
 func (b *batcher) submitDueBatch() (delay time.Duration, err error) {
+	if len(b.deferred.entries) > 0 && b.records.state.Position.LSN >= b.records.info.LogEndLSN {
+		if err := b.planDeferredPrepares(); err != nil {
+			return 0, err
+		}
+	}
 	if b.hasVerdicts() {
 		return 0, b.submitBatch()
 	}
@@ -208,6 +221,9 @@ func (b *batcher) submitBatch() error {
 // drainBatches returns when all planned entries are applied.
 func (b *batcher) drainBatches() error {
 	if err := context.Cause(b.executor.group.ctx); err != nil {
+		return err
+	}
+	if err := b.planDeferredPrepares(); err != nil {
 		return err
 	}
 	if b.records.hasChanges || b.hasVerdicts() {

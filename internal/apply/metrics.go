@@ -38,6 +38,7 @@ func registerMetrics(registry prometheus.Registerer, p *progress) error {
 		send("replays_total", "Batches that failed and were replayed one transaction at a time.", prometheus.CounterValue, float64(p.replayCount.Load()))
 		send("prepared_transactions", "Prepared transactions that await their verdict.", prometheus.GaugeValue, float64(report.PreparedCount))
 		send("oldest_prepared_age_seconds", "Age of the oldest prepared transaction, or 0.", prometheus.GaugeValue, preparedAge)
+		send("verdict_flush_ratio", "Recent share of time in which a backlog waited for the flush of a verdict.", prometheus.GaugeValue, report.VerdictFlushShare)
 		send("copied_rows", "Rows written by the running copy.", prometheus.GaugeValue, float64(report.CopiedRowCount))
 	}))
 }

@@ -100,6 +100,9 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
+	if err := m.progress.flushShare.addSample(ctx, m.conn, m.activity); err != nil {
+		return err
+	}
 	return m.checkStall(ctx)
 }
 

@@ -43,6 +43,9 @@ type freshness struct {
 
 // progress is the applier's state as the relay and the metrics see it.
 type progress struct {
+	// defersPrepares reports that owed PREPAREs do not indicate a copy; see deferredPrepares.
+	defersPrepares  bool
+	flushShare      flushShare
 	subscription    string
 	replayCount     atomic.Int64
 	copy            copier.Progress

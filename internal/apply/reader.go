@@ -66,7 +66,7 @@ func (r *entryReader) readChanges() error {
 		isStaged := false
 		switch message.GetKind() {
 		case entry.MessageEnd:
-			return r.batcher.planEntry(r.staged)
+			return r.batcher.addEntry(r.staged)
 		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 			isStaged, err = r.stageRow(message)
 		case entry.MessageTruncate:

@@ -2,9 +2,11 @@ package apply
 
 import (
 	"cmp"
+	"slices"
 
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
@@ -35,6 +37,7 @@ type recordBuilder struct {
 	hasChanges bool
 	// needsCompleteRecord reports a change of state that only a complete record can express.
 	needsCompleteRecord bool
+	ownsOwedList        bool             // state.OwedPrepares may be modified in place
 	prepared            []store.Prepared // since the last record
 	update              progressUpdate
 	// current and previous describe the records since the last compaction and since the one before.
@@ -71,6 +74,23 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 	b.advancePosition(header)
 }
 
+// setOwed adds a PREPARE to those that the relay must send again, or removes it.
+func (b *recordBuilder) setOwed(lsn pg.LSN, isOwed bool) {
+	// The last complete record shares the list.
+	if !b.ownsOwedList {
+		b.state.OwedPrepares = slices.Sorted(slices.Values(b.state.OwedPrepares))
+		b.ownsOwedList = true
+	}
+	index, isListed := slices.BinarySearch(b.state.OwedPrepares, lsn)
+	if isOwed && !isListed {
+		b.state.OwedPrepares = slices.Insert(b.state.OwedPrepares, index, lsn)
+	} else if !isOwed && isListed {
+		b.state.OwedPrepares = slices.Delete(b.state.OwedPrepares, index, index+1)
+	}
+	b.needsCompleteRecord = true
+	b.hasChanges = true
+}
+
 // finishRecord returns the next batch's record.
 func (b *recordBuilder) finishRecord() *recordedBatch {
 	b.state.Sequence++
@@ -88,6 +108,7 @@ func (b *recordBuilder) finishRecord() *recordedBatch {
 	batch.progressUpdate = b.update
 	b.update.transactionCount = 0
 	b.prepared = nil
+	b.ownsOwedList = false
 	b.hasChanges = false
 	b.needsCompleteRecord = false
 	return batch

@@ -33,7 +33,7 @@ func (p *progress) getReport() protocol.Report {
 	report := protocol.Report{
 		Subscription: p.subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
 		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
-		Anchor: p.confirmed.anchor, SessionID: p.sessionID,
+		Anchor: p.confirmed.anchor, SessionID: p.sessionID, VerdictFlushShare: p.flushShare.getShare(),
 		TransactionCount: p.total.transactionCount, PreparedCount: len(visible.Prepared),
 		OldestPrepared: listPrepared(visible, maxReportedPreparedCount),
 	}
@@ -49,7 +49,7 @@ func (p *progress) getReport() protocol.Report {
 		report.Failure = current.cause
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected
-	case report.Check.HasPendingCopy:
+	case p.needsCopy(), report.Check.HasPendingCopy && !p.defersPrepares:
 		p.describeCopy(&report)
 	}
 	if p.needsCopy() {

@@ -166,6 +166,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	s.group.startTask(lockWatcher.watchLocks)
 	executor := newExecutor(s.group, connector, limits, recovered, s.startMonitor(connector, tables))
 	batcher := newBatcher(executor, newRecordBuilder(info, recovered.state), s.getUniqueOrder())
+	batcher.deferred.isEnabled = s.subscription.IsCoalescing()
 	messages := newStreamReader(tables, batcher.submitDueBatch)
 	messages.omissions.pending = recovered.omissions
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream)) })

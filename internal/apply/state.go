@@ -33,8 +33,8 @@ func (e *stateEditor) startEntry() error {
 	if err != nil {
 		return err
 	}
-	if isNew && len(records.state.OwedPrepares) > 0 {
-		records.state.OwedPrepares = nil
+	if isNew && len(records.state.OwedPrepares) > len(e.batcher.deferred.entries) {
+		records.state.OwedPrepares = slices.Sorted(maps.Keys(e.batcher.deferred.entries))
 		records.needsCompleteRecord = true
 	}
 	if isNew && e.mayHavePreparedAhead {
@@ -114,9 +114,7 @@ func (e *stateEditor) rollBackPreparedAhead(isSelected func(pg.LSN) bool) error 
 func (e *stateEditor) skipEntry() error {
 	header := &e.staged.header
 	records := e.batcher.records
-	records.state.OwedPrepares = slices.DeleteFunc(slices.Clone(records.state.OwedPrepares), func(lsn pg.LSN) bool { return lsn == header.LSN })
-	records.needsCompleteRecord = true
-	records.hasChanges = true
+	records.setOwed(header.LSN, false)
 	if _, isTracked := records.state.Prepared[header.PrepareLSN]; !isTracked || !e.staged.isVerdict() {
 		return nil
 	}

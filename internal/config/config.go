@@ -60,7 +60,9 @@ type Subscription struct {
 	// SchemaChanges and RemovedPartitions are empty if the key is absent; use their Get methods.
 	SchemaChanges     SchemaChanges     `toml:"schema_changes"`
 	RemovedPartitions RemovedPartitions `toml:"removed_partitions"`
-	// BusyWait lets a backend on the subscriber poll for its turn to commit; nil selects the default.
+	// CoalesceResolvedPrepares applies a prepared transaction as an ordinary one if its verdict is in the change log.
+	CoalesceResolvedPrepares *bool `toml:"coalesce_resolved_prepares"`
+	// BusyWait forbids polling on the subscriber if it is false. Otherwise the applier measures whether polling helps.
 	BusyWait *bool `toml:"busy_wait"`
 	// MaxConnections limits the connections that write to the subscriber; 0 selects the default.
 	MaxConnections int `toml:"max_connections"`
@@ -102,4 +104,9 @@ func (c *Config) newMissingNameError(table, name string, names []string) error {
 		return fmt.Errorf("%s has no [[%s]]: add one with name = %q", c.Path, table, name)
 	}
 	return fmt.Errorf("%s has no [[%s]] named %q; its names are: %s", c.Path, table, name, strings.Join(names, ", "))
+}
+
+// IsCoalescing returns coalesce_resolved_prepares or its default.
+func (s *Subscription) IsCoalescing() bool {
+	return s.CoalesceResolvedPrepares != nil && *s.CoalesceResolvedPrepares
 }

@@ -70,6 +70,8 @@ type StreamInfo struct {
 	SystemID   pg.SystemID `json:"system_id,string"`
 	Encoding   string      `json:"encoding"` // the publisher's server_encoding
 	IsTwoPhase bool        `json:"two_phase"`
+	// LogEndLSN is the end of the change log when the stream starts.
+	LogEndLSN pg.LSN `json:"log_end_lsn,omitzero"`
 	// Capabilities are those of the relay. SendInfo sets them.
 	Capabilities Capabilities `json:"capabilities"`
 }
@@ -116,6 +118,8 @@ type Report struct {
 	// Failure is the typed form of Error, or nil.
 	Failure       *failure.Error `json:"failure,omitzero"`
 	PreparedCount int            `json:"prepared_count"`
+	// VerdictFlushShare is the recent share of time in which a backlog waited for the flush of a verdict.
+	VerdictFlushShare float64 `json:"verdict_flush_share,omitzero"`
 	// OldestPrepared holds the oldest pending prepared transactions, at most 100.
 	OldestPrepared    []PreparedTransaction `json:"oldest_prepared"`
 	CopiedRowCount    int64                 `json:"copied_row_count"`

@@ -96,7 +96,7 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 		r.refusals.removeRefusal(subscription.Name)
 		err = output.SendInfo(protocol.StreamInfo{
 			Generation: protocol.Generation(s.generation), SystemID: s.log.GetEnd().SystemID,
-			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
+			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase, LogEndLSN: s.log.GetEnd().LSN,
 		})
 	}
 	if err == nil {

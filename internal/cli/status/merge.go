@@ -94,6 +94,7 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscri
 		s.TransactionCount = report.TransactionCount
 		s.CopiedRowCount = report.CopiedRowCount
 		s.EstimatedRowCount = report.EstimatedRowCount
+		s.VerdictFlushShare = report.VerdictFlushShare
 		s.PreparedCount = report.PreparedCount
 		s.Prepared = report.OldestPrepared
 		if s.LagBytes > 0 && !report.AppliedTime.IsZero() {

@@ -56,6 +56,8 @@ type Subscription struct {
 	EstimatedRowCount int64                          `json:"estimated_row_count"`
 	protocol.CopyRate
 	HasPendingCopy bool `json:"pending_copy"`
+	// VerdictFlushShare is that of protocol.Report.
+	VerdictFlushShare float64 `json:"verdict_flush_share"`
 	// Failure is the typed form of Error.
 	Failure *failure.Error `json:"failure"`
 	// NextSteps holds the commands that an operator should consider, each with a shell comment.

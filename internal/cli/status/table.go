@@ -42,6 +42,7 @@ func (r *Report) FormatTable() string {
 	}
 	for index := range r.Subscriptions {
 		r.Subscriptions[index].writeProblem(&text, r.Time)
+		r.Subscriptions[index].writeFlushLimit(&text)
 	}
 	return text.String()
 }
@@ -93,6 +94,14 @@ func (s *Subscription) writeProblem(text *strings.Builder, now time.Time) {
 	}
 	for _, step := range s.NextSteps {
 		fmt.Fprintf(text, "  %s\n", step)
+	}
+}
+
+func (s *Subscription) writeFlushLimit(text *strings.Builder) {
+	const minLimitingShare = 0.4
+	if s.State == protocol.StateStreaming && s.VerdictFlushShare >= minLimitingShare {
+		fmt.Fprintf(text, "\n%s: limited by verdict flushes, which take %.0f%% of the time\n", s.Name, 100*s.VerdictFlushShare)
+		text.WriteString("  use a faster disk for the subscriber's WAL, or set coalesce_resolved_prepares = true or two_phase = false\n")
 	}
 }
 
