@@ -65,7 +65,7 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 				}
 				*part = string(converted)
 			}
-			state.AddPendingCopy(entry.PendingCopy{Table: name, IsRequested: true})
+			state.AddPendingCopy(entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden, IsRequested: true})
 		}
 		return s.ReplaceState(ctx, state)
 	})

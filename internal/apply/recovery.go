@@ -50,6 +50,11 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 	if err = a.replacements.requestCopies(ctx, subscriberStore, state); err != nil {
 		return nil, err
 	}
+	if a.copy.shouldHold && state.HoldForRequestedCopies() {
+		if err = subscriberStore.ReplaceState(ctx, state); err != nil {
+			return nil, err
+		}
+	}
 	a.recoveredSequence = state.Sequence
 	a.progress.startSession(state.Clone())
 	if state.Generation == 0 {

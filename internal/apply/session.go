@@ -248,6 +248,10 @@ func (s *session) recordStop(cause error) error {
 	if !isStop || stop.lsn == 0 || s.editor == nil || stop.state == protocol.StateDisconnected {
 		return cause
 	}
+	if (&store.State{Settings: s.progress.getSettings()}).HoldForRequestedCopies() {
+		s.copy.shouldHold = true
+		return errRestart
+	}
 	if len(s.editor.batcher.executor.listPreparedAhead()) > 0 {
 		return cmp.Or(s.editor.rollBackPreparedAhead(func(pg.LSN) bool { return true }), errRestart)
 	}

@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -26,6 +27,8 @@ const DefaultMaxCopyConnections = 16
 type copyAttempt struct {
 	settings store.Settings // has the pending copies to which the other fields refer
 	staged   *copier.Result // nil unless the next session can request the Copy entry
+	// shouldHold reports that the stream has stopped, which a requested copy may repair.
+	shouldHold bool
 	// wasRejected reports that the previous Copy entry failed, which its merged changes can have caused.
 	wasRejected bool
 	// wasBlockedByLock reports that it waited for a lock, which a transaction that stayed prepared can hold.
@@ -106,6 +109,7 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		Subscription: s.subscription.Name, Client: s.progress.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
 		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: isHeld(&s.settings),
 		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
+		WaitUntilApplied:   s.waitUntilApplied,
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
 			if !attempt.wasRejected {
@@ -123,6 +127,15 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		return newStopError(&entry.Header{Kind: entry.Copy}, subject, err)
 	}
 	return cmp.Or(err, errRestart)
+}
+
+func (s *stager) waitUntilApplied(lsn pg.LSN) error {
+	for s.progress.getConfirmed().lsn < lsn {
+		if err := task.Sleep(s.ctx, confirmInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // dropStaging removes the staging tables of a copy that has committed.

@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication/nodetree"
 )
 
 // ListChangedTargets advances the filter by a Schema message, without output. It returns the names of
@@ -62,7 +63,18 @@ func coversFilters(outer, inner []RowFilter) bool {
 		return outer == nil
 	}
 	outerTrees := getDistinctTrees(outer)
-	return !slices.ContainsFunc(getDistinctTrees(inner), func(tree string) bool { return !slices.Contains(outerTrees, tree) })
+	return !slices.ContainsFunc(getDistinctTrees(inner), func(tree string) bool {
+		return !slices.ContainsFunc(outerTrees, func(outerTree string) bool { return isImplied(tree, outerTree) })
+	})
+}
+
+func isImplied(innerTree, outerTree string) bool {
+	if innerTree == outerTree {
+		return true
+	}
+	inner, innerErr := nodetree.Parse(innerTree)
+	outer, outerErr := nodetree.Parse(outerTree)
+	return innerErr == nil && outerErr == nil && nodetree.Implies(inner, outer)
 }
 
 // chooseCopyMode returns what the stream can do while it awaits the copy that change requires. For

@@ -210,9 +210,10 @@ func TestResyncWritesOnlyDifferencesAndKeepsLocalColumns(t *testing.T) {
 func TestSliceInForceDuringCopy(t *testing.T) {
 	const rowsSQL = "SELECT concat((SELECT array_agg(id ORDER BY id) FROM item), '/', (SELECT array_agg(id ORDER BY id) FROM other))"
 	for name, test := range map[string]struct{ before, after, expected string }{
-		"added":    {"other", "other, item", "/{1,2}"},
-		"widened":  {"other, item WHERE (id < 100)", "other, item", "{1,2,3}/{1,2}"},
-		"narrowed": {"other, item", "other, item WHERE (id < 100)", "{1,101}/"},
+		"added":        {"other", "other, item", "/{1,2}"},
+		"widened":      {"other, item WHERE (id < 100)", "other, item", "{1,2,3}/{1,2}"},
+		"looser bound": {"other, item WHERE (id < 100)", "other, item WHERE (id < 200)", "{1,2,3}/{1,2}"},
+		"narrowed":     {"other, item", "other, item WHERE (id < 100)", "{1,101}/"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			top, subscriber := createTopology(t,
@@ -243,6 +244,20 @@ func TestSliceInForceDuringCopy(t *testing.T) {
 			top.RequireConverged(t)
 		})
 	}
+}
+
+func TestRequestedCopyHoldsOnlyAStoppedStream(t *testing.T) {
+	top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: "INSERT INTO item VALUES (1);" + publishAll}, topology.Subscription{})
+	startAndConverge(t, top)
+	subscriber.MustExec(t, "DELETE FROM item")
+	blocker := subscriber.ConnectForTest(t)
+	pgserver.MustExec(t, blocker, "BEGIN; LOCK pgfanout.copy_ranges IN SHARE MODE")
+	top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
+	top.Publisher.MustExec(t, "INSERT INTO other VALUES (1)")
+	waitForRow(t, subscriber.Database, "other")
+	top.Publisher.MustExec(t, "UPDATE item SET quantity = 1; INSERT INTO other VALUES (2)")
+	pgserver.MustExec(t, blocker, "ROLLBACK")
+	top.RequireConverged(t)
 }
 
 // At this rate the copy would hold its lock for minutes.

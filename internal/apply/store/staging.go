@@ -126,13 +126,25 @@ func (s *State) AddPendingCopy(added entry.PendingCopy) {
 		return
 	}
 	pending := &s.CopyTables[index]
-	if !pending.IsHeld() {
+	if !pending.IsHeld() && added.Mode != entry.CopyModeWiden {
 		pending.Mode = added.Mode
 	}
 	if pending.LSN == 0 {
 		pending.LSN = added.LSN
 	}
 	pending.IsRequested = pending.IsRequested || added.IsRequested
+}
+
+// HoldForRequestedCopies holds the stream for the copies that an operator has requested, and reports whether
+// that has changed the state.
+func (s *State) HoldForRequestedCopies() (hasChanged bool) {
+	for _, pending := range s.CopyTables {
+		if pending.IsRequested && !pending.IsHeld() {
+			s.AddPendingCopy(entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModeHold})
+			hasChanged = true
+		}
+	}
+	return hasChanged
 }
 
 // ListExclusivePrepares returns the prepare LSNs of the subscription's transactions that keep a table from being read.

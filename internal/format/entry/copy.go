@@ -15,7 +15,8 @@ const (
 	CopyModeHold CopyMode = iota
 	// CopyModeOmit continues without the table, which is new to the slice.
 	CopyModeOmit
-	// CopyModeWiden continues with the table's earlier rows and columns, which are a subset of the later ones.
+	// CopyModeWiden continues with the table's earlier rows and columns, which are among the later ones. For a
+	// copy that only an operator has requested, they are the same.
 	CopyModeWiden
 )
 

@@ -88,7 +88,7 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, horizo
 		prepares = nil
 	}
 	// If the copy failed, a stream with earlier targets would adopt a transaction that has the later ones' rows.
-	if !slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Mode == entry.CopyModeWiden }) {
+	if !slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Mode == entry.CopyModeWiden && pending.LSN != 0 }) {
 		if err = o.attachEarlyPrepares(ctx, selected, prepares); err != nil {
 			return err
 		}

@@ -120,7 +120,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publication.Filter, error) {
 	filter := publication.NewFilter(o.Publications, state, nil)
 	var omitted []schema.TableName
-	earlierStates := map[pg.LSN]*schema.State{}
+	earlierStates := map[pg.LSN]*schema.State{0: state}
 	for _, pending := range o.PendingCopies {
 		if pending.Mode == entry.CopyModeOmit {
 			omitted = append(omitted, pending.Table)
