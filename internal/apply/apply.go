@@ -22,7 +22,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -40,8 +39,6 @@ const (
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
 	// before it resets the subscriber, which a running applier must survive.
 	lostTimeout = 3 * time.Second
-	// uniqueOrderDuration is how long a failed batch raises the plan.UniqueOrder.
-	uniqueOrderDuration = 5 * time.Minute
 )
 
 // applier holds what outlasts a session.
@@ -58,10 +55,7 @@ type applier struct {
 	relayIndex         int
 	copy               copyAttempt
 	poolLimit          poolLimit
-	replay             lsnRange // the entries that are applied alone and one row at a time
-	// uniqueOrder is that of the current session. One that starts after uniqueOrderEnd resets it.
-	uniqueOrder    plan.UniqueOrder
-	uniqueOrderEnd time.Time
+	replays            replayPolicy
 }
 
 // Run applies the named subscription until ctx ends, its slot is lost (ErrLost), or another applier
@@ -104,8 +98,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 		if replay, needsReplay := errors.AsType[*replayError](err); needsReplay {
 			a.logger.Info("a batch failed; replaying its transactions one by one", "end_lsn", replay.endLSN, "cause", describeCause(replay.cause))
 			a.progress.replayCount.Add(1)
-			a.replay = lsnRange{startLSN: replay.startLSN, endLSN: replay.endLSN}
-			a.uniqueOrder, a.uniqueOrderEnd = min(a.uniqueOrder+1, plan.UniqueOrderByStream), time.Now().Add(uniqueOrderDuration)
+			a.replays.recordFailure(replay, time.Now())
 			continue
 		}
 		if errors.Is(err, errRestart) {

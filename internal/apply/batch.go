@@ -25,6 +25,7 @@ const (
 type batcher struct {
 	executor *executor
 	records  *recordBuilder
+	replays  *replayPolicy
 
 	planner, preparePlanner plan.Planner
 	preparedKeys            map[pg.LSN][]plan.Key // by prepare LSN, as far as they are known
@@ -35,11 +36,10 @@ type batcher struct {
 	lastSubmitTime time.Time
 }
 
-func newBatcher(executor *executor, records *recordBuilder, uniqueOrder plan.UniqueOrder) *batcher {
-	b := &batcher{executor: executor, records: records, preparedKeys: map[pg.LSN][]plan.Key{}}
+func newBatcher(executor *executor, records *recordBuilder, replays *replayPolicy) *batcher {
+	b := &batcher{executor: executor, records: records, replays: replays, preparedKeys: map[pg.LSN][]plan.Key{}}
 	b.deferred.entries = map[pg.LSN]*stagedEntry{}
-	b.planner.UniqueOrder = uniqueOrder
-	b.preparePlanner = plan.Planner{UniqueOrder: uniqueOrder, Earlier: &b.planner}
+	b.preparePlanner.Earlier = &b.planner
 	b.openBatch(0)
 	return b
 }
@@ -55,6 +55,8 @@ func (b *batcher) openBatch(capacity int) {
 		b.fullSize = scheduler.GetBatchSize()
 	})
 	b.planner.Forget(completedIndex)
+	b.planner.UniqueOrder = b.replays.getUniqueOrder(time.Now())
+	b.preparePlanner.UniqueOrder = b.planner.UniqueOrder
 }
 
 // planEntry adds an entry whose rows are all staged.

@@ -1,8 +1,36 @@
 package apply
 
-import "pgfanout/internal/base/pg"
+import (
+	"time"
+
+	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/base/pg"
+)
 
 // lsnRange selects the entries that end after startLSN, and at or below endLSN.
 type lsnRange struct{ startLSN, endLSN pg.LSN }
 
 func (r lsnRange) containsEnd(endLSN pg.LSN) bool { return r.startLSN < endLSN && endLSN <= r.endLSN }
+
+// uniqueOrderDuration is how long a failed batch raises the plan.UniqueOrder.
+const uniqueOrderDuration = 5 * time.Minute
+
+// replayPolicy is what the applier has learned from failed batches.
+type replayPolicy struct {
+	replayed       lsnRange // the entries that are applied alone and one row at a time
+	uniqueOrder    plan.UniqueOrder
+	expirationTime time.Time // of uniqueOrder
+}
+
+func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
+	p.replayed = lsnRange{startLSN: failure.startLSN, endLSN: failure.endLSN}
+	p.uniqueOrder = min(p.getUniqueOrder(now)+1, plan.UniqueOrderByStream)
+	p.expirationTime = now.Add(uniqueOrderDuration)
+}
+
+func (p *replayPolicy) getUniqueOrder(now time.Time) plan.UniqueOrder {
+	if now.After(p.expirationTime) {
+		return plan.UniqueOrderNone
+	}
+	return p.uniqueOrder
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -102,7 +101,7 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 		return nil, err
 	}
 	if recovered.state.Generation == 0 {
-		s.replay = lsnRange{}
+		s.replays.replayed = lsnRange{}
 	}
 	return recovered, s.control.activity.checkHorizon(ctx, conn)
 }
@@ -165,7 +164,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	lockWatcher := &lockWatcher{connector: connector}
 	s.group.startTask(lockWatcher.watchLocks)
 	executor := newExecutor(s.group, connector, limits, recovered, s.startMonitor(connector, tables))
-	batcher := newBatcher(executor, newRecordBuilder(info, recovered.state), s.getUniqueOrder())
+	batcher := newBatcher(executor, newRecordBuilder(info, recovered.state), &s.replays)
 	batcher.deferred.isEnabled = s.subscription.IsCoalescing()
 	messages := newStreamReader(tables, batcher.submitDueBatch)
 	messages.omissions.pending = recovered.omissions
@@ -188,7 +187,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	}
 	return &entryReader{
 		stream: messages, tables: tables, batcher: batcher, direct: direct, editor: s.editor,
-		replay: s.replay, skipLSN: recovered.skipLSN, staged: staged,
+		replay: s.replays.replayed, skipLSN: recovered.skipLSN, staged: staged,
 	}, nil
 }
 
@@ -228,13 +227,6 @@ func (s *session) startMonitor(connector *connector, tables *tableCache) func(*r
 			sendValue(s.group.ctx, cleanups, batch.obsolete)
 		}
 	}
-}
-
-func (s *session) getUniqueOrder() plan.UniqueOrder {
-	if time.Now().After(s.uniqueOrderEnd) {
-		s.uniqueOrder = plan.UniqueOrderNone
-	}
-	return s.uniqueOrder
 }
 
 // recordStop leaves the subscriber exactly before the transaction that failed. The transactions that were
