@@ -139,3 +139,14 @@ func TestLargeTransactionAndTruncate(t *testing.T) {
 	top.RequireConverged(t)
 	requireNoReplay(t, subscriber)
 }
+
+// The smaller values join a batch, and the larger ones are applied alone.
+func TestLargeValuesAreSentWithoutCopy(t *testing.T) {
+	top, _ := start(t, "CREATE TABLE item (id int PRIMARY KEY, first text, count int, second text)", "")
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (0)")
+	for _, size := range []int{5 << 20, 12 << 20} {
+		top.Publisher.MustExec(t, "INSERT INTO item VALUES ($1, repeat('a', $1), 1, repeat('b', $1))", size)
+		top.Publisher.MustExec(t, "UPDATE item SET second = repeat('c', $1)", size)
+	}
+	top.RequireConverged(t)
+}

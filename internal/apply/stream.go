@@ -3,14 +3,19 @@ package apply
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
 
-// receiveQueueLength is the number of received buffers that can await the reader.
-const receiveQueueLength = 8
+const (
+	// receiveQueueLength is the number of received buffers that can await the reader.
+	receiveQueueLength = 8
+	// maxQueuedBufferSize is the size of a buffer above which no other is received until it has been read.
+	maxQueuedBufferSize = 8 << 20
+)
 
 // idleHandler is called before each wait for input. If it returns a positive timeout, it is called again
 // after that time without input.
@@ -27,10 +32,16 @@ type streamReader struct {
 	hasFailed bool   // readMessage has returned err
 	buffer    []byte // the unread part of the current buffer
 	timer     *time.Timer
+
+	isBufferLarge   bool
+	largeBufferRead chan struct{}
 }
 
 func newStreamReader(tables *tableCache, handleIdle idleHandler) *streamReader {
-	return &streamReader{tables: tables, handleIdle: handleIdle, buffers: make(chan []byte, receiveQueueLength), timer: time.NewTimer(time.Hour)}
+	return &streamReader{
+		tables: tables, handleIdle: handleIdle, buffers: make(chan []byte, receiveQueueLength), timer: time.NewTimer(time.Hour),
+		largeBufferRead: make(chan struct{}, 1),
+	}
 }
 
 // receiveBuffers runs in a goroutine of its own until the stream fails or ctx ends.
@@ -42,9 +53,15 @@ func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stre
 			r.err = err
 			return ctx.Err() == nil
 		}
-		select {
-		case r.buffers <- buffer:
-		case <-ctx.Done():
+		isLarge := len(buffer) > maxQueuedBufferSize
+		sendValue(ctx, r.buffers, buffer)
+		if isLarge {
+			select {
+			case <-r.largeBufferRead:
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil {
 			r.err = context.Cause(ctx)
 			return false
 		}
@@ -74,6 +91,13 @@ func (r *streamReader) readMessage() (entry.Message, error) {
 }
 
 func (r *streamReader) waitForBuffer() error {
+	if r.isBufferLarge {
+		r.isBufferLarge = false
+		r.buffer = nil
+		// Otherwise the next large row is allocated before the copies of this one are collected.
+		debug.FreeOSMemory()
+		r.largeBufferRead <- struct{}{}
+	}
 	var expired <-chan time.Time
 	if len(r.buffers) == 0 {
 		timeout, err := r.handleIdle()
@@ -92,6 +116,7 @@ func (r *streamReader) waitForBuffer() error {
 			return r.err
 		}
 		r.buffer = buffer
+		r.isBufferLarge = len(buffer) > maxQueuedBufferSize
 	case <-expired:
 	}
 	return nil

@@ -89,6 +89,7 @@ func (r *frameReader) readPayload() (frameKind, []byte, error) {
 		case !isContinued:
 			return kind, payload, nil
 		}
+		payload = reserveLastMessage(payload)
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/pg"
 )
 
@@ -51,8 +50,9 @@ type Conn struct {
 
 	socket         net.Conn
 	statementNames map[string]string // by SQL text
-	messageStart   int               // offset in Buffer of the message being built
-	statementCount int               // in the current sequence
+	references     []reference
+	messageStart   int // offset in Buffer of the message being built
+	statementCount int // in the current sequence
 
 	errorHooks []func(*pgconn.PgError)
 
@@ -132,7 +132,7 @@ func (c *Conn) startMessage(kind byte) {
 }
 
 func (c *Conn) finishMessage() {
-	binary.BigEndian.PutUint32(c.Buffer[c.messageStart+1:], uint32(len(c.Buffer)-c.messageStart-1))
+	binary.BigEndian.PutUint32(c.Buffer[c.messageStart+1:], uint32(c.getMessageLength()))
 }
 
 func (c *Conn) appendMessage(kind byte, body string) {
@@ -237,7 +237,7 @@ func (c *Conn) QueueMark() {
 
 // Send writes the queued messages. If that fails, so does receiving, and Await reports the cause.
 func (c *Conn) Send() {
-	_ = netio.WriteWithProgress(c.socket, c.Buffer, c.OnProgress)
+	c.writeBuffer()
 	c.Buffer = c.Buffer[:0]
 	if cap(c.Buffer) > maxRetainedBufferSize {
 		c.Buffer = nil

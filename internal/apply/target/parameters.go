@@ -132,7 +132,7 @@ func (w *Writer) queueInputs(sql string, rowCount int) {
 				conn.Buffer = binary.BigEndian.AppendUint32(conn.Buffer, word)
 			}
 		}
-		conn.Buffer = append(conn.Buffer, input.elements...)
+		conn.AppendBytes(input.elements)
 	}
 	conn.FinishStatement()
 	w.limitRetainedInputs()
@@ -145,5 +145,6 @@ func (w *Writer) limitRetainedInputs() {
 	}
 	if size > maxRetainedInputSize {
 		w.inputs = nil
+		clear(w.values)
 	}
 }
