@@ -18,7 +18,7 @@ func blockPruning(t *testing.T, top *topology.Topology, updateSQL string) {
 	countText := enableStatementLog(t, subscriber)
 	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
 		top.Publisher.MustExec(t, updateSQL)
-		if countText("DESC LIMIT 1)") == 0 {
+		if countText("DESC NULLS FIRST LIMIT 1)") == 0 {
 			return fmt.Errorf("no statement in %s scans backward", subscriber.Server.LogPath)
 		}
 		return nil

@@ -114,6 +114,7 @@ func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
 		}
 		w.queueStatement("SET LOCAL enable_seqscan = on")
 		w.queueStatement("SET LOCAL enable_hashjoin = on")
+		w.queueStatement("SET LOCAL enable_sort = on")
 		w.queueStatement("TRUNCATE " + table.staging.GetKeyTableName().Quote())
 		err := t.readRange(ctx, protocol.RangeRequest{KeyColumns: table.keyColumns}, func(rows []entry.Message) error {
 			keyCount := slices.IndexFunc(rows, func(row entry.Message) bool { return row.GetKind() != entry.MessageDelete })

@@ -1,10 +1,16 @@
 package plan
 
 import (
+	"slices"
+
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 )
+
+// maxVersionCount is the number of unmerged versions of one row at which a batch is full. The server cannot
+// remove them before the commit, and every lookup of the row or of its unique values visits them all.
+const maxVersionCount = 64
 
 // step is an operation with its position in the execution order.
 type step struct {
@@ -12,14 +18,18 @@ type step struct {
 	table      *target.Table
 	dependency schedule.CommitIndex
 	round      int32
-	isRowByRow bool
+	// versionCount is the number of earlier steps that change the row, and previousIndex the last of them.
+	versionCount, previousIndex int32
+	isRowByRow                  bool
 }
 
 // tableOrder holds the lower bounds that keep the unique values of one table in stream order.
 type tableOrder struct {
 	minDependency schedule.CommitIndex
 	minRound      int32
-	lastTable     *target.Table
+	// roundCount estimates the versions of a unique value that passes from row to row.
+	roundCount int
+	lastTable  *target.Table
 }
 
 // Batch is the operations of one subscriber transaction, or of a part of one.
@@ -28,10 +38,13 @@ type Batch struct {
 	isRowByRow  bool
 	isFull      bool
 
-	steps       []step
-	tables      map[pg.OID]*tableOrder
-	truncations map[int32]*target.Truncation // by round
-	maxRound    int32
+	steps            []step
+	tables           map[pg.OID]*tableOrder
+	truncations      map[int32]*target.Truncation // by round
+	canceledCount    int
+	transactionCount int32                      // of the finished transactions
+	keyVersions      map[rowIdentity]keyVersion // of the rows that changed since the last barrier
+	maxRound         int32
 	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all
 	// later steps a higher one.
 	barrierRound int32
@@ -44,7 +57,7 @@ func NewBatch(sequence int64, isRowByRow bool, capacity int) *Batch {
 }
 
 // GetOperationCount returns the number of operations that remain after merging.
-func (b *Batch) GetOperationCount() int { return len(b.steps) }
+func (b *Batch) GetOperationCount() int { return len(b.steps) - b.canceledCount }
 
 // IsFull reports whether the batch must commit before the next transaction, whatever its size.
 func (b *Batch) IsFull() bool { return b.isFull }
@@ -52,12 +65,40 @@ func (b *Batch) IsFull() bool { return b.isFull }
 // getPredecessorIndex returns the commit index at which all earlier batches and verdicts are done.
 func (b *Batch) getPredecessorIndex() schedule.CommitIndex { return b.commitIndex - 1 }
 
-// findMergeableStep returns the step of a write, or nil if that is in another batch or precedes a barrier.
-func (b *Batch) findMergeableStep(last write) *step {
-	if last.commitIndex != b.commitIndex || b.barrierRound > 0 && b.steps[last.index].round <= b.barrierRound {
+// findMergeableStep returns the step of a write, or nil if that is in another batch, precedes a barrier or has
+// another descriptor.
+func (b *Batch) findMergeableStep(last write, table *target.Table) *step {
+	if last.commitIndex != b.commitIndex {
 		return nil
 	}
-	return &b.steps[last.index]
+	found := &b.steps[last.index]
+	if found.table != table || b.barrierRound > 0 && found.round <= b.barrierRound {
+		return nil
+	}
+	return found
+}
+
+// cancelStep removes a step that no other follows. It keeps the indexes of the others.
+func (b *Batch) cancelStep(index int32) {
+	b.steps[index].Operation = target.Operation{}
+	b.canceledCount++
+}
+
+// listSteps returns the steps that are not canceled.
+func (b *Batch) listSteps() []step {
+	if b.canceledCount == 0 {
+		return b.steps
+	}
+	return slices.DeleteFunc(slices.Clone(b.steps), func(s step) bool { return s.Kind == 0 })
+}
+
+// addVersion records that next changes the row of the write last.
+func (b *Batch) addVersion(next *step, last write) {
+	if last.commitIndex == b.commitIndex {
+		next.previousIndex = last.index
+		next.versionCount = b.steps[last.index].versionCount + 1
+		b.isFull = b.isFull || next.versionCount >= maxVersionCount && next.Kind != target.Insert
+	}
 }
 
 // orderAfter orders next after the last write of one of its keys.
@@ -77,6 +118,7 @@ func (b *Batch) orderAfter(next *step, last write) {
 
 // addBarrier appends a step that runs alone, after all earlier batches and steps, and before all later steps.
 func (b *Batch) addBarrier(next step) {
+	b.keyVersions = nil
 	b.maxRound++
 	b.barrierRound = b.maxRound
 	next.dependency = b.getPredecessorIndex()
@@ -88,7 +130,7 @@ func (b *Batch) addBarrier(next step) {
 // addStep appends a step. isNeutral tells that it neither acquires nor releases a value of a unique
 // index other than the table's key.
 func (b *Batch) addStep(next step, isNeutral bool) {
-	if b.isRowByRow || next.table.IsSequential {
+	if b.isRowByRow || next.table.NeedsBarrier {
 		b.addBarrier(next)
 		return
 	}
@@ -120,5 +162,9 @@ func (b *Batch) orderInTable(next *step) {
 	next.dependency = max(next.dependency, order.minDependency)
 	next.round = max(next.round, order.minRound)
 	order.minDependency = next.dependency
+	if next.round > order.minRound {
+		order.roundCount++
+		b.isFull = b.isFull || order.roundCount >= maxVersionCount
+	}
 	order.minRound = next.round
 }

@@ -5,39 +5,98 @@ import (
 
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // maxMergedIndexRowSize bounds the indexed values of a row version that is left unwritten. A B-tree
 // accepts 2,704 bytes, but the stored form of jsonb can be several times as large as its send format.
 const maxMergedIndexRowSize = 400
 
-// mergeUpdate replaces the row version that last writes with that of next, if that hides no conflict.
-func (p *Planner) mergeUpdate(batch *Batch, last, next *step) bool {
+// mergeStep merges next into the last write of its row, if that hides no conflict. It returns the index of the
+// step that then writes the row.
+func (p *Planner) mergeStep(batch *Batch, last write, next *step, oldKey, newKey Key) (index int32, isMerged bool) {
 	table := next.table
-	// Without a key, only the statement of next shows that exactly one row matches.
-	if last == nil || last.table != table || table.Key == nil || last.Kind == target.Delete || len(next.Old) > 0 {
+	previous := batch.findMergeableStep(last, table)
+	switch {
+	case previous == nil || table.HasTriggers:
+		return 0, false
+	case next.Kind == target.Insert:
+		return p.mergeReinsert(batch, last.index, next)
+	case next.Kind == target.Delete || previous.Kind == target.Delete:
+		return 0, false
+	case table.Key != nil:
+		return last.index, len(next.Old) == 0 && p.loadVersion(previous, previous.New, p.newValues) && p.replaceVersion(batch, previous, next)
+	case table.Source.Identity == schema.IdentityFull:
+		// The new row must not appear before an earlier change of an identical one.
+		identical, _ := p.tracker.get(newKey)
+		isOrdered := newKey == oldKey || identical.commitIndex <= previous.dependency
+		return last.index, isOrdered && p.loadVersion(previous, previous.New, p.oldValues) && p.replaceVersion(batch, previous, next)
+	default:
+		return 0, false // only the statement of next shows that its key matches exactly one row
+	}
+}
+
+// mergeReinsert turns a DELETE and the INSERT next into an UPDATE, and merges that in turn.
+func (p *Planner) mergeReinsert(batch *Batch, deleteIndex int32, next *step) (index int32, isMerged bool) {
+	deletion := &batch.steps[deleteIndex]
+	if deletion.Kind != target.Delete || !next.table.CanReplaceRow() || !p.loadVersion(deletion, deletion.Old, p.newValues) {
+		return 0, false
+	}
+	deletion.Operation = target.Operation{Kind: target.Update, New: next.New}
+	if deletion.versionCount == 0 {
+		return deleteIndex, true
+	}
+	index = deletion.previousIndex
+	previous := batch.findMergeableStep(write{commitIndex: batch.commitIndex, index: index}, next.table)
+	if previous == nil || previous.Kind == target.Delete || !p.loadVersion(previous, previous.New, p.newValues) || !p.replaceVersion(batch, previous, next) {
+		return deleteIndex, true
+	}
+	batch.cancelStep(deleteIndex)
+	return index, true
+}
+
+// loadVersion sets mergedValues to a tuple of s, and reports whether its match columns are those of identity.
+func (p *Planner) loadVersion(s *step, tuple entry.Tuple, identity []entry.Value) bool {
+	p.mergedValues = resizeValues(p.mergedValues, len(identity))
+	if tuple.Split(p.mergedValues) != nil {
 		return false
 	}
-	p.mergedValues = resizeValues(p.mergedValues, len(table.Columns))
 	values := p.mergedValues
-	if last.New.Split(values) != nil || !areEqual(values, p.newValues, table.GetMatchColumns()) {
-		return false
+	if s.table.Key == nil && s.HasUnchanged {
+		values = make([]entry.Value, len(identity))
+		if s.Old.Split(values) != nil {
+			return false
+		}
+		for index := range values {
+			values[index] = resolveValue(p.mergedValues[index], values[index])
+		}
 	}
+	return areEqual(values, identity, s.table.GetMatchColumns())
+}
+
+// replaceVersion makes last write the row version of next instead of mergedValues, unless the subscriber might reject those.
+func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
+	table := next.table
+	values := p.mergedValues
+	canValidate := true
 	needsValidation := false
 	hasUnchanged := false
 	mayExceedLimit := mayExceedSizeLimit(last, values)
 	for index, value := range p.newValues {
 		column := &table.Columns[index]
+		canValidate = canValidate && (!column.IsChecked || !values[index].IsUnchanged())
 		if value.IsUnchanged() || bytes.Equal(value, values[index]) {
 			hasUnchanged = hasUnchanged || values[index].IsUnchanged()
 			continue
 		}
-		if column.IsRestricted || column.IsNotNull && values[index].IsNull() || column.IsChecked && last.HasUnchanged ||
-			column.HasSizeLimit && mayExceedLimit {
+		if column.IsRestricted || column.IsNotNull && values[index].IsNull() || column.HasSizeLimit && mayExceedLimit {
 			return false
 		}
 		needsValidation = needsValidation || column.IsChecked
 		values[index] = value
+	}
+	if needsValidation && !canValidate {
+		return false
 	}
 	replaced := last.New
 	last.New = next.New

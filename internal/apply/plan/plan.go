@@ -7,13 +7,14 @@
 //
 // Merging and reordering never hide a conflict:
 //
-//   - Only an UPDATE that keeps its key is merged, into the preceding INSERT or UPDATE of that row,
+//   - A change is merged only into the preceding one of its row, which still shows whether the row existed,
 //     and only if the replaced version cannot violate a constraint or is validated separately.
+//   - Deferrable keys are counted for the end of each transaction before the first of them is written.
 //   - In a table with a second unique index, WAL does not tell which values an operation releases,
 //     so operations that can acquire or release one stay in stream order.
 //   - Keys that the subscriber can equate have the same hash, so their operations stay in stream order.
-//   - A change to a table with triggers is a barrier: a trigger reads every table as the stream has left
-//     it at that change. Deferred triggers fire at the end of each transaction.
+//   - A change to a table with triggers is a barrier, unless they only compute columns of the row: a trigger
+//     reads every table as the stream has left it. Deferred triggers fire at the end of each transaction.
 //
 // They can invent a conflict, for example when a unique value moves between rows of two batches. The
 // caller replays a failed batch row by row before it reports anything.
@@ -28,6 +29,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 // Key is a hash of a table's key. A collision only adds a dependency.
@@ -57,53 +59,70 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 		return err
 	}
 	next := step{Operation: operation, table: table, dependency: max(p.tracker.barrier, p.getTruncationDependency(batch, table))}
-	p.transaction.addChange(&next, p.newValues)
-	var oldKey, newKey Key
-	var uniqueHash uint64
-	isNeutral := !table.HasOtherUniqueIndex
-	if table.HasIdentity() {
-		oldKey, newKey = p.getKeys(table, &operation)
-		uniqueHash = p.getUniqueHash(table, &operation)
-		last, _ := p.tracker.get(oldKey)
-		keepsKey := operation.Kind == target.Update && oldKey == newKey
-		if keepsKey && p.mergeUpdate(batch, batch.findMergeableStep(last), &next) {
-			return nil
-		}
-		isNeutral = isNeutral || last.commitIndex > p.tracker.barrier && keepsKey && len(next.Old) == 0 && last.uniqueHash == uniqueHash && uniqueHash != 0
-		batch.orderAfter(&next, last)
-		if newKey != oldKey {
-			last, _ = p.tracker.get(newKey)
-			batch.orderAfter(&next, last)
-		}
-		if p.Earlier != nil {
-			next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{oldKey, newKey}))
-		}
-	}
+	isBarrier := batch.isRowByRow || table.NeedsBarrier
+	p.transaction.addChange(&next)
 	switch {
-	case isNeutral, p.UniqueOrder == UniqueOrderNone:
-	case p.UniqueOrder == UniqueOrderByValue && table.Key != nil && !table.HasOpaqueUniqueIndex:
-		p.orderByValue(batch, &next, oldKey, newKey)
-	default:
-		next.dependency = batch.getPredecessorIndex()
-	}
-	batch.addStep(next, isNeutral)
-	if table.HasIdentity() {
-		write := write{commitIndex: batch.commitIndex, index: int32(len(batch.steps) - 1), uniqueHash: uniqueHash}
-		p.tracker.set(newKey, write)
-		if newKey != oldKey {
-			write.uniqueHash = 0
-			p.tracker.set(oldKey, write)
+	case len(table.DeferrableKeys) == 0:
+	case !isBarrier:
+		if err := p.countKeys(batch, &next); err != nil {
+			return err
 		}
+	case next.Kind != target.Delete:
+		p.transaction.deferVerification(table, p.newValues)
 	}
+	if table.HasIdentity() {
+		p.addIdentifiedStep(batch, next)
+		return nil
+	}
+	if table.HasOtherUniqueIndex {
+		p.orderUniqueValues(batch, &next, 0, 0)
+	}
+	batch.addStep(next, !table.HasOtherUniqueIndex)
 	return nil
+}
+
+// addIdentifiedStep merges next into the last write of its row, or orders it after that.
+func (p *Planner) addIdentifiedStep(batch *Batch, next step) {
+	table := next.table
+	oldKey, newKey := p.getKeys(table, &next.Operation)
+	last, _ := p.tracker.get(oldKey)
+	written := write{commitIndex: batch.commitIndex, uniqueHash: p.getUniqueHash(table, &next.Operation)}
+	if index, isMerged := p.mergeStep(batch, last, &next, oldKey, newKey); isMerged {
+		written.index = index
+		if written != last || newKey != oldKey {
+			p.tracker.set(newKey, written)
+		}
+		return
+	}
+	isNeutral := !table.HasOtherUniqueIndex || next.Kind == target.Update && len(next.Old) == 0 &&
+		last.commitIndex > p.tracker.barrier && last.uniqueHash == written.uniqueHash && written.uniqueHash != 0
+	batch.orderAfter(&next, last)
+	batch.addVersion(&next, last)
+	if newKey != oldKey {
+		last, _ = p.tracker.get(newKey)
+		batch.orderAfter(&next, last)
+	}
+	if p.Earlier != nil {
+		next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{oldKey, newKey}))
+	}
+	if !isNeutral {
+		p.orderUniqueValues(batch, &next, oldKey, newKey)
+	}
+	written.index = int32(len(batch.steps))
+	batch.addStep(next, isNeutral)
+	p.tracker.set(newKey, written)
+	if newKey != oldKey {
+		written.uniqueHash = 0
+		p.tracker.set(oldKey, written)
+	}
 }
 
 func resizeValues(values []entry.Value, count int) []entry.Value {
 	return slices.Grow(values[:0], count)[:count]
 }
 
-// splitTuples sets oldValues and newValues. It takes unchanged TOAST values from the old tuple where
-// that has them, and drops an old tuple that adds nothing to the new one.
+// splitTuples sets oldValues and newValues. It takes the unchanged TOAST values of keys from the old tuple
+// where that has them, and drops an old tuple that adds nothing to the new one.
 func (p *Planner) splitTuples(table *target.Table, operation *target.Operation) error {
 	p.oldValues = resizeValues(p.oldValues, len(table.Columns))
 	p.newValues = resizeValues(p.newValues, len(table.Columns))
@@ -123,7 +142,8 @@ func (p *Planner) splitTuples(table *target.Table, operation *target.Operation) 
 	for index, value := range p.newValues {
 		switch {
 		case !value.IsUnchanged():
-		case hasOld && table.Source.Columns[index].IsKey:
+		case hasOld && table.Source.Columns[index].IsKey &&
+			(table.Source.Identity == schema.IdentityKey || table.Columns[index].IsUnique || slices.Contains(table.Key, index)):
 			p.newValues[index] = p.oldValues[index]
 			isModified = true
 		default:
@@ -137,6 +157,14 @@ func (p *Planner) splitTuples(table *target.Table, operation *target.Operation) 
 		operation.Old = nil
 	}
 	return nil
+}
+
+// resolveValue returns value, or previous if value is unchanged.
+func resolveValue(value, previous entry.Value) entry.Value {
+	if value.IsUnchanged() {
+		return previous
+	}
+	return value
 }
 
 func joinValues(values []entry.Value) entry.Tuple { return entry.Tuple(slices.Concat(values...)) }
@@ -169,7 +197,7 @@ func (p *Planner) getKeys(table *target.Table, operation *target.Operation) (old
 func (p *Planner) getKey(table *target.Table, columns []int, values []entry.Value) Key {
 	p.keyBuffer = p.keyBuffer[:0]
 	for _, index := range columns {
-		p.keyBuffer = table.Columns[index].AppendHashInput(p.keyBuffer, values[index])
+		p.keyBuffer = table.Columns[index].AppendHashInput(p.keyBuffer, resolveValue(values[index], p.oldValues[index]))
 	}
 	return Key(maphash.Bytes(seed, p.keyBuffer) + uint64(table.OID)*0x9e3779b97f4a7c15)
 }

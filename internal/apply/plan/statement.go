@@ -31,8 +31,9 @@ func (s *Statement) Queue(writer *target.Writer) error {
 
 // ListDependencies returns the dependencies of all operations in ascending order, including commit index 0.
 func (b *Batch) ListDependencies() (dependencies []schedule.Dependency) {
-	for index := range b.steps {
-		commitIndex := b.steps[index].dependency
+	steps := b.listSteps()
+	for index := range steps {
+		commitIndex := steps[index].dependency
 		position, isListed := slices.BinarySearchFunc(dependencies, commitIndex,
 			func(listed schedule.Dependency, commitIndex schedule.CommitIndex) int {
 				return cmp.Compare(listed.Index, commitIndex)
@@ -72,16 +73,17 @@ func (b *Batch) GetStatements(boundaries []schedule.CommitIndex) []Statement {
 		count, offset int32
 		isRowByRow    bool
 	}
+	steps := b.listSteps()
 	var groups []group
 	groupIndexes := map[statementKey]int32{}
-	stepGroups := make([]int32, len(b.steps))
-	for index := range b.steps {
-		key := b.steps[index].getStatementKey(boundaries)
+	stepGroups := make([]int32, len(steps))
+	for index := range steps {
+		key := steps[index].getStatementKey(boundaries)
 		groupIndex, exists := groupIndexes[key]
 		if !exists {
 			groupIndex = int32(len(groups))
 			groupIndexes[key] = groupIndex
-			groups = append(groups, group{statementKey: key, isRowByRow: b.steps[index].isRowByRow})
+			groups = append(groups, group{statementKey: key, isRowByRow: steps[index].isRowByRow})
 		}
 		stepGroups[index] = groupIndex
 		groups[groupIndex].count++
@@ -89,9 +91,9 @@ func (b *Batch) GetStatements(boundaries []schedule.CommitIndex) []Statement {
 	for index := 1; index < len(groups); index++ {
 		groups[index].offset = groups[index-1].offset + groups[index-1].count
 	}
-	operations := make([]target.Operation, len(b.steps))
+	operations := make([]target.Operation, len(steps))
 	for index, groupIndex := range stepGroups {
-		operations[groups[groupIndex].offset] = b.steps[index].Operation
+		operations[groups[groupIndex].offset] = steps[index].Operation
 		groups[groupIndex].offset++
 	}
 	slices.SortStableFunc(groups, func(left, right group) int {

@@ -26,13 +26,10 @@ func (t *openTransaction) addTriggers(table *target.Table) {
 	}
 }
 
-// addChange sets next.MayMatchOwnRow. newValues holds the values of next.New.
-func (t *openTransaction) addChange(next *step, newValues []entry.Value) {
+// addChange sets next.MayMatchOwnRow.
+func (t *openTransaction) addChange(next *step) {
 	table := next.table
 	t.addTriggers(table)
-	if len(table.DeferrableKeys) > 0 && next.Kind != target.Delete {
-		t.deferVerification(table, newValues)
-	}
 	if table.Key != nil {
 		return
 	}
@@ -52,26 +49,15 @@ func (t *openTransaction) deferVerification(table *target.Table, newValues []ent
 		func(key target.UniqueKey) bool { return slices.ContainsFunc(key.Columns, isUnchanged) }) {
 		t.wholeTables = append(t.wholeTables, table)
 	} else {
-		verification.New = copyDeferrableKeys(table, newValues)
+		// The copy keeps a long transaction from retaining its buffers.
+		verification.New = newKeyVersion(table, nil, func(index int) entry.Value { return newValues[index] }).New
 	}
 	t.verifications = append(t.verifications, verification)
 }
 
-// copyDeferrableKeys returns a tuple with only the deferrable keys of values, so that a long transaction
-// does not retain its buffers.
-func copyDeferrableKeys(table *target.Table, values []entry.Value) (tuple entry.Tuple) {
-	for index, value := range values {
-		if slices.ContainsFunc(table.DeferrableKeys, func(key target.UniqueKey) bool { return slices.Contains(key.Columns, index) }) {
-			tuple = append(tuple, value...)
-		} else {
-			tuple = entry.AppendNull(tuple)
-		}
-	}
-	return tuple
-}
-
 // FinishTransaction adds the checks that belong at the end of a publisher's transaction.
 func (p *Planner) FinishTransaction(batch *Batch) {
+	batch.transactionCount++
 	finished := &p.transaction
 	if table := finished.triggerTable; table != nil {
 		if table.DeferredTriggers == target.DeferredAll {

@@ -13,7 +13,8 @@ import (
 type UniqueOrder uint8
 
 const (
-	// UniqueOrderNone waits for nothing. A value that moves between rows can cause a false conflict.
+	// UniqueOrderNone waits only for a DELETE in a table with an expression, partial or exclusion index.
+	// A value that moves between rows can cause a false conflict.
 	UniqueOrderNone UniqueOrder = iota
 	// UniqueOrderByValue waits for the operations that may have acquired or released the same value.
 	// Values that are equal but not identical can still cause a false conflict.
@@ -34,6 +35,37 @@ const (
 type rowValues map[Key][]Key
 
 func getUnknownValueKey(table *target.Table) Key { return Key(maphash.Comparable(seed, table.OID)) }
+
+// orderUniqueValues raises the dependency of a step that can acquire or release a unique value, as UniqueOrder requires.
+func (p *Planner) orderUniqueValues(batch *Batch, next *step, oldKey, newKey Key) {
+	switch {
+	case p.UniqueOrder == UniqueOrderByStream:
+		next.dependency = batch.getPredecessorIndex()
+	case next.table.Key == nil || next.table.HasOpaqueUniqueIndex:
+		p.orderByTable(batch, next)
+	case p.UniqueOrder == UniqueOrderByValue:
+		p.orderByValue(batch, next, oldKey, newKey)
+	}
+}
+
+// orderByTable is for values that the planner cannot compare. It orders an acquisition after the table's last
+// release. UniqueOrderNone assumes that an UPDATE is neither.
+func (p *Planner) orderByTable(batch *Batch, next *step) {
+	if next.Kind == target.Update && p.UniqueOrder == UniqueOrderNone {
+		return
+	}
+	key := getUnknownValueKey(next.table)
+	// A release waits too, because it replaces the last one in the tracker.
+	if last, _ := p.tracker.get(key); last.commitIndex != batch.commitIndex {
+		next.dependency = max(next.dependency, last.commitIndex)
+	}
+	if p.Earlier != nil {
+		next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{key}))
+	}
+	if next.Kind != target.Insert || p.UniqueOrder != UniqueOrderNone {
+		p.tracker.set(key, write{commitIndex: batch.commitIndex, index: int32(len(batch.steps))})
+	}
+}
 
 // orderByValue raises the dependency of next, which will be the batch's next step, as
 // UniqueOrderByValue requires. It tracks the old and new unique values as keys that next writes.

@@ -8,15 +8,14 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// maxBackwardPartitionCount limits getNewestVersionCondition, whose subquery the server initializes for
+// maxBackwardPartitionCount limits getBackwardCondition, whose subquery the server initializes for
 // each partition. With 1,000 that triples the cost of a statement (journal/many-tables.md).
 const maxBackwardPartitionCount = 64
 
 func newTable(source *schema.Table, relation *relationRow) *Table {
 	t := &Table{
 		Source: source, OID: relation.OID, name: "ONLY " + source.Name.Quote(),
-		// MERGE refuses a table with rules, even if they do not fire.
-		IsSequential: relation.HasTriggers || relation.HasRules, statements: map[string]string{},
+		IsSequential: relation.HasTriggers || relation.HasRules, HasTriggers: relation.HasTriggers, statements: map[shape]string{},
 	}
 	if relation.IsPartitioned {
 		t.name = source.Name.Quote()
@@ -54,12 +53,13 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, err
 	}
 	t.chooseKey(d.indexes)
-	// ANY cannot take an array of arrays.
-	t.canScanBackward = t.Key != nil && len(d.relation.MemberOIDs)-1 <= maxBackwardPartitionCount && !t.Columns[t.Key[0]].isArray
 	if err := t.addIndexes(d); err != nil {
 		return nil, err
 	}
 	t.addChecks(d)
+	t.addPartitions(d.partitions)
+	// MERGE refuses a table with rules, even if they do not fire. CountKey needs one descriptor with a Key.
+	t.NeedsBarrier = d.relation.HasRules || !t.areTriggersRowLocal(d) || len(t.DeferrableKeys) > 0 && (t.Key == nil || source.Bound != nil)
 	return t, nil
 }
 
@@ -135,6 +135,7 @@ func (t *Table) chooseKey(indexes []indexRow) {
 			if t.Source.Identity != schema.IdentityKey {
 				t.matchColumns = columns
 			}
+			t.keyIndex = t.describeKeyIndex(&row, indexes)
 			return
 		}
 	}
@@ -142,6 +143,38 @@ func (t *Table) chooseKey(indexes []indexRow) {
 	for _, index := range t.matchColumns {
 		t.Columns[index].normalize = nil
 	}
+}
+
+// The bits of pg_index.indoption.
+const (
+	optionDescending = 1 << iota
+	optionNullsFirst
+)
+
+// keyIndex is the index of Table.Key.
+type keyIndex struct {
+	options []int16 // for each column
+	// hasCompetitor reports another index that starts with a match column. The planner prefers that if
+	// most values of the column have one row, although some may have millions.
+	hasCompetitor bool
+	// needsFullOrder reports a competitor that has both the first and the last column of Key.
+	needsFullOrder bool
+}
+
+func (t *Table) describeKeyIndex(key *indexRow, indexes []indexRow) keyIndex {
+	described := keyIndex{options: key.Options}
+	for _, other := range indexes {
+		if len(other.KeyColumns) == 0 || !slices.Contains(t.matchColumns, t.Source.FindColumn(other.KeyColumns[0])) {
+			continue
+		}
+		prefix := other.SearchColumns[:min(len(other.SearchColumns), len(key.KeyColumns))]
+		if slices.ContainsFunc(key.KeyColumns, func(name string) bool { return !slices.Contains(prefix, name) }) {
+			described.hasCompetitor = true
+			described.needsFullOrder = described.needsFullOrder ||
+				slices.Contains(other.KeyColumns, key.KeyColumns[0]) && slices.Contains(other.KeyColumns, key.KeyColumns[len(key.KeyColumns)-1])
+		}
+	}
+	return described
 }
 
 func (t *Table) addIndexes(d *definition) error {
@@ -179,6 +212,9 @@ func (t *Table) addIndexes(d *definition) error {
 		default:
 			t.IsSequential = true
 			t.DeferrableKeys = append(t.DeferrableKeys, key)
+			for _, index := range columns {
+				t.Columns[index].IsUnique = true
+			}
 		}
 	}
 	return nil

@@ -19,9 +19,9 @@ import (
 // The statistics of a catalog or of a new table can be arbitrarily wrong.
 const LookupSettings = `SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
 SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off;
-SET max_parallel_workers_per_gather = 0; SET jit = off;`
+SET max_parallel_workers_per_gather = 0; SET jit = off; SET enable_sort = off; SET enable_incremental_sort = off;`
 
-var localLookupSettings = strings.ReplaceAll(LookupSettings, "SET ", "SET LOCAL ")
+var localLookupSettings = strings.ReplaceAll(LookupSettings+"SET enable_sort = on; SET TimeZone = 'UTC';", "SET ", "SET LOCAL ")
 
 // readCatalog runs queries with LookupSettings and one snapshot. They use subqueries in place of joins,
 // which leaves the planner no join order to search or to get wrong.
@@ -43,6 +43,8 @@ const membersSQL = `WITH RECURSIVE tree(member) AS (SELECT c.oid UNION ALL
 // tableNameSQL is the condition that c is the table $2 of the schema $1. The index of pg_class starts with relname.
 const tableNameSQL = `c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = $1)`
 
+const isWritableSQL = `(SELECT bool_and(pg_catalog.has_table_privilege(c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) p)`
+
 type relationRow struct {
 	OID            pg.OID
 	MemberOIDs     []pg.OID // see membersSQL
@@ -59,7 +61,7 @@ type relationRow struct {
 
 const relationSQL = `
 SELECT c.oid, members, c.relkind = 'p',
-  (SELECT bool_and(pg_catalog.has_table_privilege(c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) p),
+  ` + isWritableSQL + `,
   pg_catalog.row_security_active(c.oid),
   EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (members) AND tgenabled IN ('R', 'A')),
   c.relhasrules AND EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('R', 'A')),
@@ -139,6 +141,7 @@ type indexRow struct {
 	StoredColumns           []string // the key columns and those of INCLUDE
 	// SearchColumns has a name for each key column, which is empty unless the index can search the column by equality.
 	SearchColumns []string
+	Options       []int16
 }
 
 // indexesSQL has the parameters of columnsSQL. It omits the indexes of partitions that are attached to an index of their parent.
@@ -158,7 +161,8 @@ SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.i
         WHERE classid = 'pg_catalog.pg_class'::regclass AND objid = i.indexrelid))),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey)),
   ARRAY(SELECT coalesce((SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[k] AND attcollation = i.indcollation[k]), '')
-    FROM generate_series(0, i.indnkeyatts - 1) k WHERE i.indisvalid AND i.indpred IS NULL AND c.relam IN (` + btreeOID + `, ` + hashOID + `))
+    FROM generate_series(0, i.indnkeyatts - 1) k WHERE i.indisvalid AND i.indpred IS NULL AND c.relam IN (` + btreeOID + `, ` + hashOID + `)),
+  ARRAY(SELECT unnest(i.indoption))
 FROM pg_catalog.pg_index i, LATERAL (SELECT relname, relam, relispartition FROM pg_catalog.pg_class WHERE oid = i.indexrelid OFFSET 0) c
 WHERE i.indrelid = ANY ($2::oid[]) AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`
@@ -179,6 +183,8 @@ type definition struct {
 	columns          []columnRow
 	indexes          []indexRow
 	checks           []checkRow
+	partitions       []partitionRow // only if the table is partitioned
+	triggers         []triggerRow
 	fingerprint      int64
 	deferredTriggers DeferredTriggers // only if the table has triggers
 }
@@ -223,6 +229,12 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 				queueRows(batch, &d.columns, columnsSQL, oid, d.relation.MemberOIDs)
 				queueRows(batch, &d.indexes, indexesSQL, oid, d.relation.MemberOIDs)
 				queueRows(batch, &d.checks, checksSQL, oid)
+			}
+			if d.relation.IsPartitioned {
+				queueRows(batch, &d.partitions, partitionsSQL, d.relation.MemberOIDs)
+			}
+			if d.relation.HasTriggers {
+				queueRows(batch, &d.triggers, triggersSQL, d.relation.MemberOIDs)
 			}
 		}
 		fingerprints := queueFingerprints(batch, oids)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
@@ -113,11 +114,18 @@ func (c *Column) AppendHashInput(dst []byte, value entry.Value) []byte {
 }
 
 // compareEqual returns a condition that the column of row t equals value.
-func (c *Column) compareEqual(value string) string {
+func (c *Column) compareEqual(value string) string { return c.compareWith("=", value) }
+
+// compareWith is compareEqual for any operator of the column's B-tree operator class.
+func (c *Column) compareWith(operator, value string) string {
+	name := "t." + c.name
 	if c.columnType.Kind == schema.KindEnum {
-		return "t." + c.name + "::" + c.baseType + " = " + value // a domain over an enum has no operators
+		name += "::" + c.baseType // a domain over an enum has no operators
 	}
-	return "t." + c.name + " " + c.equalityOperator + " " + value
+	if qualifier, isQualified := strings.CutSuffix(c.equalityOperator, "=)"); isQualified {
+		operator = qualifier + operator + ")"
+	}
+	return name + " " + operator + " " + value
 }
 
 // compareText returns a condition that the column of row t is identical to value. Text compares

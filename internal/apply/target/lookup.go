@@ -2,7 +2,6 @@ package target
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"pgfanout/internal/format/schema"
@@ -27,25 +26,45 @@ func (b *builder) getKeyCondition() string {
 	return strings.Join(conditions, " AND ")
 }
 
-// getNewestVersionCondition matches the same row as getKeyCondition, but visits the versions of a key
-// from the highest ctid, which is usually the newest, and stops at the visible one. ANY keeps the
-// planner from discarding the ORDER BY, as it does for a column that equals a value.
-func (b *builder) getNewestVersionCondition() string {
-	first := &b.Columns[b.Key[0]]
-	conditions := make([]string, len(b.matchColumns))
-	for position, index := range b.matchColumns {
+// getBackwardCondition matches the same row as getKeyCondition, by a backward scan of the index of Key.
+// No other index yields that order, whatever the statistics say. The scan visits the versions of a key from
+// the highest ctid, which is usually the newest, and stops at the visible one. The planner would drop a column
+// that equals a value from ORDER BY, but not one that is compared by ANY or by a range.
+func (b *builder) getBackwardCondition() string {
+	var conditions, order []string
+	for position, index := range b.Key {
+		column := &b.Columns[index]
 		value := b.oldValues[index]
-		if index == b.Key[0] {
-			value = "ANY (ARRAY[" + value + "])"
+		switch {
+		case position == 0 && !column.isArray:
+			conditions = append(conditions, column.compareEqual("ANY (ARRAY["+value+"])"))
+		case position > 0 && position < len(b.Key)-1 && !b.keyIndex.needsFullOrder:
+			conditions = append(conditions, column.compareEqual(value))
+			continue
+		default:
+			conditions = append(conditions, column.compareWith(">=", value), column.compareWith("<=", value))
 		}
-		conditions[position] = b.Columns[index].compareEqual(value)
+		direction := " DESC"
+		if b.keyIndex.options[position]&optionDescending != 0 {
+			direction = " ASC"
+		}
+		if b.keyIndex.options[position]&optionNullsFirst != 0 {
+			direction += " NULLS LAST"
+		} else {
+			direction += " NULLS FIRST"
+		}
+		order = append(order, "t."+column.name+direction)
 	}
-	condition := fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY t.%s DESC LIMIT 1)", b.name, strings.Join(conditions, " AND "), first.name)
-	if b.definition.relation.IsPartitioned || b.Source.Bound != nil {
+	condition := fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY %s LIMIT 1)", b.name, strings.Join(conditions, " AND "), strings.Join(order, ", "))
+	switch {
+	case !b.shape.partition.isLeaf:
 		// Each partition has its own ctids. The key contains the partition key, and so selects one.
-		return b.getKeyCondition() + " AND " + condition
+		return condition + " AND " + b.getKeyCondition()
+	case b.Source.Bound != nil || len(b.Key) < len(b.matchColumns):
+		return condition + " AND (" + b.getKeyCondition() + ") IS TRUE"
+	default:
+		return condition
 	}
-	return condition
 }
 
 // getIdenticalCondition matches the rows t whose match columns are identical to the old values. Equality
@@ -54,7 +73,7 @@ func (b *builder) getNewestVersionCondition() string {
 func (b *builder) getIdenticalCondition() string {
 	conditions := []string{"true"}
 	if b.shape.kinds&Insert != 0 {
-		conditions[0] = fmt.Sprintf("%s <> %d", b.kind, Insert)
+		conditions[0] = fmt.Sprintf("%s <> %d", b.tag, Insert)
 	}
 	if bound := b.Source.Bound; bound != nil {
 		conditions = append(conditions, bound.FormatCondition("t."))
@@ -64,7 +83,7 @@ func (b *builder) getIdenticalCondition() string {
 		column := &b.Columns[index]
 		value := b.oldValues[index]
 		switch {
-		case slices.Contains(b.shape.nullMatches, index):
+		case strings.ContainsRune(b.shape.nullMatches, rune(index)):
 			conditions = append(conditions, "t."+column.name+" IS NULL")
 		case !column.columnType.hasEquality():
 		case column.isIndexed || b.Source.Identity == schema.IdentityKey:
@@ -104,20 +123,28 @@ func (b *builder) buildKeylessLookup() string {
 
 // getRowCondition matches one row t, or none, in a statement for a single row.
 func (b *builder) getRowCondition() string {
-	if b.Key != nil {
+	switch {
+	case b.Key == nil:
+		return "(t.tableoid, t.ctid) = (" + b.buildKeylessLookup() + ")"
+	case b.shape.isBackward:
+		return b.getBackwardCondition()
+	default:
 		return b.getKeyCondition()
 	}
-	return "(t.tableoid, t.ctid) = (" + b.buildKeylessLookup() + ")"
 }
 
 // getMergeJoin returns the source of a MERGE and its join condition.
 func (b *builder) getMergeJoin() (source, condition string) {
 	switch {
+	case b.needsScan() && !b.shape.isSingleRow:
+		condition = "t.ctid = u.tid AND t.tableoid = u.table_oid"
+		if b.shape.kinds&Insert != 0 {
+			condition += fmt.Sprintf(" AND %s <> %d", b.tag, Insert)
+		}
+		return b.buildScanSource(), condition
 	case b.Key == nil:
 		return b.getSource() + " LEFT JOIN LATERAL (" + b.buildKeylessLookup() + ") m(table_oid, tid) ON true", "t.ctid = m.tid AND t.tableoid = m.table_oid"
-	case b.shape.isBackward:
-		return b.getSource(), b.getNewestVersionCondition()
 	default:
-		return b.getSource(), b.getKeyCondition()
+		return b.getSource(), b.getRowCondition()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
@@ -41,11 +42,11 @@ func (w *Writer) resetInputs(t *Table, s *shape) {
 			w.addInput(t.Columns[index].parameterType)
 		}
 	}
-	for range s.unchanged {
-		w.addInput(datum.BoolOID)
+	if s.hasUnchanged {
+		w.addInput(datum.ByteaOID)
 	}
-	if t.needsKindInput(s) {
-		w.addInput(datum.Int2OID)
+	if t.needsTag(s) {
+		w.addInput(datum.Int4OID)
 	}
 }
 
@@ -53,9 +54,9 @@ var nullValue = entry.Value(entry.AppendNull(nil))
 
 func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err error) {
 	inputs := w.inputs
-	if t.needsKindInput(s) {
+	if t.needsTag(s) {
 		last := &inputs[len(inputs)-1]
-		last.elements = append(last.elements, 0, 0, 0, 2, 0, byte(operation.Kind))
+		last.elements = binary.BigEndian.AppendUint32(append(last.elements, 0, 0, 0, 4), uint32(operation.getTag()))
 	}
 	if s.hasNew() {
 		if operation.Kind == Delete {
@@ -72,15 +73,12 @@ func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err 
 		}
 		inputs = inputs[len(w.values):]
 	}
-	flags := inputs
-	if s.hasOld {
-		flags = flags[len(t.matchColumns):]
-	}
-	for position, index := range s.unchanged {
-		flags[position].elements = append(flags[position].elements, 0, 0, 0, 1, 0)
-		if elements := flags[position].elements; w.values[index].IsUnchanged() {
-			elements[len(elements)-1] = 1
+	if s.hasUnchanged {
+		mask := &inputs[0]
+		if s.hasOld {
+			mask = &inputs[len(t.matchColumns)]
 		}
+		mask.elements = appendMask(mask.elements, w.values)
 	}
 	if !s.hasOld {
 		return nil
@@ -96,6 +94,14 @@ func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err 
 		}
 	}
 	return nil
+}
+
+func appendMask(dst []byte, values []entry.Value) []byte {
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(values)))
+	for _, value := range values {
+		dst = codec.AppendBool(dst, value.IsUnchanged())
+	}
+	return dst
 }
 
 // appendValue appends a value with its length, which is its form in a parameter, an array and COPY.

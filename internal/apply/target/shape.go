@@ -1,61 +1,47 @@
 package target
 
-import (
-	"fmt"
-	"strconv"
-)
+import "fmt"
 
-// shape holds everything, besides the table, that determines the text of a statement. Its
-// parameters are, in order: the new columns, the old match columns, one flag for each column in
-// unchanged, and the kind of each row. Each is an array unless isSingleRow.
+// maxShapeCount bounds the statements that a Table caches.
+const maxShapeCount = 10000
+
+// shape holds everything, besides the table, that determines the text of a statement. Its parameters are,
+// in order: the new columns, the old match columns, the mask of unchanged columns, and the tag of each
+// row. Each is an array unless isSingleRow.
 type shape struct {
+	partition      *partition // that the statement names
 	kinds          OperationKind
 	isSingleRow    bool
 	isRowByRow     bool // changes one row with a plain UPDATE or DELETE instead of MERGE
 	hasOld         bool // the match columns have their own parameters
-	isBackward     bool // finds rows by getNewestVersionCondition
+	hasUnchanged   bool // a mask has one byte for each column, which is 1 if the row keeps its value
+	isBackward     bool // finds rows by getBackwardCondition
 	mayMatchOwnRow bool // see Operation
 	sizeClass      uint8
-	unchanged      []int // columns in which some row has an unchanged TOAST value
-	nullMatches    []int // match columns that are NULL; only without Key, and only indexed ones
+	nullMatches    string // a rune for each indexed match column that is NULL; only without Key
 }
 
 func (s *shape) hasNew() bool { return s.kinds != Delete }
 
-// needsKindInput reports whether the kind of each row is a parameter: if the kinds differ, or if no
+// needsTag reports whether Operation.getTag is a parameter: if it differs between rows, or if no
 // column gives the number of rows.
-func (t *Table) needsKindInput(s *shape) bool {
-	return s.kinds&(s.kinds-1) != 0 || len(t.Columns) == 0 && !s.isSingleRow
-}
-
-func (s *shape) appendKey(dst []byte) []byte {
-	dst = append(dst, byte(s.kinds), s.sizeClass)
-	dst = strconv.AppendBool(strconv.AppendBool(strconv.AppendBool(dst, s.isSingleRow), s.isRowByRow), s.hasOld)
-	dst = strconv.AppendBool(strconv.AppendBool(dst, s.isBackward), s.mayMatchOwnRow)
-	for _, indexes := range [][]int{s.unchanged, s.nullMatches} {
-		for _, index := range indexes {
-			dst = append(dst, byte(index>>8), byte(index))
-		}
-		dst = append(dst, 0xff)
-	}
-	return dst
+func (t *Table) needsTag(s *shape) bool {
+	return s.kinds&(s.kinds-1) != 0 || s.kinds == CountKey || len(t.Columns) == 0 && !s.isSingleRow
 }
 
 // getStatement returns the cached SQL for a shape.
-func (t *Table) getStatement(s *shape) string {
-	var buffer [64]byte
-	key := s.appendKey(buffer[:0])
+func (t *Table) getStatement(s shape) string {
 	t.statementMutex.Lock()
 	defer t.statementMutex.Unlock()
-	sql, isCached := t.statements[string(key)]
+	sql, isCached := t.statements[s]
 	if !isCached {
-		if len(t.statements) >= 1000 {
+		if len(t.statements) >= maxShapeCount {
 			clear(t.statements)
 		}
 		// The size class makes the server plan again as the table grows, before it is analyzed.
 		// Two descriptors can yield the same SQL but differ in the parameters that it does not use.
-		sql = fmt.Sprintf("/* descriptor %x, size class %d */ %s", t.Source.ID, s.sizeClass, newBuilder(t, s).build())
-		t.statements[string(key)] = sql
+		sql = fmt.Sprintf("/* descriptor %x, size class %d */ %s", t.Source.ID, s.sizeClass, newBuilder(t, new(s)).build())
+		t.statements[s] = sql
 	}
 	return sql
 }

@@ -4,24 +4,21 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"pgfanout/internal/base/pg"
 )
 
 // builder generates the SQL of one shape.
 type builder struct {
 	*Table
-	shape      *shape
-	inputs     []string // the select list of the row source
-	newValues  []string // by column
-	oldValues  []string // by column; only for match columns
-	keepsValue []string // by column; only for shape.unchanged
-	kind       string
+	shape     *shape
+	name      string   // of shape.partition, in place of the table's
+	inputs    []string // the select list of the row source
+	newValues []string // by column
+	oldValues []string // by column; only for match columns
+	mask, tag string
 }
 
 func newBuilder(t *Table, s *shape) *builder {
-	count := len(t.Columns)
-	b := &builder{Table: t, shape: s, newValues: make([]string, count), keepsValue: make([]string, count)}
+	b := &builder{Table: t, shape: s, name: s.partition.getScanName(), newValues: make([]string, len(t.Columns))}
 	if s.hasNew() {
 		for index := range t.Columns {
 			b.newValues[index] = b.addColumnInput(&t.Columns[index])
@@ -33,11 +30,11 @@ func newBuilder(t *Table, s *shape) *builder {
 			b.oldValues[index] = b.addColumnInput(&t.Columns[index])
 		}
 	}
-	for _, index := range s.unchanged {
-		b.keepsValue[index] = b.addInput("pg_catalog.bool")
+	if s.hasUnchanged {
+		b.mask = b.addInput("pg_catalog.bytea")
 	}
-	if t.needsKindInput(s) {
-		b.kind = b.addInput("pg_catalog.int2")
+	if t.needsTag(s) {
+		b.tag = b.addInput("pg_catalog.int4")
 	}
 	return b
 }
@@ -78,12 +75,14 @@ func (b *builder) build() string {
 	switch {
 	case b.shape.kinds == Insert:
 		return fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s",
-			b.Source.Name.Quote(), b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
+			b.shape.partition.name, b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
 	case b.shape.kinds == Validate:
 		return b.buildValidate()
+	case b.shape.kinds == CountKey:
+		return b.buildKeyCount()
 	case b.shape.kinds == VerifyUnique:
 		return b.buildDuplicateSearch(b.newValues)
-	case b.shape.isRowByRow, b.shape.isSingleRow && b.definition.relation.IsPartitioned:
+	case b.shape.isRowByRow, b.shape.isSingleRow && !b.shape.partition.isLeaf:
 		// PostgreSQL 18 fails a MERGE that it prunes at its start to a partition with another column order.
 		return b.buildRowChange()
 	default:
@@ -108,10 +107,11 @@ func (b *builder) getInsertColumns() string {
 
 // getUpdatedValue returns the value of a column after an update of row t.
 func (b *builder) getUpdatedValue(index int) string {
-	if b.keepsValue[index] == "" {
+	isToastable := b.Source.Columns[index].Type.Storage.Length <= 0
+	if b.mask == "" || !isToastable && b.shape.kinds != CountKey {
 		return b.newValues[index]
 	}
-	return fmt.Sprintf("CASE WHEN %s THEN t.%s ELSE %s END", b.keepsValue[index], b.Columns[index].name, b.newValues[index])
+	return fmt.Sprintf("CASE WHEN pg_catalog.get_byte(%s, %d) = 1 THEN t.%s ELSE %s END", b.mask, index, b.Columns[index].name, b.newValues[index])
 }
 
 // getAssignments returns the SET list, and the conditions under which it suffices: UPDATE cannot
@@ -148,12 +148,12 @@ func (b *builder) buildMerge() string {
 		if b.shape.kinds&kind == 0 {
 			return
 		}
-		if b.kind != "" {
-			conditions = append(conditions, fmt.Sprintf("%s = %d", b.kind, kind))
+		if b.tag != "" {
+			conditions = append(conditions, fmt.Sprintf("%s = %d", b.tag, kind))
 		}
 		fmt.Fprintf(&sql, " WHEN %s THEN %s", strings.Join(append([]string{match}, conditions...), " AND "), action)
 	}
-	hasCondition := b.kind != ""
+	hasCondition := b.tag != ""
 	if b.shape.kinds&Update != 0 {
 		assignments, conditions := b.getAssignments()
 		action := "DO NOTHING"
@@ -176,7 +176,7 @@ func (b *builder) buildMerge() string {
 func (b *builder) buildRowChange() string {
 	match := b.getRowCondition()
 	requireRow := " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
-	if b.definition.relation.HasTriggers {
+	if b.HasTriggers && b.shape.isRowByRow {
 		// A BEFORE trigger can suppress the change of a row that exists.
 		requireRow += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s t WHERE %s)", b.name, match)
 	}
@@ -217,34 +217,4 @@ func (b *builder) buildValidate() string {
 	}
 	return fmt.Sprintf("SELECT pgfanout.raise_conflict('a row violates a CHECK constraint') FROM (SELECT %s FROM %s) t WHERE NOT (%s)",
 		strings.Join(values, ", "), b.getSource(), strings.Join(b.checks, " AND "))
-}
-
-// buildDuplicateSearch raises a conflict for duplicates in DeferrableKeys: of the given values, or
-// of any values if those are nil. The rows of a prepared transaction are invisible, so it also claims
-// the keys of the rows that its own transaction wrote, which waits for one that has claimed them.
-func (t *Table) buildDuplicateSearch(values []string) string {
-	var queries []string
-	for _, key := range t.DeferrableKeys {
-		conditions := []string{"true"}
-		var names, claimedValues []string
-		for _, index := range key.Columns {
-			name := "t." + t.Columns[index].name
-			names, claimedValues = append(names, name), append(claimedValues, t.Columns[index].columnType.getCanonicalText(name))
-			switch {
-			case key.AreNullsDistinct && values == nil:
-				conditions = append(conditions, name+" IS DISTINCT FROM NULL") // IS NOT NULL tests the fields of a composite value
-			case key.AreNullsDistinct:
-				conditions = append(conditions, t.Columns[index].compareEqual(values[index]))
-			case values != nil:
-				conditions = append(conditions, fmt.Sprintf("(%s OR %s IS NULL AND %s IS NULL)", t.Columns[index].compareEqual(values[index]), name, values[index]))
-			}
-		}
-		message := pg.QuoteLiteral(fmt.Sprintf("duplicate key value violates deferrable unique constraint \"%s\"", key.Name))
-		queries = append(queries, fmt.Sprintf("SELECT pgfanout.raise_conflict(%s) FROM %s t WHERE %s GROUP BY %s HAVING count(*) > 1",
-			message, t.name, strings.Join(conditions, " AND "), strings.Join(names, ", ")))
-		queries = append(queries, fmt.Sprintf("SELECT false FROM %s t WHERE %s AND t.xmin = pg_catalog.pg_current_xact_id()::pg_catalog.xid "+
-			"HAVING NOT pg_catalog.bool_and(pgfanout.claim_key(ROW(%d, %s, %s)::pg_catalog.text))",
-			t.name, strings.Join(conditions, " AND "), t.OID, pg.QuoteLiteral(key.Name), strings.Join(claimedValues, ", ")))
-	}
-	return strings.Join(queries, " UNION ALL ")
 }

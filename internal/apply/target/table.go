@@ -5,6 +5,8 @@
 package target
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -29,9 +31,12 @@ type Table struct {
 	// HasOpaqueUniqueIndex reports that there are more.
 	OtherUniqueKeys      []UniqueKey
 	HasOpaqueUniqueIndex bool
-	// IsSequential reports that every change needs its own statement, in stream order, because of a
-	// trigger, a rule or a deferrable constraint.
+	// IsSequential reports a trigger, a rule or a deferrable constraint. Even INSERTs then need the planner.
 	IsSequential bool
+	// HasTriggers reports triggers that fire on replicated rows, and so must see every change.
+	HasTriggers bool
+	// NeedsBarrier reports that every change needs its own statement, in stream order with all others.
+	NeedsBarrier bool
 	// DeferredTriggers is DeferredNone for a table without triggers.
 	DeferredTriggers DeferredTriggers
 	// DeferrableKeys lists the deferrable unique constraints, which PostgreSQL does not enforce while
@@ -44,10 +49,11 @@ type Table struct {
 	checks             []string // CHECK expressions on published columns only
 	unpublishedColumns []string // as SQL, without generated columns
 	canCopy            bool
-	canScanBackward    bool // see getNewestVersionCondition
+	root               *partition
+	keyIndex           keyIndex
 	insertedCount      atomic.Uint64
 	statementMutex     sync.Mutex
-	statements         map[string]string // SQL by encoded shape
+	statements         map[shape]string
 }
 
 // DeferredTriggers tells which of the database's deferrable triggers that fire on replicated rows are
@@ -114,6 +120,9 @@ const (
 	Validate
 	// VerifyUnique looks for duplicates of New in DeferrableKeys, or in the whole table if New is nil.
 	VerifyUnique
+	// CountKey is a change of the number of rows that have the DeferrableKeys of New, whose unchanged values are
+	// those of the row Old. The operations of one statement fail if two rows have a key after some Transaction.
+	CountKey
 	// FireDeferredTriggers fires the pending trigger events, as a commit would.
 	FireDeferredTriggers
 	// Truncate stands for a Truncation.
@@ -131,7 +140,12 @@ type Operation struct {
 	HasUnchanged bool
 	// MayMatchOwnRow reports, for a table without Key, that the publisher's transaction has written a row of it before.
 	MayMatchOwnRow bool
+	// Transaction numbers the publisher's transactions from 1, and is negated if the row loses the key. Only for CountKey.
+	Transaction int32
 }
+
+// getTag returns the number that tells a statement what to do with the row.
+func (o *Operation) getTag() int32 { return cmp.Or(o.Transaction, int32(o.Kind)) }
 
 // GetIdentity returns the tuple that holds the replica identity of the affected row.
 func (o *Operation) GetIdentity() entry.Tuple {
@@ -143,6 +157,12 @@ func (o *Operation) GetIdentity() entry.Tuple {
 
 // HasIdentity reports whether the table can receive UPDATE and DELETE, or has a Key.
 func (t *Table) HasIdentity() bool { return t.Key != nil || t.Source.Identity != schema.IdentityNone }
+
+// CanReplaceRow reports whether an UPDATE has the effect of a DELETE and an INSERT of the same key.
+func (t *Table) CanReplaceRow() bool {
+	return t.Key != nil && !t.IsSequential && !t.HasOtherUniqueIndex && len(t.unpublishedColumns) == 0 &&
+		!slices.ContainsFunc(t.Columns, func(column Column) bool { return column.isIdentityAlways })
+}
 
 // newSchemaError reports that the table cannot receive the published rows.
 func (t *Table) newSchemaError(format string, arguments ...any) *failure.Error {

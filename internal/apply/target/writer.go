@@ -42,52 +42,68 @@ func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error 
 	case first.Kind == VerifyUnique && first.New == nil:
 		w.Conn.Queue(t.buildDuplicateSearch(nil))
 		return nil
-	case t.Key == nil:
-		return w.writeKeyless(t, operations, isRowByRow)
+	case t.root.column >= 0 && !isRowByRow && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind&(Update|Delete) != 0 }):
+		return w.writePartitions(t, operations)
 	default:
-		return w.writeStatement(t, shape{isRowByRow: isRowByRow}, operations)
+		return w.writeRelation(t, shape{partition: t.root, isRowByRow: isRowByRow}, operations)
 	}
 }
 
-// writeKeyless queues one statement for each run of operations with the same shape.nullMatches.
-func (w *Writer) writeKeyless(t *Table, operations []Operation, isRowByRow bool) error {
-	s := shape{isRowByRow: isRowByRow}
+// writeRelation queues operations on s.partition, divided into runs with the same shape.nullMatches.
+func (w *Writer) writeRelation(t *Table, s shape, operations []Operation) error {
 	start := 0
-	for index := range operations {
+	for index := 0; t.Key == nil && index < len(operations); index++ {
 		nullMatches, err := w.findNullMatches(t, operations[index].Old)
 		if err != nil {
 			return err
 		}
-		if index > 0 && !slices.Equal(nullMatches, s.nullMatches) {
-			if err := w.writeStatement(t, s, operations[start:index]); err != nil {
+		if index > 0 && nullMatches != s.nullMatches {
+			if err := w.writeRows(t, s, operations[start:index]); err != nil {
 				return err
 			}
 			start = index
 		}
 		s.nullMatches = nullMatches
 	}
-	return w.writeStatement(t, s, operations[start:])
+	return w.writeRows(t, s, operations[start:])
 }
 
-func (w *Writer) findNullMatches(t *Table, old entry.Tuple) (columns []int, err error) {
+func (w *Writer) findNullMatches(t *Table, old entry.Tuple) (columns string, err error) {
 	if len(old) == 0 {
-		return nil, nil
+		return "", nil
 	}
 	if err := old.Split(w.values); err != nil {
-		return nil, err
+		return "", err
 	}
 	for _, column := range t.matchColumns {
 		if t.Columns[column].isIndexed && w.values[column].IsNull() {
-			columns = append(columns, column)
+			columns += string(rune(column))
 		}
 	}
 	return columns, nil
 }
 
+// writeRows queues one statement, or one for each of a few changes.
+func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
+	if len(operations) >= s.partition.getMinArrayLength() || !operations[0].Kind.IsChange() {
+		return w.writeStatement(t, s, operations)
+	}
+	for index := range operations {
+		if err := w.writeStatement(t, s, operations[index:index+1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error {
 	s.isSingleRow = len(operations) == 1
-	if err := w.completeShape(t, &s, operations); err != nil {
-		return err
+	for index := range operations {
+		operation := &operations[index]
+		s.kinds |= operation.Kind
+		s.hasOld = s.hasOld || len(operation.Old) > 0
+		s.hasUnchanged = s.hasUnchanged || operation.HasUnchanged
+		s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert
 	}
 	if s.kinds&Insert != 0 {
 		t.insertedCount.Add(uint64(len(operations)))
@@ -96,8 +112,8 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error
 		return w.writeCopy(t, operations)
 	}
 	if s.kinds != Insert {
-		s.sizeClass = uint8(bits.Len64(t.insertedCount.Load()>>8) / 2)
-		s.isBackward = t.canScanBackward && w.IsPruningBlocked.Load()
+		s.sizeClass = uint8(bits.Len64(t.insertedCount.Load()/uint64(1+t.root.memberCount)>>8) / 2)
+		s.isBackward = t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (t.keyIndex.hasCompetitor || w.IsPruningBlocked.Load())
 	}
 	w.resetInputs(t, &s)
 	for index := range operations {
@@ -105,28 +121,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error
 			return err
 		}
 	}
-	w.queueInputs(t.getStatement(&s), len(operations))
-	return nil
-}
-
-func (w *Writer) completeShape(t *Table, s *shape, operations []Operation) error {
-	for index := range operations {
-		operation := &operations[index]
-		s.kinds |= operation.Kind
-		s.hasOld = s.hasOld || len(operation.Old) > 0
-		s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert
-		if !operation.HasUnchanged || operation.Kind != Update {
-			continue
-		}
-		if err := operation.New.Split(w.values); err != nil {
-			return err
-		}
-		for column, value := range w.values {
-			if position, isListed := slices.BinarySearch(s.unchanged, column); value.IsUnchanged() && !isListed {
-				s.unchanged = slices.Insert(s.unchanged, position, column)
-			}
-		}
-	}
+	w.queueInputs(t.getStatement(s), len(operations))
 	return nil
 }
 

@@ -1,9 +1,9 @@
-CREATE OR REPLACE FUNCTION pgfanout.claim_key(key text) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pgfanout.claim_keys(keys text[]) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    claimed_digest bytea := pg_catalog.sha256(pg_catalog.textsend(key));
+    digests bytea[] := ARRAY(SELECT DISTINCT pg_catalog.sha256(pg_catalog.textsend(pg_catalog.unnest(keys))));
 BEGIN
-    INSERT INTO pgfanout.key_claims VALUES (claimed_digest);
-    DELETE FROM pgfanout.key_claims WHERE digest = claimed_digest;
+    INSERT INTO pgfanout.key_claims SELECT pg_catalog.unnest(digests);
+    DELETE FROM pgfanout.key_claims WHERE digest = ANY (digests);
     RETURN true;
 END $$;
 

@@ -1,6 +1,6 @@
 -- A writer's settings permit only index lookups, whereas these statements join whole tables.
 CREATE OR REPLACE FUNCTION pgfanout.execute_bulk(statement text) RETURNS void LANGUAGE plpgsql
-SET enable_seqscan = on SET enable_hashjoin = on SET enable_mergejoin = on SET enable_material = on SET enable_nestloop = off
+SET enable_seqscan = on SET enable_hashjoin = on SET enable_sort = on SET enable_mergejoin = on SET enable_material = on SET enable_nestloop = off
 SET work_mem = '32MB' AS $$
 BEGIN
     EXECUTE statement;
