@@ -185,7 +185,7 @@ func (w *entryWriter) installTables() error {
 		tables = append(tables, table)
 	}
 	if w.copy.shouldSwap {
-		w.writer.Conn.Queue(staged.GetSwapSQL())
+		w.writer.Conn.Queue(staged.GetSwapSQL(w.copy.swapTimeoutCount < maxSwapTimeoutCount))
 	}
 	for index, table := range tables {
 		w.queueTableSQL(table, staged.GetInstallSQL(index, table))

@@ -13,12 +13,17 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
 // DefaultMaxCopyConnections is the default of max_copy_connections.
 const DefaultMaxCopyConnections = 16
+
+// maxSwapTimeoutCount is the number of times that the stream continues because readers prevent a swap. The
+// rows are then inserted instead, which pauses the stream for much longer.
+const maxSwapTimeoutCount = 10
 
 // A copy takes three sessions. The first stages the rows beside its stream, the second receives the Copy
 // entry that installs them, and the third drops the staging tables.
@@ -33,12 +38,17 @@ type copyAttempt struct {
 	wasRejected bool
 	// wasBlockedByLock reports that it waited for a lock, which a transaction that stayed prepared can hold.
 	wasBlockedByLock bool
+	swapTimeoutCount int
 }
 
 // finishSession updates the attempt from the error of a session that had requested the Copy entry, and
 // returns the error to report. The first rejection of each kind is not reported.
 func (a *copyAttempt) finishSession(err error) error {
 	if errors.Is(err, copier.ErrStagingLost) || copier.HasCode(err, protocol.CodeCopyOutdated) {
+		return errRestart
+	}
+	if failure.HasCode(err, failure.CodeCopyWaiting) {
+		a.swapTimeoutCount++
 		return errRestart
 	}
 	stop, isStop := errors.AsType[*stopError](err)

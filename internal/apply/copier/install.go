@@ -126,8 +126,9 @@ func (g *Guard) GetSQL() string {
 }
 
 // GetSwapSQL returns the statement that swaps all tables or none. The changes to the staging tables must
-// have committed. It makes the statements of GetInstallSQL do nothing if it succeeds.
-func (r *Result) GetSwapSQL() string {
+// have committed. It makes the statements of GetInstallSQL do nothing if it succeeds. While other tables stream
+// and canRetry is true, it fails with failure.CodeCopyWaiting if readers prevent the swap.
+func (r *Result) GetSwapSQL(canRetry bool) string {
 	var names, stagingNames []string
 	for _, table := range r.tables {
 		names = append(names, getRegclassSQL(table.source.Name))
@@ -137,7 +138,8 @@ func (r *Result) GetSwapSQL() string {
 	if r.policy.IsInitial {
 		timeout = initialSwapTimeout
 	}
-	return fmt.Sprintf("SELECT pgfanout.swap_tables(ARRAY[%s], ARRAY[%s], '%d ms')", strings.Join(names, ", "), strings.Join(stagingNames, ", "), timeout.Milliseconds())
+	return fmt.Sprintf("SELECT pgfanout.swap_tables(ARRAY[%s], ARRAY[%s], '%d ms', %t)",
+		strings.Join(names, ", "), strings.Join(stagingNames, ", "), timeout.Milliseconds(), canRetry && !r.policy.IsInitial)
 }
 
 // GetInstallSQL returns the statement that makes a table equal to its staging table.

@@ -17,11 +17,11 @@ import (
 // The statements of this file replace the contents of a table. A parameter named rows is a table or a
 // parenthesized query with the published columns.
 
-// formatColumns joins format over the given columns. Its arguments are a column's name, index and equality operator.
+// formatColumns joins format over the given columns. Its arguments are a column's name, index, equality operator and base type.
 func (t *Table) formatColumns(indexes []int, format, separator string) string {
 	items := make([]string, len(indexes))
 	for position, index := range indexes {
-		items[position] = fmt.Sprintf(format, t.Columns[index].name, index, t.Columns[index].equalityOperator)
+		items[position] = fmt.Sprintf(format, t.Columns[index].name, index, t.Columns[index].equalityOperator, t.Columns[index].baseType)
 	}
 	return strings.Join(items, separator)
 }
@@ -128,8 +128,9 @@ func (t *Table) buildMerge(rows, condition string, isForced bool) []string {
 	isSameKey := t.formatColumns(t.Key, "t.%[1]s %[3]s s.pgfanout_%[2]d", " AND ")
 	return []string{
 		fmt.Sprintf("DELETE FROM %s t WHERE (%s) AND NOT EXISTS (SELECT FROM %s WHERE %s)", t.name, condition, source, isSameKey),
-		fmt.Sprintf(`UPDATE %s t SET %s FROM %s WHERE (%s) AND %s AND ROW(%s)::text COLLATE "C" <> ROW(%s)::text`, t.name,
-			t.formatAllColumns("%[1]s = s.pgfanout_%[2]d"), source, condition, isSameKey, t.formatAllColumns("t.%[1]s"), t.formatAllColumns("s.pgfanout_%[2]d")),
+		fmt.Sprintf(`UPDATE %s t SET %s FROM %s WHERE (%s) AND %s AND NOT record_image_eq(ROW(%s), ROW(%s))`, t.name,
+			t.formatAllColumns("%[1]s = s.pgfanout_%[2]d"), source, condition, isSameKey,
+			t.formatAllColumns("t.%[1]s::%[4]s"), t.formatAllColumns("s.pgfanout_%[2]d::%[4]s")),
 		fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE (%s) AND %s)", t.getInsertPrefix(), source, t.name, condition, isSameKey),
 	}
 }

@@ -134,23 +134,25 @@ END $$;
 
 -- Swaps all tables or none, and returns which. The staged rows must be final and committed: a snapshot
 -- that precedes this transaction finds the new tables by their names, and must see every row of all of them.
-CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_tables regclass[], timeout interval) RETURNS boolean
+-- With can_retry, a timeout is an error.
+CREATE OR REPLACE FUNCTION pgfanout.swap_tables(old_tables regclass[], staging_tables regclass[], timeout interval, can_retry boolean) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '100ms' SET enable_seqscan = on AS $$
 DECLARE
     deadline constant timestamptz := clock_timestamp() + timeout;
+    has_no_reader constant boolean := pgfanout.await_snapshots(deadline);
 BEGIN
-    IF NOT pgfanout.await_snapshots(deadline) THEN RETURN false; END IF;
-    LOOP
+    WHILE has_no_reader LOOP
         BEGIN
             EXECUTE format('LOCK TABLE %s IN ACCESS EXCLUSIVE MODE', array_to_string(old_tables, ', '));
             PERFORM pgfanout.swap_table(old_table, staging_table) FROM unnest(old_tables, staging_tables) pairs(old_table, staging_table);
             RETURN true;
         EXCEPTION
             WHEN lock_not_available OR deadlock_detected THEN
-                IF clock_timestamp() >= deadline THEN RETURN false; END IF;
+                EXIT WHEN clock_timestamp() >= deadline;
             WHEN raise_exception OR syntax_error_or_access_rule_violation OR dependent_objects_still_exist THEN
                 RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: %', SQLERRM;
                 RETURN false;
         END;
     END LOOP;
+    RETURN can_retry AND pgfanout.raise_failure('copy_waiting', '', '', 'readers of the subscriber prevent the swap');
 END $$;
