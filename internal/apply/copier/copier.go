@@ -169,7 +169,7 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 	builds, buildCtx := errgroup.WithContext(ctx)
 	transfers, transferCtx := errgroup.WithContext(buildCtx)
 	transfers.SetLimit(l.MaxConnectionCount)
-	indexer := newIndexer(l.workers)
+	indexer := newIndexer(l.workers, tables)
 	for _, table := range tables {
 		transfers.Go(func() error {
 			transfer := &tableTransfer{loader: l, table: table, snapshotID: snapshotID}

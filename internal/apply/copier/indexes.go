@@ -2,6 +2,7 @@ package copier
 
 import (
 	"context"
+	"fmt"
 
 	"pgfanout/internal/format/schema"
 
@@ -10,17 +11,42 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// maxIndexBuildCount is the number of indexes that are built at once.
-const maxIndexBuildCount = 4
+// Concurrent index builds share totalBuildMemory. PostgreSQL gives each process of a build at least
+// processMemory. All are in MiB.
+const (
+	totalBuildMemory = 512
+	maxBuildMemory   = 256
+	processMemory    = 32
+)
 
 // indexer builds the indexes of staging tables. It is safe for concurrent use.
 type indexer struct {
 	workers *workerPool
-	builds  *semaphore.Weighted
+	memory  *semaphore.Weighted
+	// totalSize is the sum, over all indexes to build, of the size of their tables.
+	totalSize int64
 }
 
-func newIndexer(workers *workerPool) *indexer {
-	return &indexer{workers: workers, builds: semaphore.NewWeighted(maxIndexBuildCount)}
+func newIndexer(workers *workerPool, tables []*stagedTable) *indexer {
+	i := &indexer{workers: workers, memory: semaphore.NewWeighted(totalBuildMemory), totalSize: 1}
+	for _, table := range tables {
+		i.totalSize += table.getSize() * int64(len(table.indexStatements))
+	}
+	return i
+}
+
+// buildIndex gives a build memory and processes in proportion to its share of all work, in pairs of processes.
+func (i *indexer) buildIndex(ctx context.Context, table *stagedTable, sql string) error {
+	const step = 2 * processMemory
+	memory := min(maxBuildMemory, (totalBuildMemory/step*table.getSize()/i.totalSize+1)*step)
+	if err := i.memory.Acquire(ctx, memory); err != nil {
+		return err
+	}
+	defer i.memory.Release(memory)
+	return i.workers.useWorker(ctx, func(w *worker) error {
+		return w.runStatements(fmt.Sprintf("SET maintenance_work_mem = '%dMB'", memory),
+			fmt.Sprint("SET max_parallel_maintenance_workers = ", memory/processMemory-1), "SET default_tablespace = ''", sql)
+	})
 }
 
 // listMissingIndexes returns the statements that give the staging table the indexes that swap_table expects.
@@ -39,13 +65,7 @@ func getAnalyzeSQL(name schema.TableName) string {
 func (i *indexer) finishTable(ctx context.Context, table *stagedTable) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, sql := range table.indexStatements {
-		group.Go(func() error {
-			if err := i.builds.Acquire(groupCtx, 1); err != nil {
-				return err
-			}
-			defer i.builds.Release(1)
-			return i.workers.useWorker(groupCtx, func(w *worker) error { return w.runStatements(sql) })
-		})
+		group.Go(func() error { return i.buildIndex(groupCtx, table, sql) })
 	}
 	if err := group.Wait(); err != nil || !table.needsStatistics {
 		return err

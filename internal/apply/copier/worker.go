@@ -7,11 +7,6 @@ import (
 	"pgfanout/internal/format/entry"
 )
 
-// workerSettings bound the memory of maxIndexBuildCount builds. Each process of a build needs 32 MB.
-var workerSettings = []string{
-	"SET maintenance_work_mem = '128MB'", "SET max_parallel_maintenance_workers = 3", "SET default_tablespace = ''",
-}
-
 // worker is a connection that writes staging tables.
 type worker struct {
 	*target.Writer
@@ -101,9 +96,6 @@ func (p *workerPool) useWorker(ctx context.Context, run func(*worker) error) err
 			return err
 		}
 		w = &worker{Writer: writer, subscriber: p.subscriber}
-		if err = w.runStatements(workerSettings...); err != nil {
-			return err
-		}
 	}
 	err := run(w)
 	p.idle <- w
