@@ -30,11 +30,19 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&options.SubscriberVersion, "subscriber-version", 0, "major version of the subscribers (default: the newest)")
 	flags.Float64Var(&options.Rate, "rate", 1000, "offered transactions a second")
 	flags.IntVar(&options.ClientCount, "clients", 8, "number of connections that run the transactions")
+	flags.Float64Var(&options.BackgroundRate, "background-rate", 0, "additional transactions a second, of the freight workload")
+	flags.BoolVar(&options.HasAdoption, "adopt", false, "start one subscriber with built-in replication, and adopt it")
+	flags.StringVar(&options.PreviousBinary, "upgrade-from", "", "`path` of a previous release, which runs the first rounds")
+	parseFeatures := addFeaturesFlag(command, faults.Features)
 	flags.StringVar(&options.Binary, "pgfanout", "", "`path` of the binary to test (default: the one beside this program)")
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "`directory` for the record and the logs (default: a new temporary one)")
 	only := flags.String("only", "", "inject only the faults whose names match this `regexp`")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Only, err = regexp.Compile(*only); err != nil {
+			return err
+		}
+		options.Features, err = parseFeatures()
+		if err != nil {
 			return err
 		}
 		if options.OutputDirectory == "" {

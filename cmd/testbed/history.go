@@ -71,8 +71,13 @@ func newHistoryRecordCommand() *cobra.Command {
 	catchUpTimeout := flags.Duration("catch-up-timeout", 2*time.Minute, "time after the load within which subscribers must have everything")
 	directory := flags.String("output-directory", "", "`directory` for the record")
 	interval := addLagIntervalFlag(command)
+	parseFeatures := addFeaturesFlag(command, history.Features)
 	requireFlags(command, "publisher", "subscriber", "output-directory")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		options.Features, err = parseFeatures()
+		if err != nil {
+			return err
+		}
 		for _, specification := range *specifications {
 			subscriber, err := parseSubscriber(specification)
 			if err != nil {
@@ -121,6 +126,24 @@ func newHistoryCheckCommand() *cobra.Command {
 		return printCheck(record, *interval)
 	}
 	return command
+}
+
+// addFeaturesFlag returns a function that parses the flag, whose default is all of the given features.
+func addFeaturesFlag(command *cobra.Command, all []history.Feature) func() ([]history.Feature, error) {
+	var allNames []string
+	for _, feature := range all {
+		allNames = append(allNames, string(feature))
+	}
+	names := command.Flags().StringSlice("features", allNames, "optional parts of the workload, or '' for none")
+	return func() (features []history.Feature, _ error) {
+		for _, name := range *names {
+			if !slices.Contains(allNames, name) {
+				return nil, fmt.Errorf("--features: %q is not one of %s", name, strings.Join(allNames, ", "))
+			}
+			features = append(features, history.Feature(name))
+		}
+		return features, nil
+	}
 }
 
 func addLagIntervalFlag(command *cobra.Command) *time.Duration {

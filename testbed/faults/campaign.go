@@ -22,12 +22,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"pgfanout/internal/base/task"
 	"pgfanout/testbed/history"
+	"pgfanout/testbed/topology"
 )
 
 const (
@@ -54,6 +56,15 @@ type Options struct {
 	// A client runs one transaction at a time, so ClientCount also limits the committed rate.
 	Rate        float64
 	ClientCount int
+	// BackgroundRate is the offered number of additional transactions a second, of the freight workload.
+	BackgroundRate float64
+	// Features is a subset of the package's Features.
+	Features []history.Feature
+	// HasAdoption starts one subscriber with built-in replication, and adopts it in the first round.
+	HasAdoption bool
+	// PreviousBinary, if not empty, is the path of the release that runs until upgradeRound. It excludes
+	// FeatureOptions and HasAdoption.
+	PreviousBinary string
 	// Only, if not nil, selects faults and scenarios by name.
 	Only *regexp.Regexp
 	// Binary is the path of pgfanout; the default is that of topology.GetBinary.
@@ -66,7 +77,8 @@ type Options struct {
 
 // Result is the outcome of a campaign.
 type Result struct {
-	History history.Result
+	History     history.Result
+	CommitRates Rates
 	// FaultCounts holds the number of injections by name, and EffectCounts that of their rarer effects.
 	FaultCounts, EffectCounts map[string]int
 }
@@ -81,15 +93,18 @@ type injection struct {
 // campaign is the state that outlasts a round.
 type campaign struct {
 	*cluster
-	options   Options
-	recorder  *history.Recorder
-	startTime time.Time
+	options     Options
+	recorder    *history.Recorder
+	startTime   time.Time
+	background  *backgroundTasks
+	rateDivisor atomic.Int64 // of the offered rates
 	// targets maps the name of a process or link to a mutex, which a fault holds while it disturbs it.
 	targets sync.Map
 
 	// Only a round's scenario writes these fields.
-	mayBeLost, mayConflict []bool // by subscriber index
-	corruptPaths           []string
+	mayBeLost      []bool           // by subscriber index
+	permittedStops []*regexp.Regexp // by subscriber index; each is nil or matches the cause
+	corruptPaths   []string
 
 	mutex  sync.Mutex
 	result Result
@@ -106,6 +121,9 @@ type actor struct {
 // Run runs a campaign. An error means that a process crashed, hung, stopped without cause or could
 // not be tested; the result lists the violations in the recorded history.
 func Run(ctx context.Context, options Options) (_ Result, err error) {
+	if err := options.resolveBinaries(); err != nil {
+		return Result{}, err
+	}
 	c := &campaign{options: options, startTime: time.Now(), result: Result{FaultCounts: map[string]int{}, EffectCounts: map[string]int{}}}
 	if c.cluster, err = createCluster(ctx, options); err != nil {
 		return c.result, err
@@ -116,25 +134,56 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 		return c.result, err
 	}
 	defer c.recorder.Close()
-	if err = c.startDaemons(); err == nil {
+	c.background = newBackgroundTasks(ctx)
+	c.setRateDivisor(1)
+	c.startFreightLoad()
+	if options.PreviousBinary == "" {
+		err = c.enableFeatures(ctx)
+	}
+	if err = errors.Join(err, c.startDaemons(options.HasAdoption)); err == nil {
 		err = c.runRounds(ctx, random)
 	}
-	return c.result, errors.Join(err, c.checkHistory(ctx, err == nil))
+	err = errors.Join(err, c.background.stop(), c.checkHistory(ctx, err == nil))
+	return c.result, err
+}
+
+func (o *Options) resolveBinaries() (err error) {
+	if o.PreviousBinary != "" {
+		if o.HasAdoption {
+			return errors.New("the previous release cannot adopt a subscription")
+		}
+		o.Features = slices.DeleteFunc(slices.Clone(o.Features), func(feature history.Feature) bool { return feature == FeatureOptions })
+	}
+	if o.Binary == "" {
+		o.Binary, err = topology.GetBinary("pgfanout")
+	}
+	return err
+}
+
+func (c *campaign) setRateDivisor(divisor int64) {
+	c.rateDivisor.Store(divisor)
+	c.recorder.SetRate(c.options.Rate / float64(divisor))
 }
 
 func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
-	faults, scenarios := c.selectInjections(faultInjections), c.selectInjections(scenarioInjections)
+	faults := c.selectInjections(faultInjections)
+	scenarios := c.selectInjections(c.options.listScenarios())
 	if len(faults)+len(scenarios) == 0 {
 		return fmt.Errorf("no fault matches %q", c.options.Only)
 	}
-	// The first round disturbs the catalog bootstrap and the initial copies.
 	for round := 0; c.result.CountFaults() < c.options.FaultCount; round++ {
 		if c.options.Duration > 0 && time.Since(c.startTime) > c.options.Duration {
 			break
 		}
 		c.logf("round %d", round)
 		available := scenarios
-		if round == 0 {
+		switch isUpgrading := c.options.PreviousBinary != "" && round <= upgradeRound; {
+		case round == 0 && c.options.HasAdoption:
+			available = []injection{c.prepareAdoption()}
+		case isUpgrading && round == upgradeRound:
+			available = []injection{{name: "upgrade", run: (*actor).upgradeDaemons}}
+		// The first round disturbs the catalog bootstrap and the initial copies.
+		case round == 0 || isUpgrading || len(faults) > 0 && random.Float64() >= scenarioShare:
 			available = nil
 		}
 		if err := errors.Join(c.runRound(ctx, random, faults, available), c.checkLogs()); err != nil {
@@ -146,15 +195,17 @@ func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
 }
 
 func (c *campaign) runRound(ctx context.Context, random *rand.Rand, faults, scenarios []injection) error {
-	c.mayBeLost, c.mayConflict = make([]bool, len(c.Subscribers)), make([]bool, len(c.Subscribers))
+	c.mayBeLost = make([]bool, len(c.Subscribers))
+	c.permittedStops = make([]*regexp.Regexp, len(c.Subscribers))
+	defer c.recorder.EndErasure()
 	if len(c.Relays) == 1 {
 		c.permitLossAfterCorruption()
 	}
-	c.recorder.SetRate(c.options.Rate)
-	defer time.AfterFunc(fullLoadDuration, func() { c.recorder.SetRate(c.options.Rate / 10) }).Stop()
+	c.setRateDivisor(1)
+	defer time.AfterFunc(fullLoadDuration, func() { c.setRateDivisor(10) }).Stop()
 
 	var group errgroup.Group
-	if len(scenarios) > 0 && (random.Float64() < scenarioShare || len(faults) == 0) {
+	if len(scenarios) > 0 {
 		c.startInjection(ctx, &group, random, scenarios, 0)
 	}
 	for range min(len(faults), 1+random.IntN(maxFaultsInRound)) {
@@ -174,7 +225,7 @@ func (c *campaign) newActor(ctx context.Context, random *rand.Rand, name string)
 // selectInjections repeats each injection according to its weight.
 func (c *campaign) selectInjections(all []injection) (selected []injection) {
 	for _, candidate := range all {
-		if (c.options.Only == nil || c.options.Only.MatchString(candidate.name)) && (c.options.HasStandby || candidate.name != failoverName) {
+		if c.options.Only == nil || c.options.Only.MatchString(candidate.name) {
 			selected = append(selected, slices.Repeat([]injection{candidate}, candidate.weight)...)
 		}
 	}
@@ -220,9 +271,14 @@ func (c *campaign) checkHistory(ctx context.Context, isHealthy bool) error {
 	return err
 }
 
-// compareRows compares every table but the receipts, which lack the skipped transactions and which
-// the history covers.
+// compareRows compares every table but those that differ by design, which the history covers: the receipts,
+// which lack the skipped transactions, and one with kept partitions.
 func (c *campaign) compareRows(ctx context.Context) error {
+	if s := c.subscriptions[region2Index]; s.KeepsPartitions {
+		if err := c.Publisher.Exec(ctx, "ALTER PUBLICATION "+s.Publication+" DROP TABLE history.event"); err != nil {
+			return err
+		}
+	}
 	for publication := range history.Publications {
 		if err := c.Publisher.Exec(ctx, "ALTER PUBLICATION "+publication+" DROP TABLE history.receipt"); err != nil {
 			return err
@@ -244,8 +300,8 @@ func (c *campaign) countEffect(name string) {
 }
 
 // lockQuietly waits until no other injection disturbs a process or link.
-func (a *actor) lockQuietly(name string) (unlock func()) {
-	value, _ := a.targets.LoadOrStore(name, &sync.Mutex{})
+func (c *campaign) lockQuietly(name string) (unlock func()) {
+	value, _ := c.targets.LoadOrStore(name, &sync.Mutex{})
 	mutex := value.(*sync.Mutex)
 	mutex.Lock()
 	return mutex.Unlock
@@ -261,11 +317,14 @@ func (a *actor) lockTarget(name string) (unlock func()) {
 	}
 }
 
-// sleepUpTo prefers short durations. If ctx ends, the next wait for a condition reports that.
-func (a *actor) sleepUpTo(limit time.Duration) {
+// drawDuration prefers short durations.
+func (a *actor) drawDuration(limit time.Duration) time.Duration {
 	share := a.random.Float64()
-	_ = task.Sleep(a.ctx, time.Duration(share*share*float64(limit)))
+	return time.Duration(share * share * float64(limit))
 }
+
+// sleepUpTo returns early if ctx ends, which the next wait for a condition reports.
+func (a *actor) sleepUpTo(limit time.Duration) { _ = task.Sleep(a.ctx, a.drawDuration(limit)) }
 
 func choose[T any](a *actor, choices []T) T { return choices[a.random.IntN(len(choices))] }
 
@@ -284,5 +343,5 @@ func (r Result) String() string {
 			fmt.Fprintf(&text, "%s %5d %s\n", []string{"fault ", "effect"}[index], counts[name], name)
 		}
 	}
-	return fmt.Sprintf("%sfaults: %d\n%s", &text, r.CountFaults(), r.History)
+	return fmt.Sprintf("%sfaults: %d\ncommits a second: %s\n%s", &text, r.CountFaults(), r.CommitRates, r.History)
 }

@@ -10,7 +10,8 @@ import (
 func TestCampaignFindsNoViolation(t *testing.T) {
 	pgserver.SkipIfShort(t)
 	result, err := Run(t.Context(), Options{
-		Seed: 1, FaultCount: 25, Duration: 40 * time.Second, RelayCount: 2, Rate: 300, ClientCount: 8, OutputDirectory: t.TempDir(), Log: t.Output(),
+		Seed: 1, FaultCount: 25, Duration: 20 * time.Second, RelayCount: 2, Rate: 300, ClientCount: 8,
+		OutputDirectory: t.TempDir(), Log: t.Output(),
 	})
 	t.Log(result)
 	if err != nil {

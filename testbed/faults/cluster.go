@@ -1,16 +1,15 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
-	"pgfanout/internal/apply"
 	"pgfanout/testbed/history"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/proxy"
@@ -18,81 +17,82 @@ import (
 	"pgfanout/testbed/workload"
 )
 
-const (
-	standbyName = "standby"
-	// paymentPublication is the freight publication with all rows.
-	paymentPublication = "analytics"
-)
-
-// subscriptions lists the subscribers with their max_connections.
-var subscriptions = []struct {
-	history.Subscriber
-	connectionCount int
-}{
-	{history.Subscriber{Name: "everything", Publication: history.PublicationAll, IsTwoPhase: true, HasPayments: true}, apply.DefaultMaxConnections},
-	{history.Subscriber{Name: "region_1", Publication: history.PublicationRegion1, IsTwoPhase: true}, apply.DefaultMaxConnections},
-	{history.Subscriber{Name: "region_2", Publication: history.PublicationRegion2, IsTwoPhase: true}, 2},
-	{history.Subscriber{Name: "columns", Publication: history.PublicationColumns}, apply.DefaultMaxConnections},
-}
-
 // cluster is a topology in which every connection of a daemon passes through a proxy of its own.
 type cluster struct {
 	*topology.Topology
-	coordinator *topology.Coordinator
-	// hosts holds the publisher's servers. A failover replaces one, on the same port.
-	hosts []*pgserver.Server
-	// publisherDSN selects the primary among hosts, without a proxy.
+	coordinator     *topology.Coordinator
+	freight         *workload.Workload
+	subscriptions   []subscription
+	publisherHosts  *hostPair
+	subscriberHosts []*hostPair
+	// publisherDSN selects the primary, without a proxy.
 	publisherDSN string
 	// spareAppliers holds a second daemon for each subscriber, which replaces a paused applier.
-	spareAppliers []*topology.Daemon
-	links         []link
-	views         map[string]*topology.Topology // the configuration of each daemon, by path
-	volumes       map[*topology.Relay]string    // the mount points of the relays that have one
-	logOffsets    map[*topology.Daemon]int      // the checked part of each log
+	spareAppliers   []*topology.Daemon
+	links           []link
+	subscriberLinks []link                        // from each applier to its subscriber
+	views           map[string]*topology.Topology // the configuration of each daemon, by path
+	volumes         map[*topology.Relay]string    // the mount points of the relays that have one
+	logOffsets      map[*topology.Daemon]int      // the checked part of each log
 }
 
-// link is the set of connections from one process to another, or to the publisher's hosts.
+// link is the set of connections from one process to another, or to the hosts of a database.
 type link struct {
 	name    string
 	proxies []*proxy.Proxy
 }
 
-func getServerOptions(version int) pgserver.Options {
+func (l link) updateProxies(update func(*proxy.Proxy)) {
+	for _, p := range l.proxies {
+		update(p)
+	}
+}
+
+func getServerOptions(version int, walKeepSize string) pgserver.Options {
 	return pgserver.Options{Version: version, Settings: map[string]string{
-		"fsync": "on", "wal_keep_size": "512MB", "max_wal_size": "256MB", "autovacuum_naptime": "1s", "log_checkpoints": "off",
-		"log_min_error_statement": "panic", "max_prepared_transactions": "300",
+		"fsync": "on", "wal_keep_size": walKeepSize, "max_wal_size": "256MB", "autovacuum_naptime": "1s", "log_checkpoints": "off",
+		"log_min_error_statement": "panic", "max_prepared_transactions": "300", "wal_retrieve_retry_interval": "100ms",
 	}}
 }
 
 func createCluster(ctx context.Context, options Options) (_ *cluster, err error) {
-	freight, err := workload.Load("freight")
+	c := &cluster{
+		subscriptions: listSubscriptions(options),
+		views:         map[string]*topology.Topology{}, volumes: map[*topology.Relay]string{}, logOffsets: map[*topology.Daemon]int{},
+	}
+	c.freight, err = workload.Load("freight")
 	if err != nil {
 		return nil, err
 	}
+	commonSQL := "CREATE ROLE " + roleName + " SUPERUSER LOGIN;\n" + c.freight.Schema
 	topologyOptions := topology.Options{
-		Binary: options.Binary, RelayCount: options.RelayCount,
-		Schema:           freight.Schema + history.GetSchema(history.PublicationAll),
-		PublisherSQL:     freight.Seed + freight.Publications + history.PublisherSQL,
+		Binary: cmp.Or(options.PreviousBinary, options.Binary), RelayCount: options.RelayCount,
+		Schema:           commonSQL + history.GetSchema(history.PublicationAll),
+		PublisherSQL:     c.freight.Seed + c.freight.Publications + history.PublisherSQL,
 		RelayKeys:        topology.Keys{"segment_size": "128KiB", "buffer_size": "1MiB"},
-		PublisherOptions: getServerOptions(options.PublisherVersion), SubscriberOptions: getServerOptions(options.SubscriberVersion),
+		PublisherOptions: getServerOptions(options.PublisherVersion, "512MB"),
+		// A resync can write WAL faster than the recorder reads it.
+		SubscriberOptions: getServerOptions(options.SubscriberVersion, "8GB"),
 	}
-	// A resync can write WAL faster than the recorder reads it.
-	topologyOptions.SubscriberOptions.Settings["wal_keep_size"] = "8GB"
-	for _, s := range subscriptions {
-		subscription := topology.Subscription{
-			Name: s.Name, Publications: []string{s.Publication}, Schema: freight.Schema + history.GetSchema(s.Publication),
-			Keys: topology.Keys{"two_phase": s.IsTwoPhase, "max_connections": s.connectionCount},
-		}
-		if s.HasPayments {
-			subscription.Publications = append(subscription.Publications, paymentPublication)
-		}
-		topologyOptions.Subscriptions = append(topologyOptions.Subscriptions, subscription)
+	for _, s := range c.subscriptions {
+		topologyOptions.Subscriptions = append(topologyOptions.Subscriptions, topology.Subscription{
+			Name: s.Name, Publications: s.listPublications(), Schema: commonSQL + history.GetSchema(s.Publication), Keys: s.keys,
+		})
 	}
-	c := &cluster{views: map[string]*topology.Topology{}, volumes: map[*topology.Relay]string{}, logOffsets: map[*topology.Daemon]int{}}
-	if c.Topology, err = topology.Create(ctx, topologyOptions); err != nil {
+	c.Topology, err = topology.Create(ctx, topologyOptions)
+	if err != nil {
 		return nil, err
 	}
-	if err = errors.Join(c.createHosts(ctx, options.HasStandby), c.mountVolumes()); err == nil {
+	err = errors.Join(c.createHosts(ctx, topologyOptions), c.mountVolumes())
+	if err == nil && options.HasStandby {
+		// The standby inherits the setting, so it acknowledges no commit between its promotion and its own standby's start.
+		hosts := c.publisherHosts
+		err = errors.Join(hosts.setSynchronousStandby(ctx, standbyName), hosts.rebuildStandby(ctx), hosts.synchronizeStandby(ctx))
+	}
+	if err == nil && options.HasAdoption {
+		err = c.startBuiltinSubscription(ctx)
+	}
+	if err == nil {
 		err = c.connectDaemons(ctx, options.Seed)
 	}
 	if err != nil {
@@ -101,39 +101,25 @@ func createCluster(ctx context.Context, options Options) (_ *cluster, err error)
 	return c, nil
 }
 
-func (c *cluster) createHosts(ctx context.Context, hasStandby bool) error {
-	primary := c.Publisher.Server
-	c.hosts = []*pgserver.Server{primary}
-	if hasStandby {
-		standby, err := primary.StartStandby(ctx, standbyName, pgserver.Options{})
+func (c *cluster) createHosts(ctx context.Context, options topology.Options) (err error) {
+	c.publisherHosts, err = c.createHostPair(ctx, &c.Publisher, options.PublisherOptions)
+	if err != nil {
+		return err
+	}
+	c.Keys["publisher"] = topology.Keys{"dsn": selectRole(c.publisherHosts.getDSN())}
+	c.publisherDSN = c.publisherHosts.getDSN() + " target_session_attrs=primary"
+	for _, subscriber := range c.Subscribers {
+		hosts, err := c.createHostPair(ctx, &subscriber.Database, options.SubscriberOptions)
 		if err != nil {
 			return err
 		}
-		c.hosts = append(c.hosts, standby)
-		for _, host := range c.hosts {
-			for _, sql := range []string{"ALTER SYSTEM SET synchronous_standby_names = " + standbyName, "SELECT pg_reload_conf()"} {
-				if err := host.Exec(ctx, "postgres", sql); err != nil {
-					return err
-				}
-			}
-		}
+		c.subscriberHosts = append(c.subscriberHosts, hosts)
+		subscriber.Keys["dsn"] = selectRole(hosts.getDSN())
 	}
-	var ports []int
-	for _, host := range c.hosts {
-		ports = append(ports, host.Port)
-	}
-	dsn := formatDSN(c.Publisher, ports)
-	c.Keys["publisher"], c.publisherDSN = topology.Keys{"dsn": dsn}, dsn+" target_session_attrs=primary"
 	return nil
 }
 
-func formatDSN(database topology.Database, ports []int) string {
-	var hostList, portList []string
-	for _, port := range ports {
-		hostList, portList = append(hostList, database.Server.Host), append(portList, strconv.Itoa(port))
-	}
-	return fmt.Sprintf("%s host=%s port=%s", database.GetDSN(), strings.Join(hostList, ","), strings.Join(portList, ","))
-}
+func selectRole(dsn string) string { return dsn + " user=" + roleName }
 
 // addLink starts a proxy for each address and returns their ports.
 func (c *cluster) addLink(name string, addresses ...string) (ports []int, err error) {
@@ -144,18 +130,18 @@ func (c *cluster) addLink(name string, addresses ...string) (ports []int, err er
 		if err != nil {
 			return nil, err
 		}
-		added.proxies, ports = append(added.proxies, started), append(ports, started.GetPort())
+		added.proxies = append(added.proxies, started)
+		ports = append(ports, started.GetPort())
 	}
 	return ports, nil
 }
 
-func (c *cluster) addPublisherLink(clientName string) (dsn string, err error) {
-	var addresses []string
-	for _, host := range c.hosts {
-		addresses = append(addresses, host.GetAddress())
+func (c *cluster) addDatabaseLink(name string, hosts *hostPair) (dsn string, err error) {
+	ports, err := c.addLink(name, hosts.listAddresses()...)
+	if err != nil {
+		return "", err
 	}
-	ports, err := c.addLink(clientName+" to publisher", addresses...)
-	return formatDSN(c.Publisher, ports), err
+	return hosts.formatDSN(ports), nil
 }
 
 // addView gives a daemon a configuration file in which the other relays have proxied addresses.
@@ -188,25 +174,26 @@ func (c *cluster) connectDaemons(ctx context.Context, seed uint64) error {
 		if err != nil {
 			return err
 		}
-		dsn, err := c.addPublisherLink(relay.Name)
+		dsn, err := c.addDatabaseLink(relay.Name+" to publisher", c.publisherHosts)
 		if err != nil {
 			return err
 		}
-		view.Keys["publisher"] = topology.Keys{"dsn": dsn}
+		view.Keys["publisher"] = topology.Keys{"dsn": selectRole(dsn)}
 	}
 	for index, subscriber := range c.Subscribers {
 		view, err := c.addView(subscriber.Applier)
 		if err != nil {
 			return err
 		}
-		ports, err := c.addLink(subscriber.Applier.Name+" to subscriber", subscriber.Server.GetAddress())
+		dsn, err := c.addDatabaseLink(subscriber.Applier.Name+" to subscriber", c.subscriberHosts[index])
 		if err != nil {
 			return err
 		}
-		view.Subscribers[index].Keys["dsn"] = formatDSN(subscriber.Database, ports)
+		view.Subscribers[index].Keys["dsn"] = selectRole(dsn)
+		c.subscriberLinks = append(c.subscriberLinks, c.links[len(c.links)-1])
 		c.spareAppliers = append(c.spareAppliers, c.AddDaemon(subscriber.Applier.Name+"-spare", c.Binary, subscriber.Applier.Options.Arguments...))
 	}
-	dsn, err := c.addPublisherLink("coordinator")
+	dsn, err := c.addDatabaseLink("coordinator to publisher", c.publisherHosts)
 	if err != nil {
 		return err
 	}
@@ -241,9 +228,9 @@ func (c *cluster) getHistoryOptions(options Options, twoPhaseShare float64) hist
 		PublisherDSN: c.publisherDSN, Rate: options.Rate, ClientCount: options.ClientCount, TwoPhaseShare: twoPhaseShare,
 		MaxVerdictDelay: 4 * time.Second, Seed: options.Seed, CoordinatorHistoryPath: c.getPaymentHistoryPath(),
 	}
-	for index, subscriber := range c.Subscribers {
+	for index, hosts := range c.subscriberHosts {
 		historyOptions.Subscribers = append(historyOptions.Subscribers,
-			history.SubscriberOptions{Subscriber: subscriptions[index].Subscriber, DSN: subscriber.GetDSN()})
+			history.SubscriberOptions{Subscriber: c.subscriptions[index].Subscriber, DSN: hosts.getDSN()})
 	}
 	return historyOptions
 }
@@ -260,9 +247,11 @@ func (c *cluster) listActiveDaemons() []*topology.Daemon {
 	return daemons
 }
 
-func (c *cluster) startDaemons() (err error) {
+func (c *cluster) startDaemons(hasAdoption bool) (err error) {
 	for _, daemon := range c.listActiveDaemons() {
-		err = errors.Join(err, daemon.Start())
+		if !hasAdoption || daemon != c.Subscribers[columnsIndex].Applier {
+			err = errors.Join(err, daemon.Start())
+		}
 	}
 	return err
 }
@@ -275,9 +264,6 @@ func (c *cluster) close() (err error) {
 		for _, p := range l.proxies {
 			err = errors.Join(err, p.Close())
 		}
-	}
-	for _, host := range c.hosts {
-		err = errors.Join(err, host.Close())
 	}
 	return errors.Join(err, c.unmountVolumes(), c.Close())
 }

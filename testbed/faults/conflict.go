@@ -3,14 +3,16 @@ package faults
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"pgfanout/testbed/topology"
 )
 
-// conflictKind holds statements in which %d is the key.
-type conflictKind struct {
-	name string
+// stopKind holds statements in which %d is the key.
+type stopKind struct {
+	name      string
+	isBlocked bool // the state is blocked instead of conflict, and skip does not apply
 	// setup runs on the publisher before damage runs on the subscriber, and change runs afterwards.
 	setup, damage, change string
 	// repair lets the subscriber apply change; afterSkip makes it equal the publisher without it.
@@ -22,7 +24,7 @@ const (
 	deleteKey = "DELETE FROM history.conflict WHERE id = %d"
 )
 
-var conflictKinds = []conflictKind{
+var conflictKinds = []stopKind{
 	{name: "duplicate key", damage: insertKey, change: insertKey, repair: deleteKey, afterSkip: insertKey},
 	{name: "missing row", setup: insertKey, damage: deleteKey, change: deleteKey, repair: insertKey, afterSkip: deleteKey},
 	{
@@ -31,13 +33,24 @@ var conflictKinds = []conflictKind{
 	},
 }
 
-// injectConflict makes one transaction fail on one subscriber, records the stop, requires that the
+// missingColumnKind stops a subscriber with schema_changes = "none".
+var missingColumnKind = stopKind{
+	name: "missing column", isBlocked: true, repair: "ALTER TABLE history.conflict ADD IF NOT EXISTS column_%d integer",
+	change: "DO $$ BEGIN ALTER TABLE history.conflict ADD column_%[1]d integer DEFAULT 7; INSERT INTO history.conflict VALUES (%[1]d); END $$",
+}
+
+// injectStop makes one transaction fail on one subscriber, records the stop, requires that the
 // other subscribers continue, and then repairs the row or skips the transaction.
-func (a *actor) injectConflict() error {
-	index, kind, key := a.random.IntN(len(a.Subscribers)), choose(a, conflictKinds), a.random.Int64()
-	isTwoPhase, isSkipped, subscriber := a.random.IntN(3) == 0, a.random.IntN(3) == 0, a.Subscribers[index]
+func (a *actor) injectStop(index int, kind stopKind) error {
+	subscriber := a.Subscribers[index]
+	key := a.random.Int64()
+	isTwoPhase := a.random.IntN(3) == 0
+	isSkipped := a.random.IntN(3) == 0 && !kind.isBlocked
 	a.logf("  %s: %s on %s, two-phase %t, skip %t", a.name, kind.name, subscriber.Name, isTwoPhase, isSkipped)
-	a.mayConflict[index] = true
+	a.permittedStops[index] = injectedStopPattern
+	// A migration that is prepared at the stop would block the query that records it.
+	resumeMigrations := sync.OnceFunc(a.recorder.PauseMigrations())
+	defer resumeMigrations()
 	execOnSubscriber := func(format string) error {
 		return a.waitUntil(a.ctx, func(ctx context.Context) error { return subscriber.Exec(ctx, fmt.Sprintf(format, key)) })
 	}
@@ -45,18 +58,24 @@ func (a *actor) injectConflict() error {
 		if _, err := a.commitChange(fmt.Sprintf(kind.setup, key), false); err != nil {
 			return err
 		}
-		if err := a.waitUntilConfirmed(a.ctx, index); err != nil {
+	}
+	// This also waits for the copy of an attached partition, with which the transaction would otherwise commit.
+	if err := a.waitUntilConfirmed(a.ctx, index); err != nil {
+		return err
+	}
+	state := "blocked"
+	if !kind.isBlocked {
+		state = "conflict"
+		if err := execOnSubscriber(kind.damage); err != nil {
 			return err
 		}
-	}
-	if err := execOnSubscriber(kind.damage); err != nil {
-		return err
 	}
 	id, err := a.commitChange(fmt.Sprintf(kind.change, key), isTwoPhase)
 	if err != nil {
 		return err
 	}
-	stop, err := a.waitForState(a.ctx, subscriber.Name, "conflict")
+	resumeMigrations()
+	stop, err := a.waitForState(a.ctx, subscriber.Name, state)
 	if err != nil {
 		return err
 	}

@@ -151,9 +151,12 @@ func (a *actor) lockHost(index int) (unlock func()) {
 }
 
 func (a *actor) disturbHost(disturb func(*pgserver.Server) error) error {
-	index := a.random.IntN(len(a.hosts))
+	index := 0
+	if a.options.HasStandby {
+		index = a.random.IntN(2)
+	}
 	defer a.lockHost(index)()
-	return disturb(a.hosts[index])
+	return disturb(a.publisherHosts.servers[index])
 }
 
 func (a *actor) crashServer(server *pgserver.Server) error {
@@ -199,9 +202,7 @@ func (a *actor) terminateBackend(server *pgserver.Server) (err error) {
 func (a *actor) disturbLink(disturb func(*proxy.Proxy)) error {
 	chosen := choose(a, a.links)
 	defer a.lockTarget(chosen.name)()
-	for _, p := range chosen.proxies {
-		disturb(p)
-	}
+	chosen.updateProxies(disturb)
 	a.sleepWhileSilent()
 	isCut := a.random.IntN(2) == 0 // the withheld data is then never delivered
 	for _, p := range chosen.proxies {

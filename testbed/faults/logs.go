@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"syscall"
 	"time"
 
@@ -17,6 +16,10 @@ import (
 var (
 	crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )`)
 	stopPattern  = regexp.MustCompile(`(?m)^.*\bstate=(conflict|blocked|lost)\b.*$`)
+
+	// The causes of the stops that a scenario can permit.
+	injectedStopPattern   = regexp.MustCompile(`history\.conflict`)
+	missingStandbyPattern = regexp.MustCompile(`synchronous.standby`)
 )
 
 const activitySQL = `SELECT coalesce(string_agg(concat_ws(' | ', pid, application_name, state, wait_event, backend_xid,
@@ -42,13 +45,20 @@ func (c *campaign) checkLogs() (err error) {
 	}
 	for index, subscriber := range c.Subscribers {
 		for _, match := range stopPattern.FindAllStringSubmatch(logs[subscriber.Applier]+logs[c.spareAppliers[index]], -1) {
-			isInjectedConflict := match[1] == "conflict" && c.mayConflict[index] && strings.Contains(match[0], "history.conflict")
-			if !isInjectedConflict && (match[1] != "lost" || !c.mayBeLost[index]) {
+			if !c.isStopPermitted(index, match[1], match[0]) {
 				err = errors.Join(err, fmt.Errorf("%s stopped without cause: %s", subscriber.Name, match[0]))
 			}
 		}
 	}
 	return err
+}
+
+// isStopPermitted reports whether the round's scenario explains the state conflict, blocked or lost.
+func (c *campaign) isStopPermitted(index int, state, cause string) bool {
+	if state == "lost" {
+		return c.mayBeLost[index]
+	}
+	return c.permittedStops[index] != nil && c.permittedStops[index].MatchString(cause)
 }
 
 // dumpDiagnostics logs the status and the subscribers' sessions, and makes the daemons write their
@@ -72,9 +82,11 @@ func (c *campaign) dumpDiagnostics(ctx context.Context) {
 }
 
 func (c *campaign) saveLogs() error {
-	paths := map[string]string{"publisher": c.Publisher.Server.LogPath}
-	for _, subscriber := range c.Subscribers {
-		paths[subscriber.Name] = subscriber.Server.LogPath
+	paths := map[string]string{}
+	for _, hosts := range c.listHostPairs() {
+		for index, server := range hosts.servers {
+			paths[fmt.Sprintf("%s-%d", hosts.database.DatabaseName, index)] = server.LogPath
+		}
 	}
 	for _, daemon := range c.ListDaemons() {
 		paths[daemon.Name] = daemon.Options.LogPath

@@ -11,7 +11,9 @@ import (
 // stopCoordinator kills the coordinator, and lets a last execution end the payments in doubt.
 func (c *cluster) stopCoordinator(ctx context.Context) error {
 	c.coordinator.Kill()
-	c.coordinator.Options.Arguments = append(c.coordinator.Options.Arguments, "--recover-only")
+	arguments := c.coordinator.Options.Arguments
+	defer func() { c.coordinator.Options.Arguments = arguments }()
+	c.coordinator.Options.Arguments = append(arguments, "--recover-only")
 	if err := c.coordinator.Start(); err != nil {
 		return err
 	}
@@ -29,7 +31,7 @@ func (c *cluster) comparePayments(ctx context.Context) error {
 		(SELECT count(*) FROM pg_prepared_xacts)) FROM %s`
 	expected, err := topology.QueryValue[string](ctx, c.coordinator.Ledger.GetDSN(), fmt.Sprintf(summary, "payment_key", "ledger_entries"))
 	for index, subscriber := range c.Subscribers {
-		if err != nil || !subscriptions[index].HasPayments {
+		if err != nil || !c.subscriptions[index].HasPayments {
 			continue
 		}
 		actual, queryErr := topology.QueryValue[string](ctx, subscriber.GetDSN(), fmt.Sprintf(summary, "card_token", "payments"))

@@ -10,6 +10,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/format/failure"
 	"pgfanout/testbed/topology"
 )
 
@@ -33,6 +34,15 @@ type status struct {
 		EndLSN pg.LSN `json:"end_lsn"`
 		Error  string `json:"error"`
 	} `json:"relays"`
+}
+
+func (s status) requireRelaysAt(lsn pg.LSN) (err error) {
+	for _, relay := range s.Relays {
+		if relay.State != "streaming" || relay.EndLSN < lsn {
+			err = errors.Join(err, fmt.Errorf("expected a streaming relay with end_lsn >= %s, actual %+v", lsn, relay))
+		}
+	}
+	return err
 }
 
 func (c *campaign) waitUntil(ctx context.Context, check func(context.Context) error) error {
@@ -64,13 +74,20 @@ func (c *campaign) runCommand(ctx context.Context, arguments ...string) error {
 	return c.waitUntil(ctx, func(ctx context.Context) error { return c.tryCommand(ctx, arguments...) })
 }
 
+// readStatus also records a claim for each streaming subscriber whose history the round cannot replace.
 func (c *campaign) readStatus(ctx context.Context) (current status, err error) {
 	if err := task.Sleep(ctx, statusPollInterval); err != nil {
 		return current, err
 	}
+	requestTime := time.Now()
 	result, err := c.RunCommand(ctx, "status", "--json")
 	if err == nil {
 		err = json.Unmarshal([]byte(result.Stdout), &current)
+	}
+	for index, subscriber := range c.Subscribers {
+		if subscription := current.GetSubscription(subscriber.Name); subscription.State == "streaming" && !c.mayBeLost[index] {
+			c.recorder.RecordConfirmed(index, requestTime, subscription.ConfirmedLSN)
+		}
 	}
 	return current, err
 }
@@ -146,14 +163,12 @@ func (c *campaign) requireRecovery(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, relay := range current.Relays {
-			if relay.State != "streaming" || relay.EndLSN < lsn {
-				err = errors.Join(err, fmt.Errorf("expected a streaming relay with end_lsn >= %s, actual %+v", lsn, relay))
-			}
-		}
+		err = current.requireRelaysAt(lsn)
 		for index, subscriber := range c.Subscribers {
 			subscription := current.GetSubscription(subscriber.Name)
-			if (subscription.State == "conflict" && !c.mayConflict[index]) || subscription.State == "blocked" {
+			// A copy that waits for the migrations is not a stop, and must end within the timeout.
+			isStopped := subscription.State == "conflict" || subscription.State == "blocked" && subscription.Failure.Code != failure.CodeCopyWaiting
+			if isStopped && !c.isStopPermitted(index, subscription.State, subscription.Error) {
 				return fmt.Errorf("%w: %s stopped without cause: %+v", errFatal, subscriber.Name, subscription)
 			}
 			if subscription.State == "lost" || !subscriber.Applier.IsRunning() {

@@ -3,88 +3,50 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
+	"slices"
 	"time"
 
-	"pgfanout/testbed/history"
-	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
 
-const failoverName = "fail-over-publisher"
-
-// scenarioInjections exclude each other.
+// scenarioInjections exclude each other, and failoverInjections.
 var scenarioInjections = []injection{
-	{"conflict", 6, (*actor).injectConflict},
-	{"resync", 3, (*actor).resyncSubscriber},
-	{"copy-table", 4, (*actor).copyTable},
+	{"conflict", 6, func(a *actor) error { return a.injectStop(a.random.IntN(len(a.Subscribers)), choose(a, conflictKinds)) }},
+	{"resync", 4, (*actor).resyncSubscriber},
+	{"copy-table", 8, (*actor).copyTable},
+	{"widen-slice", 3, (*actor).widenSlice},
+	{"remove-partition", 1, (*actor).removePartition},
 	{"exceed-slot-limit", 2, (*actor).exceedSlotLimit},
 	{"restore-subscriber", 2, (*actor).restoreSubscriber},
+	{"fail-over-subscriber", 3, (*actor).failOverSubscriber},
+	{"fail-over-subscriber-asynchronously", 2, (*actor).failOverSubscriberAsynchronously},
 	{"crash-inside-record", 2, (*actor).crashInsideRecord},
-	{failoverName, 4, (*actor).failOverPublisher},
+	{"restore-publisher", 2, (*actor).restorePublisher},
 	{"corrupt-relay-files", 2, (*actor).corruptRelayFiles},
 	{"erase-relay-disk", 1, (*actor).eraseRelayDisk},
 	{"restore-relay-disk", 1, (*actor).restoreRelayDisk},
 }
 
-// resyncSubscriber exposes an initial copy to the round's faults.
-func (a *actor) resyncSubscriber() error {
-	index := a.random.IntN(len(a.Subscribers))
-	a.logf("  %s: %s", a.name, a.Subscribers[index].Name)
-	a.mayBeLost[index] = true // the applier sees the new slot before the command resets the subscriber
-	a.sleepUpTo(maxFaultDelay)
-	if a.random.IntN(4) == 0 {
-		if err := a.runCommand(a.ctx, "drop", a.Subscribers[index].Name); err != nil {
-			return err
-		}
-	}
-	if err := a.runCommand(a.ctx, "resync", a.Subscribers[index].Name); err != nil {
-		return err
-	}
-	lsn, _, err := a.markPosition(a.ctx)
-	if err != nil {
-		return err
-	}
-	applier := a.Subscribers[index].Applier
-	return a.waitUntil(a.ctx, func(ctx context.Context) error {
-		// The applier exits if the faults have delayed the command's second step.
-		unlock := a.lockQuietly(applier.Name)
-		err := errors.Join(requireNoCrash(ctx, applier), applier.Start())
-		unlock()
-		if err != nil {
-			return fmt.Errorf("%w: %w", errFatal, err)
-		}
-		return a.requireConfirmed(ctx, index, lsn)
-	})
+// failoverInjections are the scenarios that need Options.HasStandby.
+var failoverInjections = []injection{
+	{"fail-over-publisher", 2, (*actor).failOverPublisher},
+	{"fail-over-publisher-twice", 3, (*actor).failOverPublisherTwice},
+	{"fail-over-publisher-asynchronously", 2, (*actor).failOverPublisherAsynchronously},
+	{"promote-two-standbys", 2, (*actor).promoteTwoStandbys},
 }
 
-// accountDefinitions holds each publication's entry for history.account. %d is a negative bound, so
-// every value selects the same rows.
-var accountDefinitions = map[string]string{
-	history.PublicationAll:     "WHERE (id > %d)",
-	history.PublicationColumns: "(id, region, code) WHERE (id > %d)",
-	history.PublicationRegion1: "WHERE (region = 1 AND id > %d)",
-	history.PublicationRegion2: "WHERE (region = 2 AND id > %d)",
-}
+// missingColumnInjection is the scenario that needs FeatureOptions.
+var missingColumnInjection = injection{"missing-column", 2, func(a *actor) error { return a.injectStop(columnsIndex, missingColumnKind) }}
 
-// copyTable copies one table again, on request or because its row filter changes.
-func (a *actor) copyTable() (err error) {
-	index, table := a.random.IntN(len(a.Subscribers)), choose(a, []string{"account", "counter"})
-	subscriber, publication := a.Subscribers[index], subscriptions[index].Publication
-	a.logf("  %s: %s of %s", a.name, table, subscriber.Name)
-	a.sleepUpTo(maxFaultDelay)
-	if table == "account" && a.random.IntN(3) > 0 {
-		sql := fmt.Sprintf("ALTER PUBLICATION %[1]s DROP TABLE history.account; ALTER PUBLICATION %[1]s ADD TABLE history.account %s",
-			publication, fmt.Sprintf(accountDefinitions[publication], -1-a.random.Int32N(1<<30)))
-		err = a.waitUntil(a.ctx, func(ctx context.Context) error { return a.execOnPublisher(ctx, sql) })
-	} else {
-		err = a.runCommand(a.ctx, "resync", subscriber.Name, "--table", "history."+table)
+func (o *Options) listScenarios() []injection {
+	scenarios := slices.Clone(scenarioInjections)
+	if o.HasStandby {
+		scenarios = append(scenarios, failoverInjections...)
 	}
-	if err != nil {
-		return err
+	if o.hasFeature(FeatureOptions) {
+		scenarios = append(scenarios, missingColumnInjection)
 	}
-	return a.waitUntilConfirmed(a.ctx, index)
+	return scenarios
 }
 
 // exceedSlotLimit lowers a limit while an applier is down, until its slot is lost.
@@ -106,39 +68,6 @@ func (a *actor) exceedSlotLimit() error {
 		})
 	})
 	return errors.Join(err, a.setKey(limit[0], ""))
-}
-
-// restoreSubscriber returns a subscriber to a base backup that is some seconds old. It resumes from
-// there if a relay still has that position, and is otherwise lost.
-func (a *actor) restoreSubscriber() error {
-	index := a.random.IntN(len(a.Subscribers))
-	subscriber := a.Subscribers[index]
-	a.mayBeLost[index] = true
-	unlock := a.lockTarget(subscriber.Name)
-	path, err := subscriber.Server.Backup(a.ctx, "restore")
-	unlock()
-	if err != nil {
-		return err
-	}
-	a.sleepUpTo(maxSilence)
-	// The backup has no older WAL, so the recorder must have read it.
-	if err := a.recorder.ReadWAL(a.ctx); err != nil {
-		return err
-	}
-	defer a.lockTarget(subscriber.Name)()
-	return errors.Join(subscriber.Server.Restore(a.ctx, path), os.RemoveAll(path))
-}
-
-func (a *actor) lockHosts() (unlock func()) {
-	var unlocks []func()
-	for index := range a.hosts {
-		unlocks = append(unlocks, a.lockHost(index))
-	}
-	return func() {
-		for _, unlock := range unlocks {
-			unlock()
-		}
-	}
 }
 
 // crashInsideRecord kills the publisher when a part of a record of several segments is flushed.
@@ -178,26 +107,4 @@ func (a *actor) crashInsideRecord() error {
 		a.countEffect("publisher overwrote an incomplete record")
 	}
 	return nil
-}
-
-// failOverPublisher kills the primary, promotes the synchronous standby and gives it a new standby.
-func (a *actor) failOverPublisher() error {
-	a.sleepUpTo(maxFaultDelay)
-	defer a.lockHosts()()
-	oldIndex := 0
-	if a.hosts[1] == a.Publisher.Server {
-		oldIndex = 1
-	}
-	old, promoted := a.hosts[oldIndex], a.hosts[1-oldIndex]
-	old.Kill()
-	if err := errors.Join(old.Close(), promoted.Promote(a.ctx)); err != nil {
-		return err
-	}
-	a.Publisher.Server = promoted
-	standby, err := promoted.StartStandby(a.ctx, standbyName, pgserver.Options{Port: old.Port})
-	if err != nil {
-		return err
-	}
-	a.hosts[oldIndex] = standby
-	return a.recorder.ReadWAL(a.ctx) // the new standby has no older WAL
 }

@@ -17,17 +17,19 @@ type Kind string
 
 // The kinds, with the promise that each violates.
 const (
-	KindPublisher    Kind = "P1 the publisher contradicts a client"
-	KindLost         Kind = "P1 lost"
-	KindDuplicated   Kind = "P1 duplicated"
-	KindRolledBack   Kind = "P1 rolled-back work is visible"
-	KindOutsideSlice Kind = "P1 outside the slice"
-	KindReordered    Kind = "P2 reordered"
-	KindPartial      Kind = "P2 partial"
-	KindWrongRows    Kind = "P2 the rows differ from the prefix"
-	KindNotPrepared  Kind = "P3 not prepared"
-	KindWrongVerdict Kind = "P3 wrong verdict"
-	KindInexactStop  Kind = "P4 inexact stop"
+	KindPublisher      Kind = "P1 the publisher contradicts a client"
+	KindLost           Kind = "P1 lost"
+	KindDuplicated     Kind = "P1 duplicated"
+	KindRolledBack     Kind = "P1 rolled-back work is visible"
+	KindOutsideSlice   Kind = "P1 outside the slice"
+	KindReordered      Kind = "P2 reordered"
+	KindPartial        Kind = "P2 partial"
+	KindWrongRows      Kind = "P2 the rows differ from the prefix"
+	KindNotPrepared    Kind = "P3 not prepared"
+	KindWrongVerdict   Kind = "P3 wrong verdict"
+	KindInexactStop    Kind = "P4 inexact stop"
+	KindMixedHistories Kind = "P5 continued after an erased commit"
+	KindFalseSuccess   Kind = "I1 false success"
 )
 
 // Violation is one contradiction of a promise.
@@ -42,14 +44,17 @@ type Result struct {
 	Violations []Violation
 	// The clients' transactions by their fate on the publisher, and those without a reply.
 	CommittedCount, RolledBackCount, PreparedCount, UnknownCount int
-	PaymentCount                                                 int
+	PaymentCount, MigrationCount                                 int
+	// ErasedCount counts the acknowledged commits that the publisher has lost.
+	ErasedCount int
 	// The sums over all subscribers.
-	SnapshotCount, ChecksumCount, CommitCount, VerdictCount, StopCount int
+	SnapshotCount, ChecksumCount, CommitCount, VerdictCount, StopCount, CopyCount, ClaimCount int
 }
 
 // checker holds the publisher's history.
 type checker struct {
 	record          *Record
+	publisherFates  map[pg.XID]fate
 	fates           []fate // by transaction ID
 	commitOrder     []int  // the IDs of the committed transactions
 	payments        []fate
@@ -66,12 +71,16 @@ type subscriberChecker struct {
 	isSkipped  map[int]bool // by transaction ID
 }
 
+func newChecker(record *Record) *checker {
+	c := &checker{record: record, publisherFates: indexWAL(record.PublisherWAL), violationCounts: map[Violation]int{}}
+	c.resolveTransactions()
+	c.resolvePayments()
+	return c
+}
+
 // Check compares a record with the promises.
 func Check(record *Record) Result {
-	c := &checker{record: record, violationCounts: map[Violation]int{}}
-	publisherFates := indexWAL(record.PublisherWAL)
-	c.resolveTransactions(publisherFates)
-	c.resolvePayments(publisherFates)
+	c := newChecker(record)
 	c.countTransactions()
 	for _, subscriber := range record.Subscribers {
 		s := c.selectSlice(subscriber)
@@ -80,6 +89,7 @@ func Check(record *Record) Result {
 		for _, stop := range subscriber.Stops {
 			s.checkStop(stop)
 		}
+		c.result.CopyCount += len(s.getCopyXIDs())
 		c.result.SnapshotCount += subscriber.SnapshotCount
 	}
 	return c.result
@@ -91,8 +101,13 @@ func (c *checker) countTransactions() {
 		if transaction.XID == 0 {
 			continue
 		}
-		if !c.fates[id].isCommitted {
+		switch {
+		case c.isErased(id) && transaction.isCommitAcknowledged():
+			c.result.ErasedCount++
+		case !c.fates[id].isCommitted:
 			c.result.RolledBackCount++
+		case transaction.IsMigration:
+			c.result.MigrationCount++
 		}
 		if c.fates[id].prepareLSN != 0 {
 			c.result.PreparedCount++
@@ -142,10 +157,10 @@ func (s *subscriberChecker) reportf(kind Kind, format string, arguments ...any) 
 
 func (r Result) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "transactions: %d committed, %d rolled back, %d prepared, %d without a reply, %d payments\n",
-		r.CommittedCount, r.RolledBackCount, r.PreparedCount, r.UnknownCount, r.PaymentCount)
-	fmt.Fprintf(&text, "checked on subscribers: %d snapshots, %d with checksums, %d commits, %d verdicts, %d conflict stops\n",
-		r.SnapshotCount, r.ChecksumCount, r.CommitCount, r.VerdictCount, r.StopCount)
+	fmt.Fprintf(&text, "transactions: %d committed, %d rolled back, %d prepared, %d without a reply, %d erased, %d migrations, %d payments\n",
+		r.CommittedCount, r.RolledBackCount, r.PreparedCount, r.UnknownCount, r.ErasedCount, r.MigrationCount, r.PaymentCount)
+	fmt.Fprintf(&text, "checked on subscribers: %d snapshots, %d with checksums, %d commits, %d verdicts, %d stops, %d copies, %d claims\n",
+		r.SnapshotCount, r.ChecksumCount, r.CommitCount, r.VerdictCount, r.StopCount, r.CopyCount, r.ClaimCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "VIOLATION %s: %s %s\n", violation.Kind, violation.Subscriber, violation.Detail)
 	}

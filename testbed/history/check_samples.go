@@ -12,6 +12,10 @@ type visibleSet struct {
 	masks        []uint8 // the receipts by transaction ID
 	prefixLength int     // of order; each of these transactions is visible, skipped or reported
 	checksums    Checksums
+	erasedID     int // a visible transaction that the publisher has erased, or 0
+	// isWidened is true from the copy of OptionalTables to their removal. Otherwise they have removedChecksums.
+	isWidened        bool
+	removedChecksums Checksums
 }
 
 // isReplacement reports whether a sample holds all visible receipts. The receipts of transaction 0
@@ -32,11 +36,17 @@ func (s *subscriberChecker) checkSamples() {
 		}
 	}
 	visible := &visibleSet{}
+	claims := s.newClaimChecker()
 	for _, sample := range samples {
 		if visible.masks == nil || sample.isReplacement() {
 			visible = &visibleSet{masks: make([]uint8, len(s.fates))}
 		}
+		wasDiverged := visible.erasedID != 0
 		lastRank := s.addReceipts(visible, sample)
+		if visible.erasedID != 0 && lastRank >= 0 && (wasDiverged || s.order[lastRank] >= s.findErasure(visible.erasedID).NextID) {
+			s.reportf(KindMixedHistories, "the snapshot at %s has the erased %s and the later %s",
+				sample.Time, s.describe(visible.erasedID), s.describe(s.order[lastRank]))
+		}
 		for visible.prefixLength <= lastRank {
 			id := s.extendPrefix(visible)
 			if visible.masks[id] == 0 && !s.isSkipped[id] && isFinallyVisible[id] {
@@ -48,6 +58,7 @@ func (s *subscriberChecker) checkSamples() {
 		if sample.Checksums != nil && visible.prefixLength > 0 {
 			s.compareChecksums(visible, sample)
 		}
+		claims.checkPrefix(sample, visible.prefixLength)
 	}
 	for _, id := range s.order[visible.prefixLength:] {
 		s.reportMissing(id)
@@ -71,14 +82,21 @@ func (s *subscriberChecker) addReceipts(visible *visibleSet, sample Sample) (las
 		switch {
 		case receipt.Key < 0 || id >= len(s.fates):
 			s.reportf(KindRolledBack, "the snapshot at %s has the receipt %d of a rolled-back savepoint", sample.Time, receipt.Key)
+		case visible.masks[id]&mask != 0:
+			s.reportf(KindDuplicated, "the snapshot at %s has %s twice", sample.Time, s.describe(id))
+		case s.isErased(id) && s.isInSlice(id):
+			if visible.masks[id] == 0 {
+				s.addDeltas(visible, id)
+			}
+			visible.masks[id] |= mask
+			visible.erasedID = id
+			ids = append(ids, id)
 		case !s.fates[id].isCommitted && s.fates[id].prepareLSN != 0:
 			s.reportf(KindWrongVerdict, "the snapshot at %s has %s", sample.Time, s.describe(id))
 		case !s.fates[id].isCommitted:
 			s.reportf(KindRolledBack, "the snapshot at %s has %s", sample.Time, s.describe(id))
 		case s.ranks[id] < 0:
 			s.reportf(KindOutsideSlice, "the snapshot at %s has %s", sample.Time, s.describe(id))
-		case visible.masks[id]&mask != 0:
-			s.reportf(KindDuplicated, "the snapshot at %s has %s twice", sample.Time, s.describe(id))
 		default:
 			visible.masks[id] |= mask
 			ids, lastRank = append(ids, id), max(lastRank, s.ranks[id])
@@ -95,18 +113,47 @@ func (s *subscriberChecker) addReceipts(visible *visibleSet, sample Sample) (las
 // extendPrefix adds the next transaction to the expected state and returns its ID.
 func (s *subscriberChecker) extendPrefix(visible *visibleSet) int {
 	id := s.order[visible.prefixLength]
+	s.addDeltas(visible, id)
+	visible.prefixLength++
+	for _, widening := range s.record.Widenings {
+		switch id {
+		case widening.FirstID:
+			visible.isWidened = true
+		case widening.RemovalID:
+			visible.isWidened = false
+			visible.removedChecksums = visible.checksums
+		}
+	}
+	return id
+}
+
+func (s *subscriberChecker) addDeltas(visible *visibleSet, id int) {
 	for index, delta := range s.record.Transactions[id].Deltas {
 		visible.checksums[index] += delta
 	}
-	visible.prefixLength++
-	return id
+}
+
+// isAwaitingCopy reports whether the copy of OptionalTables may commit at the end of a prefix.
+func (s *subscriberChecker) isAwaitingCopy(prefixLength int) bool {
+	return slices.ContainsFunc(s.record.Widenings, func(widening Widening) bool {
+		return s.ranks[widening.AdditionID] < prefixLength && prefixLength <= s.ranks[widening.FirstID]
+	})
 }
 
 func (s *subscriberChecker) compareChecksums(visible *visibleSet, sample Sample) {
 	s.result.ChecksumCount++
 	for index, c := range checksums {
-		expected, actual := visible.checksums[index], sample.Checksums[index]
-		if actual != expected && c.isPublished(s.subscriber.Publication) {
+		if c.isOptional(s.subscriber.Publication) && sample.Checksums[index] != visible.removedChecksums[index] {
+			visible.isWidened = visible.isWidened || s.isAwaitingCopy(visible.prefixLength)
+		}
+	}
+	for index, c := range checksums {
+		isOptional := c.isOptional(s.subscriber.Publication)
+		expected := visible.checksums[index]
+		if isOptional && !visible.isWidened {
+			expected = visible.removedChecksums[index]
+		}
+		if actual := sample.Checksums[index]; actual != expected && (isOptional || c.isPublished(s.subscriber.Publication)) {
 			s.reportf(KindWrongRows, "the snapshot at %s ends with %s; checksum %s: expected %d, actual %d",
 				sample.Time, s.describe(s.order[visible.prefixLength-1]), c.getName(), expected, actual)
 		}
@@ -143,6 +190,9 @@ func (s *subscriberChecker) checkStop(stop Stop) {
 		if s.mustArrivePrepared(id) && other.prepareLSN < lsn && lsn < other.endLSN {
 			expectedGIDs = append(expectedGIDs, other.gid)
 		}
+	}
+	if s.subscriber.IsCoalescing {
+		expectedGIDs = slices.DeleteFunc(expectedGIDs, func(gid string) bool { return !slices.Contains(stop.PreparedGIDs, gid) })
 	}
 	if slices.Sort(expectedGIDs); !slices.Equal(expectedGIDs, stop.PreparedGIDs) {
 		s.reportf(KindInexactStop, "prepared transactions at the stop before %s: expected %q, actual %q",

@@ -51,9 +51,7 @@ type planter struct {
 }
 
 func newPlanter(t *testing.T, record *Record) planter {
-	c := &checker{record: record, violationCounts: map[Violation]int{}}
-	c.resolveTransactions(indexWAL(record.PublisherWAL))
-	return planter{c.selectSlice(record.Subscribers[0]), t}
+	return planter{newChecker(record).selectSlice(record.Subscribers[0]), t}
 }
 
 // findTransaction returns the first match in the second half of the run.

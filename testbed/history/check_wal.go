@@ -2,8 +2,10 @@ package history
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -22,8 +24,9 @@ type walChecker struct {
 
 // checkWAL checks the order of the subscriber's commit records, and its prepared transactions.
 func (s *subscriberChecker) checkWAL() {
-	w := &walChecker{subscriberChecker: s, localFates: indexWAL(s.subscriber.WAL), prepared: map[string][]fate{}}
-	for _, record := range s.subscriber.WAL {
+	records := s.translateBuiltinGIDs()
+	w := &walChecker{subscriberChecker: s, localFates: indexWAL(records), prepared: map[string][]fate{}}
+	for _, record := range records {
 		if record.Kind == WALPrepare {
 			w.prepared[record.GID] = append(w.prepared[record.GID], w.localFates[record.XID])
 			if !s.subscriber.IsTwoPhase {
@@ -37,16 +40,37 @@ func (s *subscriberChecker) checkWAL() {
 	for _, streamed := range s.listArrivals() {
 		w.checkCommits(streamed)
 		for id, f := range s.fates {
-			if s.mustArrivePrepared(id) {
+			if s.mustArrivePrepared(id) && !w.mayBeCoalesced(streamed, id) {
 				w.checkPrepared(streamed, f)
 			}
 		}
-		if s.subscriber.IsTwoPhase && s.subscriber.HasPayments {
+		if s.subscriber.IsCoalescing {
+			w.checkInDoubt(streamed)
+		}
+		if s.subscriber.IsTwoPhase && s.subscriber.HasPayments && !s.subscriber.IsCoalescing {
 			for _, f := range s.payments {
 				w.checkPrepared(streamed, f)
 			}
 		}
 	}
+}
+
+// translateBuiltinGIDs returns the subscriber's WAL with the publisher's GID for each transaction that a
+// built-in subscription has prepared.
+func (s *subscriberChecker) translateBuiltinGIDs() []WALRecord {
+	records := slices.Clone(s.subscriber.WAL)
+	for index, record := range records {
+		var subscriptionOID, xid uint32
+		if _, err := fmt.Sscanf(record.GID, "pg_gid_%d_%d", &subscriptionOID, &xid); err == nil {
+			records[index].GID = s.publisherFates[pg.XID(xid)].gid
+		}
+	}
+	return records
+}
+
+// mayBeCoalesced reports whether the subscriber coalesces, and no receipt shows that it prepared the transaction.
+func (w *walChecker) mayBeCoalesced(streamed arrivals, id int) bool {
+	return w.subscriber.IsCoalescing && (w.ranks[id] < 0 || w.localFates[streamed[w.ranks[id]]].gid == "")
 }
 
 func (s *subscriberChecker) mustArrivePrepared(id int) bool {
@@ -95,7 +119,7 @@ func (w *walChecker) checkCommits(streamed arrivals) {
 		}
 		id, local := w.order[rank], w.localFates[xid]
 		expectedGID := ""
-		if w.mustArrivePrepared(id) {
+		if w.mustArrivePrepared(id) && !w.mayBeCoalesced(streamed, id) {
 			expectedGID = w.fates[id].gid
 		}
 		if !local.isCommitted {
@@ -123,11 +147,8 @@ func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 	}
 	verdictRank := w.countCommitsBefore(f.endLSN)
 	for rank := w.countCommitsBefore(f.prepareLSN); rank < verdictRank; rank++ {
-		if lsn := w.getCommitLSN(streamed, rank); lsn != 0 {
-			if later := w.listEndingAfter(f.gid, lsn); len(later) == 0 || later[0].prepareLSN > lsn {
-				w.reportf(KindNotPrepared, "the transaction %s was not prepared at the commit of %s", f, w.describe(w.order[rank]))
-				break
-			}
+		if !w.checkPreparedAt(streamed, f, rank) {
+			break
 		}
 	}
 	nextRank := w.countCommitsBefore(f.endLSN + 1)
@@ -148,6 +169,39 @@ func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 		}
 	}
 	w.reportf(KindWrongVerdict, "the transaction %s has no such verdict between %s and %s in the subscriber's WAL", f, previousLSN, nextLSN)
+}
+
+// checkPreparedAt reports a violation and returns false if the subscriber committed the transaction with the
+// given rank while it did not have f prepared.
+func (w *walChecker) checkPreparedAt(streamed arrivals, f fate, rank int) bool {
+	lsn := w.getCommitLSN(streamed, rank)
+	if later := w.listEndingAfter(f.gid, lsn); lsn == 0 || len(later) > 0 && later[0].prepareLSN <= lsn {
+		return true
+	}
+	w.reportf(KindNotPrepared, "the transaction %s was not prepared at the commit of %s", f, w.describe(w.order[rank]))
+	return false
+}
+
+// checkInDoubt checks that a coalescing subscriber prepared each transaction whose verdict had not been sent
+// when a reader saw the first commit after its PREPARE.
+func (w *walChecker) checkInDoubt(streamed arrivals) {
+	firstTimes := map[Receipt]time.Duration{}
+	for _, sample := range slices.Backward(w.subscriber.Samples) {
+		for _, receipt := range sample.Receipts {
+			firstTimes[receipt] = sample.Time
+		}
+	}
+	for id, f := range w.fates {
+		rank := w.countCommitsBefore(f.prepareLSN)
+		if !w.mustArrivePrepared(id) || rank == len(w.order) {
+			continue
+		}
+		firstTime, isSeen := firstTimes[Receipt{Key: int32(2 * w.order[rank]), XID: streamed[rank]}]
+		// After an erasure, the recorder rolls transactions back before their clients send a verdict.
+		if isSeen && firstTime < w.record.Transactions[id].VerdictTime && rank < w.countCommitsBefore(f.endLSN) {
+			w.checkPreparedAt(streamed, f, rank)
+		}
+	}
 }
 
 // getCommitLSN returns where the subscriber committed the transaction with the given rank, or 0.

@@ -20,7 +20,10 @@ const (
 	maxDelayedCount = 4
 	// gidReuseDistance is the number of a client's verdicts after which it normally reuses a GID.
 	gidReuseDistance = 20
-	undefinedObject  = "42704"
+
+	// A verdict fails with these if another session has ended the transaction, or is ending it.
+	undefinedObject              = "42704"
+	objectNotInPrerequisiteState = "55000"
 )
 
 var selectDeltasSQL = "SELECT pg_current_xact_id()::xid, " + buildDeltaSQL()
@@ -76,7 +79,7 @@ func (c *client) runLoad(ctx, stop context.Context, index int) error {
 // can cause is an outcome, not an error.
 func (c *client) runTransaction(ctx context.Context, p plan) (int, error) {
 	id := c.recorder.addTransaction()
-	transaction := Transaction{Region: p.region}
+	transaction := Transaction{Region: p.region, IsMigration: p.isMigration}
 	err := c.runStatements(ctx, id, p, &transaction)
 	if classifyOutcome(err) == coordinator.OutcomeRefused && !slices.Contains(expectedSQLStates, getSQLState(err)) {
 		return id, fmt.Errorf("run transaction %d: %w", id, err)
@@ -155,6 +158,7 @@ func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) err
 	// A request without a reply may still arrive, so its GID is not used again.
 	isReusable := transaction.PrepareOutcome == coordinator.OutcomeAcknowledged
 	transaction.Outcome = coordinator.OutcomeAcknowledged
+	transaction.VerdictTime = c.recorder.getTime()
 	for {
 		err := c.exec(ctx, command+" PREPARED '"+transaction.GID+"'")
 		if err == nil {
@@ -180,10 +184,14 @@ func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) err
 // its client had given up.
 func (c *client) rollBackPrepared(ctx context.Context) error {
 	gids, err := c.listPreparedGIDs(ctx)
+	if err != nil {
+		return err
+	}
 	for _, gid := range gids {
-		if err == nil {
-			err = c.exec(ctx, "ROLLBACK PREPARED '"+gid+"'")
+		err := c.exec(ctx, "ROLLBACK PREPARED '"+gid+"'")
+		if state := getSQLState(err); err != nil && state != undefinedObject && state != objectNotInPrerequisiteState {
+			return err
 		}
 	}
-	return err
+	return nil
 }

@@ -34,12 +34,12 @@ func indexWAL(records []WALRecord) map[pg.XID]fate {
 
 // resolveTransactions finds the fate of each transaction on the publisher, and checks that it is
 // the one that the client was told.
-func (c *checker) resolveTransactions(publisherFates map[pg.XID]fate) {
+func (c *checker) resolveTransactions() {
 	c.fates = make([]fate, len(c.record.Transactions))
 	// A crash frees the xids that are not in the WAL, so only a receipt proves a commit.
 	isClaimed := map[pg.XID]bool{}
 	for _, receipt := range c.record.PublisherReceipts {
-		id, f := int(receipt.Key/2), publisherFates[receipt.XID]
+		id, f := int(receipt.Key/2), c.publisherFates[receipt.XID]
 		if receipt.Key < 0 || id >= len(c.fates) || !f.isCommitted || c.record.Transactions[id].XID != receipt.XID {
 			c.report(KindPublisher, "", "the receipt %+v matches no client transaction with a commit record", receipt)
 			continue
@@ -47,13 +47,13 @@ func (c *checker) resolveTransactions(publisherFates map[pg.XID]fate) {
 		c.fates[id], isClaimed[receipt.XID] = f, true
 	}
 	for id, transaction := range slices.Backward(c.record.Transactions) {
-		if f := publisherFates[transaction.XID]; f.gid != "" && f.gid == transaction.GID && !isClaimed[transaction.XID] {
+		if f := c.publisherFates[transaction.XID]; f.gid != "" && f.gid == transaction.GID && !isClaimed[transaction.XID] {
 			c.fates[id], isClaimed[transaction.XID] = f, true
 		}
 		switch f := c.fates[id]; {
 		case f.isCommitted && (!transaction.IsCommitSent || transaction.Outcome == coordinator.OutcomeRefused),
-			!f.isCommitted && transaction.isCommitAcknowledged(),
-			f.prepareLSN == 0 && transaction.PrepareOutcome == coordinator.OutcomeAcknowledged:
+			!f.isCommitted && transaction.isCommitAcknowledged() && c.findErasure(id) == nil,
+			f.prepareLSN == 0 && transaction.PrepareOutcome == coordinator.OutcomeAcknowledged && c.findErasure(id) == nil:
 			c.report(KindPublisher, "", "the WAL contradicts the client of %s: %+v", c.describe(id), transaction)
 		case f.isCommitted:
 			c.commitOrder = append(c.commitOrder, id)
@@ -62,14 +62,29 @@ func (c *checker) resolveTransactions(publisherFates map[pg.XID]fate) {
 	slices.SortFunc(c.commitOrder, func(a, b int) int { return cmp.Compare(c.fates[a].endLSN, c.fates[b].endLSN) })
 }
 
-// resolvePayments does the same for the coordinator's transactions, whose GIDs are unique.
-func (c *checker) resolvePayments(publisherFates map[pg.XID]fate) {
+// findErasure returns the first erasure that may have erased a transaction, or nil.
+func (c *checker) findErasure(id int) *Erasure {
+	for index, erasure := range c.record.Erasures {
+		if id < erasure.NextID && c.record.Transactions[id].EndTime >= erasure.StartTime {
+			return &c.record.Erasures[index]
+		}
+	}
+	return nil
+}
+
+// isErased reports whether a transaction may have committed on a publisher that has lost it since.
+func (c *checker) isErased(id int) bool {
+	return !c.fates[id].isCommitted && c.record.Transactions[id].IsCommitSent && c.findErasure(id) != nil
+}
+
+// resolvePayments is resolveTransactions for the coordinator's transactions, whose GIDs are unique.
+func (c *checker) resolvePayments() {
 	byGID := map[string]fate{}
 	for _, event := range c.record.Payments {
 		f, isPrepared := byGID[event.GID]
 		switch {
 		case event.Operation == coordinator.OperationPrepare:
-			if f = publisherFates[event.XID]; f.gid != event.GID {
+			if f = c.publisherFates[event.XID]; f.gid != event.GID {
 				c.report(KindPublisher, "", "the WAL has no PREPARE for the payment %s with xid %d", event.GID, event.XID)
 				continue
 			}

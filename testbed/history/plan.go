@@ -7,9 +7,11 @@ import (
 
 const (
 	// The shares of all transactions.
-	isolatedShare    = 0.3 // only receipts, so they share no row with any other
-	bothRegionsShare = 0.2
-	rollbackShare    = 0.1
+	isolatedShare      = 0.3 // only receipts, so they share no row with any other
+	bothRegionsShare   = 0.2
+	rollbackShare      = 0.1
+	rowFunctionShare   = 0.15
+	parallelQueryShare = 0.005
 	// The shares of operations and of prepared transactions.
 	savepointShare      = 0.15
 	delayedVerdictShare = 0.02
@@ -45,6 +47,7 @@ type plan struct {
 	shouldCommit  bool
 	verdictDelay  time.Duration
 	reusesLastGID bool
+	isMigration   bool
 }
 
 func (p *plan) add(sql string, arguments ...any) {
@@ -55,11 +58,15 @@ func (p *plan) addOperation(random *rand.Rand, name string) {
 	if name == "move_account" {
 		p.region = BothRegions
 	}
-	region := p.region
-	if region == BothRegions {
-		region = Region1 << random.IntN(2)
+	p.add("SELECT history.run_operation($1, $2, $3)", name, int16(p.drawRegion(random)), random.Int32())
+}
+
+// drawRegion returns one of the plan's regions.
+func (p *plan) drawRegion(random *rand.Rand) Region {
+	if p.region == BothRegions {
+		return Region1 << random.IntN(2)
 	}
-	p.add("SELECT history.run_operation($1, $2, $3)", name, int16(region), random.Int32())
+	return p.region
 }
 
 // drawPlan returns a random transaction.
@@ -84,6 +91,13 @@ func (r *Recorder) drawPlan(random *rand.Rand, isLarge bool) plan {
 	}
 	if random.Float64() < isolatedShare {
 		return p
+	}
+	if random.Float64() < parallelQueryShare && r.hasFeature(FeatureParallelWorkers) {
+		p.addParallelQuery(random)
+	}
+	// A transaction that stays prepared would make the migrations fail.
+	if random.Float64() < rowFunctionShare && p.verdictDelay == 0 {
+		r.addFunctionCall(&p, random, rowFunctions)
 	}
 	for range 1 + random.IntN(3) {
 		hasSavepoint := random.Float64() < savepointShare

@@ -9,16 +9,17 @@ END $$;
 
 CREATE FUNCTION history.track_row() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
-    total text;
+    total      text;
+    table_name text := coalesce(TG_ARGV[0], TG_TABLE_NAME);
 BEGIN
     IF TG_OP <> 'INSERT' THEN
-        total := history.add_delta(TG_TABLE_NAME || '_' || OLD.region, -history.hash_row(OLD::text));
+        total := history.add_delta(table_name || '_' || OLD.region, -history.hash_row(OLD::text));
         IF TG_TABLE_NAME = 'account' THEN
             total := history.add_delta('account_columns', -history.hash_row((OLD.id, OLD.region, OLD.code)::text));
         END IF;
     END IF;
     IF TG_OP <> 'DELETE' THEN
-        total := history.add_delta(TG_TABLE_NAME || '_' || NEW.region, history.hash_row(NEW::text));
+        total := history.add_delta(table_name || '_' || NEW.region, history.hash_row(NEW::text));
         IF TG_TABLE_NAME = 'account' THEN
             total := history.add_delta('account_columns', history.hash_row((NEW.id, NEW.region, NEW.code)::text));
         END IF;
@@ -98,12 +99,15 @@ BEGIN
 END $$;
 
 CREATE PUBLICATION history_all FOR TABLE history.receipt (run, key, region), history.conflict,
-    history.counter, history.account, history.document, history.bulk, history.tag;
+    history.counter, history.account, history.document, history.bulk, history.tag,
+    history.item, history.item_column, history.event, history.event_day WITH (publish_via_partition_root);
 CREATE PUBLICATION history_columns FOR TABLE history.receipt (run, key, region), history.conflict,
     history.counter, history.account (id, region, code);
 CREATE PUBLICATION history_region_1 FOR TABLE history.receipt (run, key, region) WHERE (region IN (1, 3)), history.conflict,
     history.counter WHERE (region = 1), history.account WHERE (region = 1), history.document WHERE (region = 1),
-    history.bulk WHERE (region = 1), history.tag WHERE (region = 1);
+    history.bulk WHERE (region = 1), history.tag WHERE (region = 1), history.item WHERE (region = 1), history.item_column,
+    history.event WHERE (region = 1), history.event_day WITH (publish_via_partition_root);
 CREATE PUBLICATION history_region_2 FOR TABLE history.receipt (run, key, region) WHERE (region <> 1), history.conflict,
     history.counter WHERE (region = 2), history.account WHERE (region = 2), history.document WHERE (region = 2),
-    history.bulk WHERE (region = 2), history.tag WHERE (region = 2);
+    history.bulk WHERE (region = 2), history.tag WHERE (region = 2), history.item WHERE (region = 2), history.item_column,
+    history.event WHERE (region = 2), history.event_day WITH (publish_via_partition_root);

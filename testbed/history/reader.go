@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +29,7 @@ const sampleSQL = `SELECT pg_current_snapshot()::text, array(
 	SELECT key::bigint << 32 | xid::xid::text::bigint FROM (
 		SELECT * FROM history.receipt WHERE xid >= $2::text::xid8
 		UNION ALL SELECT * FROM history.receipt WHERE xid = ANY ($3::text::xid8[])) receipt
-	WHERE run = $1), `
+	WHERE run = $1), CASE WHEN $4 THEN history.list_copy_xids() END, `
 
 // reader takes snapshots of one server.
 type reader struct {
@@ -38,11 +39,12 @@ type reader struct {
 	// snapshot is the text of the previous snapshot on the current connection, or empty. A server that
 	// was restarted may have lost commits and reused their xids.
 	snapshot string
+	copyXIDs []pg.XID // of the last complete sample
 }
 
-func (r *Recorder) newReader(dsn, publication string) *reader {
+func (r *Recorder) newReader(dsn string, subscriber Subscriber) *reader {
 	settings := map[string]string{"plan_cache_mode": "force_generic_plan", "enable_seqscan": "off", "enable_bitmapscan": "off"}
-	return &reader{session: session{dsn: dsn, settings: settings}, recorder: r, checksumSQL: buildChecksumSQL(publication)}
+	return &reader{session: session{dsn: dsn, settings: settings}, recorder: r, checksumSQL: buildChecksumSQL(subscriber)}
 }
 
 func (r *reader) takeSample(ctx context.Context, needsChecksums bool) (sample Sample, err error) {
@@ -50,17 +52,33 @@ func (r *reader) takeSample(ctx context.Context, needsChecksums bool) (sample Sa
 	if needsChecksums {
 		sql = sampleSQL + r.checksumSQL
 	}
-	if sample.IsComplete = r.conn == nil || r.snapshot == ""; !sample.IsComplete {
+	if r.conn == nil {
+		r.snapshot = ""
+	}
+	sample.IsComplete = r.snapshot == ""
+	if !sample.IsComplete {
 		fields := strings.Split(r.snapshot, ":")
 		xmax, running = fields[1], fields[2]
 	}
+	needsCopyXIDs := sample.IsComplete || r.recorder.isErasing.Load()
+	sample.StartTime = r.recorder.getTime()
+	var snapshot string
 	var packed, sums []int64
 	err = r.run(ctx, sampleTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, sql, r.recorder.run, xmax, "{"+running+"}").Scan(&r.snapshot, &packed, &sums)
+		return conn.QueryRow(ctx, sql, r.recorder.run, xmax, "{"+running+"}", needsCopyXIDs).Scan(&snapshot, &packed, &sample.CopyXIDs, &sums)
 	})
 	if err != nil {
-		r.snapshot = ""
 		return sample, err
+	}
+	r.snapshot = snapshot
+	switch {
+	case sample.IsComplete:
+		r.copyXIDs = sample.CopyXIDs
+	case needsCopyXIDs && !slices.Equal(sample.CopyXIDs, r.copyXIDs):
+		r.snapshot = "" // only a complete sample shows the erased receipts that the copy has deleted
+		return r.takeSample(ctx, needsChecksums)
+	default:
+		sample.CopyXIDs = nil
 	}
 	if needsChecksums {
 		sample.Checksums = (*Checksums)(sums)
@@ -71,18 +89,6 @@ func (r *reader) takeSample(ctx context.Context, needsChecksums bool) (sample Sa
 		sample.Receipts[index] = Receipt{Key: int32(value >> 32), XID: pg.XID(value)}
 	}
 	return sample, nil
-}
-
-// listCopyXIDs returns nil for a server that is not a subscriber of pgfanout.
-func (r *reader) listCopyXIDs(ctx context.Context) (xids []pg.XID, err error) {
-	err = r.run(ctx, sampleTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-		var hasCopies bool
-		if err := conn.QueryRow(ctx, "SELECT to_regclass('pgfanout.copies') IS NOT NULL").Scan(&hasCopies); !hasCopies {
-			return err
-		}
-		return conn.QueryRow(ctx, "SELECT ARRAY(SELECT xid::xid::text::bigint FROM pgfanout.copies)").Scan(&xids)
-	})
-	return xids, err
 }
 
 // runSampling adds samples to the record until ctx ends.
@@ -108,15 +114,12 @@ func (r *reader) runSampling(ctx context.Context, subscriber *subscriberRecorder
 }
 
 // readCompleteSample retries until the server answers.
-func (r *Recorder) readCompleteSample(ctx context.Context, dsn, publication string) (sample Sample, gids []string, err error) {
-	reader := r.newReader(dsn, publication)
+func (r *Recorder) readCompleteSample(ctx context.Context, dsn string, subscriber Subscriber) (sample Sample, gids []string, err error) {
+	reader := r.newReader(dsn, subscriber)
 	defer reader.close()
 	err = topology.WaitUntil(ctx, func(ctx context.Context) (err error) {
 		if gids, err = reader.listPreparedGIDs(ctx); err == nil {
 			sample, err = reader.takeSample(ctx, true)
-		}
-		if err == nil {
-			sample.CopyXIDs, err = reader.listCopyXIDs(ctx)
 		}
 		return err
 	})

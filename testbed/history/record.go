@@ -15,7 +15,7 @@ import (
 )
 
 // recordFileName carries the format version.
-const recordFileName = "record-v1.gob.zst"
+const recordFileName = "record-v2.gob.zst"
 
 // Record is everything that was observed in one run. Times are relative to StartTime.
 type Record struct {
@@ -28,20 +28,44 @@ type Record struct {
 	// PublisherReceipts holds all of the publisher's receipts after the load.
 	PublisherReceipts []Receipt
 	PublisherWAL      []WALRecord
+	Erasures          []Erasure
+	Widenings         []Widening
 	Subscribers       []*SubscriberRecord
+}
+
+// Erasure is an asynchronous failover or a restore of the publisher. It may have erased the transactions
+// that ended after StartTime and have an ID below NextID.
+type Erasure struct {
+	StartTime time.Duration
+	NextID    int
+}
+
+// Widening is a period in which PublicationColumns had OptionalTables. The transactions AdditionID and
+// RemovalID changed the publication, and the copy committed before the transaction FirstID started.
+type Widening struct{ AdditionID, FirstID, RemovalID int }
+
+// Period is the duration of a command or a fault.
+type Period struct{ StartTime, EndTime time.Duration }
+
+// Claim is a report of success: a status with the state streaming, or a wait if ConfirmedLSN is 0.
+type Claim struct {
+	Period
+	ConfirmedLSN pg.LSN
 }
 
 // Transaction is what a client sent and received.
 type Transaction struct {
-	Region Region
-	XID    pg.XID // 0 if the statements failed
-	GID    string // empty unless PREPARE TRANSACTION was sent
-	Deltas Checksums
+	Region      Region
+	XID         pg.XID // 0 if the statements failed
+	GID         string // empty unless PREPARE TRANSACTION was sent
+	Deltas      Checksums
+	IsMigration bool
 	// IsCommitSent is true if the client sent COMMIT or COMMIT PREPARED.
 	IsCommitSent bool
 	// PrepareOutcome is that of PREPARE TRANSACTION, and Outcome that of the last request.
 	PrepareOutcome, Outcome coordinator.Outcome
-	EndTime                 time.Duration
+	// VerdictTime precedes the first request that ends a prepared transaction.
+	VerdictTime, EndTime time.Duration
 }
 
 // Receipt is a row of history.receipt.
@@ -54,10 +78,10 @@ type Receipt struct {
 
 // Sample is one snapshot of a subscriber.
 type Sample struct {
-	// CopyXIDs lists the transactions in which pgfanout has committed a copy. It is read after the load and at a stop.
+	// CopyXIDs lists the transactions in which pgfanout has committed a copy. It is nil unless IsComplete.
 	CopyXIDs []pg.XID
 
-	Time time.Duration // when the query returned
+	StartTime, Time time.Duration // when the query was sent, and when it returned
 	// IsComplete is true if Receipts holds all visible receipts, and false if it holds those that the
 	// previous sample lacked.
 	IsComplete bool
@@ -94,21 +118,29 @@ type Subscriber struct {
 	IsTwoPhase  bool
 	// HasPayments is true if it receives all of the coordinator's payments.
 	HasPayments bool
+	// KeepsPartitions is true if removed_partitions is "keep".
+	KeepsPartitions bool
+	// IsCoalescing is the value of coalesce_resolved_prepares.
+	IsCoalescing bool
 }
 
 // SubscriberRecord is what was observed on one subscriber.
 type SubscriberRecord struct {
 	Subscriber
-	// Samples omits those with neither receipts nor checksums. The last is taken after the load.
+	// Samples omits those with neither receipts nor checksums, unless they follow a claim. The last is taken after the load.
 	Samples       []Sample
 	SnapshotCount int // includes the omitted samples
 	WAL           []WALRecord
 	// PreparedGIDs lists the clients' transactions that are still prepared after the load.
 	PreparedGIDs []string
 	Stops        []Stop
+	// Claims is in the order of EndTime.
+	Claims []Claim
+	// Rewinds lists the restores and asynchronous failovers of the subscriber.
+	Rewinds []Period
 }
 
-// Stop is the state of a subscriber that reports an injected conflict.
+// Stop is the state of a subscriber that reports an injected conflict or missing column.
 type Stop struct {
 	TransactionID int
 	ReportedLSN   pg.LSN

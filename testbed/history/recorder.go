@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -32,6 +33,7 @@ type Options struct {
 	// MaxVerdictDelay bounds the time for which some transactions stay prepared.
 	MaxVerdictDelay time.Duration
 	Seed            uint64
+	Features        []Feature
 	// CoordinatorHistoryPath, if not empty, is the history file of a coordinator that starts after
 	// Start and has ended all its payments before Finish.
 	CoordinatorHistoryPath string
@@ -56,8 +58,15 @@ type Recorder struct {
 	clients                         errgroup.Group
 	observers                       sync.WaitGroup
 
+	features       atomic.Pointer[[]Feature]
+	isErasing      atomic.Bool // from RecordErasure to EndErasure
+	migrationMutex sync.Mutex  // held from a migration's start to its verdict
+
 	mutex        sync.Mutex
 	transactions []Transaction
+	commitCount  int
+	erasures     []Erasure
+	widenings    []Widening
 	rate         float64
 }
 
@@ -77,6 +86,7 @@ func Start(ctx context.Context, options Options) (_ *Recorder, err error) {
 		return nil, fmt.Errorf("the rate %g and the client count %d must be positive", options.Rate, options.ClientCount)
 	}
 	r := &Recorder{options: options, run: time.Now().UnixMicro(), startTime: time.Now(), rate: options.Rate}
+	r.SetFeatures(options.Features)
 	ctx, r.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
@@ -103,12 +113,13 @@ func Start(ctx context.Context, options Options) (_ *Recorder, err error) {
 	for _, subscriber := range r.subscribers {
 		r.observers.Go(func() { subscriber.wal.follow(observerContext) })
 		r.observers.Go(func() {
-			r.newReader(subscriber.dsn, subscriber.record.Publication).runSampling(observerContext, subscriber)
+			r.newReader(subscriber.dsn, subscriber.record.Subscriber).runSampling(observerContext, subscriber)
 		})
 	}
 	for index := range options.ClientCount {
 		r.clients.Go(func() error { return r.newClient().runLoad(ctx, loadContext, index) })
 	}
+	r.clients.Go(func() error { return r.newClient().runMigrations(ctx, loadContext) })
 	return r, nil
 }
 
@@ -127,17 +138,11 @@ func (r *Recorder) initializePublisher(ctx context.Context) (err error) {
 	if !isAcknowledged {
 		return errors.New("the first transaction was not acknowledged")
 	}
-	sample, _, err := r.readCompleteSample(ctx, r.options.PublisherDSN, PublicationAll)
+	sample, _, err := r.readCompleteSample(ctx, r.options.PublisherDSN, Subscriber{Publication: PublicationAll})
 	if err == nil {
 		r.transactions[0].Deltas = *sample.Checksums
 	}
 	return err
-}
-
-func (r *Recorder) rollBackPrepared(ctx context.Context) error {
-	c := r.newClient()
-	defer c.close()
-	return topology.WaitUntil(ctx, c.rollBackPrepared)
 }
 
 func (r *Recorder) getTime() time.Duration { return time.Since(r.startTime) }
@@ -167,6 +172,16 @@ func (r *Recorder) finishTransaction(id int, transaction Transaction) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.transactions[id] = transaction
+	if transaction.isCommitAcknowledged() {
+		r.commitCount++
+	}
+}
+
+// CountCommits returns the number of acknowledged commits so far.
+func (r *Recorder) CountCommits() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.commitCount
 }
 
 func (s *subscriberRecorder) addSample(sample Sample) {
@@ -179,9 +194,14 @@ func (s *subscriberRecorder) addSample(sample Sample) {
 	for _, receipt := range sample.Receipts {
 		s.maxID = max(s.maxID, int(receipt.Key/2))
 	}
-	if sample.IsComplete || len(sample.Receipts) > 0 || sample.Checksums != nil {
+	if sample.IsComplete || len(sample.Receipts) > 0 || sample.Checksums != nil || s.record.hasUncheckedClaim() {
 		s.record.Samples = append(s.record.Samples, sample)
 	}
+}
+
+// hasUncheckedClaim reports whether no sample follows the last claim. There must be a sample.
+func (r *SubscriberRecord) hasUncheckedClaim() bool {
+	return len(r.Claims) > 0 && r.Claims[len(r.Claims)-1].EndTime >= r.Samples[len(r.Samples)-1].StartTime
 }
 
 func (s *subscriberRecorder) update(change func(*SubscriberRecord)) {
@@ -264,7 +284,7 @@ func (r *Recorder) HasReached(subscriberIndex, id int) bool {
 // isSkipped is true, the subscriber may lack that transaction from then on.
 func (r *Recorder) RecordStop(ctx context.Context, subscriberIndex, id int, reportedLSN pg.LSN, isSkipped bool) error {
 	s := r.subscribers[subscriberIndex]
-	sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Publication)
+	sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Subscriber)
 	if err == nil {
 		stop := Stop{TransactionID: id, ReportedLSN: reportedLSN, Sample: sample, PreparedGIDs: gids, IsSkipped: isSkipped}
 		s.update(func(record *SubscriberRecord) { record.Stops = append(record.Stops, stop) })
@@ -299,13 +319,13 @@ func (r *Recorder) Finish(ctx context.Context, catchUpTimeout time.Duration) (*R
 }
 
 func (r *Recorder) readFinalState(ctx context.Context) (*Record, error) {
-	sample, _, err := r.readCompleteSample(ctx, r.options.PublisherDSN, PublicationAll)
+	sample, _, err := r.readCompleteSample(ctx, r.options.PublisherDSN, Subscriber{Publication: PublicationAll})
 	if err != nil {
 		return nil, fmt.Errorf("publisher: %w", err)
 	}
-	record := &Record{StartTime: r.startTime, Transactions: r.transactions, PublisherReceipts: sample.Receipts}
+	record := &Record{StartTime: r.startTime, Transactions: r.transactions, PublisherReceipts: sample.Receipts, Erasures: r.erasures, Widenings: r.widenings}
 	for _, s := range r.subscribers {
-		sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Publication)
+		sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Subscriber)
 		if err != nil {
 			return nil, fmt.Errorf("subscriber %s: %w", s.record.Name, err)
 		}

@@ -1,0 +1,96 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"pgfanout/testbed/history"
+	"pgfanout/testbed/topology"
+)
+
+// upgradeRound is the round in which the previous release is replaced. Earlier rounds have no scenario.
+const upgradeRound = 2
+
+// upgradeDaemons replaces the binary of the relays and then of the appliers, one process at a time.
+func (a *actor) upgradeDaemons() error {
+	upgrade := func(daemons ...*topology.Daemon) error {
+		a.sleepUpTo(maxSilence)
+		return a.restartDaemon(daemons[0], func() error {
+			for _, daemon := range daemons {
+				daemon.Options.Path = a.options.Binary
+			}
+			return nil
+		})
+	}
+	for _, relay := range a.Relays {
+		if err := upgrade(relay.Daemon); err != nil {
+			return err
+		}
+	}
+	a.Binary = a.options.Binary
+	for index, subscriber := range a.Subscribers {
+		if err := upgrade(subscriber.Applier, a.spareAppliers[index]); err != nil {
+			return err
+		}
+	}
+	for index := range a.Subscribers {
+		if err := a.requireNoCopy(index); err != nil {
+			return err
+		}
+	}
+	return a.enableFeatures(a.ctx)
+}
+
+// requireNoCopy checks that a subscriber catches up without a copy by the current release.
+func (a *actor) requireNoCopy(index int) error {
+	if err := a.runWait(index); err != nil {
+		return err
+	}
+	return a.waitUntil(a.ctx, func(ctx context.Context) error {
+		count, err := topology.QueryValue[int](ctx, a.Subscribers[index].GetDSN(), "SELECT cardinality(history.list_copy_xids())")
+		if count > 0 {
+			err = fmt.Errorf("%w: copies of %s: expected 0, actual %d", errFatal, a.Subscribers[index].Name, count)
+		}
+		return err
+	})
+}
+
+// startBuiltinSubscription replicates to one subscriber with built-in replication, in place of its applier.
+func (c *cluster) startBuiltinSubscription(ctx context.Context) error {
+	subscriber := c.Subscribers[columnsIndex]
+	err := subscriber.Exec(ctx, fmt.Sprintf("CREATE SUBSCRIPTION builtin CONNECTION '%s' PUBLICATION %s WITH (two_phase)",
+		c.Publisher.GetDSN(), history.PublicationColumns))
+	if err != nil {
+		return err
+	}
+	return topology.WaitUntil(ctx, func(ctx context.Context) error {
+		_, err := topology.QueryValue[bool](ctx, subscriber.GetDSN(), "SELECT true FROM pg_subscription WHERE subtwophasestate = 'e'")
+		return err
+	})
+}
+
+// prepareAdoption returns the scenario that adopts the built-in subscription. Until that has started the
+// applier, no fault can.
+func (c *campaign) prepareAdoption() injection {
+	subscriber := c.Subscribers[columnsIndex]
+	unlock := c.lockQuietly(subscriber.Applier.Name)
+	return injection{name: "adopt", run: func(a *actor) error {
+		a.sleepWhileCommitting()
+		a.logf("  %s: %s", a.name, subscriber.Name)
+		arguments := []string{"adopt", subscriber.Name, "--from-subscription", "builtin"}
+		ctx, cancel := context.WithTimeout(a.ctx, a.drawDuration(maxDowntime))
+		defer cancel()
+		err := a.tryCommand(ctx, arguments...) // the timeout kills it
+		if err != nil {
+			a.countEffect("adopt was repeated")
+			err = a.runCommand(a.ctx, arguments...)
+		}
+		err = errors.Join(err, subscriber.Applier.Start())
+		unlock()
+		if err != nil {
+			return err
+		}
+		return a.requireNoCopy(columnsIndex)
+	}}
+}
