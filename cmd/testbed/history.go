@@ -53,8 +53,9 @@ func newHistoryRecordCommand() *cobra.Command {
 		Long: "Run load and readers on servers that `faults setup` has prepared, then check the history and print the lag.\n" +
 			"Servers may be unreachable at any time but the start and the end, and the publisher may fail over. Each needs\n" +
 			"a wal_keep_size that covers its WAL during the longest such period.\n\n" +
-			"A subscriber is NAME,PUBLICATION[,one_phase][,payments]:DSN. one_phase means two_phase = false, and payments\n" +
-			"that it receives all of the coordinator's payments.",
+			"A subscriber is NAME,PUBLICATION[,one_phase][,payments][,keep][,coalesce]:DSN. one_phase means two_phase = false,\n" +
+			"payments that it receives all of the coordinator's payments, keep is the value of removed_partitions, and\n" +
+			"coalesce means coalesce_resolved_prepares = true.",
 		Args: cobra.NoArgs,
 	}
 	var options history.Options
@@ -103,15 +104,18 @@ func newHistoryRecordCommand() *cobra.Command {
 	return command
 }
 
+var subscriberFlags = []string{"one_phase", "payments", "keep", "coalesce"}
+
 func parseSubscriber(specification string) (history.SubscriberOptions, error) {
 	description, dsn, hasDSN := strings.Cut(specification, ":")
 	fields := strings.Split(description, ",")
-	if !hasDSN || len(fields) < 2 || slices.ContainsFunc(fields[2:], func(field string) bool { return field != "one_phase" && field != "payments" }) {
-		return history.SubscriberOptions{}, errors.New("--subscriber: expected NAME,PUBLICATION[,one_phase][,payments]:DSN")
+	if !hasDSN || len(fields) < 2 || slices.ContainsFunc(fields[2:], func(field string) bool { return !slices.Contains(subscriberFlags, field) }) {
+		return history.SubscriberOptions{}, fmt.Errorf("--subscriber: expected NAME,PUBLICATION[,FLAG]...:DSN with flags among %q", subscriberFlags)
 	}
 	return history.SubscriberOptions{DSN: dsn, Subscriber: history.Subscriber{
 		Name: fields[0], Publication: fields[1],
 		IsTwoPhase: !slices.Contains(fields[2:], "one_phase"), HasPayments: slices.Contains(fields[2:], "payments"),
+		KeepsPartitions: slices.Contains(fields[2:], "keep"), IsCoalescing: slices.Contains(fields[2:], "coalesce"),
 	}}, nil
 }
 

@@ -124,7 +124,7 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 	if err := options.resolveBinaries(); err != nil {
 		return Result{}, err
 	}
-	c := &campaign{options: options, startTime: time.Now(), result: Result{FaultCounts: map[string]int{}, EffectCounts: map[string]int{}}}
+	c := &campaign{options: options, result: Result{FaultCounts: map[string]int{}, EffectCounts: map[string]int{}}}
 	if c.cluster, err = createCluster(ctx, options); err != nil {
 		return c.result, err
 	}
@@ -134,6 +134,7 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 		return c.result, err
 	}
 	defer c.recorder.Close()
+	c.startTime = time.Now()
 	c.background = newBackgroundTasks(ctx)
 	c.setRateDivisor(1)
 	c.startFreightLoad()

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"pgfanout/testbed/history"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/proxy"
@@ -101,20 +103,26 @@ func createCluster(ctx context.Context, options Options) (_ *cluster, err error)
 	return c, nil
 }
 
-func (c *cluster) createHosts(ctx context.Context, options topology.Options) (err error) {
-	c.publisherHosts, err = c.createHostPair(ctx, &c.Publisher, options.PublisherOptions)
-	if err != nil {
+func (c *cluster) createHosts(ctx context.Context, options topology.Options) error {
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		c.publisherHosts, err = c.createHostPair(ctx, &c.Publisher, options.PublisherOptions)
+		return err
+	})
+	c.subscriberHosts = make([]*hostPair, len(c.Subscribers))
+	for index, subscriber := range c.Subscribers {
+		group.Go(func() (err error) {
+			c.subscriberHosts[index], err = c.createHostPair(ctx, &subscriber.Database, options.SubscriberOptions)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	c.Keys["publisher"] = topology.Keys{"dsn": selectRole(c.publisherHosts.getDSN())}
 	c.publisherDSN = c.publisherHosts.getDSN() + " target_session_attrs=primary"
-	for _, subscriber := range c.Subscribers {
-		hosts, err := c.createHostPair(ctx, &subscriber.Database, options.SubscriberOptions)
-		if err != nil {
-			return err
-		}
-		c.subscriberHosts = append(c.subscriberHosts, hosts)
-		subscriber.Keys["dsn"] = selectRole(hosts.getDSN())
+	for index, subscriber := range c.Subscribers {
+		subscriber.Keys["dsn"] = selectRole(c.subscriberHosts[index].getDSN())
 	}
 	return nil
 }

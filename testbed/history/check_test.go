@@ -94,6 +94,12 @@ func (p planter) findLocalRecord(kind WALKind) *WALRecord {
 	return &records[slices.IndexFunc(records, func(record WALRecord) bool { return record.Kind == kind })]
 }
 
+func (p planter) requireNoViolation() {
+	if result := Check(p.record); result.GetError() != nil {
+		p.t.Fatalf("expected no violation yet, actual:\n%s", result)
+	}
+}
+
 func makeReceipts(id int) []Receipt { return []Receipt{{Key: int32(2 * id)}, {Key: int32(2*id + 1)}} }
 
 var plantedViolations = []struct {
@@ -151,6 +157,39 @@ var plantedViolations = []struct {
 	{"stop before an earlier transaction", KindInexactStop, func(p planter) {
 		id := p.findTransaction(false, true)
 		p.subscriber.Stops = []Stop{{TransactionID: id, ReportedLSN: p.fates[id].endLSN}}
+	}},
+	{"crash that undoes a wait", KindFalseSuccess, func(p planter) {
+		final := p.subscriber.Samples[len(p.subscriber.Samples)-1]
+		p.subscriber.Claims = []Claim{{Period: Period{StartTime: final.Time, EndTime: final.Time}}}
+		final.StartTime = final.Time + time.Second
+		final.Time = final.StartTime
+		p.subscriber.Samples = append(p.subscriber.Samples, Sample{StartTime: final.Time, Time: final.Time, IsComplete: true}, final)
+		p.subscriber.Rewinds = []Period{{StartTime: final.Time - 2, EndTime: final.Time - 1}}
+		p.requireNoViolation()
+		p.subscriber.Rewinds = nil
+	}},
+	{"confirmed LSN that is not applied", KindFalseSuccess, func(p planter) {
+		p.subscriber.Claims = []Claim{{ConfirmedLSN: p.fates[p.findTransaction(false, true)].endLSN}}
+	}},
+	{"commit after an erased one", KindMixedHistories, func(p planter) {
+		id := p.findTransaction(false, true)
+		p.record.PublisherReceipts = slices.DeleteFunc(p.record.PublisherReceipts, func(receipt Receipt) bool { return int(receipt.Key/2) == id })
+		p.record.Erasures = []Erasure{{StartTime: p.record.Transactions[id].EndTime, NextID: id + 1}}
+	}},
+	{"added table with other rows", KindWrongRows, func(p planter) {
+		p.subscriber.Publication = PublicationColumns
+		p.record.Widenings = []Widening{{FirstID: p.order[1], RemovalID: -1}}
+		p.requireNoViolation()
+		p.subscriber.Samples[len(p.subscriber.Samples)-1].Checksums[slices.Index(checksums[:], checksum{"tag", Region1})]++
+	}},
+	{"removed table that still changes", KindWrongRows, func(p planter) {
+		p.subscriber.Publication = PublicationColumns
+		p.record.Widenings = []Widening{{FirstID: p.order[1], RemovalID: p.findTransaction(false, true)}}
+	}},
+	{"coalesced while in doubt", KindNotPrepared, func(p planter) {
+		p.subscriber.IsCoalescing = true
+		p.requireNoViolation()
+		p.subscriber.WAL = slices.DeleteFunc(p.subscriber.WAL, func(record WALRecord) bool { return record.Kind == WALPrepare })
 	}},
 	{"acknowledged commit that the publisher lacks", KindPublisher, func(p planter) {
 		transaction := &p.record.Transactions[p.findTransaction(true, false)]
