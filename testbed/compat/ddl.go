@@ -8,9 +8,11 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// changeSchema runs DDL that needs no matching DDL on a subscriber. columns lists those that exist.
+// changeSchema runs DDL, which the appliers must follow. columns lists those that exist.
 func (s *script) changeSchema(ctx context.Context, session *session, t *table, columns []*column) {
 	switch percentile := s.random.IntN(100); {
+	case percentile < 10:
+		s.redefineColumn(ctx, t, chooseItem(s.random, columns...))
 	case percentile < 45:
 		s.execute(ctx, session, s.generateColumnChange(t, columns))
 	case percentile < 55 && s.publishesSchema:
@@ -88,19 +90,18 @@ func (s *script) generateTableChange(t *table) string {
 		"DROP TABLE "+name)
 }
 
-// renameColumn sometimes renames a column on the publisher, and returns the DDL for the subscribers.
-// They must have applied all earlier changes.
-func (s *script) renameColumn(ctx context.Context) (subscriberSQL string) {
-	t := chooseItem(s.random, s.tables...)
-	c := chooseItem(s.random, t.listColumns(func(c *column) bool { return c.isPayload || c == t.columns[0] })...)
-	newName := c.name + "r"
-	buildRename := func(name string) string {
-		return fmt.Sprintf("ALTER TABLE %s RENAME %s TO %s; ", pg.QuoteIdentifier(t.namespace, name), c.quoteName(), pg.QuoteIdentifier(newName))
+// redefineColumn gives a column another name or type. It commits at once, since later statements use the result.
+func (s *script) redefineColumn(ctx context.Context, t *table, c *column) {
+	prefix := "ALTER TABLE " + t.quoteName()
+	switch changed := s.generatePayloadColumn(c.name); {
+	case !c.isPayload && c != t.columns[0]:
+	case c.isPayload && !s.hasOwnSubscriberTables && drawPercent(s.random, 60):
+		changed.isLater = c.isLater
+		value := changed.quoteValue(changed.generate(s.random))
+		if s.execute(ctx, s.sessions[0], fmt.Sprintf("%s ALTER %s DROP DEFAULT, ALTER %[2]s TYPE %s USING %s", prefix, c.quoteName(), changed.sqlType, value)) {
+			*c = *changed
+		}
+	case s.execute(ctx, s.sessions[0], prefix+" RENAME "+c.quoteName()+" TO "+pg.QuoteIdentifier(c.name+"r")):
+		c.name += "r"
 	}
-	if t.isPartitioned || !drawPercent(s.random, 15) || !s.execute(ctx, s.sessions[0], buildRename(t.names[0])) {
-		return ""
-	}
-	subscriberSQL = buildRename(t.names[0]) + buildRename(t.names[1])
-	c.name = newName
-	return subscriberSQL
 }

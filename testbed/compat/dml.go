@@ -75,7 +75,7 @@ func (s *script) generateInsert(t *table, columns []*column) string {
 	switch last := columns[len(columns)-1].quoteName(); {
 	case t.identity == identityFullWithDeferrableKey || len(rows) < 3 && drawPercent(s.random, 40):
 		return sql
-	case t.identity.hasKey() && len(rows) < 6 && drawPercent(s.random, 50):
+	case t.identity.hasKey() && !t.hasPartitionKeys && len(rows) < 6 && drawPercent(s.random, 50):
 		return sql + fmt.Sprintf(" ON CONFLICT (%s) DO UPDATE SET %s = excluded.%[2]s", t.quoteKey(), last)
 	default:
 		return sql + " ON CONFLICT DO NOTHING"

@@ -68,7 +68,7 @@ func (s *script) generateFilter(t *table, columns []*column) string {
 			conditions = append(conditions, c.quoteName()+" > 0", "COALESCE("+c.quoteName()+", 0) < 5 AND region < 3")
 		}
 	}
-	if drawPercent(s.random, 45) {
+	if t.hasPartitionKeys || drawPercent(s.random, 45) {
 		return ""
 	}
 	return "WHERE (" + chooseItem(s.random, conditions...) + ")"

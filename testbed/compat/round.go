@@ -111,7 +111,7 @@ func (r *round) start(ctx context.Context) (err error) {
 		}
 		subscriber, err := r.top.AddSubscriber(ctx, topology.Subscription{
 			Name: subscriptionNames[index], Publications: publications, Server: server,
-			Keys:   topology.Keys{"two_phase": drawPercent(r.random, 80)},
+			Keys:   topology.Keys{"two_phase": drawPercent(r.random, 80), "schema_changes": chooseItem(r.random, "additive", "additive", "all")},
 			Schema: values.Setup + "; CREATE TABLE anchor (id int PRIMARY KEY); " + subscriberSetup,
 		})
 		for scripts := range slices.Chunk(r.scripts, 20) {
@@ -204,14 +204,10 @@ func (r *round) runPhase(ctx context.Context, phase int) error {
 	}
 	isDownThroughout := phase > 0 && drawPercent(r.random, 50)
 	maintenance := chooseItem(r.random, "CHECKPOINT", "VACUUM FULL pg_class", "VACUUM FULL pg_attribute", "VACUUM FULL pg_type, pg_enum, pg_publication_rel")
-	prepare := r.renameColumns
 	if phase == 0 {
-		prepare = func(ctx context.Context) error {
-			return r.runScripts(ctx, func(s *script) { s.createSchema(ctx) }, nil)
+		if err := r.runScripts(ctx, func(s *script) { s.createSchema(ctx) }, nil); err != nil {
+			return err
 		}
-	}
-	if err := prepare(ctx); err != nil {
-		return err
 	}
 	if isDownThroughout {
 		killDaemons()
@@ -247,22 +243,11 @@ func (r *round) checkNothingPrepared(ctx context.Context) error {
 	return nil
 }
 
-func (r *round) renameColumns(ctx context.Context) error {
-	return r.runScripts(ctx, func(s *script) {
-		sql := s.renameColumn(ctx)
-		for _, subscriber := range r.top.Subscribers {
-			if sql != "" && s.err == nil {
-				s.err = subscriber.Exec(ctx, sql)
-			}
-		}
-	}, nil)
-}
-
 // documentedStopPattern matches the stops that scripts can cause by design, and their table.
-var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber).*`pgfanout resync \\w+ --table (.*)`")
+var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber|has no key by which).*`pgfanout resync \\w+ --table (.*)`")
 
 // transientStopPattern matches the stops that end at a retry.
-var transientStopPattern = regexp.MustCompile("lock timeout|waits for a lock|because the publisher renamed it")
+var transientStopPattern = regexp.MustCompile("lock timeout|waits for a lock")
 
 // waitUntilApplied follows the remedy of a documented stop, and fails at any other stop.
 func (r *round) waitUntilApplied(ctx context.Context) error {

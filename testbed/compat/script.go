@@ -30,6 +30,8 @@ type script struct {
 	tables          []*table
 	labels          []string // those that statements use
 	nextLabelIndex  int
+	// hasOwnSubscriberTables is false if the appliers create everything.
+	hasOwnSubscriberTables bool
 	// subscriberSchemas holds the DDL of each subscriber.
 	subscriberSchemas [2]string
 
@@ -49,7 +51,10 @@ func newScript(r *round, index int) *script {
 	for number := range chooseItem(s.random, 1, 1, 2) {
 		s.tables = append(s.tables, s.generateTable(number))
 	}
-	s.subscriberSchemas = [2]string{s.buildSubscriberSchema(), s.buildSubscriberSchema()}
+	s.hasOwnSubscriberTables = drawPercent(s.random, 50)
+	if s.hasOwnSubscriberTables {
+		s.subscriberSchemas = [2]string{s.buildSubscriberSchema(), s.buildSubscriberSchema()}
+	}
 	return s
 }
 

@@ -22,25 +22,18 @@ var widerTypes = map[string][]string{
 // to the server's, but not always identical.
 var equivalentTextPattern = regexp.MustCompile(`float|money|interval|inet|tsquery|vec|cube|item|parcel|point|lseg|box|frame|line|circle|path|polygon`)
 
-// buildSubscriberSchema returns the DDL of a subscriber. It has every table, column and label that the
-// script may create, and each partition is an independent table, since scripts detach partitions.
+// buildSubscriberSchema returns the initial tables of a subscriber, which differ from the publisher's.
 func (s *script) buildSubscriberSchema() string {
-	sql := fmt.Sprintf("CREATE SCHEMA %s; CREATE TYPE %s AS ENUM ('%s'); ", pg.QuoteIdentifier(s.namespace), s.quoteEnum(), strings.Join(allLabels, "', '"))
+	sql := fmt.Sprintf("CREATE SCHEMA %s; CREATE TYPE %s AS ENUM ('%s'); ", pg.QuoteIdentifier(s.namespace), s.quoteEnum(), strings.Join(s.labels, "', '"))
 	for _, t := range s.tables {
 		sql += s.buildSubscriberTable(t, t.quoteName())
-		if !t.isPartitioned {
-			sql += s.buildSubscriberTable(t, pg.QuoteIdentifier(t.namespace, t.names[1]))
-		}
-		for region := 0; t.isPartitioned && region < regionCount; region++ {
-			sql += s.buildSubscriberTable(t, t.quotePartition(region))
-		}
 	}
 	return sql
 }
 
 func (s *script) buildSubscriberTable(t *table, name string) string {
 	var columns []*column
-	for _, published := range t.columns {
+	for _, published := range t.listColumns(func(c *column) bool { return !c.isLater }) {
 		c := *published
 		switch wider := widerTypes[c.sqlType]; {
 		case c.generate == nil:

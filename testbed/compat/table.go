@@ -47,13 +47,14 @@ func (c *column) quoteValue(value string) string { return pg.QuoteLiteral(value)
 type table struct {
 	namespace string
 	// names holds the current name and the one that a rename selects.
-	names         [2]string
-	columns       []*column // starts with id and region
-	identity      identity
-	hasUniqueCode bool
-	isPartitioned bool // by region
-	isViaRoot     bool // in the publications of the filtered subscription
-	isExternal    bool // stores id without compression, so that a long key is out of line
+	names            [2]string
+	columns          []*column // starts with id and region
+	identity         identity
+	hasUniqueCode    bool
+	isPartitioned    bool // by region
+	hasPartitionKeys bool // each partition has a primary key on id alone, and the root has none
+	isViaRoot        bool // in the publications of the filtered subscription
+	isExternal       bool // stores id without compression, so that a long key is out of line
 }
 
 func (t *table) quoteName() string { return pg.QuoteIdentifier(t.namespace, t.names[0]) }
@@ -89,6 +90,7 @@ func (s *script) generateTable(number int) *table {
 			identityFullWithKey, identityFullWithDeferrableKey, identityFull, identityFull, identityNothing),
 		isPartitioned: drawPercent(s.random, 25), isViaRoot: drawPercent(s.random, 60),
 	}
+	t.hasPartitionKeys = t.isPartitioned && t.identity == identityPrimaryKey && drawPercent(s.random, 50)
 	t.columns = []*column{s.generateKeyColumn(t), {name: "region", sqlType: "int2", attributes: "NOT NULL", generate: generateRegion}}
 	if t.hasUniqueCode = drawPercent(s.random, 25); t.hasUniqueCode {
 		t.columns = append(t.columns, &column{name: "code", sqlType: "int4", generate: func(random *rand.Rand) string { return fmt.Sprint(random.IntN(60)) }})
@@ -191,6 +193,9 @@ func (s *script) buildShuffledColumns(columns []*column) string {
 // buildConstraints adds the key and the second unique constraint to the table with the given name.
 func (t *table) buildConstraints(name string, isSubscriber bool) (sql string) {
 	switch {
+	case t.hasPartitionKeys && !isSubscriber && name == t.quoteName():
+	case t.hasPartitionKeys && !isSubscriber:
+		sql = fmt.Sprintf("ALTER TABLE %s ADD PRIMARY KEY (%s); ", name, t.columns[0].quoteName())
 	case t.identity == identityIndex && !isSubscriber:
 		sql = fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s UNIQUE (%s); ", name, quoteIndexName(name), t.quoteKey())
 	case t.identity == identityFullWithDeferrableKey:

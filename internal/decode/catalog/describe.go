@@ -74,6 +74,8 @@ func (d *descriptors) listIndexes(table pg.OID) (indexes []schema.Index) {
 			indexes = append(indexes, index)
 		}
 	}
+	// A rewrite gives indexes new OIDs.
+	slices.SortFunc(indexes, func(a, b schema.Index) int { return cmp.Compare(a.Name, b.Name) })
 	return indexes
 }
 
