@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 )
 
 // getColumnNumbersSQL returns the statement that records which columns receive a table's values.
@@ -44,9 +45,8 @@ func (w *entryWriter) checkColumnNumbers(table *target.Table) error {
 		if hasRows, err := w.hasRows(table); err != nil {
 			return err
 		} else if hasRows {
-			return newBlockedError("column %q of table %s was replaced on the subscriber, so existing rows may lack its values; run `%s`, "+
-				"or, if the column has the values, run this on the subscriber: %s",
-				column.Name, source.Name, w.getResyncCommand(source.Name), w.store.ID.GetColumnResetSQL(table.OID))
+			return failure.New(failure.CodeReplacedColumn, "it was replaced on the subscriber, so existing rows may lack its values").
+				WithTable(source.Name).WithColumn(column.Name).WithRepairSQL(w.store.ID.GetColumnResetSQL(table.OID))
 		}
 	}
 	switch {

@@ -3,6 +3,7 @@ package apply
 import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/failure"
 )
 
 // hasRows reports whether the subscriber's table has a row. The scan visits every dead row before the
@@ -15,7 +16,7 @@ func (c *controlConnection) hasRows(table *target.Table) (bool, error) {
 	defer c.activity.awaitCount.Add(-1)
 	hasRows, err := table.HasRows(c.sessionContext, c.store.Conn)
 	if err != nil && isRejection(err) {
-		return false, newBlockedError("read table %s on the subscriber: %s", table.Source.Name, describeCause(err))
+		return false, failure.New(failure.CodeUnclassified, "read it on the subscriber: %s", describeCause(err)).WithTable(table.Source.Name)
 	}
 	return hasRows, err
 }

@@ -2,7 +2,6 @@ package apply
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"pgfanout/internal/apply/copier"
@@ -242,9 +241,4 @@ func (w *entryWriter) findGuard(table *target.Table, isFullyPublished bool) (gua
 		return err
 	})
 	return guard, err
-}
-
-// getResyncCommand returns the command that replaces the rows of a table.
-func (w *entryWriter) getResyncCommand(name schema.TableName) string {
-	return fmt.Sprintf("pgfanout resync %s --table %s", w.subscriptionName, name)
 }

@@ -114,7 +114,7 @@ func TestReplacedColumnStops(t *testing.T) {
 
 	subscriber.MustExec(t, replacePrice)
 	commitBacklog(t, top, "INSERT INTO item VALUES (2, 20)")
-	requireStop(t, top, "blocked", `column "price" of table public.item was replaced`, "resync copy --table public.item")
+	requireStop(t, top, "blocked", `column "price" of table public.item: it was replaced`, "resync the table")
 	top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
 	requireEqualRows(t, top)
 
@@ -146,7 +146,7 @@ func TestColumnsAddedAfterRolledBackPrepare(t *testing.T) {
 	// An added column does not hide an older one that the subscriber has replaced.
 	subscriber.MustExec(t, "ALTER TABLE item DROP c, ADD c int")
 	commitBacklog(t, top, "ALTER TABLE item ADD x int")
-	requireStop(t, top, "blocked", `column "c" of table public.item was replaced`)
+	requireStop(t, top, "blocked", `column "c" of table public.item: it was replaced`)
 }
 
 // After a dropped column, the attnum of a new column is not the successor of the last published one.
@@ -189,7 +189,7 @@ func TestColumnReplacedAfterPreparedAddStops(t *testing.T) {
 
 			subscriber.MustExec(t, "ALTER TABLE item DROP b, ADD b int")
 			commitBacklog(t, top, "INSERT INTO item VALUES (2, 4, 5)")
-			requireStop(t, top, "blocked", `column "b" of table public.item was replaced`)
+			requireStop(t, top, "blocked", `column "b" of table public.item: it was replaced`)
 			top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
 			requireEqualRows(t, top)
 		})

@@ -46,10 +46,6 @@ func (e *stopError) Error() string { return e.text }
 
 func (e *stopError) Unwrap() error { return e.cause }
 
-func newBlockedError(format string, arguments ...any) *stopError {
-	return &stopError{state: protocol.StateBlocked, text: fmt.Sprintf(format, arguments...)}
-}
-
 // replayError reports a failure of merged or reordered changes. It is a conflict only if it recurs
 // when the entries between startLSN and endLSN are replayed exactly.
 type replayError struct {

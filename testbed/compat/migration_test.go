@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/testbed/topology"
 )
 
@@ -32,7 +33,10 @@ func repeatQueries(ctx context.Context, database topology.Database, isDone *atom
 	}
 	defer conn.Close(ctx)
 	for err == nil && !isDone.Load() {
-		err = run(conn)
+		// A migration can lock tables in another order than the load's foreign keys.
+		if err = run(conn); sqlconn.HasErrorCode(err, "40P01") {
+			_, err = conn.Exec(ctx, "ROLLBACK")
+		}
 		time.Sleep(pause)
 	}
 	return err

@@ -65,6 +65,9 @@ func (r *round) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, r.top.Close()) }()
 	err = r.start(ctx)
+	if err == nil {
+		err = r.createSchemas(ctx)
+	}
 	for phase := 0; phase < phaseCount && err == nil; phase++ {
 		err = r.runPhase(ctx, phase)
 	}
@@ -102,7 +105,7 @@ func (r *round) generateOptions() topology.Options {
 	}
 }
 
-// start creates the subscribers and starts the relay. The appliers start during the first phase.
+// start creates the subscribers and starts the relay.
 func (r *round) start(ctx context.Context) (err error) {
 	for index, publications := range [][]string{{"everything"}, filteredPublications} {
 		server, err := r.top.StartServer(ctx, r.generateServerOptions(r.versions[index+1]))
@@ -193,8 +196,33 @@ func (r *round) startDaemons() error {
 	return nil
 }
 
+// createSchemas creates the cases on the publisher, and waits until the appliers have followed.
+func (r *round) createSchemas(ctx context.Context) error {
+	err := r.startDaemons()
+	if err == nil {
+		err = r.waitUntilApplied(ctx)
+	}
+	if err == nil {
+		err = r.runScripts(ctx, func(s *script) { s.createSchema(ctx) }, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return r.waitUntilApplied(ctx)
+}
+
+func (r *round) repeatInitialCopies(ctx context.Context) error {
+	for _, subscriber := range r.top.Subscribers {
+		subscriber.Applier.Kill()
+		if result, err := r.top.RunCommand(ctx, "resync", subscriber.Name); err != nil || result.ExitCode != 0 {
+			return errors.Join(err, fmt.Errorf("resync %s: %s", subscriber.Name, result.Stderr))
+		}
+	}
+	return r.startDaemons()
+}
+
 // runPhase kills some daemons at the start or in the middle of the phase, and starts them in the middle
-// or at the end. In the first phase the initial copies start in the middle.
+// or at the end. The first phase has no DDL, and repeats the initial copies in the middle.
 func (r *round) runPhase(ctx context.Context, phase int) error {
 	killed := slices.DeleteFunc(r.top.ListDaemons(), func(*topology.Daemon) bool { return phase == 0 || drawPercent(r.random, 60) })
 	killDaemons := func() {
@@ -204,17 +232,15 @@ func (r *round) runPhase(ctx context.Context, phase int) error {
 	}
 	isDownThroughout := phase > 0 && drawPercent(r.random, 50)
 	maintenance := chooseItem(r.random, "CHECKPOINT", "VACUUM FULL pg_class", "VACUUM FULL pg_attribute", "VACUUM FULL pg_type, pg_enum, pg_publication_rel")
-	if phase == 0 {
-		if err := r.runScripts(ctx, func(s *script) { s.createSchema(ctx) }, nil); err != nil {
-			return err
-		}
-	}
 	if isDownThroughout {
 		killDaemons()
 	}
-	err := r.runScripts(ctx, func(s *script) { s.runSteps(ctx) }, func() error {
+	err := r.runScripts(ctx, func(s *script) { s.runSteps(ctx, phase > 0) }, func() error {
 		if isDownThroughout {
 			return nil
+		}
+		if phase == 0 {
+			return r.repeatInitialCopies(ctx)
 		}
 		killDaemons()
 		return r.startDaemons()
@@ -247,7 +273,7 @@ func (r *round) checkNothingPrepared(ctx context.Context) error {
 var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber|has no key by which).*`pgfanout resync \\w+ --table (.*)`")
 
 // transientStopPattern matches the stops that end at a retry.
-var transientStopPattern = regexp.MustCompile("lock timeout|waits for a lock")
+var transientStopPattern = regexp.MustCompile("the copy waits|lock timeout|waits for a lock")
 
 // waitUntilApplied follows the remedy of a documented stop, and fails at any other stop.
 func (r *round) waitUntilApplied(ctx context.Context) error {

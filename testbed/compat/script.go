@@ -88,8 +88,8 @@ func (s *script) generateCreate(t *table) string {
 }
 
 // runSteps runs the statements of one phase, and ends their transactions.
-func (s *script) runSteps(ctx context.Context) {
-	schemaChangePercent := chooseItem(s.random, 0, 0, 8, 20)
+func (s *script) runSteps(ctx context.Context, allowsDDL bool) {
+	schemaChangePercent := chooseItem(s.random, 0, 8, 20)
 	for range 8 + s.random.IntN(20) {
 		session := chooseItem(s.random, s.sessions...)
 		switch percentile := s.random.IntN(100); {
@@ -98,19 +98,19 @@ func (s *script) runSteps(ctx context.Context) {
 		case percentile < 32:
 			s.resolvePrepared(ctx)
 		default:
-			s.changeTable(ctx, session, drawPercent(s.random, schemaChangePercent))
+			s.changeTable(ctx, session, allowsDDL, allowsDDL && drawPercent(s.random, schemaChangePercent))
 		}
 	}
 	s.endTransactions(ctx, nil)
 }
 
-func (s *script) changeTable(ctx context.Context, session *session, isSchemaChange bool) {
+func (s *script) changeTable(ctx context.Context, session *session, allowsDDL, isSchemaChange bool) {
 	if isSchemaChange && drawPercent(s.random, 70) {
 		s.endTransactions(ctx, session)
 	}
 	t := chooseItem(s.random, s.tables...)
 	switch columns := s.readColumns(ctx, session, t); {
-	case len(columns) == 0:
+	case len(columns) == 0 && allowsDDL:
 		s.execute(ctx, session, s.generateCreate(t))
 	case isSchemaChange:
 		s.changeSchema(ctx, session, t, columns)

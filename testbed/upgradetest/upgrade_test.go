@@ -99,7 +99,9 @@ func (c *cluster) requireEqualWithoutCopy(t *testing.T) {
 
 func TestUpgrade(t *testing.T) {
 	previousBinary := buildPreviousRelease(t)
-	for name, run := range map[string]func(*testing.T, *cluster){"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog} {
+	for name, run := range map[string]func(*testing.T, *cluster){
+		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			run(t, startCluster(t, previousBinary))

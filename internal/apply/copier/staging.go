@@ -164,14 +164,17 @@ func (l *loader) inspectTable(ctx context.Context, plan *protocol.TablePlan) (*s
 	}
 	table := &stagedTable{plan: plan, source: source}
 	destination, err := target.Load(ctx, l.Conn, source)
-	if failure.HasCode(err, failure.CodeSubscriberSchema) && l.IsHeld && !l.Policy.IsInitial {
+	if failure.HasCode(err, failure.CodeSubscriberSchema) && !l.Policy.IsInitial {
 		return table, nil
 	} else if err != nil {
 		return nil, err
 	}
-	table.destination = destination
-	if !slices.ContainsFunc(destination.Key, func(index int) bool { return !slices.Contains(plan.IdentityColumns, index) }) {
-		table.keyColumns = destination.Key
+	// Schema changes before the snapshot may still convert the table's columns.
+	if l.Policy.IsInitial || destination.HasSourceTypes() {
+		table.destination = destination
+		if !slices.ContainsFunc(destination.Key, func(index int) bool { return !slices.Contains(plan.IdentityColumns, index) }) {
+			table.keyColumns = destination.Key
+		}
 	}
 	guard, err := l.Policy.FindGuard(ctx, l.Conn, destination, plan.IsFullyPublished)
 	if guard == nil {

@@ -51,6 +51,7 @@ const (
 const (
 	CodeReplicationCycle    Code = "replication_cycle"
 	CodeConflict            Code = "conflict"
+	CodeReplacedColumn      Code = "replaced_column"
 	CodeRetainedRows        Code = "retained_rows"
 	CodeSubscriberSchema    Code = "subscriber_schema"
 	CodeSubscriberPrivilege Code = "subscriber_privilege"

@@ -60,6 +60,7 @@ var remedies = map[Code]remedy{
 	CodeConflict:            {command: commandSkip},
 	CodeLockWait:            {advice: "end that transaction (see pg_stat_activity and pg_prepared_xacts)"},
 	CodeConnectionPool:      {advice: "use pool_mode = session with at least 6 free connections in the pool, or connect directly"},
+	CodeReplacedColumn:      {advice: "resync the table, or, if the column has the values, run on the subscriber"},
 	CodeRetainedRows:        {advice: "move the kept rows to another table, then run on the subscriber"},
 	CodeSubscriberSchema:    {"correct the subscriber's schema", commandCheck},
 	CodeSubscriberPrivilege: {"grant the privilege on the subscriber", commandCheck},

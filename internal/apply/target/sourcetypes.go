@@ -1,0 +1,23 @@
+package target
+
+import (
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// HasSourceTypes reports whether each column is known to store the publisher's values as they are, whatever
+// schema changes the subscriber has yet to follow.
+func (t *Table) HasSourceTypes() bool {
+	return !slices.ContainsFunc(t.definition.columns, func(row columnRow) bool {
+		index := t.Source.FindColumn(row.Name)
+		if index < 0 {
+			return false
+		}
+		source := t.Source.Columns[index]
+		lacksLabel := slices.ContainsFunc(source.Type.Labels, func(label schema.EnumLabel) bool { return !slices.Contains(row.Labels, label.Name) })
+		isComparable := source.Type.OID < pg.FirstNormalOID || source.Type.Kind == schema.KindBase || source.Type.Kind == schema.KindEnum
+		return !isComparable || lacksLabel || source.Type.Name != row.TypeName || source.TypeModifier != row.TypeModifier
+	})
+}
