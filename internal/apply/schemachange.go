@@ -87,6 +87,10 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 	if len(changes) == 1 && changes[0].AddedValue != nil {
 		return w.applyAddedColumn(changes[0])
 	}
+	if len(changes) != 1 || !changes[0].HasRemoval(schema.RemovalTruncated) {
+		// The message starts a transaction. In a Copy entry, the deferred checks of earlier ones use the old names.
+		w.partPlanner.FinishTransaction(w.part)
+	}
 	err = w.queryTransaction(func() error { return newSchemaEditor(w, changes...).applyChanges() })
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err

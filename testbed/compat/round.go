@@ -340,13 +340,18 @@ func (r *round) checkDaemonLogs() error {
 
 var caseIndexPattern = regexp.MustCompile(`case_(\d+)_`)
 
-// describeFailure adds the ends of the daemons' logs, and the SQL of the case that err names.
+// describeFailure adds the ends of the daemons' logs, and the log lines and the SQL of the case that err names.
 func (r *round) describeFailure(err error) error {
 	var details strings.Builder
+	match := caseIndexPattern.FindStringSubmatch(err.Error())
 	for _, daemon := range r.top.ListDaemons() {
 		fmt.Fprintf(&details, "-- log of %s\n%s\n", daemon.Name, daemon.ReadLogTail())
+		for line := range strings.Lines(daemon.ReadLog()) {
+			if match != nil && strings.Contains(line, match[0]) {
+				details.WriteString("-- " + line)
+			}
+		}
 	}
-	match := caseIndexPattern.FindStringSubmatch(err.Error())
 	for _, s := range r.scripts {
 		if match != nil && match[1] == strconv.Itoa(s.index) {
 			fmt.Fprintf(&details, "-- to run this case alone: testbed compat --seed %d --rounds 1 --case %d\n%s", r.seed, s.index, s.describe())

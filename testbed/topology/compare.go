@@ -21,7 +21,10 @@ WITH published AS (
     SELECT format('%I.%I', schemaname, tablename) AS name, attnames, rowfilter
     FROM pg_publication_tables WHERE pubname = ANY ($1) AND schemaname <> 'pgfanout')
 SELECT name,
-       min((SELECT coalesce(string_agg(quote_ident(attname), ', '), '') FROM unnest(attnames) attname)),
+       min((SELECT coalesce(string_agg(quote_ident(attname), ', '), '') FROM unnest(attnames) attname
+            -- PostgreSQL 15 also lists generated columns, which it never publishes.
+            WHERE current_setting('server_version_num')::int >= 160000 OR attname NOT IN (
+                SELECT a.attname FROM pg_attribute a WHERE attrelid = name::regclass AND attgenerated <> ''))),
        string_agg(coalesce('(' || rowfilter || ')', 'true'), ' OR '),
        EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent WHERE oid = name::regclass AND relkind = 'r')
 FROM published
