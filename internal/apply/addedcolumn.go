@@ -51,11 +51,12 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 	hasValue := true
 	if column := table.FindColumn(added.Name); column == nil || e.mode != config.SchemaChangesNone && !table.CanReuseColumn(change, added) {
 		err = e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, added, text) })
+		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {
 		hasValue, err = e.checkExistingColumn(table, column, added, text)
 	}
 	if err == nil {
-		err = e.recordNewColumns(change)
+		err = e.recordNewColumns(change, table)
 	}
 	if err != nil || hasValue {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
@@ -29,9 +30,25 @@ type changedTable struct {
 	change schema.TableChange
 	// isEditable is false for a table that the subscriber lacks or that is not the subscription's.
 	isEditable bool
-	// relaxedColumns lists the numbers of the columns that are nullable until the rewritten rows have arrived.
+	// addedColumns lists the numbers of the columns that the entry has added since its last row.
+	addedColumns []int16
+	// relaxedColumns lists the numbers of the columns that are nullable until the end of the entry.
 	relaxedColumns []int16
 	refill         *refill // nil unless inserts are being staged
+}
+
+// setBaseline selects the constraints to add: all for a table that the entry creates, the keys for one that an
+// earlier table has left, and none for one that the subscriber's owner has provided.
+func (c *changedTable) setBaseline(existing *ddl.Table, change *schema.TableChange) {
+	switch {
+	case existing == nil:
+		c.change.Before = nil
+	case change.Before != nil || c.isEditable:
+	case existing.IsReplicated && existing.Records[change.GetTableOID()] == nil:
+		c.change.Before = &schema.SliceTable{Table: change.After.Table, Definition: &schema.Definition{}}
+	default:
+		c.change.Before = change.After
+	}
 }
 
 // queryTransaction calls run after all earlier changes of the entry. Meanwhile the control connection is that

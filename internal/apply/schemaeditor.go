@@ -102,12 +102,12 @@ func (e *schemaEditor) renameTypes(change *schema.TableChange) error {
 // applyTableChange changes one table. allChanges are those of the message.
 func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges []*schema.TableChange) error {
 	changed := e.schema.trackChange(change)
-	err := e.runOptional(func(g *ddl.Generator) {
-		if g.CreateTable(change) {
-			changed.change.Before = nil
-		}
-	})
+	existing, err := e.readTable(change)
 	if err != nil {
+		return err
+	}
+	changed.setBaseline(existing, change)
+	if err = e.runOptional(func(g *ddl.Generator) { g.CreateTable(change) }); err != nil {
 		return e.addConstraintsToRepair(err, change)
 	}
 	table, err := e.findOwnTable(change)
@@ -137,7 +137,7 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 	if err != nil {
 		return err
 	}
-	return e.recordNewColumns(change)
+	return e.recordNewColumns(change, existing)
 }
 
 // findOwnTable returns the subscriber's table, or nil if it is missing or has rows from elsewhere; a row
@@ -197,8 +197,13 @@ func (e *schemaEditor) emptyTable(change *schema.TableChange, table *ddl.Table) 
 }
 
 // recordNewColumns records the columns that the change has added, and the table that it has created.
-func (e *schemaEditor) recordNewColumns(change *schema.TableChange) error {
+// previous is the subscriber's table before the change, or nil.
+func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *ddl.Table) error {
 	table, err := e.readTable(change)
+	if err == nil && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
+		err = e.executeSQL("INSERT INTO pgfanout.created_columns SELECT $1, generate_series($2::int + 1, $3::int) ON CONFLICT DO NOTHING",
+			table.OID, previous.GetLastColumnNumber(), table.GetLastColumnNumber())
+	}
 	if err != nil || change.Rows == schema.RowsCopied {
 		return err
 	}
@@ -261,7 +266,15 @@ func (e *schemaEditor) readCatalog() error {
 		table.Records = records[table.OID].Columns
 	}
 	e.catalog = catalog
-	return err
+	if err != nil {
+		return err
+	}
+	batch := &pgx.Batch{}
+	for _, table := range catalog.Tables {
+		batch.Queue("SELECT ARRAY(SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $1)", table.OID).
+			QueryRow(func(row pgx.Row) error { return row.Scan(&table.CreatedColumns) })
+	}
+	return e.store.Conn.SendBatch(e.sessionContext, batch).Close()
 }
 
 func (e *schemaEditor) generateStatements(generate func(*ddl.Generator)) (*ddl.Generator, error) {

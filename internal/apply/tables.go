@@ -175,6 +175,16 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 // activateChangedTable first adds the table's new key if the descriptor has it, so that its changes find their rows.
 func (w *entryWriter) activateChangedTable(descriptor *cachedDescriptor, changed *changedTable) error {
 	change := &changed.change
+	if len(changed.addedColumns) > 0 {
+		// The publisher may have set NOT NULL only after the rows that follow.
+		err := newSchemaEditor(w, change).runOptional(func(g *ddl.Generator) {
+			changed.relaxedColumns = append(changed.relaxedColumns, g.RelaxColumns(change, changed.addedColumns)...)
+		})
+		if err != nil {
+			return err
+		}
+		changed.addedColumns = nil
+	}
 	keyNumbers := descriptor.source.ListKeyNumbers()
 	if changed.isEditable && keyNumbers != nil && slices.Equal(keyNumbers, change.After.Table.ListKeyNumbers()) {
 		if err := newSchemaEditor(w, change).runOptional(func(g *ddl.Generator) { g.AddKeys(change) }); err != nil {

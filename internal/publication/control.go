@@ -165,9 +165,19 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 		}
 		f.details.fills[key] = string(fill.Value)
 	}
-	before := r.target.newDescriptor(slices.Delete(slices.Clone(r.output.Columns), index, index+1), r.output)
+	columns := slices.Clone(r.output.Columns)
+	// A later change of the type without a rewrite keeps the meaning of the value.
+	if finalIndex := r.target.Table.FindColumnByNumber(columns[index].Number); finalIndex >= 0 {
+		final := r.target.Table.Columns[finalIndex]
+		columns[index].TypeModifier = final.TypeModifier
+		if final.Type.OID != columns[index].Type.OID {
+			columns[index].Type = final.Type
+		}
+	}
+	after := r.target.newDescriptor(columns, r.output)
+	before := r.target.newDescriptor(slices.Delete(slices.Clone(columns), index, index+1), r.output)
 	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{{
-		Before: r.target.describeColumns(before), After: r.target.describeColumns(r.output), IsFullyPublished: r.target.IsExact,
+		Before: r.target.describeColumns(before), After: r.target.describeColumns(after), IsFullyPublished: r.target.IsExact,
 		AddedValue: &schema.AddedValue{Column: r.output.Columns[index].Name, Value: fill.Value},
 	}}), nil
 }

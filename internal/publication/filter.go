@@ -258,6 +258,9 @@ func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	if failure.HasCode(cause, failure.CodeOutdatedValue) && r.target.IsExact && !f.isFixed && f.getEntryKind() == entry.Commit {
 		return f.requireCopy(dst, r.target, errOutdatedValue.Error(), true)
 	}
+	if f.hasDroppedKey(r) {
+		return f.requireCopy(dst, r.target, "a transaction changed rows by a key whose column it then dropped", true)
+	}
 	if errors.Is(cause, errInterleavedRefill) {
 		return f.requireCopy(dst, r.target, cause.Error(), true)
 	}

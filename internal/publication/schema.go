@@ -2,6 +2,7 @@ package publication
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -105,6 +106,11 @@ func (f *Filter) findPendingRename(previous, target *Target) string {
 	return ""
 }
 
+// ListAwaitingCopy is like GetExcluded, and includes the targets whose earlier version is in force.
+func (f *Filter) ListAwaitingCopy() []schema.TableName {
+	return slices.AppendSeq(f.GetExcluded(), maps.Keys(f.earlierTargets))
+}
+
 func (f *Filter) isAwaitingCopy(target *Target) bool {
 	return f.excluded[target.Table.Name] || f.earlierTargets[target.Table.Name] != nil
 }
@@ -168,6 +174,12 @@ func (f *Filter) listRemovals(kind schema.RemovalKind, target *Target, sourceOID
 		removals = append(removals, removal)
 	}
 	return removals
+}
+
+// hasDroppedKey reports whether the route's rows precede the removal of their key by the open Commit entry.
+func (f *Filter) hasDroppedKey(r *route) bool {
+	return f.details.change != nil && f.getEntryKind() == entry.Commit && r.target != nil && r.target.IsExact &&
+		slices.ContainsFunc(r.input.ListKeyNumbers(), func(number int16) bool { return r.source.Table.FindColumnByNumber(number) < 0 })
 }
 
 // finishDetails ends an entry that has entryDetails.

@@ -43,6 +43,7 @@ type Table struct {
 	Columns           []Column
 	Indexes           []Index
 
+	CreatedColumns []int16 // the numbers of those that an applier has created
 	// IsReplicated reports that the subscription has written the table.
 	IsReplicated bool
 	// Records maps the OID of a publisher's table and its attnums to the columns that received its values.
@@ -73,14 +74,22 @@ func (t *Table) FindColumn(name string) *Column {
 	return findElement(t.Columns, func(column Column) bool { return column.Name == name })
 }
 
-// IsColumnReplicated reports whether the subscription has ever written a column.
+// GetLastColumnNumber returns 0 if the table is nil or has no column.
+func (t *Table) GetLastColumnNumber() int16 {
+	if t == nil || len(t.Columns) == 0 {
+		return 0
+	}
+	return t.Columns[len(t.Columns)-1].Number
+}
+
+// IsColumnReplicated reports whether the subscription has created a column, or has ever written it.
 func (t *Table) IsColumnReplicated(column *Column) bool {
 	for _, numbers := range t.Records {
 		if slices.Contains(slices.Collect(maps.Values(numbers)), column.Number) {
 			return true
 		}
 	}
-	return false
+	return slices.Contains(t.CreatedColumns, column.Number)
 }
 
 // IsPartitionOf reports whether the table is a partition at any level below root.

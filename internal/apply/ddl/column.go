@@ -45,6 +45,21 @@ func (g *Generator) RetireColumns(change *schema.TableChange) {
 	}
 }
 
+// RelaxColumns makes the columns with the given numbers nullable, and returns those that were not.
+func (g *Generator) RelaxColumns(change *schema.TableChange, numbers []int16) (relaxedColumns []int16) {
+	table := g.Catalog.Tables[change.After.Table.Name]
+	for _, after := range change.After.Table.Columns {
+		if table == nil || !slices.Contains(numbers, after.Number) {
+			continue
+		}
+		if column := table.FindColumn(after.Name); column != nil && column.IsNotNull {
+			g.dropNotNull(column)
+			relaxedColumns = append(relaxedColumns, after.Number)
+		}
+	}
+	return relaxedColumns
+}
+
 func (g *Generator) dropNotNull(column *Column) {
 	if column.IsNotNull {
 		g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL", column.Owner, pg.QuoteIdentifier(column.Name))
@@ -61,7 +76,7 @@ func shouldConvert(change *schema.TableChange, table *Table, column *Column, aft
 			return column.HasTypeOf(change.Before.Table.Columns[index])
 		}
 	}
-	return isLeftover(change, table, column)
+	return isLeftover(change, table, column) || slices.Contains(table.CreatedColumns, column.Number)
 }
 
 // CanReuseColumn is false if the column of the name of a new one is left over from one of another type.
@@ -146,7 +161,7 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 	g.CreateTypes(change)
 	if leftover := table.FindColumn(column.Name); leftover != nil {
 		g.dropNotNull(leftover)
-		g.vacateColumnName(change, table, column.Name)
+		g.vacateColumnName(leftover)
 	}
 	owner := table.Name.Quote()
 	if table.IsPartition {

@@ -28,11 +28,11 @@ func listColumnNames(table *schema.Table, index schema.Index) (names []string) {
 	return names
 }
 
-// isUniqueOn reports whether no two rows of a version ever have the same values in the named columns.
-func isUniqueOn(version *schema.SliceTable, names []string) bool {
+// hasUniqueIndex reports whether a version has a unique index on some of the named columns.
+func hasUniqueIndex(version *schema.SliceTable, names []string) bool {
 	return slices.ContainsFunc(listIndexes(version), func(index schema.Index) bool {
 		columns := listColumnNames(version.Table, index)
-		return isEnforceable(index) && columns != nil && containsAll(names, columns)
+		return index.Has(schema.IndexUnique) && columns != nil && containsAll(names, columns)
 	})
 }
 

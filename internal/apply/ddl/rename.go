@@ -151,9 +151,12 @@ func (g *Generator) RenameColumns(change *schema.TableChange) {
 		case column == nil:
 			g.addObstacle(obstacle)
 		case column.Name != after.Name:
-			g.vacateColumnName(change, table, after.Name)
-			if occupant := table.FindColumn(after.Name); occupant != nil && !table.IsColumnReplicated(occupant) {
+			switch occupant := table.FindColumn(after.Name); {
+			case occupant == nil:
+			case !table.IsColumnReplicated(occupant):
 				obstacle.LocalColumn = after.Name
+			case isLeftover(change, table, occupant):
+				g.vacateColumnName(occupant)
 			}
 			moves = append(moves, move[string]{
 				from: column.Name, to: after.Name, temporary: getTemporaryName(column.Number),
@@ -181,12 +184,9 @@ func (g *Generator) renameColumn(column *Column, from, to string) {
 }
 
 // vacateColumnName renames a column that the subscriber has kept after the publisher dropped it.
-func (g *Generator) vacateColumnName(change *schema.TableChange, table *Table, name string) {
+func (g *Generator) vacateColumnName(column *Column) {
 	const maxPrefixLength = 50 // leaves room for the suffix within NAMEDATALEN
-	column := table.FindColumn(name)
-	if column == nil || !isLeftover(change, table, column) {
-		return
-	}
+	name := column.Name
 	column.Name = fmt.Sprintf("%s_dropped_%d", name, column.Number)
 	if len(name) > maxPrefixLength {
 		column.Name = fmt.Sprintf("dropped_%d", column.Number)

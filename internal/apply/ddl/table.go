@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	"pgfanout/internal/format/schema"
 )
 
@@ -16,12 +18,12 @@ const (
 	stateNotSupported       = "0A000"
 )
 
-// CreateTable creates a table that enters the slice or awaits a copy, without constraints, and reports whether
-// it was missing. One that the subscriber has lost is not created, because it would lack its rows.
-func (g *Generator) CreateTable(change *schema.TableChange) bool {
+// CreateTable creates a table that enters the slice or awaits a copy, without constraints.
+// One that the subscriber has lost is not created, because it would lack its rows.
+func (g *Generator) CreateTable(change *schema.TableChange) {
 	after := change.After.Table
 	if g.Catalog.Tables[after.Name] != nil || change.Rows == schema.RowsKept {
-		return false
+		return
 	}
 	g.CreateTypes(change)
 	g.createNamespace(after.Name.Namespace)
@@ -34,21 +36,31 @@ func (g *Generator) CreateTable(change *schema.TableChange) bool {
 	}
 	g.addStatement("%s %s (%s)", command, after.Name.Quote(), joinFormatted(after.Columns, ", ", formatColumn))
 	g.Catalog.Types[after.Name] = &Type{Kind: schema.KindPseudo}
-	return true
 }
 
-// retireLeftovers prepares the table of a dropped one for a new table of the same name.
+// retireLeftovers removes the constraints that a table has from an earlier time in the slice, or from a dropped
+// table of the same name, unless the publisher's rows are known to satisfy them.
 func (g *Generator) retireLeftovers(change *schema.TableChange, table *Table) {
-	if len(table.Records) == 0 || table.Records[change.After.Table.OID] != nil || change.After.Definition == nil {
-		return
-	}
+	after := change.After
+	var keyColumns []string
 	for _, index := range table.Indexes {
-		if index.IsPrimary && !table.IsPartition && !isUniqueOn(change.After, index.Columns) {
+		isLocal := slices.ContainsFunc(index.Columns, func(name string) bool {
+			column := table.FindColumn(name)
+			return column != nil && !table.IsColumnReplicated(column)
+		})
+		switch {
+		case !index.IsPrimary:
+		case isLocal || table.IsPartition || after.Definition == nil || hasUniqueIndex(after, index.Columns):
+			keyColumns = index.Columns
+		default:
 			g.dropIndex(table, index)
 		}
 	}
 	for _, column := range table.Columns {
-		if change.After.Table.FindColumn(column.Name) < 0 && table.IsColumnReplicated(&column) && !column.HasDefault {
+		index := after.Table.FindColumn(column.Name)
+		mayBeNull := index < 0 && !column.HasDefault ||
+			index >= 0 && change.Rows == schema.RowsCreated && after.Definition != nil && !isNotNull(after, after.Table.Columns[index].Number)
+		if mayBeNull && table.IsColumnReplicated(&column) && !slices.Contains(keyColumns, column.Name) {
 			g.dropNotNull(&column)
 		}
 	}

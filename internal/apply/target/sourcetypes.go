@@ -16,8 +16,7 @@ func (t *Table) HasSourceTypes() bool {
 			return false
 		}
 		source := t.Source.Columns[index]
-		lacksLabel := slices.ContainsFunc(source.Type.Labels, func(label schema.EnumLabel) bool { return !slices.Contains(row.Labels, label.Name) })
-		isComparable := source.Type.OID < pg.FirstNormalOID || source.Type.Kind == schema.KindBase || source.Type.Kind == schema.KindEnum
-		return !isComparable || lacksLabel || source.Type.Name != row.TypeName || source.TypeModifier != row.TypeModifier
+		isComparable := source.Type.OID < pg.FirstNormalOID || source.Type.Kind == schema.KindBase
+		return !isComparable || source.Type.Name != row.TypeName || source.TypeModifier != row.TypeModifier
 	})
 }

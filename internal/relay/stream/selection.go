@@ -96,7 +96,7 @@ func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exclude
 		}
 		return true
 	}, newResolver(ctx, o.Log, newFilterStage(filter, unskipped))))
-	return filter.GetExcluded(), err
+	return filter.ListAwaitingCopy(), err
 }
 
 // snapshotComparison is how the log differs from a snapshot.

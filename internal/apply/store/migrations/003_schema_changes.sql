@@ -14,6 +14,13 @@ CREATE TABLE pgfanout.prepared_changes (
     row_source      smallint NOT NULL
 );
 
+-- The columns that an applier has created, which take the publisher's type whenever they enter a slice.
+CREATE TABLE pgfanout.created_columns (
+    table_oid oid NOT NULL,
+    attnum    smallint NOT NULL,
+    PRIMARY KEY (table_oid, attnum)
+);
+
 -- The CREATE INDEX CONCURRENTLY and DROP INDEX CONCURRENTLY statements that have yet to run.
 CREATE TABLE pgfanout.pending_statements (
     id              bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
