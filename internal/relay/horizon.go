@@ -14,15 +14,28 @@ const (
 	maxSampleCount = 4096
 )
 
+type timedSample struct {
+	publisher.TransactionSample
+	takenAt time.Time
+}
+
 // horizonTracker finds LSNs below which every transaction has ended. A commit can be in the log yet
 // invisible to snapshots for any length of time, so a copy reads the log from such an LSN.
 type horizonTracker struct {
 	incarnation pg.Incarnation
-	pending     []publisher.TransactionSample // in order; each has transactions that may still run
+	pending     []timedSample // in order; each has transactions that may still run
 	sampledAt   time.Time
 }
 
 func (t *horizonTracker) isSampleDue() bool { return time.Since(t.sampledAt) >= sampleInterval }
+
+// getTransactionAge returns a lower bound of the age of the publisher's oldest transaction.
+func (t *horizonTracker) getTransactionAge() time.Duration {
+	if len(t.pending) == 0 {
+		return 0
+	}
+	return t.sampledAt.Sub(t.pending[0].takenAt)
+}
 
 // addSample returns the latest horizon that sample proves, or zero if it proves none.
 func (t *horizonTracker) addSample(incarnation pg.Incarnation, sample publisher.TransactionSample) datastore.Horizon {
@@ -38,6 +51,6 @@ func (t *horizonTracker) addSample(incarnation pg.Incarnation, sample publisher.
 	if len(t.pending) == maxSampleCount {
 		t.pending = t.pending[:maxSampleCount-1]
 	}
-	t.pending = append(t.pending, sample)
+	t.pending = append(t.pending, timedSample{TransactionSample: sample, takenAt: t.sampledAt})
 	return horizon
 }

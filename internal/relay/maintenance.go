@@ -3,13 +3,14 @@ package relay
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/changelog"
+	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
@@ -43,14 +44,15 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	horizonErr := m.advanceHorizon(ctx)
 	// The horizon is read before the slots. A copy that started at an earlier horizon is then among them.
 	metadata := m.store.GetMetadata()
-	slots, err := m.slots.Synchronize(ctx)
+	maxLogSize := m.getMaxLogSize()
+	interval, distance := slot.GetWriteLimits(m.horizons.getTransactionAge(), min(maxLogSize, int64(m.config.getConfig().MaxSlotLag)))
+	slots, err := m.slots.Synchronize(ctx, interval, distance)
 	log := m.store.GetLog()
 	if err != nil || log == nil || m.slots.GetIncarnation() != metadata.Incarnation || !m.isCurrent(log) || m.isClaimReplaced.Load() {
 		return errors.Join(horizonErr, err)
 	}
 	anchorErr := m.checkStoppedSubscribers(ctx, log)
 
-	maxLogSize := m.getMaxLogSize()
 	input := slot.RetentionInput{
 		Slots: slots, Local: slot.RelayLog{Name: m.name, Floor: log.GetFloor(), SyncedLSN: log.GetSyncedEnd().LSN, MaxLogSize: maxLogSize},
 		EndLSN: log.GetEnd().LSN, MaxSlotLag: int64(m.config.getConfig().MaxSlotLag), SizeFloor: log.GetFloorForSize(maxLogSize),
@@ -100,15 +102,21 @@ func (r *relay) getMaxLogSize() int64 {
 	return space.Total / 100 * defaultLogShare
 }
 
+// registrar keeps the relay's row of pgfanout.relays.
+type registrar struct {
+	*relay
+	incarnation pg.Incarnation // on which the row was last written
+}
+
 // renewRegistration shows that the relay runs, and looks for removed relays and a new bootstrap. The
 // physical slots of a relay are dropped only once it has also stopped, because the configuration
 // files of two machines can differ for a while.
-func (r *relay) renewRegistration(ctx context.Context) error {
+func (r *registrar) renewRegistration(ctx context.Context) error {
 	if !r.canUseTables() {
 		return nil
 	}
 	lineage := r.store.GetMetadata().Lineage
-	return r.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+	return r.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
 		claim, err := publisher.ReadClaim(ctx, conn)
 		if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) || (err == nil && claim.Lineage != lineage) {
 			r.isClaimReplaced.Store(true)
@@ -116,14 +124,19 @@ func (r *relay) renewRegistration(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := publisher.RegisterRelay(ctx, conn, r.name); err != nil {
-			return err
+		// A streaming relay shows by its connection that it runs, so that an idle publisher gets no writes.
+		if r.incarnation != primary.Status.GetIncarnation() || r.health.getState().state != protocol.RelayStreaming {
+			if err := publisher.RegisterRelay(ctx, conn, r.name); err != nil {
+				return err
+			}
+			r.incarnation = primary.Status.GetIncarnation()
 		}
-		stopped, err := publisher.ListRelays(ctx, conn, false)
-		r.hosts.SetRemovedRelays(slices.DeleteFunc(stopped, func(name string) bool {
-			_, err := r.config.getConfig().GetRelay(name)
-			return err == nil
-		}))
+		var configured []string
+		for _, settings := range r.config.getConfig().Relays {
+			configured = append(configured, settings.Name)
+		}
+		removed, err := publisher.ListRelays(ctx, conn, false, configured...)
+		r.hosts.SetRemovedRelays(removed)
 		return err
 	})
 }

@@ -148,13 +148,13 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	goroutines.Go(func() { r.hosts.Run(runCtx) })
 	goroutines.Go(func() { replication.run(runCtx) })
 	repeat(pollInterval, "maintain the slots", (&maintainer{relay: r}).maintainSlots)
-	repeat(registrationInterval, "register on the publisher", r.renewRegistration)
+	repeat(registrationInterval, "register on the publisher", (&registrar{relay: r}).renewRegistration)
 	repeat(pollInterval, "supervise the streams", r.superviseStreams)
 	repeat(scrubInterval, "verify the change log", r.scrubLog)
 	repeat(pollInterval, "enforce the revocations", func(context.Context) error {
 		return listener.closeRevokedConnections(startConfig.CredentialsDirectory)
 	})
-	repeat(pollInterval, "reach a peer", r.pollPeers)
+	repeat(pollInterval, "reach a peer", func(ctx context.Context) error { return errors.Join(r.pollPeers(ctx), r.superviseStreams(ctx)) })
 	repeat(pollInterval, "reload the configuration", func(context.Context) error {
 		err := r.config.reloadFile()
 		if changeErr := r.config.checkUnchanged(startConfig); changeErr != nil {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/decode"
@@ -34,7 +35,7 @@ const (
 	// inspectionTimeout limits the queries that precede an attempt.
 	inspectionTimeout = 5 * time.Second
 	// interruptInterval is the interval at which ingestion checks for a reason to stop.
-	interruptInterval = 50 * time.Millisecond
+	interruptInterval = 100 * time.Millisecond
 )
 
 // replicator keeps WAL flowing into the log. It is the only goroutine that opens and closes the store.
@@ -145,7 +146,7 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 	if p.corruption.Load() != nil {
 		return p.repairLog(ctx, primary)
 	}
-	return p.ingestWAL(ctx, primary, inspected.warning)
+	return p.ingestWAL(ctx, inspected)
 }
 
 // followPrimary removes the data that is not part of the primary's WAL.
@@ -162,8 +163,9 @@ func (p *replicator) followPrimary(ctx context.Context, primary hosts.Primary) e
 
 // inspection is the state of the primary at the start of an attempt.
 type inspection struct {
-	primary hosts.Primary
-	claim   publisher.Claim
+	primary      hosts.Primary
+	claim        publisher.Claim
+	ownFileNodes []pg.OID
 	// warning is the finding of a lowered wal_level. The relay must still decode the record that lowered
 	// it, at which slots are lost.
 	warning error
@@ -209,6 +211,9 @@ func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, 
 	if err = publisher.CreateTables(ctx, conn); err == nil {
 		inspected.claim, err = publisher.ReadClaim(ctx, conn)
 	}
+	if err == nil {
+		inspected.ownFileNodes, err = publisher.ReadOwnFileNodes(ctx, conn)
+	}
 	return inspected, err
 }
 
@@ -225,7 +230,9 @@ func (p *replicator) watchPrimary(ctx context.Context, primary hosts.Primary, ch
 	return ctx, func() { cancel(nil) }
 }
 
-func (p *replicator) ingestWAL(ctx context.Context, primary hosts.Primary, warning error) error {
+func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error {
+	primary := inspected.primary
+	p.slots.RecordActivity(p.store.GetLog().GetEnd().LSN)
 	p.isClaimReplaced.Store(false)
 	ctx, stop := p.watchPrimary(ctx, primary, func() error {
 		if corruption := p.corruption.Load(); corruption != nil {
@@ -239,13 +246,14 @@ func (p *replicator) ingestWAL(ctx context.Context, primary hosts.Primary, warni
 	defer stop()
 	err := ingest.Run(ctx, ingest.Options{
 		Store: p.store, Hosts: p.hosts, Primary: primary, CountStreams: p.streams.countStreams,
+		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity,
 		OnStart: func() {
-			p.health.setState(protocol.RelayStreaming, warning, false)
+			p.health.setState(protocol.RelayStreaming, inspected.warning, false)
 			p.logger.Info("receiving WAL", "host", primary.Host.String(), "timeline", primary.Status.Timeline, "lsn", p.store.GetLog().GetEnd().LSN)
 		},
 		OnStall: func(cause error) {
 			if cause == nil {
-				p.health.setState(protocol.RelayStreaming, warning, false)
+				p.health.setState(protocol.RelayStreaming, inspected.warning, false)
 			} else {
 				p.health.setState(protocol.RelayStalled, cause, false)
 				p.logger.Warn("withholding WAL", "cause", cause)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
 	"pgfanout/testbed/topology"
 )
 
@@ -130,4 +131,24 @@ func TestStoppedApplierDoesNotPassLoweredWALLevel(t *testing.T) {
 		t.Fatalf("row count after the loss: expected %s, actual %s", expected, actual)
 	}
 	resyncSubscriber(t, top, subscriber)
+}
+
+func TestIdleSystemStopsWriting(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("first", "second")
+	options.RelayCount = 2
+	options.PublisherOptions.Settings = map[string]string{"autovacuum": "off", "track_commit_timestamp": "on"}
+	options.SubscriberOptions = options.PublisherOptions
+	top := topology.StartForTest(t, options)
+	insertItems(t, top.Publisher, 1)
+	waitForConfirmation(t, top, top.Subscribers[0])
+	for _, database := range []topology.Database{top.Publisher, top.Subscribers[0].Database} {
+		waitForQuery(t, database, "true", "SELECT timestamp < now() - interval '3s' FROM pg_last_committed_xact()")
+	}
+
+	top.Publisher.MustExec(t, "UPDATE pgfanout.relays SET seen_at = seen_at - interval '1 hour'")
+	running, err := publisher.ListRelays(t.Context(), top.Publisher.ConnectForTest(t), true, "relay2")
+	if err != nil || len(running) != 1 {
+		t.Fatalf("running relays: expected [relay1], actual %v, error %v", running, err)
+	}
 }

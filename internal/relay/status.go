@@ -101,6 +101,7 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 	if report := r.slots.GetReport(current.Name); !report.ReceivedAt.IsZero() && (report.Generation == status.Generation || report.Generation == 0) {
 		status.Report, status.ReportAge = &report.Report, time.Since(report.ReceivedAt)
 		status.AppliedLSN = max(status.AppliedLSN, report.AppliedLSN)
+		status.ConfirmedLSN = max(status.ConfirmedLSN, report.ConfirmedLSN)
 		if report.Check != nil {
 			// A time of an earlier process can be ahead of the clock.
 			status.CheckAge = time.Duration(readClock() - report.Check.After).Abs()

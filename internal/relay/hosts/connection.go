@@ -23,12 +23,15 @@ var controlSettings = map[string]string{"lock_timeout": "2s"}
 
 // connection is an SQL connection that is opened on demand and used by one goroutine at a time.
 type connection struct {
-	lock chan struct{} // guards the other fields; a channel, so that waiting can be canceled
-	host *publisher.Host
-	conn *pgx.Conn
+	lock     chan struct{} // guards the other fields; a channel, so that waiting can be canceled
+	settings sqlconn.Settings
+	host     *publisher.Host
+	conn     *pgx.Conn
 }
 
-func newConnection() connection { return connection{lock: make(chan struct{}, 1)} }
+func newConnection(settings sqlconn.Settings) connection {
+	return connection{lock: make(chan struct{}, 1), settings: settings}
+}
 
 // runOperation repeats operation on a new connection if the previous one is broken, as it is after
 // a restart of the host.
@@ -49,7 +52,7 @@ func (c *connection) runOperation(ctx context.Context, host *publisher.Host, ope
 		}
 		sqlconn.Close(c.conn)
 	}
-	if c.conn, err = host.Connect(ctx, controlSettings); err != nil {
+	if c.conn, err = host.Connect(ctx, c.settings); err != nil {
 		return err
 	}
 	c.host = host

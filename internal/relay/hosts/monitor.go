@@ -75,9 +75,9 @@ func NewMonitor(options Options) (*Monitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Monitor{options: options, control: controlConnection{connection: newConnection()}, createdAt: time.Now()}
+	m := &Monitor{options: options, control: controlConnection{connection: newConnection(controlSettings)}, createdAt: time.Now()}
 	for _, host := range hosts {
-		m.watchers = append(m.watchers, &watcher{monitor: m, host: host, connection: newConnection(), err: ErrNotContacted})
+		m.watchers = append(m.watchers, &watcher{monitor: m, host: host, connection: newConnection(publisher.GetPollSettings(options.RelayName)), err: ErrNotContacted})
 	}
 	return m, nil
 }

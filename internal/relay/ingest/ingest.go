@@ -58,6 +58,9 @@ type Options struct {
 	Primary hosts.Primary
 	// CountStreams returns the number of subscriptions that are being served.
 	CountStreams func() int
+	// OwnFileNodes identifies the tables that relays write. OnActivity receives the end of other transactions.
+	OwnFileNodes []pg.OID
+	OnActivity   func(pg.LSN)
 	// OnStart is called when the publisher has accepted the decoder's position.
 	OnStart func()
 	// OnStatistics is called at each checkpoint.
@@ -119,6 +122,8 @@ func IsStoreError(err error) bool {
 func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
+	isTickerStopped := false
+	activity := activityFinder{database: p.Primary.Status.Database, ownFileNodes: p.OwnFileNodes}
 	for ctx.Err() == nil {
 		var err error
 		select {
@@ -127,12 +132,23 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 				return fmt.Errorf("receive WAL from publisher %s: %w", p.Primary.Host, source.err)
 			}
 			p.decoder.SetStandbyRedoLSN(p.Hosts.GetStandbyRedoLSN(p.Primary))
+			if isTickerStopped {
+				ticker.Reset(heartbeatInterval)
+				isTickerStopped = false
+			}
+			if lsn := activity.findActivity(parsed.batch.Records); lsn != 0 {
+				p.OnActivity(lsn)
+			}
 			p.fingerprint.AddRecords(parsed.batch.Records)
 			p.Store.RecordFingerprint(p.fingerprint)
 			err = newStoreError(p.decoder.Decode(parsed.batch))
 			source.recycleChunk(parsed)
 		case <-ticker.C:
 			err = p.runPeriodicTasks(ctx)
+			if lsn := p.decoder.GetPosition().LSN; p.commitResult == nil && p.checkpointLSN == lsn && p.heartbeatLSN == lsn {
+				ticker.Stop()
+				isTickerStopped = true
+			}
 		}
 		if err != nil {
 			return err

@@ -12,13 +12,6 @@ import (
 // moved to another relay and to an earlier position.
 const maxPendingAge = 5 * time.Second
 
-// An advance of less than minProgressDistance is written only every progressInterval. Each write
-// produces WAL that advances the slots again, even on an idle publisher.
-const (
-	minProgressDistance = 256 << 10
-	progressInterval    = time.Second
-)
-
 // Report is the last report of an applier.
 type Report struct {
 	protocol.Report
@@ -90,7 +83,7 @@ func (s *Store) DiscardRestartLSN(name string) {
 
 // takeProgress returns the slot advanced by its pending report. If the write fails, the applier's
 // next report repeats the progress.
-func (s *Store) takeProgress(current slot.Slot, isDue bool) slot.Slot {
+func (s *Store) takeProgress(current slot.Slot, policy slot.WritePolicy) slot.Slot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	report := s.reports[current.Name]
@@ -100,10 +93,12 @@ func (s *Store) takeProgress(current slot.Slot, isDue bool) slot.Slot {
 	if report.Anchor.LSN != 0 {
 		s.local.Anchors[current.Name] = ConfirmedAnchor{Generation: int64(report.Generation), Anchor: report.Anchor}
 	}
-	if !isDue && current.State == slot.StateActive && report.ConfirmedLSN < current.ConfirmedLSN+minProgressDistance {
+	next, _ := current.Advance(int64(report.Generation), report.RestartLSN, report.ConfirmedLSN) // a refused report changes nothing
+	// The last report of a stopped applier is written in any case.
+	policy.IsDue = policy.IsDue || time.Since(report.ReceivedAt) > maxPendingAge/2
+	if !policy.ShouldWrite(current, next) {
 		return current
 	}
 	report.isPending = false
-	next, _ := current.Advance(int64(report.Generation), report.RestartLSN, report.ConfirmedLSN) // a refused report changes nothing
 	return next
 }

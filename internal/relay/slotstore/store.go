@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -50,9 +51,11 @@ type Store struct {
 	logger     *slog.Logger
 
 	synchronizedAt time.Time // when Synchronize last wrote small advances
+	activityLSN    atomic.Uint64
 
 	// These fields are used only with the control connection, which serializes its users.
 	savedAt      time.Time
+	savedReadLSN pg.LSN
 	saveFailures *task.FailureLog
 
 	mutex      sync.Mutex // guards the fields below
@@ -136,14 +139,17 @@ func (s *Store) Drop(ctx context.Context, name string) error {
 	})
 }
 
-// Synchronize writes the reported progress, and returns all slots as they are then stored. Calls must
-// not overlap.
-func (s *Store) Synchronize(ctx context.Context) ([]slot.Slot, error) {
-	isDue := time.Since(s.synchronizedAt) >= progressInterval
-	if isDue {
+// RecordActivity sets slot.WritePolicy.ActivityLSN.
+func (s *Store) RecordActivity(lsn pg.LSN) { s.activityLSN.Store(uint64(lsn)) }
+
+// Synchronize writes the reported progress within the limits of slot.GetWriteLimits, and returns all slots as
+// they are then stored. Calls must not overlap.
+func (s *Store) Synchronize(ctx context.Context, interval time.Duration, distance pg.LSN) ([]slot.Slot, error) {
+	policy := slot.WritePolicy{ActivityLSN: pg.LSN(s.activityLSN.Load()), IsDue: time.Since(s.synchronizedAt) >= interval, MinDistance: distance}
+	if policy.IsDue {
 		s.synchronizedAt = time.Now()
 	}
-	return s.writeBatch(ctx, func(current slot.Slot) slot.Slot { return s.takeProgress(current, isDue) })
+	return s.writeBatch(ctx, func(current slot.Slot) slot.Slot { return s.takeProgress(current, policy) })
 }
 
 // WriteLosses stores slots as lost, except those that have changed since they were read.
@@ -230,8 +236,10 @@ func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slo
 			s.logger.Error("slot is lost", "subscription", current.Name, "reason", current.LostReason, "lsn", current.LostLSN)
 		}
 	}
-	if time.Since(s.savedAt) >= saveInterval || previous.Incarnation != next.Incarnation || !slices.EqualFunc(previous.Slots, slots, slot.Slot.HasSameState) {
+	isDue := time.Since(s.savedAt) >= saveInterval && next.ReadLSN != s.savedReadLSN
+	if isDue || previous.Incarnation != next.Incarnation || !slices.EqualFunc(previous.Slots, slots, slot.Slot.HasSameState) {
 		s.savedAt = time.Now()
+		s.savedReadLSN = next.ReadLSN
 		s.saveFailures.Record(statefile.Save(s.filesystem, s.path, next))
 	}
 }
