@@ -61,6 +61,7 @@ type progress struct {
 	confirmed   progressMark // durable on the subscriber
 	total       progressUpdate
 	sessionID   protocol.SessionID
+	idleAt      time.Time // see observeBuffer
 	// sessionSequence is applied.Sequence at the start of the session.
 	sessionSequence int64
 	// problem is the last session's error. It is cleared when a stream opens, or, if it stopped the

@@ -168,7 +168,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	batcher.deferred.isEnabled = s.subscription.IsCoalescing()
 	messages := newStreamReader(tables, batcher.submitDueBatch)
 	messages.omissions.pending = recovered.omissions
-	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream)) })
+	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
 	staged := &stagedEntry{}
 	s.editor = &stateEditor{controlConnection: s.control, batcher: batcher, adopted: adopted, staged: staged, mayHavePreparedAhead: true}

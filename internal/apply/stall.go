@@ -55,7 +55,7 @@ func (w *stallWatcher) watchProgress(ctx context.Context) {
 			w.progress.setStall(nil)
 			w.closeConnection()
 		}
-		if time.Since(advancedAt) < stallReportDelay {
+		if time.Since(advancedAt) < stallReportDelay || w.progress.isIdle(stallReportDelay) {
 			continue
 		}
 		// The session's own connections report an unreachable subscriber.

@@ -45,7 +45,7 @@ func newStreamReader(tables *tableCache, handleIdle idleHandler) *streamReader {
 }
 
 // receiveBuffers runs in a goroutine of its own until the stream fails or ctx ends.
-func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stream) (hasRelayFailed bool) {
+func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stream, observe func([]byte)) (hasRelayFailed bool) {
 	defer close(r.buffers)
 	for {
 		buffer, err := stream.Receive()
@@ -53,6 +53,7 @@ func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stre
 			r.err = err
 			return ctx.Err() == nil
 		}
+		observe(buffer)
 		isLarge := len(buffer) > maxQueuedBufferSize
 		sendValue(ctx, r.buffers, buffer)
 		if isLarge {

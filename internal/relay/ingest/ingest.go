@@ -24,6 +24,8 @@ import (
 const (
 	// heartbeatInterval is the time after which a slot that matches nothing advances.
 	heartbeatInterval = 20 * time.Millisecond
+	// idleHeartbeatInterval is the interval at which a heartbeat is repeated to show that no WAL is missing.
+	idleHeartbeatInterval = time.Second
 	// A checkpoint starts after checkpointInterval or checkpointDistance, which bound the WAL that a
 	// restart decodes again.
 	checkpointInterval        = time.Second
@@ -122,7 +124,7 @@ func IsStoreError(err error) bool {
 func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	isTickerStopped := false
+	isIdle := false
 	activity := activityFinder{database: p.Primary.Status.Database, ownFileNodes: p.OwnFileNodes}
 	for ctx.Err() == nil {
 		var err error
@@ -132,9 +134,9 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 				return fmt.Errorf("receive WAL from publisher %s: %w", p.Primary.Host, source.err)
 			}
 			p.decoder.SetStandbyRedoLSN(p.Hosts.GetStandbyRedoLSN(p.Primary))
-			if isTickerStopped {
+			if isIdle {
 				ticker.Reset(heartbeatInterval)
-				isTickerStopped = false
+				isIdle = false
 			}
 			if lsn := activity.findActivity(parsed.batch.Records); lsn != 0 {
 				p.OnActivity(lsn)
@@ -145,9 +147,10 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 			source.recycleChunk(parsed)
 		case <-ticker.C:
 			err = p.runPeriodicTasks(ctx)
-			if lsn := p.decoder.GetPosition().LSN; p.commitResult == nil && p.checkpointLSN == lsn && p.heartbeatLSN == lsn {
-				ticker.Stop()
-				isTickerStopped = true
+			if err == nil && p.isCheckpointed() {
+				ticker.Reset(idleHeartbeatInterval)
+				isIdle = true
+				err = p.repeatHeartbeat()
 			}
 		}
 		if err != nil {
@@ -180,6 +183,18 @@ func (p *pipeline) writeHeartbeat() error {
 		return nil
 	}
 	p.heartbeatLSN = lsn
+	return newStoreError(p.decoder.WriteHeartbeat(pg.NewTimestamp(time.Now())))
+}
+
+func (p *pipeline) isCheckpointed() bool {
+	return p.commitResult == nil && p.checkpointLSN == p.decoder.GetPosition().LSN
+}
+
+// repeatHeartbeat renews the time of the last heartbeat, which writes nothing to disk.
+func (p *pipeline) repeatHeartbeat() error {
+	if p.decoder.GetPosition().LSN < p.Hosts.GetLastPrimary().Status.FlushLSN {
+		return nil
+	}
 	return newStoreError(p.decoder.WriteHeartbeat(pg.NewTimestamp(time.Now())))
 }
 
