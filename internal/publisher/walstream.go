@@ -50,6 +50,7 @@ type WALStream struct {
 	nextLSN       atomic.Uint64 // the position of the next byte that Read returns
 	remainingSize int           // the unread WAL bytes of the current message
 	serverEndLSN  pg.LSN        // the end of the server's WAL, as of the current message
+	messageCount  int
 }
 
 // StartWALStream starts physical replication at start. It returns once the server has sent the WAL
@@ -136,9 +137,16 @@ func (s *WALStream) Read(dst []byte) (int, error) {
 // IsCaughtUp reports whether Read has returned all WAL that the server had when it sent its last message.
 func (s *WALStream) IsCaughtUp() bool { return pg.LSN(s.nextLSN.Load()) >= s.serverEndLSN }
 
-// PauseUntil lets WAL accumulate in the socket until deadline, unless that has passed.
-func (s *WALStream) PauseUntil(ctx context.Context, deadline time.Time) error {
-	if duration := time.Until(deadline); duration > 0 {
+// TakeMessageCount returns the number of WAL messages that have begun since the previous call.
+func (s *WALStream) TakeMessageCount() int {
+	count := s.messageCount
+	s.messageCount = 0
+	return count
+}
+
+// Pause lets WAL accumulate in the socket for duration.
+func (s *WALStream) Pause(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
 		return netio.PauseReceiving(ctx, s.conn, duration)
 	}
 	return nil
@@ -193,6 +201,7 @@ func (s *WALStream) readWALHeader(messageSize int) error {
 	if header[0] != 'w' || actual != expected {
 		return fmt.Errorf("replication message: expected kind 'w' at %s, actual kind %q at %s", expected, header[0], actual)
 	}
+	s.messageCount++
 	s.remainingSize, s.serverEndLSN = messageSize-walHeaderSize, pg.LSN(binary.BigEndian.Uint64(header[9:]))
 	return nil
 }

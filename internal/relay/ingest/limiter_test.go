@@ -5,29 +5,27 @@ import (
 	"time"
 )
 
-func TestLimiterDelaysOnlySustainedReads(t *testing.T) {
+func TestReadsAreDelayedOnlyAtHighRates(t *testing.T) {
 	var limiter readLimiter
-	now := time.Unix(1_000_000, 0)
-	requireDelay := func(streamCount int, expected time.Duration) {
-		t.Helper()
-		actual := max(limiter.recordRead(now, streamCount).Sub(now), 0)
-		if actual != expected {
-			t.Fatalf("delay with %d streams: expected %s, actual %s", streamCount, expected, actual)
+	now := time.Now()
+	for _, step := range []struct {
+		messageRate, streamCount int
+		expected                 time.Duration
+	}{
+		{2000, 14, 0},
+		{2000, 100, maxReadInterval},
+		{20_000, 14, 3500 * time.Microsecond},
+		{20_000, 1, minReadInterval},
+		{3000, 1, 0},
+		{10, 100, 0},
+	} {
+		var actual time.Duration
+		for range step.messageRate {
+			now = now.Add(time.Second / time.Duration(step.messageRate))
+			actual = limiter.recordRead(now, 1, step.streamCount)
 		}
-		now = now.Add(actual)
-	}
-	for streamCount, interval := range map[int]time.Duration{0: minReadInterval, 14: 3500 * time.Microsecond, 100: maxReadInterval} {
-		now = now.Add(maxBurstReadCount * maxReadInterval)
-		for range 100 {
-			requireDelay(streamCount, 0)
-			now = now.Add(interval)
+		if actual != step.expected {
+			t.Errorf("%d messages a second, %d streams: expected a delay of %s, actual %s", step.messageRate, step.streamCount, step.expected, actual)
 		}
-		for range maxBurstReadCount - 1 {
-			requireDelay(streamCount, 0)
-		}
-		for range 100 {
-			requireDelay(streamCount, interval)
-		}
-		requireDelay(0, minReadInterval)
 	}
 }

@@ -72,7 +72,7 @@ func (r *receiver) receiveSegments(ctx context.Context, onStart func()) error {
 		r.chunks <- chunk{timeline: timeline, start: r.next, data: buffer[:size]}
 		r.next += pg.LSN(size)
 		if err == nil && stream.IsCaughtUp() {
-			err = stream.PauseUntil(ctx, r.limiter.recordRead(time.Now(), r.countStreams()))
+			err = stream.Pause(ctx, r.limiter.recordRead(time.Now(), stream.TakeMessageCount(), r.countStreams()))
 		}
 	}
 	return err
