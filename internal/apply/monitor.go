@@ -12,12 +12,15 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/sqlconn"
 )
 
 const (
 	confirmInterval    = 200 * time.Millisecond
 	tableCheckInterval = time.Second
+	// partitionTimeout is how long the subscriber's machine may be unreachable before the session ends.
+	partitionTimeout = 4 * time.Second
 	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
 	stallTimeout = 10 * time.Second
 	// maxHorizonAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
@@ -42,6 +45,9 @@ func (m *monitor) runChecks() error {
 		return err
 	}
 	defer sqlconn.Close(conn)
+	if err := netio.SetAcknowledgmentTimeout(conn.PgConn().Conn(), partitionTimeout); err != nil {
+		return err
+	}
 	ticker := time.NewTicker(confirmInterval)
 	defer ticker.Stop()
 	m.conn = conn

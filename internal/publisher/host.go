@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 )
@@ -47,9 +48,7 @@ func parseDSN(dsn string) (*pgx.ConnConfig, error) {
 	if parsed.ConnectTimeout == 0 {
 		parsed.ConnectTimeout = defaultConnectTimeout
 	}
-	// Keepalives end a long statement, such as COPY, whose server has disappeared.
-	keepalive := net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}
-	parsed.DialFunc = (&net.Dialer{KeepAliveConfig: keepalive}).DialContext
+	parsed.DialFunc = netio.Dial
 	if parsed.RuntimeParams["application_name"] == "" {
 		parsed.RuntimeParams["application_name"] = "pgfanout"
 	}

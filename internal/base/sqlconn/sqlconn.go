@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/base/netio"
 	"pgfanout/internal/config"
 )
 
@@ -28,6 +29,7 @@ func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, a
 		return nil, config.CheckDSN(subscription.DSN)
 	}
 	Configure(&connConfig.Config, overrides)
+	connConfig.DialFunc = netio.Dial
 	if connConfig.RuntimeParams["application_name"] == "" {
 		connConfig.RuntimeParams["application_name"] = applicationName
 	}
