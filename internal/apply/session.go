@@ -168,6 +168,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	batcher.deferred.isEnabled = s.subscription.IsCoalescing()
 	messages := newStreamReader(tables, batcher.submitDueBatch)
 	messages.omissions.pending = recovered.omissions
+	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
 	staged := &stagedEntry{}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"pgfanout/internal/base/codec"
-	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/pg"
 )
 
@@ -20,6 +19,7 @@ type Stream struct {
 
 	relayName string
 	conn      net.Conn
+	source    silenceReader
 	frames    frameReader
 	stopWatch func() bool
 }
@@ -63,7 +63,9 @@ func (s *Stream) upgradeConnection(request *http.Request) error {
 	if err := request.Write(s.conn); err != nil {
 		return err
 	}
-	reader := bufio.NewReaderSize(netio.TimeoutReader{Conn: s.conn, Timeout: SilenceTimeout}, 32<<10)
+	sentAt := time.Now()
+	s.source.conn = s.conn
+	reader := bufio.NewReaderSize(&s.source, 32<<10)
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
 		return err
@@ -72,6 +74,7 @@ func (s *Stream) upgradeConnection(request *http.Request) error {
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		return readRefusal(response)
 	}
+	s.source.roundTripTime = time.Since(sentAt)
 	s.frames.source = reader
 	payload, err := s.receivePayload(frameInfo)
 	if err != nil {

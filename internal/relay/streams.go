@@ -136,8 +136,8 @@ func (r *relay) checkStream(active *activeStream) error {
 func (r *relay) checkPreferredRelay(name string) error {
 	restartLSN := r.slots.GetSlot(name).RestartLSN
 	for _, peer := range r.peers.ListPeers() {
-		if peer.Lead > maxPeerLead && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
-			return fmt.Errorf("relay %s is more than %s behind relay %s", r.name, maxPeerLead, peer.Name)
+		if (peer.Lead > maxPeerLead || peer.IsLocalCutOff) && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
+			return fmt.Errorf("relay %s has fallen behind relay %s", r.name, peer.Name)
 		}
 	}
 	return nil

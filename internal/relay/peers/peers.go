@@ -23,12 +23,19 @@ type Peer struct {
 	Err    error
 	// Lead is the time for which the peer, while streaming, has had a position that the local log lacks.
 	Lead time.Duration
+	// IsLocalCutOff is true if the peer leads, the local log has not grown since the previous observation,
+	// and only the peer has recently reached the publisher.
+	IsLocalCutOff bool
 
 	client *protocol.Client
 	// leadStatus is the oldest status of the peer that was ahead of the local log at leadStartedAt.
 	leadStatus    protocol.RelayStatus
 	leadStartedAt time.Time
+	localEndLSN   pg.LSN
 }
+
+// maxPublisherAge is the age of a relay's last poll of the publisher above which it has missed one.
+const maxPublisherAge = 450 * time.Millisecond
 
 func isAhead(status, other protocol.RelayStatus) bool {
 	return cmp.Or(cmp.Compare(status.Timeline, other.Timeline), cmp.Compare(status.EndLSN, other.EndLSN)) > 0
@@ -43,6 +50,8 @@ func (p *Peer) measureLead(previous Peer, local protocol.RelayStatus) {
 	default:
 		p.leadStatus, p.leadStartedAt = p.Status, time.Now()
 	}
+	p.localEndLSN = local.EndLSN
+	p.IsLocalCutOff = p.Lead > 0 && local.EndLSN == previous.localEndLSN && local.PublisherAge > maxPublisherAge && p.Status.PublisherAge <= maxPublisherAge
 }
 
 // HasLog reports whether the peer answered and has a change log of the given lineage.
