@@ -113,6 +113,9 @@ func (r *relay) checkStream(active *activeStream) error {
 	if err := current.CheckGeneration(generation); err != nil {
 		return err
 	}
+	if !r.slots.HasAdmission(name) {
+		return errors.New("the slot has been replaced")
+	}
 	subscription, err := r.findSubscription(name)
 	if err != nil {
 		return err

@@ -91,8 +91,8 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 	if err == nil {
 		options.Generation = protocol.Generation(s.generation)
 		registered.options.Store(&options)
-		registered.generation.Store(s.generation)
 		r.slots.AdmitSession(subscription.Name, request.SessionID, s.log)
+		registered.generation.Store(s.generation)
 		r.refusals.removeRefusal(subscription.Name)
 		err = output.SendInfo(protocol.StreamInfo{
 			Generation: protocol.Generation(s.generation), SystemID: s.log.GetEnd().SystemID,

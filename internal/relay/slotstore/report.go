@@ -33,6 +33,25 @@ func (s *Store) AdmitSession(name string, sessionID protocol.SessionID, log *cha
 	s.admissions[name] = admission{sessionID: sessionID, log: log}
 }
 
+// HasAdmission reports whether a session of the subscription has been admitted to its current slot.
+func (s *Store) HasAdmission(name string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.admissions[name].log != nil
+}
+
+// revokeAdmissions ends the admissions to slots that have been replaced. drop restarts the generations, so
+// a report for the earlier slot would otherwise activate the new one. It requires the mutex.
+func (s *Store) revokeAdmissions(previousSlots, slots []slot.Slot) {
+	for _, previous := range previousSlots {
+		current := findSlot(slots, previous.Name)
+		if current.Generation != previous.Generation || (current.State == slot.StateCopying && previous.State != slot.StateCopying) {
+			delete(s.admissions, previous.Name)
+			delete(s.local.Anchors, previous.Name)
+		}
+	}
+}
+
 // isAdmitted requires the mutex.
 func (s *Store) isAdmitted(report *Report) bool {
 	found := s.admissions[report.Subscription]

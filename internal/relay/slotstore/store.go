@@ -227,6 +227,7 @@ func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slo
 	s.local.Slots = slots
 	s.local.FormerSlots = former
 	s.local.updateAnchors(previous.Incarnation != s.local.Incarnation)
+	s.revokeAdmissions(previous.Slots, slots)
 	next := s.local
 	next.Anchors = maps.Clone(next.Anchors)
 	next.UncheckedAnchors = maps.Clone(next.UncheckedAnchors)
