@@ -44,6 +44,9 @@ func TestOutputEqualsPgoutput(t *testing.T) {
 	ALTER TABLE items SET TABLESPACE moved
 	INSERT INTO items VALUES (70)
 	INSERT INTO documents VALUES (70, 0, make_text(1, 3000000))`)
+		if version >= 19 {
+			f.runScript("REPACK pg_type\nREPACK items\nREPACK (CONCURRENTLY) documents\nUPDATE documents SET revision = 9")
+		}
 		r := f.decodeAll()
 		r.compareWithPgoutput(45)
 		r.requireNothingHeld()

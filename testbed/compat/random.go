@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/values"
 )
 
@@ -15,7 +16,10 @@ func drawPercent(random *rand.Rand, percent int) bool { return random.IntN(100) 
 // listTypes returns the types whose values keep their text on all servers from the given version on.
 // The server's own text of some jsonpath values does not read back as the same path.
 func listTypes(version int) []values.Type {
-	return slices.DeleteFunc(values.ListTypes(version), func(t values.Type) bool { return strings.HasPrefix(t.SQL, "jsonpath") })
+	return slices.DeleteFunc(values.ListTypes(version), func(t values.Type) bool {
+		isPgvector := slices.Contains([]string{"vector", "halfvec", "sparsevec"}, strings.TrimSuffix(t.SQL, "[]"))
+		return strings.HasPrefix(t.SQL, "jsonpath") || (isPgvector && slices.Contains(pgserver.Versions, 19))
+	})
 }
 
 // generateValue omits XML declarations, which output and input functions normalize.

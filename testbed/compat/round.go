@@ -94,6 +94,10 @@ func (r *round) generateServerOptions(version int) pgserver.Options {
 	if drawPercent(r.random, 40) {
 		maps.Copy(settings, unusualSettings)
 	}
+	if version >= 19 { // which refuses these settings
+		delete(settings, "standard_conforming_strings")
+		delete(settings, "escape_string_warning")
+	}
 	return pgserver.Options{Version: version, Settings: settings}
 }
 

@@ -65,7 +65,11 @@ func generateRoleSQL(random *rand.Rand) string {
 	sql := "CREATE ROLE " + replicationRole + " LOGIN SUPERUSER;"
 	for _, name := range slices.Sorted(maps.Keys(roleSettingValues)) {
 		if drawPercent(random, 60) {
-			sql += fmt.Sprintf("ALTER ROLE %s SET %s = %s;", replicationRole, name, pg.QuoteLiteral(chooseItem(random, roleSettingValues[name]...)))
+			statement := fmt.Sprintf("ALTER ROLE %s SET %s = %s;", replicationRole, name, pg.QuoteLiteral(chooseItem(random, roleSettingValues[name]...)))
+			if name == "standard_conforming_strings" {
+				statement = "DO $$ BEGIN IF current_setting('server_version_num')::int < 190000 THEN " + statement + " END IF; END $$;"
+			}
+			sql += statement
 		}
 	}
 	return sql
