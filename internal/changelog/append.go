@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -45,7 +46,7 @@ type appender struct {
 
 // Append adds whole messages, which may start or end inside an entry, and makes them visible to
 // readers. It copies them, and drops every entry that does not end above the log's end, except a
-// heartbeat at the end. It waits only if the disk is far behind.
+// heartbeat at the end. It waits only if the disk is far behind, or for a large row to be written.
 //
 // After an error, such as a full disk, Append and Sync fail until the log is closed and opened
 // again. Readers and DeleteBefore continue to work.
@@ -146,6 +147,8 @@ func (l *Log) appendMessage(message entry.Message) error {
 		return l.beginEntry(message)
 	case kind == entry.MessageEnd:
 		l.endEntry(message)
+	case a.mode == modeStoring && len(message) >= largerow.MinSize && kind != entry.MessageSchema && kind != entry.MessageTable:
+		return l.storeLargeMessage(message)
 	case a.mode == modeStoring:
 		l.storeMessages(message)
 		if kind == entry.MessageSchema || kind == entry.MessageTable {

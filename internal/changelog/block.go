@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 )
 
@@ -48,7 +49,10 @@ func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
 	select {
 	case block = <-freeEncodings:
 	default:
-		block = make([]byte, 0, blockHeaderSize+len(messages)/2)
+		block = make([]byte, 0, blockHeaderSize+min(len(messages), largerow.MinSize)/2)
+	}
+	if len(messages) >= largerow.MinSize {
+		block = largerow.GrowBuffer(block[:0], blockHeaderSize+encoder.MaxEncodedSize(len(messages)))
 	}
 	block = compressMessages(block[:blockHeaderSize], messages)
 	payload := block[blockHeaderSize:]

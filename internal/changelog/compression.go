@@ -2,7 +2,8 @@ package changelog
 
 import (
 	"fmt"
-	"slices"
+
+	"pgfanout/internal/base/largerow"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -25,7 +26,7 @@ const decompressionSlack = 64
 
 // decompressMessages returns the size bytes of messages in payload, in buffer if that is large enough.
 func decompressMessages(buffer, payload []byte, size int) ([]byte, error) {
-	messages, err := decoder.DecodeAll(payload, slices.Grow(buffer[:0], size+decompressionSlack))
+	messages, err := decoder.DecodeAll(payload, largerow.GrowBuffer(buffer[:0], size+decompressionSlack))
 	if err == nil && len(messages) != size {
 		err = fmt.Errorf("the payload decodes to %d bytes, expected %d", len(messages), size)
 	}

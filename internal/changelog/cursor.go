@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/format/entry"
@@ -74,7 +74,7 @@ func (c *cursor) readPayload() error {
 	if max(cap(c.payload), cap(c.messages)) > maxRetainedBufferSize {
 		c.payload, c.messages = nil, nil
 	}
-	c.payload = slices.Grow(c.payload[:0], int(c.header.storedSize))[:c.header.storedSize]
+	c.payload = largerow.GrowBuffer(c.payload[:0], int(c.header.storedSize))[:c.header.storedSize]
 	if _, err := c.file.ReadAt(c.payload, c.offset-c.segment.offset+blockHeaderSize); err != nil {
 		return c.classifyReadError(err)
 	}
@@ -93,7 +93,12 @@ func (c *cursor) readMessages() ([]byte, error) {
 	if err != nil {
 		return nil, c.newCorruptionError(err)
 	}
-	c.messages = messages
+	if len(messages) < largerow.MinSize {
+		c.messages = messages
+		return messages, nil
+	}
+	c.payload = nil
+	largerow.PrepareAllocation(len(messages)) // of the caller's output
 	return messages, nil
 }
 

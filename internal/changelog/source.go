@@ -3,6 +3,7 @@ package changelog
 import (
 	"fmt"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 )
 
@@ -13,6 +14,8 @@ type messageSource struct {
 	block     *tailBlock // may have been evicted
 	readSize  int        // of block.messages
 	heartbeat *byte      // identifies the last Log.heartbeat that was returned
+
+	onLargeBlock func(size int) error // may be nil
 }
 
 // seekBlock moves to the last block from which all entries above after can be read, and returns the
@@ -62,7 +65,7 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 			return nil, nil, err
 		}
 		if s.header.flags&flagSegmentStart == 0 {
-			if messages, err = s.cursor.readMessages(); err != nil {
+			if messages, err = s.readBlock(); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -70,6 +73,16 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 			return messages, nil, nil
 		}
 	}
+}
+
+// readBlock returns the messages of the block whose header was read.
+func (s *messageSource) readBlock() ([]byte, error) {
+	if s.header.size >= largerow.MinSize && s.onLargeBlock != nil {
+		if err := s.onLargeBlock(int(s.header.size)); err != nil {
+			return nil, err
+		}
+	}
+	return s.cursor.readMessages()
 }
 
 // readTail is readMessages for the tail. It leaves s.block nil if the position is below the tail.
@@ -86,6 +99,11 @@ func (s *messageSource) readTail() ([]byte, <-chan struct{}, error) {
 			return nil, nil, nil
 		case s.block == nil:
 			s.moveToBlock(l.tail.blocks[0])
+		case s.block.isLarge && l.tail.getBlock(s.block.sequence) != nil:
+			return nil, l.getAppendSignal(), nil
+		case s.block.isLarge:
+			s.offset = s.block.startOffset
+			s.moveToBlock(nil)
 		case s.readSize < len(s.block.messages):
 			messages := s.block.messages[s.readSize:]
 			s.readSize = len(s.block.messages)

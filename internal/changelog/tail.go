@@ -18,9 +18,11 @@ type tailBlock struct {
 	messages []byte // guarded by Log.mutex until the block is sealed
 	// buffer is the allocation that holds messages, or nil if another block has a part of it.
 	buffer      []byte
-	readerCount int // guarded by Log.mutex
+	readerCount int  // guarded by Log.mutex
+	isLarge     bool // guarded by Log.mutex; messages belongs to the caller of Append, and readers use the file
 
 	// The writer sets these before it counts the block as written.
+	startOffset    int64
 	entryEndOffset int64 // the log offset after the last End message
 	endOffset      int64
 
@@ -73,9 +75,13 @@ func (t *tail) findLSN(lsn pg.LSN) *tailBlock {
 }
 
 // markWritten records that the first unwritten block is in a file, and evicts the oldest written
-// blocks until the others fit in maxSize.
+// blocks until the others fit in maxSize. A large block is evicted at once.
 func (t *tail) markWritten(maxSize int64) {
-	size := t.getBlock(t.unwrittenSequence).getSize()
+	written := t.getBlock(t.unwrittenSequence)
+	if written.isLarge {
+		maxSize = 0
+	}
+	size := written.getSize()
 	t.unwrittenSequence++
 	t.unwrittenSize -= size
 	t.writtenSize += size

@@ -70,6 +70,7 @@ func (l *Log) waitForSealedBlock() *tailBlock {
 }
 
 func (w *segmentWriter) writeBlock(block *tailBlock) error {
+	block.startOffset = w.offset
 	for _, part := range block.parts {
 		if w.offset-w.entriesOffset >= w.log.options.SegmentSize || w.blockCount >= maxSegmentBlockCount {
 			if err := w.startSegment(); err != nil {

@@ -2,10 +2,12 @@ package decode
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/decode/catalog"
@@ -73,6 +75,7 @@ type Decoder struct {
 	message        []byte
 	toastScratch   []byte
 	valueScratch   []byte
+	reservation    largerow.Reservation // covers these while they hold a large row
 }
 
 // Statistics describes the transactions that a Decoder holds.
@@ -158,6 +161,7 @@ func (d *Decoder) Parse(batch *wal.Batch, timeline pg.TimelineID, start pg.LSN, 
 // Decode consumes the next batch of Parse, and outputs all entries that end in it.
 func (d *Decoder) Decode(batch *wal.Batch) error {
 	defer batch.Release()
+	defer d.releaseRowMemory()
 	if d.err != nil {
 		return d.err
 	}
@@ -169,8 +173,13 @@ func (d *Decoder) Decode(batch *wal.Batch) error {
 		if err := d.decodeRecord(record); err != nil {
 			return d.recordFailure(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
 		}
+		if d.reservation.IsHeld() {
+			d.releaseRowMemory()
+		}
 	}
-	d.message, d.toastScratch, d.valueScratch = trimScratch(d.message), trimScratch(d.toastScratch), trimScratch(d.valueScratch)
+	if d.cursor.LSN > d.consistentLSN {
+		d.mirror.RemoveDeadTuples()
+	}
 	d.transactionEnd.SubXIDs = trimScratch(d.transactionEnd.SubXIDs)
 	if err := d.output.flush(); err != nil {
 		return d.recordFailure(err)
@@ -186,6 +195,23 @@ func (d *Decoder) recordFailure(err error) error {
 	}
 	d.err = err
 	return err
+}
+
+// growRowBuffer makes room for count more bytes of a row. For a large row it waits for the memory budget.
+func (d *Decoder) growRowBuffer(buffer []byte, count int) []byte {
+	_ = d.reservation.Acquire(context.Background(), len(buffer)+count) // fails only if the context ends
+	return largerow.GrowBuffer(buffer, count)
+}
+
+func (d *Decoder) releaseRowMemory() {
+	d.message = trimScratch(d.message)
+	d.releaseValueMemory()
+	d.reservation.Release()
+}
+
+func (d *Decoder) releaseValueMemory() {
+	d.toastScratch = trimScratch(d.toastScratch)
+	d.valueScratch = trimScratch(d.valueScratch)
 }
 
 // trimScratch returns an empty slice, which reuses scratch unless a large record made that grow.

@@ -114,10 +114,11 @@ func (d *Decoder) appendToasted(dst []byte, t *transaction, attribute *catalog.A
 	case len(dst)+datum.GetRawSize(data, form) > d.maxRowSize:
 		return nil, d.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
 	case form == datum.FormCompressed:
-		if d.valueScratch, err = datum.Decompress(d.valueScratch[:0], data); err != nil {
+		if d.valueScratch, err = datum.Decompress(d.growRowBuffer(d.valueScratch[:0], datum.GetRawSize(data, form)), data); err != nil {
 			return nil, err
 		}
 		data = d.valueScratch
 	}
-	return appendConverted(dst, attribute, data)
+	d.releaseValueMemory() // data is now the only reference to a large value
+	return appendConverted(d.growRowBuffer(dst, len(data)), attribute, data)
 }

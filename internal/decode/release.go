@@ -117,7 +117,10 @@ func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Messag
 			}
 		}
 		if len(rest) < len(assembly) {
-			assembly = append(assembly[:0], rest...)
+			assembly = append(trimScratch(assembly), rest...)
+		}
+		if size := entry.PeekMessageSize(assembly); size > cap(assembly) {
+			assembly = d.growRowBuffer(assembly, size+maxExtentLength)
 		}
 		return nil
 	})

@@ -82,7 +82,7 @@ func (d *Decoder) readToastValue(t *transaction, encodedPointer []byte) ([]byte,
 
 // appendBufferRange appends the bytes of a buffer from start to end (exclusive) to dst.
 func (d *Decoder) appendBufferRange(dst []byte, b *buffer, start, end int64) ([]byte, error) {
-	dst = slices.Grow(dst, int(end-start))
+	dst = d.growRowBuffer(dst, int(end-start))
 	err := d.buffers.read(b, start, end, func(piece []byte) error {
 		dst = append(dst, piece...)
 		return nil

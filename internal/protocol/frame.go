@@ -54,6 +54,30 @@ func appendFrame(dst []byte, kind frameKind, payload []byte, shouldCompress bool
 	return dst
 }
 
+// frameWriter encodes frames.
+type frameWriter struct {
+	output         io.WriteCloser
+	shouldCompress bool
+	buffer         []byte
+}
+
+func (w *frameWriter) writePayload(kind frameKind, payload []byte) error {
+	for {
+		size, flags := len(payload), kind
+		if size > maxFrameSize {
+			size, flags = maxFrameSize, kind|flagContinued
+		}
+		w.buffer = appendFrame(w.buffer[:0], flags, payload[:size], w.shouldCompress)
+		if _, err := w.output.Write(w.buffer); err != nil {
+			_ = w.output.Close() // no frame may follow a partial one
+			return err
+		}
+		if payload = payload[size:]; len(payload) == 0 {
+			return nil
+		}
+	}
+}
+
 // frameReader decodes frames.
 type frameReader struct {
 	source     io.Reader

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -18,12 +18,14 @@ var ErrClientDisconnected = errors.New("the client closed the stream")
 
 // Sender is the relay's end of a stream.
 type Sender struct {
-	conn           net.Conn
-	shouldCompress bool
-	cancel         context.CancelCauseFunc
+	cancel context.CancelCauseFunc
 
-	mutex  sync.Mutex // guards buffer and writes to conn
-	buffer []byte
+	mutex  sync.Mutex // guards writer
+	writer frameWriter
+
+	// These belong to the caller of SendMessages, and are nil unless it is spooling.
+	spool     *frameWriter
+	spoolFile *os.File
 }
 
 // ServeStream upgrades the connection of a stream request and calls serve, whose context is
@@ -45,7 +47,7 @@ func ServeStream(ctx context.Context, writer http.ResponseWriter, shouldCompress
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
-	sender := &Sender{conn: conn, shouldCompress: shouldCompress, cancel: cancel}
+	sender := &Sender{writer: frameWriter{output: conn, shouldCompress: shouldCompress}, cancel: cancel}
 	goroutines.Go(func() {
 		_, _ = conn.Read(make([]byte, 1)) // a client sends nothing, so any result ends the stream
 		cancel(ErrClientDisconnected)
@@ -70,7 +72,12 @@ func (s *Sender) SendInfo(info StreamInfo) error {
 }
 
 // SendMessages sends whole messages. It blocks while the client does not read.
-func (s *Sender) SendMessages(messages []byte) error { return s.sendPayload(frameData, messages) }
+func (s *Sender) SendMessages(messages []byte) error {
+	if s.spool != nil {
+		return s.spool.writePayload(frameData, messages)
+	}
+	return s.sendPayload(frameData, messages)
+}
 
 func (s *Sender) sendJSON(kind frameKind, value any) error {
 	payload, err := json.Marshal(value)
@@ -83,20 +90,7 @@ func (s *Sender) sendJSON(kind frameKind, value any) error {
 func (s *Sender) sendPayload(kind frameKind, payload []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for {
-		size, flags := len(payload), kind
-		if size > maxFrameSize {
-			size, flags = maxFrameSize, kind|flagContinued
-		}
-		s.buffer = appendFrame(s.buffer[:0], flags, payload[:size], s.shouldCompress)
-		if _, err := s.conn.Write(s.buffer); err != nil {
-			_ = s.conn.Close() // no frame may follow a partial one
-			return err
-		}
-		if payload = payload[size:]; len(payload) == 0 {
-			return nil
-		}
-	}
+	return s.writer.writePayload(kind, payload)
 }
 
 func (s *Sender) sendKeepalives(ctx context.Context) {

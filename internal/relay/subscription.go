@@ -101,6 +101,7 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 	}
 	if err == nil {
 		options.Logger.Info("stream started", "generation", s.generation, "lsn", options.Position)
+		options.BeginLargeRow = (&largeRowSpooler{output: output, directory: s.settings.DataDirectory}).beginRow
 		err = stream.Run(ctx, options)
 	}
 	return s.HandleLogError(ctx, err)

@@ -58,6 +58,8 @@ type pageCache struct {
 	files         map[pg.OID]*catalogFile // by file node
 	filter        fileFilter              // has the keys of files, and all transient files
 	retainedCount int
+	// livePageCount is the number of pages after the last removal of dead tuples.
+	livePageCount int
 }
 
 // updatePage applies the image or the initialization of a block, if the record has either.
@@ -180,4 +182,25 @@ func (m *Mirror) EvictPages(redoLSN, standbyRedoLSN pg.LSN) {
 			return cached.lsn != 0 && cached.lsn <= lastEvictedLSN && !m.summarizePage(file.catalog, cached)
 		})
 	}
+}
+
+func (c *pageCache) countPages() (count int) {
+	for _, file := range c.files {
+		count += len(file.pages)
+	}
+	return count
+}
+
+// RemoveDeadTuples bounds the page cache between checkpoints, while objects such as temporary tables are
+// created and dropped. It does nothing until the cache has grown by half. Call it only after the
+// bootstrap's ConsistentLSN, because earlier records can refer to rows that the mirror lacks.
+func (m *Mirror) RemoveDeadTuples() {
+	const minGrowthPageCount = 256
+	if m.pages.countPages() < m.pages.livePageCount*3/2+minGrowthPageCount {
+		return
+	}
+	for _, file := range m.pages.files {
+		maps.DeleteFunc(file.pages, func(_ uint32, cached *page) bool { return !m.prunePage(file.catalog, cached) })
+	}
+	m.pages.livePageCount = m.pages.countPages()
 }

@@ -224,9 +224,13 @@ func TestRandomDDL(t *testing.T) {
 		g := startDDLGenerator(t, version)
 		g.Mirror.pages.retainedCount = 0
 		restoreRandom := rand.New(rand.NewPCG(*seedFlag, 0))
-		g.onRecord = func(*wal.Record) {
+		g.onRecord = func(record *wal.Record) {
 			if restoreRandom.IntN(1500) == 0 {
 				g.restoreMirror()
+				g.Mirror.pages.livePageCount = -1000 // forces the removal
+				if record.LSN > g.ConsistentLSN {
+					g.Mirror.RemoveDeadTuples()
+				}
 			}
 		}
 		writers := []*pgx.Conn{g.connectWriter(), g.connectWriter()}

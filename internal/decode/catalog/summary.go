@@ -61,18 +61,22 @@ func (m *Mirror) parseOldTuple(id catalogID, tuple []byte, topLevelXID pg.XID) (
 	return &values, nil
 }
 
-// summarizePage replaces the tuples of a page with summaries, and removes those of rows that no
-// transaction sees. It reports whether any remain.
+// summarizePage replaces the tuples of a page with summaries, and then prunes it.
 func (m *Mirror) summarizePage(id catalogID, cached *page) (hasTuples bool) {
 	cached.lsn = 0
 	for index, tuple := range cached.tuples {
-		cached.tuples[index] = nil
-		if !isSummary(tuple) {
-			tuple = m.summarizeTuple(id, tuple)
-		}
-		if tuple != nil && m.isRowVisible(id, summary(tuple).getKeyFields(id)) {
-			cached.tuples[index] = tuple
+		cached.tuples[index] = m.summarizeTuple(id, tuple)
+	}
+	return m.prunePage(id, cached)
+}
+
+// prunePage removes the tuples of rows that no transaction sees, and reports whether any remain.
+func (m *Mirror) prunePage(id catalogID, cached *page) (hasTuples bool) {
+	for index, tuple := range cached.tuples {
+		if summarized := m.summarizeTuple(id, tuple); summarized != nil && m.isRowVisible(id, summarized.getKeyFields(id)) {
 			hasTuples = true
+		} else {
+			cached.tuples[index] = nil
 		}
 	}
 	return hasTuples
@@ -80,6 +84,9 @@ func (m *Mirror) summarizePage(id catalogID, cached *page) (hasTuples bool) {
 
 // summarizeTuple returns nil for an absent or malformed tuple.
 func (m *Mirror) summarizeTuple(id catalogID, tuple []byte) summary {
+	if tuple == nil || isSummary(tuple) {
+		return tuple
+	}
 	_, data, err := splitTuple(tuple)
 	if err != nil {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 )
 
@@ -143,6 +144,9 @@ func (r *Reader) readFragment(record *Record, batch *Batch, available []byte) (i
 		}
 	}
 	fragment := available[:min(len(available), length-len(r.partial))]
+	if len(r.partial) > maxRetainedBufferSize { // page headers have confirmed the length
+		r.partial = largerow.GrowBuffer(r.partial, length-len(r.partial))
+	}
 	r.partial = append(r.partial, fragment...)
 	if length == lengthSize || len(r.partial) < length {
 		r.consumeInput(len(fragment))

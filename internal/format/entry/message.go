@@ -69,6 +69,14 @@ func CutMessage(src []byte) (message Message, rest []byte, err error) {
 	return nil, nil, errTruncatedMessage
 }
 
+// PeekMessageSize returns the size of the message that starts with prefix, or 0 if its header is incomplete.
+func PeekMessageSize(prefix []byte) int {
+	if len(prefix) < MessageHeaderSize {
+		return 0
+	}
+	return MessageHeaderSize + int(binary.LittleEndian.Uint32(prefix[1:]))
+}
+
 // ForEachMessage calls visit for each message until it returns an error.
 func ForEachMessage(messages []byte, visit func(Message) error) error {
 	for len(messages) > 0 {

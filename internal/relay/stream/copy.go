@@ -152,7 +152,7 @@ func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selectio
 		}
 		return false
 	}, newFilterStage(newSourceFilter(selected), markOverlapping))
-	if err := readRange(ctx, o.Log, horizon, endLSN, trackPrepares); err != nil {
+	if err := readRange(ctx, o.getLogSource(), horizon, endLSN, trackPrepares); err != nil {
 		return nil, err
 	}
 	hasSliceChanged := slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.LSN != 0 }) ||
@@ -207,6 +207,6 @@ func (o *Options) attachEarlyPrepares(ctx context.Context, selected *selection, 
 		return nil
 	}
 	filter := publication.NewFilter(o.Publications, selected.state, nil)
-	return readPrepares(ctx, o.Log, slices.Sorted(maps.Keys(byLSN)),
+	return readPrepares(ctx, o.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
 		newFilterStage(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
 }

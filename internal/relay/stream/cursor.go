@@ -41,16 +41,19 @@ type cursor struct {
 	reader *changelog.Reader
 	unread []byte // the rest of the reader's buffer
 	// position is the EndLSN of the last entry that has begun, which is complete unless isInEntry.
-	position  pg.LSN
-	isInEntry bool
+	position    pg.LSN
+	isInEntry   bool
+	endLargeRow func() error // nil unless the reader's buffer is a large row
 }
 
-func openCursor(ctx context.Context, log *changelog.Log, after pg.LSN) (*cursor, error) {
+func openCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, error) {
 	reader, err := log.NewReader(ctx, after)
 	if err != nil {
 		return nil, wrapReadError(after, err)
 	}
-	return &cursor{reader: reader, position: after}, nil
+	opened := &cursor{reader: reader, position: after}
+	opened.setLargeRowHook(ctx, log.beginLargeRow)
+	return opened, nil
 }
 
 func wrapReadError(lsn pg.LSN, err error) error {
@@ -60,7 +63,10 @@ func wrapReadError(lsn pg.LSN, err error) error {
 	return err
 }
 
-func (c *cursor) close() { c.reader.Close() }
+func (c *cursor) close() {
+	c.reader.Close()
+	_ = c.releaseBuffer() // a failure closes the connection
+}
 
 // read returns the next messages, which are valid until the next call. It returns nil when all
 // entries up to limit have been returned.
@@ -69,7 +75,10 @@ func (c *cursor) read(ctx context.Context, limit pg.LSN) ([]byte, error) {
 		return nil, nil
 	}
 	if len(c.unread) == 0 {
-		var err error
+		err := c.releaseBuffer()
+		if err != nil {
+			return nil, err
+		}
 		if c.unread, err = c.reader.Next(ctx); err != nil {
 			return nil, wrapReadError(c.position, err)
 		}
@@ -124,7 +133,7 @@ func (c *cursor) readUntil(ctx context.Context, limit pg.LSN, next stage) error 
 }
 
 // readRange passes the entries with after < EndLSN <= limit to next.
-func readRange(ctx context.Context, log *changelog.Log, after, limit pg.LSN, next stage) error {
+func readRange(ctx context.Context, log logSource, after, limit pg.LSN, next stage) error {
 	source, err := openCursor(ctx, log, after)
 	if err != nil {
 		return err
@@ -137,7 +146,7 @@ func readRange(ctx context.Context, log *changelog.Log, after, limit pg.LSN, nex
 const maxScanDistance = 4 << 20
 
 // readPrepares passes the Prepare entries at the ascending lsns to next.
-func readPrepares(ctx context.Context, log *changelog.Log, lsns []pg.LSN, next stage) error {
+func readPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next stage) error {
 	for len(lsns) > 0 {
 		count := 1
 		for count < len(lsns) && lsns[count]-lsns[count-1] <= maxScanDistance {
@@ -151,7 +160,7 @@ func readPrepares(ctx context.Context, log *changelog.Log, lsns []pg.LSN, next s
 	return nil
 }
 
-func readNearbyPrepares(ctx context.Context, log *changelog.Log, lsns []pg.LSN, next stage) error {
+func readNearbyPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next stage) error {
 	source, err := openCursor(ctx, log, lsns[0])
 	if err != nil {
 		return err

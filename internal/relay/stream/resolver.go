@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
 )
 
@@ -22,7 +21,7 @@ const (
 // read from the log again.
 type resolver struct {
 	ctx    context.Context
-	log    *changelog.Log
+	log    logSource
 	output outputBuffer
 
 	header entry.Header // of the open entry
@@ -35,7 +34,7 @@ type resolver struct {
 	isCacheable   bool   // contents is complete
 }
 
-func newResolver(ctx context.Context, log *changelog.Log, next stage) stage {
+func newResolver(ctx context.Context, log logSource, next stage) stage {
 	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, availableSize: resolverCacheSize}
 	return func(messages []byte) error {
 		if err := entry.ForEachMessage(messages, r.processMessage); err != nil {

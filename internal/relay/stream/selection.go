@@ -78,7 +78,7 @@ func (o *Options) listExcluded(ctx context.Context, endLSN pg.LSN) (nameSet, err
 // readSkippedEntries passes to next the contents of the transactions that commit after the position of
 // a held stream, without the rows of the excluded tables. It returns the tables that await a copy at endLSN.
 func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, excluded nameSet, next stage) ([]schema.TableName, error) {
-	source, err := openCursor(ctx, o.Log, o.Position)
+	source, err := openCursor(ctx, o.getLogSource(), o.Position)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exclude
 			isSkipped[header.LSN] = true
 		}
 		return true
-	}, newResolver(ctx, o.Log, newFilterStage(filter, unskipped))))
+	}, newResolver(ctx, o.getLogSource(), newFilterStage(filter, unskipped))))
 	return filter.ListAwaitingCopy(), err
 }
 
@@ -113,7 +113,7 @@ type snapshotComparison struct {
 
 // compareSnapshot reads the log from the snapshot's horizon up to endLSN.
 func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN) (*snapshotComparison, error) {
-	source, err := openCursor(ctx, o.Log, snapshot.HorizonLSN)
+	source, err := openCursor(ctx, o.getLogSource(), snapshot.HorizonLSN)
 	if err != nil {
 		return nil, err
 	}
@@ -187,8 +187,8 @@ func (o *Options) readMissingChanges(ctx context.Context, snapshot *protocol.Cop
 ) error {
 	filter := publication.NewFixedFilter(o.Publications, state, names)
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
-		newResolver(ctx, o.Log, newFilterStage(filter, newUnwrapper(next))))
-	return readRange(ctx, o.Log, snapshot.HorizonLSN, endLSN, selectMissing)
+		newResolver(ctx, o.getLogSource(), newFilterStage(filter, newUnwrapper(next))))
+	return readRange(ctx, o.getLogSource(), snapshot.HorizonLSN, endLSN, selectMissing)
 }
 
 // compareStaged returns the comparison up to end for each staged table whose snapshot belongs to this log.

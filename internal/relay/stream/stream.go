@@ -54,6 +54,8 @@ type Options struct {
 	Generation   protocol.Generation
 	// Send transmits whole messages, which are valid only during the call.
 	Send func(messages []byte) error
+	// BeginLargeRow may be nil.
+	BeginLargeRow LargeRowHook
 	// OnCorruption receives each error that reports a corrupt log.
 	OnCorruption func(error)
 
@@ -97,7 +99,7 @@ func (o *Options) reportCorruption(err error) {
 
 // sendEntries sends the owed Prepare entries, and then the entries after the position up to limit.
 func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
-	source, err := openCursor(ctx, o.Log, o.Position)
+	source, err := openCursor(ctx, o.getLogSource(), o.Position)
 	if err != nil {
 		return err
 	}
@@ -108,9 +110,9 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	}
 	output := newFilterStage(filter, o.Send)
 	if !o.IsTwoPhase {
-		output = newResolver(ctx, o.Log, output)
+		output = newResolver(ctx, o.getLogSource(), output)
 	}
-	if err := readPrepares(ctx, o.Log, o.OwedPrepares, output); err != nil {
+	if err := readPrepares(ctx, o.getLogSource(), o.OwedPrepares, output); err != nil {
 		return err
 	}
 	return source.readUntil(ctx, limit, output)
@@ -141,7 +143,7 @@ func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publicat
 
 // readState returns the schema after the entries that end at or below lsn.
 func readState(ctx context.Context, log *changelog.Log, lsn pg.LSN) (*schema.State, error) {
-	source, err := openCursor(ctx, log, lsn)
+	source, err := openCursor(ctx, logSource{Log: log}, lsn)
 	if err != nil {
 		return nil, err
 	}

@@ -117,7 +117,7 @@ func TestStreamEntries(t *testing.T) {
 }
 
 func TestReadPreparesRefusesOtherEntries(t *testing.T) {
-	err := readPrepares(t.Context(), createLog(t), []pg.LSN{140}, func([]byte) error { return nil })
+	err := readPrepares(t.Context(), logSource{Log: createLog(t)}, []pg.LSN{140}, func([]byte) error { return nil })
 	if err == nil || !strings.Contains(err.Error(), "no Prepare entry") {
 		t.Errorf("expected an error for a Commit entry, actual %v", err)
 	}

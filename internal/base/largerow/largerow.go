@@ -1,0 +1,79 @@
+// Package largerow bounds the memory that a process uses for large rows.
+//
+// Each stage needs a row twice at most, as its input and its output. Stages reserve that from one
+// budget, so rows above half of it are processed one at a time. The holder of a reservation must not
+// wait for another process. The garbage collector would let the heap double before it frees such
+// buffers, so their allocation starts a collection.
+package largerow
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// MinSize is the size from which a row is large.
+	MinSize = 4 << 20
+
+	budgetSize = 256 << 20
+	// collectionInterval is the size of the large allocations between two collections.
+	collectionInterval = 64 << 20
+)
+
+var (
+	budget        = semaphore.NewWeighted(budgetSize)
+	allocatedSize atomic.Int64 // since the last collection
+)
+
+// Reservation is one goroutine's part of the budget. The zero value holds nothing.
+type Reservation struct {
+	size int64
+}
+
+// Acquire waits until the reservation covers a row of rowSize bytes. It does nothing below MinSize.
+func (r *Reservation) Acquire(ctx context.Context, rowSize int) error {
+	size := min(2*int64(rowSize), budgetSize)
+	if rowSize < MinSize || size <= r.size {
+		return nil
+	}
+	r.Release() // two holders that wait for more would deadlock
+	if err := budget.Acquire(ctx, size); err != nil {
+		return err
+	}
+	r.size = size
+	return nil
+}
+
+// IsHeld reports whether the reservation has a part of the budget.
+func (r *Reservation) IsHeld() bool { return r.size > 0 }
+
+// Release returns the reservation to the budget. The caller must have dropped its references to the row.
+func (r *Reservation) Release() {
+	if r.IsHeld() {
+		budget.Release(r.size)
+		r.size = 0
+	}
+}
+
+// PrepareAllocation frees the buffers of earlier large rows before an allocation of size bytes.
+func PrepareAllocation(size int) {
+	if size >= MinSize && allocatedSize.Add(int64(size)) >= collectionInterval {
+		allocatedSize.Store(0)
+		debug.FreeOSMemory()
+	}
+}
+
+// GrowBuffer is slices.Grow for a buffer that may hold a large row.
+func GrowBuffer(buffer []byte, count int) []byte {
+	size := len(buffer) + count
+	if size <= cap(buffer) || size < MinSize {
+		return slices.Grow(buffer, count)
+	}
+	const spareSize = 64 << 10 // for the small values that follow
+	PrepareAllocation(size)
+	return slices.Grow(buffer, count+spareSize)
+}
