@@ -149,6 +149,9 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 	if r.columnErr != nil {
 		return f.failChange(dst, r, r.columnErr), nil
 	}
+	if cause := checkType(r.output.Columns[index]); cause != nil && !fill.Value.IsNull() {
+		return f.failChange(dst, r, r.wrapError(cause)), nil
+	}
 	if r.target.IsPartitioned {
 		key := fillKey{r.target, r.output.Columns[index].Name}
 		sentValue, isSent := f.details.fills[key]

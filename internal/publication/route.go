@@ -8,7 +8,6 @@ import (
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -40,6 +39,8 @@ type route struct {
 	values       []entry.Value // scratch space, one for each column of input
 	columnErr    error         // why no row can be converted to output
 	isDefined    bool          // the stream has the Table message of output
+
+	unsupportedIndexes []int // of the columns of output in which only NULL passes
 }
 
 // rule is the plan for one action.
@@ -135,15 +136,13 @@ func (r *route) mapColumns(isPrepare bool) {
 		r.output.Bound = r.target.findBound(r.input.OID)
 		r.output.Seal()
 	}
-	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes)
+	r.unsupportedIndexes = r.listUnsupportedIndexes()
+	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes) && r.unsupportedIndexes == nil
 }
 
 func (r *route) checkColumns() error {
 	names := map[string]bool{}
 	for _, column := range r.output.Columns {
-		if err := datum.CheckSupported(column.Type); err != nil {
-			return failure.FromError(err, failure.CodeUnsupportedType).WithColumn(column.Name)
-		}
 		if names[column.Name] {
 			return failure.New(failure.CodeIncompleteRow, "a prepared transaction gave the name %s to a new column", pg.QuoteIdentifier(column.Name))
 		}

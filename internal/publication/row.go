@@ -148,6 +148,11 @@ func (f *Filter) passRow(dst []byte, r *route, message entry.Message) ([]byte, e
 }
 
 func (f *Filter) appendRow(dst []byte, r *route, kind entry.MessageKind, row entry.Row) (_ []byte, err error) {
+	if r.unsupportedIndexes != nil {
+		if cause := r.checkUnsupportedValues(row); cause != nil {
+			return f.failChange(dst, r, cause), nil
+		}
+	}
 	dst = f.defineOutput(dst, r)
 	start := len(dst)
 	dst = entry.StartRow(dst, kind, r.output.ID)

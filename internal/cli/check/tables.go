@@ -36,6 +36,9 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 		if err := target.CheckIdentity(); err != nil {
 			c.addEncodedFinding(SeverityWarning, failure.DescribeError(err, s.Name), "")
 		}
+		if err := target.CheckTypes(); err != nil {
+			c.addEncodedFinding(SeverityWarning, "only NULL can be replicated in "+err.Error(), "")
+		}
 		if err := c.checkStoredRows(ctx, target); err != nil {
 			return err
 		}
