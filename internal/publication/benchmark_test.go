@@ -60,7 +60,7 @@ func BenchmarkSchemaChange(b *testing.B) {
 			}
 			runCommands(s, "publication p /all /via_root; start p")
 			filter := NewFilter([]string{"p"}, s.state, nil)
-			change := &schema.Change{Publications: s.state.Publications, Relations: []schema.Relation{s.state.Relations[2]}}
+			change := &schema.Change{Publications: s.state.Publications, Relations: []schema.Relation{s.state.Relations.Get(2)}}
 			log := entry.AppendEnd(entry.AppendSchema(entry.AppendBegin(nil, &entry.Header{Kind: entry.Commit}), change))
 			b.ReportAllocs()
 			for b.Loop() {

@@ -56,7 +56,7 @@ func listNewPartitions(state *schema.State, previous, target *Target) (partition
 		if previous != nil && previous.members[member.Table.OID].Table != nil {
 			continue
 		}
-		parent := state.Relations[member.Parent]
+		parent := state.Relations.Get(member.Parent)
 		values, err := parsePartitionValues(parent, member)
 		if err != nil {
 			continue
@@ -82,7 +82,7 @@ func listRemovedPartitions(state *schema.State, previous, target *Target) (remov
 			Partition: source.Table.Name, Bound: renameBound(previous.findBound(source.Table.OID), previous.Table, target.Table),
 			IsUnpublished: source.Actions&schema.ActionDelete == 0,
 		}
-		if detached, exists := state.Relations[source.Table.OID]; exists {
+		if detached, exists := state.Relations.Find(source.Table.OID); exists {
 			removal.Kind = schema.RemovalDetached
 			removal.Partition = detached.Table.Name
 		}

@@ -66,19 +66,19 @@ func (s *slice) applyChange(previous, next *schema.State, change *schema.Change,
 		*s, *replaced = *replaced, *s
 		return replaced, s.addTargets(next, publications)
 	}
-	affected := &schema.State{Database: next.Database, Publications: next.Publications, Relations: map[pg.OID]schema.Relation{}}
+	var affected []schema.Relation
 	for _, oid := range listAffectedOIDs(previous, next, change) {
-		if relation, exists := next.Relations[oid]; exists {
-			affected.Relations[oid] = relation
+		if relation, exists := next.Relations.Find(oid); exists {
+			affected = append(affected, relation)
 		}
-		if relation, existed := previous.Relations[oid]; existed {
+		if relation, existed := previous.Relations.Find(oid); existed {
 			if target := s.byName[relation.Table.Name]; target != nil {
 				s.removeTarget(target)
 				replaced.addTarget(target)
 			}
 		}
 	}
-	return replaced, s.addTargets(affected, publications)
+	return replaced, s.addTargets(&schema.State{Database: next.Database, Publications: next.Publications, Relations: schema.NewRelationMap(affected...)}, publications)
 }
 
 // listAffectedOIDs returns the relations of change, and all that share a partition tree with one of
@@ -91,7 +91,7 @@ func listAffectedOIDs(previous, next *schema.State, change *schema.Change) []pg.
 	isAffectedRoot := map[pg.OID]bool{}
 	for _, oid := range oids {
 		for _, state := range []*schema.State{previous, next} {
-			if root := findRoot(state, state.Relations[oid]); root.IsPartitioned {
+			if root := findRoot(state, state.Relations.Get(oid)); root.IsPartitioned {
 				isAffectedRoot[root.Table.OID] = true
 			}
 		}
@@ -99,7 +99,7 @@ func listAffectedOIDs(previous, next *schema.State, change *schema.Change) []pg.
 	if len(isAffectedRoot) == 0 {
 		return oids
 	}
-	for oid, relation := range next.Relations {
+	for oid, relation := range next.Relations.All() {
 		if isAffectedRoot[findRoot(next, relation).Table.OID] {
 			oids = append(oids, oid)
 		}
@@ -109,8 +109,8 @@ func listAffectedOIDs(previous, next *schema.State, change *schema.Change) []pg.
 
 // findRoot returns the last element of listAncestors.
 func findRoot(state *schema.State, relation schema.Relation) schema.Relation {
-	for range len(state.Relations) {
-		parent, exists := state.Relations[relation.Parent]
+	for range state.Relations.Len() {
+		parent, exists := state.Relations.Find(relation.Parent)
 		if !exists {
 			break
 		}

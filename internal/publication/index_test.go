@@ -30,7 +30,7 @@ func TestUpdatedSliceEqualsResolvedSlice(t *testing.T) {
 				line += " /partitioned"
 			}
 			parent := random.IntN(min(oid, partitionedCount+1))
-			if _, exists := s.state.Relations[pg.OID(parent)]; exists {
+			if _, exists := s.state.Relations.Find(pg.OID(parent)); exists {
 				line += fmt.Sprintf(" /parent=%d", parent)
 			}
 			runCommands(s, line)

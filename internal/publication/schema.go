@@ -167,7 +167,7 @@ func (f *Filter) listRemovals(kind schema.RemovalKind, target *Target, sourceOID
 		hasStableBounds = haveSamePartitions(f.details.replaced.byOID[target.Table.OID], target)
 	}
 	for _, oid := range sourceOIDs {
-		removal := schema.Removal{Kind: kind, Partition: f.state.Relations[oid].Table.Name}
+		removal := schema.Removal{Kind: kind, Partition: f.state.Relations.Get(oid).Table.Name}
 		if hasStableBounds {
 			removal.Bound = target.findBound(oid)
 		}

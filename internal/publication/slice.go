@@ -60,7 +60,7 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 	database := state.Database // a copy, so that a target does not retain state
 	sources := map[pg.OID][]Source{}
 	members := map[pg.OID]map[pg.OID]schema.Relation{}
-	for oid, relation := range state.Relations {
+	for oid, relation := range state.Relations.All() {
 		member := resolveMembership(state, publications, relation)
 		if len(member.publications) == 0 {
 			continue
@@ -125,8 +125,8 @@ func resolveMembership(state *schema.State, publications []*schema.Publication, 
 // listAncestors returns the relation, followed by its partition ancestors from the nearest to the root.
 func listAncestors(state *schema.State, relation schema.Relation) []schema.Relation {
 	ancestors := []schema.Relation{relation}
-	for len(ancestors) < len(state.Relations) {
-		parent, exists := state.Relations[ancestors[len(ancestors)-1].Parent]
+	for len(ancestors) < state.Relations.Len() {
+		parent, exists := state.Relations.Find(ancestors[len(ancestors)-1].Parent)
 		if !exists {
 			break
 		}

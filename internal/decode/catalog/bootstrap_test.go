@@ -50,7 +50,7 @@ func TestLoadWaitsForOlderTransactions(t *testing.T) {
 		p.execSQL("BEGIN; CREATE TABLE third (id int); PREPARE TRANSACTION 'third'", "CREATE TABLE fourth (id int)", "COMMIT PREPARED 'second'")
 		p.requireSuccess(group.Wait())
 		p.adoptBootstrap(bootstrap)
-		requireEqual(t, "relation count", 3, len(p.state.Relations))
+		requireEqual(t, "relation count", 3, p.state.Relations.Len())
 		p.execSQL("COMMIT PREPARED 'third'")
 		requireEqual(t, "effects", "define third, create third, commit", p.summarizeEffects())
 		p.requireMirrored()

@@ -57,13 +57,13 @@ func (m *Mirror) buildDescriptors(rows store) {
 
 // GetState returns the committed schema. Its cost is proportional to the number of relations.
 func (m *Mirror) GetState() *schema.State {
-	state := &schema.State{Database: m.database, Publications: m.publications, Relations: map[pg.OID]schema.Relation{}}
-	for oid, relation := range m.committed.relations {
+	var relations []schema.Relation
+	for _, relation := range m.committed.relations {
 		if relation.Kind == KindTable {
-			state.Relations[oid] = relation.Relation
+			relations = append(relations, relation.Relation)
 		}
 	}
-	return state
+	return &schema.State{Database: m.database, Publications: m.publications, Relations: schema.NewRelationMap(relations...)}
 }
 
 // GetOpenXIDs returns the top-level transactions that have catalog changes, in numeric order.

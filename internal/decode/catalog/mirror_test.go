@@ -52,7 +52,7 @@ func TestDescriptors(t *testing.T) {
 		p.requireSuccess(err)
 		p.requireEqualStates(state, p.state)
 		requireEqual(t, "database", schema.Database{MajorVersion: version, Encoding: "UTF8", LocaleProvider: 'c', Collate: "C", CharacterType: "C"}, state.Database)
-		requireEqual(t, "relation count", 5, len(state.Relations))
+		requireEqual(t, "relation count", 5, state.Relations.Len())
 
 		item := p.resolveName("item")
 		var columns []string
@@ -113,7 +113,7 @@ func (p *publisher) summarizeEffects() string {
 	for _, change := range p.changes {
 		appendEffect := func(label string, state *schema.State, oids ...pg.OID) {
 			for _, oid := range oids {
-				effects = append(effects, label+" "+state.Relations[oid].Table.Name.Name)
+				effects = append(effects, label+" "+state.Relations.Get(oid).Table.Name.Name)
 			}
 		}
 		for _, relation := range change.Relations {

@@ -215,9 +215,9 @@ func (p *publisher) requireMirrored() {
 
 func (p *publisher) requireEqualStates(expected, actual *schema.State) {
 	p.Helper()
-	for oid, relation := range expected.Relations {
-		if !reflect.DeepEqual(relation, actual.Relations[oid]) {
-			p.Fatalf("relation %d: expected %+v %+v, actual %+v %+v", oid, relation, relation.Table, actual.Relations[oid], actual.Relations[oid].Table)
+	for oid, relation := range expected.Relations.All() {
+		if !reflect.DeepEqual(relation, actual.Relations.Get(oid)) {
+			p.Fatalf("relation %d: expected %+v %+v, actual %+v %+v", oid, relation, relation.Table, actual.Relations.Get(oid), actual.Relations.Get(oid).Table)
 		}
 	}
 	if !reflect.DeepEqual(expected, actual) {

@@ -1,7 +1,7 @@
 package schema
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -87,7 +87,7 @@ type Refill struct {
 type State struct {
 	Database     Database
 	Publications []Publication
-	Relations    map[pg.OID]Relation
+	Relations    RelationMap
 }
 
 // Apply returns the state after change. The receiver is unmodified, and may be nil if the change
@@ -95,25 +95,19 @@ type State struct {
 func (s *State) Apply(change *Change) *State {
 	next := &State{Database: change.Database, Publications: change.Publications}
 	if s != nil && !change.IsComplete {
-		next.Database, next.Relations = s.Database, maps.Clone(s.Relations)
+		next.Database = s.Database
+		next.Relations = s.Relations
 	}
-	if next.Relations == nil {
-		next.Relations = map[pg.OID]Relation{}
-	}
-	for _, oid := range change.Dropped {
-		delete(next.Relations, oid)
-	}
-	for _, relation := range change.Relations {
-		next.Relations[relation.Table.OID] = relation
-	}
+	next.Relations = next.Relations.applyChange(change.Dropped, change.Relations)
 	return next
 }
 
 // ToChange returns the complete change that produces the state.
 func (s *State) ToChange() *Change {
 	change := &Change{IsComplete: true, Database: s.Database, Publications: s.Publications}
-	for _, oid := range slices.Sorted(maps.Keys(s.Relations)) {
-		change.Relations = append(change.Relations, s.Relations[oid])
+	for _, relation := range s.Relations.All() {
+		change.Relations = append(change.Relations, relation)
 	}
+	slices.SortFunc(change.Relations, func(a, b Relation) int { return cmp.Compare(a.Table.OID, b.Table.OID) })
 	return change
 }

@@ -26,7 +26,7 @@ var itemTable = (&schema.Table{
 var itemState = &schema.State{
 	Database:     schema.Database{MajorVersion: 18, Encoding: "UTF8"},
 	Publications: []schema.Publication{{Name: "items", IsAllTables: true, Actions: schema.AllActions}},
-	Relations:    map[pg.OID]schema.Relation{itemTable.OID: {Table: itemTable}},
+	Relations:    schema.NewRelationMap(schema.Relation{Table: itemTable}),
 }
 
 // buildEntry returns an entry whose record occupies 10 bytes at lsn.
