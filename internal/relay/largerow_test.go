@@ -1,8 +1,10 @@
 package relay_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/process"
@@ -42,7 +44,9 @@ func TestLargeRowsPassPausedSubscriber(t *testing.T) {
 }
 
 func reportPeakMemory(b *testing.B, top *topology.Topology) {
-	requireNoError(b, top.WaitUntilApplied(b.Context()))
+	ctx, cancel := context.WithTimeout(b.Context(), 15*time.Minute)
+	defer cancel()
+	requireNoError(b, top.WaitUntilApplied(ctx))
 	peakSize, err := process.ReadPeakRSS(top.Relays[0].GetPID())
 	requireNoError(b, err)
 	b.ReportMetric(float64(peakSize)/(1<<20), "peak-MiB")
