@@ -26,7 +26,10 @@ confirmed position, reads their wait events.
 
 A table that is created again on the subscriber was first checked only at its first use in a session. A test
 that dropped and created it in one command failed: prepared statements name their table, so the running session
-wrote to the new one. The monitor now compares names before it confirms a position.
+wrote to the new one. Comparing names in memory fixed that, but missed a table without further changes, `TRUNCATE`
+and partitions. The subscriber now stores the file of each leaf, and a report is fresh only after those were compared.
+A new file alone proves nothing, since `VACUUM FULL` makes one too; `reltuples` and the age of the rows tell them apart.
+An automatic copy was rejected: a nightly job that drops a partition on the subscriber first would copy the whole root.
 
 ## Poolers
 

@@ -33,8 +33,9 @@ import (
 const (
 	// DefaultMaxConnections is the default of max_connections.
 	DefaultMaxConnections = 32
-	// ExtraConnectionCount is the number of connections that an applier opens besides its writers.
-	ExtraConnectionCount = 4
+	// ExtraConnectionCount is the number of connections that an applier opens besides its writers:
+	// those of the session, monitor, follower, indexBuilder and stager, and of the lock, stall and promotion watchers.
+	ExtraConnectionCount = 8
 
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot
 	// before it resets the subscriber, which a running applier must survive.
@@ -51,7 +52,7 @@ type applier struct {
 	epoch              store.Epoch
 	recoveredSequence  int64 // see store.Store
 	subscriberTimeline subscriberTimeline
-	replacements       replacementDetector
+	files              fileChecker
 	relayIndex         int
 	copy               copyAttempt
 	poolLimit          poolLimit
@@ -70,6 +71,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
 	a.progress.defersPrepares = subscription.IsCoalescing()
+	a.files.progress = a.progress
 	if err := registerMetrics(registry, a.progress); err != nil {
 		return err
 	}
@@ -87,7 +89,6 @@ func (a *applier) runSessions(ctx context.Context) error {
 	var retries retryPolicy
 	for {
 		start := time.Now()
-		a.progress.startCheck()
 		err := a.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil

@@ -68,10 +68,10 @@ func (m *monitor) runChecks() error {
 
 type monitor struct {
 	*connector
-	progress     *progress
-	replacements *replacementDetector
-	tables       *tableCache
-	cleanups     <-chan cleanup
+	progress *progress
+	files    *fileChecker
+	tables   *tableCache
+	cleanups <-chan cleanup
 
 	conn              *pgx.Conn
 	nextTableCheck    time.Time
@@ -114,11 +114,13 @@ func (m *monitor) checkAll(ctx context.Context) error {
 
 // confirmProgress makes the applied position durable, and proves that the session has not been fenced.
 func (m *monitor) confirmProgress(ctx context.Context) (err error) {
-	m.progress.startCheck()
-	mark, isConfirmed := m.progress.getApplied()
-	if err = m.replacements.checkSession(ctx, m.conn, m.store.ID); err != nil {
-		return err
+	// The session that follows a copy records its tables, and no earlier check may satisfy a wait.
+	if !m.progress.isCopying() {
+		if err = m.files.checkTables(ctx, m.conn, m.store.ID); err != nil {
+			return err
+		}
 	}
+	mark, isConfirmed := m.progress.getApplied()
 	if isConfirmed {
 		err = m.conn.Ping(ctx)
 	} else {
@@ -139,7 +141,8 @@ func (a *activity) checkHorizon(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// checkStall detects a connection that has gone silent, while allowing a statement any duration.
+// checkStall detects a connection that has gone silent, while allowing a statement any duration. A backend
+// that awaits another one does not work, but one whose trigger sleeps or awaits an advisory lock does.
 func (m *monitor) checkStall(ctx context.Context) error {
 	if count := m.activity.responseCount.Load(); count != m.lastResponseCount || m.activity.awaitCount.Load() == 0 {
 		m.lastResponseCount = count
@@ -148,7 +151,8 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	}
 	var isWorking bool
 	err := m.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
-		AND wait_event_type IS DISTINCT FROM 'Client' AND coalesce(wait_event, '') NOT IN ('advisory', 'PgSleep'))`, m.activity.listWriterPIDs()).Scan(&isWorking)
+		AND wait_event_type IS DISTINCT FROM 'Client' AND (wait_event IN ('advisory', 'PgSleep') AND query ~ 'pgfanout\.await_|pg_advisory_') IS NOT TRUE)`,
+		m.activity.listWriterPIDs()).Scan(&isWorking)
 	m.idleCheckCount++
 	if isWorking {
 		m.idleCheckCount = 0

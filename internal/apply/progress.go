@@ -68,10 +68,11 @@ type progress struct {
 	// subscription at a change, when a later session applies something.
 	problem *problem
 	// recurring outlasts problem until its recurrenceDeadline or the next progress.
-	recurring  *problem
-	stall      *problem // set by stallWatcher
-	freshness  freshness
-	lossReport error // a relay's answer that the slot is lost
+	recurring   *problem
+	stall       *problem // set by stallWatcher
+	missingRows *problem // set by fileChecker
+	freshness   freshness
+	lossReport  error // a relay's answer that the slot is lost
 }
 
 func newProgress(subscription string) *progress {
@@ -211,7 +212,10 @@ func (p *progress) getProblem() *problem {
 	if p.recurring != nil && time.Now().Before(p.recurring.recurrenceDeadline) {
 		return cmp.Or(p.stall, p.recurring)
 	}
-	return cmp.Or(p.stall, p.problem)
+	if p.needsCopy() {
+		return cmp.Or(p.stall, p.problem)
+	}
+	return cmp.Or(p.stall, p.problem, p.missingRows)
 }
 
 func (p *progress) getSessionOutcome() failedSession {

@@ -47,7 +47,7 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 	if err != nil {
 		return nil, err
 	}
-	if err = a.replacements.requestCopies(ctx, subscriberStore, state); err != nil {
+	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
 		return nil, err
 	}
 	if a.copy.shouldHold && state.HoldForRequestedCopies() {

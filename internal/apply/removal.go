@@ -24,6 +24,9 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 	if err != nil {
 		return false, err
 	}
+	if err = e.executeSQL("SELECT pgfanout.accept_table($1::oid)", table.OID); err != nil {
+		return false, err
+	}
 	var mergedConditions []string
 	for _, removal := range change.Removals {
 		condition := "true"

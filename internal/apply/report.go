@@ -52,6 +52,9 @@ func (p *progress) getReport() protocol.Report {
 	case p.needsCopy(), report.Check.HasPendingCopy && !p.defersPrepares:
 		p.describeCopy(&report)
 	}
+	if p.missingRows != nil {
+		report.Check.HasPendingCopy = true
+	}
 	if p.needsCopy() {
 		report.RestartLSN = 0 // the confirmed mark may precede the pending copy
 	}

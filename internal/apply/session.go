@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -56,6 +57,7 @@ func (a *applier) runSession(ctx context.Context) error {
 	}
 	err = s.recordStop(context.Cause(group.ctx))
 	if s.attempt.staged != nil {
+		a.files.nextCheckTime = time.Time{}
 		return a.copy.finishSession(err)
 	}
 	return err
@@ -220,7 +222,7 @@ func (s *session) startStager(stager *stager) error {
 // startMonitor returns the function that publishes the effects of a complete batch.
 func (s *session) startMonitor(connector *connector, tables *tableCache) func(*recordedBatch) {
 	cleanups := make(chan cleanup, 16)
-	s.group.startTask((&monitor{connector: connector, progress: s.progress, replacements: &s.replacements, tables: tables, cleanups: cleanups}).runChecks)
+	s.group.startTask((&monitor{connector: connector, progress: s.progress, files: &s.files, tables: tables, cleanups: cleanups}).runChecks)
 	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.subscription) })
 	return func(batch *recordedBatch) {
 		s.progress.applyRecord(batch.sequence, batch.record, batch.progressUpdate)

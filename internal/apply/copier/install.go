@@ -108,7 +108,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	}
 	record := fmt.Sprintf("%d, %s", r.policy.StoreID, getRegclassSQL(table.source.Name))
 	// The claim serializes the copies of two subscriptions, neither of which FindGuard could see.
-	body := fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY['table ' || %s::oid]);
+	body := fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY['table ' || %s::oid]), pgfanout.accept_table(%[1]s);
 		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
 		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
 		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);

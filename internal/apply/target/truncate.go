@@ -30,8 +30,9 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		return
 	}
 	w.Conn.Queue("TRUNCATE " + strings.Join(names, ", "))
-	if truncation.RestartsIdentity {
-		for _, table := range truncation.Tables {
+	for _, table := range truncation.Tables {
+		w.Conn.Queue("SELECT pgfanout.accept_table($1::int8::oid)", int64(table.OID))
+		if truncation.RestartsIdentity {
 			w.Conn.Queue("SELECT pgfanout.restart_sequences($1::int8::oid)", int64(table.OID))
 		}
 	}

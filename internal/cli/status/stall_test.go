@@ -54,6 +54,53 @@ func TestRecreatedSubscriberTableStops(t *testing.T) {
 	requireWaitIsTrue(t, top)
 }
 
+func TestWaitFailsAfterSubscriberDDLRemovesRows(t *testing.T) {
+	top, subscriber := startReplication(t)
+	const partitionSQL = "CREATE TABLE item_all PARTITION OF item DEFAULT"
+	for _, sql := range []string{
+		"TRUNCATE item",
+		"ALTER TABLE item RENAME TO former; CREATE TABLE item (LIKE former INCLUDING ALL) PARTITION BY RANGE (id);" + partitionSQL,
+		"TRUNCATE item_all",
+		"DROP TABLE item_all;" + partitionSQL,
+	} {
+		subscriber.Applier.Kill()
+		subscriber.MustExec(t, sql)
+		topology.RequireNoError(t, subscriber.Applier.Start())
+		requireWaitFails(t, top)
+		requireFailure(t, top, failure.CodeCopyRequired)
+		top.MustRunCommand(t, "resync", subscriptionName, "--table", "public.item")
+		requireWaitIsTrue(t, top)
+	}
+}
+
+func TestWaitSucceedsAfterFilesAreReplacedWithoutLoss(t *testing.T) {
+	top, subscriber := startReplication(t)
+	for _, step := range []struct {
+		database topology.Database
+		sql      string
+	}{
+		{subscriber.Database, "ALTER TABLE item ADD token float8 DEFAULT random(); ALTER TABLE item DROP token"},
+		{subscriber.Database, "VACUUM FULL item"},
+		{top.Publisher, "TRUNCATE item"},
+		{top.Publisher, "INSERT INTO item VALUES (1)"},
+		{top.Publisher, "DELETE FROM item"},
+		{subscriber.Database, "TRUNCATE item"},
+		{top.Publisher, "DROP TABLE item"},
+		{subscriber.Database, "DROP TABLE item"},
+	} {
+		step.database.MustExec(t, step.sql)
+		top.MustRunCommand(t, "wait", "--timeout", "1m")
+	}
+}
+
+func TestSleepingTriggerIsNotAStall(t *testing.T) {
+	top, subscriber := startReplication(t)
+	subscriber.MustExec(t, `CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(13); RETURN NEW; END';
+		CREATE TRIGGER delay_row BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION delay_row(); ALTER TABLE item ENABLE ALWAYS TRIGGER delay_row`)
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (0)")
+	top.RequireConverged(t)
+}
+
 func TestRetriesLeaveTheStoredStateUnchanged(t *testing.T) {
 	top, subscriber := startReplication(t)
 	subscriber.MustExec(t, `CREATE SEQUENCE attempt; ALTER TABLE item ADD CHECK (nextval('public.attempt') < 0) NOT VALID`)

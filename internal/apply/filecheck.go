@@ -1,0 +1,77 @@
+package apply
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	// fileCheckPauseFactor limits the checks to 5% of the time, but each of them delays `pgfanout wait` by at
+	// most maxFileCheckPause.
+	fileCheckPauseFactor = 20
+	maxFileCheckPause    = 3 * time.Second
+)
+
+// fileChecker reports the tables of the slice that were dropped, replaced or truncated on the subscriber. The
+// stream continues, because the same command may be about to arrive from the publisher. It outlasts sessions.
+type fileChecker struct {
+	progress      *progress
+	nextCheckTime time.Time
+}
+
+// checkTables calls progress.startCheck, unless the last check is too recent.
+func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.ID) error {
+	startTime := time.Now()
+	if startTime.Before(c.nextCheckTime) {
+		return nil
+	}
+	c.progress.startCheck()
+	tables, err := id.CheckTableFiles(ctx, conn)
+	if err != nil {
+		return err
+	}
+	var cause *failure.Error
+	if len(tables) > 0 {
+		if cause, err = c.findFailure(ctx, conn, id, tables); err != nil {
+			return err
+		}
+	}
+	c.progress.setMissingRows(cause)
+	c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
+	return nil
+}
+
+// findFailure forgets the tables that have left the slice, and describes the first of the others. While the
+// relay cannot list the slice, all tables count as part of it.
+func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable) (*failure.Error, error) {
+	relayCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	slice, relayErr := c.progress.getClient().GetOrigins(relayCtx, c.progress.subscription)
+	for _, table := range tables {
+		name := table.Name.Quote()
+		if relayErr != nil || slices.ContainsFunc(slice, func(member protocol.TableOrigins) bool { return member.Table == name }) {
+			return failure.New(failure.CodeCopyRequired, "%s on the subscriber, which therefore lacks rows that were replicated", table.Cause).WithTable(table.Name), nil
+		}
+		if err := id.ForgetTableFiles(ctx, conn, table.OID); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// setMissingRows records the result of a fileChecker, which is nil if all tables are complete.
+func (p *progress) setMissingRows(cause *failure.Error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.missingRows = nil
+	if cause != nil {
+		p.missingRows = newProblem(cause, p.subscription, "")
+	}
+}

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// IncompleteTable is a replicated table that has lost rows through DDL on the subscriber.
+type IncompleteTable struct {
+	OID   pg.OID
+	Name  schema.TableName // in UTF-8
+	Cause string
+}
+
+// CheckTableFiles compares the files of the replicated tables with those of the last call. It returns a
+// table until a transaction calls pgfanout.accept_table for it, or until ForgetTableFiles.
+func (id ID) CheckTableFiles(ctx context.Context, conn *pgx.Conn) ([]IncompleteTable, error) {
+	rows, _ := conn.Query(ctx, "SELECT DISTINCT * FROM pgfanout.check_table_files($1) ORDER BY 1, 4", id) // CollectRows returns the error
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (table IncompleteTable, err error) {
+		var namespace, name []byte
+		err = row.Scan(&table.OID, &namespace, &name, &table.Cause)
+		table.Name = schema.TableName{Namespace: string(namespace), Name: string(name)}
+		return table, err
+	})
+}
+
+// ForgetTableFiles discards what CheckTableFiles has recorded of a table.
+func (id ID) ForgetTableFiles(ctx context.Context, conn *pgx.Conn, table pg.OID) error {
+	_, err := conn.Exec(ctx, "DELETE FROM pgfanout.table_files WHERE subscription_id = $1 AND recorded_oid = $2", id, table)
+	return err
+}

@@ -1,0 +1,85 @@
+-- These functions find the replicated tables that have lost rows through DDL on the subscriber.
+
+-- Makes the next check take a table's present files as complete.
+CREATE OR REPLACE FUNCTION pgfanout.accept_table(accepted regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO pgfanout.accepted_tables VALUES (accepted);
+END $$;
+
+-- Whether the first or last 8 blocks have a row, which is at least as old as max_xid unless that is NULL.
+-- Returns NULL if the table cannot be read at once.
+CREATE OR REPLACE FUNCTION pgfanout.probe_rows(leaf regclass, max_xid xid) RETURNS boolean LANGUAGE plpgsql
+SET lock_timeout = '1ms' SET enable_seqscan = off AS $$
+DECLARE
+    has_rows boolean;
+BEGIN
+    EXECUTE format('SELECT EXISTS (SELECT FROM (SELECT xmin FROM ONLY %1$s WHERE ctid < ''(8,0)''
+            UNION ALL SELECT xmin FROM ONLY %1$s WHERE ctid > ''(%2$s,0)'') sample WHERE $1 IS NULL OR age(xmin) NOT BETWEEN 0 AND age($1) - 1)',
+        leaf, greatest(pg_relation_size(leaf) / current_setting('block_size')::int - 8, 8)) INTO has_rows USING max_xid;
+    RAISE EXCEPTION 'release the lock on the table';
+EXCEPTION WHEN raise_exception OR lock_not_available OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+    RETURN has_rows;
+END $$;
+
+-- A partitioned table is among its own members, so that one without partitions has a row.
+CREATE OR REPLACE FUNCTION pgfanout.list_table_files(id bigint) RETURNS SETOF pgfanout.table_files LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE members (root, member) AS (
+        SELECT table_oid::oid, table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = id
+        UNION ALL
+        SELECT root, inhrelid FROM members JOIN pg_partitioned_table ON partrelid = member JOIN pg_inherits ON inhparent = member)
+    SELECT id, root::regclass, root, nspname, t.relname, member, m.relfilenode, NULL::boolean, false
+    FROM members JOIN pg_class t ON t.oid = root JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_class m ON m.oid = member
+    WHERE m.relkind = 'r' OR member = root
+$$;
+
+-- Updates pgfanout.table_files, and returns the tables that have lost rows. Their names are in UTF-8.
+CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint) RETURNS TABLE (lost_oid oid, lost_namespace bytea, lost_name bytea, cause text)
+LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+    pair record;
+    stored pgfanout.table_files;
+    actual pgfanout.table_files;
+    successor oid;
+BEGIN
+    PERFORM set_config('synchronous_commit', 'off', true);
+    -- One snapshot shows an applier's DDL together with its row in accepted_tables.
+    FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
+            WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid)
+        SELECT s.file AS stored, a AS actual, (s.file).recorded_oid IN (TABLE accepted) AS is_accepted
+        FROM (SELECT f AS file, recorded_oid, leaf_oid FROM pgfanout.table_files f WHERE subscription_id = id) s
+            FULL JOIN pgfanout.list_table_files(id) a USING (recorded_oid, leaf_oid)
+        WHERE ((s.file).table_oid, (s.file).namespace_name, (s.file).table_name, (s.file).file_node)
+            IS DISTINCT FROM (a.table_oid, a.namespace_name, a.table_name, a.file_node) OR (s.file).recorded_oid IN (TABLE accepted)
+    LOOP
+        stored := pair.stored;
+        actual := pair.actual;
+        cause := NULL;
+        IF stored.table_oid = stored.recorded_oid AND NOT pair.is_accepted THEN
+            successor := (SELECT oid FROM pg_class WHERE relname = stored.table_name
+                AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
+            cause := CASE
+                WHEN successor <> stored.recorded_oid THEN (SELECT 'it was created again'
+                    WHERE NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = id AND table_oid = successor))
+                WHEN NOT EXISTS (SELECT FROM pg_class WHERE oid = stored.recorded_oid) THEN 'it was dropped'
+                WHEN stored.has_rows IS NOT TRUE
+                    OR EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = id AND table_oid = stored.table_oid) THEN NULL
+                WHEN actual.leaf_oid IS NULL THEN 'a partition was dropped or detached'
+                -- TRUNCATE resets reltuples to -1. A command that keeps the rows sets it, or leaves rows as old as itself.
+                WHEN stored.is_truncated OR (SELECT reltuples < 0 AND pgfanout.probe_rows(oid, xmin) IS NOT TRUE FROM pg_class WHERE oid = actual.leaf_oid)
+                    THEN 'it or one of its partitions was truncated'
+            END;
+        END IF;
+        IF cause IS NULL THEN
+            DELETE FROM pgfanout.table_files WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid);
+            INSERT INTO pgfanout.table_files SELECT actual.* WHERE actual.leaf_oid IS NOT NULL;
+        ELSE
+            UPDATE pgfanout.table_files SET is_truncated = true WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid)
+                AND NOT is_truncated AND file_node <> actual.file_node;
+            RETURN QUERY SELECT stored.recorded_oid, convert_to(stored.namespace_name, 'UTF8'), convert_to(stored.table_name, 'UTF8'), cause;
+        END IF;
+    END LOOP;
+    WITH probed AS MATERIALIZED (SELECT ctid AS location, pgfanout.probe_rows(leaf_oid, NULL) AS result
+        FROM (SELECT ctid, leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)
+            ORDER BY random() - (has_rows IS NULL)::int / 2.0 LIMIT 16) sample)
+    UPDATE pgfanout.table_files SET has_rows = result FROM probed WHERE ctid = location AND has_rows IS DISTINCT FROM result AND result IS NOT NULL;
+END $$;
