@@ -19,6 +19,9 @@ const (
 	maxPreparedKeyCount = 256
 	// maxVerdictCount bounds the consecutive verdicts that share a batch, and so need no commit between them.
 	maxVerdictCount = 32
+	// maxBackendMemory bounds the private memory of the workers' backends, each of which needs backendBaseSize besides its plans.
+	maxBackendMemory = 480 << 20
+	backendBaseSize  = 6 << 20
 )
 
 // batcher plans entries, merges consecutive commits into batches, and submits them to the scheduler.
@@ -34,6 +37,7 @@ type batcher struct {
 	open           *batchTransaction // collects the entries after the last submitted batch
 	fullSize       int               // at which open is submitted
 	lastSubmitTime time.Time
+	hasPrepares    bool
 }
 
 func newBatcher(executor *executor, records *recordBuilder, replays *replayPolicy) *batcher {
@@ -53,10 +57,20 @@ func (b *batcher) openBatch(capacity int) {
 	b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
 		completedIndex = scheduler.GetCompletedIndex()
 		b.fullSize = scheduler.GetBatchSize()
+		scheduler.LimitWorkers(b.getMaxWorkerCount())
 	})
 	b.planner.Forget(completedIndex)
 	b.planner.UniqueOrder = b.replays.getUniqueOrder(time.Now())
 	b.preparePlanner.UniqueOrder = b.planner.UniqueOrder
+}
+
+// getMaxWorkerCount assumes that every worker in use prepares every statement.
+func (b *batcher) getMaxWorkerCount() int {
+	count := int(maxBackendMemory / (backendBaseSize + b.executor.connector.activity.planSize.Load()))
+	if !b.hasPrepares {
+		count *= 2 // the scheduler reserves half for PREPAREs
+	}
+	return count
 }
 
 // planEntry adds an entry whose rows are all staged.
@@ -99,6 +113,7 @@ func (b *batcher) planEntry(staged *stagedEntry) error {
 
 // planPrepare submits a PREPARE, unless an earlier session has run it.
 func (b *batcher) planPrepare(staged *stagedEntry) error {
+	b.hasPrepares = true
 	prepare := &prepareTransaction{header: staged.header}
 	header := &prepare.header
 	prepare.rows = plan.NewBatch(b.getOpenSequence()+1, false, len(staged.changes))

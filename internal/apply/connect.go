@@ -81,7 +81,7 @@ func (c *connector) openWriter() (*target.Writer, error) {
 		return nil, err
 	}
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
-	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked}, nil
+	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize}, nil
 }
 
 // limitConnections returns how many of limit connections the session may open. It leaves half of the

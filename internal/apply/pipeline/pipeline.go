@@ -24,7 +24,7 @@ import (
 
 const (
 	// maxStatementCount bounds the prepared statements of one connection.
-	maxStatementCount = 2000
+	maxStatementCount = 10000
 	// maxRetainedBufferSize bounds the send buffer that a connection keeps between sequences.
 	maxRetainedBufferSize = 4 << 20
 )

@@ -10,7 +10,7 @@ import (
 
 // maxVersionCount is the number of unmerged versions of one row at which a batch is full. The server cannot
 // remove them before the commit, and every lookup of the row or of its unique values visits them all.
-const maxVersionCount = 64
+const maxVersionCount = 32
 
 // step is an operation with its position in the execution order.
 type step struct {
@@ -21,6 +21,7 @@ type step struct {
 	// versionCount is the number of earlier steps that change the row, and previousIndex the last of them.
 	versionCount, previousIndex int32
 	isRowByRow                  bool
+	canSkipValues               bool // see allowSkipping
 }
 
 // tableOrder holds the lower bounds that keep the unique values of one table in stream order.
@@ -44,6 +45,7 @@ type Batch struct {
 	canceledCount    int
 	transactionCount int32                      // of the finished transactions
 	keyVersions      map[rowIdentity]keyVersion // of the rows that changed since the last barrier
+	valueHolders     map[*target.Table]valueHolders
 	maxRound         int32
 	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all
 	// later steps a higher one.

@@ -27,12 +27,13 @@ var (
 
 // subscriber applies transactions to the table item of one schema.
 type subscriber struct {
-	t          *testing.T
-	server     *pgserver.Server
-	conn       *pgx.Conn
-	table      *target.Table
-	partitions map[string]*target.Table // by region, if the descriptors have bounds
-	isRowByRow bool
+	t           *testing.T
+	server      *pgserver.Server
+	conn        *pgx.Conn
+	table       *target.Table
+	partitions  map[string]*target.Table // by region, if the descriptors have bounds
+	isRowByRow  bool
+	uniqueOrder plan.UniqueOrder
 
 	isPruningBlocked atomic.Bool
 	writer           *target.Writer // nil after an error
@@ -95,7 +96,7 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 		s.writer = targettest.OpenWriter(s.t, s.server, "SET search_path = "+s.table.Source.Name.Namespace+", public")
 		s.writer.IsPruningBlocked = &s.isPruningBlocked
 	}
-	var planner plan.Planner
+	planner := plan.Planner{UniqueOrder: s.uniqueOrder}
 	for sequence := int64(1); len(transactions) > 0; sequence++ {
 		batch := plan.NewBatch(sequence, s.isRowByRow, 0)
 		for ; len(transactions) > 0 && !batch.IsFull(); transactions = transactions[1:] {
@@ -107,7 +108,10 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 				s.t.Fatal(err)
 			}
 		}
-		s.writer.Conn.Queue("COMMIT")
+		// A failure must undo all transactions, so a full batch commits only if its triggers need that.
+		if len(transactions) == 0 || s.table.DeferredTriggers == target.DeferredSome {
+			s.writer.Conn.Queue("COMMIT")
+		}
 	}
 	s.writer.Conn.SendSync()
 	err := s.writer.Conn.Await()
@@ -177,7 +181,14 @@ func (c *comparison) compareBatch(t *testing.T) {
 }
 
 func (c *comparison) requireAccepted(t *testing.T, transactions [][]change) {
-	if err := c.batched.applyTransactions(c.source, transactions...); err != nil {
+	err := c.batched.applyTransactions(c.source, transactions...)
+	if err != nil && len(c.batched.table.OtherUniqueKeys) > 0 {
+		// A unique value may have moved, which only UniqueOrderNone does not expect.
+		c.batched.uniqueOrder = plan.UniqueOrderByValue
+		err = c.batched.applyTransactions(c.source, transactions...)
+		c.batched.uniqueOrder = plan.UniqueOrderNone
+	}
+	if err != nil {
 		t.Fatalf("a batch has invented the conflict: %v", err)
 	}
 	c.reference.requireRows(c.source.rows)

@@ -79,6 +79,8 @@ func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
 	table := next.table
 	values := p.mergedValues
 	canValidate := true
+	canProbe := p.canSkipValues(batch, last)
+	needsProbe := false
 	needsValidation := false
 	hasUnchanged := false
 	mayExceedLimit := mayExceedSizeLimit(last, values)
@@ -93,9 +95,10 @@ func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
 			return false
 		}
 		needsValidation = needsValidation || column.IsChecked
+		needsProbe = needsProbe || column.IsUnique && table.HasOtherUniqueIndex
 		values[index] = value
 	}
-	if needsValidation && !canValidate {
+	if needsValidation && !canValidate || needsProbe && !canProbe {
 		return false
 	}
 	replaced := last.New
@@ -106,6 +109,9 @@ func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
 	}
 	if needsValidation {
 		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.Validate, New: replaced}, table: table})
+	}
+	if needsProbe {
+		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.ProbeUnique, New: replaced}, table: table, dependency: last.dependency})
 	}
 	return true
 }

@@ -116,10 +116,14 @@ func (tx *transaction) acquireCode(code string) error {
 			return errLockWait
 		}
 	}
+	return tx.probeCode(row{codeColumn: code})
+}
+
+func (tx *transaction) probeCode(version row) error {
 	visible := maps.Clone(tx.rows)
 	maps.Copy(visible, tx.written)
 	for _, existing := range visible {
-		if existing[codeColumn] == code {
+		if version[codeColumn] != "" && existing[codeColumn] == version[codeColumn] && existing[idColumn] != version[idColumn] {
 			return errConflict
 		}
 	}
@@ -130,6 +134,9 @@ func (tx *transaction) applyOperation(operation target.Operation) error {
 	identity, next := decodeRow(tx.t, operation.GetIdentity()), decodeRow(tx.t, operation.New)
 	if operation.Kind == target.Validate {
 		return tx.variant.evaluateChecks(next)
+	}
+	if operation.Kind == target.ProbeUnique {
+		return tx.probeCode(next)
 	}
 	previous := tx.readRow(identity[idColumn])
 	isFound := previous != row{} && (!tx.variant.isKeyless || previous == identity)
@@ -183,7 +190,7 @@ func (tx *transaction) executeStatement(statement Statement) error {
 			tx.t.Fatalf("an operation of kind %d needs an exact statement", operation.Kind)
 		}
 		for _, tuple := range []entry.Tuple{operation.Old, operation.New} {
-			if len(tuple) == 0 || operation.Kind == target.Validate {
+			if len(tuple) == 0 || !operation.Kind.IsChange() {
 				continue
 			}
 			id := decodeRow(tx.t, tuple)[idColumn]

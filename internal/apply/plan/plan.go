@@ -87,6 +87,9 @@ func (p *Planner) addIdentifiedStep(batch *Batch, next step) {
 	oldKey, newKey := p.getKeys(table, &next.Operation)
 	last, _ := p.tracker.get(oldKey)
 	written := write{commitIndex: batch.commitIndex, uniqueHash: p.getUniqueHash(table, &next.Operation)}
+	if holders := batch.valueHolders[table]; holders != nil && next.Kind != target.Delete {
+		p.addHolder(holders, table, p.newValues)
+	}
 	if index, isMerged := p.mergeStep(batch, last, &next, oldKey, newKey); isMerged {
 		written.index = index
 		if written != last || newKey != oldKey {
@@ -107,6 +110,7 @@ func (p *Planner) addIdentifiedStep(batch *Batch, next step) {
 	}
 	if !isNeutral {
 		p.orderUniqueValues(batch, &next, oldKey, newKey)
+		p.allowSkipping(batch, &next)
 	}
 	written.index = int32(len(batch.steps))
 	batch.addStep(next, isNeutral)

@@ -328,7 +328,7 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 				case 1, 2:
 					s.violationRate = 0.02
 				}
-				if s.runJobs(10, 1+s.IntN(12)); !s.hasFailed {
+				if s.runJobs(10, 1+s.IntN(12)*s.IntN(4)); !s.hasFailed {
 					completedCount++
 				} else if s.hasSerialConflict {
 					conflictCount++

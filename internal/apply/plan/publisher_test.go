@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 
 	"pgfanout/internal/apply/target"
@@ -131,7 +132,22 @@ func (p *publisher) generateSwap() (changes []change) {
 	return changes
 }
 
+// generateBurst gives one row several codes in succession.
+func (p *publisher) generateBurst() (changes []change) {
+	for range 3 {
+		before := p.rows[len(p.rows)-1]
+		after := before
+		after[codeColumn] = strconv.Itoa(p.IntN(100))
+		changes = append(changes, change{before: &before, after: &after})
+		p.applyChange(changes[len(changes)-1])
+	}
+	return changes
+}
+
 func (p *publisher) generateTransaction() (changes []change) {
+	if len(p.rows) > 0 && p.IntN(8) == 0 {
+		return p.generateBurst()
+	}
 	if len(p.rows) >= 2 && p.IntN(15) == 0 {
 		return p.generateSwap()
 	}

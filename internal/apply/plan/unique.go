@@ -86,7 +86,7 @@ func (p *Planner) orderByValue(batch *Batch, next *step, oldKey, newKey Key) {
 	}
 	var acquired []Key
 	if next.Kind != target.Delete {
-		if acquired = p.getValueKeys(next.table); slices.Contains(acquired, unknownKey) {
+		if acquired = p.getValueKeys(next.table, p.newValues); slices.Contains(acquired, unknownKey) {
 			next.dependency = batch.getPredecessorIndex()
 		}
 	}
@@ -121,18 +121,18 @@ func (p *Planner) orderByValue(batch *Batch, next *step, oldKey, newKey Key) {
 	}
 }
 
-// getValueKeys returns a key for each of the table's OtherUniqueKeys in which newValues can conflict.
-func (p *Planner) getValueKeys(table *target.Table) (keys []Key) {
+// getValueKeys returns a key for each of the table's OtherUniqueKeys in which values can conflict.
+func (p *Planner) getValueKeys(table *target.Table, values []entry.Value) (keys []Key) {
 	for position, unique := range table.OtherUniqueKeys {
 		hasValue := func(test func(entry.Value) bool) bool {
-			return slices.ContainsFunc(unique.Columns, func(index int) bool { return test(p.newValues[index]) })
+			return slices.ContainsFunc(unique.Columns, func(index int) bool { return test(values[index]) })
 		}
 		switch {
 		case unique.AreNullsDistinct && hasValue(entry.Value.IsNull):
 		case hasValue(entry.Value.IsUnchanged):
 			keys = append(keys, getUnknownValueKey(table))
 		default:
-			keys = append(keys, p.getKey(table, unique.Columns, p.newValues)+Key(maphash.Comparable(seed, position)))
+			keys = append(keys, p.getKey(table, unique.Columns, values)+Key(maphash.Comparable(seed, position)))
 		}
 	}
 	return keys

@@ -205,7 +205,7 @@ func (t *Table) addIndexes(d *definition) error {
 			}
 			for _, index := range t.findDependencies(row.ReadColumns, d) {
 				t.Columns[index].IsUnique = true
-				t.Columns[index].IsRestricted = true
+				t.Columns[index].IsRestricted = t.Columns[index].IsRestricted || isOpaque
 			}
 		case isOpaque:
 			return t.newSchemaError("deferrable constraint %q cannot be enforced on replicated rows unless it is NOT DEFERRABLE", row.Name)

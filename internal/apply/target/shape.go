@@ -29,8 +29,8 @@ func (t *Table) needsTag(s *shape) bool {
 	return s.kinds&(s.kinds-1) != 0 || s.kinds == CountKey || len(t.Columns) == 0 && !s.isSingleRow
 }
 
-// getStatement returns the cached SQL for a shape.
-func (t *Table) getStatement(s shape) string {
+// getStatement returns the cached SQL for a shape. If that is new, it calls addPlan.
+func (t *Table) getStatement(s shape, addPlan func(shape)) string {
 	t.statementMutex.Lock()
 	defer t.statementMutex.Unlock()
 	sql, isCached := t.statements[s]
@@ -42,6 +42,7 @@ func (t *Table) getStatement(s shape) string {
 		// Two descriptors can yield the same SQL but differ in the parameters that it does not use.
 		sql = fmt.Sprintf("/* descriptor %x, size class %d */ %s", t.Source.ID, s.sizeClass, newBuilder(t, new(s)).build())
 		t.statements[s] = sql
+		addPlan(s)
 	}
 	return sql
 }

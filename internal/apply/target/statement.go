@@ -73,11 +73,15 @@ func (b *builder) getSource() string {
 
 func (b *builder) build() string {
 	switch {
+	case b.shape.kinds == Insert && b.shape.isSingleRow && len(b.Columns) > 0:
+		return fmt.Sprintf("INSERT INTO %s %s VALUES (%s)", b.shape.partition.name, b.getInsertColumns(), strings.Join(b.newValues, ", "))
 	case b.shape.kinds == Insert:
 		return fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s",
 			b.shape.partition.name, b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
 	case b.shape.kinds == Validate:
 		return b.buildValidate()
+	case b.shape.kinds == ProbeUnique:
+		return b.buildUniqueProbe()
 	case b.shape.kinds == CountKey:
 		return b.buildKeyCount()
 	case b.shape.kinds == VerifyUnique:
@@ -217,4 +221,13 @@ func (b *builder) buildValidate() string {
 	}
 	return fmt.Sprintf("SELECT pgfanout.raise_conflict('a row violates a CHECK constraint') FROM (SELECT %s FROM %s) t WHERE NOT (%s)",
 		strings.Join(values, ", "), b.getSource(), strings.Join(b.checks, " AND "))
+}
+
+func (b *builder) buildUniqueProbe() string {
+	var conditions []string
+	for _, key := range b.OtherUniqueKeys {
+		conditions = append(conditions, fmt.Sprintf("EXISTS (SELECT FROM %s t WHERE %s AND (%s) IS NOT TRUE OFFSET 0)",
+			b.name, b.getDuplicateCondition(&key, b.newValues), b.getKeyCondition()))
+	}
+	return "SELECT pgfanout.raise_conflict('another row has a unique value') FROM " + b.getSource() + " WHERE " + strings.Join(conditions, " OR ")
 }

@@ -109,7 +109,7 @@ type Column struct {
 }
 
 // OperationKind is the kind of an Operation.
-type OperationKind uint8
+type OperationKind uint16
 
 // The kinds of operation.
 const (
@@ -120,6 +120,8 @@ const (
 	Validate
 	// VerifyUnique looks for duplicates of New in DeferrableKeys, or in the whole table if New is nil.
 	VerifyUnique
+	// ProbeUnique fails if another row has one of the OtherUniqueKeys of New, a version that merging left unwritten.
+	ProbeUnique
 	// CountKey is a change of the number of rows that have the DeferrableKeys of New, whose unchanged values are
 	// those of the row Old. The operations of one statement fail if two rows have a key after some Transaction.
 	CountKey

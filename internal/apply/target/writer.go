@@ -24,6 +24,8 @@ type Writer struct {
 	// IsPruningBlocked is set while an old transaction keeps the subscriber from removing row versions.
 	// Lookups then cost about 1.5 µs more, and a fifth as much on hot rows (journal/scale-scenarios.md).
 	IsPruningBlocked *atomic.Bool
+	// PlanSize estimates the bytes that one backend needs for all statements of the writers that share it.
+	PlanSize *atomic.Int64
 
 	values []entry.Value
 	inputs []input
@@ -121,8 +123,19 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error
 			return err
 		}
 	}
-	w.queueInputs(t.getStatement(s), len(operations))
+	w.queueInputs(t.getStatement(s, w.addPlanSize), len(operations))
 	return nil
+}
+
+// addPlanSize includes a share of the table's catalog caches. The sizes are measured (journal/statement-cliffs.md).
+func (w *Writer) addPlanSize(s shape) {
+	baseSize := 45_000
+	parameterSize := 4300
+	if s.isSingleRow {
+		baseSize = 30_000
+		parameterSize = 1300
+	}
+	w.PlanSize.Add(int64(baseSize + parameterSize*len(w.inputs)))
 }
 
 func (w *Writer) writeCopy(t *Table, operations []Operation) (err error) {
