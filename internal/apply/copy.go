@@ -137,6 +137,9 @@ func (w *entryWriter) applyCopyInstall() error {
 		return newSequenceError("a copy of tables that are not staged")
 	}
 	if !w.copy.shouldSwap {
+		if err := w.reconcileTables(); err != nil {
+			return err
+		}
 		return w.installTables()
 	}
 	w.copy.stagingIDs = map[schema.TableID]schema.TableID{}

@@ -11,7 +11,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -119,7 +119,7 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		Subscription: s.subscription.Name, Client: s.progress.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
 		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: isHeld(&s.settings),
 		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
-		WaitUntilApplied:   s.waitUntilApplied,
+		FollowsSchema:      s.subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
 			if !attempt.wasRejected {
@@ -137,15 +137,6 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		return newStopError(&entry.Header{Kind: entry.Copy}, subject, err)
 	}
 	return cmp.Or(err, errRestart)
-}
-
-func (s *stager) waitUntilApplied(lsn pg.LSN) error {
-	for s.progress.getConfirmed().lsn < lsn {
-		if err := task.Sleep(s.ctx, confirmInterval); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // dropStaging removes the staging tables of a copy that has committed.

@@ -81,6 +81,7 @@ type CopyPlan struct {
 // TablePlan describes one table of a CopyPlan.
 type TablePlan struct {
 	Descriptor entry.Message `json:"descriptor"` // a Table message
+	Definition entry.Message `json:"definition"` // a SchemaChange message that would create the table
 	// IsFullyPublished is false if a subscriber may be meant to keep rows that the publisher no longer has.
 	IsFullyPublished bool `json:"fully_published"`
 	// IdentityColumns lists the indexes of the columns that RangeRequest.KeyColumns may use.

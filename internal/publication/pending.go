@@ -119,3 +119,11 @@ func (f *Filter) getMemberInForce(current member) member {
 	}
 	return current
 }
+
+// DescribeCopy returns the change that gives a subscriber what it lacks of the table under state.
+func (t *Target) DescribeCopy(state *schema.State) schema.TableChange {
+	change := newTableChange(nil, t)
+	change.Rows = schema.RowsCopied
+	change.Partitions = listNewPartitions(state, nil, t)
+	return change
+}

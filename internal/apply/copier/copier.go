@@ -19,7 +19,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -29,9 +28,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
-	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -64,9 +61,8 @@ type Options struct {
 	Policy       Policy
 	// OnAccepted is called when the relay and the subscriber have accepted the tables, before rows are transferred.
 	OnAccepted func()
-	// WaitUntilApplied returns once the stream has passed an LSN.
-	WaitUntilApplied func(pg.LSN) error
 
+	FollowsSchema      bool // schema_changes is not "none"
 	IsHeld             bool // no entry is applied until the copy commits
 	MaxConnectionCount int
 	MaxBytesPerSecond  int64 // 0 for no limit
@@ -142,13 +138,7 @@ func (l *loader) runRound(ctx context.Context) (*Result, error) {
 	if l.workers == nil {
 		l.workers = newWorkerPool(l.Subscriber, min(l.MaxConnectionCount, plan.MaxConnectionCount))
 	}
-	result, err := l.prepareTables(ctx, plan, maps.Clone(stored))
-	// The stream may have yet to apply a schema change that the snapshot includes.
-	if !l.IsHeld && failure.HasCode(err, failure.CodeSubscriberSchema) {
-		if err = l.WaitUntilApplied(plan.Snapshot.End.LSN); err == nil {
-			result, err = l.prepareTables(ctx, plan, stored)
-		}
-	}
+	result, err := l.prepareTables(ctx, plan, stored)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -103,7 +104,8 @@ func TestSwapKeepsDefinitionAndShowsAllRowsOrNone(t *testing.T) {
 					CREATE INDEX partial ON item (left(label, 5)) WHERE quantity > 0; COMMENT ON TABLE item IS 'it''s'; COMMENT ON COLUMN item.id IS 'key';
 					CREATE ROLE "Owner"; CREATE ROLE reader; GRANT CREATE ON SCHEMA public TO "Owner"; ALTER TABLE item OWNER TO "Owner";
 					GRANT SELECT ON item TO reader WITH GRANT OPTION; ALTER DEFAULT PRIVILEGES GRANT DELETE ON TABLES TO PUBLIC`})
-			top.MustRunCommand(t, "resync", "copy") // creates the functions
+			_, err := store.Open(t.Context(), subscriber.ConnectForTest(t), "copy") // creates the functions
+			topology.RequireNoError(t, err)
 			expected := subscriber.MustQueryText(t, definitionSQL)
 			oid := subscriber.MustQueryText(t, "SELECT 'item'::regclass::oid")
 			stopWriter := repeatUntilStopped(t, top.Publisher, func(conn *pgx.Conn) error {
@@ -270,6 +272,22 @@ func TestRequestedCopyHoldsOnlyAStoppedStream(t *testing.T) {
 	top.Publisher.MustExec(t, "UPDATE item SET quantity = 1; INSERT INTO other VALUES (2)")
 	pgserver.MustExec(t, blocker, "ROLLBACK")
 	top.RequireConverged(t)
+}
+
+func TestCopyWithoutPositionFollowsEarlierSchemaChanges(t *testing.T) {
+	top, subscriber := createTopology(t, topology.Options{
+		Schema: itemSchema + "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id)",
+		PublisherSQL: `CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1); INSERT INTO event VALUES (1);
+			ALTER TABLE item ADD added int; INSERT INTO item VALUES (1, 2, 'x', 3);` + publishAll + " WITH (publish_via_partition_root)",
+	}, topology.Subscription{})
+	startAndConverge(t, top)
+	subscriber.Applier.Kill()
+	top.Publisher.MustExec(t, `ALTER TABLE item RENAME id TO renamed; CREATE TABLE created (id int PRIMARY KEY); INSERT INTO created VALUES (1);
+		CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2); INSERT INTO event VALUES (2)`)
+	top.MustRunCommand(t, "resync", "copy")
+	startAndConverge(t, top)
+	requireText(t, subscriber.Database, "SELECT to_jsonb(item) FROM item", `{"added": 3, "label": "x", "renamed": 1, "quantity": 2}`)
+	requireText(t, subscriber.Database, "SELECT count(*) FROM pg_index WHERE indrelid = 'created'::regclass", "1")
 }
 
 // At this rate the copy would hold its lock for minutes.

@@ -164,7 +164,7 @@ func (l *loader) inspectTable(ctx context.Context, plan *protocol.TablePlan) (*s
 	}
 	table := &stagedTable{plan: plan, source: source}
 	destination, err := target.Load(ctx, l.Conn, source)
-	if failure.HasCode(err, failure.CodeSubscriberSchema) && !l.Policy.IsInitial {
+	if failure.HasCode(err, failure.CodeSubscriberSchema) && l.mayBecomeMappable(ctx, source) {
 		return table, nil
 	} else if err != nil {
 		return nil, err
@@ -199,7 +199,8 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, snapsh
 		return err
 	}
 	// The other changes of a held stream would become visible later than the swapped rows.
-	result.ShouldSwap = (l.Policy.IsInitial || !l.IsHeld) && totalSize >= minSwapSize && len(result.tables) <= maxSwapTableCount
+	result.ShouldSwap = (l.Policy.IsInitial || !l.IsHeld) && totalSize >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
+		!slices.ContainsFunc(result.tables, func(table *stagedTable) bool { return table.destination == nil })
 	for index := 0; err == nil && result.ShouldSwap && index < len(result.tables); index++ {
 		result.ShouldSwap, err = result.tables[index].destination.IsSwappable(ctx, l.Conn)
 	}

@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
@@ -179,6 +180,7 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 		if staged[name].canAdvance(table.target) {
 			table.staged = staged[name]
 		}
+		plan.Definition = entry.AppendSchemaChange(nil, []schema.TableChange{table.target.DescribeCopy(s.state)})
 		plan.IsStagedValid = table.staged != nil
 		plan.HasChanges = plan.IsStagedValid && table.staged.hasChanges(table.target)
 		s.tables[name] = table

@@ -1,0 +1,41 @@
+package copier
+
+import (
+	"context"
+
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// mayReconcileSQL tells whether the role can create table $1, or owns it while it lacks one of the columns $2 or
+// has been replicated before.
+const mayReconcileSQL = `SELECT coalesce((
+		SELECT pg_has_role(relowner, 'USAGE') AND (NOT $2::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid)
+			OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = c.oid))
+		FROM pg_class c WHERE oid = to_regclass($1)),
+	(SELECT has_schema_privilege(oid, 'CREATE') FROM pg_namespace WHERE nspname = $3), has_database_privilege(current_database(), 'CREATE'))`
+
+// mayBecomeMappable reports whether DDL before or in the Copy entry may let the subscriber's table receive source.
+// If not, the copy stops before it transfers a row.
+func (l *loader) mayBecomeMappable(ctx context.Context, source *schema.Table) bool {
+	if !l.Policy.IsInitial || !l.FollowsSchema {
+		return !l.Policy.IsInitial
+	}
+	names := make([]string, len(source.Columns))
+	for index, column := range source.Columns {
+		names[index] = column.Name
+	}
+	var mayReconcile bool
+	err := l.Conn.QueryRow(ctx, mayReconcileSQL, source.Name.Quote(), names, source.Name.Namespace).Scan(&mayReconcile)
+	return err == nil && mayReconcile
+}
+
+// ListDefinitions returns a SchemaChange message for each table that Load could not map, or for every table.
+func (r *Result) ListDefinitions(includesMapped bool) (messages []entry.Message) {
+	for _, table := range r.tables {
+		if includesMapped || table.destination == nil {
+			messages = append(messages, table.plan.Definition)
+		}
+	}
+	return messages
+}

@@ -1,0 +1,51 @@
+package apply
+
+import (
+	"slices"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// reconcileTables gives the tables of a copy without a position what they lack of the publisher's definitions.
+// No stream has delivered the schema changes before such a copy. A missing partition or enum label shows only
+// when a row is rejected, so the first attempt considers only the tables that could not be mapped.
+func (w *entryWriter) reconcileTables() error {
+	if w.copy.settings.Generation != 0 || w.schema.subscription.GetSchemaChanges() == config.SchemaChangesNone {
+		return nil
+	}
+	for _, message := range w.copy.staged.ListDefinitions(w.copy.wasRejected) {
+		changes, err := entry.ParseSchemaChange(message)
+		for index := 0; err == nil && index < len(changes); index++ {
+			err = w.queryTransaction(func() error { return newSchemaEditor(w, &changes[index]).renameRecordedColumns(changes[index]) })
+		}
+		if err == nil {
+			err = w.applySchemaChange(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renameRecordedColumns renames the columns that received the publisher's values under other names.
+func (e *schemaEditor) renameRecordedColumns(change schema.TableChange) error {
+	table, err := e.readTable(&change)
+	if table == nil {
+		return err
+	}
+	before := *change.After.Table
+	before.Columns = slices.Clone(before.Columns)
+	for index, published := range before.Columns {
+		for _, column := range table.Columns {
+			if column.Number == table.Records[before.OID][published.Number] {
+				before.Columns[index].Name = column.Name
+			}
+		}
+	}
+	change.Before = &schema.SliceTable{Table: &before}
+	return e.runOptional(func(g *ddl.Generator) { g.RenameColumns(&change) })
+}
