@@ -31,5 +31,5 @@ the server refuses to read, so `pgoutput` fails. The decoder does not check thos
 | Page magic 0xD122; `XLP_FIRST_IS_OVERWRITE_CONTRECORD` is 4, not 8 | Two constants. The second matters only after a crash inside a record. |
 | `oid8`; eight string methods of `jsonpath` | Converted |
 | `pg_publication_rel.prexcept` | An excepted table would otherwise count as listed. |
-| `REPACK (CONCURRENTLY)` writes unflagged heap records to its transient heap | They are not row changes. |
+| `REPACK (CONCURRENTLY)` writes unflagged heap records to its transient heap | They were first taken for a rewrite without rows, which emptied the subscriber's table. The comparison with `pgoutput` cannot see that; a replicated table did. |
 | `effective_wal_level` follows the existence of logical slots | The relay has none, so it still requires `wal_level = logical`. |

@@ -291,3 +291,16 @@ func TestRecordsWithReplicationOriginAreDecoded(t *testing.T) {
 	COMMIT PREPARED 'remote'`)
 	f.decodeAll().requireSummary(`c I id="committed"`, `p remote I id="prepared"`, "k remote")
 }
+
+func TestCompactionChangesNoRows(t *testing.T) {
+	t.Parallel()
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		f := startFixture(t, pgserver.Options{Version: version}, itemsTable+"\nINSERT INTO items VALUES ('kept')")
+		f.runScript("VACUUM FULL items\nCLUSTER items USING items_pkey")
+		if version >= 19 {
+			f.runScript("REPACK items\nREPACK (CONCURRENTLY) items")
+		}
+		f.runScript("DELETE FROM items")
+		f.decodeAll().requireSummary("c D")
+	})
+}

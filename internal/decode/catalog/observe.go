@@ -40,7 +40,7 @@ func (m *Mirror) observeBlocks(record *wal.Record, topLevelXID pg.XID) error {
 				return fmt.Errorf("mirror %s at LSN %s: %w", definitions[file.catalog].name, record.LSN, err)
 			}
 		} else if open := m.transactions[topLevelXID]; open != nil {
-			open.observeTransientBlock(record.XID, block.File.FileNode, record.ResourceManager == wal.ManagerHeap)
+			open.observeTransientBlock(record.XID, block.File.FileNode, isLogicalInsert(record))
 		}
 	}
 	if file == nil {

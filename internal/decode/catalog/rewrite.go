@@ -3,15 +3,22 @@ package catalog
 import (
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/schema"
 )
 
 // A rewrite fills a transient heap and then gives its file to the table. ALTER TABLE logs the recomputed
 // rows as heap inserts, which the decoder delivers: a refill. VACUUM FULL and CLUSTER log whole pages of
-// unchanged rows. If nothing is logged, the table is empty, which is a refill without rows.
+// unchanged rows, and REPACK (CONCURRENTLY) logs them as inserts that are not for decoding.
+// If nothing is logged, the table is empty, which is a refill without rows.
+
+func isLogicalInsert(record *wal.Record) bool {
+	var insert wal.Insert
+	return record.ResourceManager == wal.ManagerHeap && record.GetOpcode() == wal.OpcodeInsert && insert.Parse(record) == nil && insert.IsLogical
+}
 
 // observeTransientBlock records a WAL record for a file, if that is a transient heap's.
-func (t *transaction) observeTransientBlock(xid pg.XID, fileNode pg.OID, isHeapRecord bool) {
+func (t *transaction) observeTransientBlock(xid pg.XID, fileNode pg.OID, isRecomputedRow bool) {
 	created := t.getRow(makeKey(transientFiles, 0, fileNode))
 	if created == nil || t.hasMarker(writtenFiles, fileNode) {
 		return
@@ -20,7 +27,7 @@ func (t *transaction) observeTransientBlock(xid pg.XID, fileNode pg.OID, isHeapR
 	class := created.split()
 	table := class.getOID(classRewrite)
 	switch {
-	case !isHeapRecord || t.getRow(makeKey(pgClass, class.getOID(classOID), 0)) == nil:
+	case !isRecomputedRow || t.getRow(makeKey(pgClass, class.getOID(classOID), 0)) == nil:
 	case isVersion1Row(created, pgClass):
 		// Version 1 discarded the rows that precede its checkpoint.
 		t.markValuesUnknown(xid, table)
