@@ -28,11 +28,12 @@ type OwnTransaction struct {
 //
 // Any application can take an advisory lock in that range, but only an applier writes pgfanout.markers. A
 // trigger in an applier's transaction can take further advisory locks, so the prepare lock is the one whose low
-// 32 bits the identity lock repeats, or else the one with the lowest value.
+// 32 bits the identity lock repeats, or else the one with the lowest value. A shared lock is that of another
+// transaction, whose verdict this one has awaited.
 const ownTransactionsSQL = `
 	WITH transactions AS MATERIALIZED (
 		SELECT max(gid) AS gid,
-			array_agg(` + lockKeyExpression + `) FILTER (WHERE locktype = 'advisory' AND objsubid = 1) AS keys,
+			array_agg(` + lockKeyExpression + `) FILTER (WHERE locktype = 'advisory' AND objsubid = 1 AND mode = 'ExclusiveLock') AS keys,
 			array_agg(` + lockKeyExpression + `) FILTER (WHERE locktype = 'advisory' AND objsubid = 2) AS identity_keys
 		FROM pg_catalog.pg_locks l LEFT JOIN pg_catalog.pg_prepared_xacts p ON transaction = transactionid
 		WHERE pid IS NULL GROUP BY virtualtransaction

@@ -35,9 +35,10 @@ func TestOnlyOwnTransactionsAreRolledBack(t *testing.T) {
 	pgserver.MustExec(t, own.Conn, "COMMIT PREPARED 'reused'")
 	pgserver.MustExec(t, own.Conn, fmt.Sprintf(
 		"BEGIN; TABLE pgfanout.markers; SELECT pg_advisory_xact_lock(%d); PREPARE TRANSACTION 'reused'", own.ID.getPrepareLockKey(1600)))
-	pgserver.MustExec(t, own.Conn, fmt.Sprintf(
-		"BEGIN; INSERT INTO pgfanout.markers SELECT %d, 2400 FROM pg_advisory_xact_lock(%d); PREPARE TRANSACTION 'version 1'",
-		own.ID, own.ID.getPrepareLockKey(2400)))
+	// It has awaited the verdict of the transaction at LSN 800.
+	pgserver.MustExec(t, own.Conn, fmt.Sprintf(`BEGIN; SELECT pg_advisory_xact_lock_shared(%d);
+		INSERT INTO pgfanout.markers SELECT %d, 2400 FROM pg_advisory_xact_lock(%d); PREPARE TRANSACTION 'version 1'`,
+		own.ID.getPrepareLockKey(800), own.ID, own.ID.getPrepareLockKey(2400)))
 
 	actual, err := own.ListOwnTransactions(ctx)
 	topology.RequireNoError(t, err)
