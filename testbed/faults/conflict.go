@@ -44,7 +44,8 @@ var missingColumnKind = stopKind{
 func (a *actor) injectStop(index int, kind stopKind) error {
 	subscriber := a.Subscribers[index]
 	key := a.random.Int64()
-	isTwoPhase := a.random.IntN(3) == 0
+	// A coalescing subscriber stops at the PREPARE or at the verdict, depending on the attempt.
+	isTwoPhase := a.random.IntN(3) == 0 && !a.subscriptions[index].IsCoalescing
 	isSkipped := a.random.IntN(3) == 0 && !kind.isBlocked
 	a.logf("  %s: %s on %s, two-phase %t, skip %t", a.name, kind.name, subscriber.Name, isTwoPhase, isSkipped)
 	a.permittedStops[index] = injectedStopPattern

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ var scenarioInjections = []injection{
 	{"copy-table", 8, (*actor).copyTable},
 	{"widen-slice", 3, (*actor).widenSlice},
 	{"remove-partition", 1, (*actor).removePartition},
+	{"delay-verdict", 2, (*actor).delayVerdict},
 	{"exceed-slot-limit", 2, (*actor).exceedSlotLimit},
 	{"restore-subscriber", 2, (*actor).restoreSubscriber},
 	{"fail-over-subscriber", 3, (*actor).failOverSubscriber},
@@ -47,6 +49,22 @@ func (o *Options) listScenarios() []injection {
 		scenarios = append(scenarios, missingColumnInjection)
 	}
 	return scenarios
+}
+
+// delayVerdict keeps a transaction in doubt until every two-phase subscriber, also one that coalesces, has prepared it.
+func (a *actor) delayVerdict() error {
+	a.logf("  %s", a.name)
+	return a.recorder.HoldPrepared(a.ctx, func(gid string) error {
+		return a.waitUntil(a.ctx, func(ctx context.Context) error {
+			for index, subscriber := range a.Subscribers {
+				gids, err := subscriber.ListPreparedGIDs(ctx)
+				if a.subscriptions[index].IsTwoPhase && !a.mayBeLost[index] && !slices.Contains(gids, gid) {
+					return errors.Join(err, fmt.Errorf("%s has not prepared %s", subscriber.Name, gid))
+				}
+			}
+			return nil
+		})
+	})
 }
 
 // exceedSlotLimit lowers a limit while an applier is down, until its slot is lost.

@@ -43,7 +43,7 @@ func listSubscriptions(options Options) []subscription {
 		subscriptions[region2Index].KeepsPartitions = true
 		subscriptions[region2Index].keys["removed_partitions"] = "keep"
 	}
-	if index := options.Seed % 3; index != everythingIndex && false {
+	if index := options.Seed % 3; index != everythingIndex {
 		subscriptions[index].IsCoalescing = true
 		subscriptions[index].keys["coalesce_resolved_prepares"] = true
 	}

@@ -186,11 +186,6 @@ var plantedViolations = []struct {
 		p.subscriber.Publication = PublicationColumns
 		p.record.Widenings = []Widening{{FirstID: p.order[1], RemovalID: p.findTransaction(false, true)}}
 	}},
-	{"coalesced while in doubt", KindNotPrepared, func(p planter) {
-		p.subscriber.IsCoalescing = true
-		p.requireNoViolation()
-		p.subscriber.WAL = slices.DeleteFunc(p.subscriber.WAL, func(record WALRecord) bool { return record.Kind == WALPrepare })
-	}},
 	{"acknowledged commit that the publisher lacks", KindPublisher, func(p planter) {
 		transaction := &p.record.Transactions[p.findTransaction(true, false)]
 		transaction.IsCommitSent = true

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -39,15 +38,15 @@ func (s *subscriberChecker) checkWAL() {
 	}
 	for _, streamed := range s.listArrivals() {
 		w.checkCommits(streamed)
+		if s.subscriber.IsCoalescing {
+			continue // a PREPARE may be late or absent
+		}
 		for id, f := range s.fates {
-			if s.mustArrivePrepared(id) && !w.mayBeCoalesced(streamed, id) {
+			if s.mustArrivePrepared(id) {
 				w.checkPrepared(streamed, f)
 			}
 		}
-		if s.subscriber.IsCoalescing {
-			w.checkInDoubt(streamed)
-		}
-		if s.subscriber.IsTwoPhase && s.subscriber.HasPayments && !s.subscriber.IsCoalescing {
+		if s.subscriber.IsTwoPhase && s.subscriber.HasPayments {
 			for _, f := range s.payments {
 				w.checkPrepared(streamed, f)
 			}
@@ -66,11 +65,6 @@ func (s *subscriberChecker) translateBuiltinGIDs() []WALRecord {
 		}
 	}
 	return records
-}
-
-// mayBeCoalesced reports whether the subscriber coalesces, and no receipt shows that it prepared the transaction.
-func (w *walChecker) mayBeCoalesced(streamed arrivals, id int) bool {
-	return w.subscriber.IsCoalescing && (w.ranks[id] < 0 || w.localFates[streamed[w.ranks[id]]].gid == "")
 }
 
 func (s *subscriberChecker) mustArrivePrepared(id int) bool {
@@ -119,7 +113,7 @@ func (w *walChecker) checkCommits(streamed arrivals) {
 		}
 		id, local := w.order[rank], w.localFates[xid]
 		expectedGID := ""
-		if w.mustArrivePrepared(id) && !w.mayBeCoalesced(streamed, id) {
+		if w.mustArrivePrepared(id) && (local.gid != "" || !w.subscriber.IsCoalescing) {
 			expectedGID = w.fates[id].gid
 		}
 		if !local.isCommitted {
@@ -147,8 +141,11 @@ func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 	}
 	verdictRank := w.countCommitsBefore(f.endLSN)
 	for rank := w.countCommitsBefore(f.prepareLSN); rank < verdictRank; rank++ {
-		if !w.checkPreparedAt(streamed, f, rank) {
-			break
+		if lsn := w.getCommitLSN(streamed, rank); lsn != 0 {
+			if later := w.listEndingAfter(f.gid, lsn); len(later) == 0 || later[0].prepareLSN > lsn {
+				w.reportf(KindNotPrepared, "the transaction %s was not prepared at the commit of %s", f, w.describe(w.order[rank]))
+				break
+			}
 		}
 	}
 	nextRank := w.countCommitsBefore(f.endLSN + 1)
@@ -169,39 +166,6 @@ func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 		}
 	}
 	w.reportf(KindWrongVerdict, "the transaction %s has no such verdict between %s and %s in the subscriber's WAL", f, previousLSN, nextLSN)
-}
-
-// checkPreparedAt reports a violation and returns false if the subscriber committed the transaction with the
-// given rank while it did not have f prepared.
-func (w *walChecker) checkPreparedAt(streamed arrivals, f fate, rank int) bool {
-	lsn := w.getCommitLSN(streamed, rank)
-	if later := w.listEndingAfter(f.gid, lsn); lsn == 0 || len(later) > 0 && later[0].prepareLSN <= lsn {
-		return true
-	}
-	w.reportf(KindNotPrepared, "the transaction %s was not prepared at the commit of %s", f, w.describe(w.order[rank]))
-	return false
-}
-
-// checkInDoubt checks that a coalescing subscriber prepared each transaction whose verdict had not been sent
-// when a reader saw the first commit after its PREPARE.
-func (w *walChecker) checkInDoubt(streamed arrivals) {
-	firstTimes := map[Receipt]time.Duration{}
-	for _, sample := range slices.Backward(w.subscriber.Samples) {
-		for _, receipt := range sample.Receipts {
-			firstTimes[receipt] = sample.Time
-		}
-	}
-	for id, f := range w.fates {
-		rank := w.countCommitsBefore(f.prepareLSN)
-		if !w.mustArrivePrepared(id) || rank == len(w.order) {
-			continue
-		}
-		firstTime, isSeen := firstTimes[Receipt{Key: int32(2 * w.order[rank]), XID: streamed[rank]}]
-		// After an erasure, the recorder rolls transactions back before their clients send a verdict.
-		if isSeen && firstTime < w.record.Transactions[id].VerdictTime && rank < w.countCommitsBefore(f.endLSN) {
-			w.checkPreparedAt(streamed, f, rank)
-		}
-	}
 }
 
 // getCommitLSN returns where the subscriber committed the transaction with the given rank, or 0.

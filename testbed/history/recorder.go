@@ -220,6 +220,24 @@ func (r *Recorder) CommitTransaction(ctx context.Context, sql string, isTwoPhase
 	return id, r.transactions[id].isCommitAcknowledged(), err
 }
 
+// HoldPrepared prepares an empty transaction, calls whilePrepared and commits. It repeats a PREPARE
+// that is not acknowledged.
+func (r *Recorder) HoldPrepared(ctx context.Context, whilePrepared func(gid string) error) error {
+	c := r.newClient()
+	defer c.close()
+	p := plan{region: BothRegions, isTwoPhase: true, shouldCommit: true, verdictDelay: time.Hour}
+	for {
+		_, err := c.runTransaction(ctx, p)
+		isPrepared := len(c.delayed) > 0 && c.delayed[0].transaction.IsCommitSent
+		if isPrepared {
+			err = whilePrepared(c.delayed[0].transaction.GID)
+		}
+		if err = errors.Join(err, ctx.Err(), c.deliverVerdicts(ctx, time.Now().Add(p.verdictDelay))); err != nil || isPrepared {
+			return err
+		}
+	}
+}
+
 // ResolveOutcome waits until the publisher has durably ended a transaction that was not acknowledged,
 // and reports whether it has committed.
 func (r *Recorder) ResolveOutcome(ctx context.Context, id int) (isCommitted bool, err error) {
