@@ -84,7 +84,7 @@ func (h *Host) openReplicationSocket(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = conn.SyncConn(ctx); err == nil {
+	if err = synchronizeConnection(ctx, conn); err == nil {
 		var hijacked *pgconn.HijackedConn
 		if hijacked, err = conn.Hijack(); err == nil {
 			return hijacked.Conn, nil
@@ -92,6 +92,16 @@ func (h *Host) openReplicationSocket(ctx context.Context) (net.Conn, error) {
 	}
 	sqlconn.Close(conn)
 	return nil, err
+}
+
+// synchronizeConnection stops the background reader that pgconn starts after a slow write. SyncConn does that
+// with a query. A physical walsender refuses the query, but its answer has the same effect.
+func synchronizeConnection(ctx context.Context, conn *pgconn.PgConn) error {
+	for {
+		if err := conn.SyncConn(ctx); sqlconn.GetErrorCode(err) == "" || conn.IsClosed() {
+			return err
+		}
+	}
 }
 
 func (s *WALStream) startReplication(ctx context.Context, timeline pg.TimelineID, start pg.LSN) error {

@@ -2,10 +2,12 @@ package relay_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/protocol/credential"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/process"
 	"pgfanout/testbed/proxy"
@@ -114,7 +121,7 @@ func BenchmarkSlotWritesDuringPrepare(b *testing.B) {
 
 // BenchmarkRelayLoss reports the highest lag after a fault of the relay that serves the stream.
 func BenchmarkRelayLoss(b *testing.B) {
-	for _, fault := range []string{"kill", "pause", "silent publisher link"} {
+	for _, fault := range []string{"none", "kill", "pause", "silent publisher link"} {
 		b.Run(fault, func(b *testing.B) {
 			options := newItemOptions("copy")
 			options.RelayCount = 2
@@ -131,8 +138,9 @@ func BenchmarkRelayLoss(b *testing.B) {
 			waitForCheckpoint(b, top, top.Relays...)
 			startClockWriter(b, top)
 			time.Sleep(time.Second)
-			index := slices.IndexFunc(top.Relays, func(relay *topology.Relay) bool { return strings.Contains(relay.ReadLog(), "copy sent") })
+			index := slices.IndexFunc(top.Relays, func(relay *topology.Relay) bool { return strings.Contains(relay.ReadLog(), "stream started") })
 			map[string]func(){
+				"none": func() {},
 				"kill": top.Relays[index].Kill, "pause": top.Relays[index].Pause, "silent publisher link": func() { links[index].Silence(proxy.BothDirections) },
 			}[fault]()
 			var maxLag time.Duration
@@ -144,6 +152,7 @@ func BenchmarkRelayLoss(b *testing.B) {
 				})
 			}
 			b.ReportMetric(float64(maxLag.Milliseconds()), "max-lag-ms")
+			b.ReportMetric(float64(strings.Count(top.Relays[1-index].ReadLog(), "stream started")), "failovers")
 		})
 	}
 }
@@ -187,4 +196,46 @@ func BenchmarkPartition(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkLightLoad measures from a commit's timestamp to its arrival on a stream, at 2,000 txn/s.
+func BenchmarkLightLoad(b *testing.B) {
+	options := newItemOptions()
+	options.RelayKeys = nil
+	top := topology.StartForTest(b, options)
+	relay := top.Relays[0]
+	waitForCheckpoint(b, top, relay)
+	stream, err := newClient(b, &config.Config{}, relay.Address, credential.Identity{}).OpenLog(b.Context(), markPosition(b, top))
+	requireNoError(b, err)
+	defer stream.Close()
+	script := filepath.Join(top.Publisher.Server.Directory, "insert.sql")
+	requireNoError(b, os.WriteFile(script, []byte("INSERT INTO item DEFAULT VALUES"), 0o644))
+	var latencies []time.Duration
+	observeMessage := func(message entry.Message) error {
+		var header entry.Header
+		if message.GetKind() == entry.MessageBegin && entry.ParseBegin(message, &header) == nil && header.Kind == entry.Commit {
+			latencies = append(latencies, time.Since(header.Time.ToTime()))
+		}
+		return nil
+	}
+	for b.Loop() {
+		var load errgroup.Group
+		load.Go(func() error {
+			_, err := top.Publisher.Server.RunProgram(b.Context(), "pgbench", "-n", "-c8", "-t1250", "-R2000", "-f", script, top.Publisher.GetDSN())
+			if err != nil {
+				stream.Close()
+			}
+			return err
+		})
+		for expectedCount := len(latencies) + 8*1250; len(latencies) < expectedCount; {
+			messages, err := stream.Receive()
+			requireNoError(b, errors.Join(err, entry.ForEachMessage(messages, observeMessage)))
+		}
+		requireNoError(b, load.Wait())
+	}
+	slices.Sort(latencies)
+	cpuTime, err := process.ReadCPUTime(relay.GetPID())
+	requireNoError(b, err)
+	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(cpuTime.Seconds()/b.Elapsed().Seconds(), "relay-cores")
 }
