@@ -82,3 +82,39 @@ Keepalives detect a dead relay, but not one that is cut off from the publisher o
 first version sent appliers away when ingestion had failed, which needed the 2.5 s WAL timeout and missed a
 slow disk altogether. A relay now closes its streams when a streaming peer has been ahead of it for 1.5 s,
 whatever the cause.
+
+## Failing over within a second
+
+A shorter timeout alone would move appliers whenever a machine is loaded. Both early decisions therefore need evidence from a second
+relay, and the 1.5 s timeouts remain for all other cases.
+
+- An applier whose stream is silent for 400 ms plus two round trips asks the next relay for its status. If that relay is ahead of
+  the subscriber, the stream gets another 100 ms plus a round trip. That last read also covers a pause of the applier itself.
+- A relay closes its streams if its log stands still, a peer is ahead, and only the peer has reached the publisher in the last 450 ms.
+
+A second stream held ready was not built. It doubles the filtering, and saves only the session restart: 0.2 s after a kill.
+
+`BenchmarkRelayLoss`, highest lag in ms at 100 txn/s:
+
+| Fault | Before (one run, load average 30) | After (three runs, 160 to 250) |
+|---|---|---|
+| Kill; its handling is unchanged | 213 | 407 to 532 |
+| Pause | 1,687 | 761 to 884 |
+| Silent link to the publisher | 2,025 | 583 to 939 |
+
+Without a fault there was no failover in 50 s at a load average of 250. Distant links are covered only by a test with a simulated clock.
+
+## Partitions
+
+A partition of 12 s had left 18 s of lag. I expected dial timeouts on all links, but only the subscriber's link had the fault: its
+connections have no short timeout, so they waited for the next TCP retransmission, whose delay doubles. `TCP_USER_TIMEOUT` on
+the writers would also end a connection that waits for a lock with a full buffer. It is set only on the monitor's connection, to 4 s,
+and ends the session. A dial also starts a new attempt every 500 ms; its gain by itself was not measured.
+
+`BenchmarkPartition` drops packets for 14 s, and measures the ms until changes arrive again; one run each:
+
+| Link | Before | After |
+|---|---|---|
+| Publisher | 1,188 | 770 |
+| Relay | 813 | 761 |
+| Subscriber | 12,495 | 585 |

@@ -88,6 +88,19 @@ that commits again as soon as it receives its change exhausts the bucket, and th
 A stream that reads files costs 0.42 µs for each transaction of the log if it receives all tables (2,160,000
 txn/s), and 0.31 µs for one warehouse (3,020,000 txn/s); one run of each.
 
+### Light load
+
+The token bucket also delayed changes at 2,000 txn/s, where saving wake-ups matters little. The limit now applies only while the
+publisher sends over 4,000 messages a second, or over 50,000 divided by the number of streams. Messages are counted instead of
+reads, because a pause does not change their rate. The thresholds were not tuned.
+
+`BenchmarkLightLoad`, from the commit timestamp to one stream, three alternating runs at a load average of 250:
+
+| | p50, ms | Relay, cores |
+|---|---|---|
+| Token bucket | 1.51 to 1.57 | 0.23 to 0.27 |
+| Message rate | 0.77 to 1.03 | 0.25 to 0.28 |
+
 ## Failures
 
 - **One slow checkpoint postponed the next for minutes.** The interval was 50 times the decoder's pause, without
@@ -98,8 +111,8 @@ txn/s), and 0.31 µs for one warehouse (3,020,000 txn/s); one run of each.
 - **`resync` failed just after a restart of the publisher**, on a control connection that had died unnoticed.
   An operation is now repeated once on a new connection.
 - **Storing positions is a feedback loop.** The write produces WAL, which advances every slot, which is
-  stored. Advances below 256 KiB are therefore written once a second instead of four times. An idle
-  publisher still gets that write, and one from each relay every two seconds.
+  stored. Advances below 256 KiB are therefore written once a second instead of four times.
+  [A later change](idle-cost.md) ended the loop.
 - **A lost applier kept retrying** while its relay had no log, because that refusal came first. It showed
   when the fallback checkpoints were removed to check that their test can fail. The slot is now checked first.
 

@@ -1,0 +1,21 @@
+package apply
+
+import (
+	"testing"
+	"time"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+func TestOnlyHeartbeatAtPositionRenewsAppliedTime(t *testing.T) {
+	for lsn, expected := range map[pg.LSN]bool{100: true, 200: false} {
+		p := newProgress("copy")
+		p.startSession(&store.State{Settings: store.Settings{Generation: 1}, Position: pg.Position{LSN: 100}})
+		p.observeBuffer(entry.AppendEnd(entry.AppendBegin(nil, &entry.Header{Kind: entry.Heartbeat, LSN: lsn, EndLSN: lsn, Time: 5})))
+		if hasTime, isIdle := !p.getReport().AppliedTime.IsZero(), p.isIdle(time.Hour); hasTime != expected || isIdle != expected {
+			t.Errorf("heartbeat at %s: expected %t, actual time %t and idle %t", lsn, expected, hasTime, isIdle)
+		}
+	}
+}
