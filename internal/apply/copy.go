@@ -107,7 +107,7 @@ func (w *entryWriter) prepareInserts(messages []byte, staged *copier.Result) err
 			return entry.ParseBegin(message, w.header)
 		case entry.MessageEnd:
 			return w.finishWrites(func(conn *pipeline.Conn) {
-				(&prepareTransaction{header: *w.header}).queueStart(conn, w.store.ID)
+				(&prepareTransaction{header: *w.header}).queueStart(conn, w.store.ID, 0)
 				conn.QueueUnnamed()
 			})
 		default:

@@ -134,7 +134,7 @@ func (d *directApplier) finishEntry(w *entryWriter) error {
 	d.batcher.records.addEntry(header)
 	return d.batcher.commitRecord(func(sequence int64, record *store.Record) error {
 		return w.finishWrites(func(conn *pipeline.Conn) {
-			w.store.ID.QueueRecord(conn, sequence, record)
+			w.store.ID.QueueRecord(conn, sequence, record, 0)
 			conn.Queue("COMMIT")
 		})
 	})
@@ -144,7 +144,7 @@ func (d *directApplier) finishPrepare(w *entryWriter) error {
 	header := &d.staged.header
 	if w.writer != nil {
 		err := w.finishWrites(func(conn *pipeline.Conn) {
-			(&prepareTransaction{header: *header}).queueStart(conn, w.store.ID)
+			(&prepareTransaction{header: *header}).queueStart(conn, w.store.ID, 0)
 			conn.QueueUnnamed()
 		})
 		if err != nil {

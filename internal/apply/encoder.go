@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"slices"
 	"time"
 
 	"pgfanout/internal/apply/schedule"
@@ -8,9 +9,9 @@ import (
 	"pgfanout/internal/apply/target"
 )
 
-// pollTime is how long a polling wait polls before it sleeps. It covers the flush of a fast disk; beside that of a
-// slow one, a wake-up is negligible.
-const pollTime = time.Millisecond
+// pollTime is how long a polling wait polls before it sleeps. It covers the flush of a network disk; beside a
+// slower one, a wake-up is negligible.
+const pollTime = 3 * time.Millisecond
 
 // maxUnsentSize is the size from which a part of a run is sent, so that the subscriber can start on it.
 const maxUnsentSize = 256 << 10
@@ -19,6 +20,11 @@ const maxUnsentSize = 256 << 10
 type stepEncoder struct {
 	writer *target.Writer
 	id     store.ID
+	waits  store.Waits
+}
+
+func newStepEncoder(writer *target.Writer, id store.ID) *stepEncoder {
+	return &stepEncoder{writer: writer, id: id, waits: store.Waits{ID: id, Conn: writer.Conn}}
 }
 
 // queueRun returns, for each transaction, the number of statements up to its end.
@@ -42,6 +48,10 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 	}
 	statements := current.takeRows().GetStatements(boundaries)
 	for _, step := range steps {
+		if e.addWait(step) {
+			continue
+		}
+		e.waits.QueueCalls()
 		if step.Kind != schedule.Write {
 			e.queueStep(current, step)
 			continue
@@ -61,30 +71,46 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 	return nil
 }
 
-func (e *stepEncoder) queueStep(current transaction, step schedule.Step) {
-	conn := e.writer.Conn
+// addWait reports false if step is no wait or check.
+func (e *stepEncoder) addWait(step schedule.Step) bool {
 	var stepPollTime time.Duration
 	if step.IsPolling {
 		stepPollTime = pollTime
 	}
 	switch step.Kind {
-	case schedule.Begin:
-		conn.Begin()
-		current.queueStart(conn, e.id)
 	case schedule.AwaitCommit:
-		e.id.QueueAwaitCommit(conn, step.Index.GetSequence(), step.WakeSequence, stepPollTime)
+		e.waits.AddCommit(step.Index.GetSequence(), step.WakeSequence, stepPollTime)
 	case schedule.AwaitVerdict:
-		e.id.QueueAwaitVerdicts(conn, step.Verdicts, stepPollTime)
+		// The last comes first, so that no other verdict has a waiter to wake.
+		for _, verdict := range slices.Backward(step.Verdicts) {
+			e.waits.AddVerdict(verdict.PrepareLSN, verdict.IsCommit, stepPollTime)
+		}
 	case schedule.AwaitPrepare:
-		e.id.QueueAwaitPrepare(conn, step.PrepareLSN, stepPollTime)
+		e.waits.AddPrepare(step.PrepareLSN, stepPollTime)
 	case schedule.RequirePrepared:
-		e.id.QueueRequirePrepared(conn, step.Verdicts)
+		for _, verdict := range step.Verdicts {
+			e.waits.RequirePrepared(verdict.PrepareLSN)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (e *stepEncoder) queueStep(current transaction, step schedule.Step) {
+	conn := e.writer.Conn
+	switch step.Kind {
+	case schedule.Begin:
+		var wakeLock store.WakeLock
+		if step.TakesWakeLock {
+			wakeLock = current.getWakeLock(e.id)
+		}
+		conn.Begin()
+		current.queueStart(conn, e.id, wakeLock)
 	case schedule.Commit:
 		conn.Queue("COMMIT")
 	case schedule.PrepareTransaction, schedule.EndPrepared:
 		current.queueTwoPhaseCommands(conn)
-	case schedule.Lock:
-		current.getWakeLock(e.id).QueueLock(conn)
 	case schedule.Unlock:
 		current.getWakeLock(e.id).QueueUnlock(conn)
 	}

@@ -11,7 +11,7 @@ import (
 // transaction is the payload of a scheduled batch or PREPARE.
 type transaction interface {
 	// queueStart queues the record or marker, and parses the first two-phase command as the unnamed statement.
-	queueStart(*pipeline.Conn, store.ID)
+	queueStart(*pipeline.Conn, store.ID, store.WakeLock)
 	queueTwoPhaseCommands(*pipeline.Conn)
 	// takeRows returns the row changes, and releases the transaction's reference to them.
 	takeRows() *plan.Batch
@@ -39,8 +39,8 @@ type batchTransaction struct {
 	replayedVerdict *entry.Header
 }
 
-func (b *batchTransaction) queueStart(conn *pipeline.Conn, id store.ID) {
-	id.QueueRecord(conn, b.sequence, b.record)
+func (b *batchTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
+	id.QueueRecord(conn, b.sequence, b.record, wakeLock)
 	if len(b.verdictGIDs) > 0 {
 		b.parseVerdict(conn, 0)
 	}
@@ -81,8 +81,8 @@ type prepareTransaction struct {
 	header entry.Header
 }
 
-func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID) {
-	id.QueueMarker(conn, p.header.LSN, store.NewIdentity(p.header.Time))
+func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
+	id.QueueMarker(conn, p.header.LSN, store.NewIdentity(p.header.Time), wakeLock)
 	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
 }
 

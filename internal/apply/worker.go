@@ -13,7 +13,8 @@ import (
 // worker is a connection that executes runs. It sends each with one Sync, without waiting for the
 // result of the previous one.
 type worker struct {
-	// runs never blocks its sender: each unsent run of an ordered worker belongs to another incomplete batch.
+	// runs never blocks its sender. It gets at most one run for each batch, besides two that run ahead, and an
+	// unsent run stops the commits within schedule.MaxBatchCount batches.
 	runs chan schedule.Run
 	// idleWriter yields the connection while the worker is sending nothing.
 	idleWriter chan *target.Writer
@@ -27,7 +28,7 @@ type sentRun struct {
 }
 
 func startWorker(group *taskGroup, connector *connector, completeRun func(schedule.WorkerID)) *worker {
-	w := &worker{runs: make(chan schedule.Run, schedule.MaxBatchCount), idleWriter: make(chan *target.Writer)}
+	w := &worker{runs: make(chan schedule.Run, 3*schedule.MaxBatchCount), idleWriter: make(chan *target.Writer)}
 	group.startTask(func() error {
 		writer, err := connector.openWriter()
 		if err != nil {
@@ -36,7 +37,7 @@ func startWorker(group *taskGroup, connector *connector, completeRun func(schedu
 		sent := make(chan sentRun, schedule.MaxBatchCount)
 		defer close(sent)
 		group.startTask(func() error { return receiveResults(writer.Conn, sent, completeRun) })
-		return w.sendRuns(group.ctx, &stepEncoder{writer: writer, id: connector.store.ID}, sent)
+		return w.sendRuns(group.ctx, newStepEncoder(writer, connector.store.ID), sent)
 	})
 	return w
 }

@@ -38,7 +38,7 @@ const (
 	AwaitCommit
 	// AwaitVerdict waits until no transaction of Verdicts is prepared, and fails if one has the wrong outcome.
 	AwaitVerdict
-	// AwaitPrepare waits until PrepareLSN is prepared. That transaction's first step is Lock.
+	// AwaitPrepare waits until PrepareLSN is prepared. That transaction takes a wake lock.
 	AwaitPrepare
 	// RequirePrepared fails unless all transactions of Verdicts are prepared.
 	RequirePrepared
@@ -48,15 +48,15 @@ const (
 	PrepareTransaction
 	// EndPrepared executes Verdicts in order. Each flushes the subscriber's WAL.
 	EndPrepared
-	// Lock takes the lock on which the transaction's waiters sleep. It outlasts the transaction.
-	Lock
-	// Unlock releases that lock.
+	// Unlock releases the wake lock.
 	Unlock
 )
 
 // Step is one instruction for the subscriber.
 type Step struct {
 	Kind StepKind
+	// TakesWakeLock makes Begin first take the lock on which the transaction's waiters sleep until Unlock.
+	TakesWakeLock bool
 	// IsPolling makes a wait poll for a short time before it sleeps.
 	IsPolling  bool
 	Verdicts   []Verdict

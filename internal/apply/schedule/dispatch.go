@@ -4,10 +4,12 @@ import "slices"
 
 const (
 	// prepareLead is the number of batches by which a PREPARE starts before it is needed.
-	prepareLead = 32
-	// maxChainDistance is the number of sent batches below which a PREPARE no longer waits for the result of its
-	// dependency. That wait, and the one for its own result, would stall the commits for two round trips.
-	maxChainDistance = 8
+	prepareLead = 40
+	// maxChainDistance is the number of batches within which a dependency chains a PREPARE. A wait for the results
+	// of the dependency and of the PREPARE would stall the commits.
+	maxChainDistance = 16
+	// minSentCount is the number of sent batches below which any incomplete dependency chains a PREPARE.
+	minSentCount = 8
 	// minOverlapShare is the reciprocal of the share of a transaction that must be able to run beside its
 	// predecessor for it to get another worker.
 	minOverlapShare = 4
@@ -27,7 +29,7 @@ func (s *Scheduler) dispatchPrepares() {
 	}
 	for _, prepare := range s.waitingPrepares[firstIndex:] {
 		if isReady(prepare) {
-			s.assignPrepare(s.workers.chooseAhead(workerCount), prepare, false)
+			s.assignPrepare(s.workers.chooseAhead(workerCount), prepare)
 		}
 	}
 	s.waitingPrepares = slices.DeleteFunc(s.waitingPrepares, isReady)
@@ -50,28 +52,19 @@ func (s *Scheduler) dispatchBatches() {
 	}
 }
 
-// canSendNextBatch reports whether each PREPARE before the next batch has succeeded or can be chained.
+// canSendNextBatch reports whether each PREPARE before the next batch has succeeded, is chained or can be.
 func (s *Scheduler) canSendNextBatch() bool {
 	return s.sentCount < len(s.batches) && !slices.ContainsFunc(s.batches[s.sentCount].prepares, func(prepare *queuedPrepare) bool {
-		canChain := s.sentCount <= maxChainDistance && prepare.dependency > s.GetCompletedIndex()
-		return prepare.State == Sent || prepare.State == Waiting && !canChain
+		isUrgent := prepare.sequence-prepare.dependency.GetSequence() <= maxChainDistance || s.sentCount < minSentCount
+		canChain := isUrgent && prepare.dependency > s.GetCompletedIndex()
+		return prepare.State == Sent && !prepare.isChained || prepare.State == Waiting && !canChain
 	})
 }
 
-// assignBatch also chains the batch's waiting PREPAREs: they run on the ordered workers, and the batch waits
-// for them on the subscriber.
 func (s *Scheduler) assignBatch(batch *queuedBatch) {
-	var chained []*queuedPrepare
-	for len(s.waitingPrepares) > 0 && s.waitingPrepares[0].sequence == batch.sequence {
-		prepare := s.waitingPrepares[0]
-		s.waitingPrepares[0] = nil
-		s.waitingPrepares = s.waitingPrepares[1:]
-		s.policy.lastChainSequence = batch.sequence
-		s.assignPrepare(s.chooseOrdered(prepare.Dependencies, len(chained) > 0), prepare, true)
-		chained = append(chained, prepare)
-	}
-	w := s.chooseOrdered(batch.Dependencies, len(chained) > 0)
-	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch, chained)})
+	w := s.chooseOrdered(batch)
+	s.chainPrepares(batch, w)
+	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch)})
 	w.unsentEffects.lastSequence = batch.sequence
 	w.lastSequence = batch.sequence
 	for _, verdict := range batch.Verdicts {
@@ -79,20 +72,44 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) {
 	}
 }
 
-func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare, isChained bool) {
-	w.unsent = append(w.unsent, Transaction{Payload: prepare.Payload, Steps: s.newStepBuilder(w).buildPrepare(prepare, isChained)})
+// chainPrepares sends the waiting PREPAREs that batch needs. They wait for their dependencies on the subscriber,
+// where the batch waits for them. Later PREPAREs that can run as early join them, to share a flush.
+func (s *Scheduler) chainPrepares(batch *queuedBatch, batchWorker *worker) {
+	if len(s.waitingPrepares) == 0 || s.waitingPrepares[0].sequence > batch.sequence {
+		return
+	}
+	maxDependency := max(s.waitingPrepares[0].dependency, GetCommitIndex(batch.sequence-1))
+	workerCount := (s.policy.getAheadWorkerCount() + 1) / 2
+	groupSize := 0
+	for index, prepare := range s.waitingPrepares {
+		switch {
+		case index == 0 && len(batch.Dependencies) == 0:
+			// The record of an empty batch takes less time than a handover.
+			s.assignPrepare(batchWorker, prepare)
+		case prepare.sequence == batch.sequence || prepare.dependency <= maxDependency && groupSize < workerCount:
+			prepare.isChained = true
+			s.assignPrepare(&s.workers.ahead[groupSize%workerCount], prepare)
+			groupSize++
+		}
+	}
+	s.waitingPrepares = slices.DeleteFunc(s.waitingPrepares, func(prepare *queuedPrepare) bool { return prepare.State != Waiting })
+}
+
+func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare) {
+	w.unsent = append(w.unsent, Transaction{Payload: prepare.Payload, Steps: s.newStepBuilder(w).buildPrepare(prepare)})
 	w.unsentEffects.prepared = append(w.unsentEffects.prepared, prepare.PreparedTransaction)
+	w.unsentEffects.hasChainedPrepare = prepare.isChained
 	s.prepared.setState(prepare.PreparedTransaction, Sent)
 }
 
-// chooseOrdered returns the worker for the next transaction in stream order. It stays on the previous worker if
-// little could run in parallel: a handover costs a wake-up, and a waiting backend's snapshot delays pruning.
-func (s *Scheduler) chooseOrdered(dependencies []Dependency, followsPrepare bool) *worker {
+// chooseOrdered returns the worker for the next batch. It stays on the previous worker if little could run in
+// parallel: a handover costs a wake-up, and a waiting backend's snapshot delays pruning.
+func (s *Scheduler) chooseOrdered(batch *queuedBatch) *worker {
 	switch {
 	case s.sentCount == 0:
 		s.workers.lastOrderedIndex = 0
-	case followsPrepare || canOverlap(dependencies, s.batches[s.sentCount-1]):
-		s.workers.rotateOrdered(s.batches[s.sentCount].workerCount)
+	case canOverlap(batch.Dependencies, s.batches[s.sentCount-1]):
+		s.workers.rotateOrdered(batch.workerCount)
 	}
 	return &s.workers.ordered[s.workers.lastOrderedIndex]
 }

@@ -11,12 +11,10 @@ const (
 	operationsPerWorker = 20
 	// minOrderedWorkerCount lets one backend write while another flushes a verdict.
 	minOrderedWorkerCount = 2
-	// minChainWorkerCount also lets a chained PREPARE start before its dependency is complete.
-	minChainWorkerCount = 3
 	// maxEstimatedWorkerCount is the number of ordered workers that only a measurement can exceed.
 	maxEstimatedWorkerCount = 8
 	// minRoundLength is the number of small batches that are sent at once.
-	minRoundLength = 8
+	minRoundLength = 12
 	// maxSubmitInterval bounds the time between a batch and a next one that is not full.
 	maxSubmitInterval = 20 * millisecond
 	// minDelayedDuration is the duration of a batch below which the next one is not delayed.
@@ -62,14 +60,13 @@ type policy struct {
 	averageOperationCount                   float64
 	averageDuration                         Microseconds // from submission to completion
 	lastSubmitTime                          Microseconds
-	lastChainSequence                       int64
 }
 
 func newPolicy(limits Limits) policy {
 	first := &period{tuning: tuning{isPolling: limits.IsPollingAllowed}}
 	return policy{
 		maxWorkerCount: limits.MaxWorkerCount, tuner: tuner{isPollingAllowed: limits.IsPollingAllowed, best: first.tuning, pauseLength: 2},
-		submitted: first, completed: first, lastChainSequence: -2 * MaxBatchCount,
+		submitted: first, completed: first,
 	}
 }
 
@@ -84,8 +81,9 @@ func (p *policy) recordSubmission(batch *queuedBatch, queueLength int, hasBacklo
 	}
 	current := p.submitted
 	batch.period = current
-	// Without a queue, polling would occupy a core and shorten the lag only by one wake-up.
-	batch.batchSettings = batchSettings{workerCount: p.getOrderedWorkerCount(batch.sequence), isPolling: current.isPolling && queueLength > minRoundLength}
+	// Polling saves one wake-up, which matters only in a queue of batches that verdicts keep small.
+	needsPolling := queueLength > minRoundLength && max(p.verdictDistance, p.averageVerdictDistance) < maxBatchSize/2
+	batch.batchSettings = batchSettings{workerCount: p.getOrderedWorkerCount(), isPolling: current.isPolling && needsPolling}
 	current.batchCount++
 	current.size += batch.Size
 	current.hasBacklog = current.hasBacklog && hasBacklog
@@ -114,12 +112,9 @@ func (p *policy) recordCompletion(batch *queuedBatch, now Microseconds) {
 	current.measuredSize += batch.Size + verdictSize*len(batch.Verdicts)
 }
 
-func (p *policy) getOrderedWorkerCount(sequence int64) int {
+func (p *policy) getOrderedWorkerCount() int {
 	maxCount := p.maxWorkerCount - p.getAheadWorkerCount()
 	estimate := minOrderedWorkerCount + int(p.averageOperationCount)/operationsPerWorker
-	if sequence-p.lastChainSequence < 2*MaxBatchCount {
-		estimate = max(estimate, minChainWorkerCount)
-	}
 	tuned := float64(min(estimate, maxEstimatedWorkerCount, maxCount)) * math.Pow(1.5, float64(p.submitted.workerExponent))
 	return min(max(int(math.Round(tuned)), 1), maxCount)
 }

@@ -8,9 +8,8 @@
 // the subscriber, so no round trip lies between two commits. A PREPARE runs after its dependencies and before
 // the commit of the next batch.
 //
-// No wait can be part of a cycle. A step waits only for transactions that are earlier in the stream and already
-// sent; an ordered worker gets its transactions in stream order; and the other workers get only PREPAREs that
-// wait for nothing. docs/commit-protocol.md has an example.
+// No wait can be part of a cycle: a step waits only for transactions that were assigned to a worker before
+// its own. docs/commit-protocol.md has an example.
 package schedule
 
 import (
@@ -75,6 +74,7 @@ type queuedPrepare struct {
 	// The PREPARE runs after dependency, and before the batch with sequence commits.
 	dependency CommitIndex
 	sequence   int64
+	isChained  bool // that batch may wait for the PREPARE on the subscriber
 }
 
 // Scheduler orders the transactions of one session. It is not safe for concurrent use.

@@ -1,6 +1,10 @@
 package schedule
 
-import "slices"
+import (
+	"slices"
+
+	"pgfanout/internal/base/pg"
+)
 
 // minGroupSize is the number of operations that justifies a wait and statements of their own. Fewer are
 // postponed to the next Write.
@@ -15,6 +19,7 @@ type stepBuilder struct {
 	knownIndex CommitIndex
 	// finalIndex is the latest index that the transaction awaits.
 	finalIndex CommitIndex
+	isPolling  bool // for the batch of finalIndex
 }
 
 func (s *Scheduler) newStepBuilder(w *worker) *stepBuilder {
@@ -27,25 +32,23 @@ func (b *stepBuilder) addStep(step Step) { b.steps = append(b.steps, step) }
 
 // buildBatch writes the rows that depend on the previous batch, typically the hot ones, while the subscriber
 // flushes that batch's verdict. Only the commit lies between two verdicts.
-func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) []Step {
+func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 	verdicts := batch.Verdicts
 	// A backend wakes the waiters for its commit before it continues, which would delay the verdict.
-	needsLock := len(verdicts) > 0 && batch.workerCount > 1
+	needsLock := len(verdicts) > 0 && batch.workerCount > minOrderedWorkerCount
 	b.finalIndex = GetVerdictIndex(batch.sequence - 1)
-	b.addStep(Step{Kind: Begin})
-	if needsLock {
-		b.addStep(Step{Kind: Lock})
-	}
+	b.isPolling = batch.isPolling
+	b.addStep(Step{Kind: Begin, TakesWakeLock: needsLock})
 	// If the worker's previous run has failed, rows may be written too early. The batch cannot commit then.
 	b.addWrites(batch.Dependencies, GetVerdictIndex(b.worker.lastSequence))
 	// Once the previous batch has committed, all PREPAREs before it have succeeded.
 	b.addAwait(GetCommitIndex(batch.sequence - 1))
-	for _, prepare := range chained {
-		if !slices.Contains(b.worker.unsentEffects.prepared, prepare.PreparedTransaction) {
+	for _, prepare := range batch.prepares {
+		if prepare.State == Sent && !slices.Contains(b.worker.unsentEffects.prepared, prepare.PreparedTransaction) {
 			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
 		}
 	}
-	if len(verdicts) > 0 {
+	if len(verdicts) > 1 || len(verdicts) == 1 && !b.isJustPrepared(batch, verdicts[0].PrepareLSN) {
 		b.addStep(Step{Kind: RequirePrepared, Verdicts: verdicts})
 	}
 	b.addAwait(b.finalIndex)
@@ -59,16 +62,21 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch, chained []*queuedPrepare) [
 	return b.steps
 }
 
-func (b *stepBuilder) buildPrepare(prepare *queuedPrepare, isChained bool) []Step {
+// isJustPrepared reports whether the batch directly follows the transaction's PREPARE, or a wait for it.
+func (b *stepBuilder) isJustPrepared(batch *queuedBatch, lsn pg.LSN) bool {
+	return slices.ContainsFunc(batch.prepares, func(prepare *queuedPrepare) bool { return prepare.LSN == lsn && prepare.State == Sent })
+}
+
+func (b *stepBuilder) buildPrepare(prepare *queuedPrepare) []Step {
 	b.finalIndex = prepare.dependency
-	if isChained {
-		b.addStep(Step{Kind: Lock})
+	if s := b.scheduler; s.sentCount < len(s.batches) {
+		b.isPolling = s.batches[s.sentCount].sequence == prepare.sequence && s.batches[s.sentCount].isPolling
 	}
-	b.addStep(Step{Kind: Begin})
+	b.addStep(Step{Kind: Begin, TakesWakeLock: prepare.isChained})
 	b.addWrites(prepare.Dependencies, 0)
 	b.addAwait(b.finalIndex)
 	b.addStep(Step{Kind: PrepareTransaction})
-	if isChained {
+	if prepare.isChained {
 		b.addStep(Step{Kind: Unlock})
 	}
 	return b.steps
@@ -104,8 +112,9 @@ func (b *stepBuilder) addAwait(index CommitIndex) {
 	}
 	sequence := index.GetSequence()
 	finalSequence := b.finalIndex.GetSequence()
-	verdicts := b.scheduler.batches[sequence-b.scheduler.completedSequence-1].Verdicts
-	isPolling := len(verdicts) > 0 && sequence == finalSequence && b.scheduler.batches[b.scheduler.sentCount].isPolling
+	awaited := b.scheduler.batches[sequence-b.scheduler.completedSequence-1]
+	verdicts := awaited.Verdicts
+	isPolling := b.isPolling && (sequence == finalSequence || awaited.workerCount <= minOrderedWorkerCount)
 	// AwaitVerdict alone would also end if the transaction were not yet prepared.
 	if commitIndex := GetCommitIndex(sequence); commitIndex > b.knownIndex {
 		b.addStep(Step{Kind: AwaitCommit, Index: commitIndex, WakeSequence: min(sequence, finalSequence-1), IsPolling: isPolling})

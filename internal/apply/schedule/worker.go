@@ -5,10 +5,11 @@ import "slices"
 // maxAheadRunCount is the number of runs at which a worker gets no further PREPAREs to run ahead.
 const maxAheadRunCount = 2
 
-// runEffects is what the success of a run proves.
+// runEffects is what the scheduler remembers of a run.
 type runEffects struct {
-	lastSequence int64 // of its batches, or 0
-	prepared     []*PreparedTransaction
+	lastSequence      int64 // of its batches, or 0
+	prepared          []*PreparedTransaction
+	hasChainedPrepare bool
 }
 
 type worker struct {
@@ -22,7 +23,12 @@ type worker struct {
 
 func (w *worker) getQueueLength() int { return len(w.sentRuns) + len(w.unsent) }
 
-// workerPool divides the workers into ordered ones, which run batches and chained PREPAREs in stream order,
+// canRunAhead reports whether a further PREPARE would start soon.
+func (w *worker) canRunAhead() bool {
+	return len(w.sentRuns) < maxAheadRunCount && !slices.ContainsFunc(w.sentRuns, func(run runEffects) bool { return run.hasChainedPrepare })
+}
+
+// workerPool divides the workers into ordered ones, which run the batches in rotation,
 // and those that run PREPAREs ahead. Both groups use their first workers first: a backend that runs rarely has
 // cold caches.
 type workerPool struct {
@@ -52,7 +58,7 @@ func (p *workerPool) rotateOrdered(count int) {
 func (p *workerPool) chooseAhead(count int) (chosen *worker) {
 	for index := range min(count, len(p.ahead)) {
 		candidate := &p.ahead[index]
-		if len(candidate.sentRuns) < maxAheadRunCount && (chosen == nil || candidate.getQueueLength() < chosen.getQueueLength()) {
+		if candidate.canRunAhead() && (chosen == nil || candidate.getQueueLength() < chosen.getQueueLength()) {
 			chosen = candidate
 		}
 	}

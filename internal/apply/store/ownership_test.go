@@ -22,7 +22,7 @@ func TestOnlyOwnTransactionsAreRolledBack(t *testing.T) {
 	// Each transaction also has a lock in the range of own, as a trigger can take it.
 	prepareAsApplier := func(id ID, lsn pg.LSN, gid string, triggerLSN pg.LSN) {
 		conn.Begin()
-		id.QueueMarker(conn, lsn, 7)
+		id.QueueMarker(conn, lsn, 7, 0)
 		conn.Queue("SELECT pg_advisory_xact_lock($1::int8)", own.ID.getPrepareLockKey(triggerLSN))
 		conn.Queue(GetPrepareSQL(gid))
 		conn.SendSync()

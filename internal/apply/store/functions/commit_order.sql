@@ -15,13 +15,20 @@ END $$;
 -- wait. After a failure the applier terminates the waiting backends. The wait for job_key, which
 -- comes first, only determines when the backend wakes.
 CREATE OR REPLACE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint, job_key bigint, poll_microseconds bigint)
-RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     distance bigint := 0;
-    is_released boolean := pgfanout.await_lock(job_key, 0);
+    is_released boolean := pg_catalog.pg_advisory_lock_shared(job_key) IS NOT NULL AND pg_catalog.pg_advisory_unlock_shared(job_key);
+    deadline timestamptz := pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond';
 BEGIN
+    -- It polls the row, because a backend that polls a lock often makes the lock's holder sleep on the lock table.
+    LOOP
+        PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
+        IF FOUND THEN RETURN; END IF;
+        EXIT WHEN pg_catalog.clock_timestamp() >= deadline;
+    END LOOP;
     FOR attempt IN 1..30000 LOOP
-        is_released := pgfanout.await_lock(lock_key - distance, CASE WHEN attempt = 1 THEN poll_microseconds ELSE 0 END);
+        is_released := pgfanout.await_lock(lock_key - distance, 0);
         PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
         IF FOUND THEN RETURN; END IF;
         -- Until the batch starts, wait for the nearest earlier one that runs, or else poll. After a second,
@@ -41,7 +48,7 @@ END $$;
 
 -- While no connection is preparing the transaction, its own lock is held exactly if it is prepared.
 CREATE OR REPLACE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_key bigint, poll_microseconds bigint)
-RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     is_prepared boolean;
 BEGIN
@@ -54,19 +61,22 @@ BEGIN
     RAISE EXCEPTION 'a transaction was not prepared' USING ERRCODE = 'query_canceled';
 END $$;
 
--- It reads the marker at every poll, so that the last read, which delays all commits, finds warm caches.
+-- The marker is visible shortly before the GID and its slot are free, so only the lock ends the wait.
 CREATE OR REPLACE FUNCTION pgfanout.await_verdict(lock_key bigint, id bigint, lsn bigint, expected_count bigint, poll_microseconds bigint)
-RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     deadline timestamptz := pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond';
-    has_ended boolean;
+    poll_count integer := 0;
 BEGIN
     LOOP
-        has_ended := pg_catalog.pg_try_advisory_xact_lock_shared(lock_key)
-            OR pg_catalog.clock_timestamp() >= deadline AND pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NOT NULL;
         PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
-        EXIT WHEN has_ended;
+        EXIT WHEN (FOUND OR poll_count % 8 = 0) AND pg_catalog.pg_try_advisory_xact_lock_shared(lock_key)
+            OR pg_catalog.clock_timestamp() >= deadline AND pg_catalog.pg_advisory_xact_lock_shared(lock_key) IS NOT NULL;
+        poll_count := poll_count + 1;
     END LOOP;
+    IF NOT FOUND THEN
+        PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
+    END IF;
     IF FOUND <> (expected_count = 1) THEN
         RAISE EXCEPTION 'the transaction prepared at % ended with the wrong outcome', '0/0'::pg_lsn + lsn
             USING ERRCODE = 'query_canceled';

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/base/pg"
+)
+
+// maxCallCount bounds the calls of one statement, and so the number of distinct statements.
+const maxCallCount = 4
+
+// Waits queues consecutive waits and checks as few statements. They lie between two commits, where each
+// statement delays the whole stream. A wait polls for its pollTime before it sleeps.
+type Waits struct {
+	ID   ID
+	Conn *pipeline.Conn
+
+	sql        []byte
+	parameters []int64
+	callCount  int
+}
+
+// addCall adds an expression in which each ? stands for a parameter. The server evaluates the expressions in order.
+func (w *Waits) addCall(expression string, parameters ...int64) {
+	if w.callCount == maxCallCount {
+		w.QueueCalls()
+	}
+	if w.callCount == 0 {
+		w.sql = append(w.sql[:0], "SELECT "...)
+	} else {
+		w.sql = append(w.sql, ", "...)
+	}
+	w.callCount++
+	for _, parameter := range parameters {
+		prefix, rest, _ := strings.Cut(expression, "?")
+		w.parameters = append(w.parameters, parameter)
+		w.sql = strconv.AppendInt(append(append(w.sql, prefix...), '$'), int64(len(w.parameters)), 10)
+		expression = rest
+	}
+	w.sql = append(w.sql, expression...)
+}
+
+// QueueCalls must precede any other statement on the connection.
+func (w *Waits) QueueCalls() {
+	if w.callCount > 0 {
+		w.Conn.Queue(string(w.sql), w.parameters...)
+		w.parameters = w.parameters[:0]
+		w.callCount = 0
+	}
+}
+
+// AddCommit waits until the batch with the given sequence number has committed. It first sleeps on the wake
+// lock of the batch wakeSequence, which must not be later.
+func (w *Waits) AddCommit(sequence, wakeSequence int64, pollTime time.Duration) {
+	w.addCall("pgfanout.await_commit(?, ?, ?, ?, ?)",
+		w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, int64(w.ID.GetBatchWakeLock(wakeSequence)), pollTime.Microseconds())
+}
+
+// AddPrepare waits until the transaction is prepared.
+func (w *Waits) AddPrepare(lsn pg.LSN, pollTime time.Duration) {
+	w.addCall("pgfanout.await_prepare(?, ?, ?)", int64(w.ID.GetPrepareWakeLock(lsn)), w.ID.getPrepareLockKey(lsn), pollTime.Microseconds())
+}
+
+// AddVerdict waits until a prepared transaction has ended, and fails unless its outcome equals isCommit.
+func (w *Waits) AddVerdict(lsn pg.LSN, isCommit bool, pollTime time.Duration) {
+	markerCount := int64(0)
+	if isCommit {
+		markerCount = 1
+	}
+	w.addCall("pgfanout.await_verdict(?, ?, ?, ?, ?)", w.ID.getPrepareLockKey(lsn), int64(w.ID), int64(lsn), markerCount, pollTime.Microseconds())
+}
+
+// RequirePrepared fails unless the transaction is still prepared.
+func (w *Waits) RequirePrepared(lsn pg.LSN) {
+	w.addCall(`CASE WHEN pg_catalog.pg_try_advisory_xact_lock_shared(?::int8)
+		THEN pgfanout.raise_conflict('the prepared transaction was committed or rolled back by hand on the subscriber') END`,
+		w.ID.getPrepareLockKey(lsn))
+}
