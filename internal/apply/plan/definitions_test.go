@@ -58,6 +58,9 @@ var tableDefinitions = []tableDefinition{
 	{"narrow_types", idKey, idKey, false, alterItem + "ALTER quantity TYPE small, ALTER body TYPE varchar(4)"},
 	{"plain_storage", idKey, idKey, false, alterItem + "ALTER body SET STORAGE PLAIN"},
 	{"generated", idKey, idKey, false, alterItem + "ADD inverse int GENERATED ALWAYS AS (1 / quantity) STORED"},
+	{"generated_narrow", idKey, idKey, false, alterItem + "ADD short varchar(1) GENERATED ALWAYS AS (code) STORED, " +
+		"ADD doubled numeric(1) NOT NULL GENERATED ALWAYS AS (2 * quantity) STORED"},
+	{"index_predicate", idKey, idKey, false, indexItem + "INDEX ON item (id) WHERE 1 / quantity > 0"},
 	{"index_expression", idKey, idKey, false, indexItem + "INDEX ON item (quantity, (1 / quantity))"},
 
 	{"unique_column", idKey, idKey, false, alterItem + "ADD UNIQUE (code)"},

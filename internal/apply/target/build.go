@@ -179,7 +179,7 @@ func (t *Table) describeKeyIndex(key *indexRow, indexes []indexRow) keyIndex {
 
 func (t *Table) addIndexes(d *definition) error {
 	for _, row := range d.indexes {
-		storedColumns, _ := t.findColumns(row.StoredColumns)
+		storedColumns, _ := t.findColumns(slices.Concat(row.StoredColumns, row.ReadColumns))
 		for _, index := range storedColumns {
 			t.Columns[index].HasSizeLimit = true
 		}
@@ -218,20 +218,4 @@ func (t *Table) addIndexes(d *definition) error {
 		}
 	}
 	return nil
-}
-
-func (t *Table) addChecks(d *definition) {
-	for _, row := range d.checks {
-		columns, areAllPublished := t.findColumns(row.Columns)
-		if !areAllPublished {
-			for _, index := range t.findDependencies(row.Columns, d) {
-				t.Columns[index].IsRestricted = true
-			}
-			continue
-		}
-		t.checks = append(t.checks, row.Expression)
-		for _, index := range columns {
-			t.Columns[index].IsChecked = true
-		}
-	}
 }

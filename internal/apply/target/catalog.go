@@ -80,11 +80,10 @@ type columnRow struct {
 	TypeModifier                  int32
 	ElementOID                    pg.OID // 0 unless the base type is an array
 	Labels                        []string
-	HasConstrainedDomain          bool
 	IsNotNull, HasDefault         bool
 	IsIdentityAlways, IsGenerated bool
 	// IsComputedFrom is true if a partition key, a generated column, an index expression or a
-	// constraint of a single partition reads the column.
+	// constraint of a single partition reads the column, and checksSQL does not cover that.
 	IsComputedFrom                   bool
 	Collation                        string // a COLLATE clause, or empty
 	IsDeterministic                  bool
@@ -96,14 +95,13 @@ type columnRow struct {
 }
 
 // columnsSQL takes the table as $1 and its MemberOIDs as $2.
-const columnsSQL = `
+var columnsSQL = `
 WITH RECURSIVE typed AS (
   SELECT attnum, attname, atthasdef OR attidentity <> '' AS has_default, attidentity, attgenerated, attcollation, attstorage,
-    atttypid AS type, atttypmod AS modifier, false AS is_constrained
+    atttypid AS type, atttypmod AS modifier
   FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
   UNION ALL
-  SELECT attnum, attname, true, attidentity, attgenerated, attcollation, attstorage, typbasetype, typtypmod,
-    is_constrained OR typnotnull OR (SELECT count(*) > 0 FROM pg_catalog.pg_constraint WHERE contypid = type)
+  SELECT attnum, attname, true, attidentity, attgenerated, attcollation, attstorage, typbasetype, typtypmod
   FROM typed, LATERAL (SELECT typbasetype, typtypmod, typnotnull FROM pg_catalog.pg_type WHERE oid = type AND typtype = 'd' OFFSET 0) t
 ), computed AS (
   SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = number)
@@ -113,10 +111,11 @@ WITH RECURSIVE typed AS (
     UNION ALL
     SELECT refobjsubid FROM pg_catalog.pg_depend d WHERE refclassid = 'pg_catalog.pg_class'::regclass
       AND refobjid = member AND refobjsubid > 0 AND (classid = 'pg_catalog.pg_attrdef'::regclass) IS TRUE AND deptype = 'n'
+      AND NOT (SELECT ` + isValidatedDefaultSQL + ` FROM pg_catalog.pg_attrdef d WHERE oid = objid)
     UNION ALL
     SELECT unnest(ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0
-        AND ARRAY[0, attnum] && ARRAY(SELECT (pg_catalog.regexp_matches(concat(indexprs, indpred), ':varattno ([0-9]+)', 'g'))[1]::int)))
-      FROM pg_catalog.pg_index WHERE indrelid = member AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+        AND ARRAY[0, attnum]::int2[] && ` + formatReadNumbers("concat(indexprs, indpred)") + `))
+      FROM pg_catalog.pg_index WHERE indrelid = member AND (indexprs IS NOT NULL OR indpred IS NOT NULL) AND NOT (` + isValidatedIndexSQL + `)
     UNION ALL
     SELECT unnest(conkey) FROM pg_catalog.pg_constraint WHERE conrelid = member AND member <> $1 AND member = ANY ($2) AND contype = 'c' AND coninhcount = 0
   ) used(number)
@@ -124,7 +123,7 @@ WITH RECURSIVE typed AS (
 SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
   (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = typnamespace), typname::text,
   typtype::text, modifier, CASE WHEN typcategory = 'A' THEN typelem ELSE 0 END,
-  ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = type), is_constrained,
+  ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = type),
   attname = ANY (ARRAY(SELECT DISTINCT attname FROM pg_catalog.pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND attnotnull)),
   has_default, attidentity = 'a', attgenerated <> '', (attname IN (TABLE computed)) IS TRUE,
   coalesce((SELECT pg_catalog.format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_catalog.pg_collation WHERE oid = attcollation), ''),
@@ -166,16 +165,6 @@ SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.i
 FROM pg_catalog.pg_index i, LATERAL (SELECT relname, relam, relispartition FROM pg_catalog.pg_class WHERE oid = i.indexrelid OFFSET 0) c
 WHERE i.indrelid = ANY ($2::oid[]) AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`
-
-type checkRow struct {
-	Expression string
-	Columns    []string // has an empty name if the expression reads the whole row or a system column
-}
-
-const checksSQL = `
-SELECT pg_catalog.pg_get_expr(conbin, conrelid), ARRAY(SELECT coalesce(
-  (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = conrelid AND attnum = k AND k > 0), '') FROM unnest(conkey) k)
-FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'c'`
 
 // definition holds the subscriber's catalog rows for one table.
 type definition struct {

@@ -32,8 +32,8 @@ func TestDefinitionIsReadByIndexLookups(t *testing.T) {
 			pgserver.MustExec(t, conn, "SELECT pg_stat_force_next_flush()")
 			readCounts[index] = pgserver.MustQueryValue[int64](t, conn, "SELECT sum(pg_stat_get_tuples_returned(oid)) FROM unnest($1::oid[]) oid", catalogOIDs)
 		}
-		if actual := readCounts[2] - readCounts[1]; actual == 0 || actual > 200 {
-			t.Errorf("catalog rows and index entries read for one of 301 tables: expected 1 to 200, actual %d", actual)
+		if actual := readCounts[2] - readCounts[1]; actual == 0 || actual > 280 {
+			t.Errorf("catalog rows and index entries read for one of 301 tables: expected 1 to 280, actual %d", actual)
 		}
 	})
 }

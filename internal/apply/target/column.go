@@ -45,7 +45,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		Number:       row.Number,
 		IsNotNull:    row.IsNotNull,
 		HasSizeLimit: row.IsVariableLength && row.IsPlainStorage,
-		IsRestricted: !isSameType || lacksLabel || hasOtherModifier || row.HasConstrainedDomain || row.IsComputedFrom || row.IsIdentityAlways ||
+		IsRestricted: (!isSameType || lacksLabel || hasOtherModifier) && !isWidening(source, row) || row.IsComputedFrom || row.IsIdentityAlways ||
 			row.mayLackCharacters && row.IsVariableLength,
 		columnType:       row.columnType,
 		normalize:        chooseNormalizer(sourceType, row),
@@ -79,6 +79,18 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		column.parameterType = datum.TextOID
 	}
 	return column, nil
+}
+
+// isWidening reports whether the subscriber's column is known to accept every value of source.
+func isWidening(source *schema.Column, row *columnRow) bool {
+	switch source.Type.OID {
+	case datum.Int2OID, datum.Int4OID:
+		return row.TypeOID == datum.Int4OID || row.TypeOID == datum.Int8OID
+	case datum.VarcharOID:
+		return row.TypeOID == datum.TextOID || row.TypeOID == datum.VarcharOID && source.TypeModifier >= 0 && source.TypeModifier <= row.TypeModifier
+	default:
+		return false
+	}
 }
 
 // checkLength refuses a text that the column would silently shorten by removing trailing spaces.

@@ -212,22 +212,3 @@ func (b *builder) buildRowChange() string {
 		update, b.name, match+" AND NOT ("+strings.Join(conditions, " AND ")+")",
 		b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireRow
 }
-
-// buildValidate evaluates the CHECK constraints on values with the scale and collation of their columns.
-func (b *builder) buildValidate() string {
-	values := make([]string, len(b.Columns))
-	for index, column := range b.Columns {
-		values[index] = b.newValues[index] + "::" + column.storedType + column.collation + " AS " + column.name
-	}
-	return fmt.Sprintf("SELECT pgfanout.raise_conflict('a row violates a CHECK constraint') FROM (SELECT %s FROM %s) t WHERE NOT (%s)",
-		strings.Join(values, ", "), b.getSource(), strings.Join(b.checks, " AND "))
-}
-
-func (b *builder) buildUniqueProbe() string {
-	var conditions []string
-	for _, key := range b.OtherUniqueKeys {
-		conditions = append(conditions, fmt.Sprintf("EXISTS (SELECT FROM %s t WHERE %s AND (%s) IS NOT TRUE OFFSET 0)",
-			b.name, b.getDuplicateCondition(&key, b.newValues), b.getKeyCondition()))
-	}
-	return "SELECT pgfanout.raise_conflict('another row has a unique value') FROM " + b.getSource() + " WHERE " + strings.Join(conditions, " OR ")
-}

@@ -84,7 +84,7 @@ type Column struct {
 	IsUnique bool
 	// IsChecked reports that a CHECK constraint which Validate evaluates reads the column.
 	IsChecked bool
-	// HasSizeLimit reports that an index stores the column, or that it has a variable length and STORAGE PLAIN.
+	// HasSizeLimit reports that an index stores or reads the column, or that it has a variable length and STORAGE PLAIN.
 	HasSizeLimit bool
 	// IsRestricted reports that only writing a value shows whether the subscriber accepts it.
 	IsRestricted bool

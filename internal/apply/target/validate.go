@@ -1,0 +1,80 @@
+package target
+
+import (
+	"fmt"
+	"strings"
+)
+
+// checkRow is a condition that is false, or raises an error, for a row that the subscriber rejects.
+type checkRow struct {
+	Expression string
+	Columns    []string // has an empty name if the expression reads the whole row or a system column
+}
+
+// isValidatedDefaultSQL is the condition that checksSQL covers the row d of pg_attrdef: that it generates a column
+// of the table $1 which no index reads, and whose type rejects in a cast what it rejects in an assignment.
+const isValidatedDefaultSQL = `d.adrelid = $1 AND (SELECT attgenerated <> '' AND atttypid < 16384 AND (atttypmod < 0 OR atttypid = 'pg_catalog.numeric'::regtype)
+    FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = d.adnum)
+  AND (SELECT bool_or(d.adnum = ANY (indkey) OR indexprs IS NOT NULL OR indpred IS NOT NULL) FROM pg_catalog.pg_index WHERE indrelid = $1) IS NOT TRUE`
+
+// isValidatedIndexSQL is the condition that checksSQL covers the predicate of a row of pg_index.
+const isValidatedIndexSQL = `indrelid = $1 AND indexprs IS NULL AND indpred IS NOT NULL`
+
+// formatReadNumbers returns an array of the attnums that a node tree reads, with 0 for the whole row.
+func formatReadNumbers(tree string) string {
+	return "ARRAY(SELECT (pg_catalog.regexp_matches(" + tree + ", ':varattno (-?[0-9]+)', 'g'))[1]::int2)"
+}
+
+// checksSQL selects the CHECK constraints of the table $1, and conditions that evaluate its generated columns,
+// index predicates and domains.
+var checksSQL = `
+SELECT expression, ARRAY(SELECT coalesce(
+  (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = k AND k > 0), '') FROM unnest(numbers) k)
+FROM (
+  SELECT pg_catalog.pg_get_expr(conbin, conrelid), conkey FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'c'
+  UNION ALL
+  SELECT (SELECT pg_catalog.format('pg_catalog.num_nonnulls((%s)::%s) >= %s', pg_catalog.pg_get_expr(adbin, adrelid),
+      pg_catalog.format_type(atttypid, atttypmod), attnotnull::int) FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = adnum),
+    ` + formatReadNumbers("adbin") + ` FROM pg_catalog.pg_attrdef d WHERE ` + isValidatedDefaultSQL + `
+  UNION ALL
+  SELECT pg_catalog.format('pg_catalog.num_nonnulls(%s) >= 0', pg_catalog.pg_get_expr(indpred, indrelid)), ` + formatReadNumbers("indpred") + `
+    FROM pg_catalog.pg_index WHERE ` + isValidatedIndexSQL + `
+  UNION ALL
+  SELECT pg_catalog.format('pg_catalog.num_nonnulls(%I::%s) >= 0', attname, atttypid::regtype), ARRAY[attnum] FROM pg_catalog.pg_attribute
+    WHERE attrelid = $1 AND attnum > 0 AND (SELECT typtype = 'd' FROM pg_catalog.pg_type WHERE oid = atttypid)
+) checks(expression, numbers)`
+
+func (t *Table) addChecks(d *definition) {
+	for _, row := range d.checks {
+		columns, areAllPublished := t.findColumns(row.Columns)
+		if !areAllPublished {
+			for _, index := range t.findDependencies(row.Columns, d) {
+				t.Columns[index].IsRestricted = true
+			}
+			continue
+		}
+		t.checks = append(t.checks, row.Expression)
+		for _, index := range columns {
+			t.Columns[index].IsChecked = true
+		}
+	}
+}
+
+// buildValidate evaluates the CHECK constraints on values with the scale and collation of their columns.
+func (b *builder) buildValidate() string {
+	values := make([]string, len(b.Columns))
+	for index, column := range b.Columns {
+		values[index] = b.newValues[index] + "::" + column.storedType + column.collation + " AS " + column.name
+	}
+	return fmt.Sprintf("SELECT pgfanout.raise_conflict('a row violates a CHECK constraint') FROM (SELECT %s FROM %s) t WHERE NOT (%s)",
+		strings.Join(values, ", "), b.getSource(), strings.Join(b.checks, " AND "))
+}
+
+func (b *builder) buildUniqueProbe() string {
+	var conditions []string
+	for _, key := range b.OtherUniqueKeys {
+		conditions = append(conditions, fmt.Sprintf("EXISTS (SELECT FROM %s t WHERE %s AND (%s) IS NOT TRUE OFFSET 0)",
+			b.name, b.getDuplicateCondition(&key, b.newValues), b.getKeyCondition()))
+	}
+	return "SELECT pgfanout.raise_conflict('another row has a unique value') FROM " + b.getSource() + " WHERE " + strings.Join(conditions, " OR ")
+}
