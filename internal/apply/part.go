@@ -27,6 +27,7 @@ func (w *entryWriter) getPartRowCount() int {
 }
 
 func (w *entryWriter) openPart() {
+	w.partPlanner.UniqueOrder = plan.UniqueOrderByStream // one connection gains nothing from assumptions
 	w.partPlanner.Forget(maxCommitIndex)
 	w.partSequence++
 	clear(w.leadingInserts.Operations)

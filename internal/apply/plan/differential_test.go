@@ -157,6 +157,7 @@ type comparison struct {
 // fail with that transaction, although the next one undoes it.
 func (c *comparison) compareBatch(t *testing.T) {
 	var accepted [][]change
+	c.batched.uniqueOrder = plan.UniqueOrder(c.source.IntN(2))
 	c.batched.isPruningBlocked.Store(c.source.IntN(3) == 0)
 	for range 1 + c.source.IntN(20) {
 		previousRows := c.source.rows
@@ -182,11 +183,10 @@ func (c *comparison) compareBatch(t *testing.T) {
 
 func (c *comparison) requireAccepted(t *testing.T, transactions [][]change) {
 	err := c.batched.applyTransactions(c.source, transactions...)
-	if err != nil && len(c.batched.table.OtherUniqueKeys) > 0 {
+	if err != nil && len(c.batched.table.OtherUniqueKeys)+len(c.batched.table.DeferrableKeys) > 0 {
 		// A unique value may have moved, which only UniqueOrderNone does not expect.
 		c.batched.uniqueOrder = plan.UniqueOrderByValue
 		err = c.batched.applyTransactions(c.source, transactions...)
-		c.batched.uniqueOrder = plan.UniqueOrderNone
 	}
 	if err != nil {
 		t.Fatalf("a batch has invented the conflict: %v", err)

@@ -91,7 +91,8 @@ func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
 			hasUnchanged = hasUnchanged || values[index].IsUnchanged()
 			continue
 		}
-		if column.IsRestricted || column.IsNotNull && values[index].IsNull() || column.HasSizeLimit && mayExceedLimit {
+		if column.IsRestricted || column.IsUnique && (next.KeepsDeferrableKeys || last.KeepsDeferrableKeys) ||
+			column.IsNotNull && values[index].IsNull() || column.HasSizeLimit && mayExceedLimit {
 			return false
 		}
 		needsValidation = needsValidation || column.IsChecked

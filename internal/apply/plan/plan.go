@@ -63,6 +63,8 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	p.transaction.addChange(&next)
 	switch {
 	case len(table.DeferrableKeys) == 0:
+	case !isBarrier && p.UniqueOrder == UniqueOrderNone && next.Kind == target.Update && len(next.Old) == 0:
+		next.KeepsDeferrableKeys = true
 	case !isBarrier:
 		if err := p.countKeys(batch, &next); err != nil {
 			return err

@@ -74,7 +74,7 @@ func haveEqualColumns(left, right *row, columns []int) bool {
 
 // generateChange prefers the rows that were changed last, and the keys of recent changes.
 func (p *publisher) generateChange(recent []change) (generated change) {
-	if p.IntN(150) == 0 {
+	if len(recent) == 0 && p.IntN(75) == 0 {
 		return change{}
 	}
 	var after row

@@ -14,7 +14,7 @@ type UniqueOrder uint8
 
 const (
 	// UniqueOrderNone waits only for a DELETE in a table with an expression, partial or exclusion index.
-	// A value that moves between rows can cause a false conflict.
+	// A value that moves between rows can cause a false conflict, and so does an UPDATE of a deferrable key.
 	UniqueOrderNone UniqueOrder = iota
 	// UniqueOrderByValue waits for the operations that may have acquired or released the same value.
 	// Values that are equal but not identical can still cause a false conflict.

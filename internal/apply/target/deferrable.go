@@ -41,6 +41,21 @@ func (t *Table) getDuplicateCondition(key *UniqueKey, values []string) string {
 	return strings.Join(conditions, " AND ")
 }
 
+// listKeptKeyConditions implements Operation.KeepsDeferrableKeys.
+func (b *builder) listKeptKeyConditions() (conditions []string) {
+	if !b.shape.keepsDeferrableKeys {
+		return nil
+	}
+	for _, key := range b.DeferrableKeys {
+		for _, index := range key.Columns {
+			column := &b.Columns[index]
+			value := b.getUpdatedValue(index)
+			conditions = append(conditions, fmt.Sprintf("coalesce(%s, pg_catalog.num_nulls(t.%s, %s) = 2)", column.compareEqual(value), column.name, value))
+		}
+	}
+	return conditions
+}
+
 // buildDuplicateSearch implements VerifyUnique for the given values, or for all rows if those are nil.
 func (t *Table) buildDuplicateSearch(values []string) string {
 	var queries []string

@@ -9,16 +9,17 @@ const maxShapeCount = 10000
 // in order: the new columns, the old match columns, the mask of unchanged columns, and the tag of each
 // row. Each is an array unless isSingleRow.
 type shape struct {
-	partition      *partition // that the statement names
-	kinds          OperationKind
-	isSingleRow    bool
-	isRowByRow     bool // changes one row with a plain UPDATE or DELETE instead of MERGE
-	hasOld         bool // the match columns have their own parameters
-	hasUnchanged   bool // a mask has one byte for each column, which is 1 if the row keeps its value
-	isBackward     bool // finds rows by getBackwardCondition
-	mayMatchOwnRow bool // see Operation
-	sizeClass      uint8
-	nullMatches    string // a rune for each indexed match column that is NULL; only without Key
+	partition           *partition // that the statement names
+	kinds               OperationKind
+	isSingleRow         bool
+	isRowByRow          bool // changes one row with a plain UPDATE or DELETE instead of MERGE
+	hasOld              bool // the match columns have their own parameters
+	hasUnchanged        bool // a mask has one byte for each column, which is 1 if the row keeps its value
+	isBackward          bool // finds rows by getBackwardCondition
+	mayMatchOwnRow      bool // see Operation
+	keepsDeferrableKeys bool // see Operation
+	sizeClass           uint8
+	nullMatches         string // a rune for each indexed match column that is NULL; only without Key
 }
 
 func (s *shape) hasNew() bool { return s.kinds != Delete }

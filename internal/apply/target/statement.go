@@ -160,6 +160,7 @@ func (b *builder) buildMerge() string {
 	hasCondition := b.tag != ""
 	if b.shape.kinds&Update != 0 {
 		assignments, conditions := b.getAssignments()
+		conditions = append(conditions, b.listKeptKeyConditions()...)
 		action := "DO NOTHING"
 		if assignments != nil {
 			action = "UPDATE SET " + strings.Join(assignments, ", ")
@@ -178,7 +179,7 @@ func (b *builder) buildMerge() string {
 
 // buildRowChange changes one row with a statement that fires only the triggers of its own kind.
 func (b *builder) buildRowChange() string {
-	match := b.getRowCondition()
+	match := strings.Join(append(b.listKeptKeyConditions(), b.getRowCondition()), " AND ")
 	requireRow := " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
 	if b.HasTriggers && b.shape.isRowByRow {
 		// A BEFORE trigger can suppress the change of a row that exists.

@@ -142,6 +142,8 @@ type Operation struct {
 	HasUnchanged bool
 	// MayMatchOwnRow reports, for a table without Key, that the publisher's transaction has written a row of it before.
 	MayMatchOwnRow bool
+	// KeepsDeferrableKeys makes an Update fail if it changes one of them, so that it needs no CountKey.
+	KeepsDeferrableKeys bool
 	// Transaction numbers the publisher's transactions from 1, and is negated if the row loses the key. Only for CountKey.
 	Transaction int32
 }

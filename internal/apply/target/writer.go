@@ -104,6 +104,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error
 		operation := &operations[index]
 		s.kinds |= operation.Kind
 		s.hasOld = s.hasOld || len(operation.Old) > 0
+		s.keepsDeferrableKeys = s.keepsDeferrableKeys || operation.KeepsDeferrableKeys
 		s.hasUnchanged = s.hasUnchanged || operation.HasUnchanged
 		s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert
 	}
