@@ -37,6 +37,7 @@ type batcher struct {
 	open           *batchTransaction // collects the entries after the last submitted batch
 	fullSize       int               // at which open is submitted
 	lastSubmitTime time.Time
+	hasHotRows     bool // the last batch ended by plan.Batch.IsFull
 	hasPrepares    bool
 }
 
@@ -66,6 +67,9 @@ func (b *batcher) openBatch(capacity int) {
 
 // getMaxWorkerCount assumes that every worker in use prepares every statement.
 func (b *batcher) getMaxWorkerCount() int {
+	if b.hasHotRows {
+		return 1 // every open transaction would keep the versions of the others from being pruned
+	}
 	count := int(maxBackendMemory / (backendBaseSize + b.executor.connector.activity.planSize.Load()))
 	if !b.hasPrepares {
 		count *= 2 // the scheduler reserves half for PREPAREs
@@ -217,6 +221,7 @@ func (b *batcher) submitBatch() error {
 	if !b.hasVerdicts() {
 		closed.recordedBatch = b.records.finishRecord()
 	}
+	b.hasHotRows = closed.rows.IsFull()
 	b.openBatch(closed.rows.GetOperationCount() * 9 / 8)
 	batch := schedule.Batch{Changes: schedule.Changes{Dependencies: closed.rows.ListDependencies(), Payload: closed}, Size: closed.size}
 	for _, verdict := range closed.record.Verdicts {

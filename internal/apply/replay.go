@@ -23,7 +23,10 @@ type replayPolicy struct {
 }
 
 func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
-	p.replayed = lsnRange{startLSN: failure.startLSN, endLSN: failure.endLSN}
+	// Most first failures are false, and batches in the next order find that out much faster than a replay.
+	if p.getUniqueOrder(now) != plan.UniqueOrderNone {
+		p.replayed = lsnRange{startLSN: failure.startLSN, endLSN: failure.endLSN}
+	}
 	p.uniqueOrder = min(p.getUniqueOrder(now)+1, plan.UniqueOrderByStream)
 	p.expirationTime = now.Add(uniqueOrderDuration)
 }

@@ -167,6 +167,10 @@ func (t *Table) describeKeyIndex(key *indexRow, indexes []indexRow) keyIndex {
 		if len(other.KeyColumns) == 0 || !slices.Contains(t.matchColumns, t.Source.FindColumn(other.KeyColumns[0])) {
 			continue
 		}
+		// A lookup does not imply a predicate on other columns.
+		if len(other.SearchColumns) == 0 && len(other.ReadColumns) > len(other.KeyColumns) {
+			continue
+		}
 		prefix := other.SearchColumns[:min(len(other.SearchColumns), len(key.KeyColumns))]
 		if slices.ContainsFunc(key.KeyColumns, func(name string) bool { return !slices.Contains(prefix, name) }) {
 			described.hasCompetitor = true
