@@ -19,6 +19,8 @@ const (
 	maxPreparedKeyCount = 256
 	// maxVerdictCount bounds the consecutive verdicts that share a batch, and so need no commit between them.
 	maxVerdictCount = 32
+	// minParallelOperationCount is the size from which the other rows of a batch outweigh a hot one.
+	minParallelOperationCount = 1000
 	// maxBackendMemory bounds the private memory of the workers' backends, each of which needs backendBaseSize besides its plans.
 	maxBackendMemory = 480 << 20
 	backendBaseSize  = 6 << 20
@@ -37,7 +39,7 @@ type batcher struct {
 	open           *batchTransaction // collects the entries after the last submitted batch
 	fullSize       int               // at which open is submitted
 	lastSubmitTime time.Time
-	hasHotRows     bool // the last batch ended by plan.Batch.IsFull
+	hasHotRows     bool // the last batch ended early by plan.Batch.IsFull
 	hasPrepares    bool
 }
 
@@ -221,7 +223,7 @@ func (b *batcher) submitBatch() error {
 	if !b.hasVerdicts() {
 		closed.recordedBatch = b.records.finishRecord()
 	}
-	b.hasHotRows = closed.rows.IsFull()
+	b.hasHotRows = closed.rows.IsFull() && closed.rows.GetOperationCount() < minParallelOperationCount
 	b.openBatch(closed.rows.GetOperationCount() * 9 / 8)
 	batch := schedule.Batch{Changes: schedule.Changes{Dependencies: closed.rows.ListDependencies(), Payload: closed}, Size: closed.size}
 	for _, verdict := range closed.record.Verdicts {

@@ -18,15 +18,17 @@ const uniqueOrderDuration = 5 * time.Minute
 // replayPolicy is what the applier has learned from failed batches.
 type replayPolicy struct {
 	replayed       lsnRange // the entries that are applied alone and one row at a time
+	lastFailedLSN  pg.LSN   // the end of the last failed batch
 	uniqueOrder    plan.UniqueOrder
 	expirationTime time.Time // of uniqueOrder
 }
 
 func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
 	// Most first failures are false, and batches in the next order find that out much faster than a replay.
-	if p.getUniqueOrder(now) != plan.UniqueOrderNone {
+	if p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.startLSN <= p.lastFailedLSN {
 		p.replayed = lsnRange{startLSN: failure.startLSN, endLSN: failure.endLSN}
 	}
+	p.lastFailedLSN = failure.endLSN
 	p.uniqueOrder = min(p.getUniqueOrder(now)+1, plan.UniqueOrderByStream)
 	p.expirationTime = now.Add(uniqueOrderDuration)
 }

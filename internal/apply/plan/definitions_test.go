@@ -53,6 +53,7 @@ var tableDefinitions = []tableDefinition{
 
 	{"citext_key", idKey, idKey, false, alterItem + "ALTER id TYPE citext"},
 	{"caseless_key", idKey, idKey, false, alterItem + "ALTER id TYPE text COLLATE caseless, ADD CHECK (code <> 'Z')"},
+	{"checked_key", idKey, nil, false, alterItem + "ADD CHECK (id <> 'A')"},
 	{"check_collation", idKey, idKey, false, alterItem + "ALTER code TYPE text COLLATE linguistic; ALTER TABLE item ADD CHECK (code < 'I')"},
 	{"check_columns", idKey, idKey, false, alterItem + "ADD CHECK (quantity < 9 OR body IS NULL), ALTER code SET NOT NULL"},
 	{"narrow_types", idKey, idKey, false, alterItem + "ALTER quantity TYPE small, ALTER body TYPE varchar(4)"},

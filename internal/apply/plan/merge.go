@@ -24,16 +24,39 @@ func (p *Planner) mergeStep(batch *Batch, last write, next *step, oldKey, newKey
 		return p.mergeReinsert(batch, last.index, next)
 	case next.Kind == target.Delete || previous.Kind == target.Delete:
 		return 0, false
+	case table.Key != nil && len(next.Old) > 0:
+		return last.index, newKey != oldKey && p.isWrittenBefore(newKey, previous) && p.mergeKeyChange(batch, previous, next)
 	case table.Key != nil:
-		return last.index, len(next.Old) == 0 && p.loadVersion(previous, previous.New, p.newValues) && p.replaceVersion(batch, previous, next)
+		return last.index, p.loadVersion(previous, previous.New, p.newValues) && p.replaceVersion(batch, previous, next)
 	case table.Source.Identity == schema.IdentityFull:
-		// The new row must not appear before an earlier change of an identical one.
-		identical, _ := p.tracker.get(newKey)
-		isOrdered := newKey == oldKey || identical.commitIndex <= previous.dependency
+		isOrdered := newKey == oldKey || p.isWrittenBefore(newKey, previous)
 		return last.index, isOrdered && p.loadVersion(previous, previous.New, p.oldValues) && p.replaceVersion(batch, previous, next)
 	default:
 		return 0, false // only the statement of next shows that its key matches exactly one row
 	}
+}
+
+// isWrittenBefore reports whether the last write of key, if any, commits before s runs.
+func (p *Planner) isWrittenBefore(key Key, s *step) bool {
+	last, _ := p.tracker.get(key)
+	return last.commitIndex <= s.dependency && (p.Earlier == nil || p.Earlier.GetDependency([]Key{key}) <= s.dependency)
+}
+
+// mergeKeyChange merges an UPDATE of the key. If previous has itself introduced the replaced key, a probe
+// takes over the test that no row has it.
+func (p *Planner) mergeKeyChange(batch *Batch, previous, next *step) bool {
+	table := next.table
+	if table.HasOtherUniqueIndex || table.IsSequential || len(table.Key) != len(table.GetMatchColumns()) || table.Source.Bound != nil ||
+		previous.Kind == target.Update && len(previous.Old) == 0 {
+		return false
+	}
+	probe := *previous
+	probe.Operation = target.Operation{Kind: target.ProbeKey, Old: next.Old}
+	if !p.loadVersion(previous, previous.New, p.oldValues) || !p.replaceVersion(batch, previous, next) {
+		return false
+	}
+	batch.steps = append(batch.steps, probe)
+	return true
 }
 
 // mergeReinsert turns a DELETE and the INSERT next into an UPDATE, and merges that in turn.

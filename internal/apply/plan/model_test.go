@@ -139,6 +139,11 @@ func (tx *transaction) applyOperation(operation target.Operation) error {
 		return tx.probeCode(next)
 	}
 	previous := tx.readRow(identity[idColumn])
+	if operation.Kind == target.ProbeKey && previous != (row{}) {
+		return errConflict
+	} else if operation.Kind == target.ProbeKey {
+		return nil
+	}
 	isFound := previous != row{} && (!tx.variant.isKeyless || previous == identity)
 	if isFound == (operation.Kind == target.Insert) {
 		return errConflict

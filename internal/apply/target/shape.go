@@ -22,7 +22,7 @@ type shape struct {
 	nullMatches         string // a rune for each indexed match column that is NULL; only without Key
 }
 
-func (s *shape) hasNew() bool { return s.kinds != Delete }
+func (s *shape) hasNew() bool { return s.kinds != Delete && s.kinds != ProbeKey }
 
 // needsTag reports whether Operation.getTag is a parameter: if it differs between rows, or if no
 // column gives the number of rows.

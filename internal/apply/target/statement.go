@@ -82,6 +82,8 @@ func (b *builder) build() string {
 		return b.buildValidate()
 	case b.shape.kinds == ProbeUnique:
 		return b.buildUniqueProbe()
+	case b.shape.kinds == ProbeKey:
+		return fmt.Sprintf("SELECT pgfanout.raise_conflict('the row exists') FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)", b.getSource(), b.name, b.getRowCondition())
 	case b.shape.kinds == CountKey:
 		return b.buildKeyCount()
 	case b.shape.kinds == VerifyUnique:

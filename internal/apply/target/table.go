@@ -122,6 +122,8 @@ const (
 	VerifyUnique
 	// ProbeUnique fails if another row has one of the OtherUniqueKeys of New, a version that merging left unwritten.
 	ProbeUnique
+	// ProbeKey fails if a row has the Key of Old, a key that merging left unwritten.
+	ProbeKey
 	// CountKey is a change of the number of rows that have the DeferrableKeys of New, whose unchanged values are
 	// those of the row Old. The operations of one statement fail if two rows have a key after some Transaction.
 	CountKey
