@@ -39,6 +39,12 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 		return after, err
 	}
 	changed.isEditable = true
+	if err = e.commitLabels(); err != nil {
+		return nil, err
+	}
+	if err = e.renameTypes(change); err != nil {
+		return nil, err
+	}
 	added := after.Columns[after.FindColumn(change.AddedValue.Column)]
 	var text *string
 	if value := entry.Value(change.AddedValue.Value); !value.IsNull() {

@@ -84,7 +84,9 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 	for index := range parsed {
 		changes[index] = &parsed[index]
 	}
-	w.discardModels(changes...)
+	if w.writer == nil || len(changes) == 1 && changes[0].AddedValue != nil {
+		w.discardModels(changes...)
+	}
 	switch {
 	case w.header.Kind == entry.CommitPrepared:
 		return w.requirePreparedChanges(changes)

@@ -33,10 +33,13 @@ func newSchemaEditor(w *entryWriter, changes ...*schema.TableChange) *schemaEdit
 
 // applyChanges first gives all types and tables their names, and then changes one table after another.
 func (e *schemaEditor) applyChanges() error {
-	if e.mode != config.SchemaChangesNone {
-		if err := e.commitLabels(); err != nil {
-			return err
-		}
+	if err := e.readCatalog(); err != nil {
+		return err
+	}
+	e.changes = slices.DeleteFunc(slices.Clone(e.changes), e.catalog.IsReadyForCopy)
+	e.discardModels(e.changes...)
+	if err := e.commitLabels(); err != nil {
+		return err
 	}
 	if err := e.runRequired(func(g *ddl.Generator) { g.RenameNamespaces(e.changes...) }); err != nil {
 		return err
@@ -66,6 +69,9 @@ func (e *schemaEditor) applyChanges() error {
 
 // commitLabels adds enum labels outside the entry's transaction, which could not use them otherwise.
 func (e *schemaEditor) commitLabels() error {
+	if e.mode == config.SchemaChangesNone {
+		return nil
+	}
 	generator, err := e.generateStatements(func(g *ddl.Generator) { g.AddLabels(e.changes...) })
 	if err != nil {
 		return err
@@ -200,7 +206,8 @@ func (e *schemaEditor) emptyTable(change *schema.TableChange, table *ddl.Table) 
 // previous is the subscriber's table before the change, or nil.
 func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *ddl.Table) error {
 	table, err := e.readTable(change)
-	if err == nil && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
+	// A partition has the columns of its parent.
+	if err == nil && !table.IsPartition && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
 		err = e.executeSQL("INSERT INTO pgfanout.created_columns SELECT $1, generate_series($2::int + 1, $3::int) ON CONFLICT DO NOTHING",
 			table.OID, previous.GetLastColumnNumber(), table.GetLastColumnNumber())
 	}

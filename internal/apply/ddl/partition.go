@@ -11,6 +11,11 @@ import (
 
 // CreatePartitions adds new partitions to the subscriber's tables that have the publisher's partition key.
 func (g *Generator) CreatePartitions(change *schema.TableChange) {
+	// A table that has none of the publisher's existing partitions is partitioned in its owner's way.
+	isPresent := func(partition schema.Partition) bool { return g.Catalog.Tables[partition.Name] != nil }
+	if change.Before == nil && g.Catalog.Tables[change.After.Table.Name].HasChildren && !slices.ContainsFunc(change.Partitions, isPresent) {
+		return
+	}
 	for _, partition := range change.Partitions {
 		isBelowTable := func(parent *Table) bool { return parent.Name == change.After.Table.Name || parent.IsPartition }
 		if parent := g.Catalog.Tables[partition.Parent]; parent != nil && isBelowTable(parent) && partition.Name != change.After.Table.Name {

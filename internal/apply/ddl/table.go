@@ -18,6 +18,30 @@ const (
 	stateNotSupported       = "0A000"
 )
 
+// IsReadyForCopy reports whether a change only announces the copy of a table that needs no statement.
+func (c *Catalog) IsReadyForCopy(change *schema.TableChange) bool {
+	if change.Before != nil || change.Rows != schema.RowsCopied || c.Tables[change.After.Table.Name] == nil {
+		return false
+	}
+	// The generator modifies its catalog.
+	g := &Generator{Catalog: &Catalog{Namespaces: map[string]int{}, Types: map[schema.TableName]*Type{}, Tables: map[schema.TableName]*Table{}}}
+	for _, t := range listUserTypes(change.After.Table) {
+		if existing := c.Types[t.GetName()]; existing != nil {
+			g.Catalog.Types[t.GetName()] = new(*existing)
+		}
+	}
+	for _, partition := range change.Partitions {
+		g.Catalog.Tables[partition.Name] = c.Tables[partition.Name]
+	}
+	table := *c.Tables[change.After.Table.Name]
+	table.Columns = slices.Clone(table.Columns)
+	g.Catalog.Tables[table.Name] = &table
+	g.AddLabels(change)
+	g.AlterColumns(change, false)
+	g.CreatePartitions(change)
+	return len(g.Statements) == 0
+}
+
 // CreateTable creates a table that enters the slice or awaits a copy, without constraints.
 // One that the subscriber has lost is not created, because it would lack its rows.
 func (g *Generator) CreateTable(change *schema.TableChange) {
@@ -48,9 +72,12 @@ func (g *Generator) retireLeftovers(change *schema.TableChange, table *Table) {
 			column := table.FindColumn(name)
 			return column != nil && !table.IsColumnReplicated(column)
 		})
+		// The subscriber's owner may have given the same table a key that the publisher lacks.
+		wasSatisfied := table.holdsRowsOf(after.Table.OID) &&
+			!slices.ContainsFunc(index.Columns, func(name string) bool { return after.Table.FindColumn(name) < 0 })
 		switch {
 		case !index.IsPrimary:
-		case isLocal || table.IsPartition || after.Definition == nil || hasUniqueIndex(after, index.Columns):
+		case isLocal || wasSatisfied || table.IsPartition || after.Definition == nil || hasUniqueIndex(after, index.Columns):
 			keyColumns = index.Columns
 		default:
 			g.dropIndex(table, index)

@@ -61,7 +61,13 @@ func GetUnmappedStagingSQL(source *schema.Table, name string) string {
 func (t *Table) GetConversionSQL(name string) string {
 	values := make([]string, len(t.Columns))
 	for index := range t.Columns {
-		values[index] = t.Columns[index].name + "::" + t.Columns[index].baseType
+		column := &t.Columns[index]
+		value := column.name
+		// Like the stream, it converts through the output function: a cast to text would strip a char(n).
+		if t.Source.Columns[index].Type.GetBaseType().OID != column.columnType.OID {
+			value = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN concat(%[1]s) END", value)
+		}
+		values[index] = value + "::" + column.baseType + " AS " + column.name
 	}
 	return "(SELECT " + strings.Join(values, ", ") + " FROM " + name + ")"
 }
