@@ -24,7 +24,7 @@ var textOperatorClasses = []pg.OID{3126, 4217, 4218}
 
 // findBound returns the condition that selects exactly the rows of a partition among those of the target,
 // or nil if no such condition on the published columns is known.
-func (t *Target) findBound(partition pg.OID) *schema.Bound {
+func (t *Table) findBound(partition pg.OID) *schema.Bound {
 	bound := &schema.Bound{}
 	for partition != t.Table.OID {
 		terms, isExact := t.findBoundTerms(t.members[partition])
@@ -38,7 +38,7 @@ func (t *Target) findBound(partition pg.OID) *schema.Bound {
 }
 
 // findBoundTerms is findBound among the rows of the partition's parent.
-func (t *Target) findBoundTerms(partition schema.Relation) (terms []schema.BoundTerm, isExact bool) {
+func (t *Table) findBoundTerms(partition schema.Relation) (terms []schema.BoundTerm, isExact bool) {
 	parent := t.members[partition.Parent]
 	values, err := parsePartitionValues(parent, partition)
 	if err != nil || values.Strategy == schema.PartitionByHash {
@@ -61,7 +61,7 @@ func (t *Target) findBoundTerms(partition schema.Relation) (terms []schema.Bound
 }
 
 // findBoundColumns returns the partition key of a member, or nil unless a subscriber can evaluate it.
-func (t *Target) findBoundColumns(parent schema.Relation) (columns []schema.BoundColumn) {
+func (t *Table) findBoundColumns(parent schema.Relation) (columns []schema.BoundColumn) {
 	key := parent.Definition.PartitionKey
 	for index, column := range listPartitionColumns(parent) {
 		baseType := column.Type.GetBaseType()
@@ -80,7 +80,7 @@ func (t *Target) findBoundColumns(parent schema.Relation) (columns []schema.Boun
 
 // isComparedPortably reports whether every server gives the same result as the publisher's partition key,
 // with the type's default operators and the C collation.
-func (t *Target) isComparedPortably(baseType *schema.Type, column schema.PartitionColumn, strategy schema.PartitionStrategy) bool {
+func (t *Table) isComparedPortably(baseType *schema.Type, column schema.PartitionColumn, strategy schema.PartitionStrategy) bool {
 	isText := baseType.OID == datum.TextOID || baseType.OID == datum.VarcharOID
 	switch {
 	case column.OperatorClass >= pg.FirstNormalOID, column.Collation >= pg.FirstNormalOID:

@@ -9,10 +9,10 @@ import (
 )
 
 // Describe returns the target as a subscriber may see it.
-func (t *Target) Describe() *schema.SliceTable { return t.describeColumns(t.Table) }
+func (t *Table) Describe() *schema.SliceTable { return t.describeColumns(t.Table) }
 
 // describeColumns is Describe for another descriptor of the target.
-func (t *Target) describeColumns(table *schema.Table) *schema.SliceTable {
+func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 	definition := t.members[t.Table.OID].Definition
 	if definition == nil {
 		return &schema.SliceTable{Table: table}
@@ -31,13 +31,13 @@ func (t *Target) describeColumns(table *schema.Table) *schema.SliceTable {
 }
 
 // listMembers returns the target's relation and the partitions below it, sorted by OID.
-func (t *Target) listMembers() []schema.Relation {
+func (t *Table) listMembers() []schema.Relation {
 	return slices.SortedFunc(maps.Values(t.members), func(a, b schema.Relation) int { return cmp.Compare(a.Table.OID, b.Table.OID) })
 }
 
 // newTableChange compares two versions of a target. previous may be nil.
-func newTableChange(previous, target *Target) schema.TableChange {
-	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsExact}
+func newTableChange(previous, target *Table) schema.TableChange {
+	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished}
 	if previous == nil {
 		return change
 	}
@@ -51,7 +51,7 @@ func newTableChange(previous, target *Target) schema.TableChange {
 }
 
 // listNewPartitions returns the members of target, including itself, that are partitions and that previous lacks.
-func listNewPartitions(state *schema.State, previous, target *Target) (partitions []schema.Partition) {
+func listNewPartitions(state *schema.State, previous, target *Table) (partitions []schema.Partition) {
 	for _, member := range target.listMembers() {
 		if previous != nil && previous.members[member.Table.OID].Table != nil {
 			continue
@@ -73,7 +73,7 @@ func listNewPartitions(state *schema.State, previous, target *Target) (partition
 }
 
 // listRemovedPartitions returns a removal for each source of previous that target lacks.
-func listRemovedPartitions(state *schema.State, previous, target *Target) (removals []schema.Removal) {
+func listRemovedPartitions(state *schema.State, previous, target *Table) (removals []schema.Removal) {
 	for _, source := range previous.Sources {
 		if target.members[source.Table.OID].Table != nil {
 			continue
@@ -111,7 +111,7 @@ func renameBound(bound *schema.Bound, earlier, later *schema.Table) *schema.Boun
 }
 
 // haveSamePartitions reports whether two versions of a target route every row to the same leaf.
-func haveSamePartitions(previous, target *Target) bool {
+func haveSamePartitions(previous, target *Table) bool {
 	return previous != nil && maps.EqualFunc(previous.members, target.members, func(a, b schema.Relation) bool {
 		return a.Table.OID == target.Table.OID ||
 			a.Parent == b.Parent && a.Definition != nil && b.Definition != nil && a.Definition.PartitionBound == b.Definition.PartitionBound
@@ -119,7 +119,7 @@ func haveSamePartitions(previous, target *Target) bool {
 }
 
 // removeAddedColumns returns the target's descriptor without the columns for which a Fill message will follow.
-func removeAddedColumns(previous, target *Target) *schema.Table {
+func removeAddedColumns(previous, target *Table) *schema.Table {
 	columns := slices.DeleteFunc(slices.Clone(target.Table.Columns), func(column schema.Column) bool {
 		return column.Generated == 0 && previous.relation.FindColumnByNumber(column.Number) < 0
 	})
@@ -130,14 +130,14 @@ func removeAddedColumns(previous, target *Target) *schema.Table {
 }
 
 // canMoveRows reports whether a subscriber can take the rows of a detached partition from its former target.
-func canMoveRows(former, formerNow, detached *Target, change *schema.Change) bool {
+func canMoveRows(former, formerNow, detached *Table, change *schema.Change) bool {
 	oid := detached.Table.OID
 	if former == nil || formerNow == nil || detached.IsPartitioned || slices.Contains(change.Rewritten, oid) {
 		return false
 	}
 	hasSameColumns := len(former.Table.Columns) == len(detached.Table.Columns) && former.members[oid].Table.ID == detached.relation.ID &&
 		!slices.ContainsFunc(detached.Table.Columns, func(column schema.Column) bool { return former.Table.FindColumn(column.Name) < 0 })
-	return hasSameColumns && former.IsExact && detached.IsExact && former.CopyFilters == nil && detached.CopyFilters == nil &&
+	return hasSameColumns && former.IsFullyPublished && detached.IsFullyPublished && former.CopyFilters == nil && detached.CopyFilters == nil &&
 		former.Table.ID == formerNow.Table.ID && findCopyReason(former, formerNow, change) == "" && !isRewritten(formerNow, change) &&
 		former.findBound(oid) != nil
 }

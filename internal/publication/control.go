@@ -36,11 +36,11 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 
 // requireCopy excludes the target until it is copied. A copy is not safe if the subscriber's table
 // may hold rows that the publisher no longer has; then the operator decides.
-func (f *Filter) requireCopy(dst []byte, target *Target, reason string, isSafe bool) []byte {
+func (f *Filter) requireCopy(dst []byte, target *Table, reason string, isSafe bool) []byte {
 	return f.requireCopyInMode(dst, target, reason, isSafe, entry.CopyModeHold)
 }
 
-func (f *Filter) requireCopyInMode(dst []byte, target *Target, reason string, isSafe bool, mode entry.CopyMode) []byte {
+func (f *Filter) requireCopyInMode(dst []byte, target *Table, reason string, isSafe bool, mode entry.CopyMode) []byte {
 	name := target.Table.Name
 	if f.excluded[name] {
 		return dst
@@ -65,7 +65,7 @@ func (f *Filter) processCopyRequired(dst []byte, message entry.Message) ([]byte,
 		return dst, err
 	}
 	for _, member := range f.slice.bySource {
-		if member.source.Table.Name == required.Table && member.target.IsExact {
+		if member.source.Table.Name == required.Table && member.target.IsFullyPublished {
 			return f.requireCopy(dst, member.target, required.Reason, true), nil
 		}
 	}
@@ -78,7 +78,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		return dst, err
 	}
 	var routes []*route // the first of each target
-	sourceOIDs := map[*Target]map[pg.OID]bool{}
+	sourceOIDs := map[*Table]map[pg.OID]bool{}
 	hasExcluded := false
 	for _, id := range truncate.Tables {
 		r, err := f.getRoute(id)
@@ -102,7 +102,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		switch {
 		case len(sourceOIDs[r.target]) < len(r.target.Sources):
 			dst = f.appendPartialTruncate(dst, r.target, slices.Sorted(maps.Keys(sourceOIDs[r.target])))
-		case hasExcluded && r.target.IsExact:
+		case hasExcluded && r.target.IsFullyPublished:
 			// TRUNCATE without the excluded table fails if that has a foreign key to this one.
 			dst = f.requireCopy(dst, r.target, "it was truncated together with a table that awaits its copy", true)
 		case r.columnErr != nil:
@@ -117,9 +117,9 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	return dst, nil
 }
 
-func (f *Filter) appendPartialTruncate(dst []byte, target *Target, sourceOIDs []pg.OID) []byte {
+func (f *Filter) appendPartialTruncate(dst []byte, target *Table, sourceOIDs []pg.OID) []byte {
 	if f.isFixed || f.isAwaitingCopy(target) || f.lacksRefilledRows(target) {
-		return f.requireCopy(dst, target, "only some of its partitions were truncated", target.IsExact)
+		return f.requireCopy(dst, target, "only some of its partitions were truncated", target.IsFullyPublished)
 	}
 	change := newTableChange(target, target)
 	change.Removals = f.listRemovals(schema.RemovalTruncated, target, sourceOIDs)
@@ -127,7 +127,7 @@ func (f *Filter) appendPartialTruncate(dst []byte, target *Target, sourceOIDs []
 }
 
 type fillKey struct {
-	target *Target
+	target *Table
 	column string
 }
 
@@ -161,7 +161,7 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 			return dst, nil
 		}
 		if isSent || isCreated || f.lacksRefilledRows(r.target) {
-			return f.requireCopy(dst, r.target, "a column was added to one of its partitions separately", r.target.IsExact), nil
+			return f.requireCopy(dst, r.target, "a column was added to one of its partitions separately", r.target.IsFullyPublished), nil
 		}
 		if f.details.fills == nil {
 			f.details.isUsed, f.details.fills = true, map[fillKey]string{}
@@ -180,7 +180,7 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 	after := r.target.newDescriptor(columns, r.output)
 	before := r.target.newDescriptor(slices.Delete(slices.Clone(columns), index, index+1), r.output)
 	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{{
-		Before: r.target.describeColumns(before), After: r.target.describeColumns(after), IsFullyPublished: r.target.IsExact,
+		Before: r.target.describeColumns(before), After: r.target.describeColumns(after), IsFullyPublished: r.target.IsFullyPublished,
 		AddedValue: &schema.AddedValue{Column: r.output.Columns[index].Name, Value: fill.Value},
 	}}), nil
 }

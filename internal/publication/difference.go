@@ -10,11 +10,11 @@ import (
 
 // findCopyReason tells why change, which turned previous into target, makes a copy necessary. It
 // returns "" if the row changes suffice. previous is nil if the target is new to the slice.
-func findCopyReason(previous, target *Target, change *schema.Change) string {
+func findCopyReason(previous, target *Table, change *schema.Change) string {
 	existingOIDs := listExistingOIDs(target, change)
 	switch {
 	case target.findNonHeapSource() != nil:
-		// No row change would report the table. Target.Check refuses the copy until the cause is removed.
+		// No row change would report the table. Table.Check refuses the copy until the cause is removed.
 		return "its table access method is not heap"
 	case previous == nil && len(existingOIDs) == 0:
 		return ""
@@ -26,7 +26,7 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 		return "a partition was attached"
 	case slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool {
 		_, isRefilled := findRefill(change, oid)
-		return slices.Contains(existingOIDs, oid) && (!isRefilled || !target.IsExact)
+		return slices.Contains(existingOIDs, oid) && (!isRefilled || !target.IsFullyPublished)
 	}):
 		return "a schema change modified its values"
 	case previous.findNonHeapSource() != nil:
@@ -37,19 +37,19 @@ func findCopyReason(previous, target *Target, change *schema.Change) string {
 		return "its published columns changed"
 	case previous.Table.HasChangedType(target.Table, hasReplacedField):
 		return "a field of a composite type was renamed or replaced"
-	case target.IsExact && !previous.IsExact:
+	case target.IsFullyPublished && !previous.IsFullyPublished:
 		return "changes that were not published before are now"
 	}
 	return ""
 }
 
 // listExistingOIDs returns the sources of target that may have had rows before change.
-func listExistingOIDs(target *Target, change *schema.Change) []pg.OID {
+func listExistingOIDs(target *Table, change *schema.Change) []pg.OID {
 	return slices.DeleteFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
 }
 
 // GetSourceOIDs returns the OIDs of Sources.
-func (t *Target) GetSourceOIDs() []pg.OID {
+func (t *Table) GetSourceOIDs() []pg.OID {
 	oids := make([]pg.OID, len(t.Sources))
 	for index, source := range t.Sources {
 		oids[index] = source.Table.OID
@@ -59,7 +59,7 @@ func (t *Target) GetSourceOIDs() []pg.OID {
 
 // haveColumnsChanged reports whether the published columns differ by more than DROP COLUMN, RENAME
 // COLUMN, and ADD COLUMN without a column list, which has a Fill message.
-func haveColumnsChanged(previous, target *Target) bool {
+func haveColumnsChanged(previous, target *Table) bool {
 	return slices.ContainsFunc(target.relation.Columns, func(column schema.Column) bool {
 		isPublished := target.Table.FindColumnByNumber(column.Number) >= 0
 		if previous.relation.FindColumnByNumber(column.Number) < 0 {

@@ -21,7 +21,7 @@ type Filter struct {
 	slice        *slice
 	excluded     map[schema.TableName]bool
 	// earlierTargets has the versions that stay in force until the copies in entry.CopyModeWiden commit.
-	earlierTargets map[schema.TableName]*Target
+	earlierTargets map[schema.TableName]*Table
 	isFixed        bool // Schema messages do not change state
 
 	tables     map[schema.TableID]*schema.Table // the log's descriptors since the last Schema message
@@ -56,7 +56,7 @@ type entryDetails struct {
 // excluded targets, which await a copy.
 func NewFilter(publications []string, state *schema.State, excluded []schema.TableName) *Filter {
 	f := &Filter{
-		publications: publications, state: state, slice: newSlice(), earlierTargets: map[schema.TableName]*Target{},
+		publications: publications, state: state, slice: newSlice(), earlierTargets: map[schema.TableName]*Table{},
 		tables: map[schema.TableID]*schema.Table{}, routes: map[schema.TableID]*route{},
 	}
 	f.slice.addTargets(state, publications)
@@ -255,7 +255,7 @@ func (f *Filter) defineOutput(dst []byte, r *route) []byte {
 // failChange replaces a change with a Failure message, unless the entry already has one.
 func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	// A copy would resend a Prepare entry, which would then require the next copy.
-	if failure.HasCode(cause, failure.CodeOutdatedValue) && r.target.IsExact && !f.isFixed && f.getEntryKind() == entry.Commit {
+	if failure.HasCode(cause, failure.CodeOutdatedValue) && r.target.IsFullyPublished && !f.isFixed && f.getEntryKind() == entry.Commit {
 		return f.requireCopy(dst, r.target, errOutdatedValue.Error(), true)
 	}
 	if f.hasDroppedKey(r) {

@@ -128,7 +128,7 @@ func describeSlice(state *schema.State, publications []string) (lines []string) 
 	targets, err := ResolveSlice(state, publications)
 	for _, target := range targets {
 		lines = append(lines, fmt.Sprintf("target %s sources=%v copy_filters=%d exact=%t",
-			describeTable(target.Table), target.GetSourceOIDs(), len(target.CopyFilters), target.IsExact))
+			describeTable(target.Table), target.GetSourceOIDs(), len(target.CopyFilters), target.IsFullyPublished))
 		err = errors.Join(err, target.Check(), target.CheckIdentity())
 	}
 	if err != nil {

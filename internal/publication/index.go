@@ -12,19 +12,19 @@ import (
 // slice indexes the result of ResolveSlice.
 type slice struct {
 	missingErr error // names the publications that do not exist
-	byName     map[schema.TableName]*Target
-	byOID      map[pg.OID]*Target
+	byName     map[schema.TableName]*Table
+	byOID      map[pg.OID]*Table
 	bySource   map[pg.OID]member
 }
 
 // member is a source with its target.
 type member struct {
-	target *Target
+	target *Table
 	source Source
 }
 
 func newSlice() *slice {
-	return &slice{byName: map[schema.TableName]*Target{}, byOID: map[pg.OID]*Target{}, bySource: map[pg.OID]member{}}
+	return &slice{byName: map[schema.TableName]*Table{}, byOID: map[pg.OID]*Table{}, bySource: map[pg.OID]member{}}
 }
 
 func (s *slice) cloneIndexes() *slice {
@@ -32,7 +32,7 @@ func (s *slice) cloneIndexes() *slice {
 }
 
 // addTargets adds the targets of state and returns them, sorted by name.
-func (s *slice) addTargets(state *schema.State, publications []string) (targets []Target) {
+func (s *slice) addTargets(state *schema.State, publications []string) (targets []Table) {
 	targets, s.missingErr = ResolveSlice(state, publications)
 	for index := range targets {
 		s.addTarget(&targets[index])
@@ -40,7 +40,7 @@ func (s *slice) addTargets(state *schema.State, publications []string) (targets 
 	return targets
 }
 
-func (s *slice) addTarget(target *Target) {
+func (s *slice) addTarget(target *Table) {
 	s.byName[target.Table.Name] = target
 	s.byOID[target.Table.OID] = target
 	for _, source := range target.Sources {
@@ -48,7 +48,7 @@ func (s *slice) addTarget(target *Target) {
 	}
 }
 
-func (s *slice) removeTarget(target *Target) {
+func (s *slice) removeTarget(target *Table) {
 	delete(s.byName, target.Table.Name)
 	delete(s.byOID, target.Table.OID)
 	for _, source := range target.Sources {
@@ -59,7 +59,7 @@ func (s *slice) removeTarget(target *Target) {
 // applyChange updates the slice from the state previous to the state next. It returns the targets
 // that change may affect, in their earlier and their later version. Unless change modifies one of
 // the publications, it resolves only the partition trees of the changed relations.
-func (s *slice) applyChange(previous, next *schema.State, change *schema.Change, publications []string) (replaced *slice, targets []Target) {
+func (s *slice) applyChange(previous, next *schema.State, change *schema.Change, publications []string) (replaced *slice, targets []Table) {
 	replaced = newSlice()
 	before, _ := selectPublications(previous, publications)
 	if after, _ := selectPublications(next, publications); change.IsComplete || !reflect.DeepEqual(before, after) {
@@ -121,7 +121,7 @@ func findRoot(state *schema.State, relation schema.Relation) schema.Relation {
 
 // findPredecessor returns the earlier version of a later target, or the target that had one of its sources, or
 // nil if the later target is new to the slice.
-func (s *slice) findPredecessor(later *Target) *Target {
+func (s *slice) findPredecessor(later *Table) *Table {
 	if target := s.byOID[later.Table.OID]; target != nil {
 		return target
 	}

@@ -31,8 +31,8 @@ func (f *Filter) ListChangedTargets(message entry.Message) (names []schema.Table
 }
 
 // hasSameRows reports whether change has left a target as it was, apart from new empty partitions.
-func hasSameRows(previous, target *Target, change *schema.Change) bool {
-	if previous == nil || previous.Table.ID != target.Table.ID || previous.Actions != target.Actions || previous.IsExact != target.IsExact ||
+func hasSameRows(previous, target *Table, change *schema.Change) bool {
+	if previous == nil || previous.Table.ID != target.Table.ID || previous.Actions != target.Actions || previous.IsFullyPublished != target.IsFullyPublished ||
 		previous.findNonHeapSource() != nil || target.findNonHeapSource() != nil {
 		return false
 	}
@@ -43,7 +43,7 @@ func hasSameRows(previous, target *Target, change *schema.Change) bool {
 
 // isWidened reports whether target provably has every row, column and action of previous, an earlier
 // version of the same relation.
-func isWidened(previous, target *Target) bool {
+func isWidened(previous, target *Table) bool {
 	lacksColumn := slices.ContainsFunc(previous.Table.Columns, func(column schema.Column) bool { return target.Table.FindColumn(column.Name) < 0 })
 	hasSameSources := slices.EqualFunc(previous.Sources, target.Sources, func(earlier, later Source) bool {
 		return earlier.Table.ID == later.Table.ID && earlier.Actions&^later.Actions == 0 && !earlier.isNonHeap && !later.isNonHeap
@@ -52,7 +52,7 @@ func isWidened(previous, target *Target) bool {
 }
 
 // coversRows reports whether each filter of outer passes every row that the same filter of inner passes.
-func coversRows(outer, inner *Target) bool {
+func coversRows(outer, inner *Table) bool {
 	return coversFilters(outer.CopyFilters, inner.CopyFilters) && !slices.ContainsFunc(rowActions, func(action schema.Action) bool {
 		return inner.Actions&action != 0 && !coversFilters(outer.actionFilters[action], inner.actionFilters[action])
 	})
@@ -79,14 +79,14 @@ func isImplied(innerTree, outerTree string) bool {
 
 // chooseCopyMode returns what the stream can do while it awaits the copy that change requires. For
 // entry.CopyModeWiden, it keeps previous in force.
-func (f *Filter) chooseCopyMode(previous, target *Target, change *schema.Change) entry.CopyMode {
+func (f *Filter) chooseCopyMode(previous, target *Table, change *schema.Change) entry.CopyMode {
 	isRewritten := slices.ContainsFunc(target.Sources, func(source Source) bool { return slices.Contains(change.Rewritten, source.Table.OID) })
 	switch {
 	case f.findWideningConflict(previous, target, change) != "":
 		return entry.CopyModeHold
 	case previous == nil:
 		return entry.CopyModeOmit
-	case previous.IsExact && !isRewritten && isWidened(previous, target):
+	case previous.IsFullyPublished && !isRewritten && isWidened(previous, target):
 		f.earlierTargets[target.Table.Name] = previous
 		return entry.CopyModeWiden
 	default:
@@ -95,7 +95,7 @@ func (f *Filter) chooseCopyMode(previous, target *Target, change *schema.Change)
 }
 
 // findWideningConflict tells why the earlier version of a target cannot stay in force after change, or returns "".
-func (f *Filter) findWideningConflict(previous, target *Target, change *schema.Change) string {
+func (f *Filter) findWideningConflict(previous, target *Table, change *schema.Change) string {
 	isWidening := f.earlierTargets[target.Table.Name] != nil || previous != nil && f.earlierTargets[previous.Table.Name] != nil
 	if isWidening && (!hasSameRows(previous, target, change) || !isWidened(previous, target)) {
 		return "it changed again before its copy had committed"
@@ -121,7 +121,7 @@ func (f *Filter) getMemberInForce(current member) member {
 }
 
 // DescribeCopy returns the change that gives a subscriber what it lacks of the table under state.
-func (t *Target) DescribeCopy(state *schema.State) schema.TableChange {
+func (t *Table) DescribeCopy(state *schema.State) schema.TableChange {
 	change := newTableChange(nil, t)
 	change.Rows = schema.RowsCopied
 	change.Partitions = listNewPartitions(state, nil, t)

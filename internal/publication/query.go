@@ -18,7 +18,7 @@ var ErrFilterChanged = errors.New("row filter changed on the publisher")
 
 // BuildQuery returns a SELECT of the target's published columns and rows. It is valid on conn, a
 // connection to the publisher, because constants are printed according to the session's settings.
-func (t *Target) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Table) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error) {
 	source, err := t.BuildSource(ctx, conn)
 	if err != nil {
 		return "", err
@@ -28,7 +28,7 @@ func (t *Target) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error)
 }
 
 // BuildSourceQueries is BuildQuery for each source by itself.
-func (t *Target) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+func (t *Table) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]string, error) {
 	condition, err := t.readCondition(ctx, conn)
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (t *Target) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]stri
 
 // buildSelect returns a query up to its table. A column of an unsupported type, which may lack a send
 // function, yields true for any value other than NULL.
-func (t *Target) buildSelect(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Table) buildSelect(ctx context.Context, conn *pgx.Conn) (string, error) {
 	columns := make([]string, len(t.Table.Columns))
 	for index, column := range t.Table.Columns {
 		columns[index] = pg.QuoteIdentifier(column.Name)
@@ -65,7 +65,7 @@ func (t *Target) buildSelect(ctx context.Context, conn *pgx.Conn) (string, error
 
 // BuildSource returns the part of BuildQuery after FROM: the table and a WHERE clause, to which
 // the caller may append AND and a condition.
-func (t *Target) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Table) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error) {
 	if err := t.Check(); err != nil {
 		return "", err
 	}
@@ -85,7 +85,7 @@ func (t *Target) BuildSource(ctx context.Context, conn *pgx.Conn) (string, error
 		t.Table.Name.Quote(), strings.Join(oids, ","), condition), nil
 }
 
-func (t *Target) readCondition(ctx context.Context, conn *pgx.Conn) (string, error) {
+func (t *Table) readCondition(ctx context.Context, conn *pgx.Conn) (string, error) {
 	const query = `
 		SELECT r.prqual::text, pg_catalog.pg_get_expr(r.prqual, r.prrelid)
 		FROM pg_catalog.pg_publication_rel r JOIN pg_catalog.pg_publication p ON p.oid = r.prpubid

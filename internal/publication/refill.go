@@ -16,7 +16,7 @@ import (
 
 var errInterleavedRefill = errors.New("its rows were changed between the rewrites of two of its partitions")
 
-func isRewritten(target *Target, change *schema.Change) bool {
+func isRewritten(target *Table, change *schema.Change) bool {
 	return slices.ContainsFunc(listExistingOIDs(target, change), func(oid pg.OID) bool { return slices.Contains(change.Rewritten, oid) })
 }
 
@@ -29,7 +29,7 @@ func findRefill(change *schema.Change, table pg.OID) (schema.Refill, bool) {
 }
 
 // awaitRefills omits the changes of the target's sources that the entry refills, and returns those that existed before.
-func (f *Filter) awaitRefills(target *Target) (existingOIDs []pg.OID) {
+func (f *Filter) awaitRefills(target *Table) (existingOIDs []pg.OID) {
 	change := f.details.change
 	isReplaced := isRewritten(target, change)
 	for _, oid := range target.GetSourceOIDs() {
@@ -53,14 +53,14 @@ func (f *Filter) awaitRefill(refill schema.Refill) {
 }
 
 // omitRows omits the changes of a target until the end of the entry, by awaiting refills that no message has.
-func (f *Filter) omitRows(target *Target) {
+func (f *Filter) omitRows(target *Table) {
 	for _, oid := range target.GetSourceOIDs() {
 		f.awaitRefill(schema.Refill{Table: oid, IsEmpty: true})
 	}
 }
 
 // lacksRefilledRows reports whether some of the rows that replace those of a target are still to come.
-func (f *Filter) lacksRefilledRows(target *Target) bool {
+func (f *Filter) lacksRefilledRows(target *Table) bool {
 	for oid, refill := range f.details.awaitedRefills {
 		if !refill.IsEmpty && target.members[oid].Table != nil && !slices.Contains(f.details.change.Created, oid) {
 			return true
@@ -82,7 +82,7 @@ func (f *Filter) processRefill(message entry.Message) error {
 func (f *Filter) requireMissingRefills(dst []byte) []byte {
 	for _, oid := range slices.Sorted(maps.Keys(f.details.awaitedRefills)) {
 		if target := f.slice.bySource[oid].target; f.details.awaitedRefills[oid].FileNode != 0 && f.getEntryKind() == entry.Commit {
-			dst = f.requireCopy(dst, target, "the change log lacks the rows of its rewrite", target.IsExact)
+			dst = f.requireCopy(dst, target, "the change log lacks the rows of its rewrite", target.IsFullyPublished)
 		}
 	}
 	return dst

@@ -24,7 +24,7 @@ var errOutdatedValue = errors.New("an enum label or a field of a composite type 
 type route struct {
 	id     schema.TableID
 	input  *schema.Table
-	target *Target // nil if the rows are not published
+	target *Table // nil if the rows are not published
 	source Source
 	// prepared replaces the route in a Prepare entry without a PreparedSchema message, as version 1
 	// wrote them, if input has columns beyond those of the state.
@@ -53,7 +53,7 @@ type rule struct {
 }
 
 // newRoute plans the rows that input, any version of the source's descriptor, describes.
-func (t *Target) newRoute(source Source, input *schema.Table, isPrepare bool) *route {
+func (t *Table) newRoute(source Source, input *schema.Table, isPrepare bool) *route {
 	r := &route{id: input.ID, input: input, target: t, source: source, values: make([]entry.Value, len(input.Columns))}
 	r.mapColumns(isPrepare)
 	r.columnErr = r.wrapError(cmp.Or(t.columnListErr, r.checkColumns()))
@@ -100,7 +100,7 @@ func (r *route) findInputIndex(name string) int {
 	return r.input.FindColumnByNumber(r.source.Table.Columns[index].Number)
 }
 
-func (t *Target) isNewColumnPublished(column schema.Column) bool {
+func (t *Table) isNewColumnPublished(column schema.Column) bool {
 	return !t.hasColumnList && isPublishedWithoutList(column, t.hasStoredGenerated)
 }
 

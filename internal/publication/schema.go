@@ -15,8 +15,8 @@ const firstUnvalidatedNotNullVersion = 18
 
 // transition is the effect of a Schema message on the slice.
 type transition struct {
-	replaced *slice   // the earlier versions of targets, and the targets that left the slice
-	targets  []Target // those that the message may affect, sorted by name
+	replaced *slice  // the earlier versions of targets, and the targets that left the slice
+	targets  []Table // those that the message may affect, sorted by name
 }
 
 func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effect transition, err error) {
@@ -79,7 +79,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		if tableChange.HasEffect() {
 			changes = append(changes, tableChange)
 		}
-		switch isSafe := previous == nil || previous.IsExact && target.IsExact; {
+		switch isSafe := previous == nil || previous.IsFullyPublished && target.IsFullyPublished; {
 		case reason == "" || tableChange.Rows != schema.RowsCopied:
 		case f.getEntryKind() == entry.Prepare:
 			// No snapshot has the transaction's rows before its verdict, which requires the copy.
@@ -99,7 +99,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 }
 
 // findPendingRename returns the reason for a copy of a target that awaited one under another name, or "".
-func (f *Filter) findPendingRename(previous, target *Target) string {
+func (f *Filter) findPendingRename(previous, target *Table) string {
 	if previous != nil && previous.Table.Name != target.Table.Name && f.isAwaitingCopy(previous) {
 		return "it was renamed while it awaited a copy"
 	}
@@ -111,21 +111,21 @@ func (f *Filter) ListAwaitingCopy() []schema.TableName {
 	return slices.AppendSeq(f.GetExcluded(), maps.Keys(f.earlierTargets))
 }
 
-func (f *Filter) isAwaitingCopy(target *Target) bool {
+func (f *Filter) isAwaitingCopy(target *Table) bool {
 	return f.excluded[target.Table.Name] || f.earlierTargets[target.Table.Name] != nil
 }
 
 func listDroppedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
 	for _, oid := range change.Dropped {
 		if dropped := replaced.byOID[oid]; dropped != nil && !slices.Contains(change.Withdrawn, oid) {
-			changes = append(changes, schema.TableChange{Before: dropped.Describe(), IsFullyPublished: dropped.IsExact})
+			changes = append(changes, schema.TableChange{Before: dropped.Describe(), IsFullyPublished: dropped.IsFullyPublished})
 		}
 	}
 	return changes
 }
 
 // describeTableChange returns what the entry's Schema message does to a target. predecessor may be nil or another table.
-func (f *Filter) describeTableChange(predecessor, target *Target, needsCopy bool) schema.TableChange {
+func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool) schema.TableChange {
 	previous := f.details.replaced.byOID[target.Table.OID]
 	result := newTableChange(previous, target)
 	result.Partitions = listNewPartitions(f.state, previous, target)
@@ -151,13 +151,13 @@ func (f *Filter) describeTableChange(predecessor, target *Target, needsCopy bool
 	return result
 }
 
-func (f *Filter) isMovable(former, target *Target) bool {
+func (f *Filter) isMovable(former, target *Table) bool {
 	return former != nil && !f.isAwaitingCopy(former) && !f.isAwaitingCopy(target) &&
 		canMoveRows(former, f.slice.byOID[former.Table.OID], target, f.details.change)
 }
 
 // listRemovals returns the removals of all rows that some sources of a target have at this point of the entry.
-func (f *Filter) listRemovals(kind schema.RemovalKind, target *Target, sourceOIDs []pg.OID) (removals []schema.Removal) {
+func (f *Filter) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs []pg.OID) (removals []schema.Removal) {
 	if len(sourceOIDs) > 0 && len(sourceOIDs) == len(target.Sources) {
 		return []schema.Removal{{Kind: kind, Partition: target.Table.Name, Bound: &schema.Bound{}}}
 	}
@@ -178,7 +178,7 @@ func (f *Filter) listRemovals(kind schema.RemovalKind, target *Target, sourceOID
 
 // hasDroppedKey reports whether the route's rows precede the removal of their key by the open Commit entry.
 func (f *Filter) hasDroppedKey(r *route) bool {
-	return f.details.change != nil && f.getEntryKind() == entry.Commit && r.target != nil && r.target.IsExact &&
+	return f.details.change != nil && f.getEntryKind() == entry.Commit && r.target != nil && r.target.IsFullyPublished &&
 		slices.ContainsFunc(r.input.ListKeyNumbers(), func(number int16) bool { return r.source.Table.FindColumnByNumber(number) < 0 })
 }
 

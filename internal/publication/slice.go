@@ -22,8 +22,8 @@ import (
 )
 
 // ResolveSlice returns the targets of the named publications, sorted by name. If a publication does
-// not exist, it returns an error and the targets of the others. See also Target.Check.
-func ResolveSlice(state *schema.State, publications []string) ([]Target, error) {
+// not exist, it returns an error and the targets of the others. See also Table.Check.
+func ResolveSlice(state *schema.State, publications []string) ([]Table, error) {
 	selected, err := selectPublications(state, publications)
 	return resolveTargets(state, selected), err
 }
@@ -55,8 +55,8 @@ func selectPublications(state *schema.State, publications []string) ([]*schema.P
 	return selected, errors.Join(errs...)
 }
 
-func resolveTargets(state *schema.State, publications []*schema.Publication) []Target {
-	var targets []Target
+func resolveTargets(state *schema.State, publications []*schema.Publication) []Table {
+	var targets []Table
 	database := state.Database // a copy, so that a target does not retain state
 	sources := map[pg.OID][]Source{}
 	members := map[pg.OID]map[pg.OID]schema.Relation{}
@@ -80,7 +80,7 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 		targets[index].members = members[targets[index].Table.OID]
 		targets[index].setSources(sources[targets[index].Table.OID])
 	}
-	slices.SortFunc(targets, func(a, b Target) int { return compareNames(a.Table.Name, b.Table.Name) })
+	slices.SortFunc(targets, func(a, b Table) int { return compareNames(a.Table.Name, b.Table.Name) })
 	return targets
 }
 

@@ -9,8 +9,8 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// Target is one table of a slice.
-type Target struct {
+// Table is one table of a slice.
+type Table struct {
 	// Table has the name and identity of the published relation, and only its published columns.
 	Table         *schema.Table
 	IsPartitioned bool
@@ -18,9 +18,9 @@ type Target struct {
 	Actions       schema.Action // published for at least one source
 	// CopyFilters selects the rows of a copy: those that match any filter, or all if it is nil.
 	CopyFilters []RowFilter
-	// IsExact reports whether the stream keeps the table equal to a fresh copy, which requires that
+	// IsFullyPublished reports whether the stream keeps the table equal to a fresh copy, which requires that
 	// every action is published and that all of them use CopyFilters.
-	IsExact bool
+	IsFullyPublished bool
 
 	relation           *schema.Table              // with all columns
 	members            map[pg.OID]schema.Relation // the relation and the partitions below it
@@ -47,8 +47,8 @@ type RowFilter struct {
 
 var rowActions = []schema.Action{schema.ActionInsert, schema.ActionUpdate, schema.ActionDelete}
 
-func newTarget(database *schema.Database, relation schema.Relation, publications []*schema.Publication) Target {
-	target := Target{
+func newTarget(database *schema.Database, relation schema.Relation, publications []*schema.Publication) Table {
+	target := Table{
 		IsPartitioned: relation.IsPartitioned, CopyFilters: collectFilters(relation, publications),
 		relation: relation.Table, database: database, actionFilters: map[schema.Action][]RowFilter{},
 	}
@@ -79,7 +79,7 @@ func collectFilters(relation schema.Relation, publications []*schema.Publication
 }
 
 // selectColumns sets Table. If the publications disagree, the first one decides and Check fails.
-func (t *Target) selectColumns(relation schema.Relation, publications []*schema.Publication) {
+func (t *Table) selectColumns(relation schema.Relation, publications []*schema.Publication) {
 	var selected []schema.Column
 	for index, publication := range publications {
 		published, _ := findEntry(publication, relation)
@@ -113,7 +113,7 @@ func isPublishedWithoutList(column schema.Column, hasStoredGenerated bool) bool 
 
 // newDescriptor returns a descriptor of the target with the given columns, whose IsKey comes from
 // source. It has no identity if the columns do not include the whole key of source.
-func (t *Target) newDescriptor(columns []schema.Column, source *schema.Table) *schema.Table {
+func (t *Table) newDescriptor(columns []schema.Column, source *schema.Table) *schema.Table {
 	table := &schema.Table{OID: t.relation.OID, Name: t.relation.Name, Identity: source.Identity, Columns: columns}
 	if source.Identity == schema.IdentityKey && countKeyColumns(columns) < countKeyColumns(source.Columns) {
 		table.Identity = schema.IdentityNone
@@ -133,7 +133,7 @@ func countKeyColumns(columns []schema.Column) (count int) {
 	return count
 }
 
-func (t *Target) setSources(sources []Source) {
+func (t *Table) setSources(sources []Source) {
 	slices.SortFunc(sources, func(a, b Source) int { return cmp.Compare(a.Table.OID, b.Table.OID) })
 	t.Sources = sources
 	commonActions := schema.AllActions
@@ -141,13 +141,13 @@ func (t *Target) setSources(sources []Source) {
 		t.Actions |= source.Actions
 		commonActions &= source.Actions
 	}
-	t.IsExact = commonActions&t.Actions == schema.AllActions && !slices.ContainsFunc(rowActions, func(action schema.Action) bool {
+	t.IsFullyPublished = commonActions&t.Actions == schema.AllActions && !slices.ContainsFunc(rowActions, func(action schema.Action) bool {
 		return !areFiltersEqual(t.actionFilters[action], t.CopyFilters)
 	})
 }
 
 // Check returns the reason why the target cannot be replicated, with the remedy, or nil.
-func (t *Target) Check() error {
+func (t *Table) Check() error {
 	if table := t.findNonHeapSource(); table != nil {
 		return fmt.Errorf("table %s has a table access method other than heap, whose changes cannot be decoded: on the publisher, "+
 			"run ALTER TABLE %s SET ACCESS METHOD heap, or remove the table from the publication", table.Name, table.Name.Quote())
@@ -156,7 +156,7 @@ func (t *Target) Check() error {
 }
 
 // findNonHeapSource returns a source whose table access method is not heap, or nil.
-func (t *Target) findNonHeapSource() *schema.Table {
+func (t *Table) findNonHeapSource() *schema.Table {
 	for _, source := range t.Sources {
 		if source.isNonHeap {
 			return source.Table
@@ -167,7 +167,7 @@ func (t *Target) findNonHeapSource() *schema.Table {
 
 // CheckIdentity returns the reason why a published UPDATE or DELETE would stop the subscription,
 // with the remedy, or nil.
-func (t *Target) CheckIdentity() error {
+func (t *Table) CheckIdentity() error {
 	for _, source := range t.Sources {
 		route := t.newRoute(source, source.Table, false)
 		if err := cmp.Or(route.update.identityErr, route.delete.identityErr); err != nil {

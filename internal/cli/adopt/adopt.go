@@ -59,7 +59,7 @@ type adopter struct {
 	Options
 	*apply.Maintenance
 	publisher *published.Publisher
-	targets   []publication.Target
+	targets   []publication.Table
 	hasSlot   bool
 }
 

@@ -16,7 +16,7 @@ import (
 type subscriber struct {
 	*config.Subscription
 	server
-	targets []publication.Target
+	targets []publication.Table
 }
 
 func (s *subscriber) countConnections() int {
@@ -117,6 +117,6 @@ func (c *checker) checkSharedCluster(s *subscriber) {
 	}
 }
 
-func (s *subscriber) hasTarget(target publication.Target) bool {
-	return slices.ContainsFunc(s.targets, func(own publication.Target) bool { return own.Table.Name == target.Table.Name })
+func (s *subscriber) hasTarget(target publication.Table) bool {
+	return slices.ContainsFunc(s.targets, func(own publication.Table) bool { return own.Table.Name == target.Table.Name })
 }

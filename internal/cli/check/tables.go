@@ -47,7 +47,7 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 }
 
 // checkStoredRows runs the checks that lock the table, or reports who prevents that.
-func (c *checker) checkStoredRows(ctx context.Context, target *publication.Target) error {
+func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table) error {
 	if _, err := c.publisher.Conn.Exec(ctx, "SET lock_timeout = '1s'"); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (c *checker) checkStoredRows(ctx context.Context, target *publication.Targe
 	return err
 }
 
-func (c *checker) checkReadAccess(ctx context.Context, target *publication.Target) error {
+func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table) error {
 	query, err := target.BuildQuery(ctx, c.publisher.Conn)
 	if err == nil {
 		_, err = publisher.EstimateRowCount(ctx, c.publisher.Conn, query)
@@ -79,7 +79,7 @@ func (c *checker) checkReadAccess(ctx context.Context, target *publication.Targe
 }
 
 // checkToastValues warns if a row could enter a filter without a value that WAL omits.
-func (c *checker) checkToastValues(ctx context.Context, target *publication.Target) error {
+func (c *checker) checkToastValues(ctx context.Context, target *publication.Table) error {
 	if target.CopyFilters == nil || target.Actions&schema.ActionUpdate == 0 {
 		return nil
 	}

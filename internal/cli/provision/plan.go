@@ -23,7 +23,7 @@ type Plan struct {
 }
 
 // BuildPlan returns the plan for the targets that the subscriber lacks. It changes nothing.
-func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *pgx.Conn, targets []publication.Target) (*Plan, error) {
+func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *pgx.Conn, targets []publication.Table) (*Plan, error) {
 	changes := make([]*schema.TableChange, len(targets))
 	unplanned := map[schema.TableName]*schema.TableChange{}
 	for index, target := range targets {

@@ -64,7 +64,7 @@ func connectSubscriber(ctx context.Context, subscription *config.Subscription, e
 }
 
 // ResolveTargets returns the tables of a subscription, like publication.ResolveSlice.
-func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publication.Target, error) {
+func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publication.Table, error) {
 	names, err := publication.EncodeNames(p.State, subscription.Publications)
 	if err != nil {
 		return nil, err

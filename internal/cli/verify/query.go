@@ -40,7 +40,7 @@ type side struct {
 	canCompareKeyValues bool
 }
 
-func (s *session) newComparison(ctx context.Context, target *publication.Target, result *Result) (c *comparison, err error) {
+func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (c *comparison, err error) {
 	c = &comparison{
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, result: result,
 		publisherSide: side{conn: s.publisher.Conn}, subscriberSide: side{conn: s.subscriber},

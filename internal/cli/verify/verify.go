@@ -91,7 +91,7 @@ type session struct {
 	Options
 	publisher  *published.Publisher
 	subscriber *pgx.Conn
-	targets    []publication.Target
+	targets    []publication.Table
 }
 
 func openSession(ctx context.Context, options Options) (*session, error) {
@@ -148,16 +148,16 @@ func Run(ctx context.Context, options Options, report func(*Result) error) error
 	return nil
 }
 
-func (s *session) newResult(target *publication.Target) *Result {
+func (s *session) newResult(target *publication.Table) *Result {
 	result := &Result{Subscription: s.Subscription.Name, Table: s.publisher.DecodeText(target.Table.Name.String()), Differences: []Difference{}}
-	if !target.IsExact && len(s.Tables) == 0 {
+	if !target.IsFullyPublished && len(s.Tables) == 0 {
 		result.IsSkipped = true
 		result.Note = "its publications omit some actions or filter them differently, so it may differ by design; name it with --table to compare it"
 	}
 	return result
 }
 
-func (s *session) selectTargets() ([]publication.Target, error) {
+func (s *session) selectTargets() ([]publication.Table, error) {
 	targets, err := s.publisher.ResolveTargets(s.Subscription)
 	if err != nil || len(s.Tables) == 0 {
 		return targets, err
@@ -174,7 +174,7 @@ func (s *session) waitForSubscriber(ctx context.Context) error {
 	return s.WaitForLSN(ctx, lsn)
 }
 
-func (s *session) compareTable(ctx context.Context, target *publication.Target, result *Result) error {
+func (s *session) compareTable(ctx context.Context, target *publication.Table, result *Result) error {
 	c, err := s.newComparison(ctx, target, result)
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func (o *Options) sendSwitch(ctx context.Context) error {
 	for _, staged := range o.Staged {
 		stagedCount += len(staged.Tables)
 	}
-	isMissing := func(target publication.Target) bool { return !valid[target.Table.Name].canAdvance(&target) }
+	isMissing := func(target publication.Table) bool { return !valid[target.Table.Name].canAdvance(&target) }
 	if stagedCount != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the published tables changed during the copy")
 	}

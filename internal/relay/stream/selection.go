@@ -22,7 +22,7 @@ func (s nameSet) listNames() []schema.TableName { return slices.Collect(maps.Key
 // selection is the tables that a copy at one LSN includes.
 type selection struct {
 	state   *schema.State
-	targets []publication.Target
+	targets []publication.Table
 	// excluded has the names of targets, and those that such tables had since the position. It is nil
 	// if the copy includes every table.
 	excluded nameSet
@@ -39,7 +39,7 @@ func (o *Options) selectTargets(ctx context.Context, endLSN pg.LSN) (*selection,
 		return nil, err
 	}
 	targets, err := publication.ResolveSlice(state, o.Publications)
-	targets = slices.DeleteFunc(targets, func(target publication.Target) bool { return excluded != nil && !excluded[target.Table.Name] })
+	targets = slices.DeleteFunc(targets, func(target publication.Table) bool { return excluded != nil && !excluded[target.Table.Name] })
 	for index := 0; err == nil && index < len(targets); index++ {
 		err = targets[index].Check()
 	}
@@ -164,14 +164,14 @@ func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySn
 }
 
 // canAdvance reports whether the log can bring the target's rows in the snapshot up to date.
-func (c *snapshotComparison) canAdvance(target *publication.Target) bool {
+func (c *snapshotComparison) canAdvance(target *publication.Table) bool {
 	return c != nil && !c.redefined[target.Table.Name] &&
 		!slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.incomplete[source.Table.OID] })
 }
 
 // hasChanges reports whether a transaction may have changed the target's rows. OID 0 is that of a
 // failure of all tables.
-func (c *snapshotComparison) hasChanges(target *publication.Target) bool {
+func (c *snapshotComparison) hasChanges(target *publication.Table) bool {
 	return c.written[0] || slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.written[source.Table.OID] })
 }
 

@@ -18,7 +18,7 @@ import (
 
 // copiedTable is a target with the queries that read its rows.
 type copiedTable struct {
-	target *publication.Target
+	target *publication.Table
 	scans  []tableScan
 	staged *snapshotComparison // nil unless the subscriber has staged rows that it can keep
 }
@@ -51,7 +51,7 @@ func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
 
 // planScans sets scans, and describes them.
 func (t *copiedTable) planScans(ctx context.Context, conn *pgx.Conn) (protocol.TablePlan, error) {
-	plan := protocol.TablePlan{Descriptor: entry.AppendTable(nil, t.target.Table), IsFullyPublished: t.target.IsExact, IdentityColumns: t.listIdentityColumns()}
+	plan := protocol.TablePlan{Descriptor: entry.AppendTable(nil, t.target.Table), IsFullyPublished: t.target.IsFullyPublished, IdentityColumns: t.listIdentityColumns()}
 	if err := t.buildScans(ctx, conn); err != nil {
 		return plan, err
 	}
@@ -78,7 +78,7 @@ func (t *copiedTable) listIdentityColumns() (indexes []int) {
 			sourceIndex := source.Table.FindColumn(column.Name)
 			return sourceIndex < 0 || !source.Table.Columns[sourceIndex].IsKey
 		})
-		if t.target.IsExact && !isMissing && column.Type.GetBaseType().OID < pg.FirstNormalOID {
+		if t.target.IsFullyPublished && !isMissing && column.Type.GetBaseType().OID < pg.FirstNormalOID {
 			indexes = append(indexes, index)
 		}
 	}
