@@ -51,8 +51,7 @@ func (t *tableTransfer) runTransaction(ctx context.Context, write func(*worker) 
 		err := t.workers.useWorker(ctx, func(w *worker) error {
 			w.Conn.Begin()
 			err := write(w)
-			// Any other error ends Load, and can leave an incomplete statement in the buffer.
-			if HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) || err != nil && ctx.Err() != nil {
+			if isRolledBack(ctx, err) {
 				return cmp.Or(w.runStatements("ROLLBACK"), err)
 			}
 			return err

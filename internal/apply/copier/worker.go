@@ -2,9 +2,12 @@ package copier
 
 import (
 	"context"
+	"errors"
 
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
 )
 
 // worker is a connection that writes staging tables.
@@ -12,13 +15,36 @@ type worker struct {
 	*target.Writer
 	subscriber Subscriber
 	operations []target.Operation
-	isPartSent bool // and not yet awaited
+	openCopy   *target.Table // the table of the unfinished COPY, or nil
+	isPartSent bool          // and not yet awaited
 }
 
 // queueStatement queues a statement that is used once.
 func (w *worker) queueStatement(sql string) {
+	w.finishCopy()
 	w.Conn.ParseUnnamed(sql)
 	w.Conn.QueueUnnamed()
+}
+
+func (w *worker) finishCopy() {
+	if w.openCopy != nil {
+		w.Conn.FinishCopy()
+		w.openCopy = nil
+	}
+}
+
+// sendCopyRows continues one COPY for as long as the table is the same. The server then reuses a ring of
+// buffers, and extends the table in larger steps.
+func (w *worker) sendCopyRows(table *target.Table) error {
+	if w.openCopy == nil {
+		w.StartCopy(table)
+		w.openCopy = table
+	}
+	if err := w.AppendCopyRows(table, w.operations); err != nil {
+		return err
+	}
+	w.Conn.SendCopyData()
+	return nil
 }
 
 // sendRows inserts the tuples of row messages. It waits for the rows of the previous call, so that the
@@ -39,11 +65,17 @@ func (w *worker) sendRows(table *target.Table, rows []entry.Message) error {
 		}
 		w.operations = append(w.operations, target.Operation{Kind: target.Insert, New: row.New})
 	}
+	defer w.subscriber.StartWait()()
+	if w.openCopy != table {
+		w.finishCopy()
+	}
+	if table.CanCopy() {
+		return w.sendCopyRows(table)
+	}
 	if err := w.Write(table, w.operations, false); err != nil {
 		return err
 	}
 	w.Conn.QueueMark()
-	defer w.subscriber.StartWait()()
 	w.Conn.Send()
 	if !w.isPartSent {
 		w.isPartSent = true
@@ -66,6 +98,12 @@ func (w *worker) runStatements(statements ...string) error {
 		}
 	}
 	return w.Conn.Await()
+}
+
+// isRolledBack reports whether a transaction that failed with err is rolled back, so that its worker can continue.
+func isRolledBack(ctx context.Context, err error) bool {
+	_, isConversionError := errors.AsType[*failure.Error](err)
+	return HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) || err != nil && !isConversionError && ctx.Err() != nil
 }
 
 // workerPool opens connections as they are needed. It is safe for concurrent use.
@@ -98,6 +136,9 @@ func (p *workerPool) useWorker(ctx context.Context, run func(*worker) error) err
 		w = &worker{Writer: writer, subscriber: p.subscriber}
 	}
 	err := run(w)
-	p.idle <- w
+	// Any other error ends Load, and can have left an incomplete statement in the buffer.
+	if err == nil || isRolledBack(ctx, err) {
+		p.idle <- w
+	}
 	return err
 }

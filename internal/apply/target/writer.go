@@ -139,9 +139,27 @@ func (w *Writer) addPlanSize(s shape) {
 	w.PlanSize.Add(int64(baseSize + parameterSize*len(w.inputs)))
 }
 
-func (w *Writer) writeCopy(t *Table, operations []Operation) (err error) {
+func (w *Writer) writeCopy(t *Table, operations []Operation) error {
+	w.StartCopy(t)
+	err := w.AppendCopyRows(t, operations)
+	if err == nil {
+		w.Conn.FinishCopy()
+	}
+	return err
+}
+
+// CanCopy reports whether StartCopy may be called for the table.
+func (t *Table) CanCopy() bool { return t.canCopy }
+
+// StartCopy queues the start of a COPY of the published columns, which pipeline.Conn.FinishCopy ends.
+func (w *Writer) StartCopy(t *Table) {
+	w.Conn.StartCopy("COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)")
+}
+
+// AppendCopyRows appends the new tuples of operations to the open COPY.
+func (w *Writer) AppendCopyRows(t *Table, operations []Operation) (err error) {
+	w.values = slices.Grow(w.values[:0], len(t.Columns))[:len(t.Columns)]
 	conn := w.Conn
-	conn.StartCopy("COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)")
 	for index := range operations {
 		if err = operations[index].New.Split(w.values); err != nil {
 			return err
@@ -153,7 +171,6 @@ func (w *Writer) writeCopy(t *Table, operations []Operation) (err error) {
 			}
 		}
 	}
-	conn.FinishCopy()
 	return nil
 }
 
