@@ -18,22 +18,27 @@ const (
 // dispatchPrepares starts all PREPAREs whose dependencies are complete, if one of them is needed soon. Every
 // flush of a PREPARE delays that of a verdict, so they should be few and shared.
 func (s *Scheduler) dispatchPrepares() {
-	isReady := func(prepare *queuedPrepare) bool { return prepare.dependency <= s.GetCompletedIndex() }
-	firstIndex := slices.IndexFunc(s.waitingPrepares, isReady)
-	if firstIndex < 0 || s.waitingPrepares[firstIndex].sequence > s.completedSequence+prepareLead {
-		return
-	}
 	workerCount := s.policy.getAheadWorkerCount()
-	if s.workers.chooseAhead(workerCount) == nil {
+	isReady := func(prepare *queuedPrepare) bool { return prepare.dependency <= s.GetCompletedIndex() }
+	index := slices.IndexFunc(s.waitingPrepares, isReady)
+	if index < 0 || s.waitingPrepares[index].sequence > s.completedSequence+prepareLead {
 		return
 	}
-	for _, prepare := range s.waitingPrepares[firstIndex:] {
-		if isReady(prepare) {
-			s.assignPrepare(s.workers.chooseAhead(workerCount), prepare)
+	for w := s.workers.chooseAhead(workerCount); w != nil && index < len(s.waitingPrepares); index++ {
+		if prepare := s.waitingPrepares[index]; isReady(prepare) {
+			s.assignPrepare(w, prepare)
+			w = s.workers.chooseAhead(workerCount)
 		}
 	}
-	s.waitingPrepares = slices.DeleteFunc(s.waitingPrepares, isReady)
+	s.removeSentPrepares(index)
 	s.actions.Runs = s.workers.appendRuns(s.actions.Runs)
+}
+
+// removeSentPrepares removes the PREPAREs below endIndex that no longer wait, without moving the later ones.
+func (s *Scheduler) removeSentPrepares(endIndex int) {
+	kept := slices.DeleteFunc(s.waitingPrepares[:endIndex], func(prepare *queuedPrepare) bool { return prepare.State != Waiting })
+	s.waitingPrepares = s.waitingPrepares[endIndex-len(kept):]
+	copy(s.waitingPrepares, kept)
 }
 
 // dispatchBatches sends the batches in rounds of at most one run for each worker. It keeps more than two rounds
@@ -92,7 +97,7 @@ func (s *Scheduler) chainPrepares(batch *queuedBatch, batchWorker *worker) {
 			groupSize++
 		}
 	}
-	s.waitingPrepares = slices.DeleteFunc(s.waitingPrepares, func(prepare *queuedPrepare) bool { return prepare.State != Waiting })
+	s.removeSentPrepares(len(s.waitingPrepares))
 }
 
 func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare) {

@@ -2,8 +2,12 @@ package schedule
 
 import "slices"
 
-// maxAheadRunCount is the number of runs at which a worker gets no further PREPAREs to run ahead.
-const maxAheadRunCount = 2
+// A worker holds at most maxAheadRunCount runs of maxAheadRunLength PREPAREs that run ahead. Otherwise the first
+// one to finish a run would get all that wait, and they would share no flush.
+const (
+	maxAheadRunCount  = 2
+	maxAheadRunLength = 4
+)
 
 // runEffects is what the scheduler remembers of a run.
 type runEffects struct {
@@ -25,7 +29,8 @@ func (w *worker) getQueueLength() int { return len(w.sentRuns) + len(w.unsent) }
 
 // canRunAhead reports whether a further PREPARE would start soon.
 func (w *worker) canRunAhead() bool {
-	return len(w.sentRuns) < maxAheadRunCount && !slices.ContainsFunc(w.sentRuns, func(run runEffects) bool { return run.hasChainedPrepare })
+	return len(w.sentRuns) < maxAheadRunCount && len(w.unsent) < maxAheadRunLength &&
+		!slices.ContainsFunc(w.sentRuns, func(run runEffects) bool { return run.hasChainedPrepare })
 }
 
 // workerPool divides the workers into ordered ones, which run the batches in rotation,
