@@ -7,11 +7,11 @@ import (
 	"syscall"
 )
 
-// The ports lie below Linux's ephemeral range, so that no outgoing connection takes one while its
+// The ports lie below the usual ephemeral ranges, so that no outgoing connection takes one while its
 // server restarts.
 const (
-	firstPort = 12000
-	portCount = 20000
+	firstPort = 9000
+	portCount = 7000
 )
 
 // Port is a TCP port that no other caller of ReservePort, in any process, receives until Release
