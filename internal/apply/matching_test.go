@@ -41,3 +41,12 @@ func TestTriggerCanSuppressChange(t *testing.T) {
 	top.Publisher.MustExec(t, "DELETE FROM item")
 	requireStop(t, top, "conflict", "the row does not exist")
 }
+
+func TestKeylessRowsWithIncomparableValues(t *testing.T) {
+	top, subscriber := start(t, "CREATE EXTENSION vector; CREATE TABLE item (embedding vector, history vector[]); ALTER TABLE item REPLICA IDENTITY FULL", "")
+	top.Publisher.MustExec(t, `INSERT INTO item VALUES ('[1]', '{[1]}'), ('[1,2]', '{[1]}'), ('[1,2]', '{"[1,2]"}')`)
+	top.RequireConverged(t)
+	top.Publisher.MustExec(t, "DELETE FROM item WHERE vector_dims(history[1]) = 2")
+	top.RequireConverged(t)
+	requireNoReplay(t, subscriber)
+}

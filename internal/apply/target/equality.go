@@ -34,7 +34,8 @@ func (n *typeNode) isBytewise() bool {
 // hasEquality reports whether the operator = compares any two values of the type as a B-tree would.
 func (n *typeNode) hasEquality() bool {
 	if n.Kind == schema.KindBase {
-		return n.HasOperatorClass || n.isBytewise()
+		// The operator of an unknown extension can raise an error, as that of vector does for different dimensions.
+		return n.HasOperatorClass && n.OID < pg.FirstNormalOID || n.isBytewise() || n.isExtension("citext")
 	}
 	return !slices.ContainsFunc(n.parts, func(part *typeNode) bool { return !part.hasEquality() })
 }
