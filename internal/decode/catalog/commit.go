@@ -122,7 +122,9 @@ func (m *Mirror) mergeOverlay(overlay store) (staleNodes map[groupKey]bool, hasP
 	}
 	if isChanged {
 		m.generation++
-		m.encodedRows, m.committed.files = nil, map[fileKey]*Relation{}
+		m.encodedRows = nil
+		m.committed.files = map[fileKey]*Relation{}
+		clear(m.committed.recentFiles[:])
 	}
 	return staleNodes, hasPublicationRows
 }

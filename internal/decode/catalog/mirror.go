@@ -92,13 +92,18 @@ func (m *Mirror) getDescriptors(topLevelXID pg.XID) *descriptors {
 // Resolve returns the relation that owns a file of the mirrored database, as a top-level
 // transaction sees it, or an error that wraps ErrUnknownRelation.
 func (m *Mirror) Resolve(file wal.RelFileLocator, topLevelXID pg.XID) (*Relation, error) {
-	visible, key := m.getDescriptors(topLevelXID), fileKey{file.Tablespace, file.FileNode}
+	visible := m.getDescriptors(topLevelXID)
+	key := fileKey{file.Tablespace, file.FileNode}
+	if relation, isCached := visible.recentFiles.find(file.FileNode, key); isCached {
+		return relation, nil
+	}
 	relation := visible.files[key]
 	if relation == nil {
 		if relation = visible.resolveFile(key); relation == nil {
 			return nil, fmt.Errorf("resolve file %s: %w", file, ErrUnknownRelation)
 		}
 	}
+	visible.recentFiles.put(file.FileNode, key, relation)
 	return relation, nil
 }
 

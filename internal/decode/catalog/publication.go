@@ -55,18 +55,23 @@ func (m *Mirror) GetPublications() []schema.Publication { return m.publications 
 type publishedCache struct {
 	generation uint64
 	results    map[pg.OID]bool
+	recent     frontCache[pg.OID, bool]
 }
 
 // IsPublished reports whether a committed publication contains a table or a partition ancestor of it.
 func (m *Mirror) IsPublished(oid pg.OID) bool {
 	if m.published.results == nil || m.published.generation != m.generation {
-		m.published = publishedCache{m.generation, map[pg.OID]bool{}}
+		m.published = publishedCache{generation: m.generation, results: map[pg.OID]bool{}}
+	}
+	if isPublished, isCached := m.published.recent.find(oid, oid); isCached {
+		return isPublished
 	}
 	isPublished, isCached := m.published.results[oid]
 	if !isCached {
 		isPublished = slices.ContainsFunc(m.publications, func(publication schema.Publication) bool { return m.containsTable(&publication, oid) })
 		m.published.results[oid] = isPublished
 	}
+	m.published.recent.put(oid, oid, isPublished)
 	return isPublished
 }
 

@@ -79,17 +79,18 @@ func (v view) getNamespaceName(oid pg.OID) string {
 // descriptors builds and caches the descriptors of one view.
 type descriptors struct {
 	view
-	types     map[pg.OID]*typeEntry
-	relations map[pg.OID]*Relation
-	files     map[fileKey]*Relation
-	graph     *dependencyGraph // nil for an overlay, whose cache is discarded as a whole
+	types       map[pg.OID]*typeEntry
+	relations   map[pg.OID]*Relation
+	files       map[fileKey]*Relation
+	recentFiles frontCache[fileKey, *Relation]
+	graph       *dependencyGraph // nil for an overlay, whose cache is discarded as a whole
 }
 
 // fileKey identifies a file within the mirrored database.
 type fileKey struct{ tablespace, fileNode pg.OID }
 
 func newDescriptors(source view, graph *dependencyGraph) *descriptors {
-	return &descriptors{source, map[pg.OID]*typeEntry{}, map[pg.OID]*Relation{}, map[fileKey]*Relation{}, graph}
+	return &descriptors{view: source, types: map[pg.OID]*typeEntry{}, relations: map[pg.OID]*Relation{}, files: map[fileKey]*Relation{}, graph: graph}
 }
 
 // findClass returns the OID of the class with the given reltablespace and relfilenode, or 0.
