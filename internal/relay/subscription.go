@@ -101,8 +101,9 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 	}
 	if err == nil {
 		options.Logger.Info("stream started", "generation", s.generation, "lsn", options.Position)
-		options.BeginLargeRow = (&largeRowSpooler{output: output, directory: s.settings.DataDirectory}).beginRow
-		err = stream.Run(ctx, options)
+		spooled := options // snapshot requests read options, and have their own senders
+		spooled.BeginLargeRow = (&largeRowSpooler{output: output, directory: s.settings.DataDirectory}).beginRow
+		err = stream.Run(ctx, spooled)
 	}
 	return s.HandleLogError(ctx, err)
 }
