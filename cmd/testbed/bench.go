@@ -38,10 +38,12 @@ func newBenchCommand() *cobra.Command {
 				}
 				options.Contenders = append(options.Contenders, contender)
 			}
-			if options.RelayKeys, err = bench.ParseKeys(relayKeys); err != nil {
+			options.RelayKeys, err = bench.ParseKeys(relayKeys)
+			if err != nil {
 				return err
 			}
-			options.Output, options.Progress = command.OutOrStdout(), command.ErrOrStderr()
+			options.Output = command.OutOrStdout()
+			options.Progress = command.ErrOrStderr()
 			return bench.Run(command.Context(), options)
 		},
 	}

@@ -17,7 +17,8 @@ func newDemoCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			info, err := os.Stdout.Stat()
-			options.Output, options.IsTerminal = os.Stdout, err == nil && info.Mode()&os.ModeCharDevice != 0
+			options.Output = os.Stdout
+			options.IsTerminal = err == nil && info.Mode()&os.ModeCharDevice != 0
 			return demo.Run(command.Context(), options)
 		},
 	}

@@ -38,7 +38,8 @@ func newFaultsCommand() *cobra.Command {
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "`directory` for the record and the logs (default: a new temporary one)")
 	only := flags.String("only", "", "inject only the faults whose names match this `regexp`")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.Only, err = regexp.Compile(*only); err != nil {
+		options.Only, err = regexp.Compile(*only)
+		if err != nil {
 			return err
 		}
 		options.Features, err = parseFeatures()
@@ -46,7 +47,8 @@ func newFaultsCommand() *cobra.Command {
 			return err
 		}
 		if options.OutputDirectory == "" {
-			if options.OutputDirectory, err = os.MkdirTemp("", "pgfanout-faults-"); err != nil {
+			options.OutputDirectory, err = os.MkdirTemp("", "pgfanout-faults-")
+			if err != nil {
 				return err
 			}
 		}

@@ -33,10 +33,12 @@ func newScaleCommand() *cobra.Command {
 					return fmt.Errorf("--size: %w", err)
 				}
 			}
-			if options.SubscriptionKeys, err = bench.ParseKeys(subscriptionKeys); err != nil {
+			options.SubscriptionKeys, err = bench.ParseKeys(subscriptionKeys)
+			if err != nil {
 				return err
 			}
-			if options.RelayKeys, err = bench.ParseKeys(relayKeys); err != nil {
+			options.RelayKeys, err = bench.ParseKeys(relayKeys)
+			if err != nil {
 				return err
 			}
 			options.Progress = command.ErrOrStderr()

@@ -106,7 +106,8 @@ func (w *entryWriter) applyRow(message entry.Message) error {
 	if err = w.addOperation(table, newOperation(message, row)); err != nil {
 		return err
 	}
-	if w.partSize += getChangeSize(message); w.partSize >= maxPartSize {
+	w.partSize += getChangeSize(message)
+	if w.partSize >= maxPartSize {
 		return w.sendPart()
 	}
 	return nil

@@ -14,7 +14,9 @@ func TestOnlyHeartbeatAtPositionRenewsAppliedTime(t *testing.T) {
 		p := newProgress("copy")
 		p.startSession(&store.State{Settings: store.Settings{Generation: 1}, Position: pg.Position{LSN: 100}})
 		p.observeBuffer(entry.AppendEnd(entry.AppendBegin(nil, &entry.Header{Kind: entry.Heartbeat, LSN: lsn, EndLSN: lsn, Time: 5})))
-		if hasTime, isIdle := !p.getReport().AppliedTime.IsZero(), p.isIdle(time.Hour); hasTime != expected || isIdle != expected {
+		hasTime := !p.getReport().AppliedTime.IsZero()
+		isIdle := p.isIdle(time.Hour)
+		if hasTime != expected || isIdle != expected {
 			t.Errorf("heartbeat at %s: expected %t, actual time %t and idle %t", lsn, expected, hasTime, isIdle)
 		}
 	}

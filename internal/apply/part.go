@@ -18,7 +18,8 @@ func (w *entryWriter) addOperation(table *target.Table, operation target.Operati
 		len(inserts.Operations) > 0 && inserts.Table != table {
 		return w.partPlanner.Add(w.part, table, operation)
 	}
-	inserts.Table, inserts.Operations = table, append(inserts.Operations, operation)
+	inserts.Table = table
+	inserts.Operations = append(inserts.Operations, operation)
 	return nil
 }
 
@@ -36,7 +37,8 @@ func (w *entryWriter) openPart() {
 	if w.part != nil {
 		capacity = w.part.GetOperationCount()
 	}
-	w.part, w.partSize = plan.NewBatch(w.partSequence, w.isExactMode, capacity), 0
+	w.part = plan.NewBatch(w.partSequence, w.isExactMode, capacity)
+	w.partSize = 0
 }
 
 // queuePart queues the planned rows.
@@ -77,7 +79,9 @@ func (w *entryWriter) sendAndAwait(send func()) error {
 		}
 	}
 	w.activity.responseCount.Add(1)
-	w.isPartSent, w.sent, w.queued = true, w.queued, map[int]plan.Statement{}
+	w.isPartSent = true
+	w.sent = w.queued
+	w.queued = map[int]plan.Statement{}
 	return nil
 }
 

@@ -105,10 +105,13 @@ func (l *Log) appendPlainEntries(messages []byte) (size int) {
 		if entrySize == 0 || a.header.EndLSN <= a.end.LSN {
 			break
 		}
-		size, a.end.Timeline, a.end.LSN = size+entrySize, a.header.Timeline, a.header.EndLSN
+		size = size + entrySize
+		a.end.Timeline = a.header.Timeline
+		a.end.LSN = a.header.EndLSN
 	}
 	if size > 0 {
-		a.messages, a.lastLSN = append(a.messages, messages[:size]...), a.end.LSN
+		a.messages = append(a.messages, messages[:size]...)
+		a.lastLSN = a.end.LSN
 		a.markEntryEnd()
 		l.sealFullBlock()
 	}
@@ -137,7 +140,8 @@ func measurePlainEntry(messages []byte, header *entry.Header) int {
 }
 
 func (l *Log) appendMessage(message entry.Message) error {
-	a, kind := &l.appender, message.GetKind()
+	a := &l.appender
+	kind := message.GetKind()
 	if (kind == entry.MessageBegin) != (a.mode == modeBetweenEntries) ||
 		(a.mode == modeHeartbeat && kind != entry.MessageEnd) || len(message) > maxMessageSize {
 		return fmt.Errorf("unexpected message of kind %q and length %d after LSN %s", kind, len(message), a.end.LSN)
@@ -166,17 +170,20 @@ func (l *Log) beginEntry(message entry.Message) error {
 	}
 	switch {
 	case a.header.Kind == entry.Heartbeat && a.header.EndLSN >= a.end.LSN:
-		a.mode, a.header.GID = modeHeartbeat, ""
+		a.mode = modeHeartbeat
+		a.header.GID = ""
 	case a.header.EndLSN <= a.end.LSN:
 		a.mode = modeDropping
 	default:
 		if a.heartbeat != nil {
 			l.storeMessages(a.heartbeat)
-			a.heartbeat, a.lastLSN = nil, a.end.LSN
+			a.heartbeat = nil
+			a.lastLSN = a.end.LSN
 			a.markEntryEnd()
 		}
 		l.storeMessages(message)
-		a.mode, a.lastLSN = modeStoring, a.header.EndLSN
+		a.mode = modeStoring
+		a.lastLSN = a.header.EndLSN
 	}
 	return nil
 }
@@ -194,7 +201,9 @@ func (l *Log) endEntry(message entry.Message) {
 	default:
 		return
 	}
-	a.end.Timeline, a.end.LSN, a.endState = a.header.Timeline, a.header.EndLSN, a.tracker.state
+	a.end.Timeline = a.header.Timeline
+	a.end.LSN = a.header.EndLSN
+	a.endState = a.tracker.state
 	l.sealFullBlock()
 }
 
@@ -220,9 +229,11 @@ func (l *Log) storeMessages(messages []byte) {
 // allocateBuffer gives the open block, which is empty, a capacity of at least size.
 func (l *Log) allocateBuffer(size int) {
 	// With the extra eighth, most blocks are sealed at the end of an entry.
-	a, bufferSize := &l.appender, l.options.BlockSize+l.options.BlockSize/8
+	a := &l.appender
+	bufferSize := l.options.BlockSize + l.options.BlockSize/8
 	if size > bufferSize {
-		a.messages, a.block.buffer = make([]byte, 0, size), nil
+		a.messages = make([]byte, 0, size)
+		a.block.buffer = nil
 		return
 	}
 	l.mutex.Lock()
@@ -235,9 +246,12 @@ func (l *Log) allocateBuffer(size int) {
 }
 
 func (a *appender) markEntryEnd() {
-	a.complete.end, a.complete.lastLSN, a.complete.definitions = len(a.messages), a.lastLSN, a.tracker.definitions
+	a.complete.end = len(a.messages)
+	a.complete.lastLSN = a.lastLSN
+	a.complete.definitions = a.tracker.definitions
 	a.complete.flags |= a.flags
-	a.flags, a.entryEndBlock = 0, a.block
+	a.flags = 0
+	a.entryEndBlock = a.block
 }
 
 // sealBlock passes the open block, which is not empty, to the writer and opens the next one.
@@ -256,7 +270,8 @@ func (l *Log) sealBlock() {
 	// A block that Sync seals early leaves the rest of its buffer to the next one.
 	var rest []byte
 	if cap(a.messages)-len(a.messages) > l.options.BlockSize/8 {
-		rest, sealed.buffer = a.messages[len(a.messages):], nil
+		rest = a.messages[len(a.messages):]
+		sealed.buffer = nil
 	}
 	sealed.encoded = make(chan struct{})
 	go encodeParts(a.messages, sealed.parts, sealed.encoded)
@@ -269,13 +284,18 @@ func (l *Log) sealBlock() {
 	l.blocksChanged.Broadcast()
 	l.mutex.Unlock()
 
-	a.block, a.messages, a.complete, a.flags = next, rest, blockPart{}, 0
+	a.block = next
+	a.messages = rest
+	a.complete = blockPart{}
+	a.flags = 0
 }
 
 // publishAppended shows the appender's state to readers. It requires both mutexes.
 func (l *Log) publishAppended() {
 	a := &l.appender
 	a.block.messages = a.messages[:len(a.messages):len(a.messages)]
-	l.end, l.state, l.heartbeat = a.end, a.endState, a.heartbeat
+	l.end = a.end
+	l.state = a.endState
+	l.heartbeat = a.heartbeat
 	l.signalAppend()
 }

@@ -90,7 +90,8 @@ func BenchmarkReadFromDisk(b *testing.B) {
 }
 
 func BenchmarkSeek(b *testing.B) {
-	l, startLSN := openFreightLog(b), newFreightGenerator().lsn
+	l := openFreightLog(b)
+	startLSN := newFreightGenerator().lsn
 	for b.Loop() {
 		reader, err := l.NewReader(b.Context(), startLSN+rand.N(l.GetEnd().LSN-startLSN))
 		requireNoError(b, err)

@@ -23,7 +23,8 @@ func TestDamagedSegmentIsNamedAndNeverServed(t *testing.T) {
 	l, entries := createFilledLog(t, original)
 	segments := l.getSyncedSegments()
 	for seed := range 200 {
-		random, filesystem := newRandom(seed), original.CloneAfterCrash(nil)
+		random := newRandom(seed)
+		filesystem := original.CloneAfterCrash(nil)
 		damaged := segments[random.IntN(len(segments))]
 		path := l.getSegmentPath(damaged)
 		modifyFile(t, filesystem, path, func(data []byte) []byte {
@@ -133,7 +134,9 @@ func FuzzOpen(f *testing.F) {
 	visitModelSeeds(func(messages []byte) { f.Add(messages, []byte{}, []byte(manifestMagic), true) })
 	f.Add(encodeEmptyEntry(entry.Commit, 2000), []byte("tail"), (&manifest{syncedOffset: 50}).encodeCopy()[:40], false)
 	f.Fuzz(func(t *testing.T, messages, suffix, manifestPrefix []byte, hasDefinitions bool) {
-		filesystem, first, flags := vfstest.NewMemory(), segment{lsn: testStart.LSN}, blockFlags(0)
+		filesystem := vfstest.NewMemory()
+		first := segment{lsn: testStart.LSN}
+		flags := blockFlags(0)
 		if hasDefinitions {
 			flags = flagDefinitions
 		}

@@ -29,7 +29,8 @@ type crashRecorder struct {
 }
 
 func startCrashRecorder(filesystem *vfstest.Memory, seed int, promise crashPoint) *crashRecorder {
-	recorder, random := &crashRecorder{promise: promise}, newRandom(seed)
+	recorder := &crashRecorder{promise: promise}
+	random := newRandom(seed)
 	filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
 		if operation != vfstest.OperationRead && operation != vfstest.OperationOpen {
 			recorder.updatePromise(func(promise *crashPoint) {
@@ -101,7 +102,8 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 	var pointCount atomic.Int64
 	t.Cleanup(func() { t.Logf("%d crash points", pointCount.Load()) })
 	runSeeds(t, 16, func(t *testing.T, seed int, random *rand.Rand) {
-		filesystem, entries := vfstest.NewMemory(), generateModel(random, 25)
+		filesystem := vfstest.NewMemory()
+		entries := generateModel(random, 25)
 		requireNoError(t, createTestLog(t, filesystem, Options{}).Close())
 		promise := initialPromise
 		// The second round starts from a crash, so that recovery is interrupted too.
@@ -122,7 +124,8 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 
 func TestFailedOperationsLoseNothingSynced(t *testing.T) {
 	runSeeds(t, 250, func(t *testing.T, _ int, random *rand.Rand) {
-		filesystem, entries := vfstest.NewMemory(), generateModel(random, 25)
+		filesystem := vfstest.NewMemory()
+		entries := generateModel(random, 25)
 		l := createTestLog(t, filesystem, generateOptions(random))
 		var operationCount atomic.Int64
 		failedIndex := 1 + random.Int64N(60)
@@ -145,7 +148,8 @@ func TestFailedOperationsLoseNothingSynced(t *testing.T) {
 
 func TestFullDiskStopsOnlyIngestion(t *testing.T) {
 	runSeeds(t, 80, func(t *testing.T, _ int, random *rand.Rand) {
-		filesystem, entries := vfstest.NewMemory(), generateModel(random, 60)
+		filesystem := vfstest.NewMemory()
+		entries := generateModel(random, 60)
 		l := createTestLog(t, filesystem, Options{SegmentSize: 1 << 20, BlockSize: 32 << random.IntN(6), TailSize: 1})
 		filesystem.SetCapacity(2*manifestCopySize + l.GetSize() + random.Int64N(2000))
 		recorder := &crashRecorder{promise: initialPromise}
@@ -182,7 +186,8 @@ func TestPowerLossDuringCreateLeavesAWholeLogOrNone(t *testing.T) {
 
 func TestTruncateAfterIsExactAndAtomic(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, seed int, random *rand.Rand) {
-		filesystem, entries := vfstest.NewMemory(), generateModel(random, 25)
+		filesystem := vfstest.NewMemory()
+		entries := generateModel(random, 25)
 		l := createTestLog(t, filesystem, generateOptions(random))
 		appendBuffers(t, l, entries.splitBuffers(random, 12))
 		requireNoError(t, l.Close())

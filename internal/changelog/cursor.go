@@ -34,7 +34,8 @@ const maxRetainedBufferSize = 4 << 20
 // release closes the file and frees the buffers. The cursor remains usable.
 func (c *cursor) release() {
 	c.closeFile()
-	c.payload, c.messages = nil, nil
+	c.payload = nil
+	c.messages = nil
 }
 
 func (c *cursor) closeFile() {
@@ -53,14 +54,16 @@ func (c *cursor) readHeader() error {
 	if current := segments[0]; c.file == nil || current != c.segment {
 		c.closeFile()
 		c.segment = current
-		if c.file, err = c.log.filesystem.Open(c.log.getSegmentPath(current)); err != nil {
+		c.file, err = c.log.filesystem.Open(c.log.getSegmentPath(current))
+		if err != nil {
 			return c.classifyReadError(err)
 		}
 	}
 	if _, err := c.file.ReadAt(c.headerBytes[:], c.offset-c.segment.offset); err != nil {
 		return c.classifyReadError(err)
 	}
-	if c.header, err = parseBlockHeader(c.headerBytes[:], c.offset); err != nil {
+	c.header, err = parseBlockHeader(c.headerBytes[:], c.offset)
+	if err != nil {
 		return c.newCorruptionError(err)
 	}
 	return nil
@@ -72,7 +75,8 @@ func (c *cursor) skipBlock() { c.offset += blockHeaderSize + int64(c.header.stor
 // readPayload reads and checks the payload after readHeader.
 func (c *cursor) readPayload() error {
 	if max(cap(c.payload), cap(c.messages)) > maxRetainedBufferSize {
-		c.payload, c.messages = nil, nil
+		c.payload = nil
+		c.messages = nil
 	}
 	c.payload = largerow.GrowBuffer(c.payload[:0], int(c.header.storedSize))[:c.header.storedSize]
 	if _, err := c.file.ReadAt(c.payload, c.offset-c.segment.offset+blockHeaderSize); err != nil {

@@ -92,7 +92,10 @@ func (g *freightGenerator) appendEvent(dst []byte, id, time int64, detail string
 
 func (g *freightGenerator) appendBegin(dst []byte, header *entry.Header, recordSize pg.LSN) []byte {
 	g.lsn += pg.LSN(8 * g.random.IntN(130))
-	header.Timeline, header.LSN, header.EndLSN, header.Time = 1, g.lsn, g.lsn+recordSize, pg.Timestamp(g.time)
+	header.Timeline = 1
+	header.LSN = g.lsn
+	header.EndLSN = g.lsn + recordSize
+	header.Time = pg.Timestamp(g.time)
 	g.lsn = header.EndLSN
 	return entry.AppendBegin(dst, header)
 }
@@ -110,7 +113,8 @@ func (g *freightGenerator) appendTransaction(dst []byte) []byte {
 		id = g.addOrder()
 		dst = g.appendOrder(g.appendBegin(dst, &header, 40), entry.MessageInsert, id, time, nil)
 		dst = g.appendEvent(dst, id, nextTime, "created")
-		dock, region := 1+int64(g.docks.Uint64()), g.orders[id].region
+		dock := 1 + int64(g.docks.Uint64())
+		region := g.orders[id].region
 		g.reserved[dock*16+region]++
 		tuple := appendIntegerValue(appendIntegerValue(appendIntegerValue(nil, region, 2), dock, 4), g.reserved[dock*16+region], 8)
 		dst = entrytest.AppendRow(dst, entry.MessageUpdate, entry.Row{Table: docksID, New: tuple})
@@ -123,7 +127,8 @@ func (g *freightGenerator) appendTransaction(dst []byte) []byte {
 		g.orders[id].region = g.orders[id].region%12 + 1
 		dst = g.appendOrder(g.appendBegin(dst, &header, 40), entry.MessageUpdate, id, time, old)
 	default:
-		header.Kind, header.GID = entry.Prepare, "payment_"+strconv.FormatInt(g.random.Int64N(4e18), 10)
+		header.Kind = entry.Prepare
+		header.GID = "payment_" + strconv.FormatInt(g.random.Int64N(4e18), 10)
 		g.orders[id].paidAmount += 1000
 		g.paymentID++
 		dst = g.appendOrder(g.appendBegin(dst, &header, 296), entry.MessageUpdate, id, time, nil)

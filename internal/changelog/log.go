@@ -99,7 +99,9 @@ func (l *Log) GetSize() int64 {
 func (l *Log) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
 	for {
 		l.mutex.Lock()
-		endLSN, isClosed, appended := l.end.LSN, l.isClosed, l.getAppendSignal()
+		endLSN := l.end.LSN
+		isClosed := l.isClosed
+		appended := l.getAppendSignal()
 		l.mutex.Unlock()
 		switch {
 		case isClosed:
@@ -125,7 +127,8 @@ func (l *Log) Close() (err error) {
 	defer l.syncMutex.Unlock()
 	l.manifestErr = ErrClosed
 	l.mutex.Lock()
-	l.isClosed, l.err = true, ErrClosed
+	l.isClosed = true
+	l.err = ErrClosed
 	l.blocksChanged.Broadcast()
 	l.signalAppend()
 	l.mutex.Unlock()

@@ -41,7 +41,8 @@ func encodeEmptyEntry(kind entry.Kind, lsn pg.LSN) []byte {
 // createFilledLog returns a synced log of many small segments, of which none is in memory.
 func createFilledLog(t *testing.T, filesystem vfs.FS) (*Log, model) {
 	random := newRandom(1)
-	entries, l := generateModel(random, 200), createTestLog(t, filesystem, Options{SegmentSize: 2000, BlockSize: 500, TailSize: 1})
+	entries := generateModel(random, 200)
+	l := createTestLog(t, filesystem, Options{SegmentSize: 2000, BlockSize: 500, TailSize: 1})
 	appendBuffers(t, l, entries.splitBuffers(random, 10))
 	requireNoError(t, l.Sync())
 	return l, entries
@@ -49,8 +50,10 @@ func createFilledLog(t *testing.T, filesystem vfs.FS) (*Log, model) {
 
 func TestSizesAndRestartsDoNotChangeContents(t *testing.T) {
 	for seed := range 80 {
-		random, filesystem := newRandom(seed), vfstest.NewMemory()
-		entries, l := generateModel(random, 80), createTestLog(t, filesystem, generateOptions(random))
+		random := newRandom(seed)
+		filesystem := vfstest.NewMemory()
+		entries := generateModel(random, 80)
+		l := createTestLog(t, filesystem, generateOptions(random))
 		for count := 20; count <= len(entries); count += 20 {
 			// Each round repeats earlier entries, as a restored decoder does.
 			for _, buffer := range entries[random.IntN(count-19):count].splitBuffers(random, 1<<random.IntN(7)) {
@@ -74,7 +77,8 @@ func TestSizesAndRestartsDoNotChangeContents(t *testing.T) {
 func TestConcurrentReadersReceiveEveryEntry(t *testing.T) {
 	for seed := range 8 {
 		random := newRandom(seed)
-		entries, l := generateModel(random, 600), createTestLog(t, vfstest.NewMemory(), generateOptions(random))
+		entries := generateModel(random, 600)
+		l := createTestLog(t, vfstest.NewMemory(), generateOptions(random))
 		var group errgroup.Group
 		for range 20 {
 			after := entries[random.IntN(len(entries)/2)].header.EndLSN
@@ -112,7 +116,9 @@ func (m model) followLog(ctx context.Context, l *Log, after pg.LSN) error {
 }
 
 func TestEntryLargerThanAllBuffersSpansSegments(t *testing.T) {
-	random, filesystem, table := newRandom(1), vfstest.NewMemory(), newTestTable(0, 0)
+	random := newRandom(1)
+	filesystem := vfstest.NewMemory()
+	table := newTestTable(0, 0)
 	header := entry.Header{Kind: entry.Commit, Timeline: 1, LSN: 1500, EndLSN: 1600}
 	large := modelEntry{header: header, state: testState, messages: [][]byte{entry.AppendBegin(nil, &header), entry.AppendTable(nil, table)}}
 	for range 5000 {
@@ -120,7 +126,8 @@ func TestEntryLargerThanAllBuffersSpansSegments(t *testing.T) {
 	}
 	largeRow := entry.Row{Table: table.ID, New: entry.AppendValue(nil, make([]byte, 2*maxRetainedBufferSize))}
 	large.messages = append(large.messages, entrytest.AppendRow(nil, entry.MessageInsert, largeRow), entry.AppendEnd(nil))
-	entries, options := model{large}, Options{SegmentSize: 4000, BlockSize: 1000, TailSize: 2000}
+	entries := model{large}
+	options := Options{SegmentSize: 4000, BlockSize: 1000, TailSize: 2000}
 	buffers := entries.splitBuffers(random, 10)
 
 	l := createTestLog(t, filesystem, options)
@@ -172,7 +179,8 @@ func TestIdleHeartbeatsDoNotGrowTheLog(t *testing.T) {
 func TestStalledDiskReaderDelaysNobody(t *testing.T) {
 	filesystem := vfstest.NewMemory()
 	l, entries := createFilledLog(t, filesystem)
-	stalled, resumed := make(chan struct{}), make(chan struct{})
+	stalled := make(chan struct{})
+	resumed := make(chan struct{})
 	var readCount atomic.Int64
 	filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
 		if operation == vfstest.OperationRead && readCount.Add(1) == 1 {
@@ -276,8 +284,10 @@ func TestWaitingEndsWithCancellationOrClose(t *testing.T) {
 }
 
 func TestAppendRejectsMalformedSequences(t *testing.T) {
-	commit, row := encodeEmptyEntry(entry.Commit, 2000), generateRow(newRandom(1), 1)
-	begin, heartbeat := commit[:len(commit)-entry.MessageHeaderSize], encodeEmptyEntry(entry.Heartbeat, 2000)
+	commit := encodeEmptyEntry(entry.Commit, 2000)
+	row := generateRow(newRandom(1), 1)
+	begin := commit[:len(commit)-entry.MessageHeaderSize]
+	heartbeat := encodeEmptyEntry(entry.Heartbeat, 2000)
 	for name, messages := range map[string][]byte{
 		"row outside an entry":  row,
 		"Begin inside an entry": slices.Concat(begin, begin),
@@ -295,7 +305,8 @@ func TestReadOnlyLogModifiesNothing(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "log")
 	_, err := Open(vfs.OS, directory, Options{})
 	requireErrorIs(t, err, ErrNoLog)
-	random, options := newRandom(1), Options{SegmentSize: 2000, BlockSize: 500, TailSize: 1}
+	random := newRandom(1)
+	options := Options{SegmentSize: 2000, BlockSize: 500, TailSize: 1}
 	entries := generateModel(random, 100)
 	l, err := Create(vfs.OS, directory, testStart, testState, options)
 	requireNoError(t, err)

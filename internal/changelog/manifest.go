@@ -77,7 +77,8 @@ func readManifest(filesystem vfs.FS, directory string) (m manifest, copyIndex in
 	var versions [2]uint32
 	for copyIndex = range versions {
 		var isValid bool
-		if m, versions[copyIndex], isValid = parseManifestCopy(data[min(len(data), copyIndex*manifestCopySize):]); isValid {
+		m, versions[copyIndex], isValid = parseManifestCopy(data[min(len(data), copyIndex*manifestCopySize):])
+		if isValid {
 			return m, copyIndex, nil
 		}
 	}

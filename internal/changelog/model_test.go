@@ -39,7 +39,9 @@ type modelEntry struct {
 type model []modelEntry
 
 func generateModel(random *rand.Rand, entryCount int) (entries model) {
-	lsn, state, isDefined := testStart.LSN, testState, map[int]bool{}
+	lsn := testStart.LSN
+	state := testState
+	isDefined := map[int]bool{}
 	tables := make([]*schema.Table, 4)
 	for index := range tables {
 		tables[index] = newTestTable(index, 0)
@@ -50,28 +52,34 @@ func generateModel(random *rand.Rand, entryCount int) (entries model) {
 		var body [][]byte
 		switch draw := random.IntN(10); {
 		case draw < 2:
-			header.Kind, header.EndLSN = entry.Heartbeat, lsn+pg.LSN(random.IntN(3))
+			header.Kind = entry.Heartbeat
+			header.EndLSN = lsn + pg.LSN(random.IntN(3))
 			header.LSN = header.EndLSN
 		case draw < 3:
-			header.Kind, header.GID, header.PrepareLSN = entry.CommitPrepared, fmt.Sprint("gid", index), lsn
+			header.Kind = entry.CommitPrepared
+			header.GID = fmt.Sprint("gid", index)
+			header.PrepareLSN = lsn
 		default:
 			if random.IntN(8) == 0 {
 				number := random.IntN(len(tables))
 				tables[number] = newTestTable(number, index)
 				change := &schema.Change{Relations: []schema.Relation{{Table: tables[number]}}}
-				body, state = append(body, entry.AppendSchema(nil, change)), state.Apply(change)
+				body = append(body, entry.AppendSchema(nil, change))
+				state = state.Apply(change)
 				clear(isDefined)
 			}
 			for range 1 + random.IntN(3) + 40*(random.IntN(20)/19) {
 				number := random.IntN(len(tables))
 				if !isDefined[number] || random.IntN(20) == 0 {
-					body, isDefined[number] = append(body, entry.AppendTable(nil, tables[number])), true
+					body = append(body, entry.AppendTable(nil, tables[number]))
+					isDefined[number] = true
 				}
 				body = append(body, generateRow(random, tables[number].ID))
 			}
 		}
 		messages := slices.Concat([][]byte{entry.AppendBegin(nil, &header)}, body, [][]byte{entry.AppendEnd(nil)})
-		entries, lsn = append(entries, modelEntry{header: header, messages: messages, state: state}), header.EndLSN
+		entries = append(entries, modelEntry{header: header, messages: messages, state: state})
+		lsn = header.EndLSN
 	}
 	return entries
 }
@@ -104,7 +112,8 @@ func (m model) splitBuffers(random *rand.Rand, maxCount int) (buffers [][]byte) 
 	}
 	for len(messages) > 0 {
 		count := min(len(messages), 1+random.IntN(maxCount))
-		buffers, messages = append(buffers, bytes.Join(messages[:count], nil)), messages[count:]
+		buffers = append(buffers, bytes.Join(messages[:count], nil))
+		messages = messages[count:]
 	}
 	return buffers
 }
@@ -150,7 +159,8 @@ func newStreamChecker(after pg.LSN) *streamChecker {
 }
 
 func (c *streamChecker) checkMessage(message entry.Message) error {
-	kind, previous := message.GetKind(), c.previous
+	kind := message.GetKind()
+	previous := c.previous
 	c.previous = kind
 	if (kind == entry.MessageBegin) == c.isInEntry || (kind == entry.MessageSchema && previous != entry.MessageBegin) {
 		return fmt.Errorf("message %q follows message %q", kind, previous)
@@ -162,7 +172,8 @@ func (c *streamChecker) checkMessage(message entry.Message) error {
 			return fmt.Errorf("entry at %s follows %s: %w", c.header.EndLSN, c.endLSN, err)
 		}
 	case entry.MessageEnd:
-		c.isInEntry, c.endLSN = false, c.header.EndLSN
+		c.isInEntry = false
+		c.endLSN = c.header.EndLSN
 	case entry.MessageSchema:
 		clear(c.isDefined)
 	case entry.MessageTable:

@@ -80,7 +80,8 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 	}
 	l.startTail(writer.lastLSN, writer.definitions)
 	if options.IsReadOnly {
-		l.err, l.manifestErr = errReadOnly, errReadOnly
+		l.err = errReadOnly
+		l.manifestErr = errReadOnly
 		close(l.writerStopped)
 		return l, nil
 	}
@@ -139,7 +140,10 @@ func (l *Log) scanLastSegment() (*segmentWriter, error) {
 
 func (l *Log) startTail(lastLSN pg.LSN, current definitions) {
 	a := &l.appender
-	a.end, a.endState, a.lastLSN, a.tracker = l.synced.end, current.state, lastLSN, newDefinitionTracker(current)
+	a.end = l.synced.end
+	a.endState = current.state
+	a.lastLSN = lastLSN
+	a.tracker = newDefinitionTracker(current)
 	if len(l.synced.heartbeat) > 0 {
 		a.heartbeat = l.synced.heartbeat
 	}

@@ -37,7 +37,8 @@ func (l *Log) NewReader(ctx context.Context, after pg.LSN) (*Reader, error) {
 		r.Close()
 		return nil, fmt.Errorf("read the change log from LSN %s: %w", after, err)
 	}
-	r.state, r.tables = tracker.state, tracker.tables
+	r.state = tracker.state
+	r.tables = tracker.tables
 	return r, nil
 }
 
@@ -49,7 +50,8 @@ func (r *Reader) skipEntries(after pg.LSN, tracker *definitionTracker) error {
 		if err != nil || len(messages) == 0 {
 			return err
 		}
-		if r.unread, err = skipMessages(messages, after, tracker.observeMessage); err != nil {
+		r.unread, err = skipMessages(messages, after, tracker.observeMessage)
+		if err != nil {
 			return err
 		}
 	}
@@ -104,7 +106,9 @@ func (r *Reader) Next(ctx context.Context) ([]byte, error) {
 }
 
 func (r *Reader) readMessages() (messages []byte, appended <-chan struct{}, err error) {
-	if messages, r.unread = r.unread, nil; len(messages) == 0 {
+	messages = r.unread
+	r.unread = nil
+	if len(messages) == 0 {
 		messages, appended, err = r.source.readMessages()
 	}
 	if err == nil && len(r.tables) > 0 {
@@ -131,7 +135,9 @@ func (r *Reader) insertTables(messages []byte) ([]byte, error) {
 			r.unread = rest
 			return messages[:len(messages)-len(rest)], nil
 		default:
-			messages, r.tables, r.unread = r.tables, nil, rest
+			messages = r.tables
+			r.tables = nil
+			r.unread = rest
 			return messages, nil
 		}
 	}
@@ -141,5 +147,7 @@ func (r *Reader) insertTables(messages []byte) ([]byte, error) {
 // Close releases the reader's file and memory.
 func (r *Reader) Close() {
 	r.source.release()
-	r.source.block, r.unread, r.tables = nil, nil, nil
+	r.source.block = nil
+	r.unread = nil
+	r.tables = nil
 }

@@ -23,7 +23,9 @@ type messageSource struct {
 func (s *messageSource) seekBlock(after pg.LSN) (definitionTracker, error) {
 	l := s.log
 	l.mutex.Lock()
-	segments, tailOffset, block := l.segments, l.tail.offset, l.tail.findLSN(after)
+	segments := l.segments
+	tailOffset := l.tail.offset
+	block := l.tail.findLSN(after)
 	s.moveToBlock(block)
 	l.mutex.Unlock()
 	index := segments.findLSN(after)
@@ -47,7 +49,8 @@ func (s *messageSource) moveToBlock(block *tailBlock) {
 	if block != nil {
 		block.readerCount++
 	}
-	s.block, s.readSize = block, 0
+	s.block = block
+	s.readSize = 0
 }
 
 // readMessages returns the next messages. At the log's end it returns a channel instead, which the

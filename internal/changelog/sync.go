@@ -17,7 +17,8 @@ func (l *Log) Sync() error {
 	for l.err == nil && block != nil && l.tail.unwrittenSequence <= block.sequence {
 		l.blocksChanged.Wait()
 	}
-	segments, err := l.segments, l.err
+	segments := l.segments
+	err := l.err
 	l.mutex.Unlock()
 	if err != nil || (block == nil && bytes.Equal(next.heartbeat, l.synced.heartbeat)) {
 		return err
@@ -47,7 +48,9 @@ func (l *Log) sealCompleteEntries(next *manifest) *tailBlock {
 		l.sealBlock()
 	}
 	block := a.entryEndBlock
-	next.end, next.heartbeat, a.entryEndBlock = a.end, a.heartbeat, nil
+	next.end = a.end
+	next.heartbeat = a.heartbeat
+	a.entryEndBlock = nil
 	return block
 }
 
@@ -83,6 +86,7 @@ func (l *Log) commitManifest(next *manifest) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.synced, l.segments = *next, l.segments[l.segments.findOffset(next.floorOffset):]
+	l.synced = *next
+	l.segments = l.segments[l.segments.findOffset(next.floorOffset):]
 	return nil
 }

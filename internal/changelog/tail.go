@@ -99,7 +99,8 @@ func (t *tail) markWritten(maxSize int64) {
 // takeFreeBuffer returns the empty buffer of an evicted block, or nil if there is none.
 func (t *tail) takeFreeBuffer() (buffer []byte) {
 	if last := len(t.freeBuffers) - 1; last >= 0 {
-		buffer, t.freeBuffers[last] = t.freeBuffers[last], nil
+		buffer = t.freeBuffers[last]
+		t.freeBuffers[last] = nil
 		t.freeBuffers = t.freeBuffers[:last]
 	}
 	return buffer

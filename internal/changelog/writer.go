@@ -82,12 +82,14 @@ func (w *segmentWriter) writeBlock(block *tailBlock) error {
 			return err
 		}
 		recycleEncoding(part.encoding)
-		w.lastLSN, w.definitions = part.lastLSN, part.definitions
+		w.lastLSN = part.lastLSN
+		w.definitions = part.definitions
 		if part.endsEntry {
 			block.entryEndOffset = w.offset
 		}
 	}
-	block.endOffset, block.parts = w.offset, nil
+	block.endOffset = w.offset
+	block.parts = nil
 	return nil
 }
 
@@ -99,13 +101,16 @@ func (w *segmentWriter) writeEncoding(encoding []byte) error {
 }
 
 func (w *segmentWriter) startSegment() error {
-	l, next := w.log, segment{offset: w.offset, lsn: w.lastLSN}
+	l := w.log
+	next := segment{offset: w.offset, lsn: w.lastLSN}
 	file, err := l.filesystem.Create(l.getSegmentPath(next))
 	if err != nil {
 		return err
 	}
 	err = w.file.Close()
-	w.file, w.segment, w.blockCount = file, next, 0
+	w.file = file
+	w.segment = next
+	w.blockCount = 0
 	if err = errors.Join(err, w.writeEncoding(w.definitions.encodeSegmentStart(next))); err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ func selectSubscriptions(cfg *config.Config, names []string) ([]*config.Subscrip
 	subscriptions := make([]*config.Subscription, len(names))
 	for index, name := range names {
 		var err error
-		if subscriptions[index], err = cfg.GetSubscription(name); err != nil {
+		subscriptions[index], err = cfg.GetSubscription(name)
+		if err != nil {
 			return nil, err
 		}
 	}

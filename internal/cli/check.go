@@ -27,7 +27,8 @@ It changes no data or setting, and needs no running relay. The exit code is 7 if
 		Example:           "  pgfanout check\n  pgfanout check warehouse_1 --create-tables",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) (err error) {
-			if options.Subscriptions, err = selectSubscriptions(cfg, names); err != nil {
+			options.Subscriptions, err = selectSubscriptions(cfg, names)
+			if err != nil {
 				return err
 			}
 			findings := check.Run(ctx, cfg, options)

@@ -26,8 +26,11 @@ in the entry at its prepare_lsn.`,
   pgfanout dump --from 16/B0000000 --to 16/B4000000 | jq 'select(.table == "public.orders")'`,
 		Args: cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 		PreRunE: func(*cobra.Command, []string) error {
-			if options.From, options.To = from.lsn, to.lsn; only.lsn != nil {
-				options.From, options.To = only.lsn, only.lsn
+			options.From = from.lsn
+			options.To = to.lsn
+			if only.lsn != nil {
+				options.From = only.lsn
+				options.To = only.lsn
 			} else if from.lsn != nil && to.lsn != nil && *from.lsn > *to.lsn {
 				return errors.New("--from is greater than --to")
 			}

@@ -33,7 +33,9 @@ func TestDumpPrintsTheSameRangeFromARelayAndFromItsFiles(t *testing.T) {
 	for _, line := range lines {
 		types = append(types, line.Type)
 	}
-	if actual, expected := strings.Join(types, " "), "commit insert insert prepare update commit_prepared commit delete truncate"; actual != expected {
+	actual := strings.Join(types, " ")
+	expected := "commit insert insert prepare update commit_prepared commit delete truncate"
+	if actual != expected {
 		t.Fatalf("expected %s, actual %s", expected, actual)
 	}
 	for arguments, expectedCount := range map[string]int{"--lsn " + lines[3].LSN: 2, "--from " + start + " --to " + lines[5].LSN: 6} {
@@ -124,7 +126,8 @@ func TestAlertRulesAndTheManualNameExistingMetrics(t *testing.T) {
 	topology.RequireNoError(t, err)
 	applierAddress, err := top.ReserveAddress()
 	topology.RequireNoError(t, err)
-	top.Relays[0].Keys, top.Subscribers[0].Keys = topology.Keys{"metrics_address": relayAddress}, topology.Keys{"metrics_address": applierAddress}
+	top.Relays[0].Keys = topology.Keys{"metrics_address": relayAddress}
+	top.Subscribers[0].Keys = topology.Keys{"metrics_address": applierAddress}
 	topology.RequireNoError(t, top.WriteConfig())
 	topology.RequireNoError(t, top.StartDaemons(t.Context()))
 	top.RequireConverged(t)

@@ -40,7 +40,8 @@ every row. A stopped subscriber is compared at its own position. The exit code i
 			}
 			var differenceCount int64
 			for _, subscription := range subscriptions {
-				options.Config, options.Subscription = cfg, subscription
+				options.Config = cfg
+				options.Subscription = subscription
 				if err := a.verifySubscription(ctx, options, &differenceCount); err != nil {
 					return fmt.Errorf("verify %s: %w", subscription.Name, err)
 				}

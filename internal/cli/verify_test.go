@@ -119,7 +119,8 @@ func TestVerifyWaitsOnceForEqualTables(t *testing.T) {
 	top.RequireConverged(t)
 	cfg, err := config.Load(top.ConfigPath)
 	topology.RequireNoError(t, err)
-	waitCount, tableCount := 0, 0
+	waitCount := 0
+	tableCount := 0
 	options := verify.Options{Config: cfg, Subscription: &cfg.Subscriptions[0], WaitForLSN: func(context.Context, pg.LSN) error { waitCount++; return nil }}
 	topology.RequireNoError(t, verify.Run(t.Context(), options, func(*verify.Result) error { tableCount++; return nil }))
 	if waitCount != 1 || tableCount != 3 {

@@ -33,12 +33,14 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 
 // String formats the size with the largest unit that keeps the number at or above 1.
 func (s ByteSize) String() string {
-	number, unit := float64(s), "B"
+	number := float64(s)
+	unit := "B"
 	for _, prefix := range unitPrefixes {
 		if math.Abs(number) < 1024 {
 			break
 		}
-		number, unit = number/1024, string(prefix)+"iB"
+		number = number / 1024
+		unit = string(prefix) + "iB"
 	}
 	return strings.TrimSuffix(strconv.FormatFloat(number, 'f', 1, 64), ".0") + unit
 }

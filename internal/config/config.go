@@ -81,7 +81,8 @@ func (s *Subscription) IsTwoPhase() bool { return s.TwoPhase == nil || *s.TwoPha
 func (c *Config) GetRelay(name string) (*Relay, error) {
 	names := make([]string, len(c.Relays))
 	for index := range c.Relays {
-		if names[index] = c.Relays[index].Name; names[index] == name {
+		names[index] = c.Relays[index].Name
+		if names[index] == name {
 			return &c.Relays[index], nil
 		}
 	}
@@ -92,7 +93,8 @@ func (c *Config) GetRelay(name string) (*Relay, error) {
 func (c *Config) GetSubscription(name string) (*Subscription, error) {
 	names := make([]string, len(c.Subscriptions))
 	for index := range c.Subscriptions {
-		if names[index] = c.Subscriptions[index].Name; names[index] == name {
+		names[index] = c.Subscriptions[index].Name
+		if names[index] == name {
 			return &c.Subscriptions[index], nil
 		}
 	}

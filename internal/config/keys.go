@@ -51,7 +51,8 @@ func (s *source) addError(key, format string, arguments ...any) {
 func (s *source) indexKeys(data []byte) {
 	var parser unstable.Parser
 	parser.Reset(data)
-	table, prefix := "", ""
+	table := ""
+	prefix := ""
 	elementCounts := map[string]int{}
 	for parser.NextExpression() {
 		node := parser.Expression()
@@ -60,7 +61,8 @@ func (s *source) indexKeys(data []byte) {
 			s.indexKeyValue(table, prefix, key, line, node.Value())
 			continue
 		}
-		table, prefix = key, key
+		table = key
+		prefix = key
 		if node.Kind == unstable.ArrayTable {
 			prefix = fmt.Sprintf("%s.%d", key, elementCounts[key])
 			elementCounts[key]++
@@ -148,16 +150,20 @@ func getFieldTypes(table string) map[string]reflect.Type {
 }
 
 func checkValue(fieldType reflect.Type, value *unstable.Node) error {
-	expectedKind, description := unstable.String, "a string in quotes"
+	expectedKind := unstable.String
+	description := "a string in quotes"
 	switch fieldType {
 	case reflect.TypeFor[ByteSize]():
 		return new(ByteSize).UnmarshalText(value.Data)
 	case reflect.TypeFor[int]():
-		expectedKind, description = unstable.Integer, "an integer without quotes"
+		expectedKind = unstable.Integer
+		description = "an integer without quotes"
 	case reflect.TypeFor[*bool]():
-		expectedKind, description = unstable.Bool, "true or false without quotes"
+		expectedKind = unstable.Bool
+		description = "true or false without quotes"
 	case reflect.TypeFor[[]string]():
-		expectedKind, description = unstable.Array, `a list of strings, such as ["first", "second"]`
+		expectedKind = unstable.Array
+		description = `a list of strings, such as ["first", "second"]`
 	}
 	isValid := value.Kind == expectedKind
 	for elements := value.Children(); isValid && elements.Next(); {

@@ -41,7 +41,8 @@ func TestFreightEqualsPgoutput(t *testing.T) {
 // BenchmarkFreight measures one core from WAL bytes, in the walsender's message size, to Output.
 func BenchmarkFreight(b *testing.B) {
 	f := recordFreight(b, 8, 40000)
-	reference, transactionCount := f.decodeAll(), 0
+	reference := f.decodeAll()
+	transactionCount := 0
 	for _, transaction := range reference.parseOutput() {
 		if transaction.Kind == entry.Commit || transaction.Kind == entry.Prepare {
 			transactionCount++

@@ -98,21 +98,26 @@ func (p *bufferPool) addChunk(b *buffer) {
 	if c == nil {
 		c = new(chunk)
 	}
-	p.freeChunks, c.next = c.next, nil
+	p.freeChunks = c.next
+	c.next = nil
 	if b.tail == nil {
 		b.head = c
 	} else {
 		b.tail.next = c
 	}
-	b.tail, b.tailLength = c, 0
+	b.tail = c
+	b.tailLength = 0
 	p.memoryUsage += chunkAllocationSize
 }
 
 func (p *bufferPool) releaseChunks(b *buffer) {
 	if b.tail != nil {
 		p.memoryUsage -= ((b.memorySize-int64(b.tailLength))/chunkSize + 1) * chunkAllocationSize
-		b.tail.next, p.freeChunks = p.freeChunks, b.head
-		b.head, b.tail, b.memorySize = nil, nil, 0
+		b.tail.next = p.freeChunks
+		p.freeChunks = b.head
+		b.head = nil
+		b.tail = nil
+		b.memorySize = 0
 	}
 }
 
@@ -156,7 +161,8 @@ func (p *bufferPool) writeExtent(b *buffer) (err error) {
 	}
 	if b.file == nil {
 		if p.currentFile == nil {
-			if p.currentFile, err = createSpillFile(p.directory.filesystem, p.directory.path, p.nextFileNumber); err != nil {
+			p.currentFile, err = createSpillFile(p.directory.filesystem, p.directory.path, p.nextFileNumber)
+			if err != nil {
 				return err
 			}
 			p.nextFileNumber++
@@ -228,7 +234,8 @@ func (p *bufferPool) needsCompaction() bool {
 // that takes it past maxMemorySize bytes.
 func (p *bufferPool) compactFiles(buffers []*buffer) error {
 	if p.previousFile == nil {
-		p.previousFile, p.currentFile = p.currentFile, nil
+		p.previousFile = p.currentFile
+		p.currentFile = nil
 	}
 	for movedSize := int64(0); len(buffers) > 0 && movedSize <= p.maxMemorySize; buffers = buffers[1:] {
 		if source := buffers[0]; source.file == p.previousFile {

@@ -52,7 +52,8 @@ func Restore(options Options) (*Decoder, error) {
 }
 
 func (d *Decoder) restoreFiles() error {
-	filesystem, path := d.directory.filesystem, d.directory.path
+	filesystem := d.directory.filesystem
+	path := d.directory.path
 	contents, err := vfs.ReadFile(filesystem, filepath.Join(path, checkpointFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrNoCheckpoint
@@ -83,7 +84,8 @@ func (d *Decoder) restoreFiles() error {
 
 // checkCheckpoint returns the body of a checkpoint file.
 func checkCheckpoint(contents []byte) ([]byte, error) {
-	bodyStart, bodyEnd := len(checkpointMagic)+4, len(contents)-4
+	bodyStart := len(checkpointMagic) + 4
+	bodyEnd := len(contents) - 4
 	if bodyEnd < bodyStart || !bytes.HasPrefix(contents, []byte(checkpointMagic)) {
 		return nil, fmt.Errorf("%w: the checkpoint file does not start with %q", ErrCorrupt, checkpointMagic)
 	}

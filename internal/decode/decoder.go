@@ -102,9 +102,13 @@ func newDecoder(options Options) *Decoder {
 func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) {
 	d := newDecoder(options)
 	d.cluster = bootstrap.GetCluster()
-	d.database, d.snapshot, d.consistentLSN, d.mirror = bootstrap.Database, bootstrap.Snapshot, bootstrap.ConsistentLSN, bootstrap.Mirror
+	d.database = bootstrap.Database
+	d.snapshot = bootstrap.Snapshot
+	d.consistentLSN = bootstrap.ConsistentLSN
+	d.mirror = bootstrap.Mirror
 	d.cursor = wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}
-	if d.reader, err = wal.NewReader(d.cluster, d.cursor); err != nil {
+	d.reader, err = wal.NewReader(d.cluster, d.cursor)
+	if err != nil {
 		return nil, err
 	}
 	if err = options.FS.MkdirAll(options.Directory); err == nil {
@@ -169,7 +173,8 @@ func (d *Decoder) Decode(batch *wal.Batch) error {
 	records := batch.Records // batch may share a cache line with one that Parse is filling
 	for index := range records {
 		record := &records[index]
-		d.cursor.LSN, d.cursor.PreviousLSN = record.EndLSN, record.LSN
+		d.cursor.PreviousLSN = record.LSN
+		d.cursor.LSN = record.EndLSN
 		if err := d.decodeRecord(record); err != nil {
 			return d.recordFailure(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
 		}

@@ -74,7 +74,8 @@ func TestCanceledSpeculativeInsertIsOmitted(t *testing.T) {
 	CREATE INDEX ON items (wait_for_lock(id))
 	ALTER TABLE items ADD PRIMARY KEY (id), ALTER body SET STORAGE EXTERNAL`)
 		f.runScript("SELECT pg_advisory_lock(1)\nblocked> SET application_name = blocked")
-		blocked, result := f.getConnection("blocked"), make(chan error)
+		blocked := f.getConnection("blocked")
+		result := make(chan error)
 		go func() {
 			_, err := blocked.Exec(t.Context(), `INSERT INTO items VALUES ('conflict', repeat('x', 9000)), ('new', 'y')
 				ON CONFLICT (id) DO UPDATE SET body = 'updated'`)
@@ -126,7 +127,8 @@ func TestPublisherCrashInsideRecord(t *testing.T) {
 func (f *fixture) createServerFile(name string, size int) {
 	directory, err := os.Stat(f.server.DataDirectory)
 	requireNoError(f.t, err)
-	owner, path := directory.Sys().(*syscall.Stat_t), filepath.Join(f.server.DataDirectory, name)
+	owner := directory.Sys().(*syscall.Stat_t)
+	path := filepath.Join(f.server.DataDirectory, name)
 	requireNoError(f.t, os.WriteFile(path, make([]byte, size), 0o600))
 	requireNoError(f.t, os.Chown(path, int(owner.Uid), int(owner.Gid)))
 }
@@ -236,7 +238,8 @@ func TestHeartbeatNamesOldestPrepare(t *testing.T) {
 		requireNoError(t, r.WriteHeartbeat(7))
 	}
 	r.requireSummary("p a", "p b", "h", "k a", "h", "r b", "h")
-	entries, end := r.parseOutput(), r.GetPosition().LSN
+	entries := r.parseOutput()
+	end := r.GetPosition().LSN
 	if entries[2].PrepareLSN != entries[0].LSN || entries[4].PrepareLSN != entries[1].LSN ||
 		entries[6].Header != (entry.Header{Kind: entry.Heartbeat, Timeline: 1, LSN: end, EndLSN: end, Time: 7}) {
 		t.Fatalf("unexpected heartbeats %+v, %+v and %+v", entries[2].Header, entries[4].Header, entries[6].Header)

@@ -107,7 +107,8 @@ func (d *directory) takeRetiredFiles(sequence int64) (files []*spillFile) {
 	d.stateMutex.Lock()
 	defer d.stateMutex.Unlock()
 	for len(d.retiredFiles) > 0 && d.retiredFiles[0].lastSequence < sequence {
-		files, d.retiredFiles = append(files, d.retiredFiles[0].spillFile), d.retiredFiles[1:]
+		files = append(files, d.retiredFiles[0].spillFile)
+		d.retiredFiles = d.retiredFiles[1:]
 	}
 	return files
 }
@@ -127,7 +128,8 @@ func (c *Checkpoint) Commit() error {
 		d.err = fmt.Errorf("commit the decoder checkpoint at %s: %w", c.Position.LSN, err)
 		return d.err
 	}
-	d.committed, c.contents = c, nil
+	d.committed = c
+	c.contents = nil
 	var err error
 	for _, file := range d.takeRetiredFiles(c.sequence) {
 		err = errors.Join(err, d.removeFile(file))
@@ -167,7 +169,8 @@ func (d *directory) openCheckpointFiles() (_ pg.Position, files []CheckpointFile
 	files = append(files, CheckpointFile{Name: checkpointFileName})
 	openCount := 0
 	for openCount < len(files) && err == nil {
-		if files[openCount].File, err = d.filesystem.Open(filepath.Join(d.path, files[openCount].Name)); err == nil {
+		files[openCount].File, err = d.filesystem.Open(filepath.Join(d.path, files[openCount].Name))
+		if err == nil {
 			openCount++
 		}
 	}

@@ -68,7 +68,8 @@ func (d *Decoder) appendTuple(dst []byte, t *transaction, relation *catalog.Rela
 		case form == datum.FormNull:
 			dst = entry.AppendNull(dst)
 		case form == datum.FormAbsent:
-			dst, err = appendMissing(dst, attribute.Missing), attribute.MissingErr
+			dst = appendMissing(dst, attribute.Missing)
+			err = attribute.MissingErr
 		default:
 			dst, err = d.appendToasted(dst, t, attribute, data, form, allowsUnchanged)
 		}
@@ -114,7 +115,8 @@ func (d *Decoder) appendToasted(dst []byte, t *transaction, attribute *catalog.A
 	case len(dst)+datum.GetRawSize(data, form) > d.maxRowSize:
 		return nil, d.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
 	case form == datum.FormCompressed:
-		if d.valueScratch, err = datum.Decompress(d.growRowBuffer(d.valueScratch[:0], datum.GetRawSize(data, form)), data); err != nil {
+		d.valueScratch, err = datum.Decompress(d.growRowBuffer(d.valueScratch[:0], datum.GetRawSize(data, form)), data)
+		if err != nil {
 			return nil, err
 		}
 		data = d.valueScratch

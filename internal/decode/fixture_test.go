@@ -76,9 +76,11 @@ func (f *fixture) getConnection(name string) *pgx.Conn {
 func (f *fixture) runScript(script string) {
 	f.t.Helper()
 	for line := range strings.Lines(strings.ReplaceAll(script, "\n\t\t", " ")) {
-		name, query := "main", strings.TrimSpace(line)
+		name := "main"
+		query := strings.TrimSpace(line)
 		if prefix, rest, hasPrefix := strings.Cut(query, "> "); hasPrefix && !strings.Contains(prefix, " ") {
-			name, query = prefix, rest
+			name = prefix
+			query = rest
 		}
 		if query != "" && !strings.HasPrefix(query, "--") {
 			pgserver.MustExec(f.t, f.getConnection(name), query)
@@ -153,7 +155,8 @@ func (f *fixture) startRun(filesystem vfs.FS, bufferSize int64) *run {
 }
 
 func (r *run) restore() (err error) {
-	if r.Decoder, err = Restore(r.options); err == nil {
+	r.Decoder, err = Restore(r.options)
+	if err == nil {
 		r.streamLSN = r.Rewind()
 	}
 	return err
@@ -165,7 +168,8 @@ func (r *run) getRemainingWAL() []byte {
 
 // feedBytes feeds up to length bytes in one call.
 func (r *run) feedBytes(length int) error {
-	start, data := r.streamLSN, r.getRemainingWAL()
+	start := r.streamLSN
+	data := r.getRemainingWAL()
 	data = data[:min(length, len(data))]
 	r.streamLSN += pg.LSN(len(data))
 	return r.feedData(start, data)

@@ -29,7 +29,8 @@ func mutateRecord(record *wal.Record, field byte, offset int, value byte) {
 	case 3:
 		*target = (*target)[:min(len(*target), offset)]
 	default:
-		if *target = bytes.Clone(*target); len(*target) > 0 {
+		*target = bytes.Clone(*target)
+		if len(*target) > 0 {
 			(*target)[offset%len(*target)] = value
 		}
 	}

@@ -37,7 +37,8 @@ func (d *Decoder) decodeParameterChange(record *wal.Record) error {
 
 // writeGap outputs a Gap entry in the position of header. The schema change may be nil.
 func (d *Decoder) writeGap(header entry.Header, change *schema.Change) error {
-	header.Kind, header.PrepareLSN = entry.Gap, 0
+	header.Kind = entry.Gap
+	header.PrepareLSN = 0
 	if err := d.output.beginEntry(&header, nil, change, nil); err != nil {
 		return err
 	}

@@ -123,7 +123,8 @@ func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalo
 }
 
 func (d *Decoder) confirmSpeculativeInsert(t *transaction, xid pg.XID) (err error) {
-	if d.message, err = d.appendBufferRange(d.message[:0], &t.speculative, 0, t.speculative.getSize()); err != nil || len(d.message) == 0 {
+	d.message, err = d.appendBufferRange(d.message[:0], &t.speculative, 0, t.speculative.getSize())
+	if err != nil || len(d.message) == 0 {
 		return err
 	}
 	d.buffers.reset(&t.speculative)

@@ -35,7 +35,8 @@ func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
 		return nil
 	}
 	header := d.newHeader(kind, record)
-	header.XID, header.Time = end.XID, end.Time
+	header.XID = end.XID
+	header.Time = end.Time
 	t := d.transactions.findOrCreate(end.XID)
 	for _, orphan := range d.removeSubtransactions(t) {
 		if err := d.failOrphan(t, orphan); err != nil {
@@ -67,7 +68,9 @@ func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err e
 }
 
 func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err error) {
-	t.prepareLSN, t.gid, t.isIncomplete = header.LSN, append(t.gid[:0], d.transactionEnd.GID...), d.gap != noGap
+	t.prepareLSN = header.LSN
+	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
+	t.isIncomplete = d.gap != noGap
 	err = d.bufferSchemaEffects(t, t.xid)
 	if err == nil && !t.isIncomplete {
 		err = d.releaseTransaction(t, header, nil)

@@ -51,7 +51,8 @@ func TestOutputIsIndependentOfFeedsBuffersAndRestarts(t *testing.T) {
 	f := newReference(recordMixedWorkload(t, pgserver.Options{}))
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		r, maxExponent := f.startRun(vfstest.NewMemory(), int64(drawSize(random, 20))), 6+int(seed)
+		r := f.startRun(vfstest.NewMemory(), int64(drawSize(random, 20)))
+		maxExponent := 6 + int(seed)
 		for len(r.getRemainingWAL()) > 0 {
 			requireNoError(t, r.feedBytes(drawSize(random, maxExponent)))
 			if usage := r.GetStatistics().BufferedBytes; usage > r.options.BufferSize {
@@ -126,7 +127,8 @@ func (r *checkpointedRun) feedWithCheckpoints(random *rand.Rand) (err error) {
 			pending, err = r.StartCheckpoint()
 		default:
 			if err = pending.Commit(); err == nil {
-				r.committedLSN, pending = uint64(pending.Position.LSN), nil
+				r.committedLSN = uint64(pending.Position.LSN)
+				pending = nil
 			}
 		}
 	}
@@ -152,7 +154,8 @@ func startCheckpointedRun(f reference, filesystem vfs.FS, random *rand.Rand) *ch
 
 func checkPowerLoss(f reference) {
 	for seed, crashCount := uint64(0), 0; crashCount < 2000; seed++ {
-		random, filesystem := rand.New(rand.NewPCG(seed, 1)), vfstest.NewMemory()
+		random := rand.New(rand.NewPCG(seed, 1))
+		filesystem := vfstest.NewMemory()
 		r := startCheckpointedRun(f, filesystem, random)
 		filesystem.SetHook(func(operation vfstest.Operation, _ string) error {
 			if operation != vfstest.OperationRead {
@@ -173,8 +176,10 @@ func checkPowerLoss(f reference) {
 
 func checkFailedOperation(f reference) {
 	for seed := range uint64(150) {
-		random, filesystem := rand.New(rand.NewPCG(seed, 2)), vfstest.NewMemory()
-		r, remainingCount := startCheckpointedRun(f, filesystem, random), random.IntN(300)
+		random := rand.New(rand.NewPCG(seed, 2))
+		filesystem := vfstest.NewMemory()
+		r := startCheckpointedRun(f, filesystem, random)
+		remainingCount := random.IntN(300)
 		filesystem.SetHook(func(vfstest.Operation, string) error {
 			if remainingCount--; remainingCount == -1 {
 				return syscall.ENOSPC
@@ -206,7 +211,8 @@ func checkCorruption(f reference) {
 	names, _ := original.List(testDirectory)
 	detectedCounts := map[string]int{}
 	for seed := range uint64(300) {
-		random, filesystem := rand.New(rand.NewPCG(seed, 3)), original.CloneAfterCrash(nil)
+		random := rand.New(rand.NewPCG(seed, 3))
+		filesystem := original.CloneAfterCrash(nil)
 		path := filepath.Join(testDirectory, names[random.IntN(len(names))])
 		contents, err := vfs.ReadFile(filesystem, path)
 		requireNoError(f.t, err)

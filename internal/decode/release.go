@@ -23,7 +23,8 @@ func (d *Decoder) switchWriter(t *transaction, xid pg.XID) error {
 	if xid == t.writerXID {
 		return nil
 	}
-	t.writerXID, t.hasWriterMessages = xid, true
+	t.writerXID = xid
+	t.hasWriterMessages = true
 	message := binary.LittleEndian.AppendUint32(entry.StartMessage(make([]byte, 0, writerMessageSize), messageWriter), uint32(xid))
 	return d.writeBuffer(&t.changes, entry.FinishMessage(message, 0))
 }
@@ -96,7 +97,8 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 // visitCommittedMessages calls visit for each message that t itself wrote, or one of the
 // subtransactions that d.transactionEnd lists.
 func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Message) error) error {
-	isCommitted, assembly := true, d.output.assembly
+	isCommitted := true
+	assembly := d.output.assembly
 	err := d.buffers.read(&t.changes, 0, t.changes.getSize(), func(piece []byte) error {
 		assembly = append(assembly, piece...)
 		rest := assembly

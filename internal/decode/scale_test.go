@@ -41,7 +41,8 @@ func recordOneInsert(t testing.TB) *fixture {
 
 func startSyntheticLoad(f *fixture, filesystem vfs.FS, bufferSize int64) *syntheticLoad {
 	l := &syntheticLoad{run: f.startRun(filesystem, bufferSize), t: f.t, rowCountsByXID: map[pg.XID]uint32{}}
-	l.options.Output, l.output.write = l.checkOutput, l.checkOutput
+	l.options.Output = l.checkOutput
+	l.output.write = l.checkOutput
 	for records := l.parseRecords(); ; records = records[1:] {
 		record := &records[0]
 		if block := record.GetBlock(0); block != nil && bytes.HasSuffix(block.Data, bytes.Repeat([]byte{'x'}, syntheticRowSize)) {
@@ -57,7 +58,8 @@ func (l *syntheticLoad) checkOutput(messages []byte) (err error) {
 		var message entry.Message
 		switch message, messages, _ = entry.CutMessage(messages); message.GetKind() {
 		case entry.MessageBegin:
-			l.nextRowIndex, err = 0, entry.ParseBegin(message, &l.header)
+			l.nextRowIndex = 0
+			err = entry.ParseBegin(message, &l.header)
 		case entry.MessageInsert:
 			row := message[len(message)-syntheticRowSize:]
 			if pg.XID(binary.LittleEndian.Uint32(row)) != l.header.XID || binary.LittleEndian.Uint32(row[4:]) != l.nextRowIndex {
@@ -75,7 +77,8 @@ func (l *syntheticLoad) insertRow(topLevelXID, xid pg.XID) {
 	binary.LittleEndian.PutUint32(data[len(data)-syntheticRowSize:], uint32(topLevelXID))
 	binary.LittleEndian.PutUint32(data[len(data)-syntheticRowSize+4:], l.rowCountsByXID[topLevelXID])
 	l.rowCountsByXID[topLevelXID]++
-	l.insert.XID, l.insert.TopLevelXID = xid, topLevelXID
+	l.insert.XID = xid
+	l.insert.TopLevelXID = topLevelXID
 	if err := l.decodeRecord(&l.insert); err != nil {
 		l.t.Fatal(err)
 	}

@@ -76,7 +76,8 @@ func computeHeaderChecksum(header []byte, offset int64) uint32 {
 
 // appendExtent writes encoded, which is room for a header followed by the data, and returns its offset.
 func (f *spillFile) appendExtent(encoded []byte, previousOffset int64) (int64, error) {
-	offset, data := f.size, encoded[extentHeaderSize:]
+	offset := f.size
+	data := encoded[extentHeaderSize:]
 	binary.LittleEndian.PutUint32(encoded[4:], codec.ComputeChecksum(data))
 	binary.LittleEndian.PutUint32(encoded[8:], uint32(len(data)))
 	binary.LittleEndian.PutUint64(encoded[12:], uint64(previousOffset))
@@ -107,7 +108,9 @@ func (f *spillFile) listExtents(lastOffset, minLength int64) (extents []extent, 
 		if next.length == 0 || next.length > maxExtentLength {
 			return nil, 0, fmt.Errorf("%w: %s: extent at offset %d has length %d", ErrCorrupt, f.path, offset, next.length)
 		}
-		extents, length, offset = append(extents, next), length+next.length, next.previousOffset
+		extents = append(extents, next)
+		length = length + next.length
+		offset = next.previousOffset
 	}
 	slices.Reverse(extents)
 	return extents, length, nil

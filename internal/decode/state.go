@@ -36,11 +36,15 @@ func (d *Decoder) readState(r *codec.Reader) (err error) {
 	d.cluster = wal.Cluster{SystemID: codec.ReadInteger[pg.SystemID](r), MajorVersion: codec.ReadInteger[int](r), SegmentSize: codec.ReadInteger[int64](r)}
 	cursor := wal.Cursor{Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r), PreviousLSN: codec.ReadInteger[pg.LSN](r)}
 	d.snapshot = pg.Snapshot{Xmin: codec.ReadInteger[pg.XID](r), Xmax: codec.ReadInteger[pg.XID](r), InProgress: codec.ReadList(r, codec.ReadInteger[pg.XID])}
-	d.database, d.consistentLSN, d.gap = codec.ReadInteger[pg.OID](r), codec.ReadInteger[pg.LSN](r), codec.ReadInteger[gapCause](r)
+	d.database = codec.ReadInteger[pg.OID](r)
+	d.consistentLSN = codec.ReadInteger[pg.LSN](r)
+	d.gap = codec.ReadInteger[gapCause](r)
 	for _, id := range codec.ReadList(r, codec.ReadInteger[schema.TableID]) {
 		d.output.definedTables[id] = struct{}{}
 	}
-	d.buffers.previousFile, d.buffers.currentFile, d.buffers.nextFileNumber = readSpillFile(r), readSpillFile(r), codec.ReadInteger[int64](r)
+	d.buffers.previousFile = readSpillFile(r)
+	d.buffers.currentFile = readSpillFile(r)
+	d.buffers.nextFileNumber = codec.ReadInteger[int64](r)
 
 	tables := map[schema.TableID]*schema.Table{}
 	for _, table := range codec.ReadList(r, schema.ReadTable) {
@@ -61,7 +65,8 @@ func (d *Decoder) readState(r *codec.Reader) (err error) {
 		return ErrStaleCatalog
 	}
 	d.cursor = cursor
-	if d.reader, err = wal.NewReader(d.cluster, cursor); err != nil {
+	d.reader, err = wal.NewReader(d.cluster, cursor)
+	if err != nil {
 		return err
 	}
 	d.mirror, err = catalog.ReadCheckpoint(encodedMirror)
@@ -115,8 +120,11 @@ func (d *Decoder) readTransaction(r *codec.Reader, tables map[schema.TableID]*sc
 		return false
 	}
 	t := d.transactions.findOrCreate(xid)
-	t.writerXID, t.hasWriterMessages = codec.ReadInteger[pg.XID](r), r.ReadBool()
-	t.prepareLSN, t.gid, t.isIncomplete = codec.ReadInteger[pg.LSN](r), bytes.Clone(r.ReadBytes()), r.ReadBool()
+	t.writerXID = codec.ReadInteger[pg.XID](r)
+	t.hasWriterMessages = r.ReadBool()
+	t.prepareLSN = codec.ReadInteger[pg.LSN](r)
+	t.gid = bytes.Clone(r.ReadBytes())
+	t.isIncomplete = r.ReadBool()
 	for _, id := range codec.ReadList(r, codec.ReadInteger[schema.TableID]) {
 		if table := tables[id]; table != nil {
 			t.tables.add(table)
@@ -138,10 +146,13 @@ func (d *Decoder) readTransaction(r *codec.Reader, tables map[schema.TableID]*sc
 }
 
 func (d *Decoder) readBuffer(r *codec.Reader, b *buffer) {
-	if b.spilledSize = readSize(r); b.spilledSize > 0 {
-		number, files := codec.ReadInteger[int64](r), d.buffers.listFiles()
+	b.spilledSize = readSize(r)
+	if b.spilledSize > 0 {
+		number := codec.ReadInteger[int64](r)
+		files := d.buffers.listFiles()
 		index := slices.IndexFunc(files, func(file *spillFile) bool { return file.number == number })
-		if b.lastOffset = readSize(r); index < 0 || b.spilledSize > files[index].size {
+		b.lastOffset = readSize(r)
+		if index < 0 || b.spilledSize > files[index].size {
 			r.Fail()
 			return
 		}
@@ -157,7 +168,8 @@ func (d *Decoder) appendSubtransactions(dst []byte) []byte {
 	var previousXID, previousOwnerXID pg.XID
 	d.transactions.visitSubtransactions(func(xid pg.XID, owner *transaction) {
 		dst = codec.AppendInteger(codec.AppendInteger(dst, xid-previousXID), owner.xid-previousOwnerXID)
-		previousXID, previousOwnerXID = xid, owner.xid
+		previousXID = xid
+		previousOwnerXID = owner.xid
 	})
 	return codec.AppendInteger(dst, 0)
 }
@@ -165,7 +177,8 @@ func (d *Decoder) appendSubtransactions(dst []byte) []byte {
 func (d *Decoder) readSubtransactions(r *codec.Reader) {
 	var xid, ownerXID pg.XID
 	for difference := codec.ReadInteger[pg.XID](r); difference != 0; difference = codec.ReadInteger[pg.XID](r) {
-		xid, ownerXID = xid+difference, ownerXID+codec.ReadInteger[pg.XID](r)
+		xid = xid + difference
+		ownerXID = ownerXID + codec.ReadInteger[pg.XID](r)
 		if owner := d.transactions.find(ownerXID); owner != nil && d.transactions.find(xid) == nil {
 			d.transactions.addXID(xid, owner)
 		} else {

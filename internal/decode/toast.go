@@ -50,7 +50,8 @@ func parseToastChunk(tuple wal.Tuple) (oid pg.OID, sequence uint32, data []byte,
 	var fields [3][]byte
 	for index, length := range [...]int16{4, 4, -1} {
 		var form datum.Form
-		if fields[index], form, err = reader.Next(schema.Storage{Length: length, Alignment: 4}); err != nil || form != datum.FormPlain {
+		fields[index], form, err = reader.Next(schema.Storage{Length: length, Alignment: 4})
+		if err != nil || form != datum.FormPlain {
 			return 0, 0, nil, fmt.Errorf("%w: attribute %d of a TOAST chunk", datum.ErrMalformed, index+1)
 		}
 	}

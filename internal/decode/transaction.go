@@ -42,7 +42,8 @@ func (s *tableSet) add(table *schema.Table) {
 	const maxLinearCount = 16
 	if s.ids != nil {
 		if _, exists := s.ids[table.ID]; !exists {
-			s.ids[table.ID], s.list = struct{}{}, append(s.list, table)
+			s.ids[table.ID] = struct{}{}
+			s.list = append(s.list, table)
 		}
 		return
 	}
@@ -51,7 +52,8 @@ func (s *tableSet) add(table *schema.Table) {
 			return
 		}
 	}
-	if s.list = append(s.list, table); len(s.list) > maxLinearCount {
+	s.list = append(s.list, table)
+	if len(s.list) > maxLinearCount {
 		s.ids = map[schema.TableID]struct{}{}
 		for _, member := range s.list {
 			s.ids[member.ID] = struct{}{}

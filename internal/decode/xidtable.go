@@ -54,8 +54,13 @@ func (t *transactionTable) findOrCreate(xid pg.XID) *transaction {
 		return found
 	}
 	created := popOrAllocate(&t.freeTransactions)
-	created.xid, created.writerXID, created.listIndex = xid, xid, len(t.list)
-	created.hasWriterMessages, created.prepareLSN, created.gid, created.isIncomplete = false, 0, created.gid[:0], false
+	created.xid = xid
+	created.writerXID = xid
+	created.listIndex = len(t.list)
+	created.hasWriterMessages = false
+	created.prepareLSN = 0
+	created.gid = created.gid[:0]
+	created.isIncomplete = false
 	t.list = append(t.list, created)
 	t.addXID(xid, created)
 	return created
@@ -108,7 +113,8 @@ func (t *transactionTable) remove(removed *transaction) {
 		})
 	}
 	last := t.list[len(t.list)-1]
-	t.list[removed.listIndex], last.listIndex = last, removed.listIndex
+	t.list[removed.listIndex] = last
+	last.listIndex = removed.listIndex
 	t.list = t.list[:len(t.list)-1]
 	t.removeXID(removed.xid)
 	t.freeTransactions = append(t.freeTransactions, removed)

@@ -63,9 +63,11 @@ type frameWriter struct {
 
 func (w *frameWriter) writePayload(kind frameKind, payload []byte) error {
 	for {
-		size, flags := len(payload), kind
+		size := len(payload)
+		flags := kind
 		if size > maxFrameSize {
-			size, flags = maxFrameSize, kind|flagContinued
+			size = maxFrameSize
+			flags = kind | flagContinued
 		}
 		w.buffer = appendFrame(w.buffer[:0], flags, payload[:size], w.shouldCompress)
 		if _, err := w.output.Write(w.buffer); err != nil {
@@ -92,7 +94,8 @@ func (r *frameReader) readPayload() (frameKind, []byte, error) {
 		if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 			return 0, nil, err
 		}
-		flags, size := frameKind(r.header[0]), int(binary.LittleEndian.Uint32(r.header[1:]))
+		flags := frameKind(r.header[0])
+		size := int(binary.LittleEndian.Uint32(r.header[1:]))
 		kind := flags &^ (flagCompressed | flagContinued)
 		isContinued := flags&flagContinued != 0
 		if kind < frameKeepalive || kind > frameData || size > maxFrameSize || len(payload) > maxPayloadSize ||
@@ -124,7 +127,8 @@ func (r *frameReader) appendBytes(dst []byte, size int) ([]byte, error) {
 }
 
 func (r *frameReader) appendDecompressed(dst []byte, compressedSize int) (_ []byte, err error) {
-	if r.compressed, err = r.appendBytes(r.compressed[:0], compressedSize); err != nil {
+	r.compressed, err = r.appendBytes(r.compressed[:0], compressedSize)
+	if err != nil {
 		return nil, err
 	}
 	size, err := s2.DecodedLen(r.compressed)

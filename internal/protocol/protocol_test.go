@@ -81,7 +81,8 @@ func TestSilentRelayTimesOut(t *testing.T) {
 
 func TestCancelReleasesBlockedSender(t *testing.T) {
 	t.Parallel()
-	expected, result := errors.New("replaced"), make(chan error, 1)
+	expected := errors.New("replaced")
+	result := make(chan error, 1)
 	client := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		result <- ServeStream(request.Context(), writer, false, func(_ context.Context, sender *Sender) error {
 			err := sender.SendInfo(StreamInfo{})

@@ -18,10 +18,12 @@ func BenchmarkProcess(b *testing.B) {
 		{"one_region", "1?1=1"}, {"all", "1"}, {"column_list", "1:1,2,3,5,6,9"},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
-			s, random := newScript(), rand.New(rand.NewPCG(1, 1))
+			s := newScript()
+			random := rand.New(rand.NewPCG(1, 1))
 			runCommands(s, "table orders 1 region* id* a status:text b:text c:text d destination*:text e:text; publication p "+
 				benchmark.publication+"; start p")
-			filter, table := NewFilter([]string{"p"}, s.state, nil), s.tables["orders"]
+			filter := NewFilter([]string{"p"}, s.state, nil)
+			table := s.tables["orders"]
 			output := must(filter.Process(nil, entry.AppendTable(nil, table)))
 			var log []byte
 			for id := range transactionCount {

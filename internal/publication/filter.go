@@ -185,7 +185,8 @@ func (f *Filter) processEnd(dst []byte) []byte {
 	if f.isStarted {
 		dst = entry.AppendEnd(dst)
 	}
-	f.begin, f.isStarted = nil, false
+	f.begin = nil
+	f.isStarted = false
 	return dst
 }
 
@@ -237,7 +238,8 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 	if f.slice.missingErr != nil && !isPublished && !f.isFixed {
 		// The missing publication may be meant to contain this table.
 		r.insert = rule{isPublished: true, err: f.slice.missingErr}
-		r.update, r.delete = r.insert, r.insert
+		r.update = r.insert
+		r.delete = r.insert
 	}
 	return r
 }
@@ -267,7 +269,8 @@ func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	if f.details.hasFailed {
 		return dst
 	}
-	f.details.isUsed, f.details.hasFailed = true, true
+	f.details.isUsed = true
+	f.details.hasFailed = true
 	message := entry.Failure{Error: failure.FromError(cause, failure.CodeUnclassified)}
 	if r.target != nil {
 		message.Table = r.target.Table.OID

@@ -41,7 +41,8 @@ func describeTuple(columns []schema.Column, tuple entry.Tuple) string {
 	if len(tuple) == 0 {
 		return ""
 	}
-	values, texts := make([]entry.Value, len(columns)), make([]string, len(columns))
+	values := make([]entry.Value, len(columns))
+	texts := make([]string, len(columns))
 	for index, value := range must(values, tuple.Split(values)) {
 		switch {
 		case value.IsNull():
@@ -153,7 +154,8 @@ func processInPieces(filter *Filter, messages []byte) (output []byte) {
 // filter before that entry.
 func runScript(t testing.TB, text string, visit func(filter *Filter, log []byte)) string {
 	var result strings.Builder
-	s, output := newScript(), printer{}
+	s := newScript()
+	output := printer{}
 	var start command
 	var filter *Filter
 	newFilter := func(state *schema.State, excluded []schema.TableName) *Filter {
@@ -180,7 +182,8 @@ func runScript(t testing.TB, text string, visit func(filter *Filter, log []byte)
 			switch s.runCommand(c); c.name {
 			case "start":
 				start = c
-				filter, lines = newFilter(s.state, parseNames(c.options["excluded"])), describeSlice(s.state, c.arguments)
+				filter = newFilter(s.state, parseNames(c.options["excluded"]))
+				lines = describeSlice(s.state, c.arguments)
 			case "end":
 				visit(filter, s.log)
 				resumed := newFilter(filter.GetState(), filter.GetExcluded())
@@ -191,7 +194,8 @@ func runScript(t testing.TB, text string, visit func(filter *Filter, log []byte)
 				if filter.IsInEntry() {
 					t.Errorf("%s: expected the filter between entries", line)
 				}
-				if s.log = nil; lines != nil {
+				s.log = nil
+				if lines != nil {
 					lines = []string{strings.Join(lines, "; ")}
 				}
 			}
@@ -221,7 +225,8 @@ func runCommands(s *script, commands string) (log []byte) {
 	for statement := range strings.SplitSeq(commands, ";") {
 		s.runCommand(parseCommand(statement))
 	}
-	log, s.log = s.log, nil
+	log = s.log
+	s.log = nil
 	return log
 }
 

@@ -14,7 +14,8 @@ import (
 // TestUpdatedSliceEqualsResolvedSlice creates, renames, attaches, detaches and drops random tables.
 func TestUpdatedSliceEqualsResolvedSlice(t *testing.T) {
 	const partitionedCount, tableCount, stepCount = 5, 14, 5000
-	random, publications := rand.New(rand.NewPCG(1, 2)), []string{"roots", "leaves"}
+	random := rand.New(rand.NewPCG(1, 2))
+	publications := []string{"roots", "leaves"}
 	s := newScript()
 	runCommands(s, "publication roots 2 4 7 /via_root; publication leaves 9 /namespace=1; start roots")
 	filter := NewFilter(publications, s.state, nil)

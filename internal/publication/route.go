@@ -57,7 +57,9 @@ func (t *Table) newRoute(source Source, input *schema.Table, isPrepare bool) *ro
 	r := &route{id: input.ID, input: input, target: t, source: source, values: make([]entry.Value, len(input.Columns))}
 	r.mapColumns(isPrepare)
 	r.columnErr = r.wrapError(cmp.Or(t.columnListErr, r.checkColumns()))
-	r.insert, r.update, r.delete = r.newRule(schema.ActionInsert), r.newRule(schema.ActionUpdate), r.newRule(schema.ActionDelete)
+	r.insert = r.newRule(schema.ActionInsert)
+	r.update = r.newRule(schema.ActionUpdate)
+	r.delete = r.newRule(schema.ActionDelete)
 	if !isPrepare && getLastNumber(input) > getLastNumber(source.Table) {
 		r.prepared = t.newRoute(source, input, true)
 	}
@@ -110,8 +112,10 @@ func (r *route) mapColumns(isPrepare bool) {
 	var columns []schema.Column
 	appendColumn := func(inputIndex int, name string, number int16) {
 		column := r.input.Columns[inputIndex]
-		column.Name, column.Number = name, number
-		columns, r.inputIndexes = append(columns, column), append(r.inputIndexes, inputIndex)
+		column.Name = name
+		column.Number = number
+		columns = append(columns, column)
+		r.inputIndexes = append(r.inputIndexes, inputIndex)
 	}
 	for _, column := range r.target.Table.Columns {
 		if inputIndex := r.findInputIndex(column.Name); inputIndex >= 0 {
@@ -167,7 +171,8 @@ func (r *route) newRule(action schema.Action) rule {
 	var filterIndexes []int
 	if filters := r.target.actionFilters[action]; filters != nil {
 		var err error
-		if result.predicate, err = r.compileFilters(filters); err != nil {
+		result.predicate, err = r.compileFilters(filters)
+		if err != nil {
 			result.filterErr = r.wrapError(failure.New(failure.CodeRowFilter, "row filter: %v", err))
 		} else {
 			filterIndexes = result.predicate.GetColumnIndexes()

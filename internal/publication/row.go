@@ -18,14 +18,16 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	if len(body) < entry.TableIDSize {
 		return dst, newUnexpectedError(message)
 	}
-	id, tuple := schema.TableID(binary.LittleEndian.Uint64(body)), body[entry.TableIDSize:]
+	id := schema.TableID(binary.LittleEndian.Uint64(body))
+	tuple := body[entry.TableIDSize:]
 	r := f.routeCache[uint8(id)]
 	if r == nil || r.id != id {
 		if r, err = f.getRoute(id); err != nil {
 			return dst, err
 		}
 	}
-	kind, rule := message.GetKind(), &r.insert
+	kind := message.GetKind()
+	rule := &r.insert
 	switch kind {
 	case entry.MessageUpdate:
 		rule = &r.update
@@ -101,7 +103,8 @@ func (f *Filter) mergeTuples(r *route, row entry.Row) error {
 		if value.IsUnchanged() && r.input.Columns[index].IsKey {
 			value = oldValue
 		}
-		f.mergedTuple, row.New = append(f.mergedTuple, value...), rest
+		f.mergedTuple = append(f.mergedTuple, value...)
+		row.New = rest
 	}
 	return nil
 }

@@ -104,11 +104,13 @@ func parseTable(c command) *schema.Table {
 			Number: int16(index + 1), Type: cmp.Or(map[string]*schema.Type{"text": textType, "unknown": unknownType}[kind], integerType),
 			Generated: map[string]uint8{"stored": 's', "virtual": 'v'}[kind],
 		}
-		if column.Name, column.IsKey = strings.CutSuffix(name, "*"); column.IsKey {
+		column.Name, column.IsKey = strings.CutSuffix(name, "*")
+		if column.IsKey {
 			table.Identity = schema.IdentityKey
 		}
 		if c.options["full"] != "" {
-			table.Identity, column.IsKey = schema.IdentityFull, true
+			table.Identity = schema.IdentityFull
+			column.IsKey = true
 		}
 		if name != "-" {
 			table.Columns = append(table.Columns, column)
@@ -135,7 +137,8 @@ func formatFilter(filter string) string {
 		return ""
 	}
 	index := strings.IndexAny(filter, "=/")
-	column, constant := "{VAR :varattno "+filter[:index]+" :vartype %d}", filter[index+1:]
+	column := "{VAR :varattno " + filter[:index] + " :vartype %d}"
+	constant := filter[index+1:]
 	number, err := strconv.Atoi(constant)
 	if err != nil {
 		varlena := append(binary.LittleEndian.AppendUint32(nil, uint32(len(constant)+4)<<2), constant...)
@@ -143,7 +146,8 @@ func formatFilter(filter string) string {
 	}
 	left := fmt.Sprintf(column, datum.Int4OID)
 	if filter[index] == '/' {
-		left, number = formatOperatorNode(int4div, datum.Int4OID, formatIntegerNode(number), left), 1
+		left = formatOperatorNode(int4div, datum.Int4OID, formatIntegerNode(number), left)
+		number = 1
 	}
 	return formatOperatorNode(int4eq, datum.BoolOID, left, formatIntegerNode(number))
 }
@@ -186,7 +190,8 @@ const lastFileNode = 2
 // takeChange returns the definitions since the last call, and applies them to state.
 func (s *script) takeChange(c command) *schema.Change {
 	change := s.change
-	change.Created, change.Rewritten = parseNumbers[pg.OID](c.options["created"]), parseNumbers[pg.OID](c.options["rewritten"])
+	change.Created = parseNumbers[pg.OID](c.options["created"])
+	change.Rewritten = parseNumbers[pg.OID](c.options["rewritten"])
 	for _, oid := range parseNumbers[pg.OID](c.options["refilled"]) {
 		change.Rewritten = append(change.Rewritten, oid)
 		change.Refills = append(change.Refills, schema.Refill{Table: oid, FileNode: lastFileNode})
@@ -194,7 +199,8 @@ func (s *script) takeChange(c command) *schema.Change {
 	for _, name := range slices.Sorted(maps.Keys(s.publications)) {
 		change.Publications = append(change.Publications, s.publications[name])
 	}
-	s.change, s.state = schema.Change{}, s.state.Apply(&change)
+	s.change = schema.Change{}
+	s.state = s.state.Apply(&change)
 	return &change
 }
 

@@ -113,7 +113,9 @@ func resolveMembership(state *schema.State, publications []*schema.Publication, 
 		}
 		member.actions |= publication.Actions
 		if level > targetLevel {
-			targetLevel, member.target, member.publications = level, ancestors[level].Table.OID, nil
+			targetLevel = level
+			member.target = ancestors[level].Table.OID
+			member.publications = nil
 		}
 		if level == targetLevel {
 			member.publications = append(member.publications, publication)

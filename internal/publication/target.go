@@ -90,7 +90,9 @@ func (t *Table) selectColumns(relation schema.Relation, publications []*schema.P
 			return !isPublishedWithoutList(column, publication.HasStoredGenerated)
 		})
 		if index == 0 {
-			selected, t.hasColumnList, t.hasStoredGenerated = columns, published.Columns != nil, publication.HasStoredGenerated
+			selected = columns
+			t.hasColumnList = published.Columns != nil
+			t.hasStoredGenerated = publication.HasStoredGenerated
 		} else if !slices.Equal(columns, selected) {
 			t.columnListErr = fmt.Errorf("publications %s and %s publish different columns: make their column lists equal",
 				pg.QuoteIdentifier(publications[0].Name), pg.QuoteIdentifier(publication.Name))

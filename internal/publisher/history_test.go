@@ -25,7 +25,9 @@ func TestFindFork(t *testing.T) {
 		"missing history file": {History{{2, openEnd}}, History{{1, 100}, {2, 200}, {3, openEnd}}, 200},
 		"unrelated":            {History{{1, openEnd}}, History{{2, openEnd}}, 0},
 	} {
-		if actual, reversed := test.a.FindFork(test.b), test.b.FindFork(test.a); actual != test.expected || reversed != test.expected {
+		actual := test.a.FindFork(test.b)
+		reversed := test.b.FindFork(test.a)
+		if actual != test.expected || reversed != test.expected {
 			t.Errorf("%s: expected %s, actual %s and %s", name, test.expected, actual, reversed)
 		}
 	}

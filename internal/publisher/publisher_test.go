@@ -51,7 +51,8 @@ func TestCheckNamesEveryFix(t *testing.T) {
 
 func TestWritesAreCompareAndSet(t *testing.T) {
 	t.Parallel()
-	ctx, conn := t.Context(), pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
+	ctx := t.Context()
+	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
 	created := slot.Slot{Name: "it's", Generation: 1, Publications: []string{`a,"b"`}, IsTwoPhase: true, State: slot.StateCopying, RestartLSN: 1 << 40}
 	advanced, err := created.Advance(1, 2<<40, 3<<40)
 	requireEqual(t, "create tables", nil, CreateTables(ctx, conn), err)

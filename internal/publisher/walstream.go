@@ -135,7 +135,8 @@ func (s *WALStream) Read(dst []byte) (int, error) {
 			continue
 		}
 		readSize, err := s.reader.Read(dst[size:min(len(dst), size+s.remainingSize)])
-		size, s.remainingSize = size+readSize, s.remainingSize-readSize
+		size = size + readSize
+		s.remainingSize = s.remainingSize - readSize
 		s.nextLSN.Add(uint64(readSize))
 		if err != nil {
 			return size, err
@@ -168,7 +169,8 @@ func (s *WALStream) readMessage() error {
 	if err != nil {
 		return err
 	}
-	kind, size := header[0], int(binary.BigEndian.Uint32(header[1:]))-4
+	kind := header[0]
+	size := int(binary.BigEndian.Uint32(header[1:])) - 4
 	if kind == 'd' && size >= walHeaderSize {
 		return s.readWALHeader(size)
 	}
@@ -207,12 +209,14 @@ func (s *WALStream) readWALHeader(messageSize int) error {
 	if err != nil {
 		return err
 	}
-	expected, actual := pg.LSN(s.nextLSN.Load()), pg.LSN(binary.BigEndian.Uint64(header[1:]))
+	expected := pg.LSN(s.nextLSN.Load())
+	actual := pg.LSN(binary.BigEndian.Uint64(header[1:]))
 	if header[0] != 'w' || actual != expected {
 		return fmt.Errorf("replication message: expected kind 'w' at %s, actual kind %q at %s", expected, header[0], actual)
 	}
 	s.messageCount++
-	s.remainingSize, s.serverEndLSN = messageSize-walHeaderSize, pg.LSN(binary.BigEndian.Uint64(header[9:]))
+	s.remainingSize = messageSize - walHeaderSize
+	s.serverEndLSN = pg.LSN(binary.BigEndian.Uint64(header[9:]))
 	return nil
 }
 

@@ -35,7 +35,8 @@ func startSecureRelay(t *testing.T) *secureRelay {
 	insertItems(t, top.Publisher, 5)
 	cfg, err := config.Load(top.ConfigPath)
 	requireNoError(t, err)
-	cfg.Path, cfg.CredentialsDirectory = "", t.TempDir()
+	cfg.Path = ""
+	cfg.CredentialsDirectory = t.TempDir()
 	cfg.Relays[0].Address = strings.Replace(cfg.Relays[0].ListenAddress, "127.0.0.1", "0.0.0.0", 1)
 	for _, name := range []string{"own", "other", "removed"} {
 		cfg.Subscriptions = append(cfg.Subscriptions, config.Subscription{Name: name, Publications: []string{"items"}})
@@ -81,8 +82,10 @@ func receiveCopy(t *testing.T, client *protocol.Client, name string) {
 
 func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	t.Parallel()
-	server, ctx := startSecureRelay(t), t.Context()
-	own, operator := server.connect(t, credential.RoleSubscription, "own"), server.connect(t, credential.RoleOperator, "")
+	server := startSecureRelay(t)
+	ctx := t.Context()
+	own := server.connect(t, credential.RoleSubscription, "own")
+	operator := server.connect(t, credential.RoleOperator, "")
 	peer := server.connect(t, credential.RoleRelay, "relay1")
 	receiveCopy(t, own, "own")
 	receiveCopy(t, server.connect(t, credential.RoleSubscription, "other"), "other")
@@ -120,7 +123,9 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	requireNoError(t, own.ResetSlot(ctx, "own"))
 	status, err := operator.GetStatus(ctx)
 	requireNoError(t, err)
-	if other, reset := status.Slots[0], status.Slots[1]; other.Generation != 1 || other.ConfirmedLSN != 0 || reset.Generation != 2 {
+	other := status.Slots[0]
+	reset := status.Slots[1]
+	if other.Generation != 1 || other.ConfirmedLSN != 0 || reset.Generation != 2 {
 		t.Errorf("expected the other slot unchanged and the own slot reset, actual %+v", status.Slots)
 	}
 	requireNoError(t, operator.DropSlot(ctx, "other"))
@@ -135,7 +140,8 @@ func TestClientsWithoutCredentialAreRefused(t *testing.T) {
 	foreign := *server.config
 	foreign.CredentialsDirectory = t.TempDir()
 	requireNoError(t, getError(credential.Generate(&foreign)))
-	listenAddress, identity := server.config.Relays[0].ListenAddress, credential.Identity{Role: credential.RoleOperator}
+	listenAddress := server.config.Relays[0].ListenAddress
+	identity := credential.Identity{Role: credential.RoleOperator}
 	for name, client := range map[string]*protocol.Client{
 		"no TLS": newClient(t, server.config, listenAddress, identity), "another authority": newClient(t, &foreign, server.address, identity),
 	} {

@@ -38,7 +38,8 @@ func BenchmarkIngest(b *testing.B) {
 	freight, err := workload.Load("freight")
 	requireNoError(b, err)
 	top := topology.CreateForTest(b, topology.NewWorkloadOptions(freight, 0))
-	relay, backup := top.Relays[0], filepath.Join(top.Directory, "backup")
+	relay := top.Relays[0]
+	backup := filepath.Join(top.Directory, "backup")
 	requireNoError(b, relay.Start())
 	waitForCheckpoint(b, top, relay)
 	requireNoError(b, relay.Stop(b.Context()))
@@ -84,7 +85,8 @@ func measureReceiveTime(b *testing.B, top *topology.Topology, startLSN, endLSN p
 	stream, err := hosts[0].StartWALStream(b.Context(), 1, startLSN)
 	requireNoError(b, err)
 	defer stream.Close()
-	startedAt, buffer := time.Now(), make([]byte, 512<<10)
+	startedAt := time.Now()
+	buffer := make([]byte, 512<<10)
 	for lsn := startLSN; lsn < endLSN; {
 		size, err := stream.Read(buffer)
 		requireNoError(b, err)

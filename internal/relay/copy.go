@@ -14,7 +14,8 @@ import (
 
 // getHorizon returns the horizon if a slot may start there.
 func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) {
-	metadata, endLSN := s.store.GetMetadata(), s.log.GetEnd().LSN
+	metadata := s.store.GetMetadata()
+	endLSN := s.log.GetEnd().LSN
 	switch horizon := metadata.Horizon.LSN; {
 	case metadata.History.GetTimeline() != timeline || !s.isCurrent(s.log) || s.health.getState().needsRebuild:
 		return 0, s.newNotReadyError()

@@ -50,9 +50,11 @@ func TestSynchronousFailoverErasesNothingApplied(t *testing.T) {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			t.Parallel()
 			options := newItemOptions("copy")
-			options.RelayCount, options.PublisherOptions.Version = 2, version
+			options.RelayCount = 2
+			options.PublisherOptions.Version = version
 			top := topology.CreateForTest(t, options)
-			standby, subscriber := startStandby(t, top), top.Subscribers[0]
+			standby := startStandby(t, top)
+			subscriber := top.Subscribers[0]
 			requireSynchronous(t, top)
 			requireNoError(t, top.StartDaemons(t.Context()))
 			waitForCheckpoint(t, top, top.Relays...)
@@ -83,7 +85,9 @@ func TestAsynchronousFailoverLosesOnlySubscribersAhead(t *testing.T) {
 	top := topology.CreateForTest(t, newItemOptions("behind", "ahead", "stopped_ahead"))
 	standby := startStandby(t, top)
 	requireNoError(t, top.StartDaemons(t.Context()))
-	behind, ahead, stoppedAhead := top.Subscribers[0], top.Subscribers[1], top.Subscribers[2]
+	behind := top.Subscribers[0]
+	ahead := top.Subscribers[1]
+	stoppedAhead := top.Subscribers[2]
 	stopApplier(t, top, behind)
 	// This stands for a PREPARE of the erased timeline that ran ahead: it holds the lock of a later LSN.
 	behind.MustExec(t, `BEGIN; INSERT INTO pgfanout.markers VALUES (1, 1::int8 << 43);

@@ -41,7 +41,8 @@ func newHistoryOptions() topology.Options {
 // requireOnlyItemsLost checks the subscriptions after changes of the table item were erased.
 func requireOnlyItemsLost(t *testing.T, top *topology.Topology) {
 	t.Helper()
-	items, extras := top.GetSubscriber("items"), top.GetSubscriber("extras")
+	items := top.GetSubscriber("items")
+	extras := top.GetSubscriber("extras")
 	requireLost(t, top, items, "erased")
 	top.RequireConverged(t, extras)
 	requireFirstGeneration(t, top, extras)
@@ -86,7 +87,8 @@ func TestRestoreOfPublisherAndRelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			top := topology.StartForTest(t, newHistoryOptions())
-			server, relay := top.Publisher.Server, top.Relays[0]
+			server := top.Publisher.Server
+			relay := top.Relays[0]
 			requireNoError(t, errors.Join(relay.Stop(t.Context()), server.Stop(t.Context())))
 			backupPath, err := server.Backup(t.Context(), "old")
 			requireNoError(t, errors.Join(err, os.CopyFS(relay.DataDirectory+".old", os.DirFS(relay.DataDirectory))))
@@ -116,8 +118,10 @@ func TestFailbackToFormerPrimaryNeedsResync(t *testing.T) {
 	options := newHistoryOptions()
 	options.RelayCount = 2
 	top := topology.CreateForTest(t, options)
-	former, successor := top.Publisher, startStandby(t, top)
-	items, extras := top.GetSubscriber("items"), top.GetSubscriber("extras")
+	former := top.Publisher
+	successor := startStandby(t, top)
+	items := top.GetSubscriber("items")
+	extras := top.GetSubscriber("extras")
 	requireNoError(t, top.StartDaemons(t.Context()))
 	waitForCheckpoint(t, top, top.Relays...)
 	requireNoError(t, former.Server.Stop(t.Context()))
@@ -147,7 +151,8 @@ func TestFailbackToFormerPrimaryNeedsResync(t *testing.T) {
 func TestFailoverThatErasesResyncLosesSlot(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newItemOptions("copy"))
-	standby, subscriber := startStandby(t, top), top.Subscribers[0]
+	standby := startStandby(t, top)
+	subscriber := top.Subscribers[0]
 	requireNoError(t, top.StartDaemons(t.Context()))
 	waitForConfirmation(t, top, subscriber)
 	disconnectStandby(t, top, standby)
@@ -206,7 +211,8 @@ func TestPhysicalSlotOfWaitingRelayIsNotIdle(t *testing.T) {
 func TestOutdatedSlotCopyProvesNoLoss(t *testing.T) {
 	t.Parallel()
 	top := topology.StartForTest(t, newItemOptions("copy"))
-	relay, subscriber := top.Relays[0], top.Subscribers[0]
+	relay := top.Relays[0]
+	subscriber := top.Subscribers[0]
 	resyncSubscriber(t, top, subscriber)
 	outdated, err := os.ReadFile(relay.DataDirectory + "/slots")
 	requireNoError(t, err)
@@ -240,7 +246,9 @@ func TestTableCopyAtPositionMovesAnchor(t *testing.T) {
 	requireNoError(t, err)
 	state, _, err := subscriberStore.ReadState(t.Context())
 	requireNoError(t, err)
-	if expected, actual := top.Publisher.MustQueryText(t, "SELECT xmin FROM item"), fmt.Sprint(state.Position.Anchor.XID); actual != expected {
+	expected := top.Publisher.MustQueryText(t, "SELECT xmin FROM item")
+	actual := fmt.Sprint(state.Position.Anchor.XID)
+	if actual != expected {
 		t.Fatalf("XID of the anchor: expected %s, actual %s", expected, actual)
 	}
 }

@@ -46,7 +46,8 @@ func (t *horizonTracker) addSample(incarnation pg.Incarnation, sample publisher.
 	}
 	var horizon datastore.Horizon
 	for len(t.pending) > 0 && !sample.Xmin.Precedes(t.pending[0].NextXID) {
-		horizon, t.pending = datastore.Horizon{LSN: t.pending[0].FlushLSN, EndedLSN: sample.FlushLSN}, t.pending[1:]
+		horizon = datastore.Horizon{LSN: t.pending[0].FlushLSN, EndedLSN: sample.FlushLSN}
+		t.pending = t.pending[1:]
 	}
 	if len(t.pending) == maxSampleCount {
 		t.pending = t.pending[:maxSampleCount-1]

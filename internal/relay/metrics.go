@@ -47,8 +47,10 @@ func writeStates[State ~string](w gaugeWriter, name, help string, states []State
 
 // Collect implements prometheus.Collector.
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	status, statistics := c.relay.getStatus(), c.relay.statistics.Load()
-	local, w := status.Relay, gaugeWriter{metrics: metrics}
+	status := c.relay.getStatus()
+	statistics := c.relay.statistics.Load()
+	local := status.Relay
+	w := gaugeWriter{metrics: metrics}
 	writeStates(w, relayStateName, relayStateHelp, protocol.RelayStates, local.State)
 	w.writeGauge("pgfanout_relay_publisher_lsn", "The end of the publisher's flushed WAL.", float64(local.PublisherLSN))
 	w.writeGauge("pgfanout_relay_end_lsn", "The end of the change log.", float64(local.EndLSN))

@@ -94,7 +94,8 @@ func TestPatroniSwitchoverWhileRelayIsStopped(t *testing.T) {
 			t.Parallel()
 			options := newItemOptions("copy")
 			top := topology.CreateForTest(t, options)
-			relay, subscriber := top.Relays[0], top.Subscribers[0]
+			relay := top.Relays[0]
+			subscriber := top.Subscribers[0]
 			etcdAddress := reservePort(t).GetAddress()
 			peerURL := "http://" + reservePort(t).GetAddress()
 			requireNoError(t, top.AddDaemon("etcd", "etcd", "--data-dir", filepath.Join(top.Directory, "etcd"),

@@ -64,7 +64,8 @@ func TestRelayRebuildsFromPeer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			top := startTwoRelays(t, newItemOptions("copy"))
-			damaged, subscriber := top.Relays[0], top.Subscribers[0]
+			damaged := top.Relays[0]
+			subscriber := top.Subscribers[0]
 			stopApplier(t, top, subscriber)
 			open := top.Publisher.ConnectForTest(t)
 			_, err := open.Exec(t.Context(), "BEGIN; INSERT INTO item DEFAULT VALUES")
@@ -115,7 +116,8 @@ func TestEmptyRelayWaitsForUnreachablePeer(t *testing.T) {
 func TestRelayRaisesFloorWhenPeerHoldsRange(t *testing.T) {
 	t.Parallel()
 	top := startTwoRelays(t, newItemOptions("copy"))
-	small, subscriber := top.Relays[1], top.Subscribers[0]
+	small := top.Relays[1]
+	subscriber := top.Subscribers[0]
 	restartWithOwnConfig(t, top, small, topology.Keys{"max_log_size": "1MiB"})
 	stopApplier(t, top, subscriber)
 	stoppedLSN := markPosition(t, top)
@@ -137,7 +139,8 @@ func TestRelayRaisesFloorWhenPeerHoldsRange(t *testing.T) {
 // restartWithOwnConfig gives one relay a configuration file with other top-level keys.
 func restartWithOwnConfig(t *testing.T, top *topology.Topology, relay *topology.Relay, keys topology.Keys) {
 	t.Helper()
-	path, sharedKeys := filepath.Join(top.Directory, relay.Name+".toml"), top.Keys
+	path := filepath.Join(top.Directory, relay.Name+".toml")
+	sharedKeys := top.Keys
 	top.Keys = keys
 	requireNoError(t, top.WriteConfigTo(path))
 	top.Keys = sharedKeys
@@ -182,7 +185,8 @@ func TestRelayThatKnowsNoPeerDoesNotBootstrapAgain(t *testing.T) {
 	top := topology.StartForTest(t, newItemOptions("copy"))
 	added, err := top.AddRelay("relay2")
 	requireNoError(t, err)
-	path, relays := filepath.Join(top.Directory, "incomplete.toml"), top.Relays
+	path := filepath.Join(top.Directory, "incomplete.toml")
+	relays := top.Relays
 	top.Relays = relays[1:]
 	requireNoError(t, top.WriteConfigTo(path))
 	top.Relays = relays
@@ -202,7 +206,8 @@ func TestRelayReturnsWithOldDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			top := startTwoRelays(t, newItemOptions("stopped", "current"))
-			restored, stopped := top.Relays[0], top.Subscribers[0]
+			restored := top.Relays[0]
+			stopped := top.Subscribers[0]
 			if !isWALRemoved {
 				alterSystem(t, top.Publisher, "wal_keep_size", "1GB")
 			}
@@ -236,7 +241,8 @@ func TestRelayReturnsWithOldDisk(t *testing.T) {
 func TestOldDiskDoesNotReportCurrentSlotAsLost(t *testing.T) {
 	t.Parallel()
 	top := startTwoRelays(t, newItemOptions("copy"))
-	restored, subscriber := top.Relays[0], top.Subscribers[0]
+	restored := top.Relays[0]
+	subscriber := top.Subscribers[0]
 	resyncSubscriber(t, top, subscriber)
 	waitForConfirmation(t, top, subscriber)
 	restoreDisk := saveDisk(t, top, restored)
@@ -268,7 +274,8 @@ func TestOldDiskDoesNotReportCurrentSlotAsLost(t *testing.T) {
 func TestOutdatedSlotCopyDoesNotReportResyncedSlotAsLost(t *testing.T) {
 	t.Parallel()
 	top := startTwoRelays(t, newItemOptions("copy"))
-	relay, subscriber := top.Relays[0], top.Subscribers[0]
+	relay := top.Relays[0]
+	subscriber := top.Subscribers[0]
 	stopApplier(t, top, subscriber)
 	top.MustRunCommand(t, "resync", subscriber.Name)
 	slotsPath := filepath.Join(relay.DataDirectory, "slots")

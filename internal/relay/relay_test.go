@@ -22,7 +22,8 @@ import (
 // runInProcess runs relay1 until the test ends, and returns its metrics.
 func runInProcess(t *testing.T, cfg *config.Config, filesystem vfs.FS) *prometheus.Registry {
 	t.Helper()
-	registry, result := prometheus.NewRegistry(), make(chan error)
+	registry := prometheus.NewRegistry()
+	result := make(chan error)
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	go func() { result <- relay.RunOnFilesystem(t.Context(), cfg, "relay1", logger, registry, filesystem) }()
 	t.Cleanup(func() { requireNoError(t, <-result) })
@@ -162,7 +163,8 @@ func TestFullDiskOnlyStopsIngestion(t *testing.T) {
 	requireNoError(t, top.WriteConfig())
 	cfg, err := config.Load(top.ConfigPath)
 	requireNoError(t, err)
-	filesystem, subscriber := vfstest.NewMemory(), top.Subscribers[0]
+	filesystem := vfstest.NewMemory()
+	subscriber := top.Subscribers[0]
 	registry := runInProcess(t, cfg, filesystem)
 	requireNoError(t, subscriber.Applier.Start())
 	stopApplier(t, top, subscriber)

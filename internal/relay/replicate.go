@@ -96,7 +96,8 @@ func (p *replicator) recordError(err error) {
 }
 
 func (p *replicator) openStore() error {
-	p.openedAt, p.storeErr = time.Now(), nil
+	p.openedAt = time.Now()
+	p.storeErr = nil
 	if err := p.store.Open(); err != nil {
 		return &ingest.StoreError{Cause: err}
 	}
@@ -130,7 +131,8 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 	if err != nil {
 		return cmp.Or(storeErr, err)
 	}
-	primary, claim := inspected.primary, inspected.claim
+	primary := inspected.primary
+	claim := inspected.claim
 	if p.unusableErr != nil {
 		return p.rebuildData(ctx, primary, claim)
 	}

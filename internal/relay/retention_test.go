@@ -32,7 +32,8 @@ func TestSlotBeyondCapIsLost(t *testing.T) {
 			options := newItemOptions("healthy", "stopped")
 			options.Keys = topology.Keys{key: value}
 			top := topology.StartForTest(t, options)
-			healthy, stopped := top.Subscribers[0], top.Subscribers[1]
+			healthy := top.Subscribers[0]
+			stopped := top.Subscribers[1]
 
 			stopApplier(t, top, stopped)
 			insertItems(t, top.Publisher, 10)
@@ -115,7 +116,8 @@ func TestLoweredWALLevelLosesSlots(t *testing.T) {
 func TestStoppedApplierDoesNotPassLoweredWALLevel(t *testing.T) {
 	t.Parallel()
 	top := topology.StartForTest(t, newItemOptions("copy"))
-	server, subscriber := top.Publisher.Server, top.Subscribers[0]
+	server := top.Publisher.Server
+	subscriber := top.Subscribers[0]
 	stopApplier(t, top, subscriber)
 	for _, level := range []string{"replica", "logical"} {
 		server.SetSetting("wal_level", level)

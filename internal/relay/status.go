@@ -47,7 +47,9 @@ func (h *health) getState() healthState {
 }
 
 func (r *relay) getRelayStatus() protocol.RelayStatus {
-	current, metadata, primary := r.health.getState(), r.store.GetMetadata(), r.hosts.GetLastPrimary()
+	current := r.health.getState()
+	metadata := r.store.GetMetadata()
+	primary := r.hosts.GetLastPrimary()
 	status := protocol.RelayStatus{
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, Lineage: metadata.Lineage, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, HorizonLSN: metadata.Horizon.LSN,
@@ -63,7 +65,10 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 	}
 	if log := r.store.GetLog(); log != nil {
 		end := log.GetEnd()
-		status.Timeline, status.FloorLSN, status.EndLSN, status.LogSize = end.Timeline, log.GetFloor(), end.LSN, log.GetSize()
+		status.Timeline = end.Timeline
+		status.FloorLSN = log.GetFloor()
+		status.EndLSN = end.LSN
+		status.LogSize = log.GetSize()
 		if r.slots.GetIncarnation() == metadata.Incarnation && !current.needsRebuild {
 			status.Incarnation = metadata.Incarnation
 		}
@@ -99,7 +104,8 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 	}
 	// An applier reports generation 0 until it has a position.
 	if report := r.slots.GetReport(current.Name); !report.ReceivedAt.IsZero() && (report.Generation == status.Generation || report.Generation == 0) {
-		status.Report, status.ReportAge = &report.Report, time.Since(report.ReceivedAt)
+		status.Report = &report.Report
+		status.ReportAge = time.Since(report.ReceivedAt)
 		status.AppliedLSN = max(status.AppliedLSN, report.AppliedLSN)
 		status.ConfirmedLSN = max(status.ConfirmedLSN, report.ConfirmedLSN)
 		if report.Check != nil {

@@ -105,7 +105,8 @@ func (r *relay) superviseStreams(context.Context) error {
 }
 
 func (r *relay) checkStream(active *activeStream) error {
-	name, generation := active.subscription.Name, active.generation.Load()
+	name := active.subscription.Name
+	generation := active.generation.Load()
 	if generation == 0 {
 		return nil
 	}

@@ -68,7 +68,8 @@ func (s *subscriber) loadPartitions() {
 }
 
 func (s *subscriber) planChange(planner *plan.Planner, batch *plan.Batch, source *publisher, planned change) {
-	before, after := planned.before, planned.after
+	before := planned.before
+	after := planned.after
 	switch {
 	case planned == change{}:
 		planner.AddTruncate(batch, []*target.Table{s.table}, false)
@@ -193,7 +194,9 @@ func (c *comparison) requireAccepted(t *testing.T, transactions [][]change) {
 	}
 	c.reference.requireRows(c.source.rows)
 	c.batched.requireRows(c.source.rows)
-	if expected, actual := c.reference.readAudit(), c.batched.readAudit(); expected != actual {
+	expected := c.reference.readAudit()
+	actual := c.batched.readAudit()
+	if expected != actual {
 		t.Fatalf("states that the triggers saw: expected %s, actual %s", expected, actual)
 	}
 }

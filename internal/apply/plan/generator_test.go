@@ -53,7 +53,8 @@ func (g *generator) chooseValue(column int) string {
 func (g *generator) generateOperation() target.Operation {
 	id := g.chooseID()
 	previous, exists := g.rows[id]
-	next, identity := previous, row{idColumn: id}
+	next := previous
+	identity := row{idColumn: id}
 	if g.variant.isFull {
 		identity = previous
 	}
@@ -73,7 +74,8 @@ func (g *generator) generateOperation() target.Operation {
 		return target.Operation{Kind: target.Insert, New: next.encode()}
 	}
 	if newID := g.chooseID(); g.IntN(4) == 0 && g.rows[newID] == (row{}) {
-		next[idColumn], g.releasedIDs[id] = newID, true
+		next[idColumn] = newID
+		g.releasedIDs[id] = true
 	}
 	delete(g.rows, id)
 	g.rows[next[idColumn]] = next

@@ -58,7 +58,8 @@ func decodeRow(t *testing.T, tuple entry.Tuple) (decoded row) {
 		t.Fatal(err)
 	}
 	for index, value := range values {
-		if decoded[index] = string(value.GetData()); value.IsUnchanged() {
+		decoded[index] = string(value.GetData())
+		if value.IsUnchanged() {
 			decoded[index] = unchangedValue
 		}
 	}
@@ -91,7 +92,8 @@ func (d *database) beginTransaction() *transaction {
 
 func (tx *transaction) commitRows() {
 	for id, written := range tx.written {
-		if tx.rows[id] = written; written == (row{}) {
+		tx.rows[id] = written
+		if written == (row{}) {
 			delete(tx.rows, id)
 		}
 	}
@@ -131,7 +133,8 @@ func (tx *transaction) probeCode(version row) error {
 }
 
 func (tx *transaction) applyOperation(operation target.Operation) error {
-	identity, next := decodeRow(tx.t, operation.GetIdentity()), decodeRow(tx.t, operation.New)
+	identity := decodeRow(tx.t, operation.GetIdentity())
+	next := decodeRow(tx.t, operation.New)
 	if operation.Kind == target.Validate {
 		return tx.variant.evaluateChecks(next)
 	}
@@ -150,7 +153,8 @@ func (tx *transaction) applyOperation(operation target.Operation) error {
 	}
 	if next[bodyColumn] == unchangedValue {
 		// The writer sends NULL for a value that the operation does not declare as unchanged.
-		if next[bodyColumn] = ""; operation.HasUnchanged && operation.Kind == target.Update {
+		next[bodyColumn] = ""
+		if operation.HasUnchanged && operation.Kind == target.Update {
 			next[bodyColumn] = previous[bodyColumn]
 		}
 	}
@@ -166,7 +170,8 @@ func (tx *transaction) applyOperation(operation target.Operation) error {
 				return err
 			}
 		}
-		tx.lockedCodes[previous[codeColumn]], tx.lockedCodes[next[codeColumn]] = true, true
+		tx.lockedCodes[previous[codeColumn]] = true
+		tx.lockedCodes[next[codeColumn]] = true
 	}
 	tx.written[identity[idColumn]] = row{}
 	if operation.Kind != target.Delete {

@@ -237,7 +237,8 @@ func (p *Planner) GetDependency(keys []Key) schedule.CommitIndex {
 // commit index. If the keys are unknown, which nil denotes, every later operation depends on commit index.
 func (p *Planner) AddVerdict(keys []Key, commitIndex schedule.CommitIndex) {
 	if keys == nil {
-		p.tracker.barrier, p.rowValues = commitIndex, nil
+		p.tracker.barrier = commitIndex
+		p.rowValues = nil
 	}
 	for _, key := range keys {
 		p.tracker.set(key, write{commitIndex: commitIndex})

@@ -113,12 +113,15 @@ func (s *simulation) addOperations(planner *Planner, batch *Batch, operations []
 
 func (s *simulation) planJob(maxOperationCount int) {
 	s.sequence++
-	next, operations := &job{batch: NewBatch(s.sequence, false, 0)}, s.generateOperations(maxOperationCount)
+	next := &job{batch: NewBatch(s.sequence, false, 0)}
+	operations := s.generateOperations(maxOperationCount)
 	s.addOperations(&s.planner, next.batch, operations)
 	next.expected[0] = s.executeSerially(operations)
-	if next.expected[1] = next.expected[0]; s.IntN(3) == 0 {
+	next.expected[1] = next.expected[0]
+	if s.IntN(3) == 0 {
 		preparePlanner := Planner{UniqueOrder: s.planner.UniqueOrder, Earlier: &s.planner}
-		batch, operations := NewBatch(s.sequence+1, false, 0), s.generateOperations(3)
+		batch := NewBatch(s.sequence+1, false, 0)
+		operations := s.generateOperations(3)
 		s.addOperations(&preparePlanner, batch, operations)
 		for _, statement := range batch.GetStatements([]schedule.CommitIndex{^schedule.CommitIndex(0)}) {
 			next.prepared = append(next.prepared, statement.Operations...)
@@ -149,7 +152,8 @@ func (s *simulation) stepJob(index int) error {
 	j := s.jobs[index]
 	switch {
 	case j.tx == nil:
-		j.tx, j.statements = s.parallel.beginTransaction(), j.batch.GetStatements(s.chooseBoundaries(j.batch))
+		j.tx = s.parallel.beginTransaction()
+		j.statements = j.batch.GetStatements(s.chooseBoundaries(j.batch))
 	case len(j.statements) > 0:
 		if statement := j.statements[0]; statement.After <= s.completedIndex {
 			j.statements = j.statements[1:]
@@ -197,7 +201,8 @@ func (s *simulation) runJobs(jobCount int64, maxOperationCount int) {
 		for _, aborted := range s.jobs[index:] {
 			delete(s.parallel.open, aborted.tx)
 		}
-		s.jobs, s.hasFailed = s.jobs[:index], true
+		s.jobs = s.jobs[:index]
+		s.hasFailed = true
 	}
 }
 
@@ -205,7 +210,8 @@ func newSimulation(t *testing.T, v *variant, seed uint64, idCount int) *simulati
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), variant: v, rows: map[string]row{}, idCount: idCount, releasedIDs: map[string]bool{}}
 	g.generateOperations(20)
 	s := &simulation{generator: g, t: t, completedIndex: schedule.GetVerdictIndex(0)}
-	s.serial, s.parallel = newDatabase(t, v, g.rows), newDatabase(t, v, g.rows)
+	s.serial = newDatabase(t, v, g.rows)
+	s.parallel = newDatabase(t, v, g.rows)
 	return s
 }
 
@@ -270,13 +276,16 @@ func TestUniqueOrderByValueWaitsOnlyForTheValue(t *testing.T) {
 		{kind: target.Insert, id: "7"},
 		{kind: target.Insert, id: "8", code: "e", isPrepared: true, expected: schedule.GetCommitIndex(9)},
 	} {
-		sequence, current := int64(index+1), &planner
+		sequence := int64(index + 1)
+		current := &planner
 		if test.isPrepared {
 			current = &Planner{UniqueOrder: UniqueOrderByValue, Earlier: &planner}
 		}
-		batch, operation := NewBatch(sequence, false, 0), target.Operation{Kind: test.kind, New: row{test.id, test.code, "0"}.encode()}
+		batch := NewBatch(sequence, false, 0)
+		operation := target.Operation{Kind: test.kind, New: row{test.id, test.code, "0"}.encode()}
 		if test.kind == target.Delete {
-			operation.Old, operation.New = operation.New, nil
+			operation.Old = operation.New
+			operation.New = nil
 		}
 		if err := current.Add(batch, table, operation); err != nil {
 			t.Fatal(err)
@@ -319,7 +328,8 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 		t.Run(v.name, func(t *testing.T) {
 			var seed uint64
 			defer func() { t.Logf("last seed: %d", seed) }()
-			completedCount, conflictCount := 0, 0
+			completedCount := 0
+			conflictCount := 0
 			for seed = range seedCount {
 				s := newSimulation(t, v, seed, 3+int(seed%10))
 				switch s.planner.UniqueOrder = UniqueOrder(s.IntN(3)); s.IntN(4) {

@@ -183,7 +183,8 @@ func appendValue(tuple entry.Tuple, column int, text string) entry.Tuple {
 
 // encodeChange returns a row change as WAL describes it. A body is a TOAST value unless it is y.
 func (p *publisher) encodeChange(encoded change) target.Operation {
-	before, after := encoded.before, encoded.after
+	before := encoded.before
+	after := encoded.after
 	operation := target.Operation{Kind: target.Update}
 	if before == nil {
 		operation.Kind = target.Insert

@@ -70,7 +70,8 @@ func (p *Planner) orderByTable(batch *Batch, next *step) {
 // orderByValue raises the dependency of next, which will be the batch's next step, as
 // UniqueOrderByValue requires. It tracks the old and new unique values as keys that next writes.
 func (p *Planner) orderByValue(batch *Batch, next *step, oldKey, newKey Key) {
-	owner, unknownKey := p, getUnknownValueKey(next.table)
+	owner := p
+	unknownKey := getUnknownValueKey(next.table)
 	if p.Earlier != nil {
 		owner = p.Earlier
 	}
@@ -115,7 +116,8 @@ func (p *Planner) orderByValue(batch *Batch, next *step, oldKey, newKey Key) {
 	for _, rowKey := range [...]Key{oldKey, newKey} {
 		possible := slices.Concat(rows[rowKey], written)
 		slices.Sort(possible)
-		if rows[rowKey] = slices.Compact(possible); len(rows[rowKey]) > maxValueCount {
+		rows[rowKey] = slices.Compact(possible)
+		if len(rows[rowKey]) > maxValueCount {
 			rows[rowKey] = []Key{unknownKey}
 		}
 	}

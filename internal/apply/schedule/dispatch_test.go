@@ -23,7 +23,9 @@ func TestManyPreparesAreSpreadOverWorkers(t *testing.T) {
 	for lsn := range pg.LSN(800) {
 		scheduler.SubmitPrepare(lsn, fmt.Sprint(lsn), Changes{})
 	}
-	if expected, actual := []int{0, 0, 0, 0, 200, 200, 200, 200}, countTransactions(scheduler); !slices.Equal(actual, expected) {
+	expected := []int{0, 0, 0, 0, 200, 200, 200, 200}
+	actual := countTransactions(scheduler)
+	if !slices.Equal(actual, expected) {
 		t.Fatalf("transactions by worker: expected %v, actual %v", expected, actual)
 	}
 }

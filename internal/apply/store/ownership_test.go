@@ -12,7 +12,8 @@ import (
 )
 
 func TestOnlyOwnTransactionsAreRolledBack(t *testing.T) {
-	server, ctx := pgserver.StartForTest(t, pgserver.Options{}), t.Context()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	ctx := t.Context()
 	own, err := Open(ctx, server.ConnectForTest(t, "postgres"), "own")
 	topology.RequireNoError(t, err)
 	other, err := Open(ctx, server.ConnectForTest(t, "postgres"), "other")

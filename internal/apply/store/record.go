@@ -57,7 +57,8 @@ type State struct {
 // record's slices.
 func (s *State) Apply(record *Record) {
 	if record.Settings != nil {
-		s.Settings, s.Prepared = *record.Settings, map[pg.LSN]Prepared{}
+		s.Settings = *record.Settings
+		s.Prepared = map[pg.LSN]Prepared{}
 	}
 	s.Position = record.Position
 	for _, prepared := range record.Prepared {

@@ -13,7 +13,8 @@ import (
 
 // A session opens connections lazily, and may not have noticed that its state is outdated.
 func TestJoinFailsAfterSessionIsFenced(t *testing.T) {
-	server, ctx := pgserver.StartForTest(t, pgserver.Options{}), t.Context()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	ctx := t.Context()
 	applier, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
 	topology.RequireNoError(t, err)
 	epoch, err := applier.ClaimEpoch(ctx)
@@ -32,7 +33,8 @@ func TestJoinFailsAfterSessionIsFenced(t *testing.T) {
 
 // A waiter that polls gives up after a while, which would restart a slow batch forever.
 func TestAwaitCommitBlocksOnDistantBatch(t *testing.T) {
-	server, ctx := pgserver.StartForTest(t, pgserver.Options{}), t.Context()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	ctx := t.Context()
 	slow, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
 	topology.RequireNoError(t, err)
 	_, err = slow.Conn.Exec(ctx, "SELECT pg_advisory_lock($1)", slow.ID.getLockKey(lockSequence, 1))
@@ -51,7 +53,8 @@ func TestAwaitCommitBlocksOnDistantBatch(t *testing.T) {
 }
 
 func TestAwaitVerdictChecksOutcomeAfterPollingOrSleeping(t *testing.T) {
-	server, ctx := pgserver.StartForTest(t, pgserver.Options{}), t.Context()
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	ctx := t.Context()
 	s, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
 	topology.RequireNoError(t, err)
 	const isSleepingSQL = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"

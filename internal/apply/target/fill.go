@@ -13,7 +13,8 @@ func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
 	b := &builder{Table: t, shape: &shape{isSingleRow: true}}
 	w.inputs = w.inputs[:0]
 	w.addInput(column.parameterType)
-	if w.inputs[0].elements, err = t.appendValue(w.inputs[0].elements, index, value); err != nil {
+	w.inputs[0].elements, err = t.appendValue(w.inputs[0].elements, index, value)
+	if err != nil {
 		return err
 	}
 	parameter := b.addColumnInput(column)

@@ -67,7 +67,8 @@ func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err 
 			return err
 		}
 		for index, value := range w.values {
-			if inputs[index].elements, err = t.appendValue(inputs[index].elements, index, value); err != nil {
+			inputs[index].elements, err = t.appendValue(inputs[index].elements, index, value)
+			if err != nil {
 				return err
 			}
 		}
@@ -89,7 +90,8 @@ func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err 
 		}
 	}
 	for position, index := range t.matchColumns {
-		if inputs[position].elements, err = t.appendValue(inputs[position].elements, index, w.values[index]); err != nil {
+		inputs[position].elements, err = t.appendValue(inputs[position].elements, index, w.values[index])
+		if err != nil {
 			return err
 		}
 	}

@@ -166,7 +166,8 @@ func (w *Writer) AppendCopyRows(t *Table, operations []Operation) (err error) {
 		}
 		conn.Buffer = binary.BigEndian.AppendUint16(conn.Buffer, uint16(len(w.values)))
 		for column, value := range w.values {
-			if conn.Buffer, err = t.appendValue(conn.Buffer, column, value); err != nil {
+			conn.Buffer, err = t.appendValue(conn.Buffer, column, value)
+			if err != nil {
 				return err
 			}
 		}
@@ -191,7 +192,8 @@ func (t *Table) DescribeKey(operation *Operation) string {
 		if len(text) > maxValueLength {
 			text = append(text[:maxValueLength], "..."...)
 		}
-		names, texts = append(names, column.Name), append(texts, string(text))
+		names = append(names, column.Name)
+		texts = append(texts, string(text))
 	}
 	return "(" + strings.Join(names, ", ") + ")=(" + strings.Join(texts, ", ") + ")"
 }

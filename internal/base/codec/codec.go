@@ -55,7 +55,10 @@ type Reader struct {
 func NewReader(src []byte) *Reader { return &Reader{src: src} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.src, r.err = nil, ErrMalformed }
+func (r *Reader) Fail() {
+	r.src = nil
+	r.err = ErrMalformed
+}
 
 // HasInput reports whether unread input remains.
 func (r *Reader) HasInput() bool { return len(r.src) > 0 }

@@ -22,7 +22,10 @@ func TestOneByteWakesAReadAfterAPause(t *testing.T) {
 	if err := errors.Join(dialErr, acceptErr); err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _, _ = client.Close(), server.Close() }()
+	defer func() {
+		_ = client.Close()
+		_ = server.Close()
+	}()
 
 	canceledCtx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -113,7 +113,8 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	for _, finding := range findings {
 		c.addFinding(SeverityError, finding.Problem, finding.Fix)
 	}
-	if c.primary, err = readServer(ctx, conn); err != nil {
+	c.primary, err = readServer(ctx, conn)
+	if err != nil {
 		return "", err
 	}
 	if err := c.checkPhysicalSlots(ctx, conn); err != nil {
@@ -125,7 +126,8 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if err := builtin.CheckSubscriptions(ctx, c.config, conn); err != nil {
 		c.addFinding(SeverityError, err.Error(), "")
 	}
-	if c.publisher, err = published.OpenPublisher(ctx, c.config); err != nil {
+	c.publisher, err = published.OpenPublisher(ctx, c.config)
+	if err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("PostgreSQL %d, database %s", c.primary.MajorVersion, c.primary.Database), nil

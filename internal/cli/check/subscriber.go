@@ -40,7 +40,8 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 		return "", err
 	}
 	defer conn.Close(ctx)
-	if s.server, err = readServer(ctx, conn); err != nil {
+	s.server, err = readServer(ctx, conn)
+	if err != nil {
 		return "", err
 	}
 	switch {

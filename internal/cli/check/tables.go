@@ -21,7 +21,8 @@ import (
 
 // checkSlice examines the publisher's side of a subscription, and sets its targets.
 func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
-	if s.targets, err = c.publisher.ResolveTargets(s.Subscription); err != nil {
+	s.targets, err = c.publisher.ResolveTargets(s.Subscription)
+	if err != nil {
 		c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
 	} else if len(s.targets) == 0 {
 		c.addFinding(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")

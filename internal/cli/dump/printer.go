@@ -79,9 +79,12 @@ func (p *printer) printMessage(message entry.Message) (err error) {
 }
 
 func (p *printer) describeHeader(output *line) {
-	output.Type, output.EndLSN, output.Time = entryTypes[p.Header.Kind], p.Header.EndLSN, p.Header.Time.ToTime().UTC()
+	output.Type = entryTypes[p.Header.Kind]
+	output.EndLSN = p.Header.EndLSN
+	output.Time = p.Header.Time.ToTime().UTC()
 	if p.Header.Kind != entry.Commit && p.Header.Kind != entry.Gap {
-		output.GID, output.PrepareLSN = new(p.decodeText(p.Header.GID)), p.Header.PrepareLSN
+		output.GID = new(p.decodeText(p.Header.GID))
+		output.PrepareLSN = p.Header.PrepareLSN
 	}
 }
 
@@ -91,7 +94,8 @@ func (p *printer) describeRow(output *line, message entry.Message) error {
 		return err
 	}
 	output.Table = p.decodeText(table.Name.String())
-	if output.Old, err = p.describeTuple(output, table, row.Old, true); err != nil {
+	output.Old, err = p.describeTuple(output, table, row.Old, true)
+	if err != nil {
 		return err
 	}
 	output.New, err = p.describeTuple(output, table, row.New, false)

@@ -84,7 +84,8 @@ func openRemoteSource(ctx context.Context, cfg *config.Config, relay *config.Rel
 	if err != nil {
 		return nil, err
 	}
-	log.receive, log.close = stream.Receive, stream.Close
+	log.receive = stream.Receive
+	log.close = stream.Close
 	return log, nil
 }
 

@@ -41,7 +41,8 @@ func OpenPublisher(ctx context.Context, cfg *config.Config) (*Publisher, error) 
 		return nil, err
 	}
 	p := &Publisher{Conn: conn}
-	if p.State, err = catalog.LoadState(ctx, conn); err == nil {
+	p.State, err = catalog.LoadState(ctx, conn)
+	if err == nil {
 		err = sqlconn.SetEncoding(ctx, conn, p.State.Database.Encoding)
 	}
 	if err != nil {

@@ -41,7 +41,8 @@ func (s *Set) Close() {
 
 // GetStatuses asks all relays concurrently. For each relay, either the status or the error is nil.
 func (s *Set) GetStatuses(ctx context.Context) ([]*protocol.Status, []error) {
-	statuses, errs := make([]*protocol.Status, len(s.clients)), make([]error, len(s.clients))
+	statuses := make([]*protocol.Status, len(s.clients))
+	errs := make([]error, len(s.clients))
 	var group sync.WaitGroup
 	for index, client := range s.clients {
 		group.Go(func() { statuses[index], errs[index] = client.GetStatus(ctx) })

@@ -115,7 +115,8 @@ func (s *subscription) describeSlice(state *schema.State) error {
 	for _, target := range targets[:min(len(targets), maxListedCount)] {
 		tables = append(tables, datum.DecodeText(state, target.Table.Name.String()))
 	}
-	if s.Tables = quoteValue(tables); len(targets) > maxListedCount {
+	s.Tables = quoteValue(tables)
+	if len(targets) > maxListedCount {
 		s.Tables += fmt.Sprintf(" and %d more", len(targets)-maxListedCount)
 	}
 	return err

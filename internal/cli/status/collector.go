@@ -56,7 +56,8 @@ func (c *Collector) AddInDoubtTransactions(ctx context.Context, report *Report) 
 			continue
 		}
 		if progress, err := apply.ReadProgress(ctx, configured); err == nil {
-			subscription.PreparedCount, subscription.Prepared = len(progress.Prepared), append(subscription.Prepared[:0], progress.Prepared...)
+			subscription.PreparedCount = len(progress.Prepared)
+			subscription.Prepared = append(subscription.Prepared[:0], progress.Prepared...)
 		}
 	}
 }

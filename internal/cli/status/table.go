@@ -26,7 +26,8 @@ func (r *Report) FormatTable() string {
 	for _, relay := range r.Relays {
 		row := []string{relay.Name, string(relay.State), relay.Address, unknown, unknown, unknown}
 		if relay.EndLSN != 0 {
-			row[3], row[4] = relay.EndLSN.String(), formatSize(int64(max(relay.PublisherLSN, relay.EndLSN)-relay.EndLSN))
+			row[3] = relay.EndLSN.String()
+			row[4] = formatSize(int64(max(relay.PublisherLSN, relay.EndLSN) - relay.EndLSN))
 			row[5] = formatSize(relay.LogSize) + " of " + formatSize(relay.MaxLogSize)
 		}
 		rows = append(rows, row)
@@ -56,7 +57,12 @@ func writeRows(text *strings.Builder, rows [][]string) {
 }
 
 func (s *Subscription) formatRow(now time.Time) []string {
-	state, applied, lag, rate, remaining, prepared := string(s.State), unknown, unknown, unknown, unknown, unknown
+	state := string(s.State)
+	applied := unknown
+	lag := unknown
+	rate := unknown
+	remaining := unknown
+	prepared := unknown
 	if s.State == protocol.StateCopying {
 		state += fmt.Sprintf(" %d rows", s.CopiedRowCount)
 		if s.EstimatedRowCount > 0 {
@@ -67,7 +73,8 @@ func (s *Subscription) formatRow(now time.Time) []string {
 		}
 	}
 	if s.AppliedLSN != 0 {
-		applied, lag = s.AppliedLSN.String(), formatSize(s.LagBytes)
+		applied = s.AppliedLSN.String()
+		lag = formatSize(s.LagBytes)
 	}
 	if s.TransactionsPerSecond != nil {
 		rate = strconv.FormatFloat(*s.TransactionsPerSecond, 'f', 0, 64)

@@ -108,7 +108,8 @@ func (s *Supervisor) superviseProcess(ctx context.Context, process Process) {
 // runProcess returns the exit code -1 if the process did not start or was ended by a signal.
 func (s *Supervisor) runProcess(ctx context.Context, process Process, logger *slog.Logger) (exitCode int, err error) {
 	command := exec.CommandContext(ctx, s.Executable, process.Arguments...)
-	command.Stdout, command.Stderr = s.Output, s.Output
+	command.Stdout = s.Output
+	command.Stderr = s.Output
 	command.SysProcAttr = newProcessAttributes()
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = stopTimeout

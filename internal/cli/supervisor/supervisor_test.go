@@ -18,7 +18,8 @@ func startSupervisor(t *testing.T) (s *Supervisor, requireLines func(expected ..
 	s = &Supervisor{Executable: "/bin/sh", Output: writer, Logger: slog.New(slog.DiscardHandler), FinalExitCodes: []int{4}}
 	t.Cleanup(func() {
 		s.SetProcesses(nil)
-		_, _ = reader.Close(), writer.Close()
+		_ = reader.Close()
+		_ = writer.Close()
 	})
 	lines := bufio.NewScanner(reader)
 	return s, func(expected ...string) {

@@ -163,7 +163,8 @@ func (h *history) addTuple(ctx context.Context, table *schema.Table, tuple entry
 	for index, text := range texts {
 		batch.values[index] = append(batch.values[index], text)
 	}
-	if batch.size += len(tuple); batch.size < maxBatchSize && len(batch.values[0]) < maxHistoryBatchRowCount {
+	batch.size += len(tuple)
+	if batch.size < maxBatchSize && len(batch.values[0]) < maxHistoryBatchRowCount {
 		return nil
 	}
 	return h.flushBatch(ctx, kind)

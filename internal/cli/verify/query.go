@@ -45,10 +45,12 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, result: result,
 		publisherSide: side{conn: s.publisher.Conn}, subscriberSide: side{conn: s.subscriber},
 	}
-	if c.publisherSide.source, err = target.BuildSource(ctx, c.publisherSide.conn); err != nil {
+	c.publisherSide.source, err = target.BuildSource(ctx, c.publisherSide.conn)
+	if err != nil {
 		return nil, err
 	}
-	if c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisherSide.conn, c.table.OID, c.table); err != nil {
+	c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisherSide.conn, c.table.OID, c.table)
+	if err != nil {
 		return nil, fmt.Errorf("publisher: %w", err)
 	}
 	oid, source, err := published.FindSubscriberTable(ctx, c.subscriberSide.conn, c.table.Name)
@@ -57,7 +59,8 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	}
 	c.subscriberTable = source
 	c.subscriberSide.source = source + " WHERE true"
-	if c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriberSide.conn, oid, c.table); err != nil {
+	c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriberSide.conn, oid, c.table)
+	if err != nil {
 		return nil, fmt.Errorf("subscriber: %w", err)
 	}
 	keys, err := s.publisher.ReadKeys(ctx, c.table)
@@ -174,7 +177,8 @@ func buildValueList(columns []published.Column, values [][]*string) (subquery st
 		name := pg.QuoteIdentifier(column.Name)
 		// CASE keeps NULL away from the constraints of a domain.
 		casts = append(casts, fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %[1]s::%s END AS %[1]s", name, column.BaseType))
-		parameters, names = append(parameters, fmt.Sprintf("$%d::text[]", index+1)), append(names, name)
+		parameters = append(parameters, fmt.Sprintf("$%d::text[]", index+1))
+		names = append(names, name)
 		arguments = append(arguments, values[index])
 	}
 	return fmt.Sprintf("(SELECT %s FROM unnest(%s) AS texts (%s))",
@@ -184,21 +188,25 @@ func buildValueList(columns []published.Column, values [][]*string) (subquery st
 // splitRecord returns the fields of a record literal that the server printed; nil is NULL.
 func splitRecord(literal string) (fields []*string) {
 	var field []byte
-	isQuoted, isNull := false, true
+	isQuoted := false
+	isNull := true
 	for index := 1; index < len(literal); index++ {
 		switch character := literal[index]; {
 		case !isQuoted && (character == ',' || character == ')'):
 			if fields = append(fields, nil); !isNull {
 				fields[len(fields)-1] = new(string(field))
 			}
-			field, isNull = field[:0], true
+			field = field[:0]
+			isNull = true
 		case isQuoted && (character == '"' || character == '\\') && index+1 < len(literal) && literal[index+1] == character:
 			field = append(field, character)
 			index++
 		case character == '"':
-			isQuoted, isNull = !isQuoted, false
+			isQuoted = !isQuoted
+			isNull = false
 		default:
-			field, isNull = append(field, character), false
+			field = append(field, character)
+			isNull = false
 		}
 	}
 	return fields

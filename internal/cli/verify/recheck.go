@@ -108,7 +108,8 @@ func (c *candidate) recordRound(expected, actual version) (isEqual bool) {
 	if actual.content == c.expected.content || actual.content == expected.content {
 		return true
 	}
-	c.hasChanged, c.isChanging = c.hasChanged || c.isChanging, expected != c.expected
+	c.hasChanged = c.hasChanged || c.isChanging
+	c.isChanging = expected != c.expected
 	switch {
 	case c.isChanging:
 		c.stableRoundCount = 0
@@ -118,7 +119,8 @@ func (c *candidate) recordRound(expected, actual version) (isEqual bool) {
 	default:
 		c.stableRoundCount++
 	}
-	c.expected, c.actual = expected, actual
+	c.expected = expected
+	c.actual = actual
 	return false
 }
 

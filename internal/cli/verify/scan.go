@@ -34,7 +34,10 @@ func scanRow(rows pgx.CollectableRow) (r row, err error) {
 	if err := rows.Scan(&key, &hash, &xmin, &r.text); err != nil {
 		return row{}, err
 	}
-	r.key, r.count, r.hashSum, r.xminSum = string(key), 1, binary.LittleEndian.Uint64(hash), uint64(xmin)
+	r.key = string(key)
+	r.count = 1
+	r.hashSum = binary.LittleEndian.Uint64(hash)
+	r.xminSum = uint64(xmin)
 	return r, nil
 }
 
@@ -92,7 +95,8 @@ func (c *comparison) mergeRows(ctx context.Context, visit func(key string, expec
 		if left.current.count == 0 || (right.current.count > 0 && right.current.key < key) {
 			key = right.current.key
 		}
-		expected, actual := left.takeRows(key), right.takeRows(key)
+		expected := left.takeRows(key)
+		actual := right.takeRows(key)
 		c.result.RowCount += int64(expected.count)
 		if err := cmp.Or(left.err, right.err); err != nil {
 			return err

@@ -44,7 +44,8 @@ func TestKeyFileReturnsBoundedBatchesInOrder(t *testing.T) {
 	}
 	batchCount := 0
 	err = file.forEachBatch(func(keys []string) error {
-		actual, batchCount = append(actual, keys...), batchCount+1
+		actual = append(actual, keys...)
+		batchCount = batchCount + 1
 		return nil
 	})
 	if err != nil || batchCount != 3 || !slices.Equal(actual, expected) {

@@ -32,7 +32,8 @@ func getHeapSize() int64 {
 }
 
 func runMirrorBenchmarks(b *testing.B, p *publisher) {
-	m, oid := p.Mirror, p.queryOID("t1")
+	m := p.Mirror
+	oid := p.queryOID("t1")
 	file := wal.RelFileLocator{Tablespace: 1663, Database: p.Database, FileNode: oid}
 	b.Run("ObserveAndResolveUserRow", func(b *testing.B) {
 		record := &wal.Record{ResourceManager: wal.ManagerHeap, Blocks: []wal.Block{{File: file}}}

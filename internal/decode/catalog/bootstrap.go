@@ -97,7 +97,8 @@ func (b *Bootstrap) loadMirror(ctx context.Context, conn *pgx.Conn, logger *slog
 	if err := runInSnapshot(ctx, conn, func() error { return b.querySnapshot(ctx, conn, initialFiles) }); err != nil {
 		return false, err
 	}
-	if b.ConsistentLSN, _, err = b.writeBarrier(ctx, conn); err != nil {
+	b.ConsistentLSN, _, err = b.writeBarrier(ctx, conn)
+	if err != nil {
 		return false, err
 	}
 	// The snapshot can contain asynchronous commits, which a crash would undo.
@@ -109,7 +110,8 @@ func (b *Bootstrap) loadMirror(ctx context.Context, conn *pgx.Conn, logger *slog
 		return false, err
 	}
 	finalFiles, err := queryFileNodes(ctx, conn)
-	b.MajorVersion, b.Database = b.Mirror.database.MajorVersion, b.Mirror.databaseOID
+	b.MajorVersion = b.Mirror.database.MajorVersion
+	b.Database = b.Mirror.databaseOID
 	b.Mirror.overlayStartLSN = overlayStartLSN
 	return initialFiles == finalFiles, err
 }
@@ -119,10 +121,12 @@ func (b *Bootstrap) querySnapshot(ctx context.Context, conn *pgx.Conn, fileNodes
 	if err := conn.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&snapshot); err != nil {
 		return err
 	}
-	if b.Snapshot, err = pg.ParseSnapshot(snapshot); err != nil {
+	b.Snapshot, err = pg.ParseSnapshot(snapshot)
+	if err != nil {
 		return err
 	}
-	if b.Mirror, err = queryMirror(ctx, conn); err != nil {
+	b.Mirror, err = queryMirror(ctx, conn)
+	if err != nil {
 		return err
 	}
 	b.Mirror.mappedFiles = fileNodes

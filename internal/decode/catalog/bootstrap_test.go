@@ -28,7 +28,8 @@ func TestLoadWaitsForOlderTransactions(t *testing.T) {
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
 		p := startPublisher(t, pgserver.Options{Version: version})
 		p.execSQL("BEGIN; CREATE TABLE first (id int); PREPARE TRANSACTION 'first'", "CHECKPOINT")
-		startLSN, lines := p.createSlot(), make(logChannel, 100)
+		startLSN := p.createSlot()
+		lines := make(logChannel, 100)
 		var bootstrap *Bootstrap
 		var group errgroup.Group
 		group.Go(func() (err error) {

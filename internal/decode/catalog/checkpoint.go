@@ -57,7 +57,8 @@ func ReadCheckpoint(src []byte) (*Mirror, error) {
 	}
 	m.buildDescriptors(rows)
 	for range reader.ReadCount() {
-		xid, open := codec.ReadInteger[pg.XID](reader), newTransaction(m.committed.committed)
+		xid := codec.ReadInteger[pg.XID](reader)
+		open := newTransaction(m.committed.committed)
 		for _, logged := range codec.ReadList(reader, func(*codec.Reader) operation { return readOperation(reader, version) }) {
 			open.writeRow(logged.xid, logged.key, logged.row)
 		}
@@ -128,7 +129,9 @@ func appendOperation(dst []byte, logged operation) []byte {
 }
 
 func readOperation(reader *codec.Reader, version int) operation {
-	xid, group, written := codec.ReadInteger[pg.XID](reader), readGroupKey(reader, version), readItem(reader)
+	xid := codec.ReadInteger[pg.XID](reader)
+	group := readGroupKey(reader, version)
+	written := readItem(reader)
 	return operation{xid: xid, key: rowKey{group, written.member}, row: written.row}
 }
 

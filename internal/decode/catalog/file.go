@@ -11,7 +11,8 @@ import (
 // transient files of open transactions. It releases the pages of every other file.
 func (m *Mirror) selectFiles() {
 	previous := m.pages.files
-	m.pages.files, m.pages.filter = map[pg.OID]*catalogFile{}, fileFilter{}
+	m.pages.files = map[pg.OID]*catalogFile{}
+	m.pages.filter = fileFilter{}
 	for id, definition := range definitions {
 		class, _ := m.committed.getObject(pgClass, definition.oid)
 		m.followFile(cmp.Or(class.getOID(classFileNode), m.mappedFiles[id]), definition.oid)

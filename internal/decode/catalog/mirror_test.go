@@ -103,7 +103,8 @@ func TestDescriptors(t *testing.T) {
 // summarizeEffects replays WAL and describes the new changes and added columns.
 func (p *publisher) summarizeEffects() string {
 	previous := p.state
-	p.changes, p.added = nil, nil
+	p.changes = nil
+	p.added = nil
 	p.replayWAL()
 	var effects []string
 	for _, added := range p.added {

@@ -189,7 +189,8 @@ func (c heapChange) writeTuple(oldTuple []byte, block *wal.Block, linePointer ui
 
 // writeOverlay records a change in its transaction's overlay. Either tuple may be nil.
 func (c heapChange) writeOverlay(oldTuple, newTuple []byte) (err error) {
-	m, id := c.mirror, c.file.catalog
+	m := c.mirror
+	id := c.file.catalog
 	if c.record.LSN < m.overlayStartLSN {
 		return nil
 	}

@@ -87,7 +87,8 @@ func (p *page) loadImage(image *[wal.PageSize]byte) error {
 	for position := pageHeaderSize; position+linePointerSize <= lower; position += linePointerSize {
 		var tuple []byte
 		if pointer := binary.LittleEndian.Uint32(image[position:]); pointer>>15&3 == linePointerNormal {
-			offset, length := int(pointer&0x7FFF), int(pointer>>17)
+			offset := int(pointer & 0x7FFF)
+			length := int(pointer >> 17)
 			if totalLength += length; length < loggedTupleOffset || offset+length > wal.PageSize || totalLength > wal.PageSize {
 				return fmt.Errorf("page image has a tuple of %d bytes at offset %d: %w", length, offset, wal.ErrInvalid)
 			}

@@ -47,7 +47,8 @@ func startPublisher(t testing.TB, options pgserver.Options) *publisher {
 }
 
 func (p *publisher) connect() {
-	p.conn, p.observer = p.server.ConnectForTest(p, "postgres"), p.server.ConnectForTest(p, "postgres")
+	p.conn = p.server.ConnectForTest(p, "postgres")
+	p.observer = p.server.ConnectForTest(p, "postgres")
 	pgserver.MustExec(p, p.observer, "SET SESSION AUTHORIZATION observer")
 }
 
@@ -86,15 +87,20 @@ func (p *publisher) adoptBootstrap(bootstrap *Bootstrap) {
 		wal.Cluster{SystemID: bootstrap.SystemID, MajorVersion: bootstrap.MajorVersion, SegmentSize: bootstrap.SegmentSize},
 		wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN})
 	p.requireSuccess(err)
-	p.Bootstrap, p.reader, p.readLSN, p.state = bootstrap, reader, bootstrap.StartLSN, bootstrap.Mirror.GetState()
-	p.topLevel, p.isPrepared = map[pg.XID]pg.XID{}, map[pg.XID]bool{}
+	p.Bootstrap = bootstrap
+	p.reader = reader
+	p.readLSN = bootstrap.StartLSN
+	p.state = bootstrap.Mirror.GetState()
+	p.topLevel = map[pg.XID]pg.XID{}
+	p.isPrepared = map[pg.XID]bool{}
 }
 
 // replayWAL applies all WAL that the server has written.
 func (p *publisher) replayWAL() {
 	p.Helper()
 	p.execSQL("SELECT pg_logical_emit_message(true, 'flush', '')")
-	end, segmentSize := p.queryLSN("SELECT pg_current_wal_flush_lsn()::text"), pg.LSN(p.SegmentSize)
+	end := p.queryLSN("SELECT pg_current_wal_flush_lsn()::text")
+	segmentSize := pg.LSN(p.SegmentSize)
 	for p.readLSN < end {
 		name := fmt.Sprintf("%08X%08X%08X", p.Timeline, uint32(p.readLSN>>32), uint32(p.readLSN)/uint32(segmentSize))
 		file, err := os.Open(filepath.Join(p.server.DataDirectory, "pg_wal", name))
@@ -121,7 +127,8 @@ func (p *publisher) applyRecord(record *wal.Record) {
 	if record.TopLevelXID != 0 {
 		p.topLevel[record.XID] = record.TopLevelXID
 	}
-	topLevelXID, opcode := p.getTopLevelXID(record.XID), record.GetOpcode()
+	topLevelXID := p.getTopLevelXID(record.XID)
+	opcode := record.GetOpcode()
 	p.requireSuccess(p.Mirror.Observe(record, topLevelXID))
 	switch manager := record.ResourceManager; {
 	case manager == wal.ManagerTransaction && opcode <= wal.OpcodeAbortPrepared:
@@ -162,12 +169,14 @@ func (p *publisher) endTransaction(record *wal.Record) {
 		change = p.Mirror.Commit(end.XID, end.SubXIDs)
 	default:
 		p.added = append(p.added, p.Mirror.TakeAddedColumns(end.XID, end.XID)...)
-		if p.isPrepared[end.XID] = opcode == wal.OpcodePrepare; opcode == wal.OpcodeCommit {
+		p.isPrepared[end.XID] = opcode == wal.OpcodePrepare
+		if opcode == wal.OpcodeCommit {
 			change = p.Mirror.Commit(end.XID, end.SubXIDs)
 		}
 	}
 	if change != nil {
-		p.changes, p.state = append(p.changes, change), p.state.Apply(change)
+		p.changes = append(p.changes, change)
+		p.state = p.state.Apply(change)
 	}
 }
 
@@ -202,7 +211,8 @@ func (p *publisher) requireMirrored() {
 	p.requireEqualStates(expected.GetState(), p.Mirror.GetState())
 	p.requireEqualStates(expected.GetState(), p.state)
 	p.requireEqualRelations(expected, 0)
-	expectedRows, actualRows := expected.committed.committed, p.Mirror.committed.committed
+	expectedRows := expected.committed.committed
+	actualRows := p.Mirror.committed.committed
 	if len(expectedRows) != len(actualRows) {
 		p.Fatalf("expected %d groups of rows, actual %d", len(expectedRows), len(actualRows))
 	}

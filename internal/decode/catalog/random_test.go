@@ -152,7 +152,8 @@ func (g *ddlGenerator) connectWriter() *pgx.Conn {
 // runDDL tries one template with different placeholder values until the server accepts it.
 func (g *ddlGenerator) runDDL(conn *pgx.Conn) {
 	const maxAttemptCount = 8
-	template, isOpen := ddlTemplates[g.random.IntN(len(ddlTemplates))], conn.PgConn().TxStatus() != 'I'
+	template := ddlTemplates[g.random.IntN(len(ddlTemplates))]
+	isOpen := conn.PgConn().TxStatus() != 'I'
 	if isOpen {
 		pgserver.MustExec(g, conn, "SAVEPOINT statement")
 		defer pgserver.MustExec(g, conn, "RELEASE statement")
@@ -165,7 +166,9 @@ func (g *ddlGenerator) runDDL(conn *pgx.Conn) {
 }
 
 func (g *ddlGenerator) runStep(conn *pgx.Conn) {
-	switch choice, isOpen := g.random.IntN(100), conn.PgConn().TxStatus() != 'I'; {
+	choice := g.random.IntN(100)
+	isOpen := conn.PgConn().TxStatus() != 'I'
+	switch {
 	case !isOpen && choice < 55, isOpen && choice < 60:
 		g.runDDL(conn)
 	case !isOpen && choice < 67:

@@ -91,14 +91,17 @@ func (v view) getObject(id catalogID, oid pg.OID) (*fields, bool) {
 
 // listRows returns the rows of a group in member order.
 func (v view) listRows(id catalogID, oid pg.OID) []fields {
-	committed, overlay := v.committed[groupKey{id, oid}], v.overlay[groupKey{id, oid}]
+	committed := v.committed[groupKey{id, oid}]
+	overlay := v.overlay[groupKey{id, oid}]
 	rows := make([]fields, 0, len(committed))
 	for len(committed) > 0 || len(overlay) > 0 {
 		var next item
 		if len(overlay) == 0 || (len(committed) > 0 && committed[0].member < overlay[0].member) {
-			next, committed = committed[0], committed[1:]
+			next = committed[0]
+			committed = committed[1:]
 		} else {
-			next, overlay = overlay[0], overlay[1:]
+			next = overlay[0]
+			overlay = overlay[1:]
 			if len(committed) > 0 && committed[0].member == next.member {
 				committed = committed[1:]
 			}

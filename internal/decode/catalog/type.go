@@ -50,7 +50,8 @@ func (d *descriptors) getType(oid pg.OID) *typeEntry {
 }
 
 func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {
-	self, namespace := groupKey{pgType, oid}, source.getOID(typeNamespace)
+	self := groupKey{pgType, oid}
+	namespace := source.getOID(typeNamespace)
 	d.graph.addEdge(self, groupKey{pgNamespace, namespace})
 	descriptor := &schema.Type{
 		OID: oid, Namespace: d.getNamespaceName(namespace), Name: source.getString(typeName),
@@ -59,7 +60,8 @@ func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {
 	built := &typeEntry{descriptor: descriptor, nodeCount: 1}
 	includeType := func(contained pg.OID) *schema.Type {
 		included := d.useType(self, contained)
-		built.height, built.nodeCount = max(built.height, included.height+1), built.nodeCount+included.nodeCount
+		built.height = max(built.height, included.height+1)
+		built.nodeCount = built.nodeCount + included.nodeCount
 		return included.descriptor
 	}
 	if descriptor.Kind == schema.KindBase && source.getOID(typeInput) == arrayInputOID {
@@ -69,7 +71,8 @@ func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {
 	case schema.KindArray:
 		descriptor.Element = includeType(source.getOID(typeElement))
 	case schema.KindDomain:
-		descriptor.Element, descriptor.BaseModifier = includeType(source.getOID(typeBase)), int32(source.getInteger(typeBaseModifier))
+		descriptor.Element = includeType(source.getOID(typeBase))
+		descriptor.BaseModifier = int32(source.getInteger(typeBaseModifier))
 	case schema.KindRange:
 		definition, _ := d.getObject(pgRange, oid)
 		descriptor.Element = includeType(definition.getOID(rangeSubtype))
@@ -85,7 +88,8 @@ func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {
 		for _, attribute := range d.listRows(pgAttribute, source.getOID(typeClass)) {
 			field := schema.Field{Name: attribute.getString(attributeName), Storage: attribute.getStorage(attributeLength, attributeAlignment)}
 			if !attribute.getBool(attributeIsDropped) {
-				field.Type, field.TypeModifier = includeType(attribute.getOID(attributeType)), int32(attribute.getInteger(attributeTypeModifier))
+				field.Type = includeType(attribute.getOID(attributeType))
+				field.TypeModifier = int32(attribute.getInteger(attributeTypeModifier))
 			}
 			descriptor.Fields = append(descriptor.Fields, field)
 		}

@@ -34,7 +34,9 @@ func (b *Batch) reset() {
 	// miss for each record; see journal/decode-speed.md.
 	clear(b.Records)
 	clear(b.blocks)
-	b.Records, b.blocks, b.assembled = b.Records[:0], b.blocks[:0], b.assembled[:0]
+	b.Records = b.Records[:0]
+	b.blocks = b.blocks[:0]
+	b.assembled = b.assembled[:0]
 }
 
 // ReadBatch replaces the contents of batch with the records that end in data, which starts at the given
@@ -51,7 +53,8 @@ func (r *Reader) ReadBatch(batch *Batch, start pg.LSN, data []byte) error {
 		if isRead, err := r.readRecord(record, batch); !isRead {
 			return err
 		}
-		batch.Records, batch.blocks = batch.Records[:len(batch.Records)+1], batch.blocks[:len(batch.blocks)+len(record.Blocks)]
+		batch.Records = batch.Records[:len(batch.Records)+1]
+		batch.blocks = batch.blocks[:len(batch.blocks)+len(record.Blocks)]
 	}
 }
 

@@ -49,10 +49,13 @@ type Insert struct {
 // Parse sets the fields from an INSERT record.
 func (i *Insert) Parse(record *Record) error {
 	main := record.MainData
-	if i.Block = record.GetBlock(0); i.Block == nil || len(main) < 3 || !parseTuple(&i.New, len(i.Block.Data) > 0, i.Block.Data) {
+	i.Block = record.GetBlock(0)
+	if i.Block == nil || len(main) < 3 || !parseTuple(&i.New, len(i.Block.Data) > 0, i.Block.Data) {
 		return record.newMalformedError("heap insert")
 	}
-	i.LinePointer, i.IsSpeculative, i.IsLogical = binary.LittleEndian.Uint16(main), main[2]&0x04 != 0, main[2]&0x08 != 0
+	i.LinePointer = binary.LittleEndian.Uint16(main)
+	i.IsSpeculative = main[2]&0x04 != 0
+	i.IsLogical = main[2]&0x08 != 0
 	return nil
 }
 
@@ -67,10 +70,12 @@ type Delete struct {
 // Parse sets the fields from a DELETE record.
 func (d *Delete) Parse(record *Record) error {
 	main := record.MainData
-	if d.Block = record.GetBlock(0); d.Block == nil || len(main) < 8 || !parseTuple(&d.Old, main[7]&0x06 != 0, main[8:]) {
+	d.Block = record.GetBlock(0)
+	if d.Block == nil || len(main) < 8 || !parseTuple(&d.Old, main[7]&0x06 != 0, main[8:]) {
 		return record.newMalformedError("heap delete")
 	}
-	d.LinePointer, d.IsSpeculative = binary.LittleEndian.Uint16(main[4:]), main[7]&0x08 != 0
+	d.LinePointer = binary.LittleEndian.Uint16(main[4:])
+	d.IsSpeculative = main[7]&0x08 != 0
 	return nil
 }
 
@@ -89,20 +94,28 @@ type Update struct {
 // Parse sets the fields from an UPDATE or HOT_UPDATE record.
 func (u *Update) Parse(record *Record) error {
 	main := record.MainData
-	if u.NewBlock = record.GetBlock(0); u.NewBlock == nil || len(main) < 14 {
+	u.NewBlock = record.GetBlock(0)
+	if u.NewBlock == nil || len(main) < 14 {
 		return record.newMalformedError("heap update")
 	}
-	if u.OldBlock = record.GetBlock(1); u.OldBlock == nil {
+	u.OldBlock = record.GetBlock(1)
+	if u.OldBlock == nil {
 		u.OldBlock = u.NewBlock
 	}
-	u.OldLinePointer, u.NewLinePointer = binary.LittleEndian.Uint16(main[4:]), binary.LittleEndian.Uint16(main[12:])
-	flags, data := main[7], u.NewBlock.Data
-	u.IsLogical, u.PrefixLength, u.SuffixLength = flags&0x10 != 0, 0, 0
+	u.OldLinePointer = binary.LittleEndian.Uint16(main[4:])
+	u.NewLinePointer = binary.LittleEndian.Uint16(main[12:])
+	flags := main[7]
+	data := u.NewBlock.Data
+	u.IsLogical = flags&0x10 != 0
+	u.PrefixLength = 0
+	u.SuffixLength = 0
 	if flags&0x20 != 0 && len(data) >= 2 {
-		u.PrefixLength, data = int(binary.LittleEndian.Uint16(data)), data[2:]
+		u.PrefixLength = int(binary.LittleEndian.Uint16(data))
+		data = data[2:]
 	}
 	if flags&0x40 != 0 && len(data) >= 2 {
-		u.SuffixLength, data = int(binary.LittleEndian.Uint16(data)), data[2:]
+		u.SuffixLength = int(binary.LittleEndian.Uint16(data))
+		data = data[2:]
 	}
 	if !parseTuple(&u.New, len(u.NewBlock.Data) > 0, data) || !parseTuple(&u.Old, flags&0x0C != 0, main[14:]) {
 		return record.newMalformedError("heap update")
@@ -129,10 +142,13 @@ func (m *MultiInsert) Parse(record *Record) error {
 
 func (m *MultiInsert) parseLinePointers(record *Record) (ok bool) {
 	main := record.MainData
-	if m.Block = record.GetBlock(0); m.Block == nil || len(main) < 4 {
+	m.Block = record.GetBlock(0)
+	if m.Block == nil || len(main) < 4 {
 		return false
 	}
-	m.IsLast, m.IsLogical, m.LinePointers = main[0]&0x02 != 0, main[0]&0x08 != 0, m.LinePointers[:0]
+	m.IsLast = main[0]&0x02 != 0
+	m.IsLogical = main[0]&0x08 != 0
+	m.LinePointers = m.LinePointers[:0]
 	for index := range int(binary.LittleEndian.Uint16(main[2:])) {
 		switch {
 		case record.Info&heapInitializesPage != 0:
@@ -157,7 +173,8 @@ func (m *MultiInsert) parseTuples() (ok bool) {
 		if end > len(data) {
 			return false
 		}
-		m.Tuples, offset = append(m.Tuples, data[offset+2:end]), end
+		m.Tuples = append(m.Tuples, data[offset+2:end])
+		offset = end
 	}
 	return len(data) == 0 || len(m.Tuples) == len(m.LinePointers)
 }
@@ -185,7 +202,9 @@ func (t *Truncate) Parse(record *Record) error {
 	if len(main) < 12 || len(main) != 12+4*int(binary.LittleEndian.Uint32(main[4:])) {
 		return record.newMalformedError("heap truncate")
 	}
-	t.Database, t.RestartIdentity, t.Relations = readOID(main), main[8]&2 != 0, appendIdentifiers(t.Relations[:0], main[12:])
+	t.Database = readOID(main)
+	t.RestartIdentity = main[8]&2 != 0
+	t.Relations = appendIdentifiers(t.Relations[:0], main[12:])
 	return nil
 }
 

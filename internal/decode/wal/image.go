@@ -28,14 +28,19 @@ func (b *Block) parseImageHeader(src []byte) (size int) {
 	if len(src) < 7 {
 		return 0
 	}
-	b.imageLength, b.holeOffset, b.imageFlags = binary.LittleEndian.Uint16(src), binary.LittleEndian.Uint16(src[2:]), src[4]
+	b.imageLength = binary.LittleEndian.Uint16(src)
+	b.holeOffset = binary.LittleEndian.Uint16(src[2:])
+	b.imageFlags = src[4]
 	switch {
 	case b.imageFlags&imageIsCompressed == 0:
-		b.holeLength, size = PageSize-b.imageLength, 5
+		b.holeLength = PageSize - b.imageLength
+		size = 5
 	case b.imageFlags&imageHasHole != 0:
-		b.holeLength, size = binary.LittleEndian.Uint16(src[5:]), 7
+		b.holeLength = binary.LittleEndian.Uint16(src[5:])
+		size = 7
 	default:
-		b.holeLength, size = 0, 5
+		b.holeLength = 0
+		size = 5
 	}
 	if b.imageLength == 0 || b.imageLength > PageSize || int(b.holeOffset)+int(b.holeLength) > PageSize {
 		return 0

@@ -93,7 +93,11 @@ func (r *Reader) SetTimeline(timeline pg.TimelineID) { r.cursor.Timeline = timel
 // RewindTo discards all input after cursor, which is the position after any record that was read. It
 // returns the LSN at which the stream must continue.
 func (r *Reader) RewindTo(cursor Cursor) pg.LSN {
-	r.cursor, r.input, r.inputLSN, r.pageHeader, r.partial = cursor, nil, cursor.LSN, r.pageHeader[:0], r.partial[:0]
+	r.cursor = cursor
+	r.input = nil
+	r.inputLSN = cursor.LSN
+	r.pageHeader = r.pageHeader[:0]
+	r.partial = r.partial[:0]
 	return cursor.LSN
 }
 
@@ -128,7 +132,8 @@ func (r *Reader) readRecord(record *Record, batch *Batch) (isRead bool, err erro
 func getRecordLength(record []byte) int { return int(binary.LittleEndian.Uint32(record)) }
 
 func (r *Reader) consumeInput(length int) {
-	r.input, r.inputLSN = r.input[length:], r.inputLSN+pg.LSN(length)
+	r.input = r.input[length:]
+	r.inputLSN = r.inputLSN + pg.LSN(length)
 }
 
 // readFragment adds bytes of the current page to a record that spans pages or buffers.
@@ -167,13 +172,18 @@ func (r *Reader) finishRecord(record *Record, lsn pg.LSN, data []byte, inputLeng
 	if len(data) < recordHeaderSize {
 		return newLengthError(lsn, len(data))
 	}
-	if expected, actual := binary.LittleEndian.Uint32(data[20:]), computeChecksum(data); expected != actual {
+	expected := binary.LittleEndian.Uint32(data[20:])
+	actual := computeChecksum(data)
+	if expected != actual {
 		return fmt.Errorf("%w: record at %s: checksum mismatch: expected 0x%08x, actual 0x%08x", ErrInvalid, lsn, expected, actual)
 	}
 	if previous := pg.LSN(binary.LittleEndian.Uint64(data[8:])); previous != r.cursor.PreviousLSN && r.cursor.PreviousLSN != 0 {
 		return fmt.Errorf("%w: record at %s follows the record at %s: expected %s", ErrInvalid, lsn, previous, r.cursor.PreviousLSN)
 	}
-	record.LSN, record.XID, record.Info, record.ResourceManager = lsn, readXID(data[4:]), data[16], ResourceManager(data[17])
+	record.LSN = lsn
+	record.XID = readXID(data[4:])
+	record.Info = data[16]
+	record.ResourceManager = ResourceManager(data[17])
 	record.checksum = binary.LittleEndian.Uint32(data[20:])
 	if !record.parseBody(data[recordHeaderSize:]) {
 		return record.newMalformedError("header")
@@ -183,7 +193,8 @@ func (r *Reader) finishRecord(record *Record, lsn pg.LSN, data []byte, inputLeng
 		alignment = pg.LSN(r.cluster.SegmentSize)
 	}
 	record.EndLSN = (r.inputLSN + pg.LSN(inputLength) + alignment - 1) &^ (alignment - 1)
-	r.cursor.LSN, r.cursor.PreviousLSN = record.EndLSN, lsn
+	r.cursor.LSN = record.EndLSN
+	r.cursor.PreviousLSN = lsn
 	r.consumeInput(min(len(r.input), int(record.EndLSN-r.inputLSN)))
 	return nil
 }

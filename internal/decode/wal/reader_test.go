@@ -144,10 +144,12 @@ func TestInvalidStreamIsRefused(t *testing.T) {
 		if len(record.MainData) > 1<<20 {
 			longRecordLSN = record.LSN
 		} else if record.LSN/wal.PageSize == record.EndLSN/wal.PageSize {
-			shortRecordLSN, shortRecordEndLSN = record.LSN, record.EndLSN
+			shortRecordLSN = record.LSN
+			shortRecordEndLSN = record.EndLSN
 		}
 	}))
-	segment, record := int((longRecordLSN>>20+1)<<20-valid.cursor.LSN), int(shortRecordLSN-valid.cursor.LSN)
+	segment := int((longRecordLSN>>20+1)<<20 - valid.cursor.LSN)
+	record := int(shortRecordLSN - valid.cursor.LSN)
 	for expected, damage := range map[string]func(r *recording){
 		"magic number":      func(r *recording) { r.data[segment]++ },
 		"flags":             func(r *recording) { r.data[segment+2]-- },
@@ -194,7 +196,9 @@ func parseRecord(record *wal.Record, version int) (err error) {
 		}
 	}
 	var parseErr error
-	switch manager, opcode := record.ResourceManager, record.GetOpcode(); {
+	manager := record.ResourceManager
+	opcode := record.GetOpcode()
+	switch {
 	case manager == wal.ManagerTransaction && opcode <= wal.OpcodeAbortPrepared:
 		parseErr = new(wal.TransactionEnd).Parse(record, version)
 	case manager == wal.ManagerXLOG && opcode <= wal.OpcodeOnlineCheckpoint:
@@ -222,7 +226,8 @@ func parseRecord(record *wal.Record, version int) (err error) {
 
 // FuzzReader reads the input as a stream, after it has given the first record a valid checksum.
 func FuzzReader(f *testing.F) {
-	seeds, isSeeded := recordWAL(f, 0, append([]string{"SET wal_compression = pglz"}, mixedQueries...)...), map[[3]int]bool{}
+	seeds := recordWAL(f, 0, append([]string{"SET wal_compression = pglz"}, mixedQueries...)...)
+	isSeeded := map[[3]int]bool{}
 	requireNoError(f, seeds.visitRecords(1<<30, func(record *wal.Record) {
 		kind := [...]int{int(record.ResourceManager), int(record.Info), len(record.Blocks)}
 		if !isSeeded[kind] && record.LSN/wal.PageSize == record.EndLSN/wal.PageSize {

@@ -113,8 +113,10 @@ func (r *Record) newMalformedError(structure string) error {
 // parseBody sets TopLevelXID, Blocks and MainData from the bytes after the record header. Blocks
 // must have a capacity above maxBlockID.
 func (r *Record) parseBody(body []byte) (ok bool) {
-	r.TopLevelXID, r.Blocks = 0, r.Blocks[:0]
-	payloadLength, mainLength := 0, 0
+	r.TopLevelXID = 0
+	r.Blocks = r.Blocks[:0]
+	payloadLength := 0
+	mainLength := 0
 	for mainLength == 0 && len(body) > payloadLength {
 		id := body[0]
 		switch {
@@ -127,11 +129,14 @@ func (r *Record) parseBody(body []byte) (ok bool) {
 			payloadLength += int(block.dataLength) + int(block.imageLength)
 			body = body[headerSize:]
 		case id == headerIDShortMainData && len(body) >= 2:
-			mainLength, body = int(body[1]), body[2:]
+			mainLength = int(body[1])
+			body = body[2:]
 		case id == headerIDLongMainData && len(body) >= 5:
-			mainLength, body = int(binary.LittleEndian.Uint32(body[1:])), body[5:]
+			mainLength = int(binary.LittleEndian.Uint32(body[1:]))
+			body = body[5:]
 		case id == headerIDTopLevelXID && len(body) >= 5:
-			r.TopLevelXID, body = pg.XID(binary.LittleEndian.Uint32(body[1:])), body[5:]
+			r.TopLevelXID = pg.XID(binary.LittleEndian.Uint32(body[1:]))
+			body = body[5:]
 		case id == headerIDOrigin && len(body) >= 3:
 			body = body[3:]
 		default:
@@ -143,8 +148,10 @@ func (r *Record) parseBody(body []byte) (ok bool) {
 	}
 	for index := range r.Blocks {
 		block := &r.Blocks[index]
-		block.Image, body = body[:block.imageLength], body[block.imageLength:]
-		block.Data, body = body[:block.dataLength], body[block.dataLength:]
+		block.Image = body[:block.imageLength]
+		body = body[block.imageLength:]
+		block.Data = body[:block.dataLength]
+		body = body[block.dataLength:]
 	}
 	r.MainData = body
 	return true
@@ -158,9 +165,14 @@ func (r *Record) parseBlockHeader(src []byte) int {
 		return 0
 	}
 	r.Blocks = r.Blocks[:count+1]
-	block, flags, size := &r.Blocks[count], src[1], 4
-	block.ID, block.Fork, block.IsInitialized = src[0], flags&blockForkMask, flags&blockIsInitialized != 0
-	block.dataLength, block.imageLength = binary.LittleEndian.Uint16(src[2:]), 0
+	block := &r.Blocks[count]
+	flags := src[1]
+	size := 4
+	block.ID = src[0]
+	block.Fork = flags & blockForkMask
+	block.IsInitialized = flags&blockIsInitialized != 0
+	block.dataLength = binary.LittleEndian.Uint16(src[2:])
+	block.imageLength = 0
 	if flags&blockHasImage != 0 {
 		imageHeaderSize := block.parseImageHeader(src[size:])
 		if imageHeaderSize == 0 {
@@ -175,7 +187,8 @@ func (r *Record) parseBlockHeader(src []byte) int {
 		block.Number = binary.LittleEndian.Uint32(src[12:])
 		return size + 16
 	case flags&blockHasSameFile != 0 && len(src) >= 4 && count > 0:
-		block.File, block.Number = r.Blocks[count-1].File, binary.LittleEndian.Uint32(src)
+		block.File = r.Blocks[count-1].File
+		block.Number = binary.LittleEndian.Uint32(src)
 		return size + 4
 	}
 	return 0

@@ -43,7 +43,10 @@ type TransactionEnd struct {
 
 // Parse sets the fields from a record that has one of the five opcodes above.
 func (t *TransactionEnd) Parse(record *Record, majorVersion int) error {
-	t.XID, t.Database, t.SubXIDs, t.GID = record.XID, 0, t.SubXIDs[:0], nil
+	t.XID = record.XID
+	t.Database = 0
+	t.SubXIDs = t.SubXIDs[:0]
+	t.GID = nil
 	if record.GetOpcode() == OpcodePrepare {
 		if !t.parsePrepare(record.MainData) {
 			return record.newMalformedError("two-phase state header")
@@ -64,7 +67,9 @@ func (t *TransactionEnd) parsePrepare(main []byte) (ok bool) {
 	if gidSize == 0 || subXIDsEnd > len(main) {
 		return false
 	}
-	t.XID, t.Database, t.Time = readXID(main[8:]), readOID(main[12:]), pg.Timestamp(binary.LittleEndian.Uint64(main[16:]))
+	t.XID = readXID(main[8:])
+	t.Database = readOID(main[12:])
+	t.Time = pg.Timestamp(binary.LittleEndian.Uint64(main[16:]))
 	t.GID = main[prepareHeaderSize : prepareHeaderSize+gidSize-1]
 	t.SubXIDs = appendIdentifiers(t.SubXIDs, main[subXIDsStart:subXIDsEnd])
 	return true
@@ -119,9 +124,11 @@ func (r *sectionReader) readFixed(section uint32, size int) (data []byte) {
 	switch {
 	case r.present&section == 0:
 	case size > len(r.src):
-		r.src, r.isTruncated = nil, true
+		r.src = nil
+		r.isTruncated = true
 	default:
-		data, r.src = r.src[:size], r.src[size:]
+		data = r.src[:size]
+		r.src = r.src[size:]
 	}
 	return data
 }

@@ -19,8 +19,11 @@ func ConvertArray(dst, data []byte, storage schema.Storage, convertElement Conve
 // bitmap), element type, all lengths, all lower bounds, the null bitmap, and the aligned elements.
 func (m member) convertArray(dst, data []byte) ([]byte, error) {
 	c := cursor{rest: data}
-	dimensionCount, dataOffset, elementOID := c.readStored(4), c.readStored(4), c.readStored(4)
-	lengths, lowerBounds := c.readBytes(4*dimensionCount), c.readBytes(4*dimensionCount)
+	dimensionCount := c.readStored(4)
+	dataOffset := c.readStored(4)
+	elementOID := c.readStored(4)
+	lengths := c.readBytes(4 * dimensionCount)
+	lowerBounds := c.readBytes(4 * dimensionCount)
 	if c.hasFailed || dimensionCount > maxDimensionCount {
 		return nil, newMalformedError("array", data)
 	}
@@ -63,7 +66,8 @@ func readArrayShape(c *cursor) arrayShape {
 	c.readBytes(8) // the flags and the element type
 	shape.elementCount = min(shape.dimensionCount, 1)
 	for index := range min(shape.dimensionCount, maxDimensionCount) {
-		shape.lengths[index], shape.lowerBounds[index] = c.readSent(4), int(int32(c.readSent(4)))
+		shape.lengths[index] = c.readSent(4)
+		shape.lowerBounds[index] = int(int32(c.readSent(4)))
 		shape.elementCount = min(shape.elementCount*shape.lengths[index], maxValueSize)
 	}
 	if shape.dimensionCount > maxDimensionCount || 4*shape.elementCount > len(c.rest) {

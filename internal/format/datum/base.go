@@ -122,7 +122,8 @@ func newStructType(appendText formatter, fieldSizes ...int) *baseType {
 			return nil, newSizeError(size, data)
 		}
 		for _, fieldSize := range fieldSizes {
-			dst, data = appendSwapped(dst, data[:fieldSize], fieldSize), data[fieldSize:]
+			dst = appendSwapped(dst, data[:fieldSize], fieldSize)
+			data = data[fieldSize:]
 		}
 		return dst, nil
 	}, appendText}

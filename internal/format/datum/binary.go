@@ -88,7 +88,10 @@ type cursor struct {
 	hasFailed bool
 }
 
-func (c *cursor) fail() { c.rest, c.hasFailed = nil, true }
+func (c *cursor) fail() {
+	c.rest = nil
+	c.hasFailed = true
+}
 
 // isComplete reports whether all input was read and no read failed.
 func (c *cursor) isComplete() bool { return !c.hasFailed && len(c.rest) == 0 }

@@ -35,7 +35,8 @@ func newCompositeConverter(t *schema.Type, listMissing MissingFieldLister) (Conv
 			continue
 		}
 		var err error
-		if members[index], err = newMember(field.Type, listMissing); err != nil {
+		members[index], err = newMember(field.Type, listMissing)
+		if err != nil {
 			return nil, fmt.Errorf("field %s of type %s.%s: %w", field.Name, t.Namespace, t.Name, err)
 		}
 		liveCount++
@@ -68,7 +69,8 @@ func newCompositeConverter(t *schema.Type, listMissing MissingFieldLister) (Conv
 
 func appendCompositeText(dst []byte, t *schema.Type, data []byte) ([]byte, error) {
 	c := cursor{rest: data}
-	sentCount, liveCount := c.readSent(4), 0
+	sentCount := c.readSent(4)
+	liveCount := 0
 	dst = append(dst, '(')
 	for _, field := range t.Fields {
 		if field.Type == nil {

@@ -24,8 +24,10 @@ func Decompress(dst, data []byte) ([]byte, error) {
 	if len(data) < 4 {
 		return nil, fmt.Errorf("%w: compressed value of %d bytes", ErrMalformed, len(data))
 	}
-	word, src := diskOrder.Uint32(data), data[4:]
-	method, rawSize := word>>30, int(word&sizeMask)
+	word := diskOrder.Uint32(data)
+	src := data[4:]
+	method := word >> 30
+	rawSize := int(word & sizeMask)
 	if method > 1 || rawSize > len(src)*maxCompressionRatio {
 		return nil, fmt.Errorf("%w: compression method %d, raw size %d, compressed size %d",
 			ErrMalformed, method, rawSize, len(src))
@@ -56,9 +58,11 @@ func DecompressPGLZ(dst, src []byte) error {
 	for control := 1; len(src) > 0 && written < len(dst); control >>= 1 {
 		switch {
 		case control == 1: // only the sentinel bit remains
-			control, src = (0x100|int(src[0]))<<1, src[1:]
+			control = (0x100 | int(src[0])) << 1
+			src = src[1:]
 		case control&1 == 0:
-			dst[written], src = src[0], src[1:]
+			dst[written] = src[0]
+			src = src[1:]
 			written++
 		default:
 			distance, length, size := parsePGLZMatch(src)

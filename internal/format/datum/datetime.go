@@ -19,7 +19,8 @@ const MicrosecondsPerDay = 24 * 60 * 60 * microsecondsPerSecond
 
 // SplitDays divides microseconds into whole days and a remainder that is not negative.
 func SplitDays(microseconds int64) (days, remainder int64) {
-	days, remainder = microseconds/MicrosecondsPerDay, microseconds%MicrosecondsPerDay
+	days = microseconds / MicrosecondsPerDay
+	remainder = microseconds % MicrosecondsPerDay
 	if remainder < 0 {
 		return days - 1, remainder + MicrosecondsPerDay
 	}
@@ -43,7 +44,8 @@ func findInfinity(value, maximum int64) string {
 func appendDay(dst []byte, days int64) (result []byte, era string) {
 	year, month, day := postgresEpoch.AddDate(0, 0, int(days)).Date()
 	if year <= 0 {
-		year, era = 1-year, " BC"
+		year = 1 - year
+		era = " BC"
 	}
 	dst = append(appendPadded(dst, uint64(year), 4), '-')
 	return appendPadded(append(appendPadded(dst, uint64(month), 2), '-'), uint64(day), 2), era
@@ -51,7 +53,8 @@ func appendDay(dst []byte, days int64) (result []byte, era string) {
 
 // appendClock appends hours, minutes and seconds. The hours are unlimited.
 func appendClock(dst []byte, microseconds uint64) []byte {
-	seconds, fraction := microseconds/microsecondsPerSecond, microseconds%microsecondsPerSecond
+	seconds := microseconds / microsecondsPerSecond
+	fraction := microseconds % microsecondsPerSecond
 	dst = append(appendPadded(dst, seconds/3600, 2), ':')
 	dst = appendPadded(append(appendPadded(dst, seconds/60%60, 2), ':'), seconds%60, 2)
 	if fraction == 0 {
@@ -100,12 +103,15 @@ func newTimestampFormatter(zone string) formatter {
 // appendIntervalText uses IntervalStyle postgres. A positive field after a negative one has an
 // explicit sign, because IntervalStyle sql_standard otherwise reads a leading minus as global.
 func appendIntervalText(dst, data []byte) ([]byte, error) {
-	microseconds, days, months := decodeSigned(data[:8]), decodeSigned(data[8:12]), decodeSigned(data[12:])
+	microseconds := decodeSigned(data[:8])
+	days := decodeSigned(data[8:12])
+	months := decodeSigned(data[12:])
 	infinity := findInfinity(microseconds, math.MaxInt64)
 	if infinity != "" && days == months && findInfinity(days, math.MaxInt32) == infinity {
 		return append(dst, infinity...), nil
 	}
-	start, followsNegative := len(dst), false
+	start := len(dst)
+	followsNegative := false
 	beginField := func(value int64) {
 		dst = appendSeparator(dst, len(dst)-start, " ")
 		if followsNegative && value > 0 {

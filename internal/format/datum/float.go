@@ -12,12 +12,18 @@ func appendFloatText(dst, data []byte) ([]byte, error) { return appendFloat(dst,
 // 2, 4 or 8 bytes. A number of 2 bytes is printed as the equal one of 4 bytes.
 func appendFloat(dst, data []byte) []byte {
 	bits := decodeUnsigned(data)
-	value, bitSize, exponentialFrom := math.Float64frombits(bits), 64, 1e15
+	value := math.Float64frombits(bits)
+	bitSize := 64
+	exponentialFrom := 1e15
 	switch len(data) {
 	case 2:
-		value, bitSize, exponentialFrom = decodeHalfFloat(uint16(bits)), 32, 1e6
+		value = decodeHalfFloat(uint16(bits))
+		bitSize = 32
+		exponentialFrom = 1e6
 	case 4:
-		value, bitSize, exponentialFrom = float64(math.Float32frombits(uint32(bits))), 32, 1e6
+		value = float64(math.Float32frombits(uint32(bits)))
+		bitSize = 32
+		exponentialFrom = 1e6
 	}
 	switch magnitude := math.Abs(value); {
 	case math.IsInf(value, 1):
@@ -62,7 +68,8 @@ func isNearestFloat(value float64, decimal string, bitSize int) bool {
 
 // decodeHalfFloat decodes a finite number: a sign, 5 bits of exponent and 10 bits of fraction.
 func decodeHalfFloat(bits uint16) float64 {
-	exponent, significand := int(bits>>10&0x1f), float64(bits&0x3ff)
+	exponent := int(bits >> 10 & 0x1f)
+	significand := float64(bits & 0x3ff)
 	if exponent > 0 {
 		significand += 0x400
 	}

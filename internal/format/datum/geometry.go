@@ -22,7 +22,8 @@ func newGeometricType(pattern string) *baseType {
 func appendCoordinates(dst []byte, pattern string, data []byte) []byte {
 	for _, character := range []byte(pattern) {
 		if character == '#' {
-			dst, data = appendFloat(dst, data[:coordinateSize]), data[coordinateSize:]
+			dst = appendFloat(dst, data[:coordinateSize])
+			data = data[coordinateSize:]
 		} else {
 			dst = append(dst, character)
 		}
@@ -33,7 +34,8 @@ func appendCoordinates(dst []byte, pattern string, data []byte) []byte {
 // convertPath converts a PATH: point count, closed flag, padding and points.
 func convertPath(dst, data []byte) ([]byte, error) {
 	c := cursor{rest: data}
-	pointCount, isClosed := c.readStored(4), c.readStored(4)
+	pointCount := c.readStored(4)
+	isClosed := c.readStored(4)
 	c.readBytes(4)
 	return c.finish(convertPoints(append(dst, byte(isClosed)), &c, pointCount), "path")
 }

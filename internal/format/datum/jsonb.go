@@ -34,7 +34,8 @@ func (it *jsonbIterator) readChild() (kind int, child []byte) {
 	entry := diskOrder.Uint32(it.entries)
 	it.entries = it.entries[4:]
 	kind = int(entry >> 28 & 7)
-	start, end := it.offset, int(entry&jsonbSizeMask)
+	start := it.offset
+	end := int(entry & jsonbSizeMask)
 	if entry&jsonbHasOffset == 0 {
 		end += start
 	}
@@ -51,12 +52,18 @@ func (it *jsonbIterator) readChild() (kind int, child []byte) {
 func appendJSONBContainer(dst, container []byte, depth int) ([]byte, error) {
 	c := cursor{rest: container}
 	header := c.readStored(4)
-	count, keyCount, opening, closing := header&jsonbSizeMask, 0, "[", "]"
+	count := header & jsonbSizeMask
+	keyCount := 0
+	opening := "["
+	closing := "]"
 	switch {
 	case header&jsonbIsObject != 0:
-		keyCount, opening, closing = count, "{", "}"
+		keyCount = count
+		opening = "{"
+		closing = "}"
 	case header&jsonbIsScalar != 0:
-		opening, closing = "", ""
+		opening = ""
+		closing = ""
 	}
 	keys := jsonbIterator{entries: c.readBytes(4 * (keyCount + count))}
 	if c.hasFailed || depth > maxValueDepth {

@@ -112,10 +112,12 @@ func (p *pathPrinter) printChain(offset, outerPrecedence, depth int) {
 		c.readBytes(alignOffset(offset+1, 4) - offset)
 		successor := c.readStored(4)
 		p.minOffset = len(p.items) - len(c.rest)
-		opening, closing := "", ""
+		opening := ""
+		closing := ""
 		isOperator := syntax.precedence > 0
 		if successor != 0 && (isOperator || syntax.isEnclosed) || isOperator && syntax.precedence <= outerPrecedence {
-			opening, closing = "(", ")"
+			opening = "("
+			closing = ")"
 		}
 		p.dst = append(append(p.dst, opening...), syntax.prefix...)
 		p.printOperands(syntax, offset, &c, depth+1)
@@ -141,7 +143,8 @@ func (p *pathPrinter) printOperands(syntax *pathSyntax, offset int, c *cursor, d
 		p.dst = appendJSONString(p.dst, c.readBytes(c.readStored(4)))
 	case operandNumeric:
 		var err error
-		if p.dst, err = appendStoredNumericText(p.dst, c.rest); err != nil {
+		p.dst, err = appendStoredNumericText(p.dst, c.rest)
+		if err != nil {
 			c.fail()
 		}
 	case operandBool:

@@ -16,7 +16,8 @@ const (
 // isCIDR, which is 0 or 1, and the size of the address.
 func newAddressConverter(isCIDR byte) Converter {
 	return func(dst, data []byte) ([]byte, error) {
-		isIPv4, isIPv6 := len(data) == 2+4 && data[0] == familyIPv4, len(data) == 2+16 && data[0] == familyIPv6
+		isIPv4 := len(data) == 2+4 && data[0] == familyIPv4
+		isIPv6 := len(data) == 2+16 && data[0] == familyIPv6
 		if !isIPv4 && !isIPv6 {
 			return nil, newMalformedError("inet", data)
 		}
@@ -27,7 +28,8 @@ func newAddressConverter(isCIDR byte) Converter {
 func appendAddressText(dst, data []byte) ([]byte, error) {
 	c := cursor{rest: data}
 	c.readBytes(1) // the family, which the size implies
-	prefixLength, isCIDR := c.readSent(1), c.readSent(1) != 0
+	prefixLength := c.readSent(1)
+	isCIDR := c.readSent(1) != 0
 	address, isValid := netip.AddrFromSlice(c.readBytes(c.readSent(1)))
 	if !isValid {
 		c.fail()

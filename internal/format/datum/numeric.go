@@ -22,13 +22,19 @@ func convertNumeric(dst, data []byte) ([]byte, error) {
 	if len(data) < 2 || len(data)%2 != 0 || len(data) > 2*0xffff || data[1] < 0x80 && len(data) < 4 {
 		return nil, newMalformedError("numeric", data)
 	}
-	word, digits := diskOrder.Uint16(data), data[2:]
-	sign, scale, weight := word&0x2000<<1, word>>7&0x3f, uint16(int16(word<<9)>>9)
+	word := diskOrder.Uint16(data)
+	digits := data[2:]
+	sign := word & 0x2000 << 1
+	scale := word >> 7 & 0x3f
+	weight := uint16(int16(word<<9) >> 9)
 	switch {
 	case word >= NumericNaN:
 		sign = word & 0xf000
 	case word < 0x8000:
-		sign, scale, weight, digits = word&NumericNegative, word&numericScaleMask, diskOrder.Uint16(digits), digits[2:]
+		sign = word & NumericNegative
+		scale = word & numericScaleMask
+		weight = diskOrder.Uint16(digits)
+		digits = digits[2:]
 	}
 	dst = sendOrder.AppendUint64(dst, uint64(len(digits)/2)<<48|uint64(weight)<<32|uint64(sign)<<16|uint64(scale))
 	for ; len(digits) >= 2; digits = digits[2:] {
@@ -39,7 +45,10 @@ func convertNumeric(dst, data []byte) ([]byte, error) {
 
 func appendNumericText(dst, data []byte) ([]byte, error) {
 	c := cursor{rest: data}
-	digitCount, weight, sign, scale := c.readSent(2), int(int16(c.readSent(2))), c.readSent(2), c.readSent(2)
+	digitCount := c.readSent(2)
+	weight := int(int16(c.readSent(2)))
+	sign := c.readSent(2)
+	scale := c.readSent(2)
 	digits := c.readBytes(2 * digitCount)
 	switch sign {
 	case NumericNaN:

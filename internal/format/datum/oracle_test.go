@@ -156,7 +156,9 @@ func (o *oracle) checkSample(t testing.TB, typeName string) {
 		t.Fatal(err)
 	}
 	for _, row := range o.readSample(t) {
-		payload, expected, serverText := o.readPayload(t, row[0], valueType.Storage), row[1], row[2]
+		payload := o.readPayload(t, row[0], valueType.Storage)
+		expected := row[1]
+		serverText := row[2]
 		// A prefix shows that conversions only append.
 		actual, err := convert([]byte("0"), payload)
 		if err != nil || string(actual) != "0"+string(expected) {

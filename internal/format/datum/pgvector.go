@@ -36,9 +36,11 @@ func convertSparseVector(dst, data []byte) ([]byte, error) {
 
 func appendSparseVectorText(dst, data []byte) ([]byte, error) {
 	c := cursor{rest: data}
-	dimensionCount, elementCount := c.readSent(4), c.readSent(4)
+	dimensionCount := c.readSent(4)
+	elementCount := c.readSent(4)
 	c.readBytes(4)
-	indexes, values := c.readBytes(4*elementCount), c.readBytes(4*elementCount)
+	indexes := c.readBytes(4 * elementCount)
+	values := c.readBytes(4 * elementCount)
 	dst = append(dst, '{')
 	for offset := 0; offset < len(values); offset += 4 {
 		dst = strconv.AppendUint(appendSeparator(dst, offset, ","), decodeUnsigned(indexes[offset:offset+4])+1, 10)

@@ -56,7 +56,8 @@ func appendJSONString(dst, text []byte) []byte {
 		if character >= ' ' && character != '"' && character != '\\' {
 			continue
 		}
-		dst, start = append(dst, text[start:index]...), index+1
+		dst = append(dst, text[start:index]...)
+		start = index + 1
 		if position := strings.IndexByte(escaped, character); position >= 0 {
 			dst = append(dst, '\\', escapes[position])
 		} else {

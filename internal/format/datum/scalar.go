@@ -79,7 +79,8 @@ func appendByteaText(dst, data []byte) ([]byte, error) {
 
 func appendUUIDText(dst, data []byte) ([]byte, error) {
 	for _, size := range [...]int{4, 2, 2, 2} {
-		dst, data = append(hex.AppendEncode(dst, data[:size]), '-'), data[size:]
+		dst = append(hex.AppendEncode(dst, data[:size]), '-')
+		data = data[size:]
 	}
 	return hex.AppendEncode(dst, data), nil
 }

@@ -38,8 +38,11 @@ func (r *TupleReader) ResetLogged(tuple []byte) error {
 	if dataStart < bitmapEnd || dataStart > len(tuple) {
 		return fmt.Errorf("%w: t_hoff %d in a tuple of %d attributes and %d bytes", ErrMalformed, tuple[4], count, len(tuple))
 	}
-	r.data, r.nullBitmap = tuple[dataStart:], tuple[loggedHeaderSize:bitmapEnd]
-	r.count, r.index, r.offset = count, 0, 0
+	r.data = tuple[dataStart:]
+	r.nullBitmap = tuple[loggedHeaderSize:bitmapEnd]
+	r.count = count
+	r.index = 0
+	r.offset = 0
 	return nil
 }
 
@@ -61,7 +64,8 @@ func (r *TupleReader) Next(storage schema.Storage) ([]byte, Form, error) {
 	end := start + int(storage.Length)
 	// A short varlena header is not aligned. Padding is zero, and so is distinct from it.
 	if storage.Length == -1 && r.offset < len(r.data) && r.data[r.offset]&1 == 1 {
-		start, end = r.offset+1, r.offset+int(r.data[r.offset]>>1)
+		start = r.offset + 1
+		end = r.offset + int(r.data[r.offset]>>1)
 	}
 	if start <= end && end <= len(r.data) {
 		r.offset = end

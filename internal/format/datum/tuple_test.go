@@ -65,13 +65,15 @@ func appendOrderText(t testing.TB, dst, sent []byte, ends []int) []byte {
 		if err != nil {
 			t.Fatal(err)
 		}
-		dst, start = append(text, '|'), end
+		dst = append(text, '|')
+		start = end
 	}
 	return dst
 }
 
 func TestTupleAndItsTruncations(t *testing.T) {
-	converters, ends := newOrderConverters(t), make([]int, len(orderTypes))
+	converters := newOrderConverters(t)
+	ends := make([]int, len(orderTypes))
 	sent, err := convertOrder(nil, orderTuple, converters, ends)
 	if err != nil {
 		t.Fatal(err)
@@ -126,7 +128,8 @@ func TestDecompress(t *testing.T) {
 }
 
 func BenchmarkOrder(b *testing.B) {
-	converters, ends := newOrderConverters(b), make([]int, len(orderTypes))
+	converters := newOrderConverters(b)
+	ends := make([]int, len(orderTypes))
 	for _, mode := range []string{"converters", "text"} {
 		b.Run(mode, func(b *testing.B) {
 			b.ReportAllocs()

@@ -31,11 +31,15 @@ func ParseVarlena(src []byte) (data []byte, form Form, size int, err error) {
 	var headerSize int
 	switch {
 	case len(src) >= 2 && src[0] == 1 && src[1] == onDiskTag:
-		headerSize, size, form = 2, 2+toastPointerSize, FormExternal
+		headerSize = 2
+		size = 2 + toastPointerSize
+		form = FormExternal
 	case len(src) >= 1 && src[0]&1 == 1:
-		headerSize, size = 1, int(src[0]>>1)
+		headerSize = 1
+		size = int(src[0] >> 1)
 	case len(src) >= varlenaHeaderSize:
-		headerSize, size = varlenaHeaderSize, int(diskOrder.Uint32(src)>>2)
+		headerSize = varlenaHeaderSize
+		size = int(diskOrder.Uint32(src) >> 2)
 		if src[0]&2 != 0 {
 			form = FormCompressed
 		}

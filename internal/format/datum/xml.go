@@ -16,7 +16,9 @@ var xmlDeclaration = regexp.MustCompile(`^<\?xml\s+version\s*=\s*["']([^"']*)["'
 func convertXML(dst, data []byte) ([]byte, error) {
 	if match := xmlDeclaration.FindSubmatch(data); match != nil {
 		data = data[len(match[0]):]
-		switch version, standalone := match[1], match[3]; {
+		version := match[1]
+		standalone := match[3]
+		switch {
 		case standalone != nil:
 			return fmt.Appendf(dst, `<?xml version="%s" standalone="%s"?>%s`, version, standalone, data), nil
 		case string(version) != "1.0":

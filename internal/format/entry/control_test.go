@@ -22,7 +22,8 @@ func requireStableEncoding[T any](t *testing.T, message Message, parse func(Mess
 
 // FuzzParseControl passes one body to the parser of every control message.
 func FuzzParseControl(f *testing.F) {
-	name, numeric := schema.TableName{Namespace: "public", Name: "item"}, &schema.Type{Name: "numeric", Kind: schema.KindBase}
+	name := schema.TableName{Namespace: "public", Name: "item"}
+	numeric := &schema.Type{Name: "numeric", Kind: schema.KindBase}
 	composite := &schema.Type{Kind: schema.KindComposite, Fields: []schema.Field{
 		{Name: "price", Type: &schema.Type{Kind: schema.KindDomain, Element: numeric, BaseModifier: 524295}, TypeModifier: -1}, {},
 	}}

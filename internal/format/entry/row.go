@@ -105,7 +105,8 @@ func (t Tuple) CutValue() (value Value, rest Tuple, err error) {
 // Split stores the tuple's values in values, whose length must be the column count.
 func (t Tuple) Split(values []Value) (err error) {
 	for index := range values {
-		if values[index], t, err = t.CutValue(); err != nil {
+		values[index], t, err = t.CutValue()
+		if err != nil {
 			return err
 		}
 	}
@@ -155,7 +156,8 @@ func ParseRow(message Message) (Row, error) {
 			return Row{}, newMalformedError(message)
 		}
 		oldEnd := OldLengthSize + int(binary.LittleEndian.Uint32(body))
-		row.Old, row.New = body[OldLengthSize:oldEnd], body[oldEnd:]
+		row.Old = body[OldLengthSize:oldEnd]
+		row.New = body[oldEnd:]
 	}
 	return row, nil
 }

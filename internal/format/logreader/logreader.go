@@ -34,11 +34,13 @@ func (r *Reader) IsInEntry() bool { return r.isInEntry }
 // Next returns the next message, which is valid until the following call.
 func (r *Reader) Next() (message entry.Message, err error) {
 	for len(r.rest) == 0 {
-		if r.rest, err = r.receive(); err != nil {
+		r.rest, err = r.receive()
+		if err != nil {
 			return nil, err
 		}
 	}
-	if message, r.rest, err = entry.CutMessage(r.rest); err != nil {
+	message, r.rest, err = entry.CutMessage(r.rest)
+	if err != nil {
 		return nil, err
 	}
 	return message, r.trackMessage(message)

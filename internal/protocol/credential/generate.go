@@ -165,7 +165,8 @@ func writeKeyPair(path string, template *x509.Certificate, authority *tls.Certif
 	if err != nil {
 		return err
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-maxClockSkew), time.Now().Add(validityPeriod)
+	template.NotBefore = time.Now().Add(-maxClockSkew)
+	template.NotAfter = time.Now().Add(validityPeriod)
 	template.BasicConstraintsValid = true
 	signer := authority
 	if signer == nil {

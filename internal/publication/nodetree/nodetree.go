@@ -72,7 +72,8 @@ func (p *parser) advance() {
 		length++
 	}
 	length = min(max(length, 1), len(rest))
-	p.token, p.offset = rest[:length], len(p.text)-len(rest)+length
+	p.token = rest[:length]
+	p.offset = len(p.text) - len(rest) + length
 }
 
 // accept consumes the next token if it equals expected.
@@ -102,7 +103,8 @@ func (p *parser) parseValue(depth int) (value Value, err error) {
 			value.List = append(value.List, item)
 		}
 	default:
-		if value.Token, err = p.parseToken(); err == nil && p.accept("[") {
+		value.Token, err = p.parseToken()
+		if err == nil && p.accept("[") {
 			value.Datum, err = p.parseDatum()
 		}
 	}

@@ -148,7 +148,8 @@ func (c *compiler) compileCall(r *nodetree.Reader, functionField, resultField st
 // NULL, so that both raise the same errors.
 func evaluateAll(expressions []*expression, row []entry.Value, values []value) (nullCount int, err error) {
 	for index, operand := range expressions {
-		if values[index], err = operand.evaluate(row); err != nil {
+		values[index], err = operand.evaluate(row)
+		if err != nil {
 			return 0, err
 		}
 		if values[index].isNull {
@@ -171,7 +172,8 @@ func (c *compiler) compileEqualityTest(r *nodetree.Reader) (*expression, error) 
 	if err != nil {
 		return nil, err
 	}
-	values, isNullIf := make([]value, 2), r.Node.Type == "NULLIFEXPR"
+	values := make([]value, 2)
+	isNullIf := r.Node.Type == "NULLIFEXPR"
 	result := newBoolean(func(row []entry.Value) (value, error) {
 		nullCount, err := evaluateAll(arguments, row, values)
 		equality := newBool(nullCount == 2)

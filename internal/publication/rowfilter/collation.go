@@ -112,7 +112,8 @@ func (c *call) newCaseMapper(isUpper bool) (func(text []byte) ([]byte, error), e
 	if isUpper {
 		mapCharacter = unicode.ToUpper
 	}
-	isC, isUTF8 := l.isC(l.characterType), c.database.Encoding == "UTF8"
+	isC := l.isC(l.characterType)
+	isUTF8 := c.database.Encoding == "UTF8"
 	errUnstable := newUnsupportedError("case conversion of a character of this value under collation "+l.characterType, collateRemedy)
 	var buffer []byte
 	return func(text []byte) ([]byte, error) {

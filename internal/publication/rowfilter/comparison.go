@@ -86,7 +86,8 @@ func newComparisonTest(name string, column, operand *expression) columnTest {
 	if !isComparison || !column.isColumn || operand.constant == nil || operand.constant.isNull || column.getClass() != operand.getClass() {
 		return columnTest{}
 	}
-	test, constant := columnTest{index: column.index, size: column.getType().size}, *operand.constant
+	test := columnTest{index: column.index, size: column.getType().size}
+	constant := *operand.constant
 	switch class := column.getClass(); {
 	case class.isStoredAsInteger():
 		test.matches = newIntegerTest(outcomes, constant.integer)
@@ -99,7 +100,9 @@ func newComparisonTest(name string, column, operand *expression) columnTest {
 // newIntegerTest expresses a comparison as membership in a range or its complement, which needs no
 // branch that depends on the data.
 func newIntegerTest(outcomes [3]bool, constant int64) func(data []byte) bool {
-	low, high, isInside := constant, constant, outcomes[1]
+	low := constant
+	high := constant
+	isInside := outcomes[1]
 	if outcomes[0] == isInside {
 		low = math.MinInt64
 	}

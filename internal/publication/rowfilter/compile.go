@@ -102,7 +102,8 @@ func (c *compiler) compileByType(r *nodetree.Reader) (*expression, error) {
 func (c *compiler) compileList(nodes []*nodetree.Node) (expressions []*expression, err error) {
 	expressions = make([]*expression, len(nodes))
 	for index, node := range nodes {
-		if expressions[index], err = c.compile(node); err != nil {
+		expressions[index], err = c.compile(node)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -112,7 +113,8 @@ func (c *compiler) compileList(nodes []*nodetree.Node) (expressions []*expressio
 func readOID(r *nodetree.Reader, name string) pg.OID { return pg.OID(r.ReadInteger(name)) }
 
 func (c *compiler) compileColumn(r *nodetree.Reader) (*expression, error) {
-	number, typeOID := int16(r.ReadInteger("varattno")), readOID(r, "vartype")
+	number := int16(r.ReadInteger("varattno"))
+	typeOID := readOID(r, "vartype")
 	if number == 0 {
 		return nil, newUnsupportedError("a reference to the whole row", "name the columns")
 	}
@@ -167,7 +169,8 @@ func compileConstant(r *nodetree.Reader) (*expression, error) {
 func describeType(oid pg.OID) *schema.Type {
 	result := &schema.Type{OID: oid, Namespace: "pg_catalog", Kind: schema.KindBase, Storage: schema.Storage{Length: -1, Alignment: 4}}
 	if elementOID := findElementOID(oid); elementOID != 0 {
-		result.Kind, result.Element = schema.KindArray, describeType(elementOID)
+		result.Kind = schema.KindArray
+		result.Element = describeType(elementOID)
 		return result
 	}
 	scalar, exists := scalarTypes[oid]

@@ -189,12 +189,15 @@ func (c *call) newFieldError() error {
 
 func buildExtract(c *call) (function, error) {
 	field := c.getKeyword()
-	getField, isDate, isFloat := dateFields[field], c.arguments[1].getClass() == classDate, c.resultType.class == classFloat
+	getField := dateFields[field]
+	isDate := c.arguments[1].getClass() == classDate
+	isFloat := c.resultType.class == classFloat
 	if getField == nil || (isDate && (field == "hour" || field == "minute")) {
 		return nil, c.newFieldError()
 	}
 	return func(arguments []value) (value, error) {
-		date, microseconds := arguments[1].integer, int64(0)
+		date := arguments[1].integer
+		microseconds := int64(0)
 		if !isDate {
 			date, microseconds = splitTimestamp(date)
 		} else if _, err := convertDateToTimestamp(date); isFloat && err != nil { // date_part casts to timestamp
@@ -230,7 +233,8 @@ func buildTruncation(c *call) (function, error) {
 			microseconds -= microseconds % unit.Microseconds()
 		default:
 			year, month, _ := convertDateToTime(date).Date()
-			date, microseconds = makeDate(year, month-(month-1)%monthCount, 1), 0
+			date = makeDate(year, month-(month-1)%monthCount, 1)
+			microseconds = 0
 		}
 		timestamp, err := makeTimestamp(date, microseconds)
 		return value{integer: timestamp}, err

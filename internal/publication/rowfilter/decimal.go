@@ -107,7 +107,9 @@ func getPowerOfTen(exponent int) *big.Int {
 
 // toDecimal converts a finite numeric. The result has its display scale.
 func (n numeric) toDecimal() decimal {
-	coefficient, base, digit := new(big.Int), big.NewInt(10000), new(big.Int)
+	coefficient := new(big.Int)
+	base := big.NewInt(10000)
+	digit := new(big.Int)
 	for index := range n.getDigitCount() {
 		coefficient.Mul(coefficient, base).Add(coefficient, digit.SetInt64(int64(n.getDigit(index))))
 	}

@@ -266,7 +266,8 @@ func TestCaseMapping(t *testing.T) {
 				var text, actual []byte
 				for character := rune(1); character < 0x20000; character++ {
 					if mapped, err := mapCase([]byte(string(character))); err == nil {
-						text, actual = append(text, string(character)...), append(actual, mapped...)
+						text = append(text, string(character)...)
+						actual = append(actual, mapped...)
 					}
 				}
 				expected := pgserver.MustQueryValue[string](t, table.conn, "SELECT "+name+"($1::text)", string(text))

@@ -35,7 +35,8 @@ func (i interval) toValue(buffer *[16]byte) value {
 
 // compareIntervals counts a month as 30 days and a day as 24 hours.
 func compareIntervals(a, b []byte) int {
-	x, y := decodeInterval(a), decodeInterval(b)
+	x := decodeInterval(a)
+	y := decodeInterval(b)
 	xDays, xRemainder := datum.SplitDays(x.microseconds)
 	yDays, yRemainder := datum.SplitDays(y.microseconds)
 	return cmp.Or(cmp.Compare(xDays+x.days+30*x.months, yDays+y.days+30*y.months), cmp.Compare(xRemainder, yRemainder))
@@ -79,7 +80,8 @@ func buildIntervalSum(c *call) (function, error) {
 func buildTimestampDifference(c *call) (function, error) {
 	var buffer [16]byte
 	return func(arguments []value) (value, error) {
-		a, b := arguments[0].integer, arguments[1].integer
+		a := arguments[0].integer
+		b := arguments[1].integer
 		switch {
 		case isFiniteTimestamp(a) && isFiniteTimestamp(b):
 			difference, err := subtractIntegers(a, b)

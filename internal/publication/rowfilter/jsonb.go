@@ -37,7 +37,8 @@ func findMember(document, key []byte, buffer *[]byte) []byte {
 		var name, member []byte
 		name, rest = cutElement(rest)
 		member, rest = cutElement(rest)
-		if *buffer = appendUnquoted((*buffer)[:0], name); bytes.Equal(*buffer, key) {
+		*buffer = appendUnquoted((*buffer)[:0], name)
+		if bytes.Equal(*buffer, key) {
 			return member
 		}
 	}
@@ -46,7 +47,8 @@ func findMember(document, key []byte, buffer *[]byte) []byte {
 
 // cutElement returns the first key or value of an object's text, and what follows its separator.
 func cutElement(text []byte) (element, rest []byte) {
-	depth, isInString := 0, false
+	depth := 0
+	isInString := false
 	for index := 0; index < len(text); index++ {
 		switch character := text[index]; {
 		case character == '\\':

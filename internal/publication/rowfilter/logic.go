@@ -121,7 +121,8 @@ func (c *compiler) compileCase(r *nodetree.Reader) (*expression, error) {
 	outerOperand := c.caseOperand
 	defer func() { c.caseOperand = outerOperand }()
 
-	operand, operandValue := newConstant(0, null), null
+	operand := newConstant(0, null)
+	operandValue := null
 	if node := r.Node.Fields["arg"].Node; node != nil {
 		var err error
 		if operand, err = c.compile(node); err != nil {
@@ -132,7 +133,8 @@ func (c *compiler) compileCase(r *nodetree.Reader) (*expression, error) {
 	var conditionNodes, resultNodes []*nodetree.Node
 	for _, node := range r.ReadNodes("args") {
 		branch := &nodetree.Reader{Node: node}
-		conditionNodes, resultNodes = append(conditionNodes, branch.ReadNode("expr")), append(resultNodes, branch.ReadNode("result"))
+		conditionNodes = append(conditionNodes, branch.ReadNode("expr"))
+		resultNodes = append(resultNodes, branch.ReadNode("result"))
 		if branch.Err != nil {
 			return nil, branch.Err
 		}

@@ -11,7 +11,8 @@ func (r registry) addNumericFunctions() {
 	// Signums decide the result if an operand is NaN or infinite.
 	addOperation := func(signatures string, operate func(a, b numeric) decimal, operateOnSignums func(a, b float64) float64) {
 		r.addFunction(signatures, func(arguments []value) (value, error) {
-			a, b := numeric(arguments[0].data), numeric(arguments[len(arguments)-1].data)
+			a := numeric(arguments[0].data)
+			b := numeric(arguments[len(arguments)-1].data)
 			if a.isFinite() && b.isFinite() {
 				return operate(a, b).toValue()
 			}
@@ -41,13 +42,15 @@ func (r registry) addNumericFunctions() {
 func newAlignedOperation(operate func(result, a, b *big.Int) *big.Int) func(a, b numeric) decimal {
 	return func(a, b numeric) decimal {
 		scale := max(a.getScale(), b.getScale())
-		x, y := a.toDecimal().rescale(scale, roundTowardZero), b.toDecimal().rescale(scale, roundTowardZero)
+		x := a.toDecimal().rescale(scale, roundTowardZero)
+		y := b.toDecimal().rescale(scale, roundTowardZero)
 		return decimal{operate(new(big.Int), x.coefficient, y.coefficient), scale}
 	}
 }
 
 func multiplyNumerics(a, b numeric) decimal {
-	x, y := a.toDecimal(), b.toDecimal()
+	x := a.toDecimal()
+	y := b.toDecimal()
 	return decimal{x.coefficient.Mul(x.coefficient, y.coefficient), x.scale + y.scale}
 }
 
@@ -56,7 +59,8 @@ func isDivisionByZero(a, b numeric) bool { return b.getSignum() == 0 && !math.Is
 // divideNumerics rounds to PostgreSQL's scale for a quotient: enough for 16 significant decimals by an
 // estimate from the leading base-10000 digits, at least the scale of each operand, and at most 1000.
 func divideNumerics(arguments []value) (value, error) {
-	a, b := numeric(arguments[0].data), numeric(arguments[1].data)
+	a := numeric(arguments[0].data)
+	b := numeric(arguments[1].data)
 	if isDivisionByZero(a, b) {
 		return null, errDivisionByZero
 	}
@@ -71,14 +75,17 @@ func divideNumerics(arguments []value) (value, error) {
 		weight--
 	}
 	scale := min(max(16-weight*decimalsPerDigit, a.getScale(), b.getScale()), 1000)
-	x, y := a.toDecimal(), b.toDecimal()
+	x := a.toDecimal()
+	y := b.toDecimal()
 	dividend := x.coefficient.Mul(x.coefficient, getPowerOfTen(scale+y.scale))
 	divisor := y.coefficient.Mul(y.coefficient, getPowerOfTen(x.scale))
 	return decimal{divideRounding(dividend, divisor, roundHalfAway), scale}.toValue()
 }
 
 func computeRemainder(arguments []value) (value, error) {
-	switch a, b := numeric(arguments[0].data), numeric(arguments[1].data); {
+	a := numeric(arguments[0].data)
+	b := numeric(arguments[1].data)
+	switch {
 	case isDivisionByZero(a, b):
 		return null, errDivisionByZero
 	case !a.isFinite() || math.IsNaN(b.getSignum()):
@@ -95,7 +102,8 @@ const maxRoundingScale = 2000
 
 func newRounding(mode roundingMode) function {
 	return func(arguments []value) (value, error) {
-		number, scale := numeric(arguments[0].data), int64(0)
+		number := numeric(arguments[0].data)
+		scale := int64(0)
 		if len(arguments) > 1 {
 			scale = arguments[1].integer
 		}
@@ -112,14 +120,16 @@ func newRounding(mode roundingMode) function {
 // applyNumericModifier casts to numeric(precision, scale). The modifier minus 4 has the precision in
 // its high 16 bits and the signed scale in its low 11 bits.
 func applyNumericModifier(arguments []value) (value, error) {
-	number, modifier := numeric(arguments[0].data), int32(arguments[1].integer)
+	number := numeric(arguments[0].data)
+	modifier := int32(arguments[1].integer)
 	switch {
 	case modifier < 4 || math.IsNaN(number.getSignum()):
 		return arguments[0], nil
 	case !number.isFinite():
 		return null, errOutOfRange
 	}
-	precision, scale := int((modifier-4)>>16), int((modifier-4)<<21>>21)
+	precision := int((modifier - 4) >> 16)
+	scale := int((modifier - 4) << 21 >> 21)
 	rounded := number.toDecimal().rescale(scale, roundHalfAway)
 	if rounded.coefficient.CmpAbs(getPowerOfTen(precision)) >= 0 {
 		return null, errOutOfRange

@@ -34,7 +34,8 @@ func buildLike(c *call) (function, error) {
 	return func(arguments []value) (_ value, err error) {
 		operands := [2][]byte{arguments[0].data, arguments[1].data}
 		for index, toLower := range foldCase {
-			if operands[index], err = toLower(operands[index]); err != nil {
+			operands[index], err = toLower(operands[index])
+			if err != nil {
 				return null, err
 			}
 		}
@@ -55,16 +56,22 @@ func (s characterSet) matchPattern(text, pattern []byte) bool {
 		switch {
 		case len(pattern) > 0 && pattern[0] == '%':
 			pattern = pattern[1:]
-			retryText, retryPattern, hasWildcard = text, pattern, true
+			retryText = text
+			retryPattern = pattern
+			hasWildcard = true
 		case len(pattern) > 0 && pattern[0] == '_':
-			text, pattern = text[s.getOffset(text, 1):], pattern[1:]
+			text = text[s.getOffset(text, 1):]
+			pattern = pattern[1:]
 		case len(pattern) > 1 && pattern[0] == escape && pattern[1] == text[0]:
-			text, pattern = text[1:], pattern[2:]
+			text = text[1:]
+			pattern = pattern[2:]
 		case len(pattern) > 0 && pattern[0] != escape && pattern[0] == text[0]:
-			text, pattern = text[1:], pattern[1:]
+			text = text[1:]
+			pattern = pattern[1:]
 		case hasWildcard:
 			retryText = retryText[s.getOffset(retryText, 1):]
-			text, pattern = retryText, retryPattern
+			text = retryText
+			pattern = retryPattern
 		default:
 			return false
 		}
@@ -74,7 +81,8 @@ func (s characterSet) matchPattern(text, pattern []byte) bool {
 
 // convertEscapes rewrites the pattern of LIKE ... ESCAPE to use the backslash.
 func (c *textCall) convertEscapes(arguments []value) (value, error) {
-	pattern, customEscape := arguments[0].data, arguments[1].data
+	pattern := arguments[0].data
+	customEscape := arguments[1].data
 	if c.countCharacters(customEscape) > 1 {
 		return null, errors.New("escape string of LIKE has more than one character")
 	}
@@ -88,7 +96,8 @@ func (c *textCall) convertEscapes(arguments []value) (value, error) {
 		if !startsEscape {
 			c.buffer = append(c.buffer, character...)
 		}
-		pattern, isEscaped = pattern[len(character):], startsEscape
+		pattern = pattern[len(character):]
+		isEscaped = startsEscape
 	}
 	return value{data: c.buffer}, nil
 }

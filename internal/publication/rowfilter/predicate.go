@@ -52,7 +52,8 @@ func Compile(trees []string, database *schema.Database, resolveColumn ColumnReso
 		if err != nil {
 			return nil, err
 		}
-		if filters[index], err = c.compile(node); err != nil {
+		filters[index], err = c.compile(node)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -80,7 +81,8 @@ func (p *Predicate) Evaluate(tuple entry.Tuple) (isMatch bool, err error) {
 		}
 	}
 	for index := range p.row {
-		if p.row[index], tuple, err = tuple.CutValue(); err != nil {
+		p.row[index], tuple, err = tuple.CutValue()
+		if err != nil {
 			return false, err
 		}
 	}

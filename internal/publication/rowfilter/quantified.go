@@ -18,7 +18,8 @@ type array struct {
 
 // compileQuantified compiles `x op ANY (array)` and `x op ALL (array)`, which IN and NOT IN become.
 func (c *compiler) compileQuantified(r *nodetree.Reader) (*expression, error) {
-	nodes, isAny := r.ReadNodes("args"), r.ReadBool("useOr")
+	nodes := r.ReadNodes("args")
+	isAny := r.ReadBool("useOr")
 	if len(nodes) != 2 {
 		return nil, newMalformedError(r.Node, "other than two operands")
 	}
@@ -36,7 +37,8 @@ func (c *compiler) compileQuantified(r *nodetree.Reader) (*expression, error) {
 	}
 	values := make([]value, 2)
 	result := newBoolean(func(row []entry.Value) (_ value, err error) {
-		if values[0], err = scalar.evaluate(row); err != nil {
+		values[0], err = scalar.evaluate(row)
+		if err != nil {
 			return null, err
 		}
 		elements, isNull, err := list.evaluate(row)
@@ -80,7 +82,9 @@ func (c *compiler) compileArray(node *nodetree.Node) (*array, error) {
 
 func (c *compiler) compileArrayConstructor(node *nodetree.Node) (_ *array, isConstant bool, _ error) {
 	r := &nodetree.Reader{Node: node}
-	nodes, elementOID, isMultidimensional := r.ReadNodes("elements"), readOID(r, "element_typeid"), r.ReadBool("multidims")
+	nodes := r.ReadNodes("elements")
+	elementOID := readOID(r, "element_typeid")
+	isMultidimensional := r.ReadBool("multidims")
 	if r.Err != nil {
 		return nil, false, r.Err
 	}

@@ -119,7 +119,8 @@ func (c *textCall) getUnpaddedLength(arguments []value) (value, error) {
 }
 
 func (c *textCall) getSubstring(arguments []value) (value, error) {
-	start, end := arguments[1].integer-1, int64(math.MaxInt64)
+	start := arguments[1].integer - 1
+	end := int64(math.MaxInt64)
 	if len(arguments) > 2 {
 		if end = start + arguments[2].integer; end < start {
 			return null, errors.New("negative substring length")
@@ -129,7 +130,8 @@ func (c *textCall) getSubstring(arguments []value) (value, error) {
 }
 
 func (c *textCall) getPrefix(arguments []value) (value, error) {
-	text, end := arguments[0].data, arguments[1].integer
+	text := arguments[0].data
+	end := arguments[1].integer
 	if end < 0 {
 		end += c.countCharacters(text)
 	}
@@ -137,7 +139,8 @@ func (c *textCall) getPrefix(arguments []value) (value, error) {
 }
 
 func (c *textCall) getSuffix(arguments []value) (value, error) {
-	text, start := arguments[0].data, -arguments[1].integer
+	text := arguments[0].data
+	start := -arguments[1].integer
 	if start > math.MaxInt32 { // PostgreSQL negates the count without a check for overflow
 		return null, newUnsupportedError("right with the smallest integer", "limit the count")
 	}
@@ -156,7 +159,9 @@ func (c *textCall) findPosition(arguments []value) (value, error) {
 }
 
 func (c *textCall) getField(arguments []value) (value, error) {
-	text, separator, number := arguments[0].data, arguments[1].data, arguments[2].integer
+	text := arguments[0].data
+	separator := arguments[1].data
+	number := arguments[2].integer
 	fieldCount := int64(1)
 	if len(separator) > 0 {
 		fieldCount += int64(bytes.Count(text, separator))
@@ -179,14 +184,16 @@ func (c *textCall) getField(arguments []value) (value, error) {
 }
 
 func (c *textCall) replaceAll(arguments []value) (value, error) {
-	text, old := arguments[0].data, arguments[1].data
+	text := arguments[0].data
+	old := arguments[1].data
 	for c.buffer = c.buffer[:0]; len(c.buffer) <= maxTextSize; {
 		prefix, rest, isFound := bytes.Cut(text, old)
 		if !isFound || len(old) == 0 {
 			c.buffer = append(c.buffer, text...)
 			return value{data: c.buffer}, nil
 		}
-		c.buffer, text = append(append(c.buffer, prefix...), arguments[2].data...), rest
+		c.buffer = append(append(c.buffer, prefix...), arguments[2].data...)
+		text = rest
 	}
 	return null, errTextTooLong
 }
@@ -194,15 +201,18 @@ func (c *textCall) replaceAll(arguments []value) (value, error) {
 var space = []byte{' '}
 
 func (c *textCall) trimCharacters(arguments []value) (value, error) {
-	text, characters := arguments[0].data, space
+	text := arguments[0].data
+	characters := space
 	if len(arguments) > 1 {
 		characters = arguments[1].data
 	}
-	start, end := len(text), 0 // of the characters to keep
+	start := len(text)
+	end := 0 // of the characters to keep
 	for offset := 0; offset < len(text); {
 		next := offset + c.getOffset(text[offset:], 1)
 		if !bytes.Contains(characters, text[offset:next]) {
-			start, end = min(start, offset), next
+			start = min(start, offset)
+			end = next
 		}
 		offset = next
 	}
@@ -217,7 +227,9 @@ func (c *textCall) trimCharacters(arguments []value) (value, error) {
 
 // applyLengthModifier casts to varchar(n) or character(n). The modifier is n + 4.
 func (c *textCall) applyLengthModifier(arguments []value) (value, error) {
-	text, length, isExplicit := arguments[0].data, arguments[1].integer-4, arguments[2].isTrue()
+	text := arguments[0].data
+	length := arguments[1].integer - 4
+	isExplicit := arguments[2].isTrue()
 	if length < 0 {
 		return arguments[0], nil
 	}

@@ -97,7 +97,9 @@ var errMalformedValue = fmt.Errorf("value does not match its type: %w", codec.Er
 
 // newDecoder returns the function that converts the type's send format to a value.
 func (t scalarType) newDecoder() func(data []byte) (value, error) {
-	isInteger, isFloat, isNumeric := t.class.isStoredAsInteger(), t.class == classFloat, t.class == classNumeric
+	isInteger := t.class.isStoredAsInteger()
+	isFloat := t.class == classFloat
+	isNumeric := t.class == classNumeric
 	return func(data []byte) (value, error) {
 		switch {
 		case (t.size > 0 && len(data) != t.size) || (isNumeric && !numeric(data).isValid()):

@@ -102,7 +102,8 @@ func (s Slot) Resume(generation int64, oldestLSN pg.LSN) (Slot, error) {
 		return s, err
 	}
 	if oldestLSN < s.RestartLSN {
-		s.RestartLSN, s.ConfirmedLSN = oldestLSN, min(s.ConfirmedLSN, oldestLSN)
+		s.RestartLSN = oldestLSN
+		s.ConfirmedLSN = min(s.ConfirmedLSN, oldestLSN)
 	}
 	return s, nil
 }
@@ -127,7 +128,9 @@ func (s Slot) Reset() Slot {
 // MarkLost returns the slot in StateLost. A slot that is already lost keeps its first reason.
 func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 	if s.State != StateLost {
-		s.State, s.LostReason, s.LostLSN = StateLost, reason, lsn
+		s.State = StateLost
+		s.LostReason = reason
+		s.LostLSN = lsn
 	}
 	return s
 }

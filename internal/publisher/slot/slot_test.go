@@ -70,23 +70,36 @@ func TestPlanRetention(t *testing.T) {
 		deleteBefore pg.LSN
 		reason       string
 	}{
-		"oldest slot":        {func(*RetentionInput) {}, 300, ""},
-		"older horizon":      {func(input *RetentionInput) { input.Horizon = 200 }, 200, ""},
-		"unknown horizon":    {func(input *RetentionInput) { input.Horizon = 0 }, 100, ""},
-		"horizon above size": {func(input *RetentionInput) { input.Horizon, input.SizeFloor = 200, 250 }, 250, ""},
+		"oldest slot":     {func(*RetentionInput) {}, 300, ""},
+		"older horizon":   {func(input *RetentionInput) { input.Horizon = 200 }, 200, ""},
+		"unknown horizon": {func(input *RetentionInput) { input.Horizon = 0 }, 100, ""},
+		"horizon above size": {func(input *RetentionInput) {
+			input.Horizon = 200
+			input.SizeFloor = 250
+		}, 250, ""},
 		"stored as lost":     {func(input *RetentionInput) { input.Slots[0].State = StateLost }, 800, ""},
 		"awaiting a copy":    {func(input *RetentionInput) { input.Slots[0] = input.Slots[0].Reset() }, 800, ""},
 		"at the lag cap":     {func(input *RetentionInput) { input.MaxSlotLag = 700 }, 300, ""},
 		"above the lag cap":  {func(input *RetentionInput) { input.MaxSlotLag = 699 }, 300, "max_slot_lag = 699"},
 		"ahead of the relay": {func(input *RetentionInput) { input.EndLSN = 200 }, 300, ""},
 		"above the size cap": {func(input *RetentionInput) { input.SizeFloor = 400 }, 300, "max_log_size = 1000"},
-		"held by a peer":     {func(input *RetentionInput) { input.SizeFloor, input.Peers = 400, []RelayLog{largerPeer} }, 400, ""},
+		"held by a peer": {func(input *RetentionInput) {
+			input.SizeFloor = 400
+			input.Peers = []RelayLog{largerPeer}
+		}, 400, ""},
 		"peer is behind": {func(input *RetentionInput) {
-			input.SizeFloor, input.Peers = 400, []RelayLog{{Name: "z", Floor: 100, SyncedLSN: 399, MaxLogSize: 2000}}
+			input.SizeFloor = 400
+			input.Peers = []RelayLog{{Name: "z", Floor: 100, SyncedLSN: 399, MaxLogSize: 2000}}
 		}, 300, "max_log_size"},
-		"below every floor":    {func(input *RetentionInput) { input.Local.Floor = 400 }, 300, "no relay has"},
-		"below only one floor": {func(input *RetentionInput) { input.Local.Floor, input.Peers = 400, []RelayLog{largerPeer} }, 300, ""},
-		"unreachable peer":     {func(input *RetentionInput) { input.Local.Floor, input.HasUnreachablePeer = 400, true }, 300, ""},
+		"below every floor": {func(input *RetentionInput) { input.Local.Floor = 400 }, 300, "no relay has"},
+		"below only one floor": {func(input *RetentionInput) {
+			input.Local.Floor = 400
+			input.Peers = []RelayLog{largerPeer}
+		}, 300, ""},
+		"unreachable peer": {func(input *RetentionInput) {
+			input.Local.Floor = 400
+			input.HasUnreachablePeer = true
+		}, 300, ""},
 	} {
 		input := RetentionInput{
 			Slots: []Slot{{Generation: 1, State: StateActive, RestartLSN: 300}, {Generation: 1, State: StateCopying, RestartLSN: 800}},
@@ -108,20 +121,23 @@ func TestSomeRelayRetainsEverySlotThatIsNotLost(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		relays := []RelayLog{{Name: "a"}, {Name: "b"}, {Name: "c"}}
 		for index := range relays {
-			relays[index].Floor, relays[index].MaxLogSize = 1, 100+50*random.Int64N(2)
+			relays[index].Floor = 1
+			relays[index].MaxLogSize = 100 + 50*random.Int64N(2)
 		}
 		slots := []Slot{{Generation: 1, State: StateActive, RestartLSN: 1}}
 		for endLSN := pg.LSN(200); endLSN < 2000 && slots[0].IsRetainingLog(); endLSN += 10 {
 			slots[0].RestartLSN = max(slots[0].RestartLSN, endLSN-pg.LSN(random.IntN(600)), endLSN/2)
 			slots[0].RestartLSN = min(slots[0].RestartLSN, endLSN)
-			previousRelays, previousSlots := slices.Clone(relays), slices.Clone(slots)
+			previousRelays := slices.Clone(relays)
+			previousSlots := slices.Clone(slots)
 			for index, local := range previousRelays {
 				peers := slices.DeleteFunc(slices.Clone(previousRelays), func(peer RelayLog) bool { return peer == local || random.IntN(8) == 0 })
 				plan := PlanRetention(RetentionInput{
 					Slots: previousSlots, Local: local, Peers: peers, HasUnreachablePeer: len(peers) < 2, EndLSN: endLSN,
 					MaxSlotLag: 1000, SizeFloor: max(local.Floor, endLSN-pg.LSN(local.MaxLogSize)), Horizon: endLSN,
 				})
-				relays[index].Floor, relays[index].SyncedLSN = max(local.Floor, plan.DeleteBefore), endLSN
+				relays[index].Floor = max(local.Floor, plan.DeleteBefore)
+				relays[index].SyncedLSN = endLSN
 				if random.IntN(20) == 0 { // most attempts to store the loss fail
 					copy(slots, plan.Lost)
 				}

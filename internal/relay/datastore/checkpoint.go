@@ -56,7 +56,8 @@ func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, fingerprint wal.
 // OpenCheckpoint returns the log and the files of the latest checkpoint. It is a transfer.OpenFunc.
 func (s *Store) OpenCheckpoint(context.Context) (*changelog.Log, []transfer.File, error) {
 	s.mutex.Lock()
-	log, decoder := s.log, s.decoder
+	log := s.log
+	decoder := s.decoder
 	s.mutex.Unlock()
 	if decoder == nil {
 		return nil, nil, errors.New("the relay has no checkpoint")

@@ -27,7 +27,8 @@ func selectFallbacks(checkpoints []pg.Position, standbyLSNs []pg.LSN) []pg.Posit
 	isRequired := make([]bool, len(checkpoints)+1)
 	for _, lsn := range standbyLSNs {
 		next := max(1, sort.Search(len(checkpoints), func(index int) bool { return checkpoints[index].LSN > lsn }))
-		isRequired[next-1], isRequired[next] = true, true
+		isRequired[next-1] = true
+		isRequired[next] = true
 	}
 	var required []pg.Position
 	for index, checkpoint := range checkpoints {
@@ -65,7 +66,8 @@ func (s *Store) loadFallbacks() error {
 
 // saveFallback copies the latest checkpoint, which is at position.
 func (s *Store) saveFallback(position pg.Position) error {
-	filesystem, directory := s.options.FS, s.getPath(fallbackDirectory, incompleteFallback)
+	filesystem := s.options.FS
+	directory := s.getPath(fallbackDirectory, incompleteFallback)
 	if exists, err := vfs.PathExists(filesystem, s.getFallbackPath(position)); exists || err != nil {
 		return err
 	}
@@ -113,7 +115,8 @@ func (s *Store) removeFallbacks(shouldRemove func(pg.Position) bool) error {
 
 // removeDirectory removes a checkpoint's directory atomically.
 func (s *Store) removeDirectory(directory string) error {
-	filesystem, incomplete := s.options.FS, s.getPath(fallbackDirectory, incompleteFallback)
+	filesystem := s.options.FS
+	incomplete := s.getPath(fallbackDirectory, incompleteFallback)
 	if err := filesystem.RemoveAll(incomplete); err != nil {
 		return err
 	}

@@ -121,7 +121,9 @@ func (s *Store) Open() error {
 	if err != nil {
 		return ClassifyError(err)
 	}
-	if checkpoint, end := decoder.GetPosition(), log.GetEnd(); end.LSN < checkpoint.LSN || end.SystemID != checkpoint.SystemID {
+	checkpoint := decoder.GetPosition()
+	end := log.GetEnd()
+	if end.LSN < checkpoint.LSN || end.SystemID != checkpoint.SystemID {
 		err := fmt.Errorf("%w: the change log ends at %s, which does not match the checkpoint at %s", ErrUnusable, end.LSN, checkpoint.LSN)
 		return errors.Join(err, decoder.Close())
 	}
@@ -142,12 +144,15 @@ func ClassifyError(err error) error {
 func (s *Store) setOpen(log *changelog.Log, decoder *decode.Decoder, checkpoint pg.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.log, s.decoder, s.checkpoint = log, decoder, checkpoint
+	s.log = log
+	s.decoder = decoder
+	s.checkpoint = checkpoint
 }
 
 // Close closes the decoder and the log, whose readers then fail. It does nothing on a closed store.
 func (s *Store) Close() {
-	log, decoder := s.GetLog(), s.GetDecoder()
+	log := s.GetLog()
+	decoder := s.GetDecoder()
 	s.setOpen(nil, nil, pg.Position{})
 	var err error
 	if decoder != nil {
@@ -209,7 +214,9 @@ func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 // store closed. The request's FS, DataDirectory and SystemID are set here.
 func (s *Store) Fetch(ctx context.Context, request transfer.Request) error {
 	s.Close()
-	request.FS, request.DataDirectory, request.SystemID = s.options.FS, s.options.Directory, s.GetMetadata().SystemID
+	request.FS = s.options.FS
+	request.DataDirectory = s.options.Directory
+	request.SystemID = s.GetMetadata().SystemID
 	if err := transfer.Fetch(ctx, request); err != nil {
 		return err
 	}

@@ -95,7 +95,8 @@ func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
 
 func (s *Store) discardAfter(fork pg.Position) error {
 	isErased := func(checkpoint pg.Position) bool { return checkpoint.LSN > fork.LSN }
-	latest, floor := s.GetCheckpoint(), s.GetLog().GetFloor()
+	latest := s.GetCheckpoint()
+	floor := s.GetLog().GetFloor()
 	usable := slices.DeleteFunc(s.GetCheckpoints(), isErased)
 	s.options.Logger.Warn("a failover or a restore erased WAL that the relay had decoded", "fork_lsn", fork.LSN, "log_end_lsn", s.GetLog().GetEnd().LSN)
 	s.Close()

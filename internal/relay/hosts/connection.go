@@ -52,7 +52,8 @@ func (c *connection) runOperation(ctx context.Context, host *publisher.Host, ope
 		}
 		sqlconn.Close(c.conn)
 	}
-	if c.conn, err = host.Connect(ctx, c.settings); err != nil {
+	c.conn, err = host.Connect(ctx, c.settings)
+	if err != nil {
 		return err
 	}
 	c.host = host

@@ -86,7 +86,8 @@ func (g *quorumGate) pollQuorum(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, quorumQueryTimeout)
 	defer cancel()
 	if g.conn == nil {
-		if g.conn, err = g.primary.Host.Connect(ctx, nil); err != nil {
+		g.conn, err = g.primary.Host.Connect(ctx, nil)
+		if err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,8 @@ func (p *parser) run(ctx context.Context) {
 	defer close(p.output)
 	defer p.quorumGate.close()
 	for received := range p.source.chunks {
-		if p.err = p.parseChunk(ctx, received); p.err != nil {
+		p.err = p.parseChunk(ctx, received)
+		if p.err != nil {
 			return
 		}
 	}
@@ -52,7 +53,8 @@ func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 			return err
 		}
 		var parsed parsedChunk
-		if parsed.batch, err = p.batches.acquire(ctx); err != nil {
+		parsed.batch, err = p.batches.acquire(ctx)
+		if err != nil {
 			return err
 		}
 		if size == len(data) {
@@ -63,7 +65,8 @@ func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 		if err != nil {
 			return err
 		}
-		start, data = start+pg.LSN(size), data[size:]
+		start = start + pg.LSN(size)
+		data = data[size:]
 	}
 	return nil
 }

@@ -46,9 +46,12 @@ func (p *Peer) measureLead(previous Peer, local protocol.RelayStatus) {
 	switch {
 	case !p.IsStreaming(local.Lineage):
 	case isAhead(previous.leadStatus, local):
-		p.leadStatus, p.leadStartedAt, p.Lead = previous.leadStatus, previous.leadStartedAt, time.Since(previous.leadStartedAt)
+		p.leadStatus = previous.leadStatus
+		p.leadStartedAt = previous.leadStartedAt
+		p.Lead = time.Since(previous.leadStartedAt)
 	default:
-		p.leadStatus, p.leadStartedAt = p.Status, time.Now()
+		p.leadStatus = p.Status
+		p.leadStartedAt = time.Now()
 	}
 	p.localEndLSN = local.EndLSN
 	p.IsLocalCutOff = p.Lead > 0 && local.EndLSN == previous.localEndLSN && local.PublisherAge > maxPublisherAge && p.Status.PublisherAge <= maxPublisherAge
@@ -127,17 +130,20 @@ func (s *Set) Poll(ctx context.Context) []Peer {
 	var goroutines sync.WaitGroup
 	for index, relay := range relays {
 		peer := &peers[index]
-		peer.Name, peer.client = relay.Name, s.clients[relay]
+		peer.Name = relay.Name
+		peer.client = s.clients[relay]
 		if peer.client == nil {
 			identity := credential.Identity{Role: credential.RoleRelay, Name: s.localName}
-			if peer.client, peer.Err = protocol.NewClient(cfg, &relay, identity); peer.Err != nil {
+			peer.client, peer.Err = protocol.NewClient(cfg, &relay, identity)
+			if peer.Err != nil {
 				continue
 			}
 			s.clients[relay] = peer.client
 		}
 		goroutines.Go(func() {
 			var status *protocol.Status
-			if status, peer.Err = peer.client.GetStatus(ctx); peer.Err == nil {
+			status, peer.Err = peer.client.GetStatus(ctx)
+			if peer.Err == nil {
 				peer.Status = status.Relay
 			}
 		})

@@ -206,7 +206,9 @@ func (s *Store) readTable(ctx context.Context, conn *pgx.Conn, primary hosts.Pri
 	if former == nil && s.local.Incarnation != primary.Status.GetIncarnation() {
 		former = s.local.Slots
 	}
-	if isFollowing, log := s.data.IsFollowing(primary), s.data.GetLog(); former != nil && isFollowing && log != nil {
+	isFollowing := s.data.IsFollowing(primary)
+	log := s.data.GetLog()
+	if former != nil && isFollowing && log != nil {
 		slots, err = applyTransition(ctx, conn, slots, func(current slot.Slot) slot.Slot {
 			return recoverErasedProgress(current, findSlot(former, current.Name), log.GetFloor())
 		})

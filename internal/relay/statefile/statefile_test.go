@@ -10,7 +10,8 @@ import (
 )
 
 func TestEveryDamagedByteIsDetected(t *testing.T) {
-	filesystem, expected := vfstest.NewMemory(), []int{1, 2, 3}
+	filesystem := vfstest.NewMemory()
+	expected := []int{1, 2, 3}
 	var actual []int
 	if err := errors.Join(Load(filesystem, "state", &actual), Save(filesystem, "state", expected), Load(filesystem, "state", &actual)); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("expected %v, actual %v, error %v", expected, actual, err)

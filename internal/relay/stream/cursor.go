@@ -79,7 +79,8 @@ func (c *cursor) read(ctx context.Context, limit pg.LSN) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.unread, err = c.reader.Next(ctx); err != nil {
+		c.unread, err = c.reader.Next(ctx)
+		if err != nil {
 			return nil, wrapReadError(c.position, err)
 		}
 	}
@@ -109,7 +110,8 @@ func (c *cursor) scanMessages(limit pg.LSN) (size int, err error) {
 			if header.Kind == entry.Gap {
 				return size, &GapError{LSN: header.LSN}
 			}
-			c.position, c.isInEntry = header.EndLSN, true
+			c.position = header.EndLSN
+			c.isInEntry = true
 		case entry.MessageEnd:
 			c.isInEntry = false
 		default:

@@ -81,9 +81,11 @@ func (r *resolver) processMessage(message entry.Message) error {
 func (r *resolver) cacheMessage(message entry.Message) {
 	switch kind := message.GetKind(); {
 	case kind == entry.MessageBegin:
-		r.contents, r.isCacheable = nil, true
+		r.contents = nil
+		r.isCacheable = true
 	case !r.isCacheable || len(r.contents)+len(message)+cacheEntryOverhead > r.availableSize:
-		r.contents, r.isCacheable = nil, false
+		r.contents = nil
+		r.isCacheable = false
 	case kind == entry.MessageEnd:
 		r.cache[r.header.LSN] = r.contents
 		r.availableSize -= len(r.contents) + cacheEntryOverhead

@@ -88,7 +88,8 @@ func TestStreamEntries(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var received []string
 			options := test.options
-			options.Log, options.Publications = createLog(t), []string{"items"}
+			options.Log = createLog(t)
+			options.Publications = []string{"items"}
 			options.Send = func(messages []byte) error {
 				return entry.ForEachMessage(messages, func(message entry.Message) (err error) {
 					var header entry.Header

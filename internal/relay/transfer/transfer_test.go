@@ -111,9 +111,12 @@ func requireRelayLSN(t *testing.T, filesystem vfs.FS, expected ...pg.LSN) {
 func TestPowerLossLeavesOldOrNewData(t *testing.T) {
 	request := startNewSource(t)
 	for seed := range uint64(30) {
-		random, filesystem, initialLSN := rand.New(rand.NewPCG(seed, 0)), vfstest.NewMemory(), pg.LSN(0)
+		random := rand.New(rand.NewPCG(seed, 0))
+		filesystem := vfstest.NewMemory()
+		initialLSN := pg.LSN(0)
 		if seed%3 != 0 {
-			filesystem, initialLSN = createOldRelay(t), oldLSN
+			filesystem = createOldRelay(t)
+			initialLSN = oldLSN
 		}
 		filesystem.SetHook(func(vfstest.Operation, string) error {
 			requireRelayLSN(t, filesystem.CloneAfterCrash(random), initialLSN, newLSN)
@@ -128,7 +131,8 @@ func TestPowerLossLeavesOldOrNewData(t *testing.T) {
 func TestFailedOperationLeavesOldOrNewData(t *testing.T) {
 	request := startNewSource(t)
 	for failedIndex, err := 0, error(syscall.EIO); err != nil; failedIndex++ {
-		filesystem, index := createOldRelay(t), -1
+		filesystem := createOldRelay(t)
+		index := -1
 		filesystem.SetHook(func(vfstest.Operation, string) error {
 			if index++; index == failedIndex {
 				return syscall.EIO
@@ -162,7 +166,8 @@ func requireRefusal(t *testing.T, request Request, expected string) {
 func TestUnusableSourceLeavesOldData(t *testing.T) {
 	source, log := createRelay(t, newLSN)
 	request := startSource(t, source, log)
-	request.FS, request.SystemID = createOldRelay(t), 8
+	request.FS = createOldRelay(t)
+	request.SystemID = 8
 	requireRefusal(t, request, "system identifier 7, expected 8")
 
 	request.SystemID = testSystemID
@@ -172,9 +177,11 @@ func TestUnusableSourceLeavesOldData(t *testing.T) {
 }
 
 func TestOldDataIsDeletedForSpaceOnlyIfRedundant(t *testing.T) {
-	request, filesystem := startNewSource(t), createOldRelay(t)
+	request := startNewSource(t)
+	filesystem := createOldRelay(t)
 	filesystem.SetCapacity(14000)
-	request.FS, request.RequiredLSN = filesystem, startLSN-1
+	request.FS = filesystem
+	request.RequiredLSN = startLSN - 1
 	requireRefusal(t, request, "free space")
 	request.RequiredLSN = startLSN
 	requireNoError(t, Fetch(t.Context(), request))

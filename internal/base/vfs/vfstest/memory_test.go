@@ -31,7 +31,8 @@ func TestMemoryBehavesLikeOS(t *testing.T) {
 	for name, filesystem := range map[string]vfs.FS{"OS": vfs.OS, "Memory": NewMemory()} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "a", "b")
-			first, second := filepath.Join(directory, "first"), filepath.Join(directory, "second")
+			first := filepath.Join(directory, "first")
+			second := filepath.Join(directory, "second")
 			if _, err := filesystem.Create(first); !errors.Is(err, fs.ErrNotExist) {
 				t.Fatalf("Create without a directory: %v", err)
 			}
@@ -79,7 +80,8 @@ func TestCrashLosesOnlyUnsyncedChanges(t *testing.T) {
 		}
 		data, err := vfs.ReadFile(clone, names[0])
 		requireNoError(t, err)
-		outcomes[names[0]], outcomes[string(data)] = true, true
+		outcomes[names[0]] = true
+		outcomes[string(data)] = true
 	}
 	expected := []string{"synced", "renamed", "ab", "abc", "abcd", "abc\x00", "ab\x00\x00"}
 	if len(outcomes) != len(expected) || slices.ContainsFunc(expected, func(outcome string) bool { return !outcomes[outcome] }) {
