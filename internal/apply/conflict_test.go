@@ -82,7 +82,7 @@ func TestConflictResumesAfterRepairOrSkip(t *testing.T) {
 	requireText(t, subscriber.Database, "SELECT lsn FROM pgfanout.skips", second.ErrorLSN.String())
 }
 
-func TestPreparedTransactionEndedByHandIsConflict(t *testing.T) {
+func TestPreparedTransactionEndedExternallyIsConflict(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
 	top.Publisher.MustExec(t, `BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'it''s \ pending'`)
 	subscriber.RequirePreparedGIDs(t, `it's \ pending`)

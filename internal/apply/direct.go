@@ -53,7 +53,7 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 		return err
 	}
 	_, isServerError := errors.AsType[*pipeline.StatementError](err)
-	if isServerError && !w.isExactMode && header.Kind != entry.Copy {
+	if isServerError && !w.isRowByRow && header.Kind != entry.Copy {
 		return &replayError{startLSN: header.LSN, endLSN: header.EndLSN, cause: err}
 	}
 	stop := newStopError(header, w.describeStatement(err), err)

@@ -46,11 +46,11 @@ type entryWriter struct {
 	info     *protocol.StreamInfo
 	header   *entry.Header
 
-	writer      *target.Writer // nil if the entry's changes are not to be written
-	isExactMode bool
-	copy        copySwitch
-	locked      map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
-	schema      schemaState
+	writer     *target.Writer // nil if the entry's changes are not to be written
+	isRowByRow bool
+	copy       copySwitch
+	locked     map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
+	schema     schemaState
 
 	leadingInserts plan.Statement // of the current part; they precede the operations of part
 	partPlanner    plan.Planner

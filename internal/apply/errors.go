@@ -26,8 +26,8 @@ var (
 
 	// errRestart ends a session that a new one can replace at once.
 	errRestart = errors.New("the session must restart")
-	// errCommittedByHand is the conflict at a PREPARE whose rows the subscriber already has.
-	errCommittedByHand = &stopError{state: protocol.StateConflict, text: "it was committed by hand on the subscriber; " +
+	// errExternallyCommitted is the conflict at a PREPARE whose rows the subscriber already has.
+	errExternallyCommitted = &stopError{state: protocol.StateConflict, text: "it was committed by hand on the subscriber; " +
 		"skip it, and then resync its tables if the publisher rolls it back or they were copied in the meantime"}
 )
 

@@ -23,9 +23,9 @@ const (
 	partitionTimeout = 4 * time.Second
 	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
 	stallTimeout = 10 * time.Second
-	// maxHorizonAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
+	// maxXminAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
 	// counts as blocked. A row can have that many versions.
-	maxHorizonAge = 2000
+	maxXminAge = 2000
 )
 
 // activity is what the writers and the monitor share. It is safe for concurrent use.
@@ -102,7 +102,7 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if hasChanged && !m.progress.isCopying() {
 			return errRestart
 		}
-		if err := m.activity.checkHorizon(ctx, m.conn); err != nil {
+		if err := m.activity.checkXminAge(ctx, m.conn); err != nil {
 			return err
 		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
@@ -133,12 +133,12 @@ func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 	return err
 }
 
-// checkHorizon covers long queries and, through its own snapshot, prepared transactions.
-func (a *activity) checkHorizon(ctx context.Context, conn *pgx.Conn) error {
+// checkXminAge covers long queries and, through its own snapshot, prepared transactions.
+func (a *activity) checkXminAge(ctx context.Context, conn *pgx.Conn) error {
 	var age int32
 	err := conn.QueryRow(ctx, `SELECT max(pg_catalog.age(backend_xmin)) FROM pg_catalog.pg_stat_activity
 		WHERE datname = pg_catalog.current_database()`).Scan(&age)
-	a.isPruningBlocked.Store(age > maxHorizonAge)
+	a.isPruningBlocked.Store(age > maxXminAge)
 	return err
 }
 

@@ -14,7 +14,7 @@ import (
 // addOperation adds a change to the part. INSERTs into one table at its start need no planning.
 func (w *entryWriter) addOperation(table *target.Table, operation target.Operation) error {
 	inserts := &w.leadingInserts
-	if operation.Kind != target.Insert || w.isExactMode || table.IsSequential || w.part.GetOperationCount() > 0 ||
+	if operation.Kind != target.Insert || w.isRowByRow || table.IsSequential || w.part.GetOperationCount() > 0 ||
 		len(inserts.Operations) > 0 && inserts.Table != table {
 		return w.partPlanner.Add(w.part, table, operation)
 	}
@@ -37,7 +37,7 @@ func (w *entryWriter) openPart() {
 	if w.part != nil {
 		capacity = w.part.GetOperationCount()
 	}
-	w.part = plan.NewBatch(w.partSequence, w.isExactMode, capacity)
+	w.part = plan.NewBatch(w.partSequence, w.isRowByRow, capacity)
 	w.partSize = 0
 }
 

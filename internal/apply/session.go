@@ -105,7 +105,7 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 	if recovered.state.Generation == 0 {
 		s.replays.replayed = lsnRange{}
 	}
-	return recovered, s.control.activity.checkHorizon(ctx, conn)
+	return recovered, s.control.activity.checkXminAge(ctx, conn)
 }
 
 func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits schedule.Limits, err error) {
@@ -179,7 +179,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	direct.newWriter = func() *entryWriter {
 		return &entryWriter{
 			controlConnection: s.control, tables: tables, recorder: s.editor, logger: s.logger, progress: s.progress, info: info,
-			header: &staged.header, isExactMode: staged.isReplayed || staged.header.Kind == entry.Copy && s.attempt.wasRejected,
+			header: &staged.header, isRowByRow: staged.isReplayed || staged.header.Kind == entry.Copy && s.attempt.wasRejected,
 			copy:   copySwitch{copyAttempt: s.attempt, openWriter: connector.openWriter},
 			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription},
 		}

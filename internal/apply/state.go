@@ -59,7 +59,7 @@ func (e *stateEditor) startPrepare() error {
 	header := &e.staged.header
 	state := e.batcher.executor.getPreparedState(header.LSN)
 	if state == schedule.ExternallyCommitted && !e.staged.isSkipped {
-		return newStopError(header, "", errCommittedByHand)
+		return newStopError(header, "", errExternallyCommitted)
 	}
 	if state != schedule.PreparedAhead {
 		return nil

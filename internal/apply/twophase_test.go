@@ -124,7 +124,7 @@ func TestDeferrableConstraintOfWholeTableCoversNullFields(t *testing.T) {
 	requireStop(t, top, "conflict", "deferrable unique constraint")
 }
 
-func TestUntrackedTransactionCommittedByHandIsConflict(t *testing.T) {
+func TestExternalCommitOfTransactionPreparedAheadIsConflict(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int)", "")
 	subscriber.MustExec(t, "CREATE TABLE earlier_positions AS TABLE pgfanout.positions")
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'ahead'")

@@ -52,14 +52,14 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // SendReport sends an applier's progress. It returns CodeLost if the slot is lost.
 func (c *Client) SendReport(ctx context.Context, report Report) (ReportReceipt, error) {
 	var receipt ReportReceipt
-	err := c.call(ctx, SilenceTimeout, http.MethodPost, PathReport, report, &receipt)
+	err := c.call(ctx, ReadTimeout, http.MethodPost, PathReport, report, &receipt)
 	return receipt, err
 }
 
 // GetStatus returns the relay's status. A subscription's credential receives only its own slot.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	status := &Status{}
-	if err := c.call(ctx, SilenceTimeout, http.MethodGet, PathStatus, nil, status); err != nil {
+	if err := c.call(ctx, ReadTimeout, http.MethodGet, PathStatus, nil, status); err != nil {
 		return nil, err
 	}
 	return status, nil

@@ -34,8 +34,8 @@ const (
 const (
 	// KeepaliveInterval is the longest time for which a relay writes nothing to a stream.
 	KeepaliveInterval = 250 * time.Millisecond
-	// SilenceTimeout is the time without a response after which a client considers a relay failed.
-	SilenceTimeout = 1500 * time.Millisecond
+	// ReadTimeout is the time without a response after which a client considers a relay failed.
+	ReadTimeout = 1500 * time.Millisecond
 	// MaxBodySize limits a JSON request or response.
 	MaxBodySize = 16 << 20
 )

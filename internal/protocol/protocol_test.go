@@ -40,7 +40,7 @@ func TestStreamDeliversPayloadsAndRefusal(t *testing.T) {
 			var streamRequest StreamRequest
 			readErr := ReadRequest(writer, request, MaxBodySize, &streamRequest)
 			_ = ServeStream(request.Context(), writer, shouldCompress, func(_ context.Context, sender *Sender) error {
-				time.Sleep(SilenceTimeout + KeepaliveInterval) // only keepalives sustain the stream
+				time.Sleep(ReadTimeout + KeepaliveInterval) // only keepalives sustain the stream
 				err := errors.Join(readErr, sender.SendInfo(StreamInfo{Generation: streamRequest.Generation}))
 				for _, payload := range payloads {
 					err = errors.Join(err, sender.SendMessages(payload))

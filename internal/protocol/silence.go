@@ -17,7 +17,7 @@ const (
 	confirmationTimeout = 100 * time.Millisecond
 )
 
-// silenceReader fails a read that receives nothing for SilenceTimeout, or earlier if another relay has
+// silenceReader fails a read that receives nothing for ReadTimeout, or earlier if another relay has
 // changes that this one should have sent. Time between reads does not count.
 type silenceReader struct {
 	conn           net.Conn
@@ -27,7 +27,7 @@ type silenceReader struct {
 
 func (r *silenceReader) Read(dst []byte) (int, error) {
 	startedAt := time.Now()
-	timeout := min(suspicionTimeout+2*r.roundTripTime, SilenceTimeout)
+	timeout := min(suspicionTimeout+2*r.roundTripTime, ReadTimeout)
 	// The last read starts after the decision, so a pause of this process does not count against the relay.
 	for isLast := false; ; timeout = confirmationTimeout + r.roundTripTime {
 		size, err := netio.TimeoutReader{Conn: r.conn, Timeout: timeout}.Read(dst)
@@ -39,10 +39,10 @@ func (r *silenceReader) Read(dst []byte) (int, error) {
 		case isLast:
 			return 0, fmt.Errorf("the stream is silent: %w", os.ErrDeadlineExceeded)
 		}
-		isLast = time.Since(startedAt) >= SilenceTimeout-confirmationTimeout || (r.hasAlternative != nil && r.hasAlternative())
+		isLast = time.Since(startedAt) >= ReadTimeout-confirmationTimeout || (r.hasAlternative != nil && r.hasAlternative())
 	}
 }
 
 // SetAlternative sets the function that tells Receive whether a silent stream should be abandoned before
-// SilenceTimeout. It must not be called during Receive.
+// ReadTimeout. It must not be called during Receive.
 func (s *Stream) SetAlternative(hasAlternative func() bool) { s.source.hasAlternative = hasAlternative }

@@ -35,10 +35,10 @@ type RelayStatus struct {
 	Error string     `json:"error"` // the cause and the remedy, if the relay is not streaming
 	// NeedsRebuild is true if the relay cannot extend its change log, and so cannot rebuild a peer.
 	NeedsRebuild bool `json:"needs_rebuild"`
-	// Lineage identifies the bootstrap from which the change log descends.
-	Lineage  int64         `json:"lineage,string"`
-	SystemID pg.SystemID   `json:"system_id,string"`
-	Timeline pg.TimelineID `json:"timeline"`
+	// BootstrapID identifies the bootstrap from which the change log descends.
+	BootstrapID int64         `json:"lineage,string"`
+	SystemID    pg.SystemID   `json:"system_id,string"`
+	Timeline    pg.TimelineID `json:"timeline"`
 	// Incarnation is that of the primary against whose WAL the change log and the slots have been
 	// checked, or zero. Only that server's LSNs are comparable with those of this status.
 	Incarnation pg.Incarnation `json:"incarnation,omitzero"`

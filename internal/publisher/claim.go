@@ -13,8 +13,8 @@ import (
 // Claim is the row of pgfanout.bootstrap, which names the one relay that loads the catalog. The
 // change logs of all relays descend from that bootstrap.
 type Claim struct {
-	Lineage int64 // a random identifier of the bootstrap; 0 before the first
-	Relay   string
+	BootstrapID int64 // a random identifier of the bootstrap; 0 before the first
+	Relay       string
 	// IsComplete is written after the catalog was read. A promoted standby that has it therefore has
 	// every transaction of the bootstrap's snapshot.
 	IsComplete     bool
@@ -31,7 +31,7 @@ func ReadClaim(ctx context.Context, conn *pgx.Conn) (Claim, error) {
 		FROM pgfanout.bootstrap`
 	var claim Claim
 	var version int
-	if err := conn.QueryRow(ctx, query, relayLease).Scan(&version, &claim.Lineage, &claim.Relay, &claim.IsComplete, &claim.IsRelayRunning); err != nil {
+	if err := conn.QueryRow(ctx, query, relayLease).Scan(&version, &claim.BootstrapID, &claim.Relay, &claim.IsComplete, &claim.IsRelayRunning); err != nil {
 		return Claim{}, fmt.Errorf("read pgfanout.bootstrap: %w", err)
 	}
 	if version != tablesVersion {
@@ -52,7 +52,7 @@ func ReplaceClaim(ctx context.Context, conn *pgx.Conn, previous, next Claim, los
 		)
 		SELECT EXISTS (SELECT FROM claimed)`
 	var isReplaced bool
-	err := conn.QueryRow(ctx, query, previous.Lineage, previous.IsComplete, next.Lineage, next.Relay, next.IsComplete,
+	err := conn.QueryRow(ctx, query, previous.BootstrapID, previous.IsComplete, next.BootstrapID, next.Relay, next.IsComplete,
 		string(slot.StateLost), lostReason).Scan(&isReplaced)
 	if err != nil {
 		return fmt.Errorf("write pgfanout.bootstrap: %w", err)

@@ -72,9 +72,9 @@ func TestWritesAreCompareAndSet(t *testing.T) {
 		requireEqual(t, "slots", []slot.Slot{step.expected}, slots, err)
 	}
 
-	first := Claim{Lineage: 1, Relay: "first", IsRelayRunning: true}
+	first := Claim{BootstrapID: 1, Relay: "first", IsRelayRunning: true}
 	requireEqual(t, "first claim", nil, ReplaceClaim(ctx, conn, Claim{}, first, "replaced"), RegisterRelay(ctx, conn, first.Relay))
-	requireEqual(t, "second claim", ErrClaimChanged, ReplaceClaim(ctx, conn, Claim{}, Claim{Lineage: 2}, "unused"), nil)
+	requireEqual(t, "second claim", ErrClaimChanged, ReplaceClaim(ctx, conn, Claim{}, Claim{BootstrapID: 2}, "unused"), nil)
 	claim, err := ReadClaim(ctx, conn)
 	requireEqual(t, "claim", first, claim, err)
 	slots, err := ReadSlots(ctx, conn)

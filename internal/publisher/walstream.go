@@ -23,8 +23,8 @@ import (
 const (
 	// pingInterval is the interval at which the stream requests a keepalive.
 	pingInterval = 500 * time.Millisecond
-	// walSilenceTimeout is the time without any message after which the stream fails.
-	walSilenceTimeout = 2500 * time.Millisecond
+	// walReadTimeout is the time without any message after which the stream fails.
+	walReadTimeout = 2500 * time.Millisecond
 	// socketBufferSize bounds one read from the socket.
 	socketBufferSize = 256 << 10
 	// maxControlMessageSize limits the messages that hold no WAL.
@@ -64,7 +64,7 @@ func (h *Host) StartWALStream(ctx context.Context, timeline pg.TimelineID, start
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	// Without coalescing, IsCaughtUp would hold after each TLS record of a backlog in the socket.
-	source := netio.CoalescingReader{TimeoutReader: netio.TimeoutReader{Conn: conn, Timeout: walSilenceTimeout}}
+	source := netio.CoalescingReader{TimeoutReader: netio.TimeoutReader{Conn: conn, Timeout: walReadTimeout}}
 	reader := bufio.NewReaderSize(source, socketBufferSize)
 	stream := &WALStream{conn: conn, reader: reader, writer: conn, close: cancel}
 	stream.nextLSN.Store(uint64(start))
@@ -78,7 +78,7 @@ func (h *Host) StartWALStream(ctx context.Context, timeline pg.TimelineID, start
 // openReplicationSocket returns an authenticated socket. Reading it directly allows one buffer to
 // collect many messages.
 func (h *Host) openReplicationSocket(ctx context.Context) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, h.config.ConnectTimeout+walSilenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, h.config.ConnectTimeout+walReadTimeout)
 	defer cancel()
 	conn, err := h.connectForReplication(ctx)
 	if err != nil {

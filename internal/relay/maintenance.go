@@ -34,7 +34,7 @@ type maintainer struct {
 // canUseTables is false without a primary, which package hosts logs, and before the first bootstrap.
 func (r *relay) canUseTables() bool {
 	_, err := r.hosts.GetPrimary()
-	return err == nil && r.store.GetMetadata().Lineage != 0
+	return err == nil && r.store.GetMetadata().BootstrapID != 0
 }
 
 func (m *maintainer) maintainSlots(ctx context.Context) error {
@@ -59,7 +59,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 		Horizon: metadata.Horizon.LSN,
 	}
 	for _, peer := range m.peers.ListPeers() {
-		if !peer.HasLog(metadata.Lineage) {
+		if !peer.HasLog(metadata.BootstrapID) {
 			input.HasUnreachablePeer = true
 			continue
 		}
@@ -115,10 +115,10 @@ func (r *registrar) renewRegistration(ctx context.Context) error {
 	if !r.canUseTables() {
 		return nil
 	}
-	lineage := r.store.GetMetadata().Lineage
+	bootstrapID := r.store.GetMetadata().BootstrapID
 	return r.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
 		claim, err := publisher.ReadClaim(ctx, conn)
-		if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) || (err == nil && claim.Lineage != lineage) {
+		if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) || (err == nil && claim.BootstrapID != bootstrapID) {
 			r.isClaimReplaced.Store(true)
 		}
 		if err != nil {

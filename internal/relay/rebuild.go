@@ -42,7 +42,7 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 		switch {
 		case candidate.Err != nil:
 			waitErr = fmt.Errorf("%w, whose data it needs: %w; if that relay is gone, remove it from the configuration", errWaitingForPeer, candidate.Err)
-		case candidate.IsStreaming(claim.Lineage) && candidate.IsFollowing(primary.Status.GetIncarnation()):
+		case candidate.IsStreaming(claim.BootstrapID) && candidate.IsFollowing(primary.Status.GetIncarnation()):
 			if source == nil || candidate.Status.FloorLSN < source.Status.FloorLSN {
 				source = &candidate
 			}
@@ -82,7 +82,7 @@ func (p *replicator) finishRebuild() error {
 }
 
 func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, previous publisher.Claim) error {
-	claim := publisher.Claim{Lineage: 1 + rand.Int64N(math.MaxInt64), Relay: p.name}
+	claim := publisher.Claim{BootstrapID: 1 + rand.Int64N(math.MaxInt64), Relay: p.name}
 	if err := p.replaceClaim(ctx, previous, claim); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 		p.logger.Error("no relay can continue, so all slots are lost", "reason", p.unusableErr)
 	}
 	p.logger.Info("loading the publisher's catalog")
-	if err := p.store.Clear(primary, claim.Lineage); err != nil {
+	if err := p.store.Clear(primary, claim.BootstrapID); err != nil {
 		return err
 	}
 	loaded, err := p.loadCatalog(ctx, primary)
@@ -151,9 +151,9 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 	}
 	p.health.setState(protocol.RelayRebuilding, p.unusableErr, p.unusableErr != nil)
 	p.logger.Info("copying the data of a peer", "peer", source.Name, "log_size", source.Status.LogSize, "reason", p.unusableErr)
-	// Data of this lineage and history stays until the copy is complete, in case the peer fails.
-	if p.store.GetMetadata().Lineage != source.Status.Lineage || !p.store.IsFollowing(primary) {
-		if err := p.store.Clear(primary, source.Status.Lineage); err != nil {
+	// Data of this bootstrap and history stays until the copy is complete, in case the peer fails.
+	if p.store.GetMetadata().BootstrapID != source.Status.BootstrapID || !p.store.IsFollowing(primary) {
+		if err := p.store.Clear(primary, source.Status.BootstrapID); err != nil {
 			return err
 		}
 	}
@@ -191,7 +191,7 @@ func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error
 	p.logger.Error("the change log is corrupt", "error", corruption)
 	requiredLSN := max(p.getRequiredLSN(), p.store.GetLog().GetFloor())
 	for _, candidate := range p.peers.Poll(ctx) {
-		if !candidate.IsStreaming(p.store.GetMetadata().Lineage) || !candidate.IsFollowing(primary.Status.GetIncarnation()) || candidate.Status.FloorLSN > requiredLSN {
+		if !candidate.IsStreaming(p.store.GetMetadata().BootstrapID) || !candidate.IsFollowing(primary.Status.GetIncarnation()) || candidate.Status.FloorLSN > requiredLSN {
 			continue
 		}
 		err := p.clonePeer(ctx, primary, candidate)

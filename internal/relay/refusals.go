@@ -102,7 +102,7 @@ func (r *relay) addUnrecordedLoss(current slot.Slot) slot.Slot {
 func (r *relay) findSoleFormerPrimary() *hosts.FormerPrimaryError {
 	former := r.hosts.FindFormerPrimary()
 	for _, peer := range r.peers.ListPeers() {
-		if former != nil && peer.IsStreaming(r.store.GetMetadata().Lineage) && !peer.IsFollowing(former.Incarnation) {
+		if former != nil && peer.IsStreaming(r.store.GetMetadata().BootstrapID) && !peer.IsFollowing(former.Incarnation) {
 			return nil
 		}
 	}

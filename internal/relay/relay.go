@@ -61,7 +61,7 @@ type relay struct {
 
 	health     health
 	statistics atomic.Pointer[decode.Statistics]
-	// isClaimReplaced tells ingestion that the publisher records another lineage than the log's.
+	// isClaimReplaced tells ingestion that the publisher records another bootstrap than the log's.
 	isClaimReplaced atomic.Bool
 	corruption      atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
 }

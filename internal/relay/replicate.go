@@ -136,7 +136,7 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 	if p.unusableErr != nil {
 		return p.rebuildData(ctx, primary, claim)
 	}
-	if !claim.IsComplete || claim.Lineage != p.store.GetMetadata().Lineage {
+	if !claim.IsComplete || claim.BootstrapID != p.store.GetMetadata().BootstrapID {
 		p.store.Close()
 		return fmt.Errorf("%w: the publisher does not record the bootstrap from which it descends", datastore.ErrUnusable)
 	}

@@ -204,8 +204,8 @@ func (s *subscriptionStream) HandleLogError(ctx context.Context, err error) erro
 	if !isUnreadable {
 		return err
 	}
-	lineage := s.store.GetMetadata().Lineage
-	mayHaveLog := func(peer peers.Peer) bool { return !peer.HasLog(lineage) || peer.Status.FloorLSN <= unreadable.LSN }
+	bootstrapID := s.store.GetMetadata().BootstrapID
+	mayHaveLog := func(peer peers.Peer) bool { return !peer.HasLog(bootstrapID) || peer.Status.FloorLSN <= unreadable.LSN }
 	if slices.ContainsFunc(s.peers.ListPeers(), mayHaveLog) {
 		return fmt.Errorf("relay %s: %w; another relay may have it", s.name, err)
 	}

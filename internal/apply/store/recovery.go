@@ -83,7 +83,7 @@ func (s *Store) EndPrepared(ctx context.Context, gid string, isCommit bool) erro
 // Recover settles the announced verdicts and returns the state, with the GIDs of the transactions
 // that are prepared but not tracked, because they ran ahead of the position. The store must be
 // fenced. Afterwards its connection uses the publisher's encoding.
-func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN]string, err error) {
+func (s *Store) Recover(ctx context.Context) (state *State, preparedAheadGIDs map[pg.LSN]string, err error) {
 	state, verdicts, err := s.ReadState(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -91,11 +91,11 @@ func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN
 	if err = sqlconn.SetEncoding(ctx, s.Conn, state.Encoding); err != nil {
 		return nil, nil, err
 	}
-	if untracked, err = s.ListPrepared(ctx); err != nil {
+	if preparedAheadGIDs, err = s.ListPrepared(ctx); err != nil {
 		return nil, nil, err
 	}
 	for _, verdict := range verdicts {
-		hasOutcome, err := s.settleVerdict(ctx, verdict, untracked)
+		hasOutcome, err := s.settleVerdict(ctx, verdict, preparedAheadGIDs)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -105,12 +105,12 @@ func (s *Store) Recover(ctx context.Context) (state *State, untracked map[pg.LSN
 		state.ApplyVerdicts(verdict)
 	}
 	for lsn := range state.Prepared {
-		delete(untracked, lsn)
+		delete(preparedAheadGIDs, lsn)
 	}
 	if state.Generation != 0 && state.Sequence != s.RecoveredSequence {
 		err = s.ReplaceState(ctx, state)
 	}
-	return state, untracked, err
+	return state, preparedAheadGIDs, err
 }
 
 // settleVerdict ends the transaction if it is still prepared. hasOutcome is false if it was ended by hand

@@ -29,10 +29,10 @@ func TestRecoverSettlesAnnouncedVerdict(t *testing.T) {
 			Verdicts: []Verdict{{PrepareLSN: prepareLSN, IsCommit: isCommit, Position: pg.Position{LSN: verdictLSN}}},
 		}))
 
-		state, untracked, err := store.Recover(t.Context())
+		state, preparedAheadGIDs, err := store.Recover(t.Context())
 		requireNoError(err)
-		if state.Position.LSN != verdictLSN || len(state.Prepared)+len(untracked) != 0 {
-			t.Errorf("isCommit %t: expected the position after the verdict, actual %+v with untracked %v", isCommit, state, untracked)
+		if state.Position.LSN != verdictLSN || len(state.Prepared)+len(preparedAheadGIDs) != 0 {
+			t.Errorf("isCommit %t: expected the position after the verdict, actual %+v with untracked %v", isCommit, state, preparedAheadGIDs)
 		}
 		if actual := pgserver.MustQueryValue[bool](t, conn, "SELECT to_regclass($1) IS NOT NULL", fmt.Sprintf("outcome_%t", isCommit)); actual != isCommit {
 			t.Errorf("committed: expected %t, actual %t", isCommit, actual)

@@ -70,7 +70,7 @@ func (a *adopter) dropRestoredRelayTables(ctx context.Context) error {
 		return err
 	}
 	original, err := publisher.ReadClaim(ctx, a.publisher.Conn)
-	if err != nil || restored.Lineage != original.Lineage {
+	if err != nil || restored.BootstrapID != original.BootstrapID {
 		return err
 	}
 	return publisher.DropTables(ctx, a.Store.Conn)

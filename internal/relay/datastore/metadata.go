@@ -19,9 +19,9 @@ type Horizon struct {
 
 // Metadata describes the origin of the data. The zero value describes an empty directory.
 type Metadata struct {
-	SystemID pg.SystemID `json:"system_id,string"`
-	Database pg.OID      `json:"database"`
-	Lineage  int64       `json:"lineage,string"`
+	SystemID    pg.SystemID `json:"system_id,string"`
+	Database    pg.OID      `json:"database"`
+	BootstrapID int64       `json:"lineage,string"`
 	// History contains the whole log, the checkpoints and the horizon.
 	History publisher.History `json:"history"`
 	Horizon Horizon           `json:"horizon"`

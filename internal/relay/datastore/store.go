@@ -1,6 +1,6 @@
 // Package datastore owns a relay's data directory, and keeps its parts consistent with each other.
 //
-//	metadata    the publisher's identity, the lineage, the timeline history, WAL fingerprints and the horizon
+//	metadata    the publisher's identity, the bootstrap ID, the timeline history, WAL fingerprints and the horizon
 //	log/        the change log, which is durable at least up to the checkpoint
 //	decoder/    the latest checkpoint of the decoder, and its spill files
 //	fallback/   copies of earlier checkpoints, from which the relay follows a standby that is behind
@@ -103,7 +103,7 @@ func (s *Store) Open() error {
 	if err := transfer.FinishInstall(s.options.FS, s.options.Directory); err != nil {
 		return err
 	}
-	if s.GetMetadata().Lineage == 0 {
+	if s.GetMetadata().BootstrapID == 0 {
 		return ErrEmpty
 	}
 	log, err := changelog.Open(s.options.FS, s.getPath(transfer.LogDirectory), s.getLogOptions())
@@ -167,7 +167,7 @@ func (s *Store) Close() {
 }
 
 // Clear removes all data, and then stores the origin of the data that will replace it.
-func (s *Store) Clear(primary hosts.Primary, lineage int64) error {
+func (s *Store) Clear(primary hosts.Primary, bootstrapID int64) error {
 	s.Close()
 	filesystem := s.options.FS
 	if err := transfer.FinishInstall(filesystem, s.options.Directory); err != nil {
@@ -185,7 +185,7 @@ func (s *Store) Clear(primary hosts.Primary, lineage int64) error {
 	return s.updateMetadata(func(metadata *Metadata) {
 		metadata.SystemID = primary.Status.SystemID
 		metadata.Database = primary.Status.Database
-		metadata.Lineage = lineage
+		metadata.BootstrapID = bootstrapID
 		metadata.Horizon = Horizon{}
 		metadata.setPrimary(primary, metadata.Incarnation != primary.Status.GetIncarnation())
 		s.discardFingerprints(metadata, 0)
@@ -210,7 +210,7 @@ func (s *Store) Create(bootstrap *catalog.Bootstrap) error {
 	return errors.Join(err, decoder.Close(), log.Close())
 }
 
-// Fetch replaces the log and the checkpoint with those of a peer of the same lineage, and leaves the
+// Fetch replaces the log and the checkpoint with those of a peer of the same bootstrap, and leaves the
 // store closed. The request's FS, DataDirectory and SystemID are set here.
 func (s *Store) Fetch(ctx context.Context, request transfer.Request) error {
 	s.Close()

@@ -44,7 +44,7 @@ func isAhead(status, other protocol.RelayStatus) bool {
 // measureLead sets Lead from the previous observation of the same peer.
 func (p *Peer) measureLead(previous Peer, local protocol.RelayStatus) {
 	switch {
-	case !p.IsStreaming(local.Lineage):
+	case !p.IsStreaming(local.BootstrapID):
 	case isAhead(previous.leadStatus, local):
 		p.leadStatus = previous.leadStatus
 		p.leadStartedAt = previous.leadStartedAt
@@ -57,14 +57,14 @@ func (p *Peer) measureLead(previous Peer, local protocol.RelayStatus) {
 	p.IsLocalCutOff = p.Lead > 0 && local.EndLSN == previous.localEndLSN && local.PublisherAge > maxPublisherAge && p.Status.PublisherAge <= maxPublisherAge
 }
 
-// HasLog reports whether the peer answered and has a change log of the given lineage.
-func (p Peer) HasLog(lineage int64) bool {
-	return p.Err == nil && p.Status.EndLSN != 0 && p.Status.Lineage == lineage
+// HasLog reports whether the peer answered and has a change log of the given bootstrap.
+func (p Peer) HasLog(bootstrapID int64) bool {
+	return p.Err == nil && p.Status.EndLSN != 0 && p.Status.BootstrapID == bootstrapID
 }
 
-// IsStreaming reports whether the peer extends a change log of the given lineage.
-func (p Peer) IsStreaming(lineage int64) bool {
-	return p.HasLog(lineage) && p.Status.State == protocol.RelayStreaming
+// IsStreaming reports whether the peer extends a change log of the given bootstrap.
+func (p Peer) IsStreaming(bootstrapID int64) bool {
+	return p.HasLog(bootstrapID) && p.Status.State == protocol.RelayStreaming
 }
 
 // IsFollowing reports whether the peer's change log is part of the WAL of a primary. Release 0.1.0
