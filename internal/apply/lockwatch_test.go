@@ -24,7 +24,7 @@ func TestTruncateKeepsItsPositionInTheLockQueue(t *testing.T) {
 }
 
 // The verdict that would release the DDL is later in the stream than the change that waits behind it.
-func TestWaitBehindPreparedTransactionIsReported(t *testing.T) {
+func TestPreparedTransactionYieldsToDDL(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'pending'")
 	subscriber.RequirePreparedGIDs(t, "pending")
@@ -34,10 +34,10 @@ func TestWaitBehindPreparedTransactionIsReported(t *testing.T) {
 		return subscriber.Exec(ctx, "SELECT 1 / count(*) FROM pg_locks WHERE NOT granted")
 	}))
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2)")
-	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
-	requireStop(t, top, "blocked", "prepared transaction")
-	topology.RequireNoError(t, locker.PgConn().CancelRequest(t.Context()))
-	_ = result.Close()
+	topology.RequireNoError(t, result.Close())
 	topology.RequireNoError(t, locker.Close(t.Context()))
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	subscriber.RequirePreparedGIDs(t, "pending")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
 	top.RequireConverged(t)
 }

@@ -55,6 +55,9 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 			return nil, err
 		}
 	}
+	if err = a.yieldToDDL(ctx, subscriberStore, state); err != nil {
+		return nil, err
+	}
 	a.recoveredSequence = state.Sequence
 	a.progress.startSession(state.Clone())
 	if state.Generation == 0 {

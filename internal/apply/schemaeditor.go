@@ -50,6 +50,9 @@ func (e *schemaEditor) applyChanges() error {
 		}
 	}
 	e.catalog = nil
+	if err := e.acceptDroppedTables(); err != nil {
+		return err
+	}
 	err := e.runRequired(func(g *ddl.Generator) {
 		g.DropTables(e.changes...)
 		g.RenameTables(e.changes...)
@@ -62,6 +65,16 @@ func (e *schemaEditor) applyChanges() error {
 			if err == nil && isDetached(change) == isFirstPass {
 				err = newSchemaEditor(e.entryWriter, change).applyTableChange(change, remaining)
 			}
+		}
+	}
+	return err
+}
+
+// acceptDroppedTables keeps the fileChecker from reporting the tables that the applier drops.
+func (e *schemaEditor) acceptDroppedTables() (err error) {
+	for _, change := range e.changes {
+		if err == nil && change.After == nil && e.mode == config.SchemaChangesAll {
+			err = e.executeSQL("SELECT pgfanout.accept_table(dropped) FROM to_regclass($1) dropped WHERE dropped IS NOT NULL", change.Before.Table.Name.Quote())
 		}
 	}
 	return err

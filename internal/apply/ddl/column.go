@@ -76,7 +76,17 @@ func shouldConvert(change *schema.TableChange, table *Table, column *Column, aft
 			return column.HasTypeOf(change.Before.Table.Columns[index])
 		}
 	}
-	return isLeftover(change, table, column) || slices.Contains(table.CreatedColumns, column.Number)
+	return !column.isWiderThan(after) && (isLeftover(change, table, column) || slices.Contains(table.CreatedColumns, column.Number))
+}
+
+// isWiderThan reports whether the column holds every number of the publisher's type.
+func (c *Column) isWiderThan(source schema.Column) bool {
+	rank := slices.Index(exactNumberTypes, source.Type.Name)
+	return rank >= 0 && c.TypeModifier < 0 && slices.Index(exactNumberTypes, c.TypeName) >= rank
+}
+
+func (t *Table) isInPrimaryKey(column string) bool {
+	return slices.ContainsFunc(t.Indexes, func(index Index) bool { return index.IsPrimary && slices.Contains(index.Columns, column) })
 }
 
 // CanReuseColumn is false if the column of the name of a new one is left over from one of another type.
@@ -106,7 +116,7 @@ func (g *Generator) AlterColumns(change *schema.TableChange, isEmpty bool) (rela
 		case column == nil && (change.IsColumnNew(after.Number) || change.Rows == schema.RowsCopied):
 			g.AddColumn(change, after, nil)
 		case column == nil || !shouldConvert(change, table, column, after):
-		case change.IsColumnNew(after.Number) && !isEmpty:
+		case change.IsColumnNew(after.Number) && !isEmpty && !table.isInPrimaryKey(after.Name):
 			g.AddColumn(change, after, nil)
 		default:
 			using := chooseConversion(change, table, after, isEmpty)
