@@ -12,6 +12,10 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+// maxDefaultSize is the longest text that ADD COLUMN assigns as a default. The stored value can be several times
+// larger, and must fit in a row of pg_attribute, which has no TOAST table.
+const maxDefaultSize = 500
+
 // applyAddedColumn gives all rows the value of a column that the publisher has added.
 func (w *entryWriter) applyAddedColumn(change *schema.TableChange) error {
 	var source *schema.Table
@@ -56,6 +60,10 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 	}
 	hasValue := true
 	if column := table.FindColumn(added.Name); column == nil || e.mode != config.SchemaChangesNone && !table.CanReuseColumn(change, added) {
+		if text != nil && len(*text) > maxDefaultSize {
+			text = nil
+			hasValue = false
+		}
 		err = e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, added, text) })
 		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {

@@ -18,14 +18,13 @@ func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 		return &schema.SliceTable{Table: table}
 	}
 	isUnpublished := func(number int16) bool { return table.FindColumnByNumber(number) < 0 }
-	types := table.ListTypes()
 	return &schema.SliceTable{Table: table, Definition: &schema.Definition{
 		NotNullColumns: slices.DeleteFunc(slices.Clone(definition.NotNullColumns), isUnpublished),
 		Indexes: slices.DeleteFunc(slices.Clone(definition.Indexes), func(index schema.Index) bool {
 			return slices.ContainsFunc(index.Columns, isUnpublished)
 		}),
 		Enums: slices.DeleteFunc(slices.Clone(definition.Enums), func(enum schema.Enum) bool {
-			return !slices.ContainsFunc(types, func(contained *schema.Type) bool { return contained.OID == enum.Type })
+			return table.IndexTypes()[enum.Type] == nil
 		}),
 	}}
 }

@@ -94,7 +94,8 @@ func (s *script) generateTableChange(t *table) string {
 func (s *script) redefineColumn(ctx context.Context, t *table, c *column) {
 	prefix := "ALTER TABLE " + t.quoteName()
 	switch changed := s.generatePayloadColumn(c.name); {
-	case !c.isPayload && c != t.columns[0]:
+	// A table outside the slice would keep the old key column, whose NOT NULL is its owner's.
+	case !c.isPayload && (c != t.columns[0] || s.hasOwnSubscriberTables):
 	case c.isPayload && !s.hasOwnSubscriberTables && drawPercent(s.random, 60):
 		changed.isLater = c.isLater
 		value := changed.quoteValue(changed.generate(s.random))

@@ -78,8 +78,9 @@ type TableChange struct {
 
 // HasEffect reports whether a subscriber may have to do anything.
 func (c *TableChange) HasEffect() bool {
-	return len(c.Removals)+len(c.Partitions) > 0 ||
-		!bytes.Equal(appendOptional(nil, c.Before, appendSliceTable), appendOptional(nil, c.After, appendSliceTable))
+	return len(c.Removals)+len(c.Partitions) > 0 || c.Before == nil || c.After == nil ||
+		c.Before.Table.ID != c.After.Table.ID ||
+		!bytes.Equal(appendOptional(nil, c.Before.Definition, appendDefinition), appendOptional(nil, c.After.Definition, appendDefinition))
 }
 
 // GetTableOID returns the publisher's OID of the table.
