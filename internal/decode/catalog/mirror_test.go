@@ -147,7 +147,7 @@ func TestChangesAndAddedColumns(t *testing.T) {
 		{"ALTER TABLE a ALTER v TYPE text", "define a, commit"},
 		{"ALTER TABLE b ALTER id TYPE oid", "define b, rewrite b, commit"},
 		{"ALTER TABLE a ADD c int2 DEFAULT 258, ADD d text", "fill a.c=0102, fill a.d=, define a, commit"},
-		{"ALTER TABLE a ADD e float8 DEFAULT random()", "define a, rewrite a, commit"},
+		{"ALTER TABLE a ADD e float8 DEFAULT random()", "fill a.e=, define a, rewrite a, commit"},
 		{"ALTER TABLE a ADD f int2 DEFAULT 3; CLUSTER a", "fill a.f=0003, define a, commit"},
 		{"ALTER TABLE a ADD g int2 DEFAULT 3; ALTER TABLE a DROP g", ""},
 		{
