@@ -2,14 +2,12 @@ package apply
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/format/failure"
-	"pgfanout/internal/protocol"
 )
 
 const (
@@ -55,8 +53,7 @@ func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.
 	defer cancel()
 	slice, relayErr := c.progress.getClient().GetOrigins(relayCtx, c.progress.subscription)
 	for _, table := range tables {
-		name := table.Name.Quote()
-		if relayErr != nil || slices.ContainsFunc(slice, func(member protocol.TableOrigins) bool { return member.Table == name }) {
+		if relayErr != nil || containsTable(slice, table.Name.Quote()) {
 			return failure.New(failure.CodeCopyRequired, "%s on the subscriber, which therefore lacks rows that were replicated", table.Cause).WithTable(table.Name), nil
 		}
 		if err := id.ForgetTableFiles(ctx, conn, table.OID); err != nil {

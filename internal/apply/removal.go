@@ -100,8 +100,7 @@ func (e *schemaEditor) retainRows(table *ddl.Table, condition string) error {
 	if hasRows, err := e.hasMatchingRows(table, condition); !hasRows {
 		return err
 	}
-	return e.executeSQL(`WITH protected AS (INSERT INTO pgfanout.partially_published_tables VALUES ($1, $2::oid) ON CONFLICT DO NOTHING)
-		INSERT INTO pgfanout.retained_rows VALUES ($1, $2::oid, $3)`, e.store.ID, table.OID, condition)
+	return e.store.RetainRows(e.sessionContext, table.Name, condition)
 }
 
 // dropEmptyPartition drops the subscriber's partition of the same name as a removed one.

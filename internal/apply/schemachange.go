@@ -22,6 +22,7 @@ type schemaState struct {
 	subscription *config.Subscription
 	// changedTables is indexed by the publisher's OID. Only the entry's transaction sees their definitions.
 	changedTables map[pg.OID]*changedTable
+	messageTables map[schema.TableName]bool // those of the current message
 }
 
 // changedTable is a table whose constraints and indexes follow the entry's rows, as they may have on the publisher.
@@ -81,8 +82,10 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 		return err
 	}
 	changes := make([]*schema.TableChange, len(parsed))
-	for index := range parsed {
+	w.schema.messageTables = map[schema.TableName]bool{}
+	for index, change := range parsed {
 		changes[index] = &parsed[index]
+		w.schema.messageTables[cmp.Or(change.After, change.Before).Table.Name] = true
 	}
 	if w.writer == nil || len(changes) == 1 && changes[0].AddedValue != nil {
 		w.discardModels(changes...)

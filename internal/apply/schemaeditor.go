@@ -326,11 +326,19 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 	if len(generator.Obstacles) > 0 {
 		return e.reportObstacle(generator.Obstacles[0])
 	}
+	if len(generator.ConflictingDomains) > 0 {
+		name := generator.ConflictingDomains[0]
+		return failure.New(failure.CodeSubscriberSchema, "a column needs domain %s, which has another base type on the subscriber", name).
+			WithRepairSQL(fmt.Sprintf("ALTER DOMAIN %s RENAME TO %s", name.Quote(), pg.QuoteIdentifier("former_"+name.Name)))
+	}
 	if e.mode == config.SchemaChangesNone && len(generator.Statements) > 0 {
 		err = failure.New(failure.CodeSubscriberSchema, `the publisher changed the schema, and schema_changes is "none"`).
 			WithRepairSQL(ddl.FormatScript(generator.Statements))
 	}
 	for _, statement := range generator.Statements {
+		if err == nil && statement.HierarchyRoot != "" {
+			err = e.requireWholeHierarchy(statement.HierarchyRoot)
+		}
 		if err == nil {
 			err = describeRefusal(e.executeStatement(statement), generator.Statements)
 		}

@@ -158,6 +158,74 @@ func TestRefusedAdoptionLeavesTheBuiltInSubscription(t *testing.T) {
 	top.RequireConverged(t)
 }
 
+func TestAdoptProtectsTheRowsOfEarlierPartitions(t *testing.T) {
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"rewrite":    "ALTER TABLE event ALTER amount TYPE bigint",
+		"attachment": "ALTER TABLE event ATTACH PARTITION day_3 FOR VALUES IN (3)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newOptions(`CREATE TABLE event (day int PRIMARY KEY, amount int) PARTITION BY LIST (day);
+				CREATE TABLE day_1 PARTITION OF event DEFAULT; CREATE TABLE day_2 PARTITION OF event FOR VALUES IN (2)`)
+			options.PublisherSQL = `CREATE PUBLICATION everything FOR TABLE event WITH (publish_via_partition_root);
+				INSERT INTO event VALUES (1), (2); CREATE TABLE day_3 (LIKE event)`
+			options.Subscriptions[0].Keys = topology.Keys{"removed_partitions": "keep"}
+			top := topology.CreateForTest(t, options)
+			subscriber := top.Subscribers[0]
+			createBuiltInSubscription(t, top, false)
+			top.Publisher.MustExec(t, "DROP TABLE day_1")
+			startRelay(t, top)
+			requireCommand(t, top, "adopt replica --from-subscription builtin", 0)
+			topology.RequireNoError(t, subscriber.Applier.Start())
+			top.Publisher.MustExec(t, "TRUNCATE day_2")
+			requireCommand(t, top, "wait --timeout 2m", 0)
+			top.Publisher.MustExec(t, sql)
+			top.RequireState(t, "replica", "blocked")
+			waitForValue(t, subscriber.Database, "SELECT array_agg(day) FROM event", "{1}")
+		})
+	}
+}
+
+// Only a superuser can own a subscription before PostgreSQL 16.
+func TestAdoptWithoutASuperuser(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{16, 17} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			options := newOptions(moveSchema)
+			options.PublisherOptions.Version = version
+			options.SubscriberOptions.Version = version
+			top := topology.CreateForTest(t, options)
+			subscriber := top.Subscribers[0]
+			createBuiltInSubscription(t, top, true)
+			top.Publisher.MustExec(t, "CREATE ROLE relay LOGIN REPLICATION IN ROLE pg_read_all_data; CREATE SCHEMA pgfanout AUTHORIZATION relay")
+			subscriber.MustExec(t, `CREATE ROLE applier LOGIN IN ROLE pg_create_subscription; CREATE SCHEMA pgfanout AUTHORIZATION applier;
+				GRANT SET ON PARAMETER session_replication_role TO applier; ALTER TABLE item OWNER TO applier; ALTER TABLE event OWNER TO applier;
+				ALTER SUBSCRIPTION builtin CONNECTION `+pg.QuoteLiteral(top.Publisher.GetDSN()+" user=builtin password=secret"))
+			top.Publisher.MustExec(t, `CREATE ROLE builtin LOGIN REPLICATION PASSWORD 'secret';
+				DO $$ BEGIN EXECUTE format('COPY (SELECT string_to_table(%L, chr(10))) TO %L',
+					E'host all builtin all scram-sha-256\n' || pg_read_file(current_setting('hba_file')), current_setting('hba_file')); END $$;
+				SELECT pg_reload_conf()`)
+			subscriber.MustExec(t, "ALTER SUBSCRIPTION builtin OWNER TO applier")
+			top.Keys["publisher"] = topology.Keys{"dsn": top.Publisher.GetDSN() + " user=relay"}
+			subscriber.Keys = topology.Keys{"dsn": subscriber.GetDSN() + " user=applier"}
+			topology.RequireNoError(t, top.WriteConfig())
+			startRelay(t, top)
+			prepareInsert(t, top, "payment")
+			waitForValue(t, subscriber.Database, "SELECT min(owner::text) FROM pg_prepared_xacts", "applier")
+
+			const adopt = "adopt replica --from-subscription builtin"
+			requireCommand(t, top, adopt, 1, "permission denied for function pg_replication_origin_progress")
+			subscriber.MustExec(t, "GRANT EXECUTE ON FUNCTION pg_replication_origin_progress TO applier")
+			requireCommand(t, top, adopt, 0)
+			topology.RequireNoError(t, subscriber.Applier.Start())
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+			top.RequireConverged(t)
+		})
+	}
+}
+
 func TestAdoptContinuesABaseBackup(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newOptions(moveSchema))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
@@ -35,6 +36,19 @@ func (t *Table) findBound(partition pg.OID) *schema.Bound {
 		partition = t.members[partition].Parent
 	}
 	return bound
+}
+
+// FormatRetainedCondition returns an SQL condition for the rows that can belong to partitions that were removed
+// earlier: those outside the known bounds of the present ones. A default partition has no such bound.
+func (t *Table) FormatRetainedCondition() string {
+	conditions := []string{"false"}
+	for _, oid := range t.GetSourceOIDs() {
+		bound := t.findBound(oid)
+		if bound != nil && len(bound.Terms) > 0 && !slices.ContainsFunc(bound.Terms, func(term schema.BoundTerm) bool { return term.IsNegated }) {
+			conditions = append(conditions, bound.FormatCondition(""))
+		}
+	}
+	return "(" + strings.Join(conditions, " OR ") + ") IS NOT TRUE"
 }
 
 // findBoundTerms is findBound among the rows of the partition's parent.

@@ -90,7 +90,8 @@ func listRemovedPartitions(state *schema.State, previous, target *Table) (remova
 	return removals
 }
 
-// renameBound converts a bound to the column names of a later descriptor. It returns nil if that lacks a column.
+// renameBound converts a bound to the column names of a later descriptor. It returns nil if that lacks a column,
+// or if the bound may contain an enum label that was renamed.
 func renameBound(bound *schema.Bound, earlier, later *schema.Table) *schema.Bound {
 	if bound == nil {
 		return nil
@@ -98,8 +99,9 @@ func renameBound(bound *schema.Bound, earlier, later *schema.Table) *schema.Boun
 	for termIndex := range bound.Terms {
 		columns := slices.Clone(bound.Terms[termIndex].Columns)
 		for index, column := range columns {
-			laterIndex := later.FindColumnByNumber(earlier.Columns[earlier.FindColumn(column.Name)].Number)
-			if laterIndex < 0 {
+			before := earlier.Columns[earlier.FindColumn(column.Name)]
+			laterIndex := later.FindColumnByNumber(before.Number)
+			if laterIndex < 0 || len(before.Type.GetBaseType().ListRenamedLabels(later.Columns[laterIndex].Type.GetBaseType())) > 0 {
 				return nil
 			}
 			columns[index].Name = later.Columns[laterIndex].Name

@@ -79,6 +79,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	}
 	var routes []*route // the first of each target
 	sourceOIDs := map[*Table]map[pg.OID]bool{}
+	isTruncated := map[pg.OID]bool{} // for the tables that are no sources, such as partitioned ones
 	hasExcluded := false
 	for _, id := range truncate.Tables {
 		r, err := f.getRoute(id)
@@ -88,6 +89,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		case r.target == nil && r.insert.err != nil:
 			dst = f.failChange(dst, r, r.insert.err)
 		case r.target == nil:
+			isTruncated[r.input.OID] = true
 			member, isPublished := f.slice.bySource[r.input.OID]
 			hasExcluded = hasExcluded || isPublished && !f.isFixed && f.excluded[member.target.Table.Name]
 		case r.source.Actions&schema.ActionTruncate == 0:
@@ -99,8 +101,10 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	}
 	truncate.Tables = nil
 	for _, r := range routes {
+		// Only a TRUNCATE that names the root removes the rows that a subscriber has kept of removed partitions.
+		omitsRoot := r.target.IsPartitioned && !isTruncated[r.target.Table.OID] && f.canRemoveByBound(r.target)
 		switch {
-		case len(sourceOIDs[r.target]) < len(r.target.Sources):
+		case len(sourceOIDs[r.target]) < len(r.target.Sources), omitsRoot:
 			dst = f.appendPartialTruncate(dst, r.target, slices.Sorted(maps.Keys(sourceOIDs[r.target])))
 		case hasExcluded && r.target.IsFullyPublished:
 			// TRUNCATE without the excluded table fails if that has a foreign key to this one.
@@ -117,8 +121,12 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	return dst, nil
 }
 
+func (f *Filter) canRemoveByBound(target *Table) bool {
+	return !f.isFixed && !f.isAwaitingCopy(target) && !f.lacksRefilledRows(target)
+}
+
 func (f *Filter) appendPartialTruncate(dst []byte, target *Table, sourceOIDs []pg.OID) []byte {
-	if f.isFixed || f.isAwaitingCopy(target) || f.lacksRefilledRows(target) {
+	if !f.canRemoveByBound(target) {
 		return f.requireCopy(dst, target, "only some of its partitions were truncated", target.IsFullyPublished)
 	}
 	change := newTableChange(target, target)

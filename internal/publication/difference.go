@@ -24,6 +24,8 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 		return "its rows belonged to another published table"
 	case slices.ContainsFunc(existingOIDs, func(oid pg.OID) bool { return previous.members[oid].Table == nil }):
 		return "a partition was attached"
+	case hasReattachedPartition(target, change):
+		return "a partition was detached and attached again"
 	case slices.ContainsFunc(change.Rewritten, func(oid pg.OID) bool {
 		_, isRefilled := findRefill(change, oid)
 		return slices.Contains(existingOIDs, oid) && (!isRefilled || !target.IsFullyPublished)
@@ -41,6 +43,10 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 		return "changes that were not published before are now"
 	}
 	return ""
+}
+
+func hasReattachedPartition(target *Table, change *schema.Change) bool {
+	return slices.ContainsFunc(change.Reattached, func(oid pg.OID) bool { return oid != target.Table.OID && target.members[oid].Table != nil })
 }
 
 // listExistingOIDs returns the sources of target that may have had rows before change.

@@ -33,7 +33,7 @@ func (f *Filter) ListChangedTargets(message entry.Message) (names []schema.Table
 // hasSameRows reports whether change has left a target as it was, apart from new empty partitions.
 func hasSameRows(previous, target *Table, change *schema.Change) bool {
 	if previous == nil || previous.Table.ID != target.Table.ID || previous.Actions != target.Actions || previous.IsFullyPublished != target.IsFullyPublished ||
-		previous.findNonHeapSource() != nil || target.findNonHeapSource() != nil {
+		previous.findNonHeapSource() != nil || target.findNonHeapSource() != nil || hasReattachedPartition(target, change) {
 		return false
 	}
 	existingOIDs := slices.DeleteFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return slices.Contains(change.Created, oid) })
@@ -86,6 +86,8 @@ func (f *Filter) chooseCopyMode(previous, target *Table, change *schema.Change) 
 		return entry.CopyModeHold
 	case previous == nil:
 		return entry.CopyModeOmit
+	case hasReattachedPartition(target, change):
+		return entry.CopyModeHold
 	case previous.IsFullyPublished && !isRewritten && isWidened(previous, target):
 		f.earlierTargets[target.Table.Name] = previous
 		return entry.CopyModeWiden

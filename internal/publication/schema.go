@@ -158,9 +158,6 @@ func (f *Filter) isMovable(former, target *Table) bool {
 
 // listRemovals returns the removals of all rows that some sources of a target have at this point of the entry.
 func (f *Filter) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs []pg.OID) (removals []schema.Removal) {
-	if len(sourceOIDs) > 0 && len(sourceOIDs) == len(target.Sources) {
-		return []schema.Removal{{Kind: kind, Partition: target.Table.Name, Bound: &schema.Bound{}}}
-	}
 	// The entry's earlier rows may have been routed by other bounds than the final ones.
 	hasStableBounds := f.details.change == nil || !slices.Contains(f.details.change.Created, target.Table.OID)
 	if f.details.replaced != nil && f.details.replaced.byOID[target.Table.OID] != nil {
@@ -172,6 +169,10 @@ func (f *Filter) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs
 			removal.Bound = target.findBound(oid)
 		}
 		removals = append(removals, removal)
+	}
+	lacksBound := slices.ContainsFunc(removals, func(removal schema.Removal) bool { return removal.Bound == nil })
+	if len(sourceOIDs) > 0 && len(sourceOIDs) == len(target.Sources) && (lacksBound || kind == schema.RemovalRewritten) {
+		return []schema.Removal{{Kind: kind, Partition: target.Table.Name, Bound: &schema.Bound{}}}
 	}
 	return removals
 }

@@ -28,6 +28,9 @@ type Type struct {
 	Kind   schema.TypeKind // schema.KindPseudo for the row type of a table, which has no DDL of its own
 	Labels []string
 	Fields []string
+	// BaseName and BaseModifier describe the type on which a domain is defined.
+	BaseName     string
+	BaseModifier int32
 }
 
 // Table is an ordinary or partitioned table of the subscriber.
@@ -121,7 +124,8 @@ const (
 
 	typeSQL = `SELECT oid, ascii(CASE WHEN (SELECT relkind <> 'c' FROM pg_class WHERE oid = typrelid) THEN 'p' ELSE typtype::text END),
 		ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid),
-		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped)
+		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
+		coalesce((SELECT typname::text FROM pg_type WHERE oid = t.typbasetype), ''), typtypmod
 		FROM pg_type t WHERE typname = $2 AND typnamespace = ` + namespaceSQL
 
 	// ancestorsSQL defines the named table c, and ancestors as c and the tables from which it inherits.

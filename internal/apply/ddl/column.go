@@ -38,7 +38,7 @@ func (g *Generator) RetireColumns(change *schema.TableChange) {
 		switch {
 		case column == nil:
 		case g.FollowsAll && slices.Contains(change.DroppedColumns, before.Number):
-			g.addStatement("ALTER TABLE %s DROP COLUMN %s", column.Owner, pg.QuoteIdentifier(column.Name))
+			g.addStatement("ALTER TABLE %s DROP COLUMN %s", column.Owner, pg.QuoteIdentifier(column.Name)).HierarchyRoot = column.Owner
 		case isPublished && isRelaxed, !isPublished && !column.HasDefault:
 			g.dropNotNull(column)
 		}
@@ -129,7 +129,7 @@ func (g *Generator) AlterColumns(change *schema.TableChange, isEmpty bool) (rela
 		}
 	}
 	for _, owner := range slices.Sorted(maps.Keys(conversions)) {
-		g.addStatement("ALTER TABLE %s %s", owner, strings.Join(conversions[owner], ", "))
+		g.addStatement("ALTER TABLE %s %s", owner, strings.Join(conversions[owner], ", ")).HierarchyRoot = owner
 	}
 	if change.Before == nil {
 		g.retireLeftovers(change, table)

@@ -25,6 +25,8 @@ type Statement struct {
 	IgnoredStates []string
 	// ConcurrentIndex names, as SQL, the index of a statement that must run outside any transaction, after the current one.
 	ConcurrentIndex string
+	// HierarchyRoot names, as SQL, a table in which the statement drops, renames or converts a column, as in all tables below it.
+	HierarchyRoot string
 }
 
 // Obstacle is a reason why DDL cannot give a table the publisher's values.
@@ -50,6 +52,8 @@ type Generator struct {
 
 	Statements []Statement
 	Obstacles  []Obstacle
+	// ConflictingDomains lists the domains that Statements use, and that the subscriber defines on another type.
+	ConflictingDomains []schema.TableName
 }
 
 func (g *Generator) addStatement(format string, arguments ...any) *Statement {

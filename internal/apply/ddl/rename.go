@@ -180,7 +180,7 @@ func findRenamedColumn(table *Table, before *schema.Table, index int, newName st
 }
 
 func (g *Generator) renameColumn(column *Column, from, to string) {
-	g.addStatement("ALTER TABLE %s RENAME COLUMN %s TO %s", column.Owner, pg.QuoteIdentifier(from), pg.QuoteIdentifier(to))
+	g.addStatement("ALTER TABLE %s RENAME COLUMN %s TO %s", column.Owner, pg.QuoteIdentifier(from), pg.QuoteIdentifier(to)).HierarchyRoot = column.Owner
 }
 
 // vacateColumnName renames a column that the subscriber has kept after the publisher dropped it.

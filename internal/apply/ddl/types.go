@@ -85,9 +85,9 @@ func (g *Generator) RenameTypes(change *schema.TableChange) {
 	hasRenamedLabel := false
 	visitKeptTypes(change, func(before, after *schema.Type) {
 		existing := g.renameType(before.GetName(), after.GetName())
-		for _, names := range before.ListRenamedLabels(after) {
+		if renames := before.ListRenamedLabels(after); len(renames) > 0 {
 			hasRenamedLabel = true
-			if existing == nil || !g.renameElement(existing.Labels, names, "ALTER TYPE "+after.GetName().Quote()+" RENAME VALUE ", pg.QuoteLiteral) {
+			if existing == nil || !g.renameLabels(existing, after.GetName(), renames) {
 				g.addObstacle(Obstacle{Change: change, Reason: "an enum label was renamed, and the subscriber's type cannot follow"})
 			}
 		}
@@ -101,6 +101,45 @@ func (g *Generator) RenameTypes(change *schema.TableChange) {
 	if hasRenamedLabel && !g.hasPublisherTypes(change) {
 		g.addObstacle(Obstacle{Change: change, Reason: "an enum label was renamed, and the subscriber stores it in another type"})
 	}
+}
+
+// renameLabels performs all renames or none, and reports whether the type has the new labels afterwards. Labels
+// that exchange their names are not renamed, because nothing shows whether the subscriber has done so already.
+func (g *Generator) renameLabels(existing *Type, name schema.TableName, renames [][2]string) bool {
+	ordered := orderRenames(renames)
+	if ordered == nil {
+		return false
+	}
+	trial := &Generator{}
+	labels := slices.Clone(existing.Labels)
+	isPending := false
+	for _, names := range ordered {
+		isReused := slices.ContainsFunc(renames, func(other [2]string) bool { return other[1] == names[0] })
+		isPending = isPending || slices.Contains(existing.Labels, names[0]) && (!isReused || !slices.Contains(existing.Labels, names[1]))
+	}
+	for _, names := range ordered {
+		if isPending && !trial.renameElement(labels, names, "ALTER TYPE "+name.Quote()+" RENAME VALUE ", pg.QuoteLiteral) {
+			return false
+		}
+	}
+	existing.Labels = labels
+	g.Statements = append(g.Statements, trial.Statements...)
+	return true
+}
+
+// orderRenames puts each pair of an old and a new name after the one that frees its new name. It returns nil for a cycle.
+func orderRenames(renames [][2]string) (ordered [][2]string) {
+	for remaining := slices.Clone(renames); len(remaining) > 0; {
+		index := slices.IndexFunc(remaining, func(names [2]string) bool {
+			return !slices.ContainsFunc(remaining, func(other [2]string) bool { return other[0] == names[1] })
+		})
+		if index < 0 {
+			return nil
+		}
+		ordered = append(ordered, remaining[index])
+		remaining = slices.Delete(remaining, index, index+1)
+	}
+	return ordered
 }
 
 // renameElement renames a label or a field, and reports whether only the new name remains in elements.
@@ -143,6 +182,9 @@ func (g *Generator) renameType(oldName, newName schema.TableName) *Type {
 func (g *Generator) CreateTypes(change *schema.TableChange) {
 	types := listUserTypes(change.After.Table)
 	for _, t := range types {
+		if hasOtherBaseType(g.Catalog.Types[t.GetName()], t) && g.isTypeNeeded(change, t) {
+			g.ConflictingDomains = append(g.ConflictingDomains, t.GetName())
+		}
 		if g.Catalog.Types[t.GetName()] == nil && g.isTypeNeeded(change, t) {
 			g.createType(change.After, t, types)
 			g.Catalog.Types[t.GetName()] = &Type{Kind: schema.KindPseudo}
@@ -153,6 +195,13 @@ func (g *Generator) CreateTypes(change *schema.TableChange) {
 			g.alterFields(existing, before, after)
 		}
 	})
+}
+
+// hasOtherBaseType reports whether existing, which may be nil, is a domain that could alter the values of the
+// publisher's. A domain stays on the subscriber when the publisher drops it and reuses its name.
+func hasOtherBaseType(existing *Type, t *schema.Type) bool {
+	return existing != nil && existing.Kind == schema.KindDomain && t.Kind == schema.KindDomain && existing.BaseName != "text" &&
+		(existing.BaseName != t.Element.Name || existing.BaseModifier >= 0 && existing.BaseModifier != t.BaseModifier)
 }
 
 // isTypeNeeded reports whether a column that contains a type may be created or converted.

@@ -64,3 +64,10 @@ func (s *Store) AddTables(ctx context.Context, names ...schema.TableName) error 
 		FROM unnest($2::text[]) name, pg_catalog.to_regclass(name) table_oid WHERE table_oid IS NOT NULL ON CONFLICT DO NOTHING`, s.ID, quotedNames)
 	return err
 }
+
+// RetainRows protects a table from automatic copies, and its rows that satisfy condition from later removals.
+func (s *Store) RetainRows(ctx context.Context, table schema.TableName, condition string) error {
+	_, err := s.Conn.Exec(ctx, `WITH protected AS (INSERT INTO pgfanout.partially_published_tables VALUES ($1, $2::text::regclass) ON CONFLICT DO NOTHING)
+		INSERT INTO pgfanout.retained_rows VALUES ($1, $2::text::regclass, $3)`, s.ID, table.Quote(), condition)
+	return err
+}

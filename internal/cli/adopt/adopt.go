@@ -192,11 +192,30 @@ func (a *adopter) storeHandover(ctx context.Context, h *handover) error {
 		if err := a.Store.AddTables(ctx, names...); err != nil {
 			return err
 		}
+		if err := a.protectRetainedRows(ctx); err != nil {
+			return err
+		}
 		if err := a.Store.SetAdoptionSource(ctx, a.describeSource()); err != nil {
 			return err
 		}
 		return a.Store.ReplaceState(ctx, h.state)
 	})
+}
+
+// protectRetainedRows records the tables that may have rows which the publisher removed before the adoption.
+func (a *adopter) protectRetainedRows(ctx context.Context) (err error) {
+	keepsPartitions := a.BuiltInName != "" && a.Subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
+	for _, target := range a.targets {
+		if target.IsPartitioned && keepsPartitions {
+			err = a.Store.RetainRows(ctx, target.Table.Name, target.FormatRetainedCondition())
+		} else if !target.IsFullyPublished {
+			err = a.Store.RetainRows(ctx, target.Table.Name, "false")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *adopter) describeSource() string {

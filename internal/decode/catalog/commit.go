@@ -155,10 +155,20 @@ func (m *Mirror) discardDescriptors(nodes map[groupKey]bool) {
 // describeChange returns the difference between the descriptors in previous and those in next.
 func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relation, next *descriptors) *schema.Change {
 	change := &schema.Change{Publications: m.publications, Refills: ending.listRefills(refilledClasses)}
+	wasUnbound := ending.findUnboundClasses()
+	// The final rows of a reattached partition can equal the committed ones.
+	for oid := range wasUnbound {
+		if _, isStale := previous[oid]; !isStale && isTable(m.committed.relations[oid]) {
+			previous[oid] = m.committed.relations[oid]
+		}
+	}
 	for _, oid := range slices.Sorted(maps.Keys(previous)) {
 		before := previous[oid]
 		after := next.getRelation(oid)
 		switch {
+		case wasUnbound[oid] && isTable(before) && isTable(after) && before.Parent != 0 && after.Parent != 0:
+			change.Relations = append(change.Relations, after.Relation)
+			change.Reattached = append(change.Reattached, oid)
 		case isTable(after) && (!isTable(before) || !areRelationsEqual(before.Relation, after.Relation)):
 			change.Relations = append(change.Relations, after.Relation)
 			hasAllRows := ending.hasMarker(refilledClasses, oid) || ending.hasMarker(createdClasses, oid) && !ending.hasUnknownValues(oid)

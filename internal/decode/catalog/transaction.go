@@ -88,6 +88,20 @@ func (t *transaction) listMarkers(id catalogID) []pg.OID {
 	return oids
 }
 
+// findUnboundClasses returns the classes of which the transaction has written a version without a partition bound.
+func (t *transaction) findUnboundClasses() map[pg.OID]bool {
+	isUnbound := map[pg.OID]bool{}
+	for _, logged := range t.operations {
+		if logged.key.group.catalog != pgClass || logged.row == nil || isVersion1Row(logged.row, pgClass) {
+			continue
+		}
+		if class := logged.row.split(); class.getString(classPartitionBound) == "" {
+			isUnbound[class.getOID(classOID)] = true
+		}
+	}
+	return isUnbound
+}
+
 // applyChange records a change of one catalog row. before is nil for an insert, and after is nil for
 // a delete.
 func (t *transaction) applyChange(xid pg.XID, id catalogID, before, after *fields) {

@@ -167,7 +167,8 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 	for _, relation := range change.Relations {
 		dst = appendOptional(dst, relation.Definition, appendDefinition)
 	}
-	return codec.AppendList(codec.AppendList(dst, change.Refills, AppendRefill), change.Withdrawn, codec.AppendInteger)
+	dst = codec.AppendList(codec.AppendList(dst, change.Refills, AppendRefill), change.Withdrawn, codec.AppendInteger)
+	return codec.AppendList(dst, change.Reattached, codec.AppendInteger)
 }
 
 // ReadChange reads a value written by AppendChange, of version 1 or 2.
@@ -205,6 +206,7 @@ func readVersion2Fields(r *codec.Reader, change *Change) {
 	}
 	change.Refills = codec.ReadList(r, ReadRefill)
 	change.Withdrawn = codec.ReadList(r, codec.ReadInteger[pg.OID])
+	change.Reattached = codec.ReadList(r, codec.ReadInteger[pg.OID])
 }
 
 // AppendRefill appends the encoding of refill.

@@ -74,6 +74,9 @@ type Change struct {
 	Refills []Refill
 	// Withdrawn lists the members of Dropped that still exist, such as those that became unlogged.
 	Withdrawn []pg.OID
+	// Reattached lists the members of Relations that were detached and attached again. In between, their rows
+	// and columns were independent of their parent's.
+	Reattached []pg.OID
 }
 
 // Refill identifies a table rewrite that logged all rows of the table as inserts.
