@@ -19,6 +19,12 @@ const (
 	maxPreparedKeyCount = 256
 	// maxVerdictCount bounds the consecutive verdicts that share a batch, and so need no commit between them.
 	maxVerdictCount = 32
+	// minTablePlanSize covers a narrow table's catalog caches and two statements.
+	minTablePlanSize = 70 << 10
+	// Plans that exceed the CPU's caches are fast only for successive rows, so a batch has one byte for every
+	// planSizePerBatchByte of them, up to maxRaisedBatchSize.
+	planSizePerBatchByte = 20
+	maxRaisedBatchSize   = 8 << 20
 	// minParallelOperationCount is the size from which the other rows of a batch outweigh a hot one.
 	minParallelOperationCount = 1000
 	// maxBackendMemory bounds the private memory of the workers' backends, each of which needs backendBaseSize besides its plans.
@@ -59,7 +65,7 @@ func (b *batcher) openBatch(capacity int) {
 	var completedIndex schedule.CommitIndex
 	b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
 		completedIndex = scheduler.GetCompletedIndex()
-		b.fullSize = scheduler.GetBatchSize()
+		b.fullSize = max(scheduler.GetBatchSize(), min(b.getPlanSize()/planSizePerBatchByte, maxRaisedBatchSize))
 		scheduler.LimitWorkers(b.getMaxWorkerCount())
 	})
 	b.planner.Forget(completedIndex)
@@ -67,12 +73,17 @@ func (b *batcher) openBatch(capacity int) {
 	b.preparePlanner.UniqueOrder = b.planner.UniqueOrder
 }
 
+// getPlanSize estimates the memory of one backend's plans, including those of batches that no worker has yet encoded.
+func (b *batcher) getPlanSize() int {
+	return max(int(b.executor.connector.activity.planSize.Load()), b.planner.GetTableCount()*minTablePlanSize)
+}
+
 // getMaxWorkerCount assumes that every worker in use prepares every statement.
 func (b *batcher) getMaxWorkerCount() int {
 	if b.hasHotRows {
 		return 1 // every open transaction would keep the versions of the others from being pruned
 	}
-	count := int(maxBackendMemory / (backendBaseSize + b.executor.connector.activity.planSize.Load()))
+	count := maxBackendMemory / (backendBaseSize + b.getPlanSize())
 	if !b.hasPrepares {
 		count *= 2 // the scheduler reserves half for PREPAREs
 	}

@@ -1,6 +1,7 @@
 package apply_test
 
 import (
+	"fmt"
 	"testing"
 
 	"pgfanout/testbed/topology"
@@ -47,6 +48,20 @@ func TestKeylessRowsWithIncomparableValues(t *testing.T) {
 	top.Publisher.MustExec(t, `INSERT INTO item VALUES ('[1]', '{[1]}'), ('[1,2]', '{[1]}'), ('[1,2]', '{"[1,2]"}')`)
 	top.RequireConverged(t)
 	top.Publisher.MustExec(t, "DELETE FROM item WHERE vector_dims(history[1]) = 2")
+	top.RequireConverged(t)
+	requireNoReplay(t, subscriber)
+}
+
+func TestWideRowsAreBatched(t *testing.T) {
+	schema := "CREATE TABLE item (id int PRIMARY KEY, code int UNIQUE, tags int[], body text"
+	for index := range 40 {
+		schema += fmt.Sprintf(", number_%d int DEFAULT %[1]d CHECK (number_%[1]d >= 0)", index)
+	}
+	top, subscriber := start(t, schema+")", "")
+	commitBacklog(t, top, "INSERT INTO item SELECT g, g, ARRAY[g], "+longText+" FROM generate_series(1, 20) g")
+	top.RequireConverged(t)
+	commitBacklog(t, top, "UPDATE item SET number_7 = nullif(id, 3)", "UPDATE item SET number_8 = id WHERE id > 5",
+		"UPDATE item SET id = -id WHERE id % 3 = 0", "DELETE FROM item WHERE id % 4 = 0")
 	top.RequireConverged(t)
 	requireNoReplay(t, subscriber)
 }

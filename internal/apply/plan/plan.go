@@ -47,6 +47,7 @@ type Planner struct {
 	tracker           tracker
 	rowValues         rowValues                       // only with UniqueOrderByValue
 	truncationIndexes map[pg.OID]schedule.CommitIndex // of each table's last TRUNCATE
+	tables            map[*target.Table]bool          // that have had a change
 	transaction       openTransaction
 
 	oldValues, newValues, mergedValues []entry.Value
@@ -59,6 +60,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 		return err
 	}
 	next := step{Operation: operation, table: table, dependency: max(p.tracker.barrier, p.getTruncationDependency(batch, table))}
+	p.addTable(table)
 	isBarrier := batch.isRowByRow || table.NeedsBarrier
 	p.transaction.addChange(&next)
 	switch {
@@ -82,6 +84,18 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	batch.addStep(next, !table.HasOtherUniqueIndex)
 	return nil
 }
+
+func (p *Planner) addTable(table *target.Table) {
+	if p.tables == nil {
+		p.tables = map[*target.Table]bool{}
+	}
+	if !p.tables[table] {
+		p.tables[table] = true
+	}
+}
+
+// GetTableCount returns the number of tables for which the planner has had a change.
+func (p *Planner) GetTableCount() int { return len(p.tables) }
 
 // addIdentifiedStep merges next into the last write of its row, or orders it after that.
 func (p *Planner) addIdentifiedStep(batch *Batch, next step) {

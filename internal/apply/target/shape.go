@@ -18,6 +18,7 @@ type shape struct {
 	isBackward          bool // finds rows by getBackwardCondition
 	mayMatchOwnRow      bool // see Operation
 	keepsDeferrableKeys bool // see Operation
+	isSubscripted       bool // reads the arrays by subscript instead of unnest
 	sizeClass           uint8
 	nullMatches         string // a rune for each indexed match column that is NULL; only without Key
 }

@@ -46,6 +46,10 @@ func (b *builder) addInput(typeName string) string {
 		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s", number, typeName))
 		return b.inputs[number-1]
 	}
+	if b.shape.isSubscripted {
+		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s[]", number, typeName))
+		return "(" + b.inputs[number-1] + ")[u.subscript]"
+	}
 	// In a select list, unnest streams its values; in FROM it would store them first.
 	b.inputs = append(b.inputs, fmt.Sprintf("pg_catalog.unnest($%d::%s[]) AS p%d", number, typeName, number))
 	return fmt.Sprintf("u.p%d", number)
@@ -67,6 +71,10 @@ func (b *builder) addColumnInput(column *Column) string {
 func (b *builder) getSource() string {
 	if b.shape.isSingleRow {
 		return "(SELECT) u"
+	}
+	if b.shape.isSubscripted {
+		// The condition gives every parameter a type, and the planner removes it.
+		return fmt.Sprintf("(SELECT pg_catalog.generate_subscripts(%s, 1) AS subscript WHERE true OR ROW(%s) IS NULL) u", b.inputs[0], strings.Join(b.inputs, ", "))
 	}
 	return "(SELECT " + strings.Join(b.inputs, ", ") + ") u"
 }

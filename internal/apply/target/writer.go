@@ -16,6 +16,13 @@ import (
 const (
 	// minCopyRowCount is the number of rows from which COPY is faster than INSERT.
 	minCopyRowCount = 100
+	// Each unnest has a fixed cost, and a subscript one that can grow with its value. Subscripts are
+	// faster from minSubscriptColumnCount columns, and up to maxSubscriptRowCount rows.
+	minSubscriptColumnCount = 32
+	maxSubscriptRowCount    = 64
+	// Above largePlanSize, a statement with arrays is worth its plan only from minRareArrayLength rows.
+	largePlanSize      = 32 << 20
+	minRareArrayLength = 32
 )
 
 // Writer queues statements on one connection. It reuses its buffers.
@@ -87,7 +94,11 @@ func (w *Writer) findNullMatches(t *Table, old entry.Tuple) (columns string, err
 
 // writeRows queues one statement, or one for each of a few changes.
 func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
-	if len(operations) >= s.partition.getMinArrayLength() || !operations[0].Kind.IsChange() {
+	minArrayLength := s.partition.getMinArrayLength()
+	if w.PlanSize.Load() > largePlanSize && !t.needsScan() {
+		minArrayLength = minRareArrayLength
+	}
+	if len(operations) >= minArrayLength || !operations[0].Kind.IsChange() {
 		return w.writeStatement(t, s, operations)
 	}
 	for index := range operations {
@@ -100,6 +111,7 @@ func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
 
 func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error {
 	s.isSingleRow = len(operations) == 1
+	s.isSubscripted = t.Key != nil && len(t.Columns) >= minSubscriptColumnCount && len(operations) <= maxSubscriptRowCount
 	for index := range operations {
 		operation := &operations[index]
 		s.kinds |= operation.Kind
