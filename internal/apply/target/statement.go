@@ -82,10 +82,10 @@ func (b *builder) getSource() string {
 func (b *builder) build() string {
 	switch {
 	case b.shape.kinds == Insert && b.shape.isSingleRow && len(b.Columns) > 0:
-		return fmt.Sprintf("INSERT INTO %s %s VALUES (%s)", b.shape.partition.name, b.getInsertColumns(), strings.Join(b.newValues, ", "))
+		return fmt.Sprintf("INSERT INTO %s %s VALUES (%s)", b.Source.Name.Quote(), b.getInsertColumns(), strings.Join(b.newValues, ", "))
 	case b.shape.kinds == Insert:
 		return fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s",
-			b.shape.partition.name, b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
+			b.Source.Name.Quote(), b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
 	case b.shape.kinds == Validate:
 		return b.buildValidate()
 	case b.shape.kinds == ProbeUnique:
@@ -162,12 +162,13 @@ func (b *builder) buildMerge() string {
 		if b.shape.kinds&kind == 0 {
 			return
 		}
+		conditions = append(conditions, b.listAttachmentConditions()...)
 		if b.tag != "" {
 			conditions = append(conditions, fmt.Sprintf("%s = %d", b.tag, kind))
 		}
 		fmt.Fprintf(&sql, " WHEN %s THEN %s", strings.Join(append([]string{match}, conditions...), " AND "), action)
 	}
-	hasCondition := b.tag != ""
+	hasCondition := b.tag != "" || b.shape.partition != b.root
 	if b.shape.kinds&Update != 0 {
 		assignments, conditions := b.getAssignments()
 		conditions = append(conditions, b.listKeptKeyConditions()...)
@@ -189,7 +190,7 @@ func (b *builder) buildMerge() string {
 
 // buildRowChange changes one row with a statement that fires only the triggers of its own kind.
 func (b *builder) buildRowChange() string {
-	match := strings.Join(append(b.listKeptKeyConditions(), b.getRowCondition()), " AND ")
+	match := strings.Join(slices.Concat([]string{b.getRowCondition()}, b.listKeptKeyConditions(), b.listAttachmentConditions()), " AND ")
 	requireRow := " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
 	if b.HasTriggers && b.shape.isRowByRow {
 		// A BEFORE trigger can suppress the change of a row that exists.
