@@ -15,9 +15,9 @@ import (
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/apply/target/targettest"
 	"pgfanout/internal/format/schema"
 	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/targettest"
 )
 
 var (

@@ -9,10 +9,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/apply/target/targettest"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/targettest"
 	"pgfanout/testbed/values"
 )
 
