@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -111,6 +112,15 @@ func TestDocumentedRolesSuffice(t *testing.T) {
 	top.RequireConverged(t)
 }
 
+// listAnchors returns the anchors that GitHub derives from the headings of a page.
+func listAnchors(page string) (anchors []string) {
+	punctuationPattern := regexp.MustCompile(`[^\w -]`)
+	for _, heading := range regexp.MustCompile(`(?m)^#+ (.+)$`).FindAllStringSubmatch(page, -1) {
+		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
+	}
+	return anchors
+}
+
 func TestLinksResolve(t *testing.T) {
 	linkPattern := regexp.MustCompile(`\]\(([^):#]+)(?:#([^)]+))?\)`)
 	pages, err := filepath.Glob(filepath.Join(repositoryRoot, "docs/*.md"))
@@ -121,7 +131,7 @@ func TestLinksResolve(t *testing.T) {
 			target := filepath.Join(filepath.Dir(page), link[1])
 			if _, err := os.Stat(filepath.Join(repositoryRoot, target)); err != nil {
 				t.Errorf("%s: %v", page, err)
-			} else if link[2] != "" && !strings.Contains(strings.ToLower(strings.ReplaceAll(readPage(t, target), " ", "-")), "#-"+link[2]+"\n") {
+			} else if link[2] != "" && !slices.Contains(listAnchors(readPage(t, target)), link[2]) {
 				t.Errorf("%s: %s has no heading %s", page, target, link[2])
 			}
 		}
