@@ -17,7 +17,7 @@ linters:
     depguard:
       rules:
         product:
-          files: ["**/internal/**", "**/cmd/pgfanout/**", "!$test"]
+          files: ["**/internal/**", "**/cmd/pgfanout/**", "!$test", "!**/targettest/**"]
           deny: [{ pkg: pgfanout/testbed }]
         base:
           files: ["**/internal/base/**", "!$test"]
@@ -65,7 +65,7 @@ linters:
           allow: [pgfanout/internal/base, pgfanout/internal/changelog, pgfanout/internal/config, pgfanout/internal/decode, pgfanout/internal/format, pgfanout/internal/protocol, pgfanout/internal/publication, pgfanout/internal/publisher, pgfanout/internal/relay]
           deny: [{ pkg: pgfanout/ }]
         apply:
-          files: ["**/internal/apply/**", "!$test"]
+          files: ["**/internal/apply/**", "!$test", "!**/targettest/**"]
           list-mode: lax
           allow: [pgfanout/internal/apply, pgfanout/internal/base, pgfanout/internal/config, pgfanout/internal/format, pgfanout/internal/protocol]
           deny: [{ pkg: pgfanout/ }]
