@@ -114,7 +114,8 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 		IsTwoPhase: s.subscription.IsTwoPhase(), Send: adaptToApplier(s.request, output.SendMessages), OnCorruption: s.recordCorruption,
 	}
 	var err error
-	if options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications); err != nil {
+	options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications)
+	if err != nil {
 		return options, protocol.NewError(protocol.CodeBlocked, "%v", err)
 	}
 	if s.request.Generation == 0 || len(s.request.CopyTables) > 0 {
@@ -126,7 +127,8 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 	if s.request.Generation == 0 {
 		return options, nil
 	}
-	options.Position, options.OwedPrepares = s.request.Position.LSN, slices.Compact(slices.Sorted(slices.Values(s.request.OwedPrepares)))
+	options.Position = s.request.Position.LSN
+	options.OwedPrepares = slices.Compact(slices.Sorted(slices.Values(s.request.OwedPrepares)))
 	if options.Position == 0 || slices.ContainsFunc(options.OwedPrepares, func(lsn pg.LSN) bool { return lsn == 0 || lsn >= options.Position }) {
 		return options, protocol.NewError(protocol.CodeBlocked, "invalid stream request: expected 0 < owed_prepares < position, actual position %s", options.Position)
 	}
@@ -156,7 +158,8 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 }
 
 func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Options) error {
-	name, position := s.subscription.Name, s.request.Position
+	name := s.subscription.Name
+	position := s.request.Position
 	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
 		return err
 	}

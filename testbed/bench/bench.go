@@ -88,7 +88,8 @@ func Run(ctx context.Context, options Options) error {
 	startTime := time.Now()
 	var errs []error
 	for index, scenario := range selected {
-		r.scenarioName, r.isKept = scenario.name, r.Keep && index == len(selected)-1
+		r.scenarioName = scenario.name
+		r.isKept = r.Keep && index == len(selected)-1
 		scenarioCtx, cancel := context.WithTimeout(ctx, r.Timeout*time.Duration(r.RepeatCount))
 		err := scenario.run(scenarioCtx, r)
 		cancel()

@@ -103,7 +103,8 @@ func (d *deployment) addStoppedSets(ctx context.Context) ([]*replicaSet, error) 
 func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, err error) {
 	r := d.runner
 	if c.twoPhaseShare > 0 && !c.isTwoPhaseOff {
-		if b.flushTime, err = measureFlushTime(ctx, r.cluster.getSubscriber(0)); err != nil {
+		b.flushTime, err = measureFlushTime(ctx, r.cluster.getSubscriber(0))
+		if err != nil {
 			return b, err
 		}
 	}
@@ -112,10 +113,12 @@ func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, er
 			return b, err
 		}
 	}
-	if b.size, err = c.commitTransactions(ctx, d); err != nil {
+	b.size, err = c.commitTransactions(ctx, d)
+	if err != nil {
 		return b, err
 	}
-	if b.lastProbeID, err = probe.Commit(ctx, d.Publisher.GetDSN()); err != nil {
+	b.lastProbeID, err = probe.Commit(ctx, d.Publisher.GetDSN())
+	if err != nil {
 		return b, err
 	}
 	if c.isDecodeMeasured {
@@ -177,7 +180,8 @@ func (c catchUp) commitSmallTransactions(ctx context.Context, d *deployment, tra
 
 // measureDecode times the stopped relay on the backlog, and leaves it running.
 func (d *deployment) measureDecode(ctx context.Context, transactionCount float64) error {
-	r, relay := d.runner, d.Relays[0]
+	r := d.runner
+	relay := d.Relays[0]
 	contender := r.Contenders[0]
 	endLSN, err := d.MarkPosition(ctx)
 	if err != nil {
@@ -190,7 +194,8 @@ func (d *deployment) measureDecode(ctx context.Context, transactionCount float64
 	if _, err := d.startRelay(ctx, endLSN); err != nil {
 		return err
 	}
-	decodeTime, cpuTime := time.Since(startTime), readCPUTimes(relay.GetPID()).sumSince(nil)
+	decodeTime := time.Since(startTime)
+	cpuTime := readCPUTimes(relay.GetPID()).sumSince(nil)
 	_, err = r.recordPeakRSS(relayMemory, contender, relay.Daemon)
 	// A clean stop makes the change log durable.
 	if err := errors.Join(err, relay.Stop(ctx)); err != nil {
@@ -211,7 +216,8 @@ func (d *deployment) measureDecode(ctx context.Context, transactionCount float64
 }
 
 func (c catchUp) timeSet(ctx context.Context, set *replicaSet, b backlog) error {
-	d, r := set.deployment, set.deployment.runner
+	d := set.deployment
+	r := set.deployment.runner
 	if err := r.cluster.writeCheckpoints(ctx); err != nil {
 		return err
 	}
@@ -242,7 +248,8 @@ func (c catchUp) timeSet(ctx context.Context, set *replicaSet, b backlog) error 
 		m.unit = "rows/s"
 	}
 	if b.flushTime > 0 {
-		m.flushTime, m.rooflineRate = b.flushTime, 1/(c.twoPhaseShare*b.flushTime.Seconds())
+		m.flushTime = b.flushTime
+		m.rooflineRate = 1 / (c.twoPhaseShare * b.flushTime.Seconds())
 	}
 	message := fmt.Sprintf("%s: %.0f %s in %.3f s", set.contender.Name, b.size/elapsed.Seconds(), m.unit, elapsed.Seconds())
 	if !set.contender.isBuiltIn() {

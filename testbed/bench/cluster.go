@@ -119,7 +119,8 @@ func (c *cluster) start(ctx context.Context, subscriberCount int, profile server
 			if index > 0 {
 				options.FlushDelay = profile.flushDelay + c.options.FlushDelay
 			}
-			if c.servers[index], err = pgserver.Start(ctx, options); err != nil {
+			c.servers[index], err = pgserver.Start(ctx, options)
+			if err != nil {
 				return err
 			}
 			return c.servers[index].PreallocateWAL(ctx, walSize)

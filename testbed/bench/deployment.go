@@ -81,9 +81,12 @@ func (r *runner) deploy(ctx context.Context, l layout, contender Contender) (*de
 	if contender.isBuiltIn() {
 		contender = r.Contenders[0]
 	}
-	options.Subscriptions, options.PublisherServer = nil, r.cluster.getPublisher()
-	options.Binary, options.RelayKeys = contender.Binary, r.RelayKeys
-	if d.Topology, err = topology.Create(ctx, options); err != nil {
+	options.Subscriptions = nil
+	options.PublisherServer = r.cluster.getPublisher()
+	options.Binary = contender.Binary
+	options.RelayKeys = r.RelayKeys
+	d.Topology, err = topology.Create(ctx, options)
+	if err != nil {
 		return nil, err
 	}
 	d.Relays[0].Options.Environment = contender.Environment

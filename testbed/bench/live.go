@@ -99,7 +99,8 @@ func (s *replicaSet) measureLag(ctx context.Context, options load.Options, injec
 	if err != nil {
 		return nil, err
 	}
-	result.publisherCPUTime, result.relayCPUTime = publisherAfter.sumSince(publisherBefore), s.readRelayCPUTimes().sumSince(relayBefore)
+	result.publisherCPUTime = publisherAfter.sumSince(publisherBefore)
+	result.relayCPUTime = s.readRelayCPUTimes().sumSince(relayBefore)
 	result.samples = result.selectFraction(0.1, 1)
 	r.logf("%s: %v; lag p50 %.1f ms, p99 %.1f ms, max %.1f ms", s.contender.Name, result.counts,
 		result.samples.GetPercentile(50), result.samples.GetPercentile(99), result.samples.GetPercentile(100))
@@ -121,7 +122,8 @@ func (s *replicaSet) runLoad(ctx context.Context, options load.Options, injectFa
 	if injectFaults != nil {
 		faultErr = injectFaults(ctx)
 	}
-	if result.counts, err = generator.Wait(); err != nil || faultErr != nil {
+	result.counts, err = generator.Wait()
+	if err != nil || faultErr != nil {
 		return errors.Join(err, faultErr)
 	}
 	result.samples, err = meter.Finish()
@@ -131,7 +133,8 @@ func (s *replicaSet) runLoad(ctx context.Context, options load.Options, injectFa
 // getPeakLoad returns Options.Rate with 1% two-phase transactions, for a scaled duration.
 func (d *deployment) getPeakLoad(duration time.Duration) load.Options {
 	options := d.getLoadOptions(0.01)
-	options.Rate, options.Duration = d.runner.Rate, d.runner.scaleDuration(duration)
+	options.Rate = d.runner.Rate
+	options.Duration = d.runner.scaleDuration(duration)
 	return options
 }
 
@@ -161,7 +164,9 @@ func (s *replicaSet) addResourceUse(result *liveResult, publisherTargetRatio flo
 	if s.contender.isBuiltIn() {
 		return nil
 	}
-	cost.key, cost.title, cost.targetRatio = r.scenarioName+"-relay-cpu", "... relay CPU", 0
+	cost.key = r.scenarioName + "-relay-cpu"
+	cost.title = "... relay CPU"
+	cost.targetRatio = 0
 	r.report.add(cost, s.contender, result.getMicrosecondsPerTransaction(result.relayCPUTime))
 	size, err := r.recordPeakRSS(relayMemory, s.contender, s.deployment.Relays[0].Daemon)
 	r.report.add(measure{key: r.scenarioName + "-relay-rss", title: "... relay peak RSS", unit: "MiB", isLowerBetter: true}, s.contender, size)
@@ -197,8 +202,10 @@ func newLightLoadScenario(l layout) func(context.Context, *runner) error {
 func runLagWithOpenTransactions(ctx context.Context, r *runner) error {
 	return r.forEachLiveSet(ctx, allSubscribers, func(set *replicaSet) error {
 		options := set.deployment.getPeakLoad(r.VerdictDelay + 10*time.Second)
-		options.OpenCount, options.OpenDuration = r.OpenCount, r.scaleDuration(20*time.Second)
-		options.VerdictDelay, options.MaxDelayedCount = r.scaleDuration(r.VerdictDelay), maxDelayedCount
+		options.OpenCount = r.OpenCount
+		options.OpenDuration = r.scaleDuration(20 * time.Second)
+		options.VerdictDelay = r.scaleDuration(r.VerdictDelay)
+		options.MaxDelayedCount = maxDelayedCount
 		result, err := set.measureLag(ctx, options, nil)
 		if err != nil {
 			return err
@@ -217,7 +224,8 @@ func newSlotScenario(slotCount int) func(context.Context, *runner) error {
 	return func(ctx context.Context, r *runner) error {
 		return r.forEachLiveSet(ctx, layout{workloadName: "freight", subscriberCount: slotCount}, func(set *replicaSet) error {
 			options := set.deployment.getPeakLoad(10 * time.Second)
-			options.Rate, options.TwoPhaseShare = r.Rate/4, 0
+			options.Rate = r.Rate / 4
+			options.TwoPhaseShare = 0
 			result, err := set.measureLag(ctx, options, nil)
 			if err != nil {
 				return err

@@ -23,10 +23,12 @@ var curveColors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00"
 func renderPlot(curves []curve) []byte {
 	const left, right, top, bottom = 80.0, 730.0, 70.0, 390.0
 	const minLag = 0.1
-	maxRate, maxLag := 1.0, 100.0
+	maxRate := 1.0
+	maxLag := 100.0
 	for _, c := range curves {
 		for _, p := range c.points {
-			maxRate, maxLag = max(maxRate, p.rate), max(maxLag, p.p99)
+			maxRate = max(maxRate, p.rate)
+			maxLag = max(maxLag, p.p99)
 		}
 	}
 	rateStep := math.Pow(10, math.Ceil(math.Log10(maxRate/10)))

@@ -294,6 +294,7 @@ func (s *replicaSet) drop(ctx context.Context) error {
 		}
 		return replica.Drop(ctx)
 	})
-	s.replicas, s.deployment.activeSet = nil, nil
+	s.replicas = nil
+	s.deployment.activeSet = nil
 	return err
 }

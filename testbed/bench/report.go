@@ -47,7 +47,8 @@ type report struct{ rows []*row }
 func (r *report) getRow(m measure) *row {
 	index := slices.IndexFunc(r.rows, func(existing *row) bool { return existing.key == m.key })
 	if index < 0 {
-		index, r.rows = len(r.rows), append(r.rows, &row{measure: m, values: map[string][]float64{}})
+		index = len(r.rows)
+		r.rows = append(r.rows, &row{measure: m, values: map[string][]float64{}})
 	}
 	return r.rows[index]
 }
@@ -95,20 +96,25 @@ func (r *row) formatValues(name string) string {
 
 // formatTarget describes the target and whether a contender's median meets it.
 func (r *row) formatTarget(name string) string {
-	value, ratio := r.getMedian(name), r.getRatio(name)
+	value := r.getMedian(name)
+	ratio := r.getRatio(name)
 	var text string
 	var isMet bool
 	switch {
 	case r.targetRatio > 0 && r.rooflineRate > 0 && r.targetRatio*r.getMedian(builtInName) > rooflineShare*r.rooflineRate:
-		text, isMet = fmt.Sprintf("%gx, capped at 80%% of the roofline", r.targetRatio), value >= rooflineShare*r.rooflineRate
+		text = fmt.Sprintf("%gx, capped at 80%% of the roofline", r.targetRatio)
+		isMet = value >= rooflineShare*r.rooflineRate
 	case r.targetRatio > 0 && math.IsNaN(ratio):
 		return fmt.Sprintf("%gx", r.targetRatio)
 	case r.targetRatio > 0:
-		text, isMet = fmt.Sprintf("%gx", r.targetRatio), ratio >= r.targetRatio
+		text = fmt.Sprintf("%gx", r.targetRatio)
+		isMet = ratio >= r.targetRatio
 	case r.limit > 0 && r.isLowerBetter:
-		text, isMet = "<= "+formatNumber(r.limit), value <= r.limit
+		text = "<= " + formatNumber(r.limit)
+		isMet = value <= r.limit
 	case r.limit > 0:
-		text, isMet = ">= "+formatNumber(r.limit), value >= r.limit
+		text = ">= " + formatNumber(r.limit)
+		isMet = value >= r.limit
 	default:
 		return ""
 	}

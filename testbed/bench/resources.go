@@ -102,7 +102,8 @@ func (s *replicaSet) recordBackendMemory(ctx context.Context, replica *topology.
 
 // profile runs action, and meanwhile Options.ProfileCommand, which then receives SIGINT.
 func (s *replicaSet) profile(ctx context.Context, action func() error) error {
-	d, first := s.deployment, s.replicas[0]
+	d := s.deployment
+	first := s.replicas[0]
 	if d.runner.ProfileCommand == "" {
 		return action()
 	}

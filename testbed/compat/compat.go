@@ -69,7 +69,8 @@ func Run(ctx context.Context, options Options) (*Statistics, error) {
 			defer mutex.Unlock()
 			result := "ok"
 			if err != nil {
-				failedSeeds, result = append(failedSeeds, r.seed), "FAILED: "+err.Error()
+				failedSeeds = append(failedSeeds, r.seed)
+				result = "FAILED: " + err.Error()
 			}
 			_, err = fmt.Fprintf(options.Output, "%s: %s\n", r, result)
 			return err

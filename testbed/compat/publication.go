@@ -31,7 +31,9 @@ func (s *script) generatePublish(t *table, columns []*column) string {
 	addTable := func(publication, name, columnList, filter string) string {
 		return fmt.Sprintf("ALTER PUBLICATION %s ADD TABLE %s %s %s; ", publication, name, columnList, filter)
 	}
-	name, columnList, filter := t.quoteName(), s.generateColumnList(t, columns), s.generateFilter(t, columns)
+	name := t.quoteName()
+	columnList := s.generateColumnList(t, columns)
+	filter := s.generateFilter(t, columns)
 	switch {
 	case t.isPartitioned && t.isViaRoot:
 		return addTable("roots", name, columnList, filter)

@@ -60,7 +60,8 @@ func (r *round) String() string {
 }
 
 func (r *round) run(ctx context.Context) (err error) {
-	if r.top, err = topology.Create(ctx, r.generateOptions()); err != nil {
+	r.top, err = topology.Create(ctx, r.generateOptions())
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.top.Close()) }()
@@ -137,7 +138,8 @@ func (r *round) start(ctx context.Context) (err error) {
 	if err = r.addRoleSettings(ctx); err != nil {
 		return err
 	}
-	if r.log.recorder, err = oracle.StartRecorder(ctx, r.top.Publisher.Server, r.top.Publisher.DatabaseName); err != nil {
+	r.log.recorder, err = oracle.StartRecorder(ctx, r.top.Publisher.Server, r.top.Publisher.DatabaseName)
+	if err != nil {
 		return err
 	}
 	r.top.Keys["ignored_logical_slots"] = []string{r.log.recorder.GetLogicalSlot()}
@@ -149,7 +151,8 @@ func (r *round) start(ctx context.Context) (err error) {
 	}
 	return topology.WaitUntil(ctx, func(ctx context.Context) (err error) {
 		r.log.startLSN, err = r.top.MarkPosition(ctx)
-		if r.log.endLSN = r.log.startLSN; err == nil {
+		r.log.endLSN = r.log.startLSN
+		if err == nil {
 			err = r.log.readLog(ctx, r.top)
 		}
 		return err

@@ -92,7 +92,8 @@ func (s *script) generateTable(number int) *table {
 	}
 	t.hasPartitionKeys = t.isPartitioned && t.identity == identityPrimaryKey && drawPercent(s.random, 50)
 	t.columns = []*column{s.generateKeyColumn(t), {name: "region", sqlType: "int2", attributes: "NOT NULL", generate: generateRegion}}
-	if t.hasUniqueCode = drawPercent(s.random, 25); t.hasUniqueCode {
+	t.hasUniqueCode = drawPercent(s.random, 25)
+	if t.hasUniqueCode {
 		t.columns = append(t.columns, &column{name: "code", sqlType: "int4", generate: func(random *rand.Rand) string { return fmt.Sprint(random.IntN(60)) }})
 	}
 	// PostgreSQL 18 refuses updates if a full identity has an unpublished generated column.

@@ -72,9 +72,12 @@ func startCluster(t *testing.T) *cluster {
 		c.servers[name] = pgserver.StartForTest(t, pgserver.Options{Settings: map[string]string{"max_prepared_transactions": "2100"}})
 	}
 	c.execute(ParticipantPublisher, freight.GetPublisherSQL())
-	c.options.PublisherDSN, c.options.LedgerDSN = c.servers[ParticipantPublisher].GetDSN("postgres"), c.servers[ParticipantLedger].GetDSN("postgres")
-	c.options.DataDirectory, c.options.HistoryPath = filepath.Join(directory, "data"), filepath.Join(directory, "history")
-	c.options.Rate, c.options.AbortShare = 5000, 0
+	c.options.PublisherDSN = c.servers[ParticipantPublisher].GetDSN("postgres")
+	c.options.LedgerDSN = c.servers[ParticipantLedger].GetDSN("postgres")
+	c.options.DataDirectory = filepath.Join(directory, "data")
+	c.options.HistoryPath = filepath.Join(directory, "history")
+	c.options.Rate = 5000
+	c.options.AbortShare = 0
 	return c
 }
 
@@ -123,7 +126,9 @@ func (c *cluster) startCoordinator() *process.Process {
 
 // startInDoubt returns a coordinator whose count payments are prepared and wait for SIGTERM.
 func (c *cluster) startInDoubt(count int) *process.Process {
-	c.options.Count, c.options.MaxInDoubt, c.options.VerdictDelay = count, count, time.Hour
+	c.options.Count = count
+	c.options.MaxInDoubt = count
+	c.options.VerdictDelay = time.Hour
 	coordinator := c.startCoordinator()
 	c.waitForEvents(OperationPrepare, 2*count)
 	return coordinator

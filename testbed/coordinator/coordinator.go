@@ -89,18 +89,21 @@ func Run(ctx context.Context, options Options, logger *slog.Logger) (err error) 
 		defer file.Close()
 		c.history.output = file
 	}
-	if c.log, err = openDecisionLog(vfs.OS, options.DataDirectory, defaultCompactionSize); err != nil {
+	c.log, err = openDecisionLog(vfs.OS, options.DataDirectory, defaultCompactionSize)
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.log.closeFile()) }()
 	c.runPrefix = options.Name + ":" + c.log.id + "-"
 	c.run = c.runPrefix + newIdentifier()
 	connectionCount := 2 * options.Concurrency
-	if c.publisher, err = newParticipant(ParticipantPublisher, options.PublisherDSN, publisherSetup, c.run, connectionCount, c.history); err != nil {
+	c.publisher, err = newParticipant(ParticipantPublisher, options.PublisherDSN, publisherSetup, c.run, connectionCount, c.history)
+	if err != nil {
 		return err
 	}
 	defer c.publisher.pool.Close()
-	if c.ledger, err = newParticipant(ParticipantLedger, options.LedgerDSN, ledgerSetup, c.run, connectionCount, c.history); err != nil {
+	c.ledger, err = newParticipant(ParticipantLedger, options.LedgerDSN, ledgerSetup, c.run, connectionCount, c.history)
+	if err != nil {
 		return err
 	}
 	defer c.ledger.pool.Close()

@@ -13,9 +13,12 @@ import (
 
 func TestVerdictsFollowAbortShare(t *testing.T) {
 	c := startCluster(t)
-	c.options.Count, c.options.AbortShare, c.options.VerdictDelayJitter = 300, 0.3, 20*time.Millisecond
+	c.options.Count = 300
+	c.options.AbortShare = 0.3
+	c.options.VerdictDelayJitter = 20 * time.Millisecond
 	c.waitForSuccess(c.startCoordinator())
-	commitCount, rollbackCount := c.checkAtomicity(), len(c.listEvents(OperationRollback, OutcomeAcknowledged))/2
+	commitCount := c.checkAtomicity()
+	rollbackCount := len(c.listEvents(OperationRollback, OutcomeAcknowledged)) / 2
 	if commitCount+rollbackCount != 300 || rollbackCount < 60 || rollbackCount > 120 {
 		t.Errorf("expected about 90 rollbacks among 300 verdicts, actual %d rollbacks and %d commits", rollbackCount, commitCount)
 	}
@@ -107,7 +110,9 @@ func TestLatePrepareIsRolledBackWhileOthersWait(t *testing.T) {
 
 func TestKillsUnderLoad(t *testing.T) {
 	c := startCluster(t)
-	c.options.Rate, c.options.AbortShare, c.options.VerdictDelayJitter = 1000, 0.2, 30*time.Millisecond
+	c.options.Rate = 1000
+	c.options.AbortShare = 0.2
+	c.options.VerdictDelayJitter = 30 * time.Millisecond
 	random := rand.New(rand.NewPCG(1, 0))
 	coordinator := c.startCoordinator()
 	for round := range 12 {

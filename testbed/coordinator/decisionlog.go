@@ -58,7 +58,8 @@ func openDecisionLog(filesystem vfs.FS, directory string, compactionSize int) (*
 	}
 	contents, err := vfs.ReadFile(filesystem, log.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		log.id, err = newIdentifier(), nil
+		log.id = newIdentifier()
+		err = nil
 	} else if err == nil {
 		log.id, err = parseLog(contents, log.committed)
 	}
@@ -86,7 +87,8 @@ func parseLog(contents []byte, committed map[string]struct{}) (id string, err er
 			if len(tokens) < 2 || tokens[0] != logVersion {
 				break
 			}
-			id, tokens = tokens[1], tokens[2:]
+			id = tokens[1]
+			tokens = tokens[2:]
 		}
 		for _, token := range tokens {
 			if token[0] == '+' {
@@ -146,7 +148,8 @@ func (l *decisionLog) forgetCommit(key string) {
 
 func (l *decisionLog) writeQueue() error {
 	l.mutex.Lock()
-	tokens, count := l.queue, l.queueCount
+	tokens := l.queue
+	count := l.queueCount
 	l.queue = nil
 	l.mutex.Unlock()
 

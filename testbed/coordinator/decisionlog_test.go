@@ -35,7 +35,8 @@ func mustRecordCommit(t *testing.T, log *decisionLog, key string) {
 
 func TestRecordedCommitsSurvivePowerLossAtEveryOperation(t *testing.T) {
 	const compactionSize, pendingCount = 200, 5
-	filesystem, random := vfstest.NewMemory(), rand.New(rand.NewPCG(1, 0))
+	filesystem := vfstest.NewMemory()
+	random := rand.New(rand.NewPCG(1, 0))
 	log := openTestLog(t, filesystem, compactionSize)
 	var pending []string
 	filesystem.SetHook(func(operation vfstest.Operation, _ string) error {

@@ -74,11 +74,13 @@ func (h *history) recordRequest(event Event, send func() error) error {
 	err := send()
 	event.Outcome = OutcomeAcknowledged
 	if err != nil {
-		event.Outcome, event.Error = OutcomeUnknown, err.Error()
+		event.Outcome = OutcomeUnknown
+		event.Error = err.Error()
 	}
 	// A FATAL error may follow a command that took effect.
 	if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound && serverError.SeverityUnlocalized == "ERROR" {
-		event.Outcome, event.SQLState = OutcomeRefused, serverError.Code
+		event.Outcome = OutcomeRefused
+		event.SQLState = serverError.Code
 	}
 	return errors.Join(err, h.writeEvent(event))
 }

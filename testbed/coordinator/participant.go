@@ -107,7 +107,8 @@ func (p *participant) prepareTransaction(ctx context.Context, key, query string,
 			return err
 		}
 		event := p.newEvent(OperationPrepare, key)
-		event.Details, isSent = details, true
+		event.Details = details
+		isSent = true
 		return p.sendCommand(ctx, conn, "PREPARE TRANSACTION ", event)
 	})
 	return details, isSent, err

@@ -27,8 +27,10 @@ func (t *statusTable) format(ctx context.Context) (string, error) {
 		return "", err
 	}
 	counts := t.generator.GetCounts()
-	previousCounts, previousStatus := t.previousCounts, t.previousStatus
-	t.previousCounts, t.previousStatus = counts, status
+	previousCounts := t.previousCounts
+	previousStatus := t.previousStatus
+	t.previousCounts = counts
+	t.previousStatus = status
 	if previousStatus == nil {
 		return "", nil
 	}

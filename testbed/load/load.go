@@ -157,7 +157,8 @@ func (g *Generator) connectAll(ctx context.Context) ([]*session, error) {
 	group.SetLimit(16)
 	for index := range sessions {
 		group.Go(func() (err error) {
-			if sessions[index], err = connect(ctx, g, index); err != nil || index <= g.options.ConnectionCount {
+			sessions[index], err = connect(ctx, g, index)
+			if err != nil || index <= g.options.ConnectionCount {
 				return err
 			}
 			return sessions[index].openTransaction()
@@ -198,7 +199,8 @@ func (g *Generator) run(ctx context.Context, sessions []*session) {
 	close(g.delayedVerdicts)
 	g.err = errors.Join(workersErr, others.Wait())
 	g.result = g.GetCounts()
-	g.result.Elapsed, g.result.CommittedLate = atEnd.Elapsed, g.result.Committed-atEnd.Committed
+	g.result.Elapsed = atEnd.Elapsed
+	g.result.CommittedLate = g.result.Committed - atEnd.Committed
 }
 
 // acquire waits until transactions are due and returns their number, or 0 at the end of the load.

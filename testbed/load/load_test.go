@@ -33,7 +33,9 @@ func TestEveryWorkloadKeepsItsInvariants(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			database, options := createPublisher(t, name)
-			options.TransactionCount, options.TwoPhaseShare, options.RollbackShare = 1000, 0.2, 0.3
+			options.TransactionCount = 1000
+			options.TwoPhaseShare = 0.2
+			options.RollbackShare = 0.3
 			counts, err := Run(t.Context(), options)
 			topology.RequireNoError(t, err)
 			if counts.Committed+counts.RolledBack+counts.Failed != 1000 || counts.RolledBack == 0 || counts.Prepared <= counts.RolledBack {
@@ -47,8 +49,12 @@ func TestEveryWorkloadKeepsItsInvariants(t *testing.T) {
 func TestOpenAndDelayedTransactionsEndAtStop(t *testing.T) {
 	t.Parallel()
 	database, options := createPublisher(t, "freight")
-	options.Rate, options.TwoPhaseShare, options.VerdictDelay, options.MaxDelayedCount = 500, 0.5, time.Hour, 7
-	options.OpenCount, options.OpenDuration = 5, 1000*time.Hour
+	options.Rate = 500
+	options.TwoPhaseShare = 0.5
+	options.VerdictDelay = time.Hour
+	options.MaxDelayedCount = 7
+	options.OpenCount = 5
+	options.OpenDuration = 1000 * time.Hour
 	generator, err := Start(t.Context(), options)
 	topology.RequireNoError(t, err)
 	for generator.GetCounts().Committed < 100 {

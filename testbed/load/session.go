@@ -138,7 +138,8 @@ func (s *session) queueTwoPhase(script *workload.Script) {
 	if g.options.VerdictDelay > 0 {
 		select {
 		case g.delayedSlots <- struct{}{}:
-			isDelayed, script = true, g.options.Workload.IsolatedScript
+			isDelayed = true
+			script = g.options.Workload.IsolatedScript
 		default:
 		}
 	}

@@ -152,7 +152,8 @@ func (s *scenario) prepareSubscriberFailover() []string {
 }
 
 func (s *scenario) prepareFailover() []string {
-	ctx, primary := s.t.Context(), s.top.Publisher
+	ctx := s.t.Context()
+	primary := s.top.Publisher
 	standby, dsn := s.startStandby(primary)
 	s.top.Keys = topology.Keys{"publisher": topology.Keys{"dsn": dsn}}
 	topology.RequireNoError(s.t, s.top.WriteConfig())

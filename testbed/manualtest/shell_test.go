@@ -66,9 +66,11 @@ var connectionPattern = regexp.MustCompile(`(?m)^export [A-Z]+="host=.*$`)
 func (s *shell) requireSuccess(script string) {
 	s.t.Helper()
 	command := exec.CommandContext(s.t.Context(), "bash", "-e", "-u", "-c", connectionPattern.ReplaceAllString(script, ""))
-	command.Dir, command.Env = s.directory, s.environment
+	command.Dir = s.directory
+	command.Env = s.environment
 	output, err := command.CombinedOutput()
-	if s.output += string(output); err != nil {
+	s.output += string(output)
+	if err != nil {
 		s.t.Fatalf("%v:\n%s\noutput:\n%s", err, script, output)
 	}
 	s.t.Logf("%s\n%s", script, output)

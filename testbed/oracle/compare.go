@@ -12,7 +12,8 @@ import (
 // log's. It allows for what only the log has: heartbeats, Fill messages, rewritten rows and entries without rows. Of
 // a prepared transaction that is later rolled back, pgoutput may send any prefix.
 func Compare(expected, actual []Transaction) error {
-	isRolledBack, isOmitted := map[pg.LSN]bool{}, map[pg.LSN]bool{}
+	isRolledBack := map[pg.LSN]bool{}
+	isOmitted := map[pg.LSN]bool{}
 	for _, transaction := range actual {
 		if transaction.Kind == entry.RollbackPrepared {
 			isRolledBack[transaction.PrepareLSN] = true
@@ -47,7 +48,8 @@ func Compare(expected, actual []Transaction) error {
 
 func compareTransaction(expected, actual Transaction, allowsPrefix bool) error {
 	// pgoutput sends neither the LSN of a PREPARE with its verdict, nor the start of a rollback's record.
-	expected.Timeline, expected.PrepareLSN = actual.Timeline, actual.PrepareLSN
+	expected.Timeline = actual.Timeline
+	expected.PrepareLSN = actual.PrepareLSN
 	if expected.Kind == entry.RollbackPrepared {
 		expected.LSN = actual.LSN
 	}
@@ -55,7 +57,9 @@ func compareTransaction(expected, actual Transaction, allowsPrefix bool) error {
 		return fmt.Errorf("expected %s, actual %s", expected, actual)
 	}
 	for index := range min(len(expected.Changes), len(actual.Changes)) {
-		if a, b := expected.Changes[index], actual.Changes[index]; !isChangeEqual(a, b) {
+		a := expected.Changes[index]
+		b := actual.Changes[index]
+		if !isChangeEqual(a, b) {
 			return fmt.Errorf("change %d of %s differs in a value, a type or a key flag:\nexpected %s\nactual   %s", index, actual, a, b)
 		}
 	}
@@ -69,7 +73,8 @@ func compareTransaction(expected, actual Transaction, allowsPrefix bool) error {
 
 func isValueEqual(expected, actual Value) bool {
 	if actual.Form == FormUnsupported && expected.Form != FormNull && expected.Form != FormUnchanged {
-		expected.Form, expected.Data = actual.Form, actual.Data
+		expected.Form = actual.Form
+		expected.Data = actual.Data
 	}
 	return expected == actual
 }

@@ -33,7 +33,8 @@ func ParseEntries(state *schema.State, messages []byte) ([]Transaction, error) {
 		if err != nil {
 			return nil, fmt.Errorf("parse entry %d: %w", len(parser.transactions), err)
 		}
-		parser.previousKind, messages = message.GetKind(), rest
+		parser.previousKind = message.GetKind()
+		messages = rest
 	}
 	if parser.previousKind != entry.MessageEnd {
 		return nil, errors.New("the last entry has no End message")
@@ -67,7 +68,8 @@ func (p *entryParser) parseMessage(message entry.Message) (err error) {
 	case entry.MessageRefill:
 		p.refill, err = entry.ParseRefill(message)
 	case entry.MessageSchema:
-		if transaction.Schema, err = entry.ParseSchema(message); err == nil {
+		transaction.Schema, err = entry.ParseSchema(message)
+		if err == nil {
 			p.applyChange(transaction.Schema)
 		}
 	case entry.MessageTable:
@@ -100,7 +102,8 @@ func (p *entryParser) parseChange(message entry.Message, change *Change) error {
 		if err != nil || table == nil || int(fill.ColumnIndex) >= len(table.Columns) {
 			return errors.Join(err, errUndefinedTable)
 		}
-		change.Table, change.New = table.Name.String(), []Value{convertValue(table.Columns[fill.ColumnIndex], fill.Value)}
+		change.Table = table.Name.String()
+		change.New = []Value{convertValue(table.Columns[fill.ColumnIndex], fill.Value)}
 		return nil
 	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 		row, err := entry.ParseRow(message)
@@ -112,7 +115,8 @@ func (p *entryParser) parseChange(message entry.Message, change *Change) error {
 		if table.OID == p.refill.Table {
 			change.refillFile = p.refill.FileNode
 		}
-		if change.Old, err = p.convertTuple(table, row.Old); err == nil {
+		change.Old, err = p.convertTuple(table, row.Old)
+		if err == nil {
 			change.New, err = p.convertTuple(table, row.New)
 		}
 		return err
@@ -132,7 +136,8 @@ func (p *entryParser) parseTruncate(message entry.Message, change *Change) error
 			names = append(names, table.Name.String())
 		}
 	}
-	if change.Table = strings.Join(names, " "); truncate.RestartIdentity {
+	change.Table = strings.Join(names, " ")
+	if truncate.RestartIdentity {
 		change.Text = restartIdentityText
 	}
 	return err

@@ -28,10 +28,12 @@ type pgoutputParser struct {
 
 func (p *pgoutputParser) readBytes(length int) (data []byte) {
 	if length > len(p.src) {
-		p.src, p.isTruncated = nil, true
+		p.src = nil
+		p.isTruncated = true
 		return nil
 	}
-	data, p.src = p.src[:length], p.src[length:]
+	data = p.src[:length]
+	p.src = p.src[length:]
 	return data
 }
 
@@ -83,7 +85,9 @@ func (p *pgoutputParser) readTwoPhaseHeader(kind entry.Kind) {
 	if kind == entry.RollbackPrepared {
 		p.readBytes(8) // the time of the PREPARE
 	}
-	header.Time, header.XID, header.GID = pg.Timestamp(p.readInteger(8)), pg.XID(p.readInteger(4)), p.readString()
+	header.Time = pg.Timestamp(p.readInteger(8))
+	header.XID = pg.XID(p.readInteger(4))
+	header.GID = p.readString()
 	p.transactions = append(p.transactions, Transaction{Header: header})
 }
 
@@ -142,7 +146,8 @@ func (p *pgoutputParser) readTuple(relation pgoutputRelation) []Value {
 	}
 	for index := range values {
 		value := &values[index]
-		if value.Form = ValueForm(p.readInteger(1)); value.Form != FormNull && value.Form != FormUnchanged {
+		value.Form = ValueForm(p.readInteger(1))
+		if value.Form != FormNull && value.Form != FormUnchanged {
 			value.Data = string(p.readBytes(int(p.readInteger(4))))
 		}
 	}

@@ -67,7 +67,9 @@ func (r *Recorder) loadBootstrap(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	r.State, r.encodedMirror, r.bootstrap = bootstrap.Mirror.GetState(), bootstrap.Mirror.AppendCheckpoint(nil), *bootstrap
+	r.State = bootstrap.Mirror.GetState()
+	r.encodedMirror = bootstrap.Mirror.AppendCheckpoint(nil)
+	r.bootstrap = *bootstrap
 	r.bootstrap.Mirror = nil
 	return nil
 }

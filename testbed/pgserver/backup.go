@@ -64,7 +64,8 @@ func (s *Server) inheritOptions(options Options) Options {
 	maps.Copy(settings, s.options.Settings)
 	delete(settings, "primary_conninfo")
 	maps.Copy(settings, options.Settings)
-	options.Version, options.Settings = s.Version, settings
+	options.Version = s.Version
+	options.Settings = settings
 	return options
 }
 

@@ -26,7 +26,8 @@ func ReservePort() (*Port, error) {
 	var err error
 	for range 1000 {
 		port := &Port{Number: firstPort + rand.IntN(portCount)}
-		if port.lock, err = net.ListenPacket("udp4", port.GetAddress()); err != nil {
+		port.lock, err = net.ListenPacket("udp4", port.GetAddress())
+		if err != nil {
 			continue
 		}
 		if err = checkBindable(port.Number); err != nil {

@@ -99,11 +99,13 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 func create(ctx context.Context, options Options, initialize func(*Server) error) (_ *Server, err error) {
 	s := &Server{Version: options.Version, Port: options.Port, Directory: options.Directory, options: options}
 	if s.Version == 0 {
-		if s.Version, err = FindNewestVersion(); err != nil {
+		s.Version, err = FindNewestVersion()
+		if err != nil {
 			return nil, err
 		}
 	}
-	if s.BinaryDirectory, err = FindBinaries(s.Version); err != nil {
+	s.BinaryDirectory, err = FindBinaries(s.Version)
+	if err != nil {
 		return nil, err
 	}
 	if s.Directory == "" {
@@ -119,16 +121,19 @@ func create(ctx context.Context, options Options, initialize func(*Server) error
 			err = errors.Join(err, s.Close())
 		}
 	}()
-	s.DataDirectory, s.LogPath = filepath.Join(s.Directory, "data"), filepath.Join(s.Directory, "postgres.log")
+	s.DataDirectory = filepath.Join(s.Directory, "data")
+	s.LogPath = filepath.Join(s.Directory, "postgres.log")
 	if s.Port == 0 {
-		if s.reservedPort, err = ReservePort(); err != nil {
+		s.reservedPort, err = ReservePort()
+		if err != nil {
 			return nil, err
 		}
 		s.Port = s.reservedPort.Number
 	}
 	s.Host = cmp.Or(options.ListenAddress, "127.0.0.1")
 	s.settings = maps.Clone(defaultSettings)
-	s.settings["listen_addresses"], s.settings["port"] = s.Host, strconv.Itoa(s.Port)
+	s.settings["listen_addresses"] = s.Host
+	s.settings["port"] = strconv.Itoa(s.Port)
 	maps.Copy(s.settings, options.Settings)
 	if s.Host == "*" || net.ParseIP(s.Host).IsUnspecified() {
 		s.Host = "127.0.0.1"

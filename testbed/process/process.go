@@ -48,7 +48,8 @@ func Start(options Options) (*Process, error) {
 	command := exec.Command(options.Path, options.Arguments...)
 	command.Env = append(os.Environ(), options.Environment...)
 	command.Dir = options.Directory
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout = logFile
+	command.Stderr = logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: options.ParentDeathSignal, Credential: options.Credential}
 	p := &Process{command: command, exited: make(chan struct{})}
 	started := make(chan error)

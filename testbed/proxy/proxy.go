@@ -99,7 +99,10 @@ func (p *Proxy) Reject() {
 
 // Heal ends Silence and Reject. Withheld data is delivered.
 func (p *Proxy) Heal() {
-	p.update(func() { p.silenced, p.isRejecting = 0, false })
+	p.update(func() {
+		p.silenced = 0
+		p.isRejecting = false
+	})
 }
 
 // Close stops the proxy and closes its connections.
@@ -125,7 +128,8 @@ func (p *Proxy) closeLinks() {
 }
 
 func (p *Proxy) closeLink(l *link) {
-	_, _ = l.client.Close(), l.server.Close()
+	_ = l.client.Close()
+	_ = l.server.Close()
 	delete(p.links, l)
 }
 

@@ -28,7 +28,10 @@ func connect(t *testing.T, p *Proxy, listener net.Listener) (client, server net.
 	topology.RequireNoError(t, err)
 	server, err = listener.Accept()
 	topology.RequireNoError(t, err)
-	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
+	t.Cleanup(func() {
+		_ = client.Close()
+		_ = server.Close()
+	})
 	return client, server
 }
 

@@ -68,7 +68,8 @@ func (r *runner) runBacklog(ctx context.Context) error {
 			return err
 		}
 		b := &backlogRun{cluster: c, current: c.Subscribers[0], late: c.Subscribers[1], abandoned: c.Subscribers[2]}
-		if b.client, err = protocol.NewClient(cfg, &cfg.Relays[0], credential.Identity{Role: credential.RoleOperator}); err != nil {
+		b.client, err = protocol.NewClient(cfg, &cfg.Relays[0], credential.Identity{Role: credential.RoleOperator})
+		if err != nil {
 			return err
 		}
 		defer b.client.Close()

@@ -39,7 +39,8 @@ func newServerOptions(connectionCount int) pgserver.Options {
 func (r *runner) withCluster(ctx context.Context, options topology.Options, openCount int, action func(*cluster) error) (err error) {
 	probe.AddToOptions(&options)
 	options.RelayKeys = r.RelayKeys
-	options.PublisherOptions, options.SubscriberOptions = newServerOptions(200+openCount), newServerOptions(200)
+	options.PublisherOptions = newServerOptions(200 + openCount)
+	options.SubscriberOptions = newServerOptions(200)
 	for index := range options.Subscriptions {
 		options.Subscriptions[index].Keys = r.SubscriptionKeys
 	}
@@ -156,7 +157,8 @@ func (c *cluster) recordLag(ctx context.Context, name string, action func(contex
 	if err != nil {
 		return err
 	}
-	median, p99 := samples.GetPercentile(50), samples.GetPercentile(99)
+	median := samples.GetPercentile(50)
+	p99 := samples.GetPercentile(99)
 	c.logf("%s: p50 %.1f ms, p99 %.1f ms", name, median, p99)
 	c.report.addValue(name+", p50", "ms", median, 0)
 	c.report.addValue(name+", p99", "ms", p99, 0)

@@ -71,8 +71,10 @@ func (m *monitor) sampleProcesses() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	p := &m.peaks
-	p.relayRSS, p.descriptorCount = max(p.relayRSS, readPeakRSS(relay.Daemon)), max(p.descriptorCount, len(descriptors))
-	p.otherFileCount, p.otherSize = max(p.otherFileCount, files.otherCount), max(p.otherSize, files.otherSize)
+	p.relayRSS = max(p.relayRSS, readPeakRSS(relay.Daemon))
+	p.descriptorCount = max(p.descriptorCount, len(descriptors))
+	p.otherFileCount = max(p.otherFileCount, files.otherCount)
+	p.otherSize = max(p.otherSize, files.otherSize)
 	for _, subscriber := range m.top.Subscribers {
 		p.applierRSS = max(p.applierRSS, readPeakRSS(subscriber.Applier))
 	}
@@ -107,9 +109,11 @@ func listRelayFiles(relay *topology.Relay) (files relayFiles) {
 		switch {
 		case err != nil || info.IsDir():
 		case filepath.Ext(path) == ".segment":
-			files.segmentPaths, files.logSize = append(files.segmentPaths, path), files.logSize+info.Size()
+			files.segmentPaths = append(files.segmentPaths, path)
+			files.logSize = files.logSize + info.Size()
 		default:
-			files.otherCount, files.otherSize = files.otherCount+1, files.otherSize+info.Size()
+			files.otherCount = files.otherCount + 1
+			files.otherSize = files.otherSize + info.Size()
 		}
 		return nil
 	})

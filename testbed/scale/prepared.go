@@ -90,7 +90,8 @@ func (p *preparedRun) startLoad(ctx context.Context) (err error) {
 
 func (p *preparedRun) stopLoad(context.Context) error {
 	counts, err := p.generator.Stop()
-	p.generator, p.commitCount = nil, p.commitCount+counts.Committed
+	p.generator = nil
+	p.commitCount = p.commitCount + counts.Committed
 	return err
 }
 
@@ -117,7 +118,8 @@ func (p *preparedRun) waitUntilOld(ctx context.Context) error {
 
 func (p *preparedRun) measureAtCurrentAge(ctx context.Context) error {
 	p.report.addValue("age at the start of the restarts", "s", time.Since(p.prepareTime).Round(time.Second).Seconds(), 0)
-	commitCount, startTime := p.getCommitCount(), time.Now()
+	commitCount := p.getCommitCount()
+	startTime := time.Now()
 	if err := p.recordLag(ctx, "lag", p.sleepForLagDuration, p.Subscribers...); err != nil {
 		return err
 	}

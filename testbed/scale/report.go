@@ -93,7 +93,8 @@ func (r *Report) WriteTable(output io.Writer) error {
 		}
 		var limit, result string
 		if figure.Limit != 0 {
-			limit, result = formatValue(figure.Limit), "ok"
+			limit = formatValue(figure.Limit)
+			result = "ok"
 		}
 		if figure.IsMissed() {
 			result = "MISSED"

@@ -99,7 +99,8 @@ func (t *transactionSet) closeConnections() {
 
 func (t *transactionSet) beginAll(ctx context.Context) error {
 	return t.forEachTransaction(func(index int) (err error) {
-		if t.conns[index], err = t.Publisher.Connect(ctx); err == nil {
+		t.conns[index], err = t.Publisher.Connect(ctx)
+		if err == nil {
 			_, err = t.conns[index].Exec(ctx, "BEGIN")
 		}
 		return err

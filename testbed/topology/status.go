@@ -89,7 +89,8 @@ func (t *Topology) RunCommand(ctx context.Context, arguments ...string) (Command
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, t.Binary, append(arguments, "-c", t.ConfigPath)...)
-	command.Stdout, command.Stderr = &stdout, &stderr
+	command.Stdout = &stdout
+	command.Stderr = &stderr
 	// The race detector otherwise sleeps for one second before each exit.
 	command.Env = append(command.Environ(), "GORACE=atexit_sleep_ms=0")
 	err := command.Run()

@@ -115,11 +115,13 @@ func NewWorkloadOptions(w *workload.Workload, subscriptionCount int) Options {
 func Create(ctx context.Context, options Options) (_ *Topology, err error) {
 	t := &Topology{Binary: options.Binary, Keys: mergeKeys(Keys{}, options.Keys), options: options}
 	if t.Binary == "" {
-		if t.Binary, err = GetBinary("pgfanout"); err != nil {
+		t.Binary, err = GetBinary("pgfanout")
+		if err != nil {
 			return nil, err
 		}
 	}
-	if t.Directory, err = os.MkdirTemp("", "pgfanout-topology-"); err != nil {
+	t.Directory, err = os.MkdirTemp("", "pgfanout-topology-")
+	if err != nil {
 		return nil, err
 	}
 	defer func() {

@@ -29,9 +29,11 @@ func newArrayType(element Type) Type {
 	boundaries := []string{"{}", "{NULL}", "{" + strings.Join(quoted, delimiter) + "}", "[-2147483648:-2147483648]={" + quoted[0] + "}",
 		"{{{{{{" + quoted[0] + "}}}}}}", "{" + strings.Repeat("NULL"+delimiter, 70) + quoted[0] + "}"}
 	return Type{SQL: element.SQL + "[]", Boundaries: boundaries, IsOrdered: element.IsOrdered, generate: func(random *rand.Rand) string {
-		generate, bounds := newMember(element, "NULL"), "="
+		generate := newMember(element, "NULL")
+		bounds := "="
 		for range chooseItem(random, 1, 1, 2, 3) {
-			length, lowerBound := 1+random.IntN(3), chooseItem(random, 1, 1, 1, 0, -7, 100)
+			length := 1 + random.IntN(3)
+			lowerBound := chooseItem(random, 1, 1, 1, 0, -7, 100)
 			generate = newTemplate("{#}", newList(length, length, delimiter, generate))
 			bounds = fmt.Sprintf("[%d:%d]%s", lowerBound, lowerBound+length-1, bounds)
 		}

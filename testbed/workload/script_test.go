@@ -46,7 +46,8 @@ func TestDistributionsHaveTheirShareOfTheLowestValue(t *testing.T) {
 			t.Fatal(err)
 		}
 		const drawCount = 100_000
-		random, shares := rand.New(rand.NewPCG(1, 2)), map[int64]float64{}
+		random := rand.New(rand.NewPCG(1, 2))
+		shares := map[int64]float64{}
 		for range drawCount {
 			shares[draw(random)] += 1.0 / drawCount
 		}

@@ -84,7 +84,8 @@ func (m *Mirror) getDescriptors(topLevelXID pg.XID) *descriptors {
 		return m.committed
 	}
 	if open.descriptors == nil || open.generation != m.generation {
-		open.descriptors, open.generation = newDescriptors(open.view, nil), m.generation
+		open.descriptors = newDescriptors(open.view, nil)
+		open.generation = m.generation
 	}
 	return open.descriptors
 }

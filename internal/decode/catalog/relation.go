@@ -154,7 +154,8 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		if !source.getBool(attributeIsDropped) {
 			columnType := d.useType(groupKey{pgClass, relation.OID}, source.getOID(attributeType))
 			number := source.getInt16(attributeNumber)
-			attribute.ColumnIndex, attribute.Converter = len(table.Columns), columnType.converter
+			attribute.ColumnIndex = len(table.Columns)
+			attribute.Converter = columnType.converter
 			attribute.Missing, attribute.MissingErr = convertMissingValue(&source, columnType)
 			table.Columns = append(table.Columns, schema.Column{
 				Name: source.getString(attributeName), Number: number, Type: columnType.descriptor,
@@ -164,7 +165,8 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		}
 		relation.Attributes = append(relation.Attributes, attribute)
 	}
-	relation.Kind, relation.ToastOID = KindTable, class.getOID(classToast)
+	relation.Kind = KindTable
+	relation.ToastOID = class.getOID(classToast)
 	relation.Relation = schema.Relation{
 		Table: table.Seal(), Namespace: namespace, Parent: d.findParent(class),
 		IsPartitioned: class.getByte(classKind) == classKindPartitioned,
