@@ -63,7 +63,7 @@ BEGIN
                     EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', table_oid, selected.index_name);
                 END IF;
             END LOOP;
-        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+        EXCEPTION WHEN lock_not_available OR deadlock_detected OR query_canceled THEN -- the applier cancels a wait for a blocked reader
             script := '';
         END;
     END IF;

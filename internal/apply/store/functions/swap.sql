@@ -147,7 +147,7 @@ BEGIN
             PERFORM pgfanout.swap_table(old_table, staging_table) FROM unnest(old_tables, staging_tables) pairs(old_table, staging_table);
             RETURN true;
         EXCEPTION
-            WHEN lock_not_available OR deadlock_detected THEN
+            WHEN lock_not_available OR deadlock_detected OR query_canceled THEN -- the applier cancels a wait for a blocked reader
                 EXIT WHEN clock_timestamp() >= deadline;
             WHEN raise_exception OR syntax_error_or_access_rule_violation OR dependent_objects_still_exist THEN
                 RAISE LOG 'pgfanout inserts the copied rows instead of swapping tables: %', SQLERRM;
