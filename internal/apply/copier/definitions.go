@@ -2,7 +2,11 @@ package copier
 
 import (
 	"context"
+	"slices"
 
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -38,4 +42,35 @@ func (r *Result) ListDefinitions(includesMapped bool) (messages []entry.Message)
 		}
 	}
 	return messages
+}
+
+// maxPrefetchCount is the number of tables whose definitions are read, and locked, in one transaction.
+const maxPrefetchCount = 500
+
+// modelCache holds the models of many tables, which cost much less to read together.
+type modelCache struct {
+	conn   *pgx.Conn
+	models map[schema.TableID]*target.Table
+}
+
+func prefetchModels(ctx context.Context, conn *pgx.Conn, descriptors []*schema.Table) (*modelCache, error) {
+	cache := &modelCache{conn: conn, models: map[schema.TableID]*target.Table{}}
+	for chunk := range slices.Chunk(descriptors, maxPrefetchCount) {
+		tables, err := target.Prefetch(ctx, conn, chunk)
+		if err != nil {
+			return nil, err
+		}
+		for _, table := range tables {
+			cache.models[table.Source.ID] = table
+		}
+	}
+	return cache, nil
+}
+
+// loadModel reads a table again that target.Prefetch has omitted, which yields the cause.
+func (c *modelCache) loadModel(ctx context.Context, descriptor *schema.Table) (*target.Table, error) {
+	if model := c.models[descriptor.ID]; model != nil {
+		return model, nil
+	}
+	return target.Load(ctx, c.conn, descriptor)
 }

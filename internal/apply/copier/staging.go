@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
@@ -129,8 +131,18 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 	result := &Result{policy: l.Policy}
 	var totalSize, rowCount, estimatedRowCount int64
 	for index := range plan.Tables {
-		table, err := l.inspectTable(ctx, &plan.Tables[index])
+		source, err := entry.ParseTable(plan.Tables[index].Descriptor)
 		if err != nil {
+			return nil, err
+		}
+		result.tables = append(result.tables, &stagedTable{plan: &plan.Tables[index], source: source})
+	}
+	destinations, err := prefetchModels(ctx, l.Conn, result.ListSources())
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range result.tables {
+		if err := l.inspectTable(ctx, table, destinations); err != nil {
 			return nil, err
 		}
 		if staging := stored[table.source.Name]; staging != nil && l.canKeep(table, staging) {
@@ -142,7 +154,6 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 			estimatedRowCount += scan.EstimatedRowCount
 		}
 		totalSize += table.getSize()
-		result.tables = append(result.tables, table)
 	}
 	for _, staging := range stored {
 		if err := staging.Drop(ctx, l.Conn); err != nil {
@@ -157,17 +168,14 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 }
 
 // inspectTable reads the subscriber's table, and refuses it before any row is transferred.
-func (l *loader) inspectTable(ctx context.Context, plan *protocol.TablePlan) (*stagedTable, error) {
-	source, err := entry.ParseTable(plan.Descriptor)
-	if err != nil {
-		return nil, err
-	}
-	table := &stagedTable{plan: plan, source: source}
-	destination, err := target.Load(ctx, l.Conn, source)
+func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinations *modelCache) error {
+	plan := table.plan
+	source := table.source
+	destination, err := destinations.loadModel(ctx, source)
 	if failure.HasCode(err, failure.CodeSubscriberSchema) && l.mayBecomeMappable(ctx, source) {
-		return table, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	// Schema changes before the snapshot may still convert the table's columns.
 	if l.Policy.IsInitial || destination.HasSourceTypes() {
@@ -178,13 +186,13 @@ func (l *loader) inspectTable(ctx context.Context, plan *protocol.TablePlan) (*s
 	}
 	guard, err := l.Policy.FindGuard(ctx, l.Conn, destination, plan.IsFullyPublished)
 	if guard == nil {
-		return table, err
+		return err
 	}
 	var isRefused bool
 	if err = l.Conn.QueryRow(ctx, "SELECT "+guard.Condition).Scan(&isRefused); err == nil && isRefused {
-		return nil, guard.Failure
+		return guard.Failure
 	}
-	return table, err
+	return err
 }
 
 func (l *loader) canKeep(table *stagedTable, staging *store.Staging) bool {
@@ -208,13 +216,37 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, snapsh
 	if l.MaxBytesPerSecond > 0 {
 		rangeSize = min(rangeSize, max(rateBurstSize, l.MaxBytesPerSecond*maxRangeSeconds/int64(l.MaxConnectionCount)))
 	}
+	if err != nil {
+		return err
+	}
+	creations, creationCtx := errgroup.WithContext(ctx)
+	creations.SetLimit(l.MaxConnectionCount)
+	for _, table := range result.tables {
+		if table.staging == nil {
+			creations.Go(func() error {
+				return table.wrapError(l.createStaging(creationCtx, table, snapshot.ID, rangeSize, result.ShouldSwap))
+			})
+		}
+	}
+	if err = creations.Wait(); err != nil {
+		return err
+	}
+	return l.inspectStagingTables(ctx, result, snapshot.ID)
+}
+
+// inspectStagingTables reads their models, and their missing indexes if they can be swapped.
+func (l *loader) inspectStagingTables(ctx context.Context, result *Result, snapshotID protocol.SnapshotID) error {
+	descriptors := make([]*schema.Table, len(result.tables))
+	for index, table := range result.tables {
+		descriptors[index] = renameDescriptor(table.source, table.staging.GetTableName(), nil)
+	}
+	models, err := prefetchModels(ctx, l.Conn, descriptors)
 	for index := 0; err == nil && index < len(result.tables); index++ {
 		table := result.tables[index]
-		if table.staging == nil {
-			err = l.createStaging(ctx, table, snapshot.ID, rangeSize, result.ShouldSwap)
-		}
+		table.needsStatistics = len(table.staging.Ranges) > 0 && (result.ShouldSwap || table.getSize() >= minRangeSize)
+		table.model, err = models.loadModel(ctx, descriptors[index])
 		if err == nil {
-			err = l.loadModels(ctx, table, snapshot.ID)
+			err = l.createKeyTable(ctx, table, snapshotID)
 		}
 		if err == nil && result.ShouldSwap {
 			err = l.Conn.QueryRow(ctx, "SELECT pgfanout.describe_table($1) = pgfanout.describe_table($2)", table.destination.OID, table.model.OID).Scan(&result.ShouldSwap)
@@ -245,14 +277,16 @@ func (l *loader) createStaging(ctx context.Context, table *stagedTable, snapshot
 		sql = target.GetUnmappedStagingSQL(table.source, name)
 	}
 	// A publication of all tables would otherwise refuse the DELETE of a refresh.
-	return l.Policy.StoreID.CreateStaging(ctx, l.Conn, table.staging, sql+"; ALTER TABLE "+name+" REPLICA IDENTITY FULL, SET (autovacuum_enabled = false)")
+	options := "ALTER TABLE " + name + " REPLICA IDENTITY FULL, SET (autovacuum_enabled = false)"
+	return l.workers.useWorker(ctx, func(w *worker) error {
+		return w.runStatements("BEGIN", sql, options, table.staging.GetInsertSQL(l.Policy.StoreID), "COMMIT")
+	})
 }
 
-func (l *loader) loadModels(ctx context.Context, table *stagedTable, snapshotID protocol.SnapshotID) (err error) {
-	table.needsStatistics = len(table.staging.Ranges) > 0
-	table.model, err = target.Load(ctx, l.Conn, renameDescriptor(table.source, table.staging.GetTableName(), nil))
-	if err != nil || table.keyColumns == nil || table.staging.SnapshotID == snapshotID || !table.plan.HasChanges {
-		return err
+// createKeyTable does nothing unless a refresh is due.
+func (l *loader) createKeyTable(ctx context.Context, table *stagedTable, snapshotID protocol.SnapshotID) (err error) {
+	if table.keyColumns == nil || table.staging.SnapshotID == snapshotID || !table.plan.HasChanges {
+		return nil
 	}
 	keyTable := table.staging.GetKeyTableName()
 	if _, err = l.Conn.Exec(ctx, table.model.GetKeyTableSQL(keyTable.Quote(), table.keyColumns)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -61,18 +62,19 @@ func (id ID) InsertSnapshot(ctx context.Context, conn *pgx.Conn, snapshot *proto
 	return err
 }
 
-// CreateStaging runs createSQL, which creates the staging table, and records the table in the same transaction.
-func (id ID) CreateStaging(ctx context.Context, conn *pgx.Conn, staging *Staging, createSQL string) error {
-	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, createSQL); err != nil {
-			return err
-		}
-		_, err := tx.Exec(ctx, `WITH ranges AS (INSERT INTO pgfanout.copy_ranges SELECT $2, scan_id, first_block, end_block
-				FROM jsonb_to_recordset($7) AS listed(scan_id int8, first_block int8, end_block int8))
-			INSERT INTO pgfanout.copy_tables VALUES ($1, $2, $3, $4, coalesce($5::int8[], '{}'), $6)`,
-			id, staging.Name, []byte(staging.Descriptor), staging.Fingerprint, staging.ScanIDs, staging.SnapshotID, staging.Ranges)
-		return err
-	})
+// GetInsertSQL returns the statement that records the staging table in the transaction that creates it.
+func (s *Staging) GetInsertSQL(id ID) string {
+	var scanIDs, ranges []string
+	for _, scanID := range s.ScanIDs {
+		scanIDs = append(scanIDs, fmt.Sprint(scanID))
+	}
+	for _, blocks := range s.Ranges {
+		ranges = append(ranges, fmt.Sprintf("{%d,%d,%d}", blocks.ScanID, blocks.FirstBlock, blocks.EndBlock))
+	}
+	return fmt.Sprintf(`WITH ranges AS (INSERT INTO pgfanout.copy_ranges SELECT %s, listed[i][1], listed[i][2], listed[i][3]
+			FROM CAST('{%s}' AS int8[]) listed, generate_subscripts(listed, 1) i)
+		INSERT INTO pgfanout.copy_tables VALUES (%d, %[1]s, decode('%[4]x', 'hex'), '%d', '{%s}', %d)`,
+		pg.QuoteLiteral(s.Name), strings.Join(ranges, ","), id, []byte(s.Descriptor), s.Fingerprint, strings.Join(scanIDs, ","), s.SnapshotID)
 }
 
 // GetRangeLoadedSQL returns the statement that commits with the rows of a range.

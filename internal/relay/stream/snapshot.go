@@ -32,13 +32,14 @@ const (
 type Snapshot struct {
 	Plan protocol.CopyPlan
 
-	options    *Options
-	host       *publisher.Host
-	conn       *pgx.Conn // has the exporting transaction
-	name       string
-	state      *schema.State
-	tables     map[schema.TableName]*copiedTable
-	readerPIDs sync.Map // of the backends that read ranges
+	options         *Options
+	host            *publisher.Host
+	conn            *pgx.Conn // has the exporting transaction
+	name            string
+	state           *schema.State
+	tables          map[schema.TableName]*copiedTable
+	idleConnections connectionPool
+	readerPIDs      sync.Map // of the backends that read ranges
 }
 
 // TakeSnapshot performs step 1. The caller closes the result.
@@ -60,6 +61,7 @@ func TakeSnapshot(ctx context.Context, options Options) (*Snapshot, error) {
 
 // Close ends the exporting transaction.
 func (s *Snapshot) Close() {
+	s.idleConnections.closeConnections()
 	if s.conn != nil {
 		sqlconn.Close(s.conn)
 	}
