@@ -19,7 +19,7 @@ func (w *entryWriter) reconcileTables() error {
 	for _, message := range w.copy.staged.ListDefinitions(w.copy.wasRejected) {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {
-			err = w.queryTransaction(func() error { return newSchemaEditor(w, &changes[index]).renameRecordedColumns(changes[index]) })
+			err = w.renameRecordedColumns(changes[index])
 		}
 		if err == nil {
 			err = w.applySchemaChange(message)
@@ -32,8 +32,12 @@ func (w *entryWriter) reconcileTables() error {
 }
 
 // renameRecordedColumns renames the columns that received the publisher's values under other names.
-func (e *schemaEditor) renameRecordedColumns(change schema.TableChange) error {
-	table, err := e.readTable(&change)
+func (w *entryWriter) renameRecordedColumns(change schema.TableChange) error {
+	var table *ddl.Table
+	err := w.queryTransaction(func() (err error) {
+		table, err = newSchemaEditor(w, &change).readTable(&change)
+		return err
+	})
 	if table == nil {
 		return err
 	}
@@ -46,6 +50,9 @@ func (e *schemaEditor) renameRecordedColumns(change schema.TableChange) error {
 			}
 		}
 	}
-	change.Before = &schema.SliceTable{Table: &before}
-	return e.runOptional(func(g *ddl.Generator) { g.RenameColumns(&change) })
+	change.Before = &schema.SliceTable{Table: before.Seal(), Definition: change.After.Definition}
+	if before.ID == change.After.Table.ID {
+		return nil
+	}
+	return w.applySchemaChange(entry.AppendSchemaChange(nil, []schema.TableChange{change}))
 }

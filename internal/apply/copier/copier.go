@@ -160,18 +160,18 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 	transfers, transferCtx := errgroup.WithContext(buildCtx)
 	transfers.SetLimit(l.MaxConnectionCount)
 	indexer := newIndexer(l.workers, tables)
-	for _, table := range tables {
-		transfers.Go(func() error {
-			transfer := &tableTransfer{loader: l, table: table, snapshotID: snapshotID}
-			if err := transfer.transferRows(transferCtx); err != nil {
-				return table.wrapError(err)
-			}
-			builds.Go(func() error { return table.wrapError(indexer.finishTable(buildCtx, table)) })
-			return nil
-		})
-	}
 	builds.Go(func() error {
 		defer releaseSnapshot()
+		for _, table := range tables {
+			transfers.Go(func() error {
+				transfer := &tableTransfer{loader: l, table: table, snapshotID: snapshotID}
+				if err := transfer.transferRows(transferCtx); err != nil {
+					return table.wrapError(err)
+				}
+				builds.Go(func() error { return table.wrapError(indexer.finishTable(buildCtx, table)) })
+				return nil
+			})
+		}
 		err := transfers.Wait()
 		if err == nil {
 			l.Logger.Info("all rows are staged")

@@ -290,6 +290,15 @@ func TestCopyWithoutPositionFollowsEarlierSchemaChanges(t *testing.T) {
 	requireText(t, subscriber.Database, "SELECT count(*) FROM pg_index WHERE indrelid = 'created'::regclass", "1")
 }
 
+func TestFirstCopyCreatesPartitionsOfFilteredTable(t *testing.T) {
+	top, _ := createTopology(t, topology.Options{
+		Schema: `CREATE TABLE event (day int, id int) PARTITION BY RANGE (day); CREATE TABLE event_0 PARTITION OF event (PRIMARY KEY (id)) FOR VALUES FROM (0) TO (1)`,
+		PublisherSQL: `DROP TABLE event_0; CREATE TABLE event_1 PARTITION OF event (PRIMARY KEY (id)) FOR VALUES FROM (1) TO (2); INSERT INTO event VALUES (1, 1);
+			CREATE PUBLICATION items FOR TABLE event WHERE (id = 1) WITH (publish_via_partition_root)`,
+	}, topology.Subscription{Keys: topology.Keys{"schema_changes": "all"}})
+	startAndConverge(t, top)
+}
+
 // At this rate the copy would hold its lock for minutes.
 func TestCopyYieldsToLockOnPublisher(t *testing.T) {
 	top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: `INSERT INTO item SELECT g, 0, repeat('x', 1000000) FROM generate_series(1, 60) g;` + publishAll},
