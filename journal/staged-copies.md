@@ -80,3 +80,22 @@ A prepared transaction that updates a copied row cannot be prepared before that 
 - `ANALYZE` fails on a `vector` column with values of two sizes, which stopped a copy. Statistics are now optional.
 - When readers delayed a swap for 500 ms, the copy fell back to `INSERT` at once. On an overloaded machine the other tables
   then lagged by 18 s for a table of 256 MiB. The stream now continues, and the swap is tried ten times.
+- A copy without a position met the publisher's later columns and partitions, which no stream had delivered. It now reconciles them.
+
+## Speed
+
+`testbed bench copy copy-large copy-uneven --scale 0.5` at abd2e71, twice, on 32 idle cores with `fsync = on`:
+
+| Tables | Ratio to built-in | Staging, s | Indexes, s |
+|---|---|---|---|
+| Eight uneven ones with three indexes each, 4.9 million rows | 7.95 and 6.99 | 1.1 | 2.1 to 3.3 |
+| One with a sequential key, 10 million rows | **2.26 and 3.10** | 3.2 and 2.5 | 4.3 and 2.2 |
+| Freight, about a million rows | **2.0** | 0.34 to 0.5 | 0.34 to 0.5 |
+
+The target of 5 is missed for the last two. Built-in replication appends to a sequential key cheaply, and took 17.5 and 15.4 s, so the
+whole copy would have about 3.2 s. One backend merges and writes a B-tree however many sort it, and that build alone took 2.2 s or more.
+The start and the switch add 0.3 s, which is a quarter of the freight copy.
+
+Three later changes have not been timed on an idle machine: memory and workers for index builds by table size (274f023), one `COPY` for a
+range instead of one for 256 KiB (f5e7fa0), and batched preparation of tables. Before the last, 2,501 tables of 200 rows took about 60 s
+on 8 cores, against 11 s without staging.

@@ -19,7 +19,7 @@ func (w *entryWriter) reconcileTables() error {
 	for _, message := range w.copy.staged.ListDefinitions(w.copy.wasRejected) {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {
-			err = w.renameRecordedColumns(changes[index])
+			err = w.reconcileExistingTable(changes[index])
 		}
 		if err == nil {
 			err = w.applySchemaChange(message)
@@ -31,8 +31,9 @@ func (w *entryWriter) reconcileTables() error {
 	return nil
 }
 
-// renameRecordedColumns renames the columns that received the publisher's values under other names.
-func (w *entryWriter) renameRecordedColumns(change schema.TableChange) error {
+// reconcileExistingTable renames the columns that received the publisher's values under other names. If a row
+// has found no partition, it also adds the publisher's partitions to a table that has none of them.
+func (w *entryWriter) reconcileExistingTable(change schema.TableChange) error {
 	var table *ddl.Table
 	err := w.queryTransaction(func() (err error) {
 		table, err = newSchemaEditor(w, &change).readTable(&change)
@@ -51,7 +52,7 @@ func (w *entryWriter) renameRecordedColumns(change schema.TableChange) error {
 		}
 	}
 	change.Before = &schema.SliceTable{Table: before.Seal(), Definition: change.After.Definition}
-	if before.ID == change.After.Table.ID {
+	if before.ID == change.After.Table.ID && (!w.copy.mayLackPartition || len(change.Partitions) == 0) {
 		return nil
 	}
 	return w.applySchemaChange(entry.AppendSchemaChange(nil, []schema.TableChange{change}))

@@ -38,6 +38,8 @@ type copyAttempt struct {
 	wasRejected bool
 	// wasBlockedByLock reports that it waited for a lock, which a transaction that stayed prepared can hold.
 	wasBlockedByLock bool
+	// mayLackPartition reports that a Copy entry failed with the SQLSTATE of a row without a partition.
+	mayLackPartition bool
 	swapTimeoutCount int
 }
 
@@ -58,7 +60,9 @@ func (a *copyAttempt) finishSession(err error) error {
 	previous := *a
 	a.wasRejected = true
 	a.wasBlockedByLock = sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable)
-	if !previous.wasRejected || a.wasBlockedByLock && !previous.wasBlockedByLock {
+	const codeCheckViolation = "23514"
+	a.mayLackPartition = a.mayLackPartition || sqlconn.HasErrorCode(err, codeCheckViolation)
+	if !previous.wasRejected || a.mayLackPartition != previous.mayLackPartition || a.wasBlockedByLock && !previous.wasBlockedByLock {
 		return errRestart
 	}
 	return err
