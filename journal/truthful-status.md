@@ -28,7 +28,8 @@ A table that is created again on the subscriber was first checked only at its fi
 that dropped and created it in one command failed: prepared statements name their table, so the running session
 wrote to the new one. Comparing names in memory fixed that, but missed a table without further changes, `TRUNCATE`
 and partitions. The subscriber now stores the file of each leaf, and a report is fresh only after those were compared.
-A new file alone proves nothing, since `VACUUM FULL` makes one too; `reltuples` and the age of the rows tell them apart.
+A new file alone proves nothing, since `VACUUM FULL` makes one too; `reltuples` tells them apart. Recognizing a rewrite by
+the age of its rows gave false reports in 8 random rounds, which rewrote emptied tables; the versions of the columns do it now.
 An automatic copy was rejected: a nightly job that drops a partition on the subscriber first would copy the whole root.
 
 ## Poolers

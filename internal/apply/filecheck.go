@@ -63,6 +63,20 @@ func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.
 	return nil, nil
 }
 
+// acceptVacatedNames keeps the fileChecker from reporting the tables that the publisher has dropped or renamed.
+func (e *schemaEditor) acceptVacatedNames() error {
+	err := e.readCatalog()
+	for _, change := range e.changes {
+		if err != nil || change.Before == nil || change.After != nil && change.After.Table.Name == change.Before.Table.Name {
+			continue
+		}
+		if table := e.catalog.Tables[change.Before.Table.Name]; table != nil {
+			err = e.executeSQL("SELECT pgfanout.accept_table($1::oid)", table.OID)
+		}
+	}
+	return err
+}
+
 // setMissingRows records the result of a fileChecker, which is nil if all tables are complete.
 func (p *progress) setMissingRows(cause *failure.Error) {
 	p.mutex.Lock()

@@ -41,6 +41,9 @@ func (e *schemaEditor) applyChanges() error {
 	if err := e.commitLabels(); err != nil {
 		return err
 	}
+	if err := e.acceptVacatedNames(); err != nil {
+		return err
+	}
 	if err := e.runRequired(func(g *ddl.Generator) { g.RenameNamespaces(e.changes...) }); err != nil {
 		return err
 	}

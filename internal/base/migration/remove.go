@@ -41,10 +41,11 @@ func (s *Schema) Remove(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s'; DROP TABLE IF EXISTS " + strings.Join(tables, ", ") + ";"
+	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';"
 	if len(functions) > 0 {
 		script += dropFunctionsSQL
 	}
+	script += "DROP TABLE IF EXISTS " + strings.Join(tables, ", ") + ";"
 	script += "DO $$ BEGIN DROP SCHEMA IF EXISTS pgfanout; EXCEPTION WHEN dependent_objects_still_exist THEN END $$"
 	if _, err := conn.Exec(ctx, script); err != nil {
 		return fmt.Errorf("drop the schema pgfanout: %w", err)

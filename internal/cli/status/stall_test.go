@@ -83,6 +83,8 @@ func TestWaitSucceedsAfterFilesAreReplacedWithoutLoss(t *testing.T) {
 		{subscriber.Database, "VACUUM FULL item"},
 		{top.Publisher, "TRUNCATE item"},
 		{top.Publisher, "INSERT INTO item VALUES (1)"},
+		{top.Publisher, "DROP TABLE item; CREATE TABLE item (id bigint PRIMARY KEY, note text); ALTER PUBLICATION slice ADD TABLE item"},
+		{top.Publisher, "INSERT INTO item VALUES (1)"},
 		{top.Publisher, "DELETE FROM item"},
 		{subscriber.Database, "TRUNCATE item"},
 		{top.Publisher, "DROP TABLE item"},

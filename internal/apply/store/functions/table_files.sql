@@ -6,20 +6,24 @@ BEGIN
     INSERT INTO pgfanout.accepted_tables VALUES (accepted);
 END $$;
 
--- Whether the first or last 8 blocks have a row, which is at least as old as max_xid unless that is NULL.
--- Returns NULL if the table cannot be read at once.
-CREATE OR REPLACE FUNCTION pgfanout.probe_rows(leaf regclass, max_xid xid) RETURNS boolean LANGUAGE plpgsql
+-- Whether the first or last 8 blocks have a row, or NULL if the table cannot be read at once.
+CREATE OR REPLACE FUNCTION pgfanout.probe_rows(leaf regclass) RETURNS boolean LANGUAGE plpgsql
 SET lock_timeout = '1ms' SET enable_seqscan = off AS $$
 DECLARE
     has_rows boolean;
 BEGIN
-    EXECUTE format('SELECT EXISTS (SELECT FROM (SELECT xmin FROM ONLY %1$s WHERE ctid < ''(8,0)''
-            UNION ALL SELECT xmin FROM ONLY %1$s WHERE ctid > ''(%2$s,0)'') sample WHERE $1 IS NULL OR age(xmin) NOT BETWEEN 0 AND age($1) - 1)',
-        leaf, greatest(pg_relation_size(leaf) / current_setting('block_size')::int - 8, 8)) INTO has_rows USING max_xid;
+    EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %1$s WHERE ctid < ''(8,0)'' UNION ALL SELECT FROM ONLY %1$s WHERE ctid > ''(%2$s,0)'')',
+        leaf, greatest(pg_relation_size(leaf) / current_setting('block_size')::int - 8, 8)) INTO has_rows;
     RAISE EXCEPTION 'release the lock on the table';
 EXCEPTION WHEN raise_exception OR lock_not_available OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
     RETURN has_rows;
 END $$;
+
+-- A text that changes whenever ALTER TABLE gives the table a new file.
+CREATE OR REPLACE FUNCTION pgfanout.describe_layout(leaf oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT ROW(relam, reltablespace, relpersistence, (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = leaf AND attnum > 0))::text
+    FROM pg_class WHERE oid = leaf
+$$;
 
 -- A partitioned table is among its own members, so that one without partitions has a row.
 CREATE OR REPLACE FUNCTION pgfanout.list_table_files(id bigint) RETURNS SETOF pgfanout.table_files LANGUAGE sql STABLE AS $$
@@ -27,7 +31,7 @@ CREATE OR REPLACE FUNCTION pgfanout.list_table_files(id bigint) RETURNS SETOF pg
         SELECT table_oid::oid, table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = id
         UNION ALL
         SELECT root, inhrelid FROM members JOIN pg_partitioned_table ON partrelid = member JOIN pg_inherits ON inhparent = member)
-    SELECT id, root::regclass, root, nspname, t.relname, member, m.relfilenode, NULL::boolean, false
+    SELECT id, root::regclass, root, nspname, t.relname, member, m.relfilenode, NULL::boolean, NULL::text, false
     FROM members JOIN pg_class t ON t.oid = root JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_class m ON m.oid = member
     WHERE m.relkind = 'r' OR member = root
 $$;
@@ -44,12 +48,13 @@ BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
     -- One snapshot shows an applier's DDL together with its row in accepted_tables.
     FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
-            WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid)
-        SELECT s.file AS stored, a AS actual, (s.file).recorded_oid IN (TABLE accepted) AS is_accepted
+            WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid),
+        accepted_leaves AS (SELECT leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND recorded_oid IN (TABLE accepted))
+        SELECT s.file AS stored, a AS actual, leaf_oid IN (TABLE accepted_leaves) AS is_accepted
         FROM (SELECT f AS file, recorded_oid, leaf_oid FROM pgfanout.table_files f WHERE subscription_id = id) s
             FULL JOIN pgfanout.list_table_files(id) a USING (recorded_oid, leaf_oid)
         WHERE ((s.file).table_oid, (s.file).namespace_name, (s.file).table_name, (s.file).file_node)
-            IS DISTINCT FROM (a.table_oid, a.namespace_name, a.table_name, a.file_node) OR (s.file).recorded_oid IN (TABLE accepted)
+            IS DISTINCT FROM (a.table_oid, a.namespace_name, a.table_name, a.file_node) OR leaf_oid IN (TABLE accepted_leaves)
     LOOP
         stored := pair.stored;
         actual := pair.actual;
@@ -64,8 +69,8 @@ BEGIN
                 WHEN stored.has_rows IS NOT TRUE
                     OR EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = id AND table_oid = stored.table_oid) THEN NULL
                 WHEN actual.leaf_oid IS NULL THEN 'a partition was dropped or detached'
-                -- TRUNCATE resets reltuples to -1. A command that keeps the rows sets it, or leaves rows as old as itself.
-                WHEN stored.is_truncated OR (SELECT reltuples < 0 AND pgfanout.probe_rows(oid, xmin) IS NOT TRUE FROM pg_class WHERE oid = actual.leaf_oid)
+                -- TRUNCATE resets reltuples to -1. VACUUM FULL and CLUSTER set it.
+                WHEN stored.is_truncated OR (SELECT reltuples < 0 AND pgfanout.describe_layout(oid) = stored.layout FROM pg_class WHERE oid = actual.leaf_oid)
                     THEN 'it or one of its partitions was truncated'
             END;
         END IF;
@@ -78,8 +83,9 @@ BEGIN
             RETURN QUERY SELECT stored.recorded_oid, convert_to(stored.namespace_name, 'UTF8'), convert_to(stored.table_name, 'UTF8'), cause;
         END IF;
     END LOOP;
-    WITH probed AS MATERIALIZED (SELECT ctid AS location, pgfanout.probe_rows(leaf_oid, NULL) AS result
+    WITH probed AS MATERIALIZED (SELECT ctid AS location, pgfanout.probe_rows(leaf_oid) AS result, pgfanout.describe_layout(leaf_oid) AS new_layout
         FROM (SELECT ctid, leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)
             ORDER BY random() - (has_rows IS NULL)::int / 2.0 LIMIT 16) sample)
-    UPDATE pgfanout.table_files SET has_rows = result FROM probed WHERE ctid = location AND has_rows IS DISTINCT FROM result AND result IS NOT NULL;
+    UPDATE pgfanout.table_files SET has_rows = result, layout = new_layout FROM probed
+    WHERE ctid = location AND (has_rows, layout) IS DISTINCT FROM (result, new_layout) AND result IS NOT NULL;
 END $$;

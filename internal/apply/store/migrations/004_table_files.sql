@@ -1,5 +1,6 @@
 -- The file of each replicated table, or of each of its leaf partitions, as of the last check. A dump and
--- restore changes table_oid, which then differs from recorded_oid. has_rows is NULL while it is unknown.
+-- restore changes table_oid, which then differs from recorded_oid. has_rows and layout are the last
+-- results of probe_rows and describe_layout, or NULL.
 CREATE TABLE pgfanout.table_files (
     subscription_id bigint NOT NULL,
     table_oid       regclass NOT NULL,
@@ -9,6 +10,7 @@ CREATE TABLE pgfanout.table_files (
     leaf_oid        oid NOT NULL,
     file_node       oid NOT NULL,
     has_rows        boolean,
+    layout          text,
     is_truncated    boolean NOT NULL DEFAULT false,
     PRIMARY KEY (subscription_id, recorded_oid, leaf_oid)
 );
