@@ -3,10 +3,6 @@ package apply
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -27,17 +23,6 @@ const (
 	// counts as blocked. A row can have that many versions.
 	maxXminAge = 2000
 )
-
-// activity is what the writers and the monitor share. It is safe for concurrent use.
-type activity struct {
-	lockCancellation lockCancellation
-	writerPIDs       sync.Map
-	backendPIDs      sync.Map     // of all connections, writers included
-	awaitCount       atomic.Int64 // of the jobs and statements that await the server
-	responseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
-	planSize         atomic.Int64 // see target.Writer
-	isPruningBlocked atomic.Bool  // see target.Writer
-}
 
 // runChecks does the session's periodic work on a connection of its own.
 func (m *monitor) runChecks() error {
@@ -162,31 +147,4 @@ func (m *monitor) checkStall(ctx context.Context) error {
 		return fmt.Errorf("a connection to the subscriber has been silent for %s", stallTimeout)
 	}
 	return err
-}
-
-func (a *activity) listWriterPIDs() []int64 { return listPIDs(&a.writerPIDs) }
-
-func (a *activity) listBackendPIDs() []int64 { return listPIDs(&a.backendPIDs) }
-
-func listPIDs(set *sync.Map) (pids []int64) {
-	for pid := range set.Range {
-		pids = append(pids, int64(pid.(uint32)))
-	}
-	return pids
-}
-
-// describeLockHolders lists other transactions that hold locks on the replicated tables.
-func (t *tableCache) describeLockHolders() string {
-	var holders string
-	err := t.runWithTimeout(func(ctx context.Context) error {
-		return t.store.Conn.QueryRow(ctx, `SELECT string_agg(holder, ', ') FROM (
-			SELECT DISTINCT coalesce('process ' || pid, 'a prepared transaction') AS holder FROM pg_catalog.pg_locks
-			WHERE relation = ANY ($1::oid[]) AND (pid <> ALL ($2::int8[])) IS NOT FALSE
-			AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()) LIMIT 10) holders`,
-			slices.Collect(maps.Keys(t.tables)), t.activity.listWriterPIDs()).Scan(&holders)
-	})
-	if err != nil {
-		return ""
-	}
-	return fmt.Sprintf("; locks on the replicated tables are held or awaited by %s (see pg_locks and pg_prepared_xacts on the subscriber)", holders)
 }

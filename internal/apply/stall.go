@@ -3,6 +3,9 @@ package apply
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -100,4 +103,20 @@ func (w *stallWatcher) closeConnection() {
 		sqlconn.Close(w.conn)
 		w.conn = nil
 	}
+}
+
+// describeLockHolders lists other transactions that hold locks on the replicated tables.
+func (t *tableCache) describeLockHolders() string {
+	var holders string
+	err := t.runWithTimeout(func(ctx context.Context) error {
+		return t.store.Conn.QueryRow(ctx, `SELECT string_agg(holder, ', ') FROM (
+			SELECT DISTINCT coalesce('process ' || pid, 'a prepared transaction') AS holder FROM pg_catalog.pg_locks
+			WHERE relation = ANY ($1::oid[]) AND (pid <> ALL ($2::int8[])) IS NOT FALSE
+			AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()) LIMIT 10) holders`,
+			slices.Collect(maps.Keys(t.tables)), t.activity.listWriterPIDs()).Scan(&holders)
+	})
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("; locks on the replicated tables are held or awaited by %s (see pg_locks and pg_prepared_xacts on the subscriber)", holders)
 }

@@ -1,0 +1,28 @@
+package apply
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// activity is what the writers and the monitor share. It is safe for concurrent use.
+type activity struct {
+	lockCancellation lockCancellation
+	writerPIDs       sync.Map
+	backendPIDs      sync.Map     // of all connections, writers included
+	awaitCount       atomic.Int64 // of the jobs and statements that await the server
+	responseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
+	planSize         atomic.Int64 // see target.Writer
+	isPruningBlocked atomic.Bool  // see target.Writer
+}
+
+func (a *activity) listWriterPIDs() []int64 { return listPIDs(&a.writerPIDs) }
+
+func (a *activity) listBackendPIDs() []int64 { return listPIDs(&a.backendPIDs) }
+
+func listPIDs(set *sync.Map) (pids []int64) {
+	for pid := range set.Range {
+		pids = append(pids, int64(pid.(uint32)))
+	}
+	return pids
+}
