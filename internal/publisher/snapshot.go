@@ -30,7 +30,7 @@ func (h *Host) ConnectForCopy(ctx context.Context, database schema.Database) (*p
 // ReadInsertPosition returns the timeline and the LSN at which a primary inserts WAL. The LSN may
 // follow a page header instead of a record.
 func ReadInsertPosition(ctx context.Context, conn *pgx.Conn) (timeline pg.TimelineID, lsn pg.LSN, err error) {
-	const query = `SELECT ` + timelineExpression + `, (pg_current_wal_insert_lsn() - '0/0')::int8`
+	const query = `SELECT ` + sqlconn.TimelineExpression + `, (pg_current_wal_insert_lsn() - '0/0')::int8`
 	if err := conn.QueryRow(ctx, query).Scan(&timeline, &lsn); err != nil {
 		return 0, 0, fmt.Errorf("read the WAL insert position: %w", err)
 	}

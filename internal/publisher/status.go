@@ -14,10 +14,7 @@ import (
 )
 
 // LSNs travel as bigint, the distance from 0/0, which pgx converts to and from pg.LSN.
-const (
-	flushLSNExpression = `(pg_current_wal_flush_lsn() - '0/0')::int8`
-	timelineExpression = sqlconn.TimelineExpression
-)
+const flushLSNExpression = `(pg_current_wal_flush_lsn() - '0/0')::int8`
 
 // HostStatus is the role and the position of a host.
 type HostStatus struct {
@@ -47,7 +44,7 @@ func (s HostStatus) GetIncarnation() pg.Incarnation {
 func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 	const query = `
 		SELECT (SELECT system_identifier FROM pg_control_system()), (SELECT oid::int8 FROM pg_database WHERE datname = current_database()),
-			NOT is_standby, CASE WHEN is_standby THEN 0 ELSE ` + timelineExpression + ` END,
+			NOT is_standby, CASE WHEN is_standby THEN 0 ELSE ` + sqlconn.TimelineExpression + ` END,
 			CASE WHEN is_standby THEN 0 ELSE ` + flushLSNExpression + ` END, coalesce(pg_last_wal_replay_lsn() - '0/0', 0)::int8,
 			(SELECT redo_lsn - '0/0' FROM pg_control_checkpoint())::int8,
 			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names'),

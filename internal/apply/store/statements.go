@@ -52,9 +52,3 @@ func (l WakeLock) QueueUnlock(conn *pipeline.Conn) {
 
 // GetPrepareSQL returns the statement that prepares a transaction.
 func GetPrepareSQL(gid string) string { return "PREPARE TRANSACTION " + pg.QuoteLiteral(gid) }
-
-// QueueAddTable queues a statement that records a table as replicated, so that a copy may replace
-// its rows.
-func (id ID) QueueAddTable(conn *pipeline.Conn, table pg.OID) {
-	conn.Queue("INSERT INTO pgfanout.replicated_tables VALUES ($1, $2::int8::oid) ON CONFLICT DO NOTHING", int64(id), int64(table))
-}

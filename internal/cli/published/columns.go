@@ -48,26 +48,18 @@ func ReadPublishedColumns(ctx context.Context, conn *pgx.Conn, relation pg.OID, 
 	return published, nil
 }
 
-// Key is a primary key or a replica identity index.
-type Key struct {
-	Columns      []string
-	IsPrimary    bool
-	IsDeferrable bool
-}
-
-// ReadKeys returns the keys of a publisher's table whose columns are all published, with the
-// replica identity index first.
-func (p *Publisher) ReadKeys(ctx context.Context, table *schema.Table) ([]Key, error) {
+// ReadKeys returns the column names of the replica identity index and the primary key of a publisher's
+// table, in this order. It omits a key with an unpublished column.
+func (p *Publisher) ReadKeys(ctx context.Context, table *schema.Table) ([][]string, error) {
 	const query = `
 		SELECT ARRAY(SELECT a.attname::text FROM unnest(i.indkey[0:i.indnkeyatts - 1]) WITH ORDINALITY AS k (attnum, rank)
-				JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = k.attnum ORDER BY k.rank),
-			i.indisprimary, NOT i.indimmediate
+				JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = k.attnum ORDER BY k.rank)
 		FROM pg_index i WHERE i.indrelid = $1 AND (i.indisprimary OR i.indisreplident) AND NOT i.indisexclusion
 		ORDER BY i.indisreplident DESC`
 	rows, _ := p.Conn.Query(ctx, query, uint32(table.OID)) // CollectRows returns the error
-	keys, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Key])
-	return slices.DeleteFunc(keys, func(key Key) bool {
-		return slices.ContainsFunc(key.Columns, func(name string) bool {
+	keys, err := pgx.CollectRows(rows, pgx.RowTo[[]string])
+	return slices.DeleteFunc(keys, func(key []string) bool {
+		return slices.ContainsFunc(key, func(name string) bool {
 			return table.FindColumn(name) < 0
 		})
 	}), err

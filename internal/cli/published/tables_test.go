@@ -39,7 +39,7 @@ func TestReadKeysReturnsOnlyPublishedKeyColumns(t *testing.T) {
 		keys, err := publisher.ReadKeys(t.Context(), targets[0].Table)
 		var actual strings.Builder
 		for _, key := range keys {
-			fmt.Fprint(&actual, key.Columns)
+			fmt.Fprint(&actual, key)
 		}
 		if err != nil || actual.String() != expected {
 			t.Errorf("%s: expected %s, actual %s, error %v", name, expected, &actual, err)

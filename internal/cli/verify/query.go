@@ -67,7 +67,7 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	for index, column := range c.publisherSide.columns {
 		c.publisherSide.expressions = append(c.publisherSide.expressions, buildConversion(column, c.subscriberSide.columns[index]))
 		c.subscriberSide.expressions = append(c.subscriberSide.expressions, pg.QuoteIdentifier(column.Name))
-		if len(keys) > 0 && slices.Contains(keys[0].Columns, column.Name) {
+		if len(keys) > 0 && slices.Contains(keys[0], column.Name) {
 			c.publisherSide.keyIndexes = append(c.publisherSide.keyIndexes, index)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/decode/wal"
 )
@@ -70,7 +71,7 @@ func (b *Bootstrap) queryCluster(ctx context.Context, conn *pgx.Conn) error {
 	var systemID int64
 	var hasFullPageWrites bool
 	err := conn.QueryRow(ctx, `
-		SELECT system_identifier, ('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::bigint,
+		SELECT system_identifier, `+sqlconn.TimelineExpression+`,
 			pg_size_bytes(current_setting('wal_segment_size')), current_setting('full_page_writes')::bool
 		FROM pg_control_system()`).Scan(&systemID, &b.Timeline, &b.SegmentSize, &hasFullPageWrites)
 	if err == nil && !hasFullPageWrites {
