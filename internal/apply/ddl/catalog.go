@@ -35,16 +35,17 @@ type Type struct {
 
 // Table is an ordinary or partitioned table of the subscriber.
 type Table struct {
-	OID               pg.OID
-	Name              schema.TableName
-	PartitionStrategy schema.PartitionStrategy
-	PartitionColumns  []string
-	HasChildren       bool
-	IsPartition       bool
-	Ancestors         []string // as SQL, from the nearest
-	AncestorOIDs      []pg.OID
-	Columns           []Column
-	Indexes           []Index
+	OID                 pg.OID
+	Name                schema.TableName
+	PartitionStrategy   schema.PartitionStrategy
+	PartitionColumns    []string
+	HasDefaultPartition bool
+	HasChildren         bool
+	IsPartition         bool
+	Ancestors           []string // as SQL, from the nearest
+	AncestorOIDs        []pg.OID
+	Columns             []Column
+	Indexes             []Index
 
 	CreatedColumns []int16 // the numbers of those that an applier has created
 	// IsReplicated reports that the subscription has written the table.
@@ -138,6 +139,7 @@ const (
 	tableSQL = ancestorsSQL + `SELECT oid, coalesce((SELECT ascii(partstrat::text) FROM pg_partitioned_table WHERE partrelid = c.oid), 0),
 		ARRAY(SELECT coalesce((SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = number), '')
 			FROM unnest((SELECT partattrs::int2[] FROM pg_partitioned_table WHERE partrelid = c.oid)) number),
+		(SELECT partdefid <> 0 FROM pg_partitioned_table WHERE partrelid = c.oid) IS TRUE,
 		relhassubclass, relispartition, ARRAY(SELECT ` + ancestorNameSQL + ` FROM ancestors WHERE depth > 0 ORDER BY depth),
 		ARRAY(SELECT ancestor FROM ancestors WHERE depth > 0) FROM c`
 
@@ -224,7 +226,8 @@ func (r *catalogReader) queueTable(name schema.TableName) {
 	table := &Table{Name: name}
 	r.queueQuery(tableSQL, name, func(rows pgx.Rows) error {
 		r.catalog.Tables[name] = table
-		return rows.Scan(&table.OID, &table.PartitionStrategy, &table.PartitionColumns, &table.HasChildren, &table.IsPartition, &table.Ancestors, &table.AncestorOIDs)
+		return rows.Scan(&table.OID, &table.PartitionStrategy, &table.PartitionColumns,
+			&table.HasDefaultPartition, &table.HasChildren, &table.IsPartition, &table.Ancestors, &table.AncestorOIDs)
 	})
 	r.queueQuery(columnsSQL, name, appendRowTo(&table.Columns))
 	r.queueQuery(indexesSQL, name, appendRowTo(&table.Indexes))

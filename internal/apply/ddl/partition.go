@@ -6,21 +6,27 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
 // CreatePartitions adds new partitions to the subscriber's tables that have the publisher's partition key.
 func (g *Generator) CreatePartitions(change *schema.TableChange) {
-	// A table that has none of the publisher's existing partitions is partitioned in its owner's way.
+	// A table that has none of the publisher's existing partitions may be partitioned in its owner's way.
 	isPresent := func(partition schema.Partition) bool { return g.Catalog.Tables[partition.Name] != nil }
-	if change.Before == nil && g.Catalog.Tables[change.After.Table.Name].HasChildren && !slices.ContainsFunc(change.Partitions, isPresent) {
+	isOptional := change.Before == nil && !slices.ContainsFunc(change.Partitions, isPresent)
+	if isOptional && g.Catalog.Tables[change.After.Table.Name].HasDefaultPartition {
 		return
 	}
+	firstIndex := len(g.Statements)
 	for _, partition := range change.Partitions {
 		isBelowTable := func(parent *Table) bool { return parent.Name == change.After.Table.Name || parent.IsPartition }
 		if parent := g.Catalog.Tables[partition.Parent]; parent != nil && isBelowTable(parent) && partition.Name != change.After.Table.Name {
 			g.createPartition(partition)
 		}
+	}
+	for index := firstIndex; isOptional && index < len(g.Statements); index++ {
+		g.Statements[index].IgnoredStates = append(g.Statements[index].IgnoredStates, sqlconn.CodeInsufficientPrivilege)
 	}
 }
 
