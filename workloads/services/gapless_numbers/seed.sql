@@ -1,0 +1,2 @@
+INSERT INTO number_series VALUES ('receipts', 0);
+ANALYZE;

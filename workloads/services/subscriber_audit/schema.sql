@@ -1,0 +1,1 @@
+CREATE TABLE employees (id int PRIMARY KEY, name text, salary int);
