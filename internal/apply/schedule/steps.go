@@ -2,8 +2,6 @@ package schedule
 
 import (
 	"slices"
-
-	"pgfanout/internal/base/pg"
 )
 
 // minGroupSize is the number of operations that justifies a wait and statements of their own. Fewer are
@@ -43,15 +41,16 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 	b.addWrites(batch.Dependencies, GetVerdictIndex(b.worker.lastSequence))
 	// Once the previous batch has committed, all PREPAREs before it have succeeded.
 	b.addAwait(GetCommitIndex(batch.sequence - 1))
+	if unchecked := slices.DeleteFunc(slices.Clone(verdicts), batch.followsPrepareOf); len(unchecked) > 0 {
+		b.addStep(Step{Kind: RequirePrepared, Verdicts: unchecked})
+	}
+	b.addAwait(b.finalIndex)
+	// A chained PREPARE usually ends after the previous verdict, so its wait comes last.
 	for _, prepare := range batch.prepares {
 		if prepare.State == Sent && !slices.Contains(b.worker.unsentEffects.prepared, prepare.PreparedTransaction) {
 			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
 		}
 	}
-	if len(verdicts) > 1 || len(verdicts) == 1 && !b.isJustPrepared(batch, verdicts[0].PrepareLSN) {
-		b.addStep(Step{Kind: RequirePrepared, Verdicts: verdicts})
-	}
-	b.addAwait(b.finalIndex)
 	b.addStep(Step{Kind: Commit})
 	if len(verdicts) > 0 {
 		b.addStep(Step{Kind: EndPrepared, Verdicts: verdicts})
@@ -62,9 +61,9 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 	return b.steps
 }
 
-// isJustPrepared reports whether the batch directly follows the transaction's PREPARE, or a wait for it.
-func (b *stepBuilder) isJustPrepared(batch *queuedBatch, lsn pg.LSN) bool {
-	return slices.ContainsFunc(batch.prepares, func(prepare *queuedPrepare) bool { return prepare.LSN == lsn && prepare.State == Sent })
+// followsPrepareOf reports whether the batch's commit directly follows the verdict's PREPARE, or a wait for it.
+func (b *queuedBatch) followsPrepareOf(verdict Verdict) bool {
+	return slices.ContainsFunc(b.prepares, func(prepare *queuedPrepare) bool { return prepare.LSN == verdict.PrepareLSN && prepare.State == Sent })
 }
 
 func (b *stepBuilder) buildPrepare(prepare *queuedPrepare) []Step {
