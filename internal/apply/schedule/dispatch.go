@@ -67,8 +67,8 @@ func (s *Scheduler) canSendNextBatch() bool {
 }
 
 func (s *Scheduler) assignBatch(batch *queuedBatch) {
+	s.chainPrepares(batch)
 	w := s.chooseOrdered(batch)
-	s.chainPrepares(batch, w)
 	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch)})
 	w.unsentEffects.lastSequence = batch.sequence
 	w.lastSequence = batch.sequence
@@ -77,27 +77,17 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) {
 	}
 }
 
+
 // chainPrepares sends the waiting PREPAREs that batch needs. They wait for their dependencies on the subscriber,
-// where the batch waits for them. Later PREPAREs that can run as early join them, to share a flush.
-func (s *Scheduler) chainPrepares(batch *queuedBatch, batchWorker *worker) {
-	if len(s.waitingPrepares) == 0 || s.waitingPrepares[0].sequence > batch.sequence {
-		return
-	}
-	maxDependency := max(s.waitingPrepares[0].dependency, GetCommitIndex(batch.sequence-1))
+// where the batch waits for them. Half of the workers remain for the PREPAREs that run ahead.
+func (s *Scheduler) chainPrepares(batch *queuedBatch) {
 	workerCount := (s.policy.getAheadWorkerCount() + 1) / 2
-	groupSize := 0
-	for index, prepare := range s.waitingPrepares {
-		switch {
-		case index == 0 && len(batch.Dependencies) == 0:
-			// The record of an empty batch takes less time than a handover.
-			s.assignPrepare(batchWorker, prepare)
-		case prepare.sequence == batch.sequence || prepare.dependency <= maxDependency && groupSize < workerCount:
-			prepare.isChained = true
-			s.assignPrepare(&s.workers.ahead[groupSize%workerCount], prepare)
-			groupSize++
-		}
+	index := 0
+	for ; index < len(s.waitingPrepares) && s.waitingPrepares[index].sequence == batch.sequence; index++ {
+		s.waitingPrepares[index].isChained = true
+		s.assignPrepare(&s.workers.ahead[index%workerCount], s.waitingPrepares[index])
 	}
-	s.removeSentPrepares(len(s.waitingPrepares))
+	s.removeSentPrepares(index)
 }
 
 func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare) {

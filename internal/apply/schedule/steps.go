@@ -47,7 +47,7 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 	b.addAwait(b.finalIndex)
 	// A chained PREPARE usually ends after the previous verdict, so its wait comes last.
 	for _, prepare := range batch.prepares {
-		if prepare.State == Sent && !slices.Contains(b.worker.unsentEffects.prepared, prepare.PreparedTransaction) {
+		if prepare.State == Sent {
 			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
 		}
 	}
@@ -68,9 +68,7 @@ func (b *queuedBatch) followsPrepareOf(verdict Verdict) bool {
 
 func (b *stepBuilder) buildPrepare(prepare *queuedPrepare) []Step {
 	b.finalIndex = prepare.dependency
-	if s := b.scheduler; s.sentCount < len(s.batches) {
-		b.isPolling = s.batches[s.sentCount].sequence == prepare.sequence && s.batches[s.sentCount].isPolling
-	}
+	b.isPolling = prepare.isChained && b.scheduler.batches[b.scheduler.sentCount].isPolling
 	b.addStep(Step{Kind: Begin, TakesWakeLock: prepare.isChained})
 	b.addWrites(prepare.Dependencies, 0)
 	b.addAwait(b.finalIndex)
