@@ -31,7 +31,7 @@ func loadAdoptedTransactions(control *controlConnection, progress *progress, sta
 		return nil, err
 	}
 	a.progress.adopted.Store(new(a.pending))
-	return a, a.rollBackResent(state.OwedPrepares)
+	return a, a.rollBackResent(state.PreparesToResend)
 }
 
 func (a *adoptedTransactions) isPending(prepareLSN pg.LSN) bool {

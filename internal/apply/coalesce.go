@@ -14,7 +14,7 @@ const maxDeferredSize = 32 << 20
 
 // deferredPrepares implements coalesce_resolved_prepares. It keeps a PREPARE in memory until its verdict, which
 // then applies it as an ordinary transaction, or until the applier has read the whole change log. Meanwhile
-// the PREPARE is among store.Settings.OwedPrepares, so that the relay sends it again to the next session.
+// the PREPARE is among store.Settings.PreparesToResend, so that the relay sends it again to the next session.
 //
 // That saves both flushes of a two-phase transaction, so a subscriber that is behind catches up as fast as it
 // does without any. It is off by default because it relaxes P3. Turn it on if `status` reports that verdict
@@ -63,7 +63,7 @@ func (b *batcher) deferPrepare(staged *stagedEntry) error {
 	}
 	b.deferred.entries[prepare.header.LSN] = prepare
 	b.deferred.size += prepare.size
-	b.records.setOwed(prepare.header.LSN, true)
+	b.records.setNeedsResend(prepare.header.LSN, true)
 	b.records.advancePosition(&prepare.header)
 	if b.deferred.size > maxDeferredSize {
 		return b.planDeferredPrepares()
@@ -76,7 +76,7 @@ func (b *batcher) planResolvedPrepare(prepare *stagedEntry, verdict *entry.Heade
 	if err := b.submitVerdicts(); err != nil {
 		return err
 	}
-	b.records.setOwed(prepare.header.LSN, false)
+	b.records.setNeedsResend(prepare.header.LSN, false)
 	if verdict.Kind == entry.RollbackPrepared {
 		return b.planEntry(&stagedEntry{header: *verdict})
 	}

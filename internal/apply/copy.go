@@ -19,7 +19,7 @@ type copySwitch struct {
 	copyAttempt
 	openWriter func() (*target.Writer, error)
 
-	owedPrepares []pg.LSN
+	preparesToResend []pg.LSN
 	// shouldSwap means that the entry's changes go to the staging tables, which are installed at its end.
 	shouldSwap bool
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
@@ -65,7 +65,7 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 		return err
 	}
 	w.logger.Info("copying tables", "table_count", len(ids), "lsn", w.header.EndLSN)
-	w.copy.owedPrepares, err = w.recorder.settlePrepares(start.Prepares, w.copy.wasBlockedByLock)
+	w.copy.preparesToResend, err = w.recorder.settlePrepares(start.Prepares, w.copy.wasBlockedByLock)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 func (w *entryWriter) prepareEarly(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
 	var writer *target.Writer
 	for _, prepare := range prepares {
-		if _, isOwed := slices.BinarySearch(w.copy.owedPrepares, prepare.LSN); !isOwed || len(prepare.Messages) == 0 || w.copy.wasBlockedByLock {
+		if _, needsResend := slices.BinarySearch(w.copy.preparesToResend, prepare.LSN); !needsResend || len(prepare.Messages) == 0 || w.copy.wasBlockedByLock {
 			continue
 		}
 		if writer == nil {
@@ -215,7 +215,7 @@ func (w *entryWriter) finishCopy() error {
 	}
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
 	w.recorder.setSettings(store.Settings{
-		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, OwedPrepares: w.copy.owedPrepares,
+		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, PreparesToResend: w.copy.preparesToResend,
 	})
 	return nil
 }

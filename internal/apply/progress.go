@@ -43,7 +43,7 @@ type freshness struct {
 
 // progress is the applier's state as the relay and the metrics see it.
 type progress struct {
-	// defersPrepares reports that owed PREPAREs do not indicate a copy; see deferredPrepares.
+	// defersPrepares reports that PREPAREs to resend do not indicate a copy; see deferredPrepares.
 	defersPrepares  bool
 	flushShare      flushShare
 	subscription    string
@@ -258,8 +258,8 @@ func (p *progress) needsCopy() bool {
 
 func (p *progress) getMark() progressMark {
 	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, restartLSN: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
-	mark.hasPendingCopy = p.needsCopy() || len(p.applied.OwedPrepares) > 0
-	for _, lsn := range p.applied.OwedPrepares {
+	mark.hasPendingCopy = p.needsCopy() || len(p.applied.PreparesToResend) > 0
+	for _, lsn := range p.applied.PreparesToResend {
 		mark.restartLSN = min(mark.restartLSN, lsn)
 	}
 	if !p.applied.IsTwoPhase {

@@ -37,7 +37,7 @@ type recordBuilder struct {
 	hasChanges bool
 	// needsCompleteRecord reports a change of state that only a complete record can express.
 	needsCompleteRecord bool
-	ownsOwedList        bool             // state.OwedPrepares may be modified in place
+	ownsResendList      bool             // state.PreparesToResend may be modified in place
 	prepared            []store.Prepared // since the last record
 	update              progressUpdate
 	// current and previous describe the records since the last compaction and since the one before.
@@ -74,18 +74,18 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 	b.advancePosition(header)
 }
 
-// setOwed adds a PREPARE to those that the relay must send again, or removes it.
-func (b *recordBuilder) setOwed(lsn pg.LSN, isOwed bool) {
+// setNeedsResend adds a PREPARE to those that the relay must send again, or removes it.
+func (b *recordBuilder) setNeedsResend(lsn pg.LSN, needsResend bool) {
 	// The last complete record shares the list.
-	if !b.ownsOwedList {
-		b.state.OwedPrepares = slices.Sorted(slices.Values(b.state.OwedPrepares))
-		b.ownsOwedList = true
+	if !b.ownsResendList {
+		b.state.PreparesToResend = slices.Sorted(slices.Values(b.state.PreparesToResend))
+		b.ownsResendList = true
 	}
-	index, isListed := slices.BinarySearch(b.state.OwedPrepares, lsn)
-	if isOwed && !isListed {
-		b.state.OwedPrepares = slices.Insert(b.state.OwedPrepares, index, lsn)
-	} else if !isOwed && isListed {
-		b.state.OwedPrepares = slices.Delete(b.state.OwedPrepares, index, index+1)
+	index, isListed := slices.BinarySearch(b.state.PreparesToResend, lsn)
+	if needsResend && !isListed {
+		b.state.PreparesToResend = slices.Insert(b.state.PreparesToResend, index, lsn)
+	} else if !needsResend && isListed {
+		b.state.PreparesToResend = slices.Delete(b.state.PreparesToResend, index, index+1)
 	}
 	b.needsCompleteRecord = true
 	b.hasChanges = true
@@ -108,7 +108,7 @@ func (b *recordBuilder) finishRecord() *recordedBatch {
 	batch.progressUpdate = b.update
 	b.update.transactionCount = 0
 	b.prepared = nil
-	b.ownsOwedList = false
+	b.ownsResendList = false
 	b.hasChanges = false
 	b.needsCompleteRecord = false
 	return batch

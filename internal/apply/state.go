@@ -33,8 +33,8 @@ func (e *stateEditor) startEntry() error {
 	if err != nil {
 		return err
 	}
-	if isNew && len(records.state.OwedPrepares) > len(e.batcher.deferred.entries) {
-		records.state.OwedPrepares = slices.Sorted(maps.Keys(e.batcher.deferred.entries))
+	if isNew && len(records.state.PreparesToResend) > len(e.batcher.deferred.entries) {
+		records.state.PreparesToResend = slices.Sorted(maps.Keys(e.batcher.deferred.entries))
 		records.needsCompleteRecord = true
 	}
 	if isNew && e.mayHavePreparedAhead {
@@ -114,7 +114,7 @@ func (e *stateEditor) rollBackPreparedAhead(isSelected func(pg.LSN) bool) error 
 func (e *stateEditor) skipEntry() error {
 	header := &e.staged.header
 	records := e.batcher.records
-	records.setOwed(header.LSN, false)
+	records.setNeedsResend(header.LSN, false)
 	if _, isTracked := records.state.Prepared[header.PrepareLSN]; !isTracked || !e.staged.isVerdict() {
 		return nil
 	}
@@ -134,7 +134,7 @@ func (e *stateEditor) untrackPrepared(lsn pg.LSN, newState schedule.PreparedStat
 	delete(e.batcher.preparedKeys, lsn)
 }
 
-func (e *stateEditor) settlePrepares(unresolved []entry.UnresolvedPrepare, releasesOverlapping bool) (owed []pg.LSN, err error) {
+func (e *stateEditor) settlePrepares(unresolved []entry.UnresolvedPrepare, releasesOverlapping bool) (preparesToResend []pg.LSN, err error) {
 	released := map[pg.LSN]bool{}
 	for _, lsn := range slices.AppendSeq(e.adopted.listPending(), maps.Keys(e.batcher.records.state.Prepared)) {
 		released[lsn] = true
@@ -143,14 +143,14 @@ func (e *stateEditor) settlePrepares(unresolved []entry.UnresolvedPrepare, relea
 		if prepare.Effect == entry.PrepareUnaffected || prepare.Effect == entry.PrepareOverlapping && released[prepare.LSN] && !releasesOverlapping {
 			delete(released, prepare.LSN)
 		} else {
-			owed = append(owed, prepare.LSN)
+			preparesToResend = append(preparesToResend, prepare.LSN)
 		}
 	}
-	return owed, e.releasePrepares(slices.Sorted(maps.Keys(released)))
+	return preparesToResend, e.releasePrepares(slices.Sorted(maps.Keys(released)))
 }
 
 // releasePrepares rolls back the given transactions, and those that are prepared ahead. They are first
-// recorded as owed, so each is prepared again unless a Copy entry commits its outcome.
+// listed in PreparesToResend, so each is prepared again unless a Copy entry commits its outcome.
 func (e *stateEditor) releasePrepares(lsns []pg.LSN) error {
 	state := e.batcher.records.state
 	for _, lsn := range lsns {
@@ -159,7 +159,7 @@ func (e *stateEditor) releasePrepares(lsns []pg.LSN) error {
 			e.untrackPrepared(lsn, schedule.PreparedAhead)
 		}
 		if isTracked || e.adopted.isPending(lsn) {
-			state.OwedPrepares = append(slices.Clip(state.OwedPrepares), lsn)
+			state.PreparesToResend = append(slices.Clip(state.PreparesToResend), lsn)
 		}
 	}
 	if len(e.batcher.executor.listPreparedAhead()) == 0 && !slices.ContainsFunc(lsns, e.adopted.isPending) {

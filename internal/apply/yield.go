@@ -36,8 +36,8 @@ func (a *applier) yieldToDDL(ctx context.Context, subscriberStore *store.Store, 
 	for _, lsn := range lsns {
 		delete(state.Prepared, lsn)
 	}
-	state.OwedPrepares = slices.Concat(state.OwedPrepares, lsns)
-	slices.Sort(state.OwedPrepares)
+	state.PreparesToResend = slices.Concat(state.PreparesToResend, lsns)
+	slices.Sort(state.PreparesToResend)
 	if err = subscriberStore.ReplaceState(ctx, state); err != nil {
 		return err
 	}

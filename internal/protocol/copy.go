@@ -53,9 +53,9 @@ type CopySnapshot struct {
 	ID         SnapshotID  `json:"id,string"`
 	Generation Generation  `json:"generation"`
 	XIDs       pg.Snapshot `json:"xids"`
-	// The snapshot contains every commit at or below HorizonLSN, and none above End.
-	HorizonLSN pg.LSN      `json:"horizon_lsn"`
-	End        pg.Position `json:"end"`
+	// The snapshot contains every commit at or below OldestActiveLSN, and none above End.
+	OldestActiveLSN pg.LSN      `json:"horizon_lsn"`
+	End             pg.Position `json:"end"`
 }
 
 // StagedTables names the tables whose staged rows are at least as recent as one snapshot.

@@ -47,16 +47,16 @@ type RelayStatus struct {
 	// PublisherIncarnation is that of the last primary that the relay has seen, or zero.
 	PublisherIncarnation pg.Incarnation `json:"publisher_incarnation,omitzero"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
-	PublisherLSN  pg.LSN        `json:"publisher_lsn"`
-	PublisherAge  time.Duration `json:"publisher_age_nanoseconds"`
-	FloorLSN      pg.LSN        `json:"floor_lsn"`      // the oldest position that the relay serves
-	CheckpointLSN pg.LSN        `json:"checkpoint_lsn"` // the change log is durable up to here
-	EndLSN        pg.LSN        `json:"end_lsn"`        // the end of the change log; 0 if there is none
-	HorizonLSN    pg.LSN        `json:"horizon_lsn"`    // every transaction with WAL below it has ended; 0 if unknown
-	LogSize       int64         `json:"log_size"`
-	MaxLogSize    int64         `json:"max_log_size"`
-	MaxSlotLag    int64         `json:"max_slot_lag"`
-	Capabilities  Capabilities  `json:"capabilities"`
+	PublisherLSN    pg.LSN        `json:"publisher_lsn"`
+	PublisherAge    time.Duration `json:"publisher_age_nanoseconds"`
+	FloorLSN        pg.LSN        `json:"floor_lsn"`      // the oldest position that the relay serves
+	CheckpointLSN   pg.LSN        `json:"checkpoint_lsn"` // the change log is durable up to here
+	EndLSN          pg.LSN        `json:"end_lsn"`        // the end of the change log; 0 if there is none
+	OldestActiveLSN pg.LSN        `json:"horizon_lsn"`    // every transaction with WAL below it has ended; 0 if unknown
+	LogSize         int64         `json:"log_size"`
+	MaxLogSize      int64         `json:"max_log_size"`
+	MaxSlotLag      int64         `json:"max_slot_lag"`
+	Capabilities    Capabilities  `json:"capabilities"`
 }
 
 // SlotStatus describes a slot. A configured subscription that has no slot has Generation 0.

@@ -52,8 +52,8 @@ type StreamRequest struct {
 	Position pg.Position `json:"position"`
 	// SessionID is repeated in the reports that descend from Position.
 	SessionID SessionID `json:"session_id,string"`
-	// OwedPrepares lists Prepare entries below Position that the relay sends before all others.
-	OwedPrepares []pg.LSN `json:"owed_prepares"`
+	// PreparesToResend lists Prepare entries below Position that the relay sends before all others.
+	PreparesToResend []pg.LSN `json:"owed_prepares"`
 	// CopyTables lists the pending copies. A stream that is held for one has no entries, unless Staged is set.
 	CopyTables []PendingCopy `json:"copy_tables"`
 	// Staged requests the Copy entry for staged tables. Its last element has the latest snapshot.

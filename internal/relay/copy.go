@@ -12,17 +12,17 @@ import (
 	"pgfanout/internal/relay/stream"
 )
 
-// getHorizon returns the horizon if a slot may start there.
-func (s *subscriptionStream) getHorizon(timeline pg.TimelineID) (pg.LSN, error) {
+// getOldestActiveLSN returns the oldest active LSN if a slot may start there.
+func (s *subscriptionStream) getOldestActiveLSN(timeline pg.TimelineID) (pg.LSN, error) {
 	metadata := s.store.GetMetadata()
 	endLSN := s.log.GetEnd().LSN
-	switch horizon := metadata.Horizon.LSN; {
+	switch oldestActiveLSN := metadata.OldestActive.LSN; {
 	case metadata.History.GetTimeline() != timeline || !s.isCurrent(s.log) || s.health.getState().needsRebuild:
 		return 0, s.newNotReadyError()
-	case horizon < s.log.GetFloor() || (horizon < endLSN && uint64(endLSN-horizon) > uint64(s.config.getConfig().MaxSlotLag)):
-		return 0, stream.ErrHorizonNotRetained
+	case oldestActiveLSN < s.log.GetFloor() || (oldestActiveLSN < endLSN && uint64(endLSN-oldestActiveLSN) > uint64(s.config.getConfig().MaxSlotLag)):
+		return 0, stream.ErrOldestActiveLSNNotRetained
 	default:
-		return horizon, nil
+		return oldestActiveLSN, nil
 	}
 }
 
@@ -39,15 +39,15 @@ func (s *subscriptionStream) FlushWAL(ctx context.Context) error {
 	})
 }
 
-// PinHorizon implements stream.Relay.
-func (s *subscriptionStream) PinHorizon(ctx context.Context, timeline pg.TimelineID) (horizon pg.LSN, err error) {
+// PinOldestActiveLSN implements stream.Relay.
+func (s *subscriptionStream) PinOldestActiveLSN(ctx context.Context, timeline pg.TimelineID) (oldestActiveLSN pg.LSN, err error) {
 	_, err = s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
-		if horizon, err = s.getHorizon(timeline); err != nil {
+		if oldestActiveLSN, err = s.getOldestActiveLSN(timeline); err != nil {
 			return current, err
 		}
 		s.slots.DiscardRestartLSN(current.Name)
-		current.RestartLSN = min(current.RestartLSN, horizon)
+		current.RestartLSN = min(current.RestartLSN, oldestActiveLSN)
 		return current, current.CheckGeneration(s.generation)
 	})
-	return horizon, err
+	return oldestActiveLSN, err
 }

@@ -28,7 +28,7 @@ const (
 // maintainer stores the slots' progress and enforces retention.
 type maintainer struct {
 	*relay
-	horizons horizonTracker
+	oldestActive oldestActiveTracker
 }
 
 // canUseTables is false without a primary, which package hosts logs, and before the first bootstrap.
@@ -41,22 +41,22 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	if !m.canUseTables() {
 		return nil
 	}
-	horizonErr := m.advanceHorizon(ctx)
-	// The horizon is read before the slots. A copy that started at an earlier horizon is then among them.
+	oldestActiveErr := m.advanceOldestActiveLSN(ctx)
+	// The oldest active LSN is read before the slots. A copy that started at an earlier LSN is then among them.
 	metadata := m.store.GetMetadata()
 	maxLogSize := m.getMaxLogSize()
-	interval, distance := slot.GetWriteLimits(m.horizons.getTransactionAge(), min(maxLogSize, int64(m.config.getConfig().MaxSlotLag)))
+	interval, distance := slot.GetWriteLimits(m.oldestActive.getTransactionAge(), min(maxLogSize, int64(m.config.getConfig().MaxSlotLag)))
 	slots, err := m.slots.Synchronize(ctx, interval, distance)
 	log := m.store.GetLog()
 	if err != nil || log == nil || m.slots.GetIncarnation() != metadata.Incarnation || !m.isCurrent(log) || m.isClaimReplaced.Load() {
-		return errors.Join(horizonErr, err)
+		return errors.Join(oldestActiveErr, err)
 	}
 	anchorErr := m.checkStoppedSubscribers(ctx, log)
 
 	input := slot.RetentionInput{
 		Slots: slots, Local: slot.RelayLog{Name: m.name, Floor: log.GetFloor(), SyncedLSN: log.GetSyncedEnd().LSN, MaxLogSize: maxLogSize},
 		EndLSN: log.GetEnd().LSN, MaxSlotLag: int64(m.config.getConfig().MaxSlotLag), SizeFloor: log.GetFloorForSize(maxLogSize),
-		Horizon: metadata.Horizon.LSN,
+		OldestActiveLSN: metadata.OldestActive.LSN,
 	}
 	for _, peer := range m.peers.ListPeers() {
 		if !peer.HasLog(metadata.BootstrapID) {
@@ -74,11 +74,11 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	if deleteErr := log.DeleteBefore(plan.DeleteBefore); !errors.Is(deleteErr, changelog.ErrClosed) {
 		err = errors.Join(err, deleteErr)
 	}
-	return errors.Join(horizonErr, anchorErr, err)
+	return errors.Join(oldestActiveErr, anchorErr, err)
 }
 
-func (m *maintainer) advanceHorizon(ctx context.Context) error {
-	if !m.horizons.isSampleDue() {
+func (m *maintainer) advanceOldestActiveLSN(ctx context.Context) error {
+	if !m.oldestActive.isSampleDue() {
 		return nil
 	}
 	return m.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
@@ -87,7 +87,7 @@ func (m *maintainer) advanceHorizon(ctx context.Context) error {
 			return err
 		}
 		incarnation := primary.Status.GetIncarnation()
-		return m.store.SaveHorizon(incarnation, m.horizons.addSample(incarnation, sample))
+		return m.store.SaveOldestActiveLSN(incarnation, m.oldestActive.addSample(incarnation, sample))
 	})
 }
 

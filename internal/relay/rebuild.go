@@ -103,9 +103,9 @@ func (p *replicator) bootstrapData(ctx context.Context, primary hosts.Primary, p
 	if err := p.replaceClaim(ctx, claim, completed); err != nil {
 		return err
 	}
-	// The log holds every transaction that the bootstrap's snapshot lacks, so it all serves as horizon.
-	horizon := datastore.Horizon{LSN: loaded.StartLSN, EndedLSN: loaded.ConsistentLSN}
-	if err := errors.Join(p.store.SaveHorizon(primary.Status.GetIncarnation(), horizon), p.store.Create(loaded)); err != nil {
+	// The log holds every transaction that the bootstrap's snapshot lacks, so its start is the oldest active LSN.
+	bound := datastore.OldestActiveBound{LSN: loaded.StartLSN, EndedLSN: loaded.ConsistentLSN}
+	if err := errors.Join(p.store.SaveOldestActiveLSN(primary.Status.GetIncarnation(), bound), p.store.Create(loaded)); err != nil {
 		return err
 	}
 	return p.finishRebuild()
@@ -169,7 +169,7 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 		if err != nil {
 			return err
 		}
-		return p.store.SaveHorizon(current.Status.GetIncarnation(), datastore.Horizon{LSN: source.Status.HorizonLSN, EndedLSN: lsn})
+		return p.store.SaveOldestActiveLSN(current.Status.GetIncarnation(), datastore.OldestActiveBound{LSN: source.Status.OldestActiveLSN, EndedLSN: lsn})
 	})
 }
 

@@ -128,8 +128,8 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 		return options, nil
 	}
 	options.Position = s.request.Position.LSN
-	options.OwedPrepares = slices.Compact(slices.Sorted(slices.Values(s.request.OwedPrepares)))
-	if options.Position == 0 || slices.ContainsFunc(options.OwedPrepares, func(lsn pg.LSN) bool { return lsn == 0 || lsn >= options.Position }) {
+	options.PreparesToResend = slices.Compact(slices.Sorted(slices.Values(s.request.PreparesToResend)))
+	if options.Position == 0 || slices.ContainsFunc(options.PreparesToResend, func(lsn pg.LSN) bool { return lsn == 0 || lsn >= options.Position }) {
 		return options, protocol.NewError(protocol.CodeBlocked, "invalid stream request: expected 0 < owed_prepares < position, actual position %s", options.Position)
 	}
 	for _, table := range s.request.CopyTables {
@@ -141,17 +141,17 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 
 func (s *subscriptionStream) createSlot(ctx context.Context) error {
 	created, err := s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
-		horizon, horizonErr := s.getHorizon(s.hosts.GetLastPrimary().Status.Timeline)
-		// Staged rows need the log from the horizon of an earlier attempt, unless that would endanger the slot.
-		if earlier := current.RestartLSN; earlier >= s.log.GetFloor() && earlier < horizon && uint64(horizon-earlier) < uint64(s.config.getConfig().MaxSlotLag)/2 {
-			horizon = earlier
+		oldestActiveLSN, oldestActiveErr := s.getOldestActiveLSN(s.hosts.GetLastPrimary().Status.Timeline)
+		// Staged rows need the log from the oldest active LSN of an earlier attempt, unless that would endanger the slot.
+		if earlier := current.RestartLSN; earlier >= s.log.GetFloor() && earlier < oldestActiveLSN && uint64(oldestActiveLSN-earlier) < uint64(s.config.getConfig().MaxSlotLag)/2 {
+			oldestActiveLSN = earlier
 		}
-		next, err := current.StartCopy(s.subscription.Publications, horizon)
+		next, err := current.StartCopy(s.subscription.Publications, oldestActiveLSN)
 		next.IsTwoPhase = s.subscription.IsTwoPhase()
 		if err != nil {
 			return current, err
 		}
-		return next, horizonErr
+		return next, oldestActiveErr
 	})
 	s.generation = created.Generation
 	return err
@@ -171,7 +171,7 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 		return err
 	}
 
-	oldestLSN := slices.Min(append([]pg.LSN{position.LSN}, s.request.OwedPrepares...))
+	oldestLSN := slices.Min(append([]pg.LSN{position.LSN}, s.request.PreparesToResend...))
 	if options.IsHeld() {
 		oldestLSN = max(oldestLSN, min(position.LSN, s.log.GetFloor())) // the copy can replace a Prepare entry
 	}

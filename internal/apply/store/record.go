@@ -31,9 +31,9 @@ type Settings struct {
 	Generation protocol.Generation // 0 before the initial copy
 	Encoding   string              // of the publisher, and so of the GIDs and names here
 	IsTwoPhase bool
-	// OwedPrepares lists Prepare entries below the position that the subscriber has yet to prepare.
-	OwedPrepares []pg.LSN
-	CopyTables   []entry.PendingCopy
+	// PreparesToResend lists Prepare entries below the position that the subscriber has yet to prepare.
+	PreparesToResend []pg.LSN
+	CopyTables       []entry.PendingCopy
 }
 
 // Record is one row of pgfanout.positions.
@@ -66,11 +66,11 @@ func (s *State) Apply(record *Record) {
 	}
 }
 
-// AddPrepared tracks a prepared transaction, which is then no longer owed.
+// AddPrepared tracks a prepared transaction, which then needs no resend.
 func (s *State) AddPrepared(prepared Prepared) {
 	s.Prepared[prepared.LSN] = prepared
-	if index := slices.Index(s.OwedPrepares, prepared.LSN); index >= 0 {
-		s.OwedPrepares = slices.Concat(s.OwedPrepares[:index], s.OwedPrepares[index+1:])
+	if index := slices.Index(s.PreparesToResend, prepared.LSN); index >= 0 {
+		s.PreparesToResend = slices.Concat(s.PreparesToResend[:index], s.PreparesToResend[index+1:])
 	}
 }
 
@@ -117,7 +117,7 @@ func appendRecord(dst []byte, record *Record) []byte {
 	dst = codec.AppendBool(dst, record.Settings != nil)
 	if settings := record.Settings; settings != nil {
 		dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, settings.Generation), settings.Encoding), settings.IsTwoPhase)
-		dst = codec.AppendList(dst, settings.OwedPrepares, codec.AppendInteger)
+		dst = codec.AppendList(dst, settings.PreparesToResend, codec.AppendInteger)
 		dst = codec.AppendList(dst, settings.CopyTables, func(dst []byte, pending entry.PendingCopy) []byte {
 			return schema.AppendTableName(dst, pending.Table)
 		})
@@ -143,7 +143,7 @@ func parseRecord(src []byte) (*Record, error) {
 	if r.ReadBool() {
 		record.Settings = &Settings{
 			Generation: codec.ReadInteger[protocol.Generation](r), Encoding: r.ReadString(), IsTwoPhase: r.ReadBool(),
-			OwedPrepares: codec.ReadList(r, codec.ReadInteger[pg.LSN]),
+			PreparesToResend: codec.ReadList(r, codec.ReadInteger[pg.LSN]),
 			// In format version 1 the stream has omitted these tables, so it is held from the position.
 			CopyTables: codec.ReadList(r, func(r *codec.Reader) entry.PendingCopy {
 				return entry.PendingCopy{Table: schema.ReadTableName(r), LSN: record.Position.LSN}

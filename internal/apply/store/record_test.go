@@ -31,7 +31,7 @@ var goldenRecords = []struct {
 			Verdicts: []Verdict{{PrepareLSN: 0x10, IsCommit: true, Position: pg.Position{SystemID: 7, Timeline: 3, LSN: 1<<32 + 8}}},
 			Settings: &Settings{
 				Generation: 5, Encoding: "LATIN1", IsTwoPhase: true,
-				OwedPrepares: []pg.LSN{0x08, 0x30}, CopyTables: []entry.PendingCopy{{Table: schema.TableName{Namespace: "s", Name: "t"}, LSN: 1 << 32}},
+				PreparesToResend: []pg.LSN{0x08, 0x30}, CopyTables: []entry.PendingCopy{{Table: schema.TableName{Namespace: "s", Name: "t"}, LSN: 1 << 32}},
 			},
 		},
 	},

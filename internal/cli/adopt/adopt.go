@@ -167,7 +167,7 @@ func (a *adopter) planHandover(adoption protocol.Adoption, localXIDs map[pg.XID]
 			h.adopted = append(h.adopted, store.Adopted{LSN: prepare.LSN, Time: prepare.Time, PublisherXID: prepare.XID, LocalXID: localXID})
 			delete(localXIDs, prepare.XID)
 		} else if adoption.IsTwoPhase {
-			h.state.OwedPrepares = append(h.state.OwedPrepares, prepare.LSN)
+			h.state.PreparesToResend = append(h.state.PreparesToResend, prepare.LSN)
 		}
 	}
 	if len(localXIDs) > 0 {

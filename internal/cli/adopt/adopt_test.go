@@ -29,14 +29,14 @@ func TestHandoverRequestsOnlyThePreparesThatTheSubscriberLacks(t *testing.T) {
 		t.Errorf("adopted: expected %+v, actual %+v", expected, planned.adopted)
 	}
 	state := planned.state
-	if !slices.Equal(state.OwedPrepares, []pg.LSN{10}) || state.Generation != 3 || state.Encoding != "LATIN1" || state.Position.LSN != 30 {
+	if !slices.Equal(state.PreparesToResend, []pg.LSN{10}) || state.Generation != 3 || state.Encoding != "LATIN1" || state.Position.LSN != 30 {
 		t.Errorf("state %+v", state)
 	}
 }
 
 func TestHandoverWithoutTwoPhaseRequestsNoPrepare(t *testing.T) {
 	planned, err := planTestHandover(false, nil)
-	if err != nil || len(planned.adopted)+len(planned.state.OwedPrepares) > 0 {
+	if err != nil || len(planned.adopted)+len(planned.state.PreparesToResend) > 0 {
 		t.Errorf("handover %+v, error %v", planned, err)
 	}
 }

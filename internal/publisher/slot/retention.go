@@ -35,9 +35,9 @@ type RetentionInput struct {
 	MaxSlotLag int64
 	// SizeFloor is the lowest floor at which the local log fits in Local.MaxLogSize.
 	SizeFloor pg.LSN
-	// Horizon is the position from which a new copy reads the log, or 0 if it is unknown. The log
+	// OldestActiveLSN is the position from which a new copy reads the log, or 0 if it is unknown. The log
 	// is retained from there unless it exceeds its size, in which case new copies must wait.
-	Horizon pg.LSN
+	OldestActiveLSN pg.LSN
 }
 
 // RetentionPlan is the result of PlanRetention.
@@ -51,7 +51,7 @@ type RetentionPlan struct {
 
 // PlanRetention decides which slots are lost and how much of the local log is obsolete.
 func PlanRetention(input RetentionInput) RetentionPlan {
-	plan := RetentionPlan{DeleteBefore: max(input.Horizon, input.SizeFloor)}
+	plan := RetentionPlan{DeleteBefore: max(input.OldestActiveLSN, input.SizeFloor)}
 	for _, current := range input.Slots {
 		if !current.IsRetainingLog() {
 			continue

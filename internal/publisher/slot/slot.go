@@ -77,9 +77,9 @@ func (s Slot) CheckStarted(generation int64) error {
 	return &LostError{Name: s.Name, Reason: "the slot awaits a new copy"}
 }
 
-// StartCopy admits a subscriber that has no position, and retains the log from horizon. It creates
+// StartCopy admits a subscriber that has no position, and retains the log from oldest active LSN. It creates
 // an absent slot. It returns a *LostError if the slot is lost or has confirmed a position.
-func (s Slot) StartCopy(publications []string, horizon pg.LSN) (Slot, error) {
+func (s Slot) StartCopy(publications []string, oldestActiveLSN pg.LSN) (Slot, error) {
 	switch s.State {
 	case StateLost:
 		return s, s.CheckGeneration(s.Generation)
@@ -89,7 +89,7 @@ func (s Slot) StartCopy(publications []string, horizon pg.LSN) (Slot, error) {
 	default:
 		return Slot{
 			Name: s.Name, Generation: max(s.Generation, 1), Publications: slices.Clone(publications),
-			State: StateCopying, RestartLSN: horizon,
+			State: StateCopying, RestartLSN: oldestActiveLSN,
 		}, nil
 	}
 }

@@ -12,7 +12,9 @@ import (
 
 func TestTransitions(t *testing.T) {
 	type step func(Slot) (Slot, error)
-	startCopy := func(horizon pg.LSN) step { return func(s Slot) (Slot, error) { return s.StartCopy(nil, horizon) } }
+	startCopy := func(oldestActiveLSN pg.LSN) step {
+		return func(s Slot) (Slot, error) { return s.StartCopy(nil, oldestActiveLSN) }
+	}
 	resume := func(generation int64, lsn pg.LSN) step {
 		return func(s Slot) (Slot, error) { return s.Resume(generation, lsn) }
 	}
@@ -71,10 +73,10 @@ func TestPlanRetention(t *testing.T) {
 		reason       string
 	}{
 		"oldest slot":     {func(*RetentionInput) {}, 300, ""},
-		"older horizon":   {func(input *RetentionInput) { input.Horizon = 200 }, 200, ""},
-		"unknown horizon": {func(input *RetentionInput) { input.Horizon = 0 }, 100, ""},
+		"older horizon":   {func(input *RetentionInput) { input.OldestActiveLSN = 200 }, 200, ""},
+		"unknown horizon": {func(input *RetentionInput) { input.OldestActiveLSN = 0 }, 100, ""},
 		"horizon above size": {func(input *RetentionInput) {
-			input.Horizon = 200
+			input.OldestActiveLSN = 200
 			input.SizeFloor = 250
 		}, 250, ""},
 		"stored as lost":     {func(input *RetentionInput) { input.Slots[0].State = StateLost }, 800, ""},
@@ -103,7 +105,7 @@ func TestPlanRetention(t *testing.T) {
 	} {
 		input := RetentionInput{
 			Slots: []Slot{{Generation: 1, State: StateActive, RestartLSN: 300}, {Generation: 1, State: StateCopying, RestartLSN: 800}},
-			Local: RelayLog{Name: "m", Floor: 100, SyncedLSN: 1000, MaxLogSize: 1000}, EndLSN: 1000, MaxSlotLag: 5000, SizeFloor: 100, Horizon: 900,
+			Local: RelayLog{Name: "m", Floor: 100, SyncedLSN: 1000, MaxLogSize: 1000}, EndLSN: 1000, MaxSlotLag: 5000, SizeFloor: 100, OldestActiveLSN: 900,
 		}
 		test.modify(&input)
 		plan := PlanRetention(input)
@@ -134,7 +136,7 @@ func TestSomeRelayRetainsEverySlotThatIsNotLost(t *testing.T) {
 				peers := slices.DeleteFunc(slices.Clone(previousRelays), func(peer RelayLog) bool { return peer == local || random.IntN(8) == 0 })
 				plan := PlanRetention(RetentionInput{
 					Slots: previousSlots, Local: local, Peers: peers, HasUnreachablePeer: len(peers) < 2, EndLSN: endLSN,
-					MaxSlotLag: 1000, SizeFloor: max(local.Floor, endLSN-pg.LSN(local.MaxLogSize)), Horizon: endLSN,
+					MaxSlotLag: 1000, SizeFloor: max(local.Floor, endLSN-pg.LSN(local.MaxLogSize)), OldestActiveLSN: endLSN,
 				})
 				relays[index].Floor = max(local.Floor, plan.DeleteBefore)
 				relays[index].SyncedLSN = endLSN

@@ -9,8 +9,8 @@ import (
 
 const metadataFile = "metadata"
 
-// Horizon is an LSN below which every transaction has ended. The zero value is an unknown horizon.
-type Horizon struct {
+// OldestActiveBound is an LSN below which every transaction has ended. The zero value means unknown.
+type OldestActiveBound struct {
 	LSN pg.LSN `json:"lsn"`
 	// EndedLSN is a position by which those transactions had ended. A failover that erases WAL below
 	// it may make some of them prepared again.
@@ -22,9 +22,9 @@ type Metadata struct {
 	SystemID    pg.SystemID `json:"system_id,string"`
 	Database    pg.OID      `json:"database"`
 	BootstrapID int64       `json:"lineage,string"`
-	// History contains the whole log, the checkpoints and the horizon.
-	History publisher.History `json:"history"`
-	Horizon Horizon           `json:"horizon"`
+	// History contains the whole log, the checkpoints and the oldest active LSN.
+	History      publisher.History `json:"history"`
+	OldestActive OldestActiveBound `json:"horizon"`
 	// Fingerprints holds, in ascending order, those of the checkpoints, and one at or above the synced
 	// end of the log.
 	Fingerprints []wal.Fingerprint `json:"fingerprints"`
@@ -59,15 +59,15 @@ func (s *Store) updateMetadata(update func(*Metadata)) error {
 	return nil
 }
 
-// SaveHorizon raises the horizon, unless it was observed on another primary than the store's. The
-// horizon takes effect even if it cannot be written, so that a full disk does not prevent deletion.
-func (s *Store) SaveHorizon(incarnation pg.Incarnation, horizon Horizon) error {
+// SaveOldestActiveLSN raises the oldest active LSN, unless it was observed on another primary than the store's. The
+// oldest active LSN takes effect even if it cannot be written, so that a full disk does not prevent deletion.
+func (s *Store) SaveOldestActiveLSN(incarnation pg.Incarnation, bound OldestActiveBound) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	s.mutex.Lock()
-	isRaised := incarnation == s.metadata.Incarnation && horizon.LSN > s.metadata.Horizon.LSN
+	isRaised := incarnation == s.metadata.Incarnation && bound.LSN > s.metadata.OldestActive.LSN
 	if isRaised {
-		s.metadata.Horizon = horizon
+		s.metadata.OldestActive = bound
 	}
 	s.mutex.Unlock()
 	if !isRaised {

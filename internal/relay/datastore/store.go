@@ -1,6 +1,6 @@
 // Package datastore owns a relay's data directory, and keeps its parts consistent with each other.
 //
-//	metadata    the publisher's identity, the bootstrap ID, the timeline history, WAL fingerprints and the horizon
+//	metadata    the publisher's identity, the bootstrap ID, the timeline history, WAL fingerprints and the oldest active LSN
 //	log/        the change log, which is durable at least up to the checkpoint
 //	decoder/    the latest checkpoint of the decoder, and its spill files
 //	fallback/   copies of earlier checkpoints, from which the relay follows a standby that is behind
@@ -42,7 +42,7 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
-// Store is a data directory. The getters, SaveHorizon and OpenCheckpoint are safe for concurrent use;
+// Store is a data directory. The getters, SaveOldestActiveLSN and OpenCheckpoint are safe for concurrent use;
 // all other methods must be called one at a time.
 type Store struct {
 	options Options
@@ -186,7 +186,7 @@ func (s *Store) Clear(primary hosts.Primary, bootstrapID int64) error {
 		metadata.SystemID = primary.Status.SystemID
 		metadata.Database = primary.Status.Database
 		metadata.BootstrapID = bootstrapID
-		metadata.Horizon = Horizon{}
+		metadata.OldestActive = OldestActiveBound{}
 		metadata.setPrimary(primary, metadata.Incarnation != primary.Status.GetIncarnation())
 		s.discardFingerprints(metadata, 0)
 	})

@@ -55,8 +55,8 @@ func (s *Store) FindFork(primary hosts.Primary, isMatch func(wal.Fingerprint) (b
 func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
 	previous := s.GetMetadata()
 	// Beyond the log's end, no fingerprint shows whether another incarnation has the same WAL.
-	isHorizonValid := previous.Horizon.EndedLSN <= forkLSN &&
-		(previous.Incarnation == primary.Status.GetIncarnation() || previous.Horizon.EndedLSN <= s.GetLog().GetEnd().LSN)
+	isOldestActiveLSNValid := previous.OldestActive.EndedLSN <= forkLSN &&
+		(previous.Incarnation == primary.Status.GetIncarnation() || previous.OldestActive.EndedLSN <= s.GetLog().GetEnd().LSN)
 	if forkLSN == noFork && previous.Host == primary.Host.String() {
 		// A restart of the primary changes nothing that must be durable, so it is followed on a full disk too.
 		s.saveMutex.Lock()
@@ -64,8 +64,8 @@ func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.metadata.setPrimary(primary, false)
-		if !isHorizonValid {
-			s.metadata.Horizon = Horizon{}
+		if !isOldestActiveLSNValid {
+			s.metadata.OldestActive = OldestActiveBound{}
 		}
 		return nil
 	}
@@ -87,8 +87,8 @@ func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
 	return s.updateMetadata(func(metadata *Metadata) {
 		metadata.setPrimary(primary, hasErased)
 		s.discardFingerprints(metadata, forkLSN)
-		if !isHorizonValid {
-			metadata.Horizon = Horizon{}
+		if !isOldestActiveLSNValid {
+			metadata.OldestActive = OldestActiveBound{}
 		}
 	})
 }

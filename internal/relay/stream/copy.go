@@ -25,7 +25,7 @@ func (o *Options) sendSwitch(ctx context.Context) error {
 	if err != nil {
 		return o.classifyAccessError(err)
 	}
-	if latest.Generation != o.Generation || latest.End.Timeline != present.Timeline || latest.HorizonLSN < o.Log.GetFloor() {
+	if latest.Generation != o.Generation || latest.End.Timeline != present.Timeline || latest.OldestActiveLSN < o.Log.GetFloor() {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the snapshot of the staged rows is not in this change log")
 	}
 	valid, err := o.compareStaged(ctx, present)
@@ -51,7 +51,7 @@ func (o *Options) sendSwitch(ctx context.Context) error {
 			return err
 		}
 	}
-	return o.sendCopyEntry(ctx, selected, latest.HorizonLSN, end)
+	return o.sendCopyEntry(ctx, selected, latest.OldestActiveLSN, end)
 }
 
 func (o *Options) readPresentPosition(ctx context.Context) (pg.Position, error) {
@@ -71,12 +71,12 @@ func (o *Options) readPresentPosition(ctx context.Context) (pg.Position, error) 
 
 // sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyInstall,
 // and the changes that the staged rows lack.
-func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, horizon pg.LSN, end pg.Position) error {
+func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldestActiveLSN pg.LSN, end pg.Position) error {
 	anchor, err := o.Log.FindAnchor(ctx, end)
 	if err != nil {
 		return err
 	}
-	prepares, err := o.listUnresolvedPrepares(ctx, selected, horizon, end.LSN)
+	prepares, err := o.listUnresolvedPrepares(ctx, selected, oldestActiveLSN, end.LSN)
 	if err != nil {
 		return o.classifyCopyError(err)
 	}
@@ -133,7 +133,7 @@ func newSourceFilter(selected *selection) *publication.Filter {
 }
 
 // listUnresolvedPrepares returns the Prepare entries that have no verdict at endLSN.
-func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selection, horizon, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
+func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selection, oldestActiveLSN, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
 	isOverlapping := map[pg.LSN]bool{} // has a key for each unresolved Prepare entry
 	markOverlapping := newSelector(func(header *entry.Header) bool {
 		if _, isUnresolved := isOverlapping[header.LSN]; isUnresolved {
@@ -152,14 +152,14 @@ func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selectio
 		}
 		return false
 	}, newFilterStage(newSourceFilter(selected), markOverlapping))
-	if err := readRange(ctx, o.getLogSource(), horizon, endLSN, trackPrepares); err != nil {
+	if err := readRange(ctx, o.getLogSource(), oldestActiveLSN, endLSN, trackPrepares); err != nil {
 		return nil, err
 	}
 	hasSliceChanged := slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.LSN != 0 }) ||
 		len(selected.excluded) != len(o.PendingCopies)
 	var prepares []entry.UnresolvedPrepare
 	for _, lsn := range slices.Sorted(maps.Keys(isOverlapping)) {
-		isUnsent := o.IsHeld() && (lsn >= o.Position || slices.Contains(o.OwedPrepares, lsn)) && !slices.Contains(o.SkippedLSNs, lsn)
+		isUnsent := o.IsHeld() && (lsn >= o.Position || slices.Contains(o.PreparesToResend, lsn)) && !slices.Contains(o.SkippedLSNs, lsn)
 		prepare := entry.UnresolvedPrepare{LSN: lsn}
 		switch {
 		case isUnsent, isOverlapping[lsn] && hasSliceChanged:

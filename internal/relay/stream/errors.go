@@ -11,8 +11,8 @@ import (
 	"pgfanout/internal/publisher"
 )
 
-// ErrHorizonNotRetained is the error of Relay.PinHorizon that another relay would have too.
-var ErrHorizonNotRetained = errors.New(
+// ErrOldestActiveLSNNotRetained is the error of Relay.PinOldestActiveLSN that another relay would have too.
+var ErrOldestActiveLSNNotRetained = errors.New(
 	"a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
 
 func (o *Options) decodeText(text string) string { return datum.DecodeText(o.Log.GetState(), text) }
@@ -27,7 +27,7 @@ func (o *Options) newBlockedError(cause error) error {
 func (o *Options) classifyAccessError(err error) error {
 	const codeTooManyConnections = "53300"
 	_, isRefusal := errors.AsType[*protocol.Error](err)
-	if isRefusal || errors.Is(err, ErrHorizonNotRetained) || sqlconn.HasErrorCode(err, codeTooManyConnections) {
+	if isRefusal || errors.Is(err, ErrOldestActiveLSNNotRetained) || sqlconn.HasErrorCode(err, codeTooManyConnections) {
 		return o.classifyCopyError(err)
 	}
 	o.reportCorruption(err)
@@ -35,7 +35,7 @@ func (o *Options) classifyAccessError(err error) error {
 }
 
 // classifyCopyError converts an error of a snapshot or a range to a refusal. The result does not wrap a
-// *ReadError or *GapError, because a later horizon avoids that part of the log.
+// *ReadError or *GapError, because a later LSN avoids that part of the log.
 func (o *Options) classifyCopyError(err error) error {
 	o.reportCorruption(err)
 	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal || err == nil {

@@ -29,7 +29,7 @@ func SkipHeartbeats(ctx context.Context, options Options, limit pg.LSN) (pg.LSN,
 			return errTransactionFound
 		})
 	}
-	options.OwedPrepares = nil
+	options.PreparesToResend = nil
 	if options.IsHeld() {
 		options.PendingCopies = slices.DeleteFunc(slices.Clone(options.PendingCopies), func(pending entry.PendingCopy) bool { return pending.Mode != entry.CopyModeOmit })
 	}

@@ -111,9 +111,9 @@ type snapshotComparison struct {
 	incomplete map[pg.OID]bool
 }
 
-// compareSnapshot reads the log from the snapshot's horizon up to endLSN.
+// compareSnapshot reads the log from the snapshot's oldest active LSN up to endLSN.
 func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN) (*snapshotComparison, error) {
-	source, err := openCursor(ctx, o.getLogSource(), snapshot.HorizonLSN)
+	source, err := openCursor(ctx, o.getLogSource(), snapshot.OldestActiveLSN)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +188,7 @@ func (o *Options) readMissingChanges(ctx context.Context, snapshot *protocol.Cop
 	filter := publication.NewFixedFilter(o.Publications, state, names)
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
 		newResolver(ctx, o.getLogSource(), newFilterStage(filter, newUnwrapper(next))))
-	return readRange(ctx, o.getLogSource(), snapshot.HorizonLSN, endLSN, selectMissing)
+	return readRange(ctx, o.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)
 }
 
 // compareStaged returns the comparison up to end for each staged table whose snapshot belongs to this log.
@@ -198,14 +198,14 @@ func (o *Options) compareStaged(ctx context.Context, end pg.Position) (map[schem
 		snapshot := &staged.Snapshot
 		// A snapshot of another timeline may contain commits that a failover has erased.
 		if len(staged.Tables) == 0 || snapshot.Generation != o.Generation || snapshot.End.SystemID != end.SystemID ||
-			snapshot.End.Timeline != end.Timeline || snapshot.End.LSN > end.LSN || snapshot.HorizonLSN < o.Log.GetFloor() {
+			snapshot.End.Timeline != end.Timeline || snapshot.End.LSN > end.LSN || snapshot.OldestActiveLSN < o.Log.GetFloor() {
 			continue
 		}
 		anchor, err := o.Log.FindAnchor(ctx, snapshot.End)
 		if err != nil {
 			return nil, err
 		}
-		if anchor != snapshot.End.Anchor && max(anchor.LSN, snapshot.End.Anchor.LSN) > snapshot.HorizonLSN {
+		if anchor != snapshot.End.Anchor && max(anchor.LSN, snapshot.End.Anchor.LSN) > snapshot.OldestActiveLSN {
 			continue
 		}
 		comparison, err := o.compareSnapshot(ctx, snapshot, end.LSN)

@@ -109,7 +109,7 @@ func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	horizon, err := o.Relay.PinHorizon(ctx, timeline)
+	oldestActiveLSN, err := o.Relay.PinOldestActiveLSN(ctx, timeline)
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	end.Anchor, err = o.Log.FindAnchor(ctx, end)
 	s.name = exported.Name
 	s.Plan.MaxConnectionCount = max(1, exported.FreeConnectionCount/connectionShare)
-	s.Plan.Snapshot = protocol.CopySnapshot{ID: protocol.SnapshotID(rand.Int64()), Generation: o.Generation, XIDs: exported.XIDs, HorizonLSN: horizon, End: end}
+	s.Plan.Snapshot = protocol.CopySnapshot{ID: protocol.SnapshotID(rand.Int64()), Generation: o.Generation, XIDs: exported.XIDs, OldestActiveLSN: oldestActiveLSN, End: end}
 	return err
 }
 

@@ -1,9 +1,9 @@
 // Package stream produces what one subscription receives: the filtered change log, and the copies of
 // the tables that join it.
 //
-// A copy has these steps. The horizon is an LSN below which every transaction has ended.
+// A copy has these steps. The oldest active LSN is an LSN below which every transaction has ended.
 //
-//  1. Snapshot (snapshot.go). Retain the log from the horizon, and export a snapshot S. Its end L is
+//  1. Snapshot (snapshot.go). Retain the log from the oldest active LSN, and export a snapshot S. Its end L is
 //     the end of the log once that holds all WAL that existed when S was taken.
 //  2. Ranges (ranges.go). The applier reads block ranges of S in parallel and stages them.
 //  3. Refresh (changes.go). After an interruption, the remaining ranges are read in a later snapshot.
@@ -38,8 +38,8 @@ type Relay interface {
 	GetPrimary() (*publisher.Host, error)
 	// FlushWAL returns when the publisher has flushed the WAL that existed at the call.
 	FlushWAL(ctx context.Context) error
-	// PinHorizon durably retains the log from the horizon of a timeline, and returns that horizon.
-	PinHorizon(ctx context.Context, timeline pg.TimelineID) (pg.LSN, error)
+	// PinOldestActiveLSN durably retains the log from the oldest active LSN of a timeline, and returns that LSN.
+	PinOldestActiveLSN(ctx context.Context, timeline pg.TimelineID) (pg.LSN, error)
 	// HandleLogError marks the slot as lost if err shows that no relay can serve it.
 	HandleLogError(ctx context.Context, err error) error
 }
@@ -60,11 +60,11 @@ type Options struct {
 	OnCorruption func(error)
 
 	// Position is the LSN after which the stream starts, or 0 before the initial copy.
-	Position      pg.LSN
-	OwedPrepares  []pg.LSN // ascending, below Position
-	PendingCopies []entry.PendingCopy
-	Staged        []protocol.StagedTables
-	SkippedLSNs   []pg.LSN
+	Position         pg.LSN
+	PreparesToResend []pg.LSN // ascending, below Position
+	PendingCopies    []entry.PendingCopy
+	Staged           []protocol.StagedTables
+	SkippedLSNs      []pg.LSN
 }
 
 // IsHeld reports whether the next entry must be the Copy entry.
@@ -97,7 +97,7 @@ func (o *Options) reportCorruption(err error) {
 	}
 }
 
-// sendEntries sends the owed Prepare entries, and then the entries after the position up to limit.
+// sendEntries sends PreparesToResend, and then the entries after the position up to limit.
 func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	source, err := openCursor(ctx, o.getLogSource(), o.Position)
 	if err != nil {
@@ -112,7 +112,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if !o.IsTwoPhase {
 		output = newResolver(ctx, o.getLogSource(), output)
 	}
-	if err := readPrepares(ctx, o.getLogSource(), o.OwedPrepares, output); err != nil {
+	if err := readPrepares(ctx, o.getLogSource(), o.PreparesToResend, output); err != nil {
 		return err
 	}
 	return source.readUntil(ctx, limit, output)

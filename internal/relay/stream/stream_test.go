@@ -76,7 +76,7 @@ func TestStreamEntries(t *testing.T) {
 			Options{IsTwoPhase: true, Position: 130}, "p130 before_schema c140 ordinary r150 k160 k170 k190",
 		},
 		"owed prepares": {
-			Options{IsTwoPhase: true, Position: 150, OwedPrepares: []pg.LSN{100, 130}}, "p100 undone p130 before_schema r150 k160 k170 k190",
+			Options{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100, 130}}, "p100 undone p130 before_schema r150 k160 k170 k190",
 		},
 		"at commit": {
 			Options{Position: 1}, "c140 ordinary c160 large c170 cached c190 before_schema",
