@@ -62,7 +62,7 @@ func (a *application) newApplyCommand() *cobra.Command {
 		Short: "Run the applier of one subscription",
 		Long: `Run the applier of one subscription: write its transactions to the subscriber in commit order.
 
-The first start creates the slot and copies the slice into the existing, empty tables. The applier
+The first start creates the slot and copies the slice into empty or missing tables. The applier
 retries while a relay or the subscriber is down, and while a conflict lasts. It exits with code 3
 if its slot is lost, and with code 4 if another applier takes over. SIGTERM stops it cleanly.`,
 		Example: "  pgfanout apply warehouse_1\n  pgfanout apply warehouse_1 --create-tables",

@@ -19,9 +19,9 @@ func (a *application) newDumpCommand() *cobra.Command {
 		Short: "Print the change log as JSON lines",
 		Long: `Print the change log as JSON lines: one for each transaction, then one for each of its changes.
 
-The log holds every table, before row filters and column lists. It is read from a running relay, or
-from a data_directory on this machine if no relay answers. The rows of a commit_prepared entry are
-in the entry at its prepare_lsn.`,
+The log holds every published table, before row filters and column lists. It is read from a running
+relay, or from a data_directory on this machine if no relay answers. The rows of a commit_prepared
+entry are in the entry at its prepare_lsn.`,
 		Example: `  pgfanout dump --lsn 16/B374D848
   pgfanout dump --from 16/B0000000 --to 16/B4000000 | jq 'select(.table == "public.orders")'`,
 		Args: cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,

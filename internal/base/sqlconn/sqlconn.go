@@ -1,4 +1,4 @@
-// Package sqlconn holds the connection helpers that the publisher's and the subscribers' clients share.
+// Package sqlconn holds the connection functions that the publisher's and the subscribers' clients share.
 package sqlconn
 
 import (
