@@ -100,7 +100,7 @@ warehouse. Processes that only write and `fdatasync`, in the same proportions an
 
 At 5%, the target allows 459 µs for a verdict. Analytics alone takes 472, and the shared disk adds at least 100, which bounds the ratio at 3.2x; we reach 91% of
 that. At 1% the same sum allows 4.7x. A trace at 5% showed the flush at 630 µs instead of 330, so the real servers disturb it more than this model does.
-Polling and the new sizes raised the ratios from 3.29x and 2.38x; the barrier added nothing in single runs. With a disk for each subscriber, the ratio at 1% is [5.8x](../docs/multi-machine.md).
+Polling and the new sizes raised the ratios from 3.29x and 2.38x; the barrier added nothing in single runs. With a disk for each subscriber, the ratio at 1% is [5.8x](multi-machine-run.md#catch-up).
 
 **40,000 txn/s with synchronous commit.** The limit is the publisher: with no subscriber running, it committed the backlog of `catchup-1` at 34,783 txn/s. With 128 and 256
 connections instead of 64, the rate under replication fell from about 32,000 to 30,180 and 28,623. With asynchronous commit, both the rate and the lag meet the target.

@@ -33,3 +33,13 @@ the server refuses to read, so `pgoutput` fails. The decoder does not check thos
 | `pg_publication_rel.prexcept` | An excepted table would otherwise count as listed. |
 | `REPACK (CONCURRENTLY)` writes unflagged heap records to its transient heap | They were first taken for a rewrite without rows, which emptied the subscriber's table. The comparison with `pgoutput` cannot see that; a replicated table did. |
 | `effective_wal_level` follows the existence of logical slots | The relay has none, so it still requires `wal_level = logical`. |
+
+## Size of the comparison
+
+| Version | Regression suite: transactions, changes compared | Isolation suite |
+|---|---|---|
+| 15.18 | 3,813; 1,035,685 | 3,309; 1,845,002 |
+| 16.14 | 3,830; 1,055,703 | 3,332; 1,845,045 |
+| 17.10 | 4,012; 1,065,543 | 3,344; 1,845,124 |
+| 18.6 | 4,387; 1,092,369 | 3,364; 1,845,316 |
+| 19.0 | 4,678; 1,108,990 | 3,529; 1,845,579 |

@@ -1,6 +1,6 @@
 # Design review of the product code
 
-Several authors wrote the packages in parallel, so the risks were logic written twice, functions that
+The packages were written in parallel, so the risks were logic written twice, functions that
 lost their last caller, and files that gained a second job.
 
 ## Method

@@ -3,7 +3,7 @@
 The run had to show that the promises hold where one machine cannot test them: under power loss, real partitions,
 distance and clock skew, with 5,000 open transactions. It was made in two series. The first ran the fault schedule
 three times and found one defect, but its scripts and records were lost before they were written up, so only the
-notes below remain. All figures in [docs/multi-machine.md](../docs/multi-machine.md) are from the second series.
+notes below remain. The [figures](#second-series-figures) are from the second series, and describe release 0.1.0.
 
 ## First series: a relay paused after every TLS record
 
@@ -90,3 +90,179 @@ Median and range of three runs, on the same machines but 40 minutes apart and no
 | Built-in replication's slowest subscriber in those runs | 15,300 (14,400 to 16,200) | 15,400 (13,300 to 15,600) |
 | Lag at 40,000 txn/s, near, p50, ms | 18.5 (15.8 to 20.3) | 21.8 (21.7 to 23.8) |
 | ... p99 | 91.8 (67.1 to 156) | 136 (83 to 186) |
+
+## Second series: figures
+
+These figures come from 21 virtual machines: a publisher with a synchronous standby, two relays, the coordinator and the
+14 subscribers of `freight`, three of them 80 ms away.
+
+The network is tunnelled, which costs CPU time and gives a round trip of about 3 ms within the site. Processor speeds vary by up
+to a factor of 2 between machines and over time, so compare only the figures of one row. "Built-in" is PostgreSQL 18's logical
+replication with `two_phase = true, binary = true`, on the same servers. A cell with a range is the median of three runs.
+
+### Catch-up
+
+All 14 subscribers apply a backlog of 600,000 transactions at once, 1% of them two-phase.
+
+| Catch-up, txn/s | pgfanout | Built-in | Ratio |
+|---|---|---|---|
+| Slowest subscriber | 89,000 (68,200 to 102,700) | 15,400 (13,300 to 15,600) | 5.8x |
+| Slowest distant warehouse | 152,600 (143,100 to 190,400) | 17,500 (17,000 to 20,900) | 8.7x |
+
+### Lag
+
+Each figure is that of the slowest subscriber in its group, with 1% two-phase transactions. The lag of a distant warehouse
+includes 40 to 120 ms for the query that observes it from the main site.
+
+| Load | Measure | pgfanout | Built-in |
+|---|---|---|---|
+| The highest rate of 64 connections | Committed, txn/s | 7,903 (7,051 to 8,171) | 4,166 (3,912 to 4,248) |
+| | Near, p50, ms | 10.5 (9.1 to 12.3) | 4.1 (4.0 to 5.7) |
+| | Near, p99, ms | 31.3 (21.7 to 42.7) | 35.5 (10.4 to 251) |
+| | Distant, p99, ms | 182 (170 to 195) | 193 (188 to 196) |
+| | Publisher CPU for replication, µs/txn | 35.8 (35.0 to 40.2) | 513 (503 to 536) |
+| 40,000 txn/s offered, `synchronous_commit = off` | Committed, txn/s | 39,957 (39,937 to 39,957) | 10,743 (9,402 to 10,891) |
+| | Near, p50, ms | 18.5 (15.8 to 20.3) | 1,100 (403 to 1,840) |
+| | Near, p99, ms | 91.8 (67.1 to 156) | 2,599 (1,238 to 6,021) |
+| | Distant, p99, ms | 201 (175 to 203) | 974 (842 to 1,791) |
+| | Publisher CPU for replication, µs/txn | 6.2 (5.6 to 6.3) | 317 (317 to 334) |
+
+Each run measures 12 s. With a synchronous standby, commit latency bounds this publisher's rate, because the locks of hot rows are
+held for the round trip. At that rate built-in replication has the lower median lag, and halves the rate: its 14 walsenders take 2.2 of
+the publisher's 8 cores. At 40,000 txn/s pgfanout holds the rate, but **misses its p99 target of 50 ms**. Three more runs of that
+case at commit 00dc085 were worse: p50 21.8 ms (21.7 to 23.8) and p99 136 ms (83 to 186) near, and p99 240 ms (234 to 264) distant.
+
+With 5,000 open transactions, 1,000 PREPAREs that are held for five minutes, and the highest rate of 128 connections, in one
+run each:
+
+| Measure | pgfanout, for 360 s | Built-in, for 75 s |
+|---|---|---|
+| Committed, txn/s, besides 500 of the open transactions | 3,482 | 2,461 |
+| Near, p50 in each third, ms | 14.0, 11.9, 8.7 | 4.5, 4.3, 4.1 |
+| Near, p99 in each third, ms | **1,047**, 37.2, 37.4 | 248, 14.0, 11.2 |
+| Distant, p99 in each third, ms | 184, 175, 172 | 268, 163, 194 |
+| Publisher CPU for replication, µs/txn | 97 | 710 |
+| Peak RSS of a relay, MiB | 134 | |
+
+The lag does not grow. The p99 target of 100 ms is **missed in the first third**, which has a stall of up to 2 s whose cause is not known.
+
+### Faults
+
+One schedule of 29 faults ran twice, for 20 to 21 minutes. The history checker found
+**no violation** on any of the 14 subscribers, and no subscription stopped or needed a new copy. The load was the highest rate of 128
+connections, 5,000 open transactions, 1,000 PREPAREs held for five minutes, five payments a second with verdicts after two
+to five minutes, and the checker's own transactions.
+
+| Evidence | Run 1, commit 2095406 | Run 2, commit 49b1577 |
+|---|---|---|
+| Checker's transactions: committed; rolled back; prepared | 238,293; 26,422; 26,565 | 219,300; 24,374; 24,395 |
+| Payments of the coordinator | 5,440 | 5,207 |
+| Reader snapshots | 4,592,263 | 3,709,405 |
+| Commits and verdicts checked in the subscribers' WAL | 1,371,557 and 259,862 | 1,267,143 and 239,144 |
+| Subscribers that equal their `freight` slices afterwards | 13; one machine failed before the comparison | 14 |
+| The payments on analytics equal the ledger | yes | yes |
+| Highest sampled RSS of a relay, MiB | 181 | 184 |
+
+Each cell is run 1 / run 2. It covers the commits from 1 s before the fault until 10 s after its end; the publisher's power loss counts as
+12 s and the failover as 14 s. The duration of a power loss is the time until the processes are started. The 29th fault is another power loss
+of a relay, with a p99 of 2.67 / 1.97 s.
+
+| Fault | Duration, s | Committed, txn/s | p99 lag of the slowest subscriber, s | ... of the median subscriber, s |
+|---|---|---|---|---|
+| None, first minute |  | 3,630 / 3,680 | 4.86 / 2.34 | 0.09 / 0.06 |
+| Power loss: analytics | 5 | 3,010 / 3,190 | 15.49 / 10.74 | 0.10 / 0.06 |
+| ... a near warehouse | 5 | 3,350 / 3,480 | 7.69 / 7.82 | 0.11 / 0.05 |
+| ... a distant warehouse | 5 | 3,070 / 3,560 | 8.66 / 8.04 | 0.06 / 0.07 |
+| ... a relay with 7 appliers | 10 | 2,880 / 3,410 | 2.16 / 1.94 | 1.60 / 0.91 |
+| ... a relay with 14 | 10 | 2,930 / 3,080 | 2.17 / 2.03 | 1.77 / 1.62 |
+| ... the coordinator and ledger | 5 | 2,470 / 3,240 | 0.22 / 0.39 | 0.07 / 0.07 |
+| ... the standby | 2 | 1,100 / 690 | 0.23 / 0.21 | 0.14 / 0.05 |
+| ... the publisher | 2 to 3 | 500 / 1,570 | 0.28 / 0.24 | 0.15 / 0.07 |
+| Two-way partition: a relay from all | 12 | 2,820 / 2,820 | 2.20 / 2.02 | 1.75 / 1.59 |
+| ... relay from relay | 12 | 2,630 / 3,340 | 1.03 / 0.36 | 0.11 / 0.08 |
+| ... the distant site from both relays | 12 | 2,560 / 1,910 | 12.89 / 18.01 | 0.10 / 0.07 |
+| ... publisher from standby | 8 | 1,160 / 1,000 | 0.38 / 0.25 | 0.08 / 0.06 |
+| One-way partition: publisher to a relay | 12 | 3,230 / 3,160 | 2.63 / 2.27 | 2.08 / 1.88 |
+| ... subscribers to a relay | 12 | 2,030 / 2,640 | 2.28 / 1.98 | 1.81 / 1.58 |
+| ... both relays to analytics | 12 | 2,340 / 2,290 | 13.32 / 12.75 | 0.07 / 0.09 |
+| Pause: a relay | 12 | 2,410 / 2,680 | 2.88 / 1.89 | 1.90 / 1.53 |
+| ... analytics | 10 | 2,970 / 2,350 | 10.05 / 10.18 | 0.09 / 0.06 |
+| ... the coordinator and ledger | 10 | 2,210 / 2,570 | 0.47 / 0.26 | 0.10 / 0.07 |
+| ... the publisher | 5 | 1,940 / 2,470 | 0.55 / 0.28 | 0.37 / 0.12 |
+| Slow disk: a relay, 20 IOPS and 1 MiB/s | 20 | 3,740 / 3,570 | 0.33 / 0.26 | 0.07 / 0.06 |
+| ... analytics, 100 IOPS and 5 MiB/s | 15 | 3,380 / 3,600 | 13.26 / 13.50 | 0.07 / 0.05 |
+| ... the publisher, 500 IOPS and 10 MiB/s | 15 | 1,730 / 1,640 | 0.93 / 0.19 | 0.09 / 0.05 |
+| Clock skew: both relays and three subscribers, ±1 h | 15 | 3,300 / 3,110 | 0.20 / 0.26 | 0.05 / 0.07 |
+| ... the publisher, +10 min | 15 | 2,760 / 3,360 | 1.17 / 0.36 | 0.64 / 0.21 |
+| A relay is destroyed and replaced by an empty machine | 47 | 2,230 / 3,270 | 2.63 / 1.61 | 1.37 / 1.19 |
+| Power loss of its peer, so that the rebuilt relay serves all | 5 | 2,550 / 2,010 | 2.18 / 1.99 | 1.83 / 1.66 |
+| Publisher failover: power loss, promotion after 3 to 4 s |  | 2,220 / 2,700 | 0.81 / 0.57 | 0.69 / 0.41 |
+| Power loss of a relay after the failover | 5 | 2,620 / 2,760 | 2.56 / 1.94 | 1.86 / 1.61 |
+
+- Losing a relay in any way costs 1.6 to 2.9 s at p99. The empty relay copied about 100 MB from its peer and received WAL 3 s after its start.
+- A subscriber's fault delays that subscriber alone, for the outage, its crash recovery and its catch-up.
+- Lag counts from a commit's acknowledgement, so it omits the time in which the publisher commits nothing: while it or its synchronous standby is
+  unavailable. That was about 7 and 5 s in the failovers. The highest lag across a failover was 5.0 / 3.9 s.
+- The first row has stalls without a fault, on analytics and billing. In run 2, analytics stalled for 2.9 s at the end of its checkpoint,
+  probably while PostgreSQL wrote the state files of the long prepared transactions.
+- After a publisher's power loss, the load takes about a minute to reopen its transactions. In run 1 it then held fewer than 5,000 until after the relay was replaced.
+- The promoted server has no standby.
+
+### Slots
+
+The publisher commits 10,000 txn/s with `synchronous_commit = off`, 1% two-phase. The slots are divided evenly between the two
+relays. The 86 additional subscribers are servers on the nine near warehouses' machines, each with that warehouse's slice.
+
+| Measure | 14 slots | 100 slots |
+|---|---|---|
+| Publisher CPU for both relays, cores | 0.21 (0.20 to 0.22) | 0.18 (0.16 to 0.18) |
+| Publisher processes for both relays | 8 | 8 |
+| CPU of the busier relay, cores | 0.38 (0.38 to 0.42) | 0.72 (0.70 to 0.73) |
+| Peak RSS of a relay, MiB | 85 | 117 |
+| Lag of the near subscribers, p50, ms | 10.8 (10.7 to 11.0) | 18.0 (17.7 to 18.4) |
+| ... p99, ms | 20.5 (18.4 to 20.7) | 123 (98 to 787) |
+
+An added slot costs the publisher nothing measurable. With the other relay stopped, one relay served all 100 slots with
+0.97 cores and 114 MiB, in a single run. At 100 slots, 10 or 11 subscribers share the four cores and the disk of each near
+warehouse's machine, so that lag is not the relay's alone.
+
+### Method
+
+| Machines | Cores each | Run |
+|---|---|---|
+| 2 | 8 | The publisher and its standby |
+| 2 | 4 | A relay |
+| 1 | 1 | The coordinator and its ledger |
+| 1 | 8 | Analytics and its applier |
+| 10 | 4 | Billing or a near warehouse, and its applier |
+| 3 | 4 | Warehouse 2, 6 or 12 and its applier: a round trip of 80 ms, and 50 Mbit/s for all three together |
+| 2 | 4 and 8 | The load generator; the history checker and the lag probe |
+
+Each machine has AMD EPYC cores, 4 GiB of memory for each core and a virtual disk with ext4. The network's MTU is 60,000 bytes.
+Every server is PostgreSQL 18 with `fsync = on` and `checkpoint_timeout = 60s`. The publisher has `shared_buffers = 4GB` in huge pages and
+`max_connections = 5600`, and the subscribers `shared_buffers = 2GB`. pgfanout has its default settings and one topology file,
+and each machine runs `pgfanout up --machine NAME`. All replication and the coordinator's connections to the publisher use TLS;
+the load generator and the checker do not.
+
+- Catch-up was measured at commit 00dc085, and lag and slots at e16ce61, with the methods of the benchmark. The relays
+  decode a backlog before the timed catch-up, and built-in replication during it. pgfanout's subscribers equalled their slices after
+  the catch-up and lag runs; those of built-in replication and of the slot runs were not compared.
+- The relays also run while built-in replication is measured. pgfanout sends a commit only after the standby has flushed it;
+  built-in replication was not configured to wait for that.
+- A power loss kills the machine's processes without closing their connections, and discards their unsynced writes.
+  For that, the fault runs keep all data on a loop device of 8 GiB.
+
+The testbed injects no faults on other machines, so the hosting environment did. The load and the measurements were:
+
+```sh
+# Twice, for 5,000 open transactions:
+testbed load --publisher "$PUBLISHER" --open 2500 --connections 1 --rate 1 --two-phase-share 0
+testbed load --publisher "$PUBLISHER" --connections 128 --verdict-delay 5m --max-delayed 1000
+testbed lag --publisher "$PUBLISHER" --subscriber "$ANALYTICS" ...
+
+# In the fault runs, instead of the lag probe:
+testbed faults record --publisher "$PUBLISHER" --subscriber "analytics,history_all,payments:$ANALYTICS" ... \
+    --rate 300 --duration 21m --coordinator-history payments.jsonl --output-directory record
+coordinator --publisher "$PUBLISHER" --ledger "$LEDGER" --data-directory coordinator --history payments.jsonl \
+    --rate 5 --verdict-delay 2m --verdict-delay-jitter 3m --max-in-doubt 2000 --min-order-age 101000 --max-order-age 200000
+```

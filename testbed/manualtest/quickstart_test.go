@@ -125,7 +125,7 @@ func TestLinksResolve(t *testing.T) {
 	linkPattern := regexp.MustCompile(`\]\(([^):#]+)(?:#([^)]+))?\)`)
 	pages, err := filepath.Glob(filepath.Join(repositoryRoot, "docs/*.md"))
 	topology.RequireNoError(t, err)
-	for _, path := range append(pages, filepath.Join(repositoryRoot, "README.md")) {
+	for _, path := range append(pages, filepath.Join(repositoryRoot, "README.md"), filepath.Join(repositoryRoot, "CHANGELOG.md")) {
 		page := strings.TrimPrefix(path, repositoryRoot+"/")
 		for _, link := range linkPattern.FindAllStringSubmatch(readPage(t, page), -1) {
 			target := filepath.Join(filepath.Dir(page), link[1])
