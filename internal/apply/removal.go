@@ -43,7 +43,8 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 		if err = e.requireRemovable(change, table, removal, condition); err != nil {
 			return false, err
 		}
-		if removal.Kind == schema.RemovalRewritten && table.HasLocalValues(change) {
+		// ALTER COLUMN TYPE validates the foreign keys to the table, so it must find the rows.
+		if removal.Kind == schema.RemovalRewritten && (table.HasLocalValues(change) || table.IsReferenced) {
 			mergedConditions = append(mergedConditions, condition)
 			continue
 		}

@@ -42,6 +42,7 @@ type Table struct {
 	HasDefaultPartition bool
 	HasChildren         bool
 	IsPartition         bool
+	IsReferenced        bool     // by a foreign key
 	Ancestors           []string // as SQL, from the nearest
 	AncestorOIDs        []pg.OID
 	Columns             []Column
@@ -140,7 +141,8 @@ const (
 		ARRAY(SELECT coalesce((SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = number), '')
 			FROM unnest((SELECT partattrs::int2[] FROM pg_partitioned_table WHERE partrelid = c.oid)) number),
 		(SELECT partdefid <> 0 FROM pg_partitioned_table WHERE partrelid = c.oid) IS TRUE,
-		relhassubclass, relispartition, ARRAY(SELECT ` + ancestorNameSQL + ` FROM ancestors WHERE depth > 0 ORDER BY depth),
+		relhassubclass, relispartition, relhastriggers AND EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid),
+		ARRAY(SELECT ` + ancestorNameSQL + ` FROM ancestors WHERE depth > 0 ORDER BY depth),
 		ARRAY(SELECT ancestor FROM ancestors WHERE depth > 0) FROM c`
 
 	columnsSQL = ancestorsSQL + `SELECT attname::text, attnum, (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typname::text,
@@ -227,7 +229,7 @@ func (r *catalogReader) queueTable(name schema.TableName) {
 	r.queueQuery(tableSQL, name, func(rows pgx.Rows) error {
 		r.catalog.Tables[name] = table
 		return rows.Scan(&table.OID, &table.PartitionStrategy, &table.PartitionColumns,
-			&table.HasDefaultPartition, &table.HasChildren, &table.IsPartition, &table.Ancestors, &table.AncestorOIDs)
+			&table.HasDefaultPartition, &table.HasChildren, &table.IsPartition, &table.IsReferenced, &table.Ancestors, &table.AncestorOIDs)
 	})
 	r.queueQuery(columnsSQL, name, appendRowTo(&table.Columns))
 	r.queueQuery(indexesSQL, name, appendRowTo(&table.Indexes))

@@ -178,11 +178,15 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 		owner = table.Ancestors[len(table.Ancestors)-1]
 	}
 	statement := g.addStatement("ALTER TABLE %s ADD COLUMN %s", owner, formatColumn(column))
-	if value == nil {
+	switch {
+	case value != nil:
+		statement.SQL += " DEFAULT " + pg.QuoteLiteral(*value)
+	case column.Type.OID >= pg.FirstNormalOID:
+		statement.SQL += " DEFAULT NULL" // the subscriber's domain may have a default
+	default:
 		return
 	}
-	statement.SQL += " DEFAULT " + pg.QuoteLiteral(*value)
-	if isNotNull(change.After, column.Number) && !table.IsPartition {
+	if value != nil && isNotNull(change.After, column.Number) && !table.IsPartition {
 		statement.SQL += " NOT NULL"
 	}
 	g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT", owner, pg.QuoteIdentifier(column.Name))

@@ -155,6 +155,12 @@ func (g *Generator) renameElement(elements []string, names [2]string, command st
 
 // hasPublisherTypes reports whether each column of a user-defined type has that type on the subscriber.
 func (g *Generator) hasPublisherTypes(change *schema.TableChange) bool {
+	for _, t := range listUserTypes(change.After.Table) {
+		existing := g.Catalog.Types[t.GetName()]
+		if existing != nil && existing.Kind == schema.KindDomain && (t.Kind != schema.KindDomain || existing.BaseName != t.Element.Name) {
+			return false
+		}
+	}
 	table := cmp.Or(g.Catalog.Tables[change.Before.Table.Name], g.Catalog.Tables[change.After.Table.Name])
 	return table == nil || !slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
 		index := change.Before.Table.FindColumnByNumber(after.Number)
