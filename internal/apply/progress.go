@@ -44,14 +44,16 @@ type freshness struct {
 // progress is the applier's state as the relay and the metrics see it.
 type progress struct {
 	// defersPrepares reports that PREPAREs to resend do not indicate a copy; see deferredPrepares.
-	defersPrepares  bool
-	flushShare      flushShare
-	subscription    string
-	replayCount     atomic.Int64
-	copy            copier.Progress
-	settingsApplied chan struct{} // signals a complete record
-	adopted         atomic.Pointer[map[pg.LSN]store.Adopted]
-	checked         chan struct{} // signals finishCheck to sendReports
+	defersPrepares bool
+	flushShare     flushShare
+	subscription   string
+	replayCount    atomic.Int64
+	copy           copier.Progress
+	// hasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
+	hasManyStagingTables atomic.Bool
+	settingsApplied      chan struct{} // signals a complete record
+	adopted              atomic.Pointer[map[pg.LSN]store.Adopted]
+	checked              chan struct{} // signals finishCheck to sendReports
 
 	mutex       sync.Mutex
 	client      *protocol.Client

@@ -40,7 +40,7 @@ func (p *progress) getReport() protocol.Report {
 	if p.total.time != 0 {
 		report.AppliedTime = p.total.time.ToTime()
 	}
-	report.Check = &protocol.StateCheck{After: p.freshness.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy}
+	report.Check = &protocol.StateCheck{After: p.freshness.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load()}
 	switch current := p.getProblem(); {
 	case current != nil:
 		report.State = current.state

@@ -211,6 +211,8 @@ func (s *session) startStager(stager *stager) error {
 			hasStaging, err := s.control.store.HasStaging(ctx)
 			if hasStaging {
 				s.group.startTask(stager.dropStaging)
+			} else {
+				s.progress.hasManyStagingTables.Store(false)
 			}
 			return err
 		}

@@ -140,7 +140,11 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		}
 		return newStopError(&entry.Header{Kind: entry.Copy}, subject, err)
 	}
-	return cmp.Or(err, errRestart)
+	if err != nil {
+		return err
+	}
+	s.progress.hasManyStagingTables.Store(len(attempt.staged.ListSources()) > store.MaxDropCount)
+	return errRestart
 }
 
 // dropStaging removes the staging tables of a copy that has committed.
@@ -150,6 +154,7 @@ func (s *stager) dropStaging() error {
 		return err
 	}
 	defer sqlconn.Close(conn)
+	defer s.progress.hasManyStagingTables.Store(false)
 	return s.store.ID.DropAllStaging(s.ctx, conn)
 }
 

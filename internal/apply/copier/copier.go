@@ -182,7 +182,7 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 	for _, table := range tables {
 		l.singleSnapshotNames[table.staging.Name] = len(table.staging.Ranges) == 0
 		if table.isRefreshRefused {
-			err = cmp.Or(table.staging.Drop(ctx, l.Conn), err)
+			err = cmp.Or(store.DropStaging(ctx, l.Conn, table.staging), err)
 		}
 	}
 	return err

@@ -299,6 +299,19 @@ func TestFirstCopyCreatesPartitionsOfFilteredTable(t *testing.T) {
 	startAndConverge(t, top)
 }
 
+func TestManyTablesWithoutPreparedTransactions(t *testing.T) {
+	var tables, rows string
+	for index := range store.MaxDropCount + 1 {
+		tables += fmt.Sprintf("CREATE TABLE item_%d (id int);", index)
+		rows += fmt.Sprintf("INSERT INTO item_%d VALUES (%[1]d);", index)
+	}
+	top, subscriber := createTopology(t, topology.Options{
+		Schema: tables, PublisherSQL: rows + publishAll, SubscriberOptions: pgserver.Options{Settings: map[string]string{"max_prepared_transactions": "0"}},
+	}, topology.Subscription{Keys: topology.Keys{"two_phase": false}})
+	startAndConverge(t, top)
+	requireText(t, subscriber.Database, "SELECT count(*) FROM pg_class WHERE relname ~ '^copy_[0-9]'", "0")
+}
+
 // At this rate the copy would hold its lock for minutes.
 func TestCopyYieldsToLockOnPublisher(t *testing.T) {
 	top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: `INSERT INTO item SELECT g, 0, repeat('x', 1000000) FROM generate_series(1, 60) g;` + publishAll},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -155,10 +156,8 @@ func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, sto
 		}
 		totalSize += table.getSize()
 	}
-	for _, staging := range stored {
-		if err := staging.Drop(ctx, l.Conn); err != nil {
-			return nil, err
-		}
+	if err := store.DropStaging(ctx, l.Conn, slices.Collect(maps.Values(stored))...); err != nil {
+		return nil, err
 	}
 	// The largest table starts first, because its indexes take longest.
 	slices.SortStableFunc(result.tables, func(left, right *stagedTable) int { return cmp.Compare(right.getSize(), left.getSize()) })

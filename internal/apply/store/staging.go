@@ -96,12 +96,25 @@ func (id ID) QueueFinishCopy(conn *pipeline.Conn, lsn pg.LSN) {
 	conn.Queue("UPDATE pgfanout.subscriptions SET stop_lsn = NULL, stop_error = NULL WHERE id = $1::int8 AND stop_lsn IS NOT NULL", int64(id))
 }
 
-// Drop removes the staging table, unless a swap has renamed it, and its records.
-func (s *Staging) Drop(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL synchronous_commit = off; DROP TABLE IF EXISTS %s, %s;
-		DELETE FROM pgfanout.copy_ranges WHERE name = %s; DELETE FROM pgfanout.copy_tables WHERE name = %[3]s`,
-		s.GetTableName().Quote(), s.GetKeyTableName().Quote(), pg.QuoteLiteral(s.Name)))
-	return err
+// MaxDropCount is the number of staging tables that one transaction drops. Each commit scans all shared buffers.
+const MaxDropCount = 100
+
+// DropStaging removes staging tables, unless a swap has renamed them, and their records.
+func DropStaging(ctx context.Context, conn *pgx.Conn, all ...*Staging) error {
+	for chunk := range slices.Chunk(all, MaxDropCount) {
+		var tables, names []string
+		for _, staging := range chunk {
+			tables = append(tables, staging.GetTableName().Quote(), staging.GetKeyTableName().Quote())
+			names = append(names, pg.QuoteLiteral(staging.Name))
+		}
+		_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL synchronous_commit = off; DROP TABLE IF EXISTS %s;
+			DELETE FROM pgfanout.copy_ranges WHERE name IN (%s); DELETE FROM pgfanout.copy_tables WHERE name IN (%[2]s)`,
+			strings.Join(tables, ", "), strings.Join(names, ", ")))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // DropAllStaging removes whatever the subscription's copies have staged.
@@ -110,10 +123,8 @@ func (id ID) DropAllStaging(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil || len(all) == 0 {
 		return err
 	}
-	for _, staging := range all {
-		if err = staging.Drop(ctx, conn); err != nil {
-			return err
-		}
+	if err = DropStaging(ctx, conn, all...); err != nil {
+		return err
 	}
 	_, err = conn.Exec(ctx, deleteUnusedSnapshotsSQL, id)
 	return err
