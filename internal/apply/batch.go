@@ -25,8 +25,6 @@ const (
 	// planSizePerBatchByte of them, up to maxRaisedBatchSize.
 	planSizePerBatchByte = 20
 	maxRaisedBatchSize   = 8 << 20
-	// minParallelOperationCount is the size from which the other rows of a batch outweigh a hot one.
-	minParallelOperationCount = 1000
 	// maxBackendMemory bounds the private memory of the workers' backends, each of which needs backendBaseSize besides its plans.
 	maxBackendMemory = 480 << 20
 	backendBaseSize  = 6 << 20
@@ -45,7 +43,7 @@ type batcher struct {
 	open           *batchTransaction // collects the entries after the last submitted batch
 	fullSize       int               // at which open is submitted
 	lastSubmitTime time.Time
-	hasHotRows     bool // the last batch ended early by plan.Batch.IsFull
+	isSerial       bool // plan.Batch.IsSerial of the last batch
 	hasPrepares    bool
 }
 
@@ -80,8 +78,8 @@ func (b *batcher) getPlanSize() int {
 
 // getMaxWorkerCount assumes that every worker in use prepares every statement.
 func (b *batcher) getMaxWorkerCount() int {
-	if b.hasHotRows {
-		return 1 // every open transaction would keep the versions of the others from being pruned
+	if b.isSerial {
+		return 1
 	}
 	count := maxBackendMemory / (backendBaseSize + b.getPlanSize())
 	if !b.hasPrepares {
@@ -234,7 +232,7 @@ func (b *batcher) submitBatch() error {
 	if !b.hasVerdicts() {
 		closed.recordedBatch = b.records.finishRecord()
 	}
-	b.hasHotRows = closed.rows.IsFull() && closed.rows.GetOperationCount() < minParallelOperationCount
+	b.isSerial = closed.rows.IsSerial()
 	b.openBatch(closed.rows.GetOperationCount() * 9 / 8)
 	batch := schedule.Batch{Changes: schedule.Changes{Dependencies: closed.rows.ListDependencies(), Payload: closed}, Size: closed.size}
 	for _, verdict := range closed.record.Verdicts {

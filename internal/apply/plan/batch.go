@@ -12,6 +12,9 @@ import (
 // remove them before the commit, and every lookup of the row or of its unique values visits them all.
 const maxVersionCount = 32
 
+// minParallelOperationCount is the size from which the other rows of a batch outweigh a hot one.
+const minParallelOperationCount = 1000
+
 // step is an operation with its position in the execution order.
 type step struct {
 	target.Operation
@@ -49,7 +52,8 @@ type Batch struct {
 	maxRound         int32
 	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all
 	// later steps a higher one.
-	barrierRound int32
+	barrierRound      int32
+	firstBarrierIndex int
 }
 
 // NewBatch returns the batch with the given sequence number, which starts at 1. If isRowByRow,
@@ -60,6 +64,13 @@ func NewBatch(sequence int64, isRowByRow bool, capacity int) *Batch {
 
 // GetOperationCount returns the number of operations that remain after merging.
 func (b *Batch) GetOperationCount() int { return len(b.steps) - b.canceledCount }
+
+// IsSerial reports whether a second connection would only slow batches like this one: nearly all their work
+// waits for the previous batch, and every open transaction keeps the row versions of the others from being pruned.
+func (b *Batch) IsSerial() bool {
+	count := b.GetOperationCount()
+	return b.isFull && count < minParallelOperationCount || b.barrierRound > 0 && b.firstBarrierIndex < count/10
+}
 
 // IsFull reports whether the batch must commit before the next transaction, whatever its size.
 func (b *Batch) IsFull() bool { return b.isFull }
@@ -120,12 +131,15 @@ func (b *Batch) orderAfter(next *step, last write) {
 
 // addBarrier appends a step that runs alone, after all earlier batches and steps, and before all later steps.
 func (b *Batch) addBarrier(next step) {
+	if b.barrierRound == 0 {
+		b.firstBarrierIndex = len(b.steps)
+	}
 	b.keyVersions = nil
 	b.maxRound++
 	b.barrierRound = b.maxRound
 	next.dependency = b.getPredecessorIndex()
 	next.round = b.maxRound
-	next.isRowByRow = true
+	next.isRowByRow = b.isRowByRow || !next.table.AcceptsMerge()
 	b.steps = append(b.steps, next)
 }
 

@@ -96,6 +96,8 @@ var tableDefinitions = []tableDefinition{
 
 	{"row_trigger", idKey, idKey, true, indexItem + `TRIGGER record AFTER INSERT OR UPDATE OR DELETE ON item FOR EACH ROW EXECUTE FUNCTION record_state();
 		ALTER TABLE item ENABLE REPLICA TRIGGER record`},
+	{"statement_trigger", idKey, idKey, true, indexItem + `TRIGGER record AFTER INSERT OR UPDATE OR DELETE ON item EXECUTE FUNCTION record_state();
+		ALTER TABLE item ENABLE REPLICA TRIGGER record`},
 	{"row_local_trigger", idKey, idKey, false, alterItem + `ADD version int DEFAULT 0 CHECK (version < 5);
 		CREATE FUNCTION count_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version := OLD.version + 1; RETURN NEW; END';
 		CREATE TRIGGER count BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION count_version(); ALTER TABLE item ENABLE REPLICA TRIGGER count`},

@@ -58,7 +58,7 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	}
 	t.addChecks(d)
 	t.addPartitions(d.partitions)
-	// MERGE refuses a table with rules, even if they do not fire. CountKey needs one descriptor with a Key.
+	// CountKey needs one descriptor with a Key.
 	t.NeedsBarrier = d.relation.HasRules || !t.areTriggersRowLocal(d) || len(t.DeferrableKeys) > 0 && (t.Key == nil || source.Bound != nil)
 	return t, nil
 }

@@ -192,7 +192,7 @@ func (b *builder) buildMerge() string {
 func (b *builder) buildRowChange() string {
 	match := strings.Join(slices.Concat([]string{b.getRowCondition()}, b.listKeptKeyConditions(), b.listAttachmentConditions()), " AND ")
 	requireRow := " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
-	if b.HasTriggers && b.shape.isRowByRow {
+	if b.HasTriggers && b.NeedsBarrier {
 		// A BEFORE trigger can suppress the change of a row that exists.
 		requireRow += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s t WHERE %s)", b.name, match)
 	}

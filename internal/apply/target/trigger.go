@@ -11,10 +11,19 @@ import (
 const triggersSQL = `
 SELECT DISTINCT coalesce((SELECT prosrc FROM pg_catalog.pg_proc WHERE oid = tgfoid
   AND prolang = (SELECT oid FROM pg_catalog.pg_language WHERE lanname = 'plpgsql')
-  AND tgtype & 11 = 3 AND tgattr::text = '' AND concat(tgqual) NOT LIKE '%FUNCEXPR%'), '')
+  AND tgtype & 11 = 3 AND tgattr::text = '' AND concat(tgqual) NOT LIKE '%FUNCEXPR%'), ''), tgtype & 1 = 0
 FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ($1::oid[]) AND tgenabled IN ('R', 'A')`
 
-type triggerRow struct{ Source string }
+type triggerRow struct {
+	Source         string
+	IsForStatement bool
+}
+
+// AcceptsMerge reports whether a MERGE of one row has the effect of the plain statement. MERGE refuses a
+// table with rules, and fires the statement triggers of all its actions.
+func (t *Table) AcceptsMerge() bool {
+	return !t.definition.relation.HasRules && !slices.ContainsFunc(t.definition.triggers, func(row triggerRow) bool { return row.IsForStatement })
+}
 
 // operandPattern matches the parts of an expression that can neither read a table nor have an effect.
 // A name that it does not list, such as SELECT or that of a user's function, fails the match.
