@@ -6,7 +6,7 @@ On ordinary schemas that it was not tuned to, the applier reached 0.01 to 0.82 o
 Each had one feature that ended merging, serialized the batch, or multiplied the server's planning.
 
 All figures are ratios to built-in replication from single runs on 8 cores. Those marked * are from a heavily loaded
-machine with 40% of the backlog, where start-up weighs more; they show direction, not size. The first mechanisms
+machine mostly with 40% to 60% of the backlog, where start-up weighs more; they show direction, not size. The first mechanisms
 landed together (bb8c7a8), but each workload exercises mainly one. The scheduler changed in the same period.
 
 | Workload | 199f98b | bb8c7a8 | Mechanism |
@@ -28,6 +28,11 @@ landed together (bb8c7a8), but each workload exercises mainly one. The scheduler
 | An UPDATE asserts that it keeps deferrable keys | `deferrable_unique` | 0.9, 1.2 | 3.7 |
 | Successive key updates merge | A Zipfian version number in the primary key | 0.8 | 2.8 |
 | One worker while hot rows end batches early | Hot rows that cannot merge | 0.65 | 1.3 |
+| Generated columns, domains and index predicates are validated | The same hot rows, which now merge | 1.7 | 5.6 |
+| MERGE and one worker for tables with triggers | `subscriber_audit` | 0.66 | 0.84 |
+| Triggers that only insert into a log share statements | `subscriber_audit` | 0.95 | 1.18 |
+| Subscripts in place of `unnest` | `wide_300_two_phase_10`, `fsync=off` | 0.72 | 0.81 |
+| Batches of 8 MB, and no plans for short arrays | `tables_2500` | 0.45, 616 MiB | 0.55, 354 MiB |
 
 ## Forms of a statement
 
@@ -62,6 +67,8 @@ batch fails. A workload of nothing but swaps stays at 0.8*; built-in replication
 
 ## What remains
 
+- `tables_2500` was measured while the applier still dropped the staging tables of its copy. Each DROP makes a backend
+  examine all its plans, and one batch of about five took 6 of the 9.6 s. Reading the definitions took 1.3 s.
 - An exclusion constraint with deletes is serial, at about 1: WAL lacks the released values, and the index costs the same
   as in built-in replication.
 - Hash partitions, and ranges of text or of several columns, are not routed. With 128 hash partitions the ratio was 1.2*.

@@ -129,13 +129,24 @@ func (b *Batch) orderAfter(next *step, last write) {
 	next.round = max(next.round, round)
 }
 
-// addBarrier appends a step that runs alone, after all earlier batches and steps, and before all later steps.
+// canJoinBarrier reports whether next can share the statement of the preceding step, which is then a barrier.
+func (b *Batch) canJoinBarrier(next *step) bool {
+	if b.isRowByRow || !next.table.HasLogTriggers || !next.Kind.IsChange() || len(b.steps) == 0 {
+		return false
+	}
+	last := &b.steps[len(b.steps)-1]
+	return last.table == next.table && last.Kind.IsChange() && next.round <= last.round
+}
+
+// addBarrier appends a step that runs after all earlier batches and steps, and before all later steps.
 func (b *Batch) addBarrier(next step) {
 	if b.barrierRound == 0 {
 		b.firstBarrierIndex = len(b.steps)
 	}
 	b.keyVersions = nil
-	b.maxRound++
+	if !b.canJoinBarrier(&next) {
+		b.maxRound++
+	}
 	b.barrierRound = b.maxRound
 	next.dependency = b.getPredecessorIndex()
 	next.round = b.maxRound

@@ -98,6 +98,10 @@ var tableDefinitions = []tableDefinition{
 		ALTER TABLE item ENABLE REPLICA TRIGGER record`},
 	{"statement_trigger", idKey, idKey, true, indexItem + `TRIGGER record AFTER INSERT OR UPDATE OR DELETE ON item EXECUTE FUNCTION record_state();
 		ALTER TABLE item ENABLE REPLICA TRIGGER record`},
+	{"log_trigger", idKey, idKey, false, indexItem + `FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS
+		'BEGIN INSERT INTO audit (state) VALUES (concat(TG_OP, OLD.id, NEW.quantity)); RETURN NULL; END';
+		CREATE TRIGGER log AFTER INSERT OR UPDATE OR DELETE ON item FOR EACH ROW EXECUTE FUNCTION log_change();
+		ALTER TABLE item ENABLE REPLICA TRIGGER log; ALTER TABLE audit ADD CHECK (state NOT LIKE '%9')`},
 	{"row_local_trigger", idKey, idKey, false, alterItem + `ADD version int DEFAULT 0 CHECK (version < 5);
 		CREATE FUNCTION count_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version := OLD.version + 1; RETURN NEW; END';
 		CREATE TRIGGER count BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION count_version(); ALTER TABLE item ENABLE REPLICA TRIGGER count`},

@@ -57,6 +57,7 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, err
 	}
 	t.addChecks(d)
+	t.HasLogTriggers = t.hasOnlyLogTriggers(d)
 	t.addPartitions(d.partitions)
 	// CountKey needs one descriptor with a Key.
 	t.NeedsBarrier = d.relation.HasRules || !t.areTriggersRowLocal(d) || len(t.DeferrableKeys) > 0 && (t.Key == nil || source.Bound != nil)

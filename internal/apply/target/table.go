@@ -37,6 +37,9 @@ type Table struct {
 	HasTriggers bool
 	// NeedsBarrier reports that every change needs its own statement, in stream order with all others.
 	NeedsBarrier bool
+	// HasLogTriggers reports that all triggers only insert each changed row into another table. They cannot tell
+	// whether consecutive changes share a statement.
+	HasLogTriggers bool
 	// DeferredTriggers is DeferredNone for a table without triggers.
 	DeferredTriggers DeferredTriggers
 	// DeferrableKeys lists the deferrable unique constraints, which PostgreSQL does not enforce while

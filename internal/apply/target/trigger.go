@@ -6,17 +6,25 @@ import (
 	"strings"
 )
 
-// triggersSQL takes relationRow.MemberOIDs. It returns the source of each PL/pgSQL function that runs before
-// each inserted or updated row, and an empty text for any other trigger that fires on replicated rows.
+// triggersSQL takes relationRow.MemberOIDs, and selects the triggers that fire on replicated rows.
 const triggersSQL = `
-SELECT DISTINCT coalesce((SELECT prosrc FROM pg_catalog.pg_proc WHERE oid = tgfoid
+SELECT DISTINCT source, tgtype & 1 = 0, tgtype & 11 = 3, tgtype & 3 = 1 AND tgoldtable IS NULL AND tgnewtable IS NULL,
+  (SELECT bool_and(relkind = 'r' AND NOT relhasrules AND oid <> ALL ($1::oid[])
+      AND (SELECT count(*) = 0 FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('R', 'A')))
+    FROM pg_catalog.pg_class c
+    WHERE relname = ANY (ARRAY(SELECT (pg_catalog.regexp_matches(lower(source), 'into\s+(?:\w+\.)?(\w+)', 'g'))[1]::name))) IS TRUE
+FROM pg_catalog.pg_trigger, LATERAL (SELECT coalesce((SELECT prosrc FROM pg_catalog.pg_proc WHERE oid = tgfoid
   AND prolang = (SELECT oid FROM pg_catalog.pg_language WHERE lanname = 'plpgsql')
-  AND tgtype & 11 = 3 AND tgattr::text = '' AND concat(tgqual) NOT LIKE '%FUNCEXPR%'), ''), tgtype & 1 = 0
-FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ($1::oid[]) AND tgenabled IN ('R', 'A')`
+  AND tgattr::text = '' AND concat(tgqual) NOT LIKE '%FUNCEXPR%'), '') OFFSET 0) function(source)
+WHERE tgrelid = ANY ($1::oid[]) AND tgenabled IN ('R', 'A')`
 
 type triggerRow struct {
-	Source         string
+	Source         string // empty unless the function is in PL/pgSQL, and the trigger has no column list or function in WHEN
 	IsForStatement bool
+	IsBeforeWrite  bool // runs before each inserted or updated row
+	IsAfterRow     bool
+	// InsertsPlainly reports that Source inserts only into other tables, which have no triggers or rules.
+	InsertsPlainly bool
 }
 
 // AcceptsMerge reports whether a MERGE of one row has the effect of the plain statement. MERGE refuses a
@@ -29,18 +37,37 @@ func (t *Table) AcceptsMerge() bool {
 // A name that it does not list, such as SELECT or that of a user's function, fails the match.
 const operandPattern = `(?:new|old)\.\w+\b\s*(?:[),]|::|$|[-+*/|<>=]|(?:is|then|else|end|and|or|when|at)\b)|'[^'\\]*'|[0-9]+(?:\.[0-9]+)?|[-+*/|<>=(),\s]|::|` +
 	`\b(?:now|clock_timestamp|statement_timestamp|transaction_timestamp|current_timestamp|current_date|localtimestamp|timezone|date_trunc|` +
+	`new|old|to_jsonb|to_json|row_to_json|jsonb_build_object|json|jsonb|tg_table_name|tg_table_schema|` +
 	`current_user|session_user|tg_op|lower|upper|trim|btrim|left|md5|concat|concat_ws|to_tsvector|setweight|coalesce|nullif|greatest|least|` +
 	`case|when|then|else|end|and|or|not|is|null|true|false|at|time|zone|text|date|timestamp|timestamptz|int|integer|bigint|numeric)\b`
 
 var (
-	functionPattern   = regexp.MustCompile(`^\s*begin\s((?s).*?)\breturn\s+new\s*;\s*end\s*;?\s*$`)
+	functionPattern     = regexp.MustCompile(`^\s*begin\s((?s).*?)\breturn\s+new\s*;\s*end\s*;?\s*$`)
+	logStatementPattern = regexp.MustCompile(`^(?:\s*(?:begin|else|(?:els)?if\b(?:` + operandPattern + `)+?then)\b)*\s*(?:` +
+		`insert\s+into\s+(?:\w+\.)?\w+\b\s*(?:\([\w\s,]+\))?\s*values(?:` + operandPattern + `)+|return\s+(?:null|new|old)|end(?:\s+if)?|)\s*$`)
 	assignmentPattern = regexp.MustCompile(`^\s*new\.(\w+)\s*:?=(?:` + operandPattern + `)+$`)
 )
+
+func mayHaveComment(source string) bool {
+	return strings.Contains(source, "--") || strings.Contains(source, "/*")
+}
+
+// isLogFunction recognizes a function that only inserts values which it computes from the row and the time.
+func isLogFunction(source string) bool {
+	return !mayHaveComment(source) &&
+		!slices.ContainsFunc(strings.Split(strings.ToLower(source), ";"), func(statement string) bool { return !logStatementPattern.MatchString(statement) })
+}
+
+// hasOnlyLogTriggers implements Table.HasLogTriggers. The writer would reorder the rows of different partitions.
+func (t *Table) hasOnlyLogTriggers(d *definition) bool {
+	return t.HasTriggers && t.Key != nil && !d.relation.IsPartitioned && !d.relation.HasRules &&
+		!slices.ContainsFunc(d.triggers, func(row triggerRow) bool { return !row.IsAfterRow || !row.InsertsPlainly || !isLogFunction(row.Source) })
+}
 
 // findAssignedColumns recognizes a function that only computes columns of NEW from the row and the time.
 func findAssignedColumns(source string) (columns []string, isRecognized bool) {
 	body := functionPattern.FindStringSubmatch(strings.ToLower(source))
-	if body == nil || strings.Contains(source, "--") || strings.Contains(source, "/*") {
+	if body == nil || mayHaveComment(source) {
 		return nil, false
 	}
 	for statement := range strings.SplitSeq(body[1], ";") {
@@ -58,7 +85,7 @@ func (t *Table) areTriggersRowLocal(d *definition) bool {
 	var assignedColumns []string
 	for _, trigger := range d.triggers {
 		columns, isRecognized := findAssignedColumns(trigger.Source)
-		if !isRecognized || t.Key == nil && t.HasIdentity() {
+		if !isRecognized || !trigger.IsBeforeWrite || t.Key == nil && t.HasIdentity() {
 			return false
 		}
 		assignedColumns = append(assignedColumns, columns...)

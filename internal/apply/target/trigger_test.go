@@ -24,3 +24,18 @@ func TestOnlyRowLocalFunctionsAreRecognized(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLogFunctionsAreRecognized(t *testing.T) {
+	for statements, expected := range map[string]bool{
+		"INSERT INTO audit.log (a, b) VALUES (to_jsonb(OLD), now());":                                             true,
+		"IF TG_OP = 'DELETE' THEN INSERT INTO log VALUES (OLD.id); ELSE INSERT INTO log VALUES (NEW.id); END IF;": true,
+		"INSERT INTO log VALUES ((SELECT 1 FROM item));":                                                          false,
+		"INSERT INTO log VALUES (count_rows());":                                                                  false,
+		"IF EXISTS (TABLE item) THEN INSERT INTO log VALUES (1); END IF;":                                         false,
+		"UPDATE log SET total = 1;":                                                                               false,
+	} {
+		if actual := isLogFunction("BEGIN " + statements + " RETURN NULL; END;"); actual != expected {
+			t.Errorf("recognition of %q: expected %t, actual %t", statements, expected, actual)
+		}
+	}
+}
