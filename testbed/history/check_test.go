@@ -12,14 +12,14 @@ import (
 )
 
 // startRecorder replicates the workload to one subscriber.
-func startRecorder(t *testing.T) (*topology.Topology, *Recorder) {
+func startRecorder(t *testing.T, features ...Feature) (*topology.Topology, *Recorder) {
 	serverOptions := pgserver.Options{Settings: map[string]string{"wal_keep_size": "1GB"}}
 	top := topology.StartForTest(t, topology.Options{
 		Schema: GetSchema(PublicationAll), PublisherSQL: PublisherSQL, PublisherOptions: serverOptions, SubscriberOptions: serverOptions,
 		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{PublicationAll}}},
 	})
 	recorder, err := Start(t.Context(), Options{
-		PublisherDSN: top.Publisher.GetDSN(), Rate: 500, ClientCount: 4, TwoPhaseShare: 0.3, MaxVerdictDelay: time.Second,
+		PublisherDSN: top.Publisher.GetDSN(), Rate: 500, ClientCount: 4, TwoPhaseShare: 0.3, MaxVerdictDelay: time.Second, Features: features,
 		Subscribers: []SubscriberOptions{{Subscriber{Name: "copy", Publication: PublicationAll, IsTwoPhase: true}, top.Subscribers[0].GetDSN()}},
 	})
 	topology.RequireNoError(t, err)
@@ -194,7 +194,7 @@ var plantedViolations = []struct {
 
 func TestCheckReportsViolationsPlantedInRecord(t *testing.T) {
 	t.Parallel()
-	_, recorder := startRecorder(t)
+	_, recorder := startRecorder(t, Features...)
 	record, directory := finishAfter(t, recorder, 2500), t.TempDir()
 	if result := Check(record); result.GetError() != nil || result.ChecksumCount == 0 || result.VerdictCount == 0 {
 		t.Fatalf("expected evidence and no violation, actual:\n%s", result)
