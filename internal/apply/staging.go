@@ -46,7 +46,7 @@ type copyAttempt struct {
 // finishSession updates the attempt from the error of a session that had requested the Copy entry, and
 // returns the error to report. The first rejection of each kind is not reported.
 func (a *copyAttempt) finishSession(err error) error {
-	if errors.Is(err, copier.ErrStagingLost) || copier.HasCode(err, protocol.CodeCopyOutdated) {
+	if errors.Is(err, copier.ErrStagingLost) || protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		return errRestart
 	}
 	if failure.HasCode(err, failure.CodeCopyWaiting) {

@@ -10,6 +10,9 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+// MaxScanDistance is the WAL distance up to which reading on is cheaper than a new Reader.
+const MaxScanDistance = 4 << 20
+
 // Reader returns the entries above a position, in order. It is not safe for concurrent use.
 //
 // A heartbeat at the position itself may be returned. A heartbeat may be returned twice, and one

@@ -109,14 +109,12 @@ func (p *promotion) waitForLastCommit(ctx context.Context) (isPublisherReachable
 }
 
 // waitForChangeLog waits until the subscriber has all entries of every relay.
-func (p *promotion) waitForChangeLog(ctx context.Context) error {
-	deadline := time.Now().Add(p.timeout)
-	for {
-		err := p.checkChangeLogApplied(ctx)
-		if err == nil || time.Now().After(deadline) || task.Sleep(ctx, promotePollInterval) != nil {
-			return err
-		}
-	}
+func (p *promotion) waitForChangeLog(ctx context.Context) (err error) {
+	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
+		err = p.checkChangeLogApplied(ctx)
+		return err == nil
+	})
+	return err
 }
 
 func (p *promotion) checkChangeLogApplied(ctx context.Context) error {

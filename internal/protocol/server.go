@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"pgfanout/internal/format/failure"
 )
@@ -27,6 +28,12 @@ func NewError(code ErrorCode, format string, arguments ...any) *Error {
 // which an applier without CapabilityTypedFailures cannot derive.
 func NewBlockedError(cause *failure.Error, subscription string) *Error {
 	return &Error{Code: CodeBlocked, Message: cause.Describe(subscription), LSN: cause.LSN, Failure: cause}
+}
+
+// HasCode reports whether err is a refusal with one of codes.
+func HasCode(err error, codes ...ErrorCode) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && slices.Contains(codes, refusal.Code)
 }
 
 // toRefusal classifies any error that is not a refusal as CodeUnavailable.

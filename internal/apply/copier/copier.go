@@ -17,9 +17,7 @@ package copier
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -89,7 +87,7 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 	for {
 		startTime := time.Now()
 		result, err := l.runRound(ctx)
-		if HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) {
+		if protocol.HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) {
 			if err = l.waitToRetry(ctx, err); err == nil {
 				continue
 			}
@@ -100,12 +98,6 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 		}
 		previousDuration = duration
 	}
-}
-
-// HasCode reports whether err is a relay's refusal with one of the codes.
-func HasCode(err error, codes ...protocol.ErrorCode) bool {
-	refusal, isRefusal := errors.AsType[*protocol.Error](err)
-	return isRefusal && slices.Contains(codes, refusal.Code)
 }
 
 func (l *loader) waitToRetry(ctx context.Context, cause error) error {

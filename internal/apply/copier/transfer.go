@@ -38,7 +38,7 @@ func (t *tableTransfer) transferRows(ctx context.Context) error {
 		return nil
 	}
 	if err := t.runTransaction(ctx, func(w *worker) error { return t.refreshRows(ctx, w) }); err != nil {
-		t.table.isRefreshRefused = HasCode(err, protocol.CodeCopyOutdated)
+		t.table.isRefreshRefused = protocol.HasCode(err, protocol.CodeCopyOutdated)
 		return err
 	}
 	staging.SnapshotID = t.snapshotID
@@ -56,7 +56,7 @@ func (t *tableTransfer) runTransaction(ctx context.Context, write func(*worker) 
 			}
 			return err
 		})
-		if !HasCode(err, protocol.CodeCopyPostponed) {
+		if !protocol.HasCode(err, protocol.CodeCopyPostponed) {
 			return err
 		}
 		if err = t.waitToRetry(ctx, err); err != nil {

@@ -103,7 +103,7 @@ func (w *worker) runStatements(statements ...string) error {
 // isRolledBack reports whether a transaction that failed with err is rolled back, so that its worker can continue.
 func isRolledBack(ctx context.Context, err error) bool {
 	_, isConversionError := errors.AsType[*failure.Error](err)
-	return HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) || err != nil && !isConversionError && ctx.Err() != nil
+	return protocol.HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) || err != nil && !isConversionError && ctx.Err() != nil
 }
 
 // workerPool opens connections as they are needed. It is safe for concurrent use.

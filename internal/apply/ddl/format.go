@@ -8,9 +8,6 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// varlenaHeaderSize is added to the type modifiers of character and numeric types.
-const varlenaHeaderSize = 4
-
 // standardTypeNames holds the usual spelling of the types that SQL names otherwise than pg_type.
 var standardTypeNames = map[string]string{
 	"bool": "boolean", "int2": "smallint", "int4": "integer", "int8": "bigint", "float4": "real", "float8": "double precision",
@@ -65,10 +62,10 @@ func FormatType(t *schema.Type, modifier int32) string {
 func formatModifier(typeName string, modifier int32) string {
 	switch typeName {
 	case "varchar", "bpchar":
-		return fmt.Sprintf("(%d)", modifier-varlenaHeaderSize)
+		return fmt.Sprintf("(%d)", modifier-pg.TypeModifierOffset)
 	case "numeric":
 		const scaleBitCount = 11 // signed
-		packed := modifier - varlenaHeaderSize
+		packed := modifier - pg.TypeModifierOffset
 		return fmt.Sprintf("(%d,%d)", packed>>16, packed<<(32-scaleBitCount)>>(32-scaleBitCount))
 	case "interval":
 		if precision := modifier & 0xFFFF; precision != intervalFullPrecision {

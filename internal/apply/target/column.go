@@ -24,7 +24,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 	modifier := row.TypeModifier
 	maxLength := 0
 	if row.TypeOID == datum.VarcharOID && modifier >= 0 {
-		maxLength = int(modifier - varlenaHeaderSize)
+		maxLength = int(modifier - pg.TypeModifierOffset)
 		modifier = -1
 	}
 	if !isLossless(source.Type, source.TypeModifier, row.columnType, modifier) {

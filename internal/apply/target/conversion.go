@@ -11,9 +11,6 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// varlenaHeaderSize is included in the type modifiers of numeric, varchar and character.
-const varlenaHeaderSize = 4
-
 // typeNode is a type of the subscriber.
 type typeNode struct {
 	OID             pg.OID
@@ -192,7 +189,7 @@ func getFractionDigits(oid pg.OID, modifier int32) int {
 	case datum.NumericOID:
 		if modifier >= 0 {
 			// The scale is a signed 11-bit field.
-			return int((modifier - varlenaHeaderSize) << 21 >> 21)
+			return int((modifier - pg.TypeModifierOffset) << 21 >> 21)
 		}
 	case datum.TimeOID, datum.TimetzOID, datum.TimestampOID, datum.TimestamptzOID, datum.IntervalOID:
 		return min(int(uint16(modifier)), microseconds)

@@ -29,6 +29,9 @@ type Timestamp int64
 // FirstNormalOID is the lowest OID of an object that initdb did not create.
 const FirstNormalOID OID = 16384
 
+// TypeModifierOffset is VARHDRSZ, which the type modifiers of numeric, varchar and character include.
+const TypeModifierOffset = 4
+
 // epochMicroseconds is 2000-01-01 00:00:00 UTC in Unix microseconds.
 const epochMicroseconds = 946684800 * 1000000
 

@@ -1,4 +1,4 @@
-// Package task repeats a background operation and logs its failures without flooding the log.
+// Package task polls for a condition, or repeats a background operation and logs its failures without flooding the log.
 package task
 
 import (
@@ -19,6 +19,17 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// Poll calls isDone at least once, and again after each interval until it returns true, timeout has passed
+// or ctx is done. The timeout interrupts no call.
+func Poll(ctx context.Context, interval, timeout time.Duration, isDone func() bool) {
+	deadline := time.Now().Add(timeout)
+	for {
+		if isDone() || time.Now().After(deadline) || Sleep(ctx, interval) != nil {
+			return
+		}
+	}
 }
 
 // Repeat calls operation until ctx is done, and waits for interval after each call.

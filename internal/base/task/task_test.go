@@ -57,3 +57,28 @@ func TestFailureLogLimitsDistinctErrors(t *testing.T) {
 		}
 	})
 }
+
+func TestPollEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		timeout, contextTimeout time.Duration
+		expectedCallCount       int
+	}{
+		"at the condition":        {time.Hour, time.Hour, 5},
+		"after the timeout":       {1500 * time.Millisecond, time.Hour, 3},
+		"at the cancellation":     {time.Hour, 1500 * time.Millisecond, 2},
+		"not before a first call": {-1, -1, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), test.contextTimeout)
+			defer cancel()
+			callCount := 0
+			Poll(ctx, time.Second, test.timeout, func() bool {
+				callCount++
+				return callCount == 5
+			})
+			if callCount != test.expectedCallCount {
+				t.Errorf("%s: expected %d calls, actual %d", name, test.expectedCallCount, callCount)
+			}
+		})
+	}
+}

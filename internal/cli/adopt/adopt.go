@@ -126,15 +126,12 @@ func (a *adopter) requestSlot(ctx context.Context, lsn pg.LSN) (adoption protoco
 }
 
 // waitForSlot repeats requestSlot while a relay is starting or behind.
-func (a *adopter) waitForSlot(ctx context.Context, lsn pg.LSN) (protocol.Adoption, error) {
-	deadline := time.Now().Add(a.Timeout)
-	for {
-		adoption, err := a.requestSlot(ctx, lsn)
-		refusal, isRefusal := errors.AsType[*protocol.Error](err)
-		if !isRefusal || refusal.Code != protocol.CodeUnavailable || time.Now().After(deadline) || task.Sleep(ctx, retryInterval) != nil {
-			return adoption, err
-		}
-	}
+func (a *adopter) waitForSlot(ctx context.Context, lsn pg.LSN) (adoption protocol.Adoption, err error) {
+	task.Poll(ctx, retryInterval, a.Timeout, func() bool {
+		adoption, err = a.requestSlot(ctx, lsn)
+		return !protocol.HasCode(err, protocol.CodeUnavailable)
+	})
+	return adoption, err
 }
 
 // dropUnusedSlot returns cause, the reason why no position was stored.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -93,20 +92,20 @@ func (a *adopter) checkSource(ctx context.Context, source *builtin.Subscription)
 // waitForCoverage returns when the slot retains all that a handover at the current position needs. The
 // position only grows, so that remains true.
 func (a *adopter) waitForCoverage(ctx context.Context, source *builtin.Subscription) error {
-	if _, err := a.waitForSlot(ctx, 0); err != nil {
+	_, err := a.waitForSlot(ctx, 0)
+	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(a.Timeout)
-	for {
-		lsn, err := a.readPosition(ctx, source)
+	task.Poll(ctx, retryInterval, a.Timeout, func() bool {
+		var lsn pg.LSN
+		lsn, err = a.readPosition(ctx, source)
 		if err != nil {
-			return err
+			return true
 		}
 		_, err = a.waitForSlot(ctx, lsn)
-		if err == nil || !source.IsEnabled || time.Now().After(deadline) || task.Sleep(ctx, retryInterval) != nil {
-			return err
-		}
-	}
+		return err == nil || !source.IsEnabled
+	})
+	return err
 }
 
 // readPosition also commits on the publisher, so that the change log of an idle one passes the position.

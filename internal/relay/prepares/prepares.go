@@ -12,9 +12,6 @@ import (
 	"pgfanout/internal/format/entry"
 )
 
-// maxScanDistance is the WAL distance up to which reading on is cheaper than seeking.
-const maxScanDistance = 4 << 20
-
 // scanHeaders visits the entries with after < EndLSN <= limit, until visit returns false. The log must
 // have reached limit.
 func scanHeaders(ctx context.Context, log *changelog.Log, after, limit pg.LSN, visit func(*entry.Header) bool) error {
@@ -63,7 +60,7 @@ func FindHeaders(ctx context.Context, log *changelog.Log, lsns []pg.LSN) (map[pg
 				}
 				lsns = lsns[1:]
 			}
-			return len(lsns) > 0 && lsns[0]-header.EndLSN <= maxScanDistance
+			return len(lsns) > 0 && lsns[0]-header.EndLSN <= changelog.MaxScanDistance
 		})
 		if err != nil {
 			return nil, err

@@ -31,7 +31,7 @@ func generateModel(t *testing.T) *model {
 	random := rand.New(rand.NewPCG(1, 2))
 	var pending []pg.LSN
 	for index := range entryCount {
-		lsn := log.GetEnd().LSN + pg.LSN(random.IntN(3))*maxScanDistance
+		lsn := log.GetEnd().LSN + pg.LSN(random.IntN(3))*changelog.MaxScanDistance
 		header := entry.Header{Kind: entry.Commit, Timeline: 1, LSN: lsn, EndLSN: lsn + 8}
 		switch choice := random.IntN(8); {
 		case choice == 0 || index == entryCount-1:

@@ -144,14 +144,11 @@ func readRange(ctx context.Context, log logSource, after, limit pg.LSN, next sta
 	return source.readUntil(ctx, limit, next)
 }
 
-// maxScanDistance is the WAL distance up to which reading on is cheaper than seeking.
-const maxScanDistance = 4 << 20
-
 // readPrepares passes the Prepare entries at the ascending lsns to next.
 func readPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next stage) error {
 	for len(lsns) > 0 {
 		count := 1
-		for count < len(lsns) && lsns[count]-lsns[count-1] <= maxScanDistance {
+		for count < len(lsns) && lsns[count]-lsns[count-1] <= changelog.MaxScanDistance {
 			count++
 		}
 		if err := readNearbyPrepares(ctx, log, lsns[:count], next); err != nil {
