@@ -1,9 +1,11 @@
-# Design review of the product code
+# Design reviews of the product code
 
 The packages were written in parallel, so the risks were logic written twice, functions that
 lost their last caller, and files that gained a second job.
 
-## Method
+## Release 0.1.0
+
+### Method
 
 `cmd/pgfanout` and `internal` were read in full, except `coordinator` and `testbed`, which are not the
 product, and `wal`, `datum`, `rowfilter`, `nodetree` and the memory filesystem, which were read in part.
@@ -15,7 +17,7 @@ product, and `wal`, `datum`, `rowfilter`, `nodetree` and the memory filesystem, 
 | `deadcode` on the binaries | Four functions and the memory filesystem. It keeps the exported methods of a type that reflection can reach. |
 | A `go/types` list of definitions without a use outside tests | Seven more methods. |
 
-## A silent difference
+### A silent difference
 
 A published table with another access method than `heap` was copied once and never updated, because
 WAL has no heap records for it. The mirror now reads `relam`, and `Target.Check` refuses such a source.
@@ -27,7 +29,7 @@ change therefore requires a copy, and the copy is refused with the cause and the
 A method that uses the heap handler is refused too. Accepting it would need a mirror of `pg_am`, and
 refusing it lets the tests run without an extension. No real columnar extension was tested.
 
-## Duplicates
+### Duplicates
 
 | Logic | Copies | Now in |
 |---|---|---|
@@ -54,7 +56,7 @@ These stay separate:
 - The applier quotes text that it cannot convert, because it stores the result. `datum.DecodeText` returns it unchanged.
 - Loops on the per-row path call `entry.CutMessage` directly instead of taking a callback.
 
-## Dead paths
+### Dead paths
 
 - `wal.Reader.Next` and `Decoder.Feed` were a second way to read records, which only tests used. The
   comparison with `pg_waldump` and the catalog tests therefore did not run `ReadBatch`, which the relay
@@ -65,7 +67,7 @@ These stay separate:
   `TupleReader.Reset` and `Client.GetRelayName`.
 - The memory filesystem moved to `vfs/vfstest`, and `AppendRow` to `entry/entrytest`.
 
-## Files with two jobs
+### Files with two jobs
 
 | Package | Separated |
 |---|---|
@@ -77,13 +79,59 @@ These stay separate:
 | `relay`, `relay/slotstore` | copy support from admission; failover from slot updates |
 | `status`, `check`, `cli` | merging from the report; the flush measurement; `skip`, `resync` and `drop` |
 
-## Vocabulary
+### Vocabulary
 
 Functions named by a bare verb, such as `use`, `examine` and `advance`, gained a noun, and a few metaphors
 became technical terms. Methods whose receiver is the noun, such as `Log.Append`, keep their names. No
 comment kept a diary.
 
-## Open
+### Open
 
 While a relay refuses a copy, the applier logs the same error every second, and its state leaves `blocked`
 for a moment at each attempt. Opening the stream clears the failure, and the refusal follows it.
+
+## Release 0.2.0
+
+### Method
+
+This review did not read all of the 57,000 lines. It read the packages that had no tests, and searched the rest for quoting,
+catalog queries, lock queries, retry loops, encodings, and equal names of functions and constants.
+
+| Tool | Result |
+|---|---|
+| The detector of repeated runs | 143 pairs. Those examined were import lists, constant blocks and flag definitions. It again found none of the duplicates below. |
+| `deadcode`, with and without `-test` | Only the support code of tests |
+| A count of each identifier's uses | `store.ID.QueueAddTable`, and two fields of `published.Key` that a query filled and nothing read. All are removed. |
+| Lengths of functions | None above 65 lines |
+
+### Fixed
+
+| Finding | Copies | Now |
+|---|---|---|
+| Polling until a timeout, in `adopt` and `promote` | 3 | `task.Poll` |
+| The test for a refusal's code | 2 | `protocol.HasCode` |
+| The query for a primary's timeline | 2 | `sqlconn.TimelineExpression` |
+| The distance at which a seek beats a scan; the offset in type modifiers | 2 each | `changelog`; `pg` |
+| `apply/monitor.go` also held the state that all connections share, and the description of lock holders | | `activity.go`, `stall.go` |
+| `apply/schemaeditor.go` chose schema changes and executed statements | | `schemastatements.go` |
+
+Identifiers and literals are quoted by `pg` alone, and no code searches an error's text.
+
+Thirteen packages had logic but only the tests of their callers: `codec`, `pg`, `task`, `schema`, `logreader`, `hosts`, `peers`,
+`slicequery`, `builtin`, `cycle`, `sequences`, `adopt` and `provision`. Each now has its own. They found no defect. The strongest compares
+the SQL condition of 31 partition bounds with the rows that PostgreSQL routes. `vfs` is tested together with `vfstest`.
+
+### Not fixed
+
+| Finding | Why it remains |
+|---|---|
+| `apply.entryWriter` has about 20 fields and 44 methods in 9 files. It writes the parts of a large transaction, installs copies and runs schema changes, and `schemaEditor` embeds it. It is the nearest thing to the former `session`. | All three jobs share one subscriber transaction. The fields of the parts should become a type of their own first. |
+| `apply.progress` has 24 fields: positions, the relay's client and four kinds of problem, under one mutex. | A report reads them together. The problems could be a type of their own. |
+| `relay.relay` has 44 methods in 12 files, `decode.Decoder` 67 in 13, and `publication.Filter` 55 in 6. | The last two are state machines of one goroutine. The first mixes HTTP handlers with the ingestion loop. |
+| Package `apply` has about 60 files beside its subpackages. | It follows from `entryWriter`. |
+| Four queries find a prepared transaction's locks through `virtualtransaction`: in `apply/yield.go`, `store/staging.go`, `store/ownership.go` and `publisher/snapshot.go`. | They select by different conditions, and a common join would change their plans, which was not measured. |
+| Lock holders are described three times: `publisher.DescribeLockHolders`, `tableCache.describeLockHolders` and `stallSQL`. | They answer different questions, and merging them changes messages. |
+| `apply/target`, `apply/ddl` and the copy's SQL functions each read the subscriber's indexes and columns. | They need different properties. One model would make every load as costly as the largest. |
+| `prepares` and `stream.readPrepares` each group nearby LSNs into one scan. | One reads headers, and the other filters whole entries. |
+| `hosts.UsePrimary` and `hosts.WaitForPrimary` keep their own polling loops. | They are on the failover path, and `task.Poll` would not shorten them. |
+| `testbed/process`, `testbed/values` and `testbed/logcheck` have no tests of their own. | They are not the product, and its tests run them. |
