@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -165,4 +167,60 @@ func (e *schemaEditor) moveRows(former, change *schema.TableChange, condition st
 		}
 	}
 	return e.executeSQL(fmt.Sprintf(insertFormat, table.Name.Quote(), ddl.JoinIdentifiers(names), root.GetSQLName()+" WHERE "+condition))
+}
+
+// replicatedAncestorSQL returns the name of the table among $2 that the subscription writes.
+const replicatedAncestorSQL = `SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class
+	WHERE oid = ANY ($2) AND EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = oid)`
+
+// detachFormerPartitions detaches the tables that are copied under their own names after the publisher has
+// detached them. Their rows would otherwise appear in the former root.
+func (e *schemaEditor) detachFormerPartitions() error {
+	e.changes = slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool {
+		isPartition := slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return partition.Name == change.After.Table.Name })
+		return change.Before != nil || change.Rows != schema.RowsCopied || isPartition || e.recorder.getSettings().Generation == 0
+	})
+	for _, change := range e.changes {
+		table, err := e.readTable(change)
+		if err == nil && table != nil && table.IsPartition {
+			err = e.detachFormerPartition(change, table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *schemaEditor) detachFormerPartition(change *schema.TableChange, table *ddl.Table) error {
+	var root schema.TableName
+	err := e.store.Conn.QueryRow(e.sessionContext, replicatedAncestorSQL, e.store.ID, table.AncestorOIDs).Scan(&root.Namespace, &root.Name)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	hasRows, err := e.hasMatchingRows(table, "true")
+	if err != nil {
+		return err
+	}
+	isRootCopied := slices.ContainsFunc(e.recorder.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == root })
+	if hasRows && !isRootCopied {
+		return e.recordPendingCopy(entry.CopyRequired{Table: root, Reason: "a detached partition still has rows of it", Mode: entry.CopyModeHold})
+	}
+	// The copy of the root refuses to delete rows that it has kept, and so must this.
+	if guard, err := e.findTableGuard(&ddl.Table{Name: root}); err != nil {
+		return err
+	} else if hasRows && guard != nil {
+		return guard.Failure
+	}
+	e.discardModels(change)
+	e.schema.trackChange(change)
+	if err = e.runRequired(func(g *ddl.Generator) { g.DetachPartition(table) }); err != nil {
+		return err
+	}
+	if err = e.executeSQL("SELECT pgfanout.accept_table($1::text::regclass)", root.Quote()); err != nil {
+		return err
+	}
+	return e.executeSQL("DELETE FROM " + table.GetSQLName())
 }

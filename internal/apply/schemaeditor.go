@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -36,7 +34,12 @@ func (e *schemaEditor) applyChanges() error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
-	e.changes = slices.DeleteFunc(slices.Clone(e.changes), e.catalog.IsReadyForCopy)
+	announced := e.changes
+	// A table that an earlier change of the entry has created is visible only through changedTables.
+	isFirstChange := len(e.schema.changedTables) == 0
+	e.changes = slices.DeleteFunc(slices.Clone(announced), func(change *schema.TableChange) bool {
+		return e.catalog.IsReadyForCopy(change) && (isFirstChange || !e.catalog.Tables[change.After.Table.Name].IsPartition)
+	})
 	e.discardModels(e.changes...)
 	if err := e.commitLabels(); err != nil {
 		return err
@@ -70,7 +73,10 @@ func (e *schemaEditor) applyChanges() error {
 			}
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return newSchemaEditor(e.entryWriter, announced...).detachFormerPartitions()
 }
 
 // acceptDroppedTables keeps the fileChecker from reporting the tables that the applier drops.
@@ -81,29 +87,6 @@ func (e *schemaEditor) acceptDroppedTables() (err error) {
 		}
 	}
 	return err
-}
-
-// commitLabels adds enum labels outside the entry's transaction, which could not use them otherwise.
-func (e *schemaEditor) commitLabels() error {
-	if e.mode == config.SchemaChangesNone {
-		return nil
-	}
-	generator, err := e.generateStatements(func(g *ddl.Generator) { g.AddLabels(e.changes...) })
-	if err != nil {
-		return err
-	}
-	control := e.tables.controlConnection
-	for _, statement := range generator.Statements {
-		err := control.runWithTimeout(func(ctx context.Context) error {
-			_, err := control.store.Conn.Exec(ctx, statement.SQL)
-			return err
-		})
-		// If the entry has created or renamed the type, renameTypes adds the label.
-		if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedObject, sqlconn.CodeInvalidSchemaName) {
-			return describeRefusal(err, generator.Statements)
-		}
-	}
-	return nil
 }
 
 // renameTypes leaves the types as they are under schema_changes = "none", where a renamed label needs a copy.

@@ -177,7 +177,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		return err
 	}
 	// Schema changes before the snapshot may still convert the table's columns.
-	if l.Policy.IsInitial || destination.HasSourceTypes() {
+	if l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes() {
 		table.destination = destination
 		if !slices.ContainsFunc(destination.Key, func(index int) bool { return !slices.Contains(plan.IdentityColumns, index) }) {
 			table.keyColumns = destination.Key
@@ -188,7 +188,10 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		return err
 	}
 	var isRefused bool
-	if err = l.Conn.QueryRow(ctx, "SELECT "+guard.Condition).Scan(&isRefused); err == nil && isRefused {
+	// The skipped entries may detach and empty a partition, so only the switch refuses its rows.
+	const isDeferredSQL = "($1 AND (SELECT relispartition FROM pg_catalog.pg_class WHERE oid = $2))"
+	row := l.Conn.QueryRow(ctx, "SELECT NOT "+isDeferredSQL+" AND "+guard.Condition, l.IsHeld && !l.Policy.IsInitial, destination.OID)
+	if err = row.Scan(&isRefused); err == nil && isRefused {
 		return guard.Failure
 	}
 	return err

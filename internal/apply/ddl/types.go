@@ -184,6 +184,21 @@ func (g *Generator) renameType(oldName, newName schema.TableName) *Type {
 	return types[newName]
 }
 
+// CreateEnums creates the missing enum types of tables.
+func (g *Generator) CreateEnums(changes ...*schema.TableChange) {
+	for _, change := range changes {
+		if change.After == nil {
+			continue
+		}
+		for _, t := range listUserTypes(change.After.Table) {
+			if t.Kind == schema.KindEnum && g.Catalog.Types[t.GetName()] == nil {
+				g.createType(change.After, t, nil)
+				g.Catalog.Types[t.GetName()] = &Type{Kind: schema.KindPseudo}
+			}
+		}
+	}
+}
+
 // CreateTypes creates the types and the fields of composite types that a table needs.
 func (g *Generator) CreateTypes(change *schema.TableChange) {
 	types := listUserTypes(change.After.Table)

@@ -20,3 +20,12 @@ func (t *Table) HasSourceTypes() bool {
 		return !isComparable || source.Type.Name != row.TypeName || source.TypeModifier != row.TypeModifier
 	})
 }
+
+// LacksLabel reports whether an enum column cannot store one of the publisher's labels so far.
+func (t *Table) LacksLabel() bool {
+	return slices.ContainsFunc(t.definition.columns, func(row columnRow) bool {
+		index := t.Source.FindColumn(row.Name)
+		return index >= 0 && len(row.Labels) > 0 && slices.ContainsFunc(t.Source.Columns[index].Type.GetBaseType().Labels,
+			func(label schema.EnumLabel) bool { return !slices.Contains(row.Labels, label.Name) })
+	})
+}
