@@ -48,3 +48,6 @@ ignores entries up to its end, so the announcement waits for the first one beyon
 
 Moving tables one by one after `ALTER SCHEMA ... RENAME` waited for a prepared transaction that the publisher's statement does
 not wait for. The applier now renames the schema if it holds nothing else, and otherwise copies the blocked table.
+
+`DETACH` on a subscriber had the same fault after the publisher's `DETACH CONCURRENTLY`. The partition job found it only with
+14 subscribers on a loaded machine. The applier now renames the partition and moves its rows if the parent is locked.

@@ -122,6 +122,9 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 		if change.Before != nil && change.After != nil && change.Rows == schema.RowsKept && change.Before.Table.Name.Namespace != change.After.Table.Name.Namespace {
 			return w.requestCopy(change, "its schema was renamed while a prepared transaction had locked it")
 		}
+		if change.HasRemoval(schema.RemovalDetached) {
+			return w.requestCopy(change, "a partition was detached while a prepared transaction had locked it on the subscriber")
+		}
 	}
 	return err
 }

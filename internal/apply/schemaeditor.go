@@ -108,6 +108,9 @@ func (e *schemaEditor) renameTypes(change *schema.TableChange) error {
 func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges []*schema.TableChange) error {
 	changed := e.schema.trackChange(change)
 	existing, err := e.readTable(change)
+	if err == nil && change.Rows == schema.RowsDetached && existing != nil && existing.IsPartition {
+		existing, err = e.avoidBlockedDetach(change, existing)
+	}
 	if err != nil {
 		return err
 	}

@@ -70,3 +70,8 @@ func (g *Generator) DropPartition(partition *Table) {
 	statement := g.addStatement("LOCK ONLY %s, %s NOWAIT; DROP TABLE %[2]s", partition.Ancestors[0], partition.Name.Quote())
 	statement.IgnoredStates = []string{stateLockNotAvailable, stateDependentObjects}
 }
+
+// VacatePartitionName renames a partition, which does not lock its parent.
+func (g *Generator) VacatePartitionName(partition *Table) {
+	g.addStatement("ALTER TABLE %s RENAME TO pgfanout_detached_%d", partition.Name.Quote(), partition.OID)
+}
