@@ -35,11 +35,10 @@ func (e *schemaEditor) applyChanges() error {
 		return err
 	}
 	announced := e.changes
-	// A table that an earlier change of the entry has created is visible only through changedTables.
-	isFirstChange := len(e.schema.changedTables) == 0
-	e.changes = slices.DeleteFunc(slices.Clone(announced), func(change *schema.TableChange) bool {
-		return e.catalog.IsReadyForCopy(change) && (isFirstChange || !e.catalog.Tables[change.After.Table.Name].IsPartition)
-	})
+	// A table that an earlier change of the entry has created or renamed is visible only through changedTables.
+	if len(e.schema.changedTables) == 0 {
+		e.changes = slices.DeleteFunc(slices.Clone(announced), e.catalog.IsReadyForCopy)
+	}
 	e.discardModels(e.changes...)
 	if err := e.commitLabels(); err != nil {
 		return err
