@@ -1,6 +1,7 @@
 package apply_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -66,7 +67,14 @@ func TestRestartStopsExactlyAtATableThatTheSubscriberChanged(t *testing.T) {
 			subscriber.MustExec(t, test.subscriberSQL)
 			commitBacklog(t, top, "INSERT INTO other VALUES (1)", "INSERT INTO item VALUES (2, 1)",
 				"UPDATE item SET code = 2 WHERE id = 2", "INSERT INTO other VALUES (2)")
-			top.RequireState(t, subscriber.Name, test.expectedState)
+			// A replaced table is reported without an LSN before the stream reaches it.
+			topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+				status, err := top.WaitForState(ctx, subscriber.Name, test.expectedState)
+				if err == nil && status.ErrorLSN == 0 {
+					err = fmt.Errorf("expected an error_lsn, actual %+v", status)
+				}
+				return err
+			}))
 			requireText(t, subscriber.Database, "SELECT string_agg(id::text, ' ') FROM other", "1")
 		})
 	}

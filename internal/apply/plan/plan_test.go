@@ -326,6 +326,7 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 	variants := loadVariants(t)
 	for _, v := range variants {
 		t.Run(v.name, func(t *testing.T) {
+			t.Parallel()
 			var seed uint64
 			defer func() { t.Logf("last seed: %d", seed) }()
 			completedCount := 0

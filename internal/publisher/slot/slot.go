@@ -77,7 +77,7 @@ func (s Slot) CheckStarted(generation int64) error {
 	return &LostError{Name: s.Name, Reason: "the slot awaits a new copy"}
 }
 
-// StartCopy admits a subscriber that has no position, and retains the log from oldest active LSN. It creates
+// StartCopy admits a subscriber that has no position, and retains the log from oldestActiveLSN. It creates
 // an absent slot. It returns a *LostError if the slot is lost or has confirmed a position.
 func (s Slot) StartCopy(publications []string, oldestActiveLSN pg.LSN) (Slot, error) {
 	switch s.State {

@@ -1,7 +1,7 @@
 // Package stream produces what one subscription receives: the filtered change log, and the copies of
 // the tables that join it.
 //
-// A copy has these steps. The oldest active LSN is an LSN below which every transaction has ended.
+// A copy has these steps. Every transaction below the oldest active LSN has ended.
 //
 //  1. Snapshot (snapshot.go). Retain the log from the oldest active LSN, and export a snapshot S. Its end L is
 //     the end of the log once that holds all WAL that existed when S was taken.
