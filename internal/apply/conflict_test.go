@@ -36,6 +36,10 @@ func TestMergingHidesNoConflict(t *testing.T) {
 			"UPDATE item SET code = 'long' WHERE id = 1", "UPDATE item SET code = 'c' WHERE id = 1", "value too long"},
 		{"unique value released later", "ALTER TABLE item ADD UNIQUE (code)",
 			"INSERT INTO item VALUES (3, 3, 'a')", "DELETE FROM item WHERE id = 1", "duplicate key"},
+		{"skipped unique value", "ALTER TABLE item ADD UNIQUE (code); INSERT INTO item VALUES (9, 0, '7')",
+			"DO $$ BEGIN FOR i IN 1..7 LOOP UPDATE item SET code = i WHERE id = 1; END LOOP; END $$", "UPDATE item SET code = 'c' WHERE id = 1", "duplicate key"},
+		{"skipped key", "INSERT INTO item VALUES (9, 0, 'z')",
+			"UPDATE item SET id = 9 WHERE id = 1", "UPDATE item SET id = 10 WHERE id = 9", "duplicate key"},
 		{"deferrable unique constraint", "ALTER TABLE item ADD UNIQUE (code) DEFERRABLE",
 			"UPDATE item SET code = 'a' WHERE id = 2", "UPDATE item SET code = 'c' WHERE id = 1", "deferrable unique constraint"},
 	}
