@@ -125,9 +125,9 @@ the SQL condition of 31 partition bounds with the rows that PostgreSQL routes. `
 
 | Finding | Why it remains |
 |---|---|
-| `apply.entryWriter` has about 20 fields and 44 methods in 9 files. It writes the parts of a large transaction, installs copies and runs schema changes, and `schemaEditor` embeds it. It is the nearest thing to the former `session`. | All three jobs share one subscriber transaction. The fields of the parts should become a type of their own first. |
-| `apply.progress` has 24 fields: positions, the relay's client and four kinds of problem, under one mutex. | A report reads them together. The problems could be a type of their own. |
-| `relay.relay` has 44 methods in 12 files, `decode.Decoder` 67 in 13, and `publication.Filter` 55 in 6. | The last two are state machines of one goroutine. The first mixes HTTP handlers with the ingestion loop. |
+| `apply.entryWriter` has 20 fields and 45 methods in 9 files. It writes the parts of a large transaction, installs copies and runs schema changes, and `schemaEditor` embeds it. It is the nearest thing to the former `session`. | All three jobs share one subscriber transaction. The fields of the parts should become a type of their own first. |
+| `apply.progress` has 25 fields: positions, the relay's client and four kinds of problem, under one mutex. | A report reads them together. The problems could be a type of their own. |
+| `relay.relay` has 44 methods in 12 files, `decode.Decoder` 67 in 13, and `publication.Filter` 56 in 6. | The last two are state machines of one goroutine. The first mixes HTTP handlers with the ingestion loop. |
 | Package `apply` has about 60 files beside its subpackages. | It follows from `entryWriter`. |
 | Four queries find a prepared transaction's locks through `virtualtransaction`: in `apply/yield.go`, `store/staging.go`, `store/ownership.go` and `publisher/snapshot.go`. | They select by different conditions, and a common join would change their plans, which was not measured. |
 | Lock holders are described three times: `publisher.DescribeLockHolders`, `tableCache.describeLockHolders` and `stallSQL`. | They answer different questions, and merging them changes messages. |
