@@ -132,3 +132,16 @@ func TestLockedTableDoesNotStopTheStream(t *testing.T) {
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'lock'")
 	top.RequireConverged(t)
 }
+
+func TestCopyNeedsPrivilegeOnlyOnPublishedRoot(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("copy")
+	options.Schema = `CREATE TABLE item (id int PRIMARY KEY) PARTITION BY RANGE (id);
+		CREATE TABLE small PARTITION OF item FOR VALUES FROM (0) TO (10); CREATE TABLE large PARTITION OF item DEFAULT`
+	options.PublisherSQL = `INSERT INTO item SELECT generate_series(1, 50000); CREATE PUBLICATION items FOR TABLE item WITH (publish_via_partition_root);
+		CREATE ROLE relay LOGIN REPLICATION; GRANT SELECT ON item TO relay; CREATE SCHEMA pgfanout AUTHORIZATION relay`
+	top := topology.CreateForTest(t, options)
+	setPublisherDSN(t, top, top.Publisher.GetDSN()+" user=relay")
+	requireNoError(t, top.StartDaemons(t.Context()))
+	top.RequireConverged(t)
+}

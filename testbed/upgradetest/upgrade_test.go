@@ -95,12 +95,17 @@ func (c *cluster) requireEqualWithoutCopy(t *testing.T) {
 	if actual := c.subscriber.MustQueryText(t, rowVersionSQL); actual != c.rowVersion {
 		t.Fatalf("the tables were copied again: expected xmin %s, actual %s", c.rowVersion, actual)
 	}
+	// A copy of the new release leaves equal rows as they are.
+	if strings.Contains(c.subscriber.Applier.ReadLog(), "staging tables") {
+		t.Fatal("expected no copy, actual staged tables")
+	}
 }
 
 func TestUpgrade(t *testing.T) {
 	previousBinary := buildPreviousRelease(t)
 	for name, run := range map[string]func(*testing.T, *cluster){
 		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
+		"pending copy": testUpgradeWithPendingCopy,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
