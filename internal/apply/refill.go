@@ -6,6 +6,7 @@ import (
 
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -86,7 +87,7 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 		return nil
 	}
 	name := staged.staging.Source.Name.Quote()
-	w.writer.WriteBulk("ANALYZE " + name)
+	w.writer.WriteBulk("SELECT pgfanout.analyze_table(" + pg.QuoteLiteral(name) + ")")
 	for _, sql := range staged.table.GetMergeSQL(name, staged.condition) {
 		w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: staged.table}
 		w.writer.WriteBulk(sql)
