@@ -73,3 +73,24 @@ func TestPartitionedRowsAreFoundWhilePruningIsBlocked(t *testing.T) {
 	top.Publisher.MustExec(t, "UPDATE dock SET count = 0")
 	top.RequireState(t, subscriber.Name, "conflict")
 }
+
+// A row with many versions makes its index scan slow, so that the applier keeps its TID as a hint.
+func TestStaleTIDHintsFindNoOtherRow(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE dock (id int PRIMARY KEY, count int); CREATE TABLE held (id int PRIMARY KEY)", "")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO held VALUES (0); PREPARE TRANSACTION 'held'")
+	top.Publisher.MustExec(t, "INSERT INTO dock VALUES (1, 0)")
+	const updateSQL = "UPDATE dock SET count = count + 1 WHERE id = 1"
+	blockPruning(t, top, updateSQL)
+	for _, refillSQL := range []string{
+		"INSERT INTO dock VALUES (1, 0)",                                // the hint is beyond the end of the table
+		"INSERT INTO dock SELECT g, 0 FROM generate_series(1, 20000) g", // the hint is the TID of another row
+	} {
+		top.RequireConverged(t)
+		subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..2000 LOOP UPDATE dock SET count = count WHERE id = 1; END LOOP; END $$")
+		for _, sql := range []string{updateSQL, updateSQL, "TRUNCATE dock; " + refillSQL, updateSQL, updateSQL} {
+			top.Publisher.MustExec(t, sql)
+			top.RequireConverged(t)
+		}
+	}
+	requireNoReplay(t, subscriber)
+}

@@ -55,7 +55,11 @@ func (b *builder) getBackwardCondition() string {
 		}
 		order = append(order, "t."+column.name+direction)
 	}
-	condition := fmt.Sprintf("t.ctid = (SELECT t.ctid FROM %s t WHERE %s ORDER BY %s LIMIT 1)", b.name, strings.Join(conditions, " AND "), strings.Join(order, ", "))
+	lookup := fmt.Sprintf("SELECT t.ctid FROM %s t WHERE %s ORDER BY %s LIMIT 1", b.name, strings.Join(conditions, " AND "), strings.Join(order, ", "))
+	if b.shape.usesHints {
+		lookup = b.buildHintedLookup(lookup)
+	}
+	condition := "t.ctid = (" + lookup + ")"
 	switch {
 	case !b.shape.partition.isLeaf:
 		// Each partition has its own ctids. The key contains the partition key, and so selects one.

@@ -16,6 +16,7 @@ type shape struct {
 	hasOld              bool // the match columns have their own parameters
 	hasUnchanged        bool // a mask has one byte for each column, which is 1 if the row keeps its value
 	isBackward          bool // finds rows by getBackwardCondition
+	usesHints           bool // tries buildHintedLookup before the backward scan
 	mayMatchOwnRow      bool // see Operation
 	keepsDeferrableKeys bool // see Operation
 	isSubscripted       bool // reads the arrays by subscript instead of unnest

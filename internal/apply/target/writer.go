@@ -29,7 +29,7 @@ const (
 type Writer struct {
 	Conn *pipeline.Conn
 	// IsPruningBlocked is set while an old transaction keeps the subscriber from removing row versions.
-	// Lookups then cost about 1.5 µs more, and a fifth as much on hot rows (journal/scale-scenarios.md).
+	// Lookups then cost a few microseconds more, and far less on hot rows (journal/hot-rows-without-pruning.md).
 	IsPruningBlocked *atomic.Bool
 	// PlanSize estimates the bytes that one backend needs for all statements of the writers that share it.
 	PlanSize *atomic.Int64
@@ -129,6 +129,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error
 	if s.kinds != Insert {
 		s.sizeClass = uint8(bits.Len64(t.insertedCount.Load()/uint64(1+t.root.memberCount)>>8) / 2)
 		s.isBackward = t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (t.keyIndex.hasCompetitor || w.IsPruningBlocked.Load())
+		s.usesHints = s.isBackward && s.partition.isLeaf && !s.isRowByRow && w.IsPruningBlocked.Load() && w.PlanSize.Load() < largePlanSize
 	}
 	w.resetInputs(t, &s)
 	for index := range operations {
