@@ -10,7 +10,7 @@ type activity struct {
 	lockCancellation lockCancellation
 	writerPIDs       sync.Map
 	backendPIDs      sync.Map     // of all connections, writers included
-	awaitCount       atomic.Int64 // of the jobs and statements that await the server
+	awaitCount       atomic.Int64 // of the batches and statements that await the server
 	responseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
 	planSize         atomic.Int64 // see target.Writer
 	isPruningBlocked atomic.Bool  // see target.Writer

@@ -12,7 +12,7 @@ import (
 )
 
 // adoptedTransactions ends the transactions that were prepared before `pgfanout adopt`. They lack the
-// markers and locks that order other verdicts, so each ends while no job runs, directly before its verdict
+// markers and locks that order other verdicts, so each ends while no batch runs, directly before its verdict
 // entry advances the position.
 type adoptedTransactions struct {
 	*controlConnection

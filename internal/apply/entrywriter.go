@@ -35,7 +35,7 @@ type stateRecorder interface {
 	settlePrepares(unresolved []entry.UnresolvedPrepare, releasesOverlapping bool) ([]pg.LSN, error)
 }
 
-// entryWriter applies one entry of any size while no job runs. It sends the entry in parts, and
+// entryWriter applies one entry of any size while no batch runs. It sends the entry in parts, and
 // plans one part while the server executes the previous one.
 type entryWriter struct {
 	*controlConnection

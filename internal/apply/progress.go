@@ -16,11 +16,11 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// progressUpdate is what a job adds to the progress besides its record.
+// progressUpdate is what a batch adds to the progress besides its record.
 type progressUpdate struct {
 	time             pg.Timestamp // of the last entry
 	transactionCount int64
-	// resumeLSN is a position below every PREPARE that is unresolved after the job, or 0 if unknown.
+	// resumeLSN is a position below every PREPARE that is unresolved after the batch, or 0 if unknown.
 	// Without two_phase, the relay needs the log from there.
 	resumeLSN pg.LSN
 }

@@ -77,7 +77,6 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) {
 	}
 }
 
-
 // chainPrepares sends the waiting PREPAREs that batch needs. They wait for their dependencies on the subscriber,
 // where the batch waits for them. Half of the workers remain for the PREPAREs that run ahead.
 func (s *Scheduler) chainPrepares(batch *queuedBatch) {

@@ -8,11 +8,11 @@ const (
 	minBatchSize = 192 << 10
 	maxBatchSize = 1 << 20
 	// operationsPerWorker is the average size of a batch for which a further worker is used.
-	operationsPerWorker = 20
+	operationsPerWorker = 18
 	// minOrderedWorkerCount lets one backend write while another flushes a verdict.
 	minOrderedWorkerCount = 2
 	// maxEstimatedWorkerCount is the number of ordered workers that only a measurement can exceed.
-	maxEstimatedWorkerCount = 8
+	maxEstimatedWorkerCount = 10
 	// minRoundLength is the number of small batches that are sent at once.
 	minRoundLength = 12
 	// maxSubmitInterval bounds the time between a batch and a next one that is not full.
@@ -65,7 +65,7 @@ type policy struct {
 func newPolicy(limits Limits) policy {
 	first := &period{tuning: tuning{isPolling: limits.IsPollingAllowed}}
 	return policy{
-		maxWorkerCount: limits.MaxWorkerCount, tuner: tuner{isPollingAllowed: limits.IsPollingAllowed, best: first.tuning, pauseLength: 2},
+		maxWorkerCount: limits.MaxWorkerCount, tuner: tuner{isPollingAllowed: limits.IsPollingAllowed, best: first.tuning, pauseLength: minPauseLength},
 		submitted: first, completed: first,
 	}
 }

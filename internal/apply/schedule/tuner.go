@@ -10,7 +10,9 @@ const (
 	minScore = 2.5
 	// minDeviation keeps a few similar samples from passing for an exact measurement.
 	minDeviation = 0.06
-	// maxPauseLength bounds the periods between two trials.
+	// minPauseLength and maxPauseLength bound the periods before the first trial and after a failed one. Most
+	// neighbors are slower, so trials without a pause cost about 5%.
+	minPauseLength = 10
 	maxPauseLength = 64
 	// minExponent bounds the exponents of a tuning from below.
 	minExponent = -7
@@ -100,7 +102,7 @@ func (t *tuner) evaluateTrial() {
 	case sum > 0 || count >= maxPairCount:
 		t.neighborIndex++
 		t.failureCount++
-		t.pauseLength = min(2*t.failureCount, maxPauseLength)
+		t.pauseLength = min(minPauseLength+2*t.failureCount, maxPauseLength)
 		t.logRatios = nil
 	}
 }

@@ -9,7 +9,7 @@ const (
 	lockSequence
 	lockPrepare
 	lockPreparing
-	lockJob
+	lockBatchWake
 	lockKindBits  = 3
 	lockValueBits = 53
 	// lsnAlignment is the alignment of WAL records, by which an LSN is divided to fit a lock key.

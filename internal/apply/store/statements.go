@@ -39,7 +39,7 @@ type WakeLock int64
 
 // GetBatchWakeLock returns the lock for Waits.AddCommit, which is held until after the batch's verdict.
 func (id ID) GetBatchWakeLock(sequence int64) WakeLock {
-	return WakeLock(id.getLockKey(lockJob, sequence))
+	return WakeLock(id.getLockKey(lockBatchWake, sequence))
 }
 
 // GetPrepareWakeLock returns the lock for Waits.AddPrepare, which is held until after PREPARE TRANSACTION.

@@ -42,7 +42,7 @@ func TestAwaitCommitBlocksOnDistantBatch(t *testing.T) {
 	result := make(chan error, 1)
 	go func() {
 		result <- server.Exec(ctx, "postgres", "SELECT pgfanout.await_commit($1, $2, 128, $3, 1000)",
-			slow.ID.getLockKey(lockSequence, 128), slow.ID, slow.ID.getLockKey(lockJob, 127))
+			slow.ID.getLockKey(lockSequence, 128), slow.ID, slow.ID.getLockKey(lockBatchWake, 127))
 	}()
 	topology.RequireNoError(t, topology.WaitUntil(ctx, func(ctx context.Context) error {
 		return slow.Conn.QueryRow(ctx, "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted").Scan()
