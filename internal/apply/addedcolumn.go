@@ -6,6 +6,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
@@ -68,6 +70,10 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {
 		hasValue, err = e.checkExistingColumn(table, column, added, text)
+	}
+	// The default has passed through a type that may share only its name with the publisher's.
+	if err == nil && hasValue && text != nil && added.Type.OID >= pg.FirstNormalOID {
+		err = target.CheckColumnType(e.sessionContext, e.store.Conn, after, after.FindColumn(added.Name))
 	}
 	if err == nil {
 		err = e.recordNewColumns(change, table)

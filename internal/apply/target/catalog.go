@@ -256,11 +256,19 @@ func loadDeferredTriggers(ctx context.Context, conn *pgx.Conn, definitions []*de
 // Load reads the subscriber's table for source. The connection must be outside a transaction, and its
 // client_encoding that of the names in source. A table that cannot receive the rows yields a *failure.Error.
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
-	definitions, err := readDefinitions(ctx, conn, []schema.TableName{source.Name}, 0)
+	d, err := readDefinition(ctx, conn, source.Name)
 	if err != nil {
-		return nil, fmt.Errorf("read the definition of table %s: %w", source.Name, err)
+		return nil, err
 	}
-	return buildTable(source, definitions[0])
+	return buildTable(source, d)
+}
+
+func readDefinition(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*definition, error) {
+	definitions, err := readDefinitions(ctx, conn, []schema.TableName{name}, 0)
+	if err != nil {
+		return nil, fmt.Errorf("read the definition of table %s: %w", name, err)
+	}
+	return definitions[0], nil
 }
 
 // Prefetch is Load for several tables, but omits those that cannot receive the rows. It returns none

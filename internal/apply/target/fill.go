@@ -1,10 +1,27 @@
 package target
 
 import (
+	"context"
 	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
+
+// CheckColumnType returns the error that Load would return for the type of the column of source with the given
+// index. Unlike Load, it accepts a table whose other columns have yet to follow a schema change.
+func CheckColumnType(ctx context.Context, conn *pgx.Conn, source *schema.Table, index int) error {
+	d, err := readDefinition(ctx, conn, source.Name)
+	if err != nil {
+		return err
+	}
+	narrowed := &schema.Table{Name: source.Name, Columns: source.Columns[index : index+1]}
+	isOtherColumn := func(row columnRow) bool { return row.Name != source.Columns[index].Name }
+	return newTable(narrowed, &d.relation).mapColumns(slices.DeleteFunc(d.columns, isOtherColumn))
+}
 
 // WriteFill queues a statement that gives a column the same value in all rows. It does not update
 // rows that have the value, which is all of them if the subscriber added the column with the same default.
