@@ -86,6 +86,9 @@ var tableDefinitions = []tableDefinition{
 	{"partitions", regionKey, regionKey, true, createPartitions + "ALTER TABLE item ADD PRIMARY KEY (region, id)"},
 	{"partition_constraints", regionKey, regionKey, false, createPartitions +
 		"ALTER TABLE item ADD PRIMARY KEY (id, region); ALTER TABLE item_2 ADD UNIQUE (code), ADD CHECK (quantity < 4); CREATE INDEX ON item (region)"},
+	{"partition_defaults", regionKey, regionKey, true, createItem + ` PARTITION BY RANGE (region); CREATE TABLE item_1 PARTITION OF item DEFAULT;
+		ALTER TABLE item ADD PRIMARY KEY (id, region), ADD origin text DEFAULT 'root';
+		ALTER TABLE item_1 ALTER origin DROP DEFAULT; CREATE UNIQUE INDEX ON item_1 (id, region, code)`},
 	{"partition_keys", regionKey, idKey, false, createPartitions + "ALTER TABLE item_2 ADD PRIMARY KEY (id)"},
 	{"partition_keys_merged", regionKey, idKey, false, createItem},
 	{"bounds", regionKey, idKey, true, createPartitions + "ALTER TABLE item_2 ADD PRIMARY KEY (id)"},

@@ -146,6 +146,11 @@ func (s *subscriber) readAudit() string {
 	return pgserver.MustQueryValue[string](s.t, s.conn, "SELECT concat(string_agg(state, ' ' ORDER BY number)) FROM audit")
 }
 
+// readUnpublishedValues returns the values of the subscriber-only columns, in sorted order.
+func (s *subscriber) readUnpublishedValues() string {
+	return pgserver.MustQueryValue[string](s.t, s.conn, "SELECT ARRAY(SELECT to_jsonb(item) - '{region,id,code,quantity,body}'::text[] FROM item ORDER BY 1)::text")
+}
+
 // comparison applies the same transactions row by row and in batches.
 type comparison struct {
 	source             *publisher
@@ -198,6 +203,11 @@ func (c *comparison) requireAccepted(t *testing.T, transactions [][]change) {
 	actual := c.batched.readAudit()
 	if expected != actual {
 		t.Fatalf("states that the triggers saw: expected %s, actual %s", expected, actual)
+	}
+	expected = c.reference.readUnpublishedValues()
+	actual = c.batched.readUnpublishedValues()
+	if expected != actual {
+		t.Fatalf("values of the unpublished columns: expected %s, actual %s", expected, actual)
 	}
 }
 

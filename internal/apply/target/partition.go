@@ -183,6 +183,10 @@ func (w *Writer) routeTuple(t *Table, tuple entry.Tuple) *partition {
 // writePartitions queues the operations of each partition together. No unique index spans partitions,
 // so only a row that moves between two can make their order matter.
 func (w *Writer) writePartitions(t *Table, operations []Operation) error {
+	// An INSERT takes the defaults of the relation that it names, and a partition can have other ones.
+	if len(t.unpublishedColumns) > 0 && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind == Insert }) {
+		return w.writeRelation(t, shape{partition: t.root}, operations)
+	}
 	var partitions []*partition
 	groups := map[*partition][]Operation{}
 	for _, operation := range operations {
