@@ -6,13 +6,16 @@ import (
 	"strings"
 )
 
+// insertedNamesSQL is an array of the unqualified names of the tables into which the function text source inserts.
+const insertedNamesSQL = `ARRAY(SELECT (pg_catalog.regexp_matches(lower(source), 'into\s+(?:\w+\.)?(\w+)', 'g'))[1]::name)`
+
 // triggersSQL takes relationRow.MemberOIDs, and selects the triggers that fire on replicated rows.
 const triggersSQL = `
 SELECT DISTINCT source, tgtype & 1 = 0, tgtype & 11 = 3, tgtype & 3 = 1 AND tgoldtable IS NULL AND tgnewtable IS NULL,
   (SELECT bool_and(relkind = 'r' AND NOT relhasrules AND oid <> ALL ($1::oid[])
       AND (SELECT count(*) = 0 FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('R', 'A')))
     FROM pg_catalog.pg_class c
-    WHERE relname = ANY (ARRAY(SELECT (pg_catalog.regexp_matches(lower(source), 'into\s+(?:\w+\.)?(\w+)', 'g'))[1]::name))) IS TRUE
+    WHERE relname = ANY (` + insertedNamesSQL + `)) IS TRUE
 FROM pg_catalog.pg_trigger, LATERAL (SELECT coalesce((SELECT prosrc FROM pg_catalog.pg_proc WHERE oid = tgfoid
   AND prolang = (SELECT oid FROM pg_catalog.pg_language WHERE lanname = 'plpgsql')
   AND tgattr::text = '' AND concat(tgqual) NOT LIKE '%FUNCEXPR%'), '') OFFSET 0) function(source)

@@ -1,0 +1,45 @@
+package target_test
+
+import (
+	"testing"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/testbed/pgserver"
+)
+
+// Each statement outdates a model, although it alters no column, index, constraint or trigger of the table.
+func TestFingerprintCoversReferencedObjects(t *testing.T) {
+	t.Parallel()
+	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
+	pgserver.MustExec(t, conn, `CREATE TYPE pair AS (a int, b int); CREATE DOMAIN pairs AS pair[]; CREATE TYPE wrapper AS (pairs pairs);
+		CREATE TYPE bound AS (a int); CREATE TYPE bound_range AS RANGE (subtype = bound);
+		CREATE TABLE item (id int, nested wrapper, bounds bound_multirange); CREATE TABLE audit (id int);
+		CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NULL; END';
+		CREATE TRIGGER log AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION log_change(); ALTER TABLE item ENABLE REPLICA TRIGGER log`)
+	oid := pgserver.MustQueryValue[pg.OID](t, conn, "SELECT 'item'::regclass::oid")
+	readFingerprint := func() int64 {
+		fingerprints, err := target.ReadFingerprints(t.Context(), conn, []pg.OID{oid})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return fingerprints[oid]
+	}
+	for sql, expected := range map[string]bool{
+		"ALTER TYPE pair DROP ATTRIBUTE a, ADD ATTRIBUTE a int":       true,
+		"ALTER TYPE bound RENAME ATTRIBUTE a TO b":                    true,
+		"CREATE RULE discard AS ON INSERT TO item DO INSTEAD NOTHING": true,
+		"ALTER TABLE item ENABLE ROW LEVEL SECURITY":                  true,
+		"ALTER TABLE item FORCE ROW LEVEL SECURITY":                   true,
+		"ANALYZE item; CREATE TYPE unrelated AS (a int)":              false,
+
+		"CREATE OR REPLACE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END'": true,
+		"CREATE TRIGGER log AFTER INSERT ON audit EXECUTE FUNCTION log_change(); ALTER TABLE audit ENABLE ALWAYS TRIGGER log":                true,
+	} {
+		previous := readFingerprint()
+		pgserver.MustExec(t, conn, sql)
+		if actual := readFingerprint() != previous; actual != expected {
+			t.Errorf("change of the fingerprint by %q: expected %t, actual %t", sql, expected, actual)
+		}
+	}
+}
