@@ -33,7 +33,7 @@ const (
 )
 
 var roleSettings = []string{
-	"DateStyle = 'SQL, DMY'", "IntervalStyle = sql_standard", "TimeZone = 'Asia/Kathmandu'", "extra_float_digits = -3", "bytea_output = escape",
+	"DateStyle = 'SQL, DMY'", "IntervalStyle = sql_standard", "TimeZone = 'Asia/Shanghai'", "extra_float_digits = -3", "bytea_output = escape",
 	"search_path = history", "synchronous_commit = off", "default_transaction_isolation = serializable", "statement_timeout = '200ms'",
 	"lock_timeout = '10ms'", "idle_in_transaction_session_timeout = '200ms'",
 }

@@ -103,8 +103,10 @@ CREATE PUBLICATION history_all FOR TABLE history.receipt (run, key, region), his
     history.item, history.item_column, history.event, history.event_day WITH (publish_via_partition_root);
 CREATE PUBLICATION history_columns FOR TABLE history.receipt (run, key, region), history.conflict,
     history.counter, history.account (id, region, code);
+-- The comparison of times is true, unless its constant is printed with an ambiguous time zone abbreviation.
 CREATE PUBLICATION history_region_1 FOR TABLE history.receipt (run, key, region) WHERE (region IN (1, 3)), history.conflict,
-    history.counter WHERE (region = 1), history.account WHERE (region = 1), history.document WHERE (region = 1),
+    history.counter WHERE (region = 1 AND '2027-01-01 00:00+00'::timestamptz AT TIME ZONE 'UTC' = '2027-01-01'),
+    history.account WHERE (region = 1), history.document WHERE (region = 1),
     history.bulk WHERE (region = 1), history.tag WHERE (region = 1), history.item WHERE (region = 1), history.item_column,
     history.event WHERE (region = 1), history.event_day WITH (publish_via_partition_root);
 CREATE PUBLICATION history_region_2 FOR TABLE history.receipt (run, key, region) WHERE (region <> 1), history.conflict,
