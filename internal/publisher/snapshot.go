@@ -18,8 +18,8 @@ import (
 const codeInvalidParameter = "22023"
 
 // ErrRewritten reports a table that was truncated or rewritten after a snapshot, in which its rows are
-// then missing or in other blocks.
-var ErrRewritten = errors.New("it was truncated or rewritten after the snapshot")
+// then missing or in other blocks, or one whose column names no longer select the same columns.
+var ErrRewritten = errors.New("it was truncated, rewritten or altered after the snapshot")
 
 // ConnectForCopy opens a connection that transfers names and values in the server's encoding. Its
 // lock_timeout is short because it may hold one lock while it waits for the next.
@@ -75,15 +75,28 @@ func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan)
 	} else if err != nil {
 		return err
 	}
-	return checkFiles(ctx, conn, scan)
+	if err := checkFiles(ctx, conn, scan); err != nil {
+		return err
+	}
+	return checkColumns(ctx, conn, scan)
+}
+
+// checkColumns compares the snapshot's column names with the current ones, which pg_identify_object_as_address reads.
+func checkColumns(ctx context.Context, conn *pgx.Conn, scan Scan) error {
+	return requireUnchanged(ctx, conn, scan, `SELECT FROM pg_attribute WHERE attrelid = ANY ($1) AND CASE WHEN attnum > 0 AND NOT attisdropped
+		THEN attname::text IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3] END`)
 }
 
 // checkFiles compares the snapshot's rows of pg_class with the current ones, which pg_relation_filenode reads.
 func checkFiles(ctx context.Context, conn *pgx.Conn, scan Scan) error {
-	var isRewritten bool
-	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid))",
-		scan.LeafOIDs).Scan(&isRewritten)
-	if isRewritten {
+	return requireUnchanged(ctx, conn, scan, "SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)")
+}
+
+// requireUnchanged returns ErrRewritten if changesSQL selects a row for the scan's tables.
+func requireUnchanged(ctx context.Context, conn *pgx.Conn, scan Scan, changesSQL string) error {
+	var hasChanged bool
+	err := conn.QueryRow(ctx, "SELECT EXISTS ("+changesSQL+")", scan.LeafOIDs).Scan(&hasChanged)
+	if hasChanged {
 		return ErrRewritten
 	}
 	return err
