@@ -99,3 +99,10 @@ The start and the switch add 0.3 s, which is a quarter of the freight copy.
 Three later changes have not been timed on an idle machine: memory and workers for index builds by table size (274f023), one `COPY` for a
 range instead of one for 256 KiB (f5e7fa0), and batched preparation of tables. Before the last, 2,501 tables of 200 rows took about 60 s
 on 8 cores, against 11 s without staging.
+
+`testbed scale copy` ran once at each size, on tmpfs and 16 cores with a load average of 250 to 320:
+
+| Size | Transfer lost to one kill, s | Relay and applier RSS, MiB | Longest lag of another table, s |
+|---|---|---|---|
+| 1 GiB | 2.5 to 3.6 | 195 and 174 | 0.82 |
+| 3 GiB | 1.7 to 3.1 | 222 and 191 | **20.3**, against a limit of 1; the cause was not determined |

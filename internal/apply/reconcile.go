@@ -12,8 +12,9 @@ import (
 // reconcileTables gives the tables of a copy without a position what they lack of the publisher's definitions.
 // No stream has delivered the schema changes before such a copy. A missing partition or enum label shows only
 // when a row is rejected, so the first attempt considers only the tables that could not be mapped.
+// A copy with a position needs this only if the relay could not send the entries that its stream skipped.
 func (w *entryWriter) reconcileTables() error {
-	if w.copy.settings.Generation != 0 || w.schema.subscription.GetSchemaChanges() == config.SchemaChangesNone {
+	if w.copy.settings.Generation != 0 && !w.copy.wasRejected || w.schema.subscription.GetSchemaChanges() == config.SchemaChangesNone {
 		return nil
 	}
 	for _, message := range w.copy.staged.ListDefinitions(w.copy.wasRejected) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/internal/protocol"
 	"pgfanout/testbed/load"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
@@ -144,4 +145,25 @@ func TestCopyNeedsPrivilegeOnlyOnPublishedRoot(t *testing.T) {
 	setPublisherDSN(t, top, top.Publisher.GetDSN()+" user=relay")
 	requireNoError(t, top.StartDaemons(t.Context()))
 	top.RequireConverged(t)
+}
+
+// The held stream skips a verdict whose Prepare entry the relay has deleted, so every table is copied.
+func TestHeldCopyReplacesDeletedPrepareEntry(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("copy")
+	options.PublisherSQL += ", extra"
+	top := topology.StartForTest(t, options)
+	subscriber := top.Subscribers[0]
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item (payload) VALUES ('prepared'); PREPARE TRANSACTION 'early'")
+	prepareLSN := markPosition(t, top)
+	insertItems(t, top.Publisher, 10)
+	stopApplier(t, top, subscriber)
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item, extra WHERE (id < 100)")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'early'")
+	top.Publisher.MustExec(t, "ALTER TABLE extra ADD added int; INSERT INTO extra VALUES (1, 'x', 2)")
+	waitForStatus(t, top.Relays[0], "a floor above the PREPARE", func(status *protocol.Status) bool { return status.Relay.FloorLSN > prepareLSN })
+	requireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+	subscriber.RequirePreparedGIDs(t)
+	waitForQuery(t, subscriber.Database, "2", "SELECT table_count FROM pgfanout.copies ORDER BY lsn DESC LIMIT 1")
 }
