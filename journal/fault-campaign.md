@@ -163,3 +163,53 @@ the first swap of two unique values after an applier's start causes a false conf
 The publisher overwrote an incomplete record in 11 of 11 attempts on a disk, but in only 1 of 7 in the later
 runs, most of them on a tmpfs, where the record is probably flushed before the kill. The report counts that
 effect separately.
+
+## Release 0.2.0
+
+The campaigns above passed, although ordinary SQL and repeated failovers made subscribers of 0.1.0 (`199f98b`) differ.
+They lacked those dimensions, and they exempted a table that awaited its copy.
+
+### Design
+
+| Dimension | Options |
+|---|---|
+| Erased commits | One recording for each history was not built: it needs an idle publisher before the failover. Instead the scenario records a period. A commit of that period may be missing on the publisher; a snapshot that has it must still match the checksums, and may gain no later transaction without a copy. The order within the erased part is not checked, because its WAL is gone. |
+| `wait` and `streaming` | One query after each command was not built: it misses a crash that undoes the commit later. Each success is a claim that binds all later snapshots, until a restore or an asynchronous failover of that subscriber. |
+| Schema changes | The checksum covers the columns that a replicated table lists, and each migration updates that list in its own transaction. A column that arrives early, late or with other values therefore breaks the prefix. |
+| Faults inside copies | A small copy ends before most faults start. The scenario adds 8 ms to the subscriber's link, waits for `copying`, and then kills a process or cuts that link. |
+| `coalesce_resolved_prepares` | A check that a transaction in doubt is prepared before any later commit was built (`ddb0458`) and removed before it ran against the option (`59f57ef`), which promises less. `delay-verdict` requires that it is prepared at all. |
+
+### The new dimensions against 199f98b
+
+Each row is a campaign with one relay, `--rate` 100 or 200, and only the named part.
+
+| `--features`, `--only` | Result |
+|---|---|
+| `parallel-workers` | `P2 the rows differ from the prefix` after 34 s |
+| `partition-keys` | A false conflict in the second round |
+| `unsupported-types` | The relay panics in the first round |
+| `schema-changes` | `blocked` in the first round |
+| `settings`, publisher 17 | The copy omits rows, and a conflict follows. On 18, which reads a time zone abbreviation by the session's zone, it passes, and so did 48 subscriber crashes with `synchronous_commit = off` |
+| `waits`; `widen-slice`, `copy-table` | `P2 the rows differ from the prefix` |
+| `waits`; `restore-publisher` | `I1 false success` |
+| `waits`; `fail-over-subscriber` | `I1 false success`, and `blocked` |
+| `promote-two-standbys` | `streaming` without progress for two minutes |
+| `waits`; 8 asynchronous failovers, and 4 pairs of synchronous ones | **No violation.** The campaign permits the loss of every slot in the former, so it does not detect a needless loss |
+
+### Defects in the product
+
+| Found by | Defect | Fix |
+|---|---|---|
+| `resync` | A known verdict was committed ahead of the commits that the subscriber lacked (P2). `drop` still does that, and the manual says so. | `c85b324` |
+| `--upgrade-from` | A transaction that 0.1.0 had prepared after awaiting a verdict holds a shared lock on that transaction's key. It was taken for that one and rolled back, and its own verdict was a conflict (P3). | `104adb3` |
+| `settings` | With `default_transaction_isolation = serializable`, a standby refused the query that replaces the defaults. The applier was `blocked` during a failover, and relays could not poll the publisher's standby. | `9f856ba` |
+| Migrations | A column or partition that was created before the end of a first copy or `resync` stopped it until an operator added it. | `05e1bce`, `96647f0` |
+| Migrations | A range that was read after `DROP COLUMN` and `ADD COLUMN` of one name had the new column's values, and the subscription was `blocked` until the next attempt. | `1f48e79` |
+
+### Changes to what the campaign accepts
+
+- `blocked` with the code `copy_waiting` is not a stop, but must end within the recovery timeout. DDL on a table restarts
+  its copy, so with two migrations a second a copy often ends only after the round's load has dropped to a tenth.
+- `drop` runs only on the subscriber with `two_phase = false`, because it now refuses while a transaction is in doubt.
+- No migration runs between the start of a conflict scenario and its transaction, and a coalescing subscriber gets no
+  conflict in a prepared transaction.
