@@ -117,7 +117,11 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 	if err = e.runOptional(func(g *ddl.Generator) { g.CreateTable(change) }); err != nil {
 		return e.addConstraintsToRepair(err, change)
 	}
+	isFullyPublished := change.IsFullyPublished // findOwnTable can change it
 	table, err := e.findOwnTable(change)
+	if table != nil && err == nil && !isFullyPublished {
+		err = e.executeSQL("INSERT INTO pgfanout.partially_published_tables VALUES ($1, $2::oid) ON CONFLICT DO NOTHING", e.store.ID, table.OID)
+	}
 	if table == nil || err != nil {
 		return err
 	}

@@ -76,7 +76,8 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		previous := effect.replaced.findPredecessor(target)
 		reason := cmp.Or(findCopyReason(previous, target, change), f.findWideningConflict(previous, target, change), f.findPendingRename(previous, target))
 		tableChange := f.describeTableChange(previous, target, reason != "")
-		if tableChange.HasEffect() {
+		// The subscriber records a table that ceases to be fully published.
+		if tableChange.HasEffect() || previous != nil && previous.IsFullyPublished && !target.IsFullyPublished {
 			changes = append(changes, tableChange)
 		}
 		switch isSafe := previous == nil || previous.IsFullyPublished && target.IsFullyPublished; {

@@ -324,16 +324,21 @@ func TestCopyYieldsToLockOnPublisher(t *testing.T) {
 }
 
 func TestAutomaticCopyKeepsArchivedRows(t *testing.T) {
-	top, subscriber := createTopology(t,
-		topology.Options{Schema: itemSchema, PublisherSQL: "CREATE PUBLICATION items FOR TABLE item WITH (publish = 'insert')"}, topology.Subscription{})
-	startAndConverge(t, top)
-	top.Publisher.MustExec(t, "INSERT INTO item VALUES (1), (2); DELETE FROM item WHERE id = 1")
-	top.Publisher.MustExec(t, "ALTER PUBLICATION items DROP TABLE item")
-	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET (publish = 'insert, update, delete, truncate'); ALTER PUBLICATION items ADD TABLE item")
-	requireBlocked(t, top, "copy", "`pgfanout resync copy --table public.item`")
-	requireText(t, subscriber.Database, "SELECT count(*) FROM item", "2")
-	top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
-	top.RequireConverged(t)
+	for name, options := range map[string]string{"from the first copy": " WITH (publish = 'insert')", "from a later time": ""} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := createTopology(t,
+				topology.Options{Schema: itemSchema, PublisherSQL: "CREATE PUBLICATION items FOR TABLE item" + options}, topology.Subscription{})
+			startAndConverge(t, top)
+			top.Publisher.MustExec(t, "ALTER PUBLICATION items SET (publish = 'insert')")
+			top.Publisher.MustExec(t, "INSERT INTO item VALUES (1), (2); DELETE FROM item WHERE id = 1")
+			top.Publisher.MustExec(t, "ALTER PUBLICATION items DROP TABLE item")
+			top.Publisher.MustExec(t, "ALTER PUBLICATION items SET (publish = 'insert, update, delete, truncate'); ALTER PUBLICATION items ADD TABLE item")
+			requireBlocked(t, top, "copy", "`pgfanout resync copy --table public.item`")
+			requireText(t, subscriber.Database, "SELECT count(*) FROM item", "2")
+			top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
+			top.RequireConverged(t)
+		})
+	}
 }
 
 func TestSecondSubscriptionCannotShareTable(t *testing.T) {
