@@ -199,6 +199,9 @@ func TestAdoptWithoutASuperuser(t *testing.T) {
 			top := topology.CreateForTest(t, options)
 			subscriber := top.Subscribers[0]
 			createBuiltInSubscription(t, top, true)
+			// A worker that starts during ALTER SUBSCRIPTION ... OWNER TO can keep the previous owner's role.
+			subscriber.MustExec(t, "ALTER SUBSCRIPTION builtin DISABLE")
+			waitForValue(t, subscriber.Database, "SELECT count(pid) FROM pg_stat_subscription", "0")
 			top.Publisher.MustExec(t, "CREATE ROLE relay LOGIN REPLICATION IN ROLE pg_read_all_data; CREATE SCHEMA pgfanout AUTHORIZATION relay")
 			subscriber.MustExec(t, `CREATE ROLE applier LOGIN IN ROLE pg_create_subscription; CREATE SCHEMA pgfanout AUTHORIZATION applier;
 				GRANT SET ON PARAMETER session_replication_role TO applier; ALTER TABLE item OWNER TO applier; ALTER TABLE event OWNER TO applier;
@@ -207,7 +210,7 @@ func TestAdoptWithoutASuperuser(t *testing.T) {
 				DO $$ BEGIN EXECUTE format('COPY (SELECT string_to_table(%L, chr(10))) TO %L',
 					E'host all builtin all scram-sha-256\n' || pg_read_file(current_setting('hba_file')), current_setting('hba_file')); END $$;
 				SELECT pg_reload_conf()`)
-			subscriber.MustExec(t, "ALTER SUBSCRIPTION builtin OWNER TO applier")
+			subscriber.MustExec(t, "ALTER SUBSCRIPTION builtin OWNER TO applier; ALTER SUBSCRIPTION builtin ENABLE")
 			top.Keys["publisher"] = topology.Keys{"dsn": top.Publisher.GetDSN() + " user=relay"}
 			subscriber.Keys = topology.Keys{"dsn": subscriber.GetDSN() + " user=applier"}
 			topology.RequireNoError(t, top.WriteConfig())
