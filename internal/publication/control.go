@@ -94,7 +94,8 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 			hasExcluded = hasExcluded || isPublished && !f.isFixed && f.excluded[member.target.Table.Name]
 		case r.source.Actions&schema.ActionTruncate == 0:
 		case sourceOIDs[r.target] == nil:
-			routes, sourceOIDs[r.target] = append(routes, r), map[pg.OID]bool{r.input.OID: true}
+			routes = append(routes, r)
+			sourceOIDs[r.target] = map[pg.OID]bool{r.input.OID: true}
 		default:
 			sourceOIDs[r.target][r.input.OID] = true
 		}
@@ -112,7 +113,8 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		case r.columnErr != nil:
 			dst = f.failChange(dst, r, r.columnErr)
 		default:
-			dst, truncate.Tables = f.defineOutput(dst, r), append(truncate.Tables, r.output.ID)
+			dst = f.defineOutput(dst, r)
+			truncate.Tables = append(truncate.Tables, r.output.ID)
 		}
 	}
 	if len(truncate.Tables) > 0 {
@@ -172,7 +174,8 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 			return f.requireCopy(dst, r.target, "a column was added to one of its partitions separately", r.target.IsFullyPublished), nil
 		}
 		if f.details.fills == nil {
-			f.details.isUsed, f.details.fills = true, map[fillKey]string{}
+			f.details.isUsed = true
+			f.details.fills = map[fillKey]string{}
 		}
 		f.details.fills[key] = string(fill.Value)
 	}

@@ -37,7 +37,8 @@ func (s *script) changeSchema(ctx context.Context, session *session, t *table, c
 // generateColumnChange adds a column that does not exist, which may have existed, or changes one.
 func (s *script) generateColumnChange(t *table, columns []*column) string {
 	c := chooseItem(s.random, t.listColumns(func(c *column) bool { return c.isPayload })...)
-	prefix, value := fmt.Sprintf("ALTER TABLE %s ", t.quoteName()), c.quoteValue(c.generate(s.random))
+	prefix := fmt.Sprintf("ALTER TABLE %s ", t.quoteName())
+	value := c.quoteValue(c.generate(s.random))
 	if !slices.Contains(columns, c) {
 		return prefix + "ADD COLUMN " + c.quoteName() + " " + c.sqlType +
 			chooseItem(s.random, "", "", " DEFAULT "+value, " DEFAULT "+value, " DEFAULT "+value, " DEFAULT CASE WHEN random() < 2 THEN "+value+" END")

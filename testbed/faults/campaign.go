@@ -125,12 +125,14 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 		return Result{}, err
 	}
 	c := &campaign{options: options, result: Result{FaultCounts: map[string]int{}, EffectCounts: map[string]int{}}}
-	if c.cluster, err = createCluster(ctx, options); err != nil {
+	c.cluster, err = createCluster(ctx, options)
+	if err != nil {
 		return c.result, err
 	}
 	defer func() { err = errors.Join(err, c.saveLogs(), c.close()) }()
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	if c.recorder, err = history.Start(ctx, c.getHistoryOptions(options, 0.05+0.25*random.Float64())); err != nil {
+	c.recorder, err = history.Start(ctx, c.getHistoryOptions(options, 0.05+0.25*random.Float64()))
+	if err != nil {
 		return c.result, err
 	}
 	defer c.recorder.Close()

@@ -172,7 +172,8 @@ func (c *cluster) addView(daemon *topology.Daemon) (*topology.Topology, error) {
 		view.Subscribers = append(view.Subscribers, &seen)
 	}
 	path := filepath.Join(c.Directory, daemon.Name+".toml")
-	daemon.Options.Arguments[len(daemon.Options.Arguments)-1], c.views[path] = path, view
+	daemon.Options.Arguments[len(daemon.Options.Arguments)-1] = path
+	c.views[path] = view
 	return view, nil
 }
 
@@ -216,7 +217,8 @@ func (c *cluster) getPaymentHistoryPath() string { return filepath.Join(c.Direct
 // setKey sets a top-level key in every daemon's configuration, or removes it if value is empty.
 func (c *cluster) setKey(name, value string) error {
 	for _, view := range c.views {
-		if view.Keys[name] = value; value == "" {
+		view.Keys[name] = value
+		if value == "" {
 			delete(view.Keys, name)
 		}
 	}

@@ -109,7 +109,8 @@ func (a *actor) pauseDaemon(daemon *topology.Daemon) error {
 // depends on who was the last to connect.
 func (a *actor) replacePausedApplier() error {
 	index := a.random.IntN(len(a.Subscribers))
-	applier, spare := a.Subscribers[index].Applier, a.spareAppliers[index]
+	applier := a.Subscribers[index].Applier
+	spare := a.spareAppliers[index]
 	defer a.lockTarget(applier.Name)()
 	applier.Pause()
 	err := spare.Start()

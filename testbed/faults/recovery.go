@@ -54,7 +54,8 @@ func (c *campaign) waitUntil(ctx context.Context, check func(context.Context) er
 		defer cancel()
 		err := check(ctx)
 		if errors.Is(err, errFatal) {
-			fatalErr, err = err, nil
+			fatalErr = err
+			err = nil
 		}
 		return err
 	})

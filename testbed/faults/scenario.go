@@ -70,7 +70,8 @@ func (a *actor) delayVerdict() error {
 // exceedSlotLimit lowers a limit while an applier is down, until its slot is lost.
 func (a *actor) exceedSlotLimit() error {
 	a.permitLossOfAll() // the round's faults may delay the other subscribers as much
-	subscriber, limit := choose(a, a.Subscribers), choose(a, [][2]string{{"max_slot_lag", "32MiB"}, {"max_log_size", "1MiB"}})
+	subscriber := choose(a, a.Subscribers)
+	limit := choose(a, [][2]string{{"max_slot_lag", "32MiB"}, {"max_log_size", "1MiB"}})
 	a.logf("  %s: %s = %s", a.name, limit[0], limit[1])
 	err := a.restartDaemon(subscriber.Applier, func() error {
 		if err := a.setKey(limit[0], limit[1]); err != nil {

@@ -96,7 +96,8 @@ func Check(record *Record) Result {
 }
 
 func (c *checker) countTransactions() {
-	c.result.CommittedCount, c.result.PaymentCount = len(c.commitOrder), len(c.payments)
+	c.result.CommittedCount = len(c.commitOrder)
+	c.result.PaymentCount = len(c.payments)
 	for id, transaction := range c.record.Transactions {
 		if transaction.XID == 0 {
 			continue
@@ -125,7 +126,8 @@ func (c *checker) selectSlice(subscriber *SubscriberRecord) *subscriberChecker {
 	}
 	for _, id := range c.commitOrder {
 		if s.isInSlice(id) {
-			s.ranks[id], s.order = len(s.order), append(s.order, id)
+			s.ranks[id] = len(s.order)
+			s.order = append(s.order, id)
 		}
 	}
 	for _, stop := range subscriber.Stops {

@@ -78,7 +78,8 @@ func (s *subscriberChecker) addReceipts(visible *visibleSet, sample Sample) (las
 	lastRank = -1
 	var ids []int
 	for _, receipt := range sample.Receipts {
-		id, mask := int(receipt.Key/2), uint8(1)<<(receipt.Key&1)
+		id := int(receipt.Key / 2)
+		mask := uint8(1) << (receipt.Key & 1)
 		switch {
 		case receipt.Key < 0 || id >= len(s.fates):
 			s.reportf(KindRolledBack, "the snapshot at %s has the receipt %d of a rolled-back savepoint", sample.Time, receipt.Key)
@@ -99,7 +100,8 @@ func (s *subscriberChecker) addReceipts(visible *visibleSet, sample Sample) (las
 			s.reportf(KindOutsideSlice, "the snapshot at %s has %s", sample.Time, s.describe(id))
 		default:
 			visible.masks[id] |= mask
-			ids, lastRank = append(ids, id), max(lastRank, s.ranks[id])
+			ids = append(ids, id)
+			lastRank = max(lastRank, s.ranks[id])
 		}
 	}
 	for _, id := range ids {

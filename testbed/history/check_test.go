@@ -121,7 +121,8 @@ var plantedViolations = []struct {
 		p.appendReceipts(p.removeReceipts(2*id, 2*id+1)...)
 	}},
 	{"reordered between snapshots", KindReordered, func(p planter) {
-		first, second := p.findLocalRecord(WALCommitPrepared), &p.subscriber.WAL[len(p.subscriber.WAL)-1]
+		first := p.findLocalRecord(WALCommitPrepared)
+		second := &p.subscriber.WAL[len(p.subscriber.WAL)-1]
 		first.LSN, second.LSN = second.LSN, first.LSN
 	}},
 	{"partial transaction", KindPartial, func(p planter) { p.appendReceipts(p.removeReceipts(2*p.findTransaction(false, true) + 1)...) }},
@@ -195,7 +196,8 @@ var plantedViolations = []struct {
 func TestCheckReportsViolationsPlantedInRecord(t *testing.T) {
 	t.Parallel()
 	_, recorder := startRecorder(t, Features...)
-	record, directory := finishAfter(t, recorder, 2500), t.TempDir()
+	record := finishAfter(t, recorder, 2500)
+	directory := t.TempDir()
 	if result := Check(record); result.GetError() != nil || result.ChecksumCount == 0 || result.VerdictCount == 0 {
 		t.Fatalf("expected evidence and no violation, actual:\n%s", result)
 	}

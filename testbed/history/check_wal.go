@@ -111,7 +111,8 @@ func (w *walChecker) checkCommits(streamed arrivals) {
 		if xid == 0 {
 			continue
 		}
-		id, local := w.order[rank], w.localFates[xid]
+		id := w.order[rank]
+		local := w.localFates[xid]
 		expectedGID := ""
 		if w.mustArrivePrepared(id) && (local.gid != "" || !w.subscriber.IsCoalescing) {
 			expectedGID = w.fates[id].gid
@@ -149,7 +150,8 @@ func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 		}
 	}
 	nextRank := w.countCommitsBefore(f.endLSN + 1)
-	previousLSN, nextLSN := w.getCommitLSN(streamed, verdictRank-1), w.getCommitLSN(streamed, nextRank)
+	previousLSN := w.getCommitLSN(streamed, verdictRank-1)
+	nextLSN := w.getCommitLSN(streamed, nextRank)
 	isBetween := func(xid pg.XID) bool {
 		return previousLSN < w.localFates[xid].endLSN && w.localFates[xid].endLSN < nextLSN
 	}

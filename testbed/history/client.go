@@ -55,7 +55,8 @@ func (c *client) runLoad(ctx, stop context.Context, index int) error {
 	defer c.close()
 	options := c.recorder.options
 	random := rand.New(rand.NewPCG(options.Seed, uint64(index)))
-	nextTime, nextLargeTime := time.Now(), time.Now()
+	nextTime := time.Now()
+	nextLargeTime := time.Now()
 	for task.Sleep(stop, time.Until(nextTime)) == nil {
 		if earliest := time.Now().Add(-time.Second); nextTime.Before(earliest) {
 			nextTime = earliest
@@ -121,9 +122,11 @@ func (c *client) runStatements(ctx context.Context, id int, p plan, transaction 
 func (c *client) prepare(ctx context.Context, id int, p plan, transaction Transaction) error {
 	switch count := len(c.freeGIDs); {
 	case count > 0 && p.reusesLastGID:
-		transaction.GID, c.freeGIDs = c.freeGIDs[count-1], c.freeGIDs[:count-1]
+		transaction.GID = c.freeGIDs[count-1]
+		c.freeGIDs = c.freeGIDs[:count-1]
 	case count >= gidReuseDistance:
-		transaction.GID, c.freeGIDs = c.freeGIDs[0], c.freeGIDs[1:]
+		transaction.GID = c.freeGIDs[0]
+		c.freeGIDs = c.freeGIDs[1:]
 	default:
 		transaction.GID = fmt.Sprintf("%s%d", gidPrefix, id)
 	}
@@ -151,7 +154,8 @@ func (c *client) deliverVerdicts(ctx context.Context, now time.Time) (err error)
 
 // deliverVerdict repeats the verdict until the publisher no longer has the prepared transaction.
 func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) error {
-	transaction, command := pending.transaction, "ROLLBACK"
+	transaction := pending.transaction
+	command := "ROLLBACK"
 	if transaction.IsCommitSent {
 		command = "COMMIT"
 	}

@@ -23,9 +23,11 @@ func indexWAL(records []WALRecord) map[pg.XID]fate {
 	for _, record := range records {
 		f := fates[record.XID]
 		if record.Kind == WALPrepare {
-			f.gid, f.prepareLSN = record.GID, record.LSN
+			f.gid = record.GID
+			f.prepareLSN = record.LSN
 		} else {
-			f.endLSN, f.isCommitted = record.LSN, record.Kind != WALAbortPrepared
+			f.endLSN = record.LSN
+			f.isCommitted = record.Kind != WALAbortPrepared
 		}
 		fates[record.XID] = f
 	}
@@ -39,16 +41,19 @@ func (c *checker) resolveTransactions() {
 	// A crash frees the xids that are not in the WAL, so only a receipt proves a commit.
 	isClaimed := map[pg.XID]bool{}
 	for _, receipt := range c.record.PublisherReceipts {
-		id, f := int(receipt.Key/2), c.publisherFates[receipt.XID]
+		id := int(receipt.Key / 2)
+		f := c.publisherFates[receipt.XID]
 		if receipt.Key < 0 || id >= len(c.fates) || !f.isCommitted || c.record.Transactions[id].XID != receipt.XID {
 			c.report(KindPublisher, "", "the receipt %+v matches no client transaction with a commit record", receipt)
 			continue
 		}
-		c.fates[id], isClaimed[receipt.XID] = f, true
+		c.fates[id] = f
+		isClaimed[receipt.XID] = true
 	}
 	for id, transaction := range slices.Backward(c.record.Transactions) {
 		if f := c.publisherFates[transaction.XID]; f.gid != "" && f.gid == transaction.GID && !isClaimed[transaction.XID] {
-			c.fates[id], isClaimed[transaction.XID] = f, true
+			c.fates[id] = f
+			isClaimed[transaction.XID] = true
 		}
 		switch f := c.fates[id]; {
 		case f.isCommitted && (!transaction.IsCommitSent || transaction.Outcome == coordinator.OutcomeRefused),
@@ -88,7 +93,8 @@ func (c *checker) resolvePayments() {
 				c.report(KindPublisher, "", "the WAL has no PREPARE for the payment %s with xid %d", event.GID, event.XID)
 				continue
 			}
-			byGID[event.GID], c.payments = f, append(c.payments, f)
+			byGID[event.GID] = f
+			c.payments = append(c.payments, f)
 		case isPrepared && (f.endLSN == 0 || f.isCommitted != (event.Operation == coordinator.OperationCommit)):
 			c.report(KindPublisher, "", "the WAL contradicts the acknowledged %s of the payment %s", event.Operation, event.GID)
 		}

@@ -87,7 +87,8 @@ func (r *Recorder) drawPlan(random *rand.Rand, isLarge bool) plan {
 	}
 	operations := allOperations
 	if p.isTwoPhase && random.Float64() < delayedVerdictShare && r.options.MaxVerdictDelay > 0 {
-		p.verdictDelay, operations = time.Duration(random.Int64N(int64(r.options.MaxVerdictDelay))), isolatedOperations
+		p.verdictDelay = time.Duration(random.Int64N(int64(r.options.MaxVerdictDelay)))
+		operations = isolatedOperations
 	}
 	if random.Float64() < isolatedShare {
 		return p

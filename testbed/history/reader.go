@@ -48,7 +48,9 @@ func (r *Recorder) newReader(dsn string, subscriber Subscriber) *reader {
 }
 
 func (r *reader) takeSample(ctx context.Context, needsChecksums bool) (sample Sample, err error) {
-	sql, xmax, running := sampleSQL+"NULL::bigint[]", "0", ""
+	sql := sampleSQL + "NULL::bigint[]"
+	xmax := "0"
+	running := ""
 	if needsChecksums {
 		sql = sampleSQL + r.checksumSQL
 	}
@@ -58,7 +60,8 @@ func (r *reader) takeSample(ctx context.Context, needsChecksums bool) (sample Sa
 	sample.IsComplete = r.snapshot == ""
 	if !sample.IsComplete {
 		fields := strings.Split(r.snapshot, ":")
-		xmax, running = fields[1], fields[2]
+		xmax = fields[1]
+		running = fields[2]
 	}
 	needsCopyXIDs := sample.IsComplete || r.recorder.isErasing.Load()
 	sample.StartTime = r.recorder.getTime()

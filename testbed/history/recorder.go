@@ -128,7 +128,8 @@ func (r *Recorder) initializePublisher(ctx context.Context) (err error) {
 	if err = r.rollBackPrepared(ctx); err != nil {
 		return err
 	}
-	if r.publisherWAL, err = startWALFollower(ctx, r.options.PublisherDSN); err != nil {
+	r.publisherWAL, err = startWALFollower(ctx, r.options.PublisherDSN)
+	if err != nil {
 		return err
 	}
 	_, isAcknowledged, err := r.CommitTransaction(ctx, "SELECT", false)

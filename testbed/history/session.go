@@ -54,8 +54,10 @@ func (s *session) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config.ConnectTimeout, config.ValidateConnect = connectTimeout, pgconn.ValidateConnectTargetSessionAttrsPrimary
-	config.RuntimeParams["application_name"], config.RuntimeParams["jit"] = "history", "off"
+	config.ConnectTimeout = connectTimeout
+	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	config.RuntimeParams["application_name"] = "history"
+	config.RuntimeParams["jit"] = "off"
 	for name, value := range s.settings {
 		config.RuntimeParams[name] = value
 	}

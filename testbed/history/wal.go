@@ -125,7 +125,8 @@ func (f *walFollower) poll(ctx context.Context, conn *pgx.Conn) error {
 		// The WAL of a backup may start after the last record that remains.
 		var oldestLSN uint64
 		if err = errors.Join(err, conn.QueryRow(ctx, oldestLSNSQL).Scan(&oldestLSN)); err == nil {
-			f.records, f.startLSN = f.records[:count], max(f.startLSN, pg.LSN(oldestLSN))
+			f.records = f.records[:count]
+			f.startLSN = max(f.startLSN, pg.LSN(oldestLSN))
 		}
 	}
 	if err != nil {

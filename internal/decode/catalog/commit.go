@@ -99,7 +99,8 @@ func makeSet(xids []pg.XID) map[pg.XID]bool {
 // makes stale.
 func (m *Mirror) mergeOverlay(overlay store) (staleNodes map[groupKey]bool, hasPublicationRows bool) {
 	staleNodes = map[groupKey]bool{}
-	rows, isChanged := m.committed.committed, false
+	rows := m.committed.committed
+	isChanged := false
 	for group, items := range overlay {
 		if !group.catalog.isCommitted() {
 			continue
@@ -117,7 +118,8 @@ func (m *Mirror) mergeOverlay(overlay store) (staleNodes map[groupKey]bool, hasP
 			if owner, hasOwner := getOwner(group); hasOwner {
 				m.committed.graph.collectDependents(staleNodes, owner)
 			}
-			isChanged, hasPublicationRows = true, hasPublicationRows || isPublicationCatalog(group.catalog)
+			isChanged = true
+			hasPublicationRows = hasPublicationRows || isPublicationCatalog(group.catalog)
 		}
 	}
 	if isChanged {

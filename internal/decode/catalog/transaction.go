@@ -142,7 +142,8 @@ func (t *transaction) markEffects(xid pg.XID, id catalogID, before, after *field
 }
 
 func (t *transaction) markAttributeEffects(xid pg.XID, before, after *fields) {
-	oid, number := after.getOID(attributeClass), after.getInt16(attributeNumber)
+	oid := after.getOID(attributeClass)
+	number := after.getInt16(attributeNumber)
 	class, _ := t.getObject(pgClass, oid)
 	if !isUserTable(class) || after.getBool(attributeIsDropped) {
 		return
