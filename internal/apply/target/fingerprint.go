@@ -19,9 +19,9 @@ const fieldVersionsSQL = `ARRAY(WITH RECURSIVE contained(type, version) AS (SELE
   SELECT version FROM contained)`
 
 // functionVersionsSQL selects the row versions of the functions of member's active triggers, and those of the
-// triggers and rules of the tables into which these insert.
-const functionVersionsSQL = `SELECT concat(p.xmin, ARRAY(
-    SELECT concat(relhasrules, ARRAY(SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid = inserted.oid))
+// triggers and rules of the tables into which these insert. It also changes with hasOnlyKnownCallsSQL.
+const functionVersionsSQL = `SELECT concat(p.xmin, ` + hasOnlyKnownCallsSQL + `, ARRAY(
+    SELECT concat(relhasrules, relrowsecurity, ARRAY(SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid = inserted.oid))
     FROM pg_catalog.pg_class inserted WHERE relname = ANY (` + insertedNamesSQL + `)))
   FROM pg_catalog.pg_trigger, LATERAL (SELECT xmin, prosrc AS source FROM pg_catalog.pg_proc WHERE oid = tgfoid OFFSET 0) p
   WHERE tgrelid = member AND tgenabled IN ('R', 'A')`

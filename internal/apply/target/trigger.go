@@ -11,8 +11,9 @@ const insertedNamesSQL = `ARRAY(SELECT (pg_catalog.regexp_matches(lower(source),
 
 // triggersSQL takes relationRow.MemberOIDs, and selects the triggers that fire on replicated rows.
 const triggersSQL = `
-SELECT DISTINCT source, tgtype & 1 = 0, tgtype & 11 = 3, tgtype & 3 = 1 AND tgoldtable IS NULL AND tgnewtable IS NULL,
-  (SELECT bool_and(relkind = 'r' AND NOT relhasrules AND oid <> ALL ($1::oid[])
+SELECT DISTINCT CASE WHEN ` + hasOnlyKnownCallsSQL + ` THEN source ELSE '' END,
+  tgtype & 1 = 0, tgtype & 11 = 3, tgtype & 3 = 1 AND tgoldtable IS NULL AND tgnewtable IS NULL,
+  (SELECT bool_and(relkind = 'r' AND NOT relhasrules AND NOT relrowsecurity AND oid <> ALL ($1::oid[])
       AND (SELECT count(*) = 0 FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('R', 'A')))
     FROM pg_catalog.pg_class c
     WHERE relname = ANY (` + insertedNamesSQL + `)) IS TRUE
@@ -22,11 +23,13 @@ FROM pg_catalog.pg_trigger, LATERAL (SELECT coalesce((SELECT prosrc FROM pg_cata
 WHERE tgrelid = ANY ($1::oid[]) AND tgenabled IN ('R', 'A')`
 
 type triggerRow struct {
-	Source         string // empty unless the function is in PL/pgSQL, and the trigger has no column list or function in WHEN
+	// Source is empty unless the function is in PL/pgSQL and satisfies hasOnlyKnownCallsSQL, and the trigger
+	// has no column list or function in WHEN.
+	Source         string
 	IsForStatement bool
 	IsBeforeWrite  bool // runs before each inserted or updated row
 	IsAfterRow     bool
-	// InsertsPlainly reports that Source inserts only into other tables, which have no triggers or rules.
+	// InsertsPlainly reports that Source inserts only into other tables, which have no triggers, rules or row security.
 	InsertsPlainly bool
 }
 
@@ -57,7 +60,7 @@ func mayHaveComment(source string) bool {
 
 // isLogFunction recognizes a function that only inserts values which it computes from the row and the time.
 func isLogFunction(source string) bool {
-	return !mayHaveComment(source) &&
+	return source != "" && !mayHaveComment(source) &&
 		!slices.ContainsFunc(strings.Split(strings.ToLower(source), ";"), func(statement string) bool { return !logStatementPattern.MatchString(statement) })
 }
 
