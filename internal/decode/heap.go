@@ -35,6 +35,9 @@ func (d *Decoder) decodeHeapRecord(t *transaction, record *wal.Record) error {
 		if err := insert.Parse(record); err != nil || !insert.IsLogical {
 			return err
 		}
+		if insert.IsSpeculative {
+			d.buffers.reset(&t.speculative) // an aborted subtransaction can have left one
+		}
 		return d.decodeRow(t, record, &rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: insert.New, isSpeculative: insert.IsSpeculative})
 	case wal.OpcodeUpdate, wal.OpcodeHotUpdate:
 		var update wal.Update
@@ -45,7 +48,7 @@ func (d *Decoder) decodeHeapRecord(t *transaction, record *wal.Record) error {
 	case wal.OpcodeDelete:
 		return d.decodeDelete(t, record)
 	case wal.OpcodeConfirm:
-		return d.confirmSpeculativeInsert(t, record.XID)
+		return d.confirmSpeculativeInsert(t, record)
 	case wal.OpcodeTruncate:
 		return d.decodeTruncate(t, record)
 	}
@@ -116,19 +119,36 @@ func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalo
 	}
 	t.tables.add(relation.Table)
 	if change.isSpeculative {
-		d.buffers.reset(&t.speculative)
 		return d.writeBuffer(&t.speculative, d.message)
 	}
 	return d.bufferMessage(t, record.XID, d.message)
 }
 
-func (d *Decoder) confirmSpeculativeInsert(t *transaction, xid pg.XID) (err error) {
+func (d *Decoder) confirmSpeculativeInsert(t *transaction, record *wal.Record) (err error) {
+	if t.speculative.getSize() == 0 {
+		return d.failUnmatchedConfirmation(t, record)
+	}
 	d.message, err = d.appendBufferRange(d.message[:0], &t.speculative, 0, t.speculative.getSize())
-	if err != nil || len(d.message) == 0 {
+	if err != nil {
 		return err
 	}
 	d.buffers.reset(&t.speculative)
-	return d.bufferMessage(t, xid, d.message)
+	return d.bufferMessage(t, record.XID, d.message)
+}
+
+// failUnmatchedConfirmation buffers a Failure if the record confirms a table's row. That row's message was
+// replaced by a nested speculative insert, which only an index expression or predicate that writes can cause.
+func (d *Decoder) failUnmatchedConfirmation(t *transaction, record *wal.Record) error {
+	block, _, err := wal.ParseLinePointer(record)
+	if err != nil || block.File.Database != d.database {
+		return err
+	}
+	relation, err := d.mirror.Resolve(block.File, t.xid)
+	if err != nil || relation.Kind != catalog.KindTable {
+		return nil // decodeRow has reported an unknown relation
+	}
+	t.tables.add(relation.Table)
+	return d.bufferMessage(t, record.XID, d.encodeFailure(relation.Table, errors.New("an index expression ran INSERT ON CONFLICT inside another")))
 }
 
 func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {

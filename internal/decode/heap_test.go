@@ -7,6 +7,7 @@ import (
 	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
+	"pgfanout/testbed/pgserver"
 )
 
 func TestUndecodableRowBecomesFailure(t *testing.T) {
@@ -28,5 +29,25 @@ func TestUndecodableRowBecomesFailure(t *testing.T) {
 		if change := l.parseOutput()[0].Changes[0]; change.Kind != entry.MessageFailure || !strings.Contains(change.Text, expected) {
 			t.Errorf("expected a Failure with %q, actual %s", expected, change)
 		}
+	}
+}
+
+// An index expression runs between the INSERT record of an upsert and its CONFIRM record.
+func TestWriteInsideSpeculativeInsertLosesNoRow(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, itemsTable+`
+	CREATE TABLE calls (id text PRIMARY KEY)
+	CREATE FUNCTION log_call(text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+		IF $1 = 'aborted' THEN INSERT INTO calls VALUES ($1); RAISE EXCEPTION 'abort'; END IF;
+		INSERT INTO calls VALUES ($1) ON CONFLICT DO NOTHING; RETURN $1; EXCEPTION WHEN raise_exception THEN RETURN $1; END $$
+	CREATE FUNCTION get_key(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN log_call($1); END'
+	CREATE INDEX ON items (get_key(id))`)
+	f.runScript("INSERT INTO items VALUES ('aborted') ON CONFLICT DO NOTHING")
+	f.decodeAll().compareWithPgoutput(1)
+
+	// pgoutput fails at a nested upsert too.
+	f.runScript("INSERT INTO items VALUES ('nested') ON CONFLICT DO NOTHING")
+	if changes := f.decodeAll().parseOutput()[1].Changes; len(changes) != 2 || changes[1].Kind != entry.MessageFailure {
+		t.Errorf("expected an Insert and a Failure, actual %v", changes)
 	}
 }

@@ -111,11 +111,10 @@ func (d *Decoder) abortTransaction() {
 	t := d.findAbortedOwner()
 	isSubtransaction := t != nil && t.xid != end.XID
 	if isSubtransaction {
-		// Its messages stay in the buffer, and are omitted on release.
+		// Its messages stay in the buffer, and are omitted on release. t.speculative may belong to its parent.
 		end.SubXIDs = append(end.SubXIDs, end.XID)
 		d.mirror.AbortSubtransaction(t.xid, end.SubXIDs)
 		d.resetToastValues(t)
-		d.buffers.reset(&t.speculative)
 	}
 	for _, orphan := range d.removeSubtransactions(t) {
 		d.discardTransaction(orphan)
