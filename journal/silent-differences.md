@@ -74,6 +74,32 @@ both sides; descriptors gained the type modifiers of domains and fields.
 | `text`, `integer` or another parsed type | Refused: `007` becomes `7`. |
 | Any type, a narrower `varchar(n)` | Accepted, since PostgreSQL rejects a longer value. The exception is an excess of spaces, which the applier detects for each value. Inside an array or a composite it is refused. |
 
+## Findings of later reviews
+
+| Commit | Fault |
+|---|---|
+| 99eb5e8 | Combined schema changes altered or deleted other rows, as when one transaction detached, altered and attached a partition, or enum labels took the names of others. |
+| 2ef6e28 | The default of a subscriber's domain replaced an added NULL, and a domain over `text` missed a renamed label. |
+| b46ae97 | `wait` succeeded after DDL on the subscriber had recreated, truncated or replaced a table or partition. |
+| cae172e | ADD COLUMN passed its value as text to a composite type with another field order or scale. |
+| d9fc22d | A MERGE into a partition took that partition's defaults instead of the table's. |
+| 4826244 | A running applier did not notice changed composite types, rules and trigger functions. |
+
+Two more faults were reproduced on a server before they were fixed.
+
+**Indirect calls in triggers.** Changes are batched if the text of a trigger function shows that it reads no
+table. Text alone does not show that: `NEW.f` calls `f(NEW)` unless `f` is a column, and an overload, an
+operator, a cast, a domain constraint, or a default, constraint or policy of the log table can run a query.
+The applier now looks these up in the catalog (`TestIndirectCallsPreventBatching`). It does not know the
+operands' types, so one cast or domain constraint with an SQL function anywhere in the database makes all
+tables with triggers apply row by row. Immutable C functions are accepted, since otherwise installing
+`citext` would have that effect.
+
+**A write inside an upsert.** `ExecInsert` evaluates index expressions between the speculative INSERT record
+and its CONFIRM record. If one wrote in a subtransaction that aborted, the decoder discarded the parent's
+pending row, which `pgoutput` sends. The row is now kept. A nested upsert, for which `reorderbuffer.c` raises
+an error, also lost the row and is now a failure of that table (`TestWriteInsideSpeculativeInsertLosesNoRow`).
+
 ## Page images after a promotion
 
 This one was explicit, but lost every slot. A promoted standby omits the image of a page that changed
