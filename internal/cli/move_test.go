@@ -21,11 +21,13 @@ const (
 
 func waitForValue(t *testing.T, database topology.Database, query, expected string) {
 	t.Helper()
-	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
-		if actual := database.MustQueryText(t, query); actual != expected {
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		// The query fails until an applier that is starting has created its tables.
+		actual, err := topology.QueryValue[string](ctx, database.GetDSN(), "SELECT coalesce(("+query+")::text, '')")
+		if err == nil && actual != expected {
 			return fmt.Errorf("%s: expected %s, actual %s", query, expected, actual)
 		}
-		return nil
+		return err
 	}))
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -74,9 +75,9 @@ func TestUnknownMajorVersionIsRefused(t *testing.T) {
 	s, _ := createScenario(t, nil)
 	s.runSteps(`p> ALTER FUNCTION pg_catalog.current_setting(text) RENAME TO original_setting;
 		CREATE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql
-		RETURN CASE $1 WHEN 'server_version_num' THEN '190000' ELSE original_setting($1) END`, "start")
+		RETURN CASE $1 WHEN 'server_version_num' THEN '`+fmt.Sprint((pg.MaxMajorVersion+1)*10000)+`' ELSE original_setting($1) END`, "start")
 	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
-		if log := s.top.Relays[0].ReadLog(); !strings.Contains(log, "use PostgreSQL 15 to 18") {
+		if log := s.top.Relays[0].ReadLog(); !strings.Contains(log, "use PostgreSQL 15 to 19") {
 			return fmt.Errorf("the relay's log does not name the supported versions:\n%s", log)
 		}
 		return nil
