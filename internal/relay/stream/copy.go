@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -103,11 +104,7 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 		return err
 	}
 	for _, staged := range o.Staged {
-		names := make([]schema.TableName, len(staged.Tables))
-		for index, name := range staged.Tables {
-			names[index] = name.ToSchema()
-		}
-		if err = o.readMissingChanges(ctx, &staged.Snapshot, end.LSN, selected.state, names, output.write); err != nil {
+		if err = o.sendMissingChanges(ctx, &staged, end.LSN, selected.state, output.write); err != nil {
 			return err
 		}
 	}
@@ -116,6 +113,23 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 	}
 	o.Logger.Info("copy sent", "lsn", end.LSN, "table_count", len(selected.targets), "unresolved_prepare_count", len(prepares))
 	return output.flush()
+}
+
+// sendMissingChanges sends the changes that the tables of one snapshot lack. A snapshot whose tables were all
+// staged again no longer retains the log.
+func (o *Options) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, state *schema.State, next stage) error {
+	if len(staged.Tables) == 0 {
+		return nil
+	}
+	names := make([]schema.TableName, len(staged.Tables))
+	for index, name := range staged.Tables {
+		names[index] = name.ToSchema()
+	}
+	err := o.readMissingChanges(ctx, &staged.Snapshot, endLSN, state, names, next)
+	if _, isUnreadable := errors.AsType[*ReadError](err); isUnreadable {
+		return o.classifyCopyError(err)
+	}
+	return err
 }
 
 // newSourceFilter returns a filter that passes every change to the sources of the selected targets. The
