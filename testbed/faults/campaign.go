@@ -346,5 +346,9 @@ func (r Result) String() string {
 			fmt.Fprintf(&text, "%s %5d %s\n", []string{"fault ", "effect"}[index], counts[name], name)
 		}
 	}
-	return fmt.Sprintf("%sfaults: %d\ncommits a second: %s\n%s", &text, r.CountFaults(), r.CommitRates, r.History)
+	fmt.Fprintf(&text, "faults: %d\ncommits a second: %s\n", r.CountFaults(), r.CommitRates)
+	if r.History.CommittedCount == 0 {
+		return text.String() + "the history was not checked\n"
+	}
+	return text.String() + r.History.String()
 }
