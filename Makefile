@@ -3,6 +3,10 @@ TEST_FLAGS ?=
 ARGUMENTS ?=
 GOLANGCI_LINT ?= golangci-lint
 
+# Each test runs several servers, and the default of `go test` runs up to CPU_COUNT squared tests at once.
+CPU_COUNT = $(shell nproc)
+TEST_CONCURRENCY = -p $$((1 + $(CPU_COUNT) / 6)) -parallel $$((1 + $(CPU_COUNT) / 2))
+
 .PHONY: build test lint demo bench dist clean
 
 build:
@@ -11,7 +15,7 @@ build:
 test: build
 	scripts/install-postgres 15 16 17 18
 	-scripts/install-pgbouncer # if this fails, so do only the tests that need it
-	go test -count=1 -timeout=45m $(TEST_FLAGS) ./...
+	go test -count=1 -timeout=45m $(TEST_CONCURRENCY) $(TEST_FLAGS) ./...
 
 lint:
 	go vet ./...

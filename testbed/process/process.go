@@ -50,7 +50,9 @@ func Start(options Options) (*Process, error) {
 	command.Dir = options.Directory
 	command.Stdout = logFile
 	command.Stderr = logFile
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: options.ParentDeathSignal, Credential: options.Credential}
+	// With sched_autogroup_enabled, Linux divides CPU time equally among sessions, and each PostgreSQL backend
+	// has its own. Without Setsid, all daemons together would get the share of one backend.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: options.ParentDeathSignal, Credential: options.Credential}
 	p := &Process{command: command, exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
