@@ -71,6 +71,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
 	a.progress.defersPrepares = subscription.IsCoalescing()
+	a.progress.retainsPrepares = subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
 	a.files.progress = a.progress
 	if err := registerMetrics(registry, a.progress); err != nil {
 		return err

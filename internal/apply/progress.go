@@ -45,10 +45,13 @@ type freshness struct {
 type progress struct {
 	// defersPrepares reports that PREPAREs to resend do not indicate a copy; see deferredPrepares.
 	defersPrepares bool
-	flushShare     flushShare
-	subscription   string
-	replayCount    atomic.Int64
-	copy           copier.Progress
+	// retainsPrepares keeps a Prepare entry in the change log until its verdict is applied. Otherwise a stream that is
+	// held before the verdict can need a copy of every table, which a table with kept partitions refuses.
+	retainsPrepares bool
+	flushShare      flushShare
+	subscription    string
+	replayCount     atomic.Int64
+	copy            copier.Progress
 	// hasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
 	hasManyStagingTables atomic.Bool
 	settingsApplied      chan struct{} // signals a complete record
@@ -263,6 +266,11 @@ func (p *progress) getMark() progressMark {
 	mark.hasPendingCopy = p.needsCopy() || len(p.applied.PreparesToResend) > 0
 	for _, lsn := range p.applied.PreparesToResend {
 		mark.restartLSN = min(mark.restartLSN, lsn)
+	}
+	if p.retainsPrepares {
+		for lsn := range p.applied.Prepared {
+			mark.restartLSN = min(mark.restartLSN, lsn)
+		}
 	}
 	if !p.applied.IsTwoPhase {
 		mark.restartLSN = min(mark.restartLSN, p.total.resumeLSN)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 
@@ -24,5 +25,18 @@ func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 	p.clearCopyProblem()
 	if state := p.getReport().State; state != protocol.StateCopying {
 		t.Fatalf("state after the start of the copy: expected copying, actual %s", state)
+	}
+}
+
+func TestRestartLSNRetainsPreparesOnlyOnRequest(t *testing.T) {
+	for retainsPrepares, expected := range map[bool]pg.LSN{false: 800, true: 160} {
+		p := newProgress("copy")
+		p.retainsPrepares = retainsPrepares
+		state := &store.State{Settings: store.Settings{Generation: 1, IsTwoPhase: true}, Prepared: map[pg.LSN]store.Prepared{160: {}, 240: {}}}
+		state.Position.LSN = 800
+		p.startSession(state)
+		if actual := p.getReport().RestartLSN; actual != expected {
+			t.Errorf("restart_lsn with retainsPrepares = %t: expected %s, actual %s", retainsPrepares, expected, actual)
+		}
 	}
 }
