@@ -213,3 +213,15 @@ Each row is a campaign with one relay, `--rate` 100 or 200, and only the named p
 - `drop` runs only on the subscriber with `two_phase = false`, because it now refuses while a transaction is in doubt.
 - No migration runs between the start of a conflict scenario and its transaction, and a coalescing subscriber gets no
   conflict in a prepared transaction.
+
+## A snapshot without a new partition
+
+Seed 620 reported one snapshot, of 320,646, whose rows were not a prefix. It ended with a transaction that created a
+partition and inserted into it. The applier used `ATTACH PARTITION` to lock less than the publisher. PostgreSQL plans a
+query before it takes the query's snapshot, so a reader had the old list of partitions and the new snapshot. The publisher's
+`PARTITION OF` excludes that by its exclusive lock, and the applier now takes that lock too. A wait with a timeout was
+rejected, because it would only make the fault rarer. Beside a prepared transaction that holds the parent, the lock cannot be
+had before a verdict that is later in the stream, and the weaker lock remains.
+
+Seed 524 lost a slot, explicitly, after a copy was restarted on another relay: the switch read the log from the start of an
+earlier snapshot that no table used any more.

@@ -18,7 +18,7 @@ func (e *schemaEditor) generateStatements(generate func(*ddl.Generator)) (*ddl.G
 	if err := e.readCatalog(); err != nil {
 		return nil, err
 	}
-	generator := &ddl.Generator{Catalog: e.catalog, FollowsAll: e.mode == config.SchemaChangesAll}
+	generator := &ddl.Generator{Catalog: e.catalog, LocksParents: true, FollowsAll: e.mode == config.SchemaChangesAll}
 	generate(generator)
 	if len(generator.Statements) > 0 {
 		e.catalog = nil

@@ -30,8 +30,8 @@ func (g *Generator) CreatePartitions(change *schema.TableChange) {
 	}
 }
 
-// createPartition does nothing if other partitions hold part of the range. ATTACH PARTITION locks the parent
-// less than PARTITION OF.
+// createPartition does nothing if other partitions hold part of the range. Unlike PARTITION OF, ATTACH PARTITION
+// does not wait for a prepared transaction that has written to the parent.
 func (g *Generator) createPartition(partition schema.Partition) {
 	parent := g.Catalog.Tables[partition.Parent]
 	if parent == nil || g.Catalog.Tables[partition.Name] != nil ||
@@ -42,6 +42,9 @@ func (g *Generator) createPartition(partition schema.Partition) {
 	statement := g.addStatement("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE); "+
 		"ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s", partition.Name.Quote(), parent.Name.Quote(), formatPartitionValues(partition.Values))
 	statement.IgnoredStates = []string{stateOverlappingBounds, classIntegrityViolation}
+	if g.LocksParents {
+		g.addStatement("SELECT pgfanout.lock_partition_parent(%s)", pg.QuoteLiteral(parent.Name.Quote()))
+	}
 }
 
 func formatPartitionValues(values schema.PartitionValues) string {
