@@ -43,6 +43,14 @@ phases of a case have no DDL, and every phase ends with a comparison.
 The generator found fewer silent differences than reading the code did. Its subscribers mirror the publisher
 correctly, and most of these defects need a subscriber that does not. It found no wrong value from the decoder.
 
+### A copy printed `timestamptz` in the subscriber's time zone
+
+Seed 72000 failed on 15a93c5 with a `tstzrange[]` column that is `text` on the subscriber. A later copy of a table with
+other types stages the publisher's types, and the subscriber printed them in its own `TimeZone`. The stream and the
+first copy print UTC. Such a copy now stages every type that contains `timestamptz` as the stream's text; the cost was
+not measured. Setting `TimeZone` for the statement was rejected, because the subscriber's defaults and triggers depend
+on it. The scenarios are in `testbed/compat/testdata/time_zones.txt`.
+
 ## Wrong guess: pgoutput is always an oracle
 
 - It decodes a prepared transaction after its rollback without that transaction's own `ADD COLUMN` (seen on 15

@@ -45,16 +45,23 @@ func (t *Table) GetStagingSQL(name string) string {
 }
 
 // GetUnmappedStagingSQL is GetStagingSQL for a table whose columns or types the subscriber may lack so far.
+// It stages timestamptz as text in UTC, because GetConversionSQL would print it in the session's TimeZone.
 func GetUnmappedStagingSQL(source *schema.Table, name string) string {
 	columns := make([]string, len(source.Columns))
 	for index, column := range source.Columns {
 		typeName := "text"
-		if baseType := column.Type.GetBaseType(); baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil {
+		baseType := column.Type.GetBaseType()
+		if baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil && !containsTimestamptz(baseType) {
 			typeName = baseType.Name
 		}
 		columns[index] = pg.QuoteIdentifier(column.Name) + " " + pg.QuoteIdentifier("pg_catalog", typeName)
 	}
 	return "CREATE TABLE " + name + " (" + strings.Join(columns, ", ") + ")"
+}
+
+// containsTimestamptz reports whether a built-in type is timestamptz, or an array, range or multirange over it.
+func containsTimestamptz(builtIn *schema.Type) bool {
+	return builtIn.OID == datum.TimestamptzOID || builtIn.Element != nil && containsTimestamptz(builtIn.Element)
 }
 
 // GetConversionSQL returns the rows of a table from GetUnmappedStagingSQL with the subscriber's types.
