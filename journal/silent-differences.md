@@ -84,6 +84,7 @@ both sides; descriptors gained the type modifiers of domains and fields.
 | cae172e | ADD COLUMN passed its value as text to a composite type with another field order or scale. |
 | d9fc22d | A MERGE into a partition took that partition's defaults instead of the table's. |
 | 4826244 | A running applier did not notice changed composite types, rules and trigger functions. |
+| e96a982 | A later copy printed `timestamptz` for a `text` column in the subscriber's `TimeZone`, and the stream in UTC; see [random-compatibility.md](random-compatibility.md). |
 
 Two more faults were reproduced on a server before they were fixed.
 
