@@ -44,6 +44,20 @@ func ReadOrigins(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protoco
 
 // ReadSequences returns the state of each sequence that supplies a published column.
 func ReadSequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protocol.SequenceValue, error) {
+	// pg_sequence_last_value raises an internal error for a sequence that was dropped after the query's snapshot.
+	const (
+		codeInternalError = "XX000"
+		maxAttemptCount   = 3
+	)
+	for attemptCount := 1; ; attemptCount++ {
+		values, err := querySequences(ctx, conn, tables)
+		if attemptCount == maxAttemptCount || !sqlconn.HasErrorCode(err, codeInternalError) {
+			return values, err
+		}
+	}
+}
+
+func querySequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protocol.SequenceValue, error) {
 	var values []protocol.SequenceValue
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		// A transaction that alters a sequence must not delay the connection's other work.
