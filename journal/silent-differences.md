@@ -60,6 +60,10 @@ copy. A Prepare entry stops instead, because each copy would resend it and requi
 Composite values travel as text, by position. A field that is renamed, or added after one was dropped,
 now requires a copy, and the subscriber's fields must have the same names in the same order.
 
+Rows keep their subscriber-only columns through ALTER COLUMN TYPE by their key, which the subscriber converts itself. A
+cast from or to `timestamptz` used the subscriber's `TimeZone`, so those values could be reset or move to another row. WAL
+lacks the publisher's setting, so the subscription now stops until the operator has converted the column.
+
 ## Lossy column types
 
 A list of lossy pairs had 9 source types. Of 20 lossy pairs that the review collected, it refused 3. It was

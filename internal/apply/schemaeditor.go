@@ -138,6 +138,9 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 			return err
 		}
 	}
+	if err = e.requireConvertibleKeys(change); err != nil {
+		return err
+	}
 	err = e.runOptional(func(g *ddl.Generator) {
 		changed.relaxedColumns = append(changed.relaxedColumns, g.AlterColumns(change, isEmpty)...)
 		g.CreatePartitions(change)
@@ -149,6 +152,28 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 		return err
 	}
 	return e.recordNewColumns(change, existing)
+}
+
+// requireConvertibleKeys refuses a key conversion that depends on TimeZone if rows must keep their subscriber-only
+// columns by that key. WAL does not record the TimeZone of the publisher's session.
+func (e *schemaEditor) requireConvertibleKeys(change *schema.TableChange) error {
+	if e.mode == config.SchemaChangesNone {
+		return nil
+	}
+	table, err := e.readTable(change)
+	if err != nil {
+		return err
+	}
+	key := table.FindZoneDependentKey(change)
+	if key == nil || !table.HasLocalValues(change) {
+		return nil
+	}
+	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "its conversion to %s depends on the publisher's TimeZone, and rows keep their subscriber-only "+
+		"columns by this key; run the publisher's ALTER COLUMN TYPE on the subscriber, under the same TimeZone", ddl.FormatType(key.Type, key.TypeModifier)).
+		WithTable(table.Name).WithColumn(key.Name)
 }
 
 // findOwnTable returns the subscriber's table, or nil if it is missing or has rows from elsewhere; a row

@@ -89,6 +89,12 @@ func (t *Table) isInPrimaryKey(column string) bool {
 	return slices.ContainsFunc(t.Indexes, func(index Index) bool { return index.IsPrimary && slices.Contains(index.Columns, column) })
 }
 
+// isKeyColumn reports whether a column is in the publisher's key or in a unique index of the subscriber.
+func (t *Table) isKeyColumn(change *schema.TableChange, after schema.Column) bool {
+	return after.IsKey && change.After.Table.Identity == schema.IdentityKey ||
+		slices.ContainsFunc(t.Indexes, func(index Index) bool { return index.IsUnique && slices.Contains(index.Columns, after.Name) })
+}
+
 // CanReuseColumn is false if the column of the name of a new one is left over from one of another type.
 func (t *Table) CanReuseColumn(change *schema.TableChange, added schema.Column) bool {
 	column := t.FindColumn(added.Name)
@@ -147,8 +153,6 @@ var exactNumberTypes = []string{"int2", "int4", "int8", "numeric"}
 func chooseConversion(change *schema.TableChange, table *Table, after schema.Column, isEmpty bool) string {
 	column := table.FindColumn(after.Name)
 	isReplaced := change.Rows == schema.RowsCopied && change.IsFullyPublished || change.HasRemoval(schema.RemovalRewritten)
-	isKey := after.IsKey && change.After.Table.Identity == schema.IdentityKey ||
-		slices.ContainsFunc(table.Indexes, func(index Index) bool { return index.IsUnique && slices.Contains(index.Columns, after.Name) })
 	// ALTER TABLE also converts the other tables of an inheritance tree, whose rows may not be replaced.
 	canDiscard := len(table.Ancestors) == 0 && (table.PartitionStrategy != 0 || !table.HasChildren)
 	oldRank := slices.Index(exactNumberTypes, column.TypeName)
@@ -156,7 +160,7 @@ func chooseConversion(change *schema.TableChange, table *Table, after schema.Col
 	switch {
 	case !isReplaced && !isEmpty, oldRank >= 0 && newRank > oldRank && after.TypeModifier < 0:
 		return ""
-	case canDiscard && (isEmpty || !isKey):
+	case canDiscard && (isEmpty || !table.isKeyColumn(change, after)):
 		return usingNull
 	case oldRank >= 0 && newRank >= 0:
 		return ""
