@@ -46,11 +46,7 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 	}
 	b.addAwait(b.finalIndex)
 	// A chained PREPARE usually ends after the previous verdict, so its wait comes last.
-	for _, prepare := range batch.prepares {
-		if prepare.State == Sent {
-			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
-		}
-	}
+	b.addPrepareAwaits(batch)
 	b.addStep(Step{Kind: Commit})
 	if len(verdicts) > 0 {
 		b.addStep(Step{Kind: EndPrepared, Verdicts: verdicts})
@@ -59,6 +55,14 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 		b.addStep(Step{Kind: Unlock})
 	}
 	return b.steps
+}
+
+func (b *stepBuilder) addPrepareAwaits(batch *queuedBatch) {
+	for _, prepare := range batch.prepares {
+		if prepare.State == Sent {
+			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
+		}
+	}
 }
 
 // followsPrepareOf reports whether the batch's commit directly follows the verdict's PREPARE, or a wait for it.
