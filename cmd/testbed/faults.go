@@ -32,7 +32,6 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 8, "number of connections that run the transactions")
 	flags.Float64Var(&options.BackgroundRate, "background-rate", 0, "additional transactions a second, of the freight workload")
 	flags.BoolVar(&options.HasAdoption, "adopt", false, "start one subscriber with built-in replication, and adopt it")
-	flags.BoolVar(&options.IsGroupCommit, "ordered-group-commit", false, "set ordered_group_commit and its server settings, and add 5 ms to each flush of a subscriber")
 	flags.StringVar(&options.PreviousBinary, "upgrade-from", "", "`path` of a previous release, which runs the first rounds")
 	parseFeatures := addFeaturesFlag(command, faults.Features)
 	flags.StringVar(&options.Binary, "pgfanout", "", "`path` of the binary to test (default: the one beside this program)")

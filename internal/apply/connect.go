@@ -68,12 +68,7 @@ func (c *connector) joinSession(settings string) (*pgx.Conn, error) {
 }
 
 func (c *connector) openWriter() (*target.Writer, error) {
-	settings := writerSettings
-	if c.subscription.IsGroupCommit() {
-		// Each canceled wait for synchronous replication raises a warning.
-		settings = "SET log_min_messages = error;" + settings
-	}
-	conn, err := c.joinSession(settings)
+	conn, err := c.joinSession(writerSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return nil, failure.New(failure.CodeSubscriberPrivilege, "%v", err).
 			WithRepairSQL("GRANT SET ON PARAMETER session_replication_role TO " + pg.QuoteIdentifier(c.store.Conn.Config().User))

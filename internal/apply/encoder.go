@@ -31,9 +31,7 @@ func newStepEncoder(writer *target.Writer, id store.ID) *stepEncoder {
 func (e *stepEncoder) queueRun(run schedule.Run) (statementCounts []int, err error) {
 	for _, scheduled := range run.Transactions {
 		current := scheduled.Payload.(transaction)
-		if scheduled.IsVerdict {
-			e.queueGroupedVerdict(scheduled.Payload.(*batchTransaction), scheduled.Steps[0])
-		} else if err := e.queueTransaction(current, scheduled.Steps); err != nil {
+		if err := e.queueTransaction(current, scheduled.Steps); err != nil {
 			return nil, current.describeFailure(err)
 		}
 		statementCounts = append(statementCounts, e.writer.Conn.GetStatementCount())
@@ -73,21 +71,6 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 	return nil
 }
 
-// queueGroupedVerdict enters the queue in a transaction of its own, because a verdict cannot run inside one.
-func (e *stepEncoder) queueGroupedVerdict(batch *batchTransaction, step schedule.Step) {
-	conn := e.writer.Conn
-	conn.Begin()
-	batch.parseVerdict(conn, step.VerdictIndex)
-	e.waits.LockTicket(step.Ticket)
-	e.waits.AddTicket(step.Ticket - 1)
-	e.waits.EnterVerdict(step.Ticket, batch.verdictGIDs[step.VerdictIndex], batch.record.Verdicts[step.VerdictIndex].IsCommit)
-	e.waits.QueueCalls()
-	conn.Queue("COMMIT")
-	conn.QueueUnnamed()
-	e.waits.LeaveQueue(step.Ticket)
-	e.waits.QueueCalls()
-}
-
 // addWait reports false if step is no wait or check.
 func (e *stepEncoder) addWait(step schedule.Step) bool {
 	var stepPollTime time.Duration
@@ -108,14 +91,6 @@ func (e *stepEncoder) addWait(step schedule.Step) bool {
 		for _, verdict := range step.Verdicts {
 			e.waits.RequirePrepared(verdict.PrepareLSN)
 		}
-	case schedule.LockTicket:
-		e.waits.LockTicket(step.Ticket)
-	case schedule.AwaitTicket:
-		e.waits.AddTicket(step.Ticket)
-	case schedule.EnterQueue:
-		e.waits.EnterCommit(step.Ticket)
-	case schedule.LeaveQueue:
-		e.waits.LeaveQueue(step.Ticket)
 	default:
 		return false
 	}

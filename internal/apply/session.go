@@ -114,10 +114,6 @@ func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits schedu
 	if err == nil {
 		err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&limits.MaxPreparedCount)
 	}
-	limits.IsGroupCommit = s.subscription.IsGroupCommit()
-	if err == nil && limits.IsGroupCommit {
-		err = s.control.store.ResetCommitQueue(ctx)
-	}
 	return limits, err
 }
 

@@ -62,9 +62,6 @@ type Subscription struct {
 	RemovedPartitions RemovedPartitions `toml:"removed_partitions"`
 	// CoalesceResolvedPrepares applies a prepared transaction as an ordinary one if its verdict is in the change log.
 	CoalesceResolvedPrepares *bool `toml:"coalesce_resolved_prepares"`
-	// OrderedGroupCommit lets verdicts share flushes. It is off by default, because it needs server settings under
-	// which no synchronous standby works; see journal/ordered-group-commit.md.
-	OrderedGroupCommit *bool `toml:"ordered_group_commit"`
 	// BusyWait forbids polling on the subscriber if it is false. Otherwise the applier measures whether polling helps.
 	BusyWait *bool `toml:"busy_wait"`
 	// MaxConnections limits the connections that write to the subscriber; 0 selects the default.
@@ -109,11 +106,6 @@ func (c *Config) newMissingNameError(table, name string, names []string) error {
 		return fmt.Errorf("%s has no [[%s]]: add one with name = %q", c.Path, table, name)
 	}
 	return fmt.Errorf("%s has no [[%s]] named %q; its names are: %s", c.Path, table, name, strings.Join(names, ", "))
-}
-
-// IsGroupCommit returns ordered_group_commit or its default.
-func (s *Subscription) IsGroupCommit() bool {
-	return s.OrderedGroupCommit != nil && *s.OrderedGroupCommit
 }
 
 // IsCoalescing returns coalesce_resolved_prepares or its default.

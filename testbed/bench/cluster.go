@@ -161,7 +161,7 @@ func measureFlushTime(ctx context.Context, server *pgserver.Server) (time.Durati
 	}
 	defer conn.Close(ctx)
 	elapsed := map[string]time.Duration{}
-	for _, mode := range []string{"off", "local"} {
+	for _, mode := range []string{"off", "on"} {
 		if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS flush_probe (id int); SET synchronous_commit = "+mode); err != nil {
 			return 0, err
 		}
@@ -171,5 +171,5 @@ func measureFlushTime(ctx context.Context, server *pgserver.Server) (time.Durati
 		}
 		elapsed[mode] = time.Since(startTime)
 	}
-	return max(time.Microsecond, (elapsed["local"]-elapsed["off"])/commitCount), nil
+	return max(time.Microsecond, (elapsed["on"]-elapsed["off"])/commitCount), nil
 }

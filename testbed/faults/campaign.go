@@ -62,8 +62,6 @@ type Options struct {
 	Features []history.Feature
 	// HasAdoption starts one subscriber with built-in replication, and adopts it in the first round.
 	HasAdoption bool
-	// IsGroupCommit sets ordered_group_commit for every subscription.
-	IsGroupCommit bool
 	// PreviousBinary, if not empty, is the path of the release that runs until upgradeRound. It excludes
 	// FeatureOptions and HasAdoption.
 	PreviousBinary string

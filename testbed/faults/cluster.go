@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/testbed/history"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/proxy"
@@ -76,14 +75,6 @@ func createCluster(ctx context.Context, options Options) (_ *cluster, err error)
 		PublisherOptions: getServerOptions(options.PublisherVersion, "512MB"),
 		// A resync can write WAL faster than the recorder reads it.
 		SubscriberOptions: getServerOptions(options.SubscriberVersion, "8GB"),
-	}
-	if options.IsGroupCommit {
-		settings := topologyOptions.SubscriberOptions.Settings
-		settings["track_commit_timestamp"] = "on"
-		settings["synchronous_standby_names"] = sqlconn.AbsentStandbyName
-		settings["synchronous_commit"] = "local"
-		// With a fast flush, few faults would find a commit in the queue.
-		topologyOptions.SubscriberOptions.FlushDelay = 5 * time.Millisecond
 	}
 	for _, s := range c.subscriptions {
 		topologyOptions.Subscriptions = append(topologyOptions.Subscriptions, topology.Subscription{

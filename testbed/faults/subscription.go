@@ -32,9 +32,6 @@ func listSubscriptions(options Options) []subscription {
 	}
 	for index := range subscriptions {
 		subscriptions[index].keys = topology.Keys{"two_phase": subscriptions[index].IsTwoPhase}
-		if options.IsGroupCommit {
-			subscriptions[index].keys["ordered_group_commit"] = true
-		}
 	}
 	subscriptions[region2Index].keys["max_connections"] = 2
 	if !options.hasFeature(FeatureOptions) {

@@ -24,8 +24,6 @@ type Run struct {
 type Transaction struct {
 	Payload any
 	Steps   []Step
-	// IsVerdict marks one verdict of the batch Payload, whose rows another worker writes.
-	IsVerdict bool
 }
 
 // StepKind is the type of a Step.
@@ -52,16 +50,6 @@ const (
 	EndPrepared
 	// Unlock releases the wake lock.
 	Unlock
-	// LockTicket takes the lock on which AwaitTicket sleeps until the EnterQueue of Ticket.
-	LockTicket
-	// AwaitTicket waits until Ticket has entered the commit queue.
-	AwaitTicket
-	// EnterQueue waits for the previous ticket's commit record. The next Commit is invisible until that ticket's LeaveQueue.
-	EnterQueue
-	// LeaveQueue lets the next ticket become visible.
-	LeaveQueue
-	// EndPreparedInQueue executes the batch's verdict VerdictIndex, with all queue steps of Ticket.
-	EndPreparedInQueue
 )
 
 // Step is one instruction for the subscriber.
@@ -76,7 +64,4 @@ type Step struct {
 	Index      CommitIndex
 	// WakeSequence is the batch until whose Unlock an AwaitCommit sleeps first. It is not after Index.
 	WakeSequence int64
-	// Ticket numbers the commits and verdicts of a session from 1, if Limits.IsGroupCommit is set.
-	Ticket       int64
-	VerdictIndex int
 }

@@ -68,13 +68,8 @@ func (s *Scheduler) canSendNextBatch() bool {
 
 func (s *Scheduler) assignBatch(batch *queuedBatch) {
 	s.chainPrepares(batch)
-	var w *worker
-	if s.limits.IsGroupCommit {
-		w = s.assignGroupedBatch(batch)
-	} else {
-		w = s.chooseOrdered(batch)
-		w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch)})
-	}
+	w := s.chooseOrdered(batch)
+	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch)})
 	w.unsentEffects.lastSequence = batch.sequence
 	w.lastSequence = batch.sequence
 	for _, verdict := range batch.Verdicts {

@@ -35,7 +35,6 @@ type Limits struct {
 	MaxWorkerCount   int // at least 2
 	MaxPreparedCount int // max_prepared_transactions
 	IsPollingAllowed bool
-	IsGroupCommit    bool // ordered_group_commit
 }
 
 // Changes describes the row changes of a transaction.
@@ -91,7 +90,6 @@ type Scheduler struct {
 	batches           []*queuedBatch
 	sentCount         int
 	queuedSize        int
-	lastTicket        int64
 
 	nextPrepares    []*queuedPrepare // submitted since the last batch
 	waitingPrepares []*queuedPrepare // in stream order

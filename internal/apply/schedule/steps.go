@@ -46,7 +46,11 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 	}
 	b.addAwait(b.finalIndex)
 	// A chained PREPARE usually ends after the previous verdict, so its wait comes last.
-	b.addPrepareAwaits(batch)
+	for _, prepare := range batch.prepares {
+		if prepare.State == Sent {
+			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
+		}
+	}
 	b.addStep(Step{Kind: Commit})
 	if len(verdicts) > 0 {
 		b.addStep(Step{Kind: EndPrepared, Verdicts: verdicts})
@@ -55,14 +59,6 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 		b.addStep(Step{Kind: Unlock})
 	}
 	return b.steps
-}
-
-func (b *stepBuilder) addPrepareAwaits(batch *queuedBatch) {
-	for _, prepare := range batch.prepares {
-		if prepare.State == Sent {
-			b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: batch.isPolling})
-		}
-	}
 }
 
 // followsPrepareOf reports whether the batch's commit directly follows the verdict's PREPARE, or a wait for it.

@@ -84,7 +84,7 @@ func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 		}
 		_, err = s.Conn.Exec(ctx, `SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_locks l
 			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` = $1 AND granted AND mode = 'ShareLock'
-			AND pid <> pg_catalog.pg_backend_pid() AND (SELECT pgfanout.drain_commit_queue($2, $3))`, key, s.ID, s.ID.getQueueLockKey())
+			AND pid <> pg_catalog.pg_backend_pid()`, key)
 		if err != nil {
 			return fmt.Errorf("terminate the previous applier's connections: %w", err)
 		}

@@ -10,7 +10,6 @@ const (
 	lockPrepare
 	lockPreparing
 	lockBatchWake
-	lockCommitQueue
 	lockKindBits  = 3
 	lockValueBits = 53
 	// lsnAlignment is the alignment of WAL records, by which an LSN is divided to fit a lock key.

@@ -81,10 +81,6 @@ const (
 	setupTimeout = ConnectTimeout / 2
 )
 
-// AbsentStandbyName is the synchronous_standby_names of a subscriber for ordered_group_commit. No standby has
-// that name, so a commit with synchronous_commit = on waits until it is canceled.
-const AbsentStandbyName = "pgfanout_absent"
-
 // ErrPoolExhausted reports a login without an answer to the first query. A connection pooler accepts
 // any login, and assigns a backend only for a query.
 var ErrPoolExhausted = errors.New("the login succeeded but the first query timed out, as when a connection pool is exhausted")
@@ -134,8 +130,6 @@ func buildSettingsScript(overrides Settings) string {
 		SELECT pg_catalog.set_config('search_path', pg_catalog.rtrim(pg_catalog.concat('pg_catalog, ', pg_catalog.current_setting('search_path')), ', '), false);
 		SELECT pg_catalog.count(pg_catalog.set_config(name, value, false)) FROM (VALUES ` + strings.Join(rows, ", ") + `) settings (name, value)
 		WHERE pg_catalog.current_setting(name, true) IS NOT NULL;
-		SELECT pg_catalog.set_config('synchronous_commit', 'local', false)
-		WHERE pg_catalog.current_setting('synchronous_standby_names') = '` + AbsentStandbyName + `';
 		SELECT pg_catalog.pg_backend_pid()`
 }
 
