@@ -137,6 +137,7 @@ func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPo
 	outcome := a.progress.getSessionOutcome()
 	outcome.state = classifyError(err)
 	outcome.text = getRootCause(err).Error()
+	outcome.isSourceUnavailable = a.progress.isCopying() && protocol.HasCode(err, protocol.CodeUnavailable)
 	outcome.startTime = startTime
 	outcome.endTime = time.Now()
 	retries.recordFailure(outcome)

@@ -27,6 +27,8 @@ type failedSession struct {
 	endTime     time.Time
 	hadStream   bool
 	hasAdvanced bool
+	// isSourceUnavailable marks a copy whose relay cannot reach the publisher, although it opens a stream.
+	isSourceUnavailable bool
 }
 
 // retryPolicy tracks the consecutive sessions that failed without progress.
@@ -51,7 +53,7 @@ func (r *retryPolicy) recordFailure(next failedSession) {
 
 // isLooping reports whether an error that looks transient recurs although both connections succeed.
 func (r *retryPolicy) isLooping() bool {
-	return r.last.state == protocol.StateDisconnected && r.repeatCount >= loopLength
+	return r.last.state == protocol.StateDisconnected && !r.last.isSourceUnavailable && r.repeatCount >= loopLength
 }
 
 // getDelay returns the time until the next session. At most about half of the time is spent on a

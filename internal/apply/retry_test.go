@@ -27,12 +27,13 @@ func TestRetryPolicy(t *testing.T) {
 		expectedDelay time.Duration
 		isLooping     bool
 	}{
-		"new outage":           {failedSession{state: protocol.StateDisconnected}, 3, minReconnectDelay, false},
-		"long outage":          {failedSession{state: protocol.StateDisconnected}, 100, maxReconnectDelay, false},
-		"new conflict":         {failedSession{state: protocol.StateConflict, hadStream: true}, 3, minStopRetryDelay, false},
-		"old conflict":         {failedSession{state: protocol.StateConflict, hadStream: true}, 100, maxStopRetryDelay, false},
-		"error in each stream": {failedSession{state: protocol.StateDisconnected, hadStream: true}, 3, minStopRetryDelay, true},
-		"errors with progress": {failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true}, 100, minReconnectDelay, false},
+		"new outage":            {failedSession{state: protocol.StateDisconnected}, 3, minReconnectDelay, false},
+		"long outage":           {failedSession{state: protocol.StateDisconnected}, 100, maxReconnectDelay, false},
+		"new conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 3, minStopRetryDelay, false},
+		"old conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 100, maxStopRetryDelay, false},
+		"error in each stream":  {failedSession{state: protocol.StateDisconnected, hadStream: true}, 3, minStopRetryDelay, true},
+		"copy without a source": {failedSession{state: protocol.StateDisconnected, hadStream: true, isSourceUnavailable: true}, 100, maxReconnectDelay, false},
+		"errors with progress":  {failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true}, 100, minReconnectDelay, false},
 	} {
 		policy := failRepeatedly(test.outcome, test.sessionCount)
 		if policy.getDelay() != test.expectedDelay || policy.isLooping() != test.isLooping {
