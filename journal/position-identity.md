@@ -58,6 +58,17 @@ Following a former primary automatically would turn an accidental start of the o
 one, into the loss of slots. Never following it left no repair but emptying every data directory. The slots are now shown
 as lost without being marked, and `resync` is the operator's decision.
 
+## A transaction that commits in both histories
+
+The fault campaign with seed 819 reported "continued after an erased commit". The first guess was a wrongly accepted
+position, but the snapshots preceded the second promotion by more than 3 s, and all slots were then lost explicitly. A
+transaction was prepared just before the fork, and the load committed it in each history. The checker knows only the
+surviving commit record, so it placed the first commit in the new history.
+
+A client could do that by reusing the GID of an erased verdict, or by repeating a `COMMIT PREPARED` without a reply.
+During an erasure it now retires GIDs, and follows such a request with `ROLLBACK PREPARED`. Exempting these transactions
+in the checker was rejected: that would hide a subscriber that applies a verdict of the new history after erased commits.
+
 ## Limits
 
 - A position of 0.1.0, and one that `adopt` stores, has no record in its anchor until its next transaction.

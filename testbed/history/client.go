@@ -153,6 +153,8 @@ func (c *client) deliverVerdicts(ctx context.Context, now time.Time) (err error)
 }
 
 // deliverVerdict repeats the verdict until the publisher no longer has the prepared transaction.
+// The checker allows one commit for each transaction, so a COMMIT PREPARED that may have been executed and
+// erased is followed by ROLLBACK PREPARED.
 func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) error {
 	transaction := pending.transaction
 	command := "ROLLBACK"
@@ -163,12 +165,18 @@ func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) err
 	isReusable := transaction.PrepareOutcome == coordinator.OutcomeAcknowledged
 	transaction.Outcome = coordinator.OutcomeAcknowledged
 	transaction.VerdictTime = c.recorder.getTime()
+	mayHaveEnded := false
 	for {
+		if mayHaveEnded && c.recorder.isErasing.Load() {
+			command = "ROLLBACK"
+			transaction.Outcome = coordinator.OutcomeUnknown
+		}
 		err := c.exec(ctx, command+" PREPARED '"+transaction.GID+"'")
 		if err == nil {
 			break
 		}
 		isReusable = false
+		mayHaveEnded = mayHaveEnded || mayHaveExecuted(err)
 		if getSQLState(err) == undefinedObject {
 			transaction.Outcome = coordinator.OutcomeUnknown
 			break
@@ -177,7 +185,8 @@ func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) err
 			return fmt.Errorf("end the prepared transaction %s: %w", transaction.GID, err)
 		}
 	}
-	if isReusable {
+	// If this verdict is erased, the verdict of the next transaction with its GID would end this transaction.
+	if isReusable && !c.recorder.isErasing.Load() {
 		c.freeGIDs = append(c.freeGIDs, transaction.GID)
 	}
 	c.recorder.finishTransaction(pending.id, transaction)

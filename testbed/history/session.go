@@ -83,6 +83,12 @@ func classifyOutcome(err error) coordinator.Outcome {
 	return coordinator.OutcomeUnknown
 }
 
+// mayHaveExecuted reports whether the server may have executed a request that failed with err.
+func mayHaveExecuted(err error) bool {
+	_, isConnectError := errors.AsType[*pgconn.ConnectError](err)
+	return !isConnectError && classifyOutcome(err) == coordinator.OutcomeUnknown
+}
+
 func getSQLState(err error) string {
 	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return pgErr.Code
