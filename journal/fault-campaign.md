@@ -225,3 +225,10 @@ had before a verdict that is later in the stream, and the weaker lock remains.
 
 Seed 524 lost a slot, explicitly, after a copy was restarted on another relay: the switch read the log from the start of an
 earlier snapshot that no table used any more.
+
+## A wrong repair after `skip`
+
+Seed 818 ended with NULL instead of 7 in one row of `history.conflict`. The defect was in the campaign. `missing-column` adds
+a column whose default, 7, exists only on the publisher. A later `conflict` inserted a key on the subscriber, skipped the
+publisher's INSERT of that key, and kept its own row, which had NULL in that column. The repair now writes the whole row.
+Setting the default on the subscribers was rejected, because it would hide an applier that omits the column.

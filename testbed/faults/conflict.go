@@ -22,10 +22,18 @@ type stopKind struct {
 const (
 	insertKey = "INSERT INTO history.conflict VALUES (%d) ON CONFLICT DO NOTHING"
 	deleteKey = "DELETE FROM history.conflict WHERE id = %d"
+	// replaceRow writes the row that insertKey creates on the publisher, where each column of
+	// missingColumnKind has the default 7. The subscribers' columns have no default.
+	replaceRow = `DO $$ BEGIN
+		DELETE FROM history.conflict WHERE id = %[1]d;
+		INSERT INTO history.conflict SELECT * FROM jsonb_populate_record(NULL::history.conflict, (
+			SELECT jsonb_object_agg(attname, CASE attname WHEN 'id' THEN %[1]d ELSE 7 END)
+			FROM pg_attribute WHERE attrelid = 'history.conflict'::regclass));
+	END $$`
 )
 
 var conflictKinds = []stopKind{
-	{name: "duplicate key", damage: insertKey, change: insertKey, repair: deleteKey, afterSkip: insertKey},
+	{name: "duplicate key", damage: insertKey, change: insertKey, repair: deleteKey, afterSkip: replaceRow},
 	{name: "missing row", setup: insertKey, damage: deleteKey, change: deleteKey, repair: insertKey, afterSkip: deleteKey},
 	{
 		name: "duplicate key that is deleted again", damage: insertKey, repair: deleteKey, afterSkip: deleteKey,
