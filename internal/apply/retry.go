@@ -15,8 +15,9 @@ const (
 	maxStopRetryDelay = 8 * time.Second
 	// backoffDivisor relates a delay to the time for which sessions have been failing.
 	backoffDivisor = 10
-	// loopLength is the number of equal errors in open streams after which retrying is unlikely to help.
-	loopLength = 3
+	// Retrying is unlikely to help after loopLength equal errors in open streams, and minLoopDuration without progress.
+	loopLength      = 3
+	minLoopDuration = 5 * time.Second
 )
 
 // failedSession is the outcome of a session that ended with an error.
@@ -53,7 +54,8 @@ func (r *retryPolicy) recordFailure(next failedSession) {
 
 // isLooping reports whether an error that looks transient recurs although both connections succeed.
 func (r *retryPolicy) isLooping() bool {
-	return r.last.state == protocol.StateDisconnected && !r.last.isSourceUnavailable && r.repeatCount >= loopLength
+	return r.last.state == protocol.StateDisconnected && !r.last.isSourceUnavailable && r.repeatCount >= loopLength &&
+		r.last.endTime.Sub(r.firstFailureAt) >= minLoopDuration
 }
 
 // getDelay returns the time until the next session. At most about half of the time is spent on a

@@ -31,7 +31,8 @@ func TestRetryPolicy(t *testing.T) {
 		"long outage":           {failedSession{state: protocol.StateDisconnected}, 100, maxReconnectDelay, false},
 		"new conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 3, minStopRetryDelay, false},
 		"old conflict":          {failedSession{state: protocol.StateConflict, hadStream: true}, 100, maxStopRetryDelay, false},
-		"error in each stream":  {failedSession{state: protocol.StateDisconnected, hadStream: true}, 3, minStopRetryDelay, true},
+		"error in each stream":  {failedSession{state: protocol.StateDisconnected, hadStream: true}, 30, minStopRetryDelay, true},
+		"burst of errors":       {failedSession{state: protocol.StateDisconnected, hadStream: true}, 3, minReconnectDelay, false},
 		"copy without a source": {failedSession{state: protocol.StateDisconnected, hadStream: true, isSourceUnavailable: true}, 100, maxReconnectDelay, false},
 		"errors with progress":  {failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true}, 100, minReconnectDelay, false},
 	} {
