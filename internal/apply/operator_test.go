@@ -1,6 +1,8 @@
 package apply_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"pgfanout/internal/apply"
@@ -37,5 +39,25 @@ func TestProgressListsTransactionPreparedAheadOfPosition(t *testing.T) {
 	if list := progress.Prepared; len(list) != 2 || list[0].GID != "tracked" || list[1].GID != "ahead" ||
 		list[1].LSN.String() != "8/0" || list[1].PreparedAt.Before(list[0].PreparedAt) {
 		t.Fatalf("prepared transactions: expected tracked, then ahead at 8/0, actual %+v", list)
+	}
+}
+
+func TestRestartAtAStopPreparesNoLaterTransaction(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
+	subscriber.MustExec(t, "INSERT INTO item VALUES (1)")
+	commitBacklog(t, top, "INSERT INTO item VALUES (1)", "BEGIN; INSERT INTO item VALUES (2); PREPARE TRANSACTION 'later'")
+	requireStop(t, top, "conflict", "key (id)=(1)")
+	subscriber.Applier.Kill()
+	countText := enableStatementLog(t, subscriber)
+	initialCount := countText("duplicate key value")
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if countText("duplicate key value") < initialCount+3 {
+			return errors.New("the applier has not retried the transaction")
+		}
+		return nil
+	}))
+	if count := countText("PREPARE TRANSACTION"); count > 0 {
+		t.Errorf("expected no PREPARE after the stop, actual %d", count)
 	}
 }

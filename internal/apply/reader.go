@@ -17,6 +17,8 @@ type entryReader struct {
 	editor  *stateEditor
 	replay  lsnRange
 	skipLSN pg.LSN
+	// stopLSN is the entry of the last stop. It is tried alone, so that no later PREPARE runs ahead of it.
+	stopLSN pg.LSN
 	staged  *stagedEntry
 }
 
@@ -55,7 +57,9 @@ func (r *entryReader) readHeader() error {
 }
 
 func (r *entryReader) readChanges() error {
-	if r.staged.header.Kind == entry.Copy || r.staged.isReplayed || r.staged.isSkipped {
+	header := &r.staged.header
+	isLastStop := header.Kind != entry.Heartbeat && header.LSN == r.stopLSN
+	if header.Kind == entry.Copy || r.staged.isReplayed || r.staged.isSkipped || isLastStop {
 		return r.direct.applyEntry(nil)
 	}
 	for {

@@ -19,7 +19,7 @@ type recoveredState struct {
 	preparedAheadGIDs map[pg.LSN]string
 	// externallyCommittedLSNs holds the prepare LSNs of the transactions that were committed before their verdict.
 	externallyCommittedLSNs []pg.LSN
-	skipLSN                 pg.LSN
+	skipLSN, stopLSN        pg.LSN
 	omissions               map[store.Omission]pg.LSN
 }
 
@@ -33,6 +33,10 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 	}
 	if subscriberStore.IsDropped {
 		return nil, &stopError{state: protocol.StateLost, text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", a.subscription.Name)}
+	}
+	stopLSN, err := subscriberStore.ReadStop(ctx)
+	if err != nil {
+		return nil, err
 	}
 	skipLSN, err := subscriberStore.ReadSkip(ctx)
 	if err != nil {
@@ -68,7 +72,7 @@ func (a *applier) recoverState(ctx context.Context, subscriberStore *store.Store
 		}
 		clear(preparedAheadGIDs)
 	}
-	recovered := &recoveredState{state: state, preparedAheadGIDs: preparedAheadGIDs, externallyCommittedLSNs: committedLSNs, skipLSN: skipLSN}
+	recovered := &recoveredState{state: state, preparedAheadGIDs: preparedAheadGIDs, externallyCommittedLSNs: committedLSNs, skipLSN: skipLSN, stopLSN: stopLSN}
 	recovered.omissions, err = subscriberStore.LoadOmissions(ctx, state.Position.LSN)
 	if err != nil {
 		return nil, err

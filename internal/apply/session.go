@@ -190,7 +190,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	}
 	return &entryReader{
 		stream: messages, tables: tables, batcher: batcher, direct: direct, editor: s.editor,
-		replay: s.replays.replayed, skipLSN: recovered.skipLSN, staged: staged,
+		replay: s.replays.replayed, skipLSN: recovered.skipLSN, stopLSN: recovered.stopLSN, staged: staged,
 	}, nil
 }
 

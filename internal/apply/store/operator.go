@@ -18,18 +18,23 @@ func (s *Store) SetStop(ctx context.Context, lsn pg.LSN, cause string) error {
 	return err
 }
 
+// ReadStop returns the LSN of the last SetStop, or 0. The position may since have passed it.
+func (s *Store) ReadStop(ctx context.Context) (pg.LSN, error) {
+	var text string
+	err := s.Conn.QueryRow(ctx, "SELECT coalesce(stop_lsn, '0/0')::text FROM pgfanout.subscriptions WHERE id = $1", s.ID).Scan(&text)
+	if err != nil {
+		return 0, err
+	}
+	return pg.ParseLSN(text)
+}
+
 // Skip records that the applier must skip the transaction at lsn, at which it is stopped.
 func (s *Store) Skip(ctx context.Context, lsn pg.LSN) error {
 	state, _, err := s.ReadState(ctx)
 	if err != nil {
 		return err
 	}
-	var stopText string
-	err = s.Conn.QueryRow(ctx, "SELECT coalesce(stop_lsn, '0/0')::text FROM pgfanout.subscriptions WHERE id = $1", s.ID).Scan(&stopText)
-	if err != nil {
-		return err
-	}
-	stop, err := pg.ParseLSN(stopText)
+	stop, err := s.ReadStop(ctx)
 	switch {
 	case err != nil:
 		return err
