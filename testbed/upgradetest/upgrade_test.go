@@ -105,7 +105,7 @@ func TestUpgrade(t *testing.T) {
 	previousBinary := buildPreviousRelease(t)
 	for name, run := range map[string]func(*testing.T, *cluster){
 		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
-		"pending copy": testUpgradeWithPendingCopy,
+		"pending copy": testUpgradeWithPendingCopy, "previous applier": testPreviousApplier,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

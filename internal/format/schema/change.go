@@ -79,7 +79,13 @@ type TableChange struct {
 // HasEffect reports whether a subscriber may have to do anything.
 func (c *TableChange) HasEffect() bool {
 	return len(c.Removals)+len(c.Partitions) > 0 || c.Before == nil || c.After == nil ||
-		c.Before.Table.ID != c.After.Table.ID ||
+		c.Before.Table.ID != c.After.Table.ID || c.hasChangedDefinition()
+}
+
+// hasChangedDefinition is false if Before has no Definition to compare with, as in a version 1 change log.
+// The first Commit entry after an upgrade adds the definitions of all tables, without any DDL.
+func (c *TableChange) hasChangedDefinition() bool {
+	return c.Before.Definition != nil &&
 		!bytes.Equal(appendOptional(nil, c.Before.Definition, appendDefinition), appendOptional(nil, c.After.Definition, appendDefinition))
 }
 
