@@ -205,6 +205,7 @@ Each row is a campaign with one relay, `--rate` 100 or 200, and only the named p
 | `settings` | With `default_transaction_isolation = serializable`, a standby refused the query that replaces the defaults. The applier was `blocked` during a failover, and relays could not poll the publisher's standby. | `9f856ba` |
 | Migrations | A column or partition that was created before the end of a first copy or `resync` stopped it until an operator added it. | `05e1bce`, `96647f0` |
 | Migrations | A range that was read after `DROP COLUMN` and `ADD COLUMN` of one name had the new column's values, and the subscription was `blocked` until the next attempt. | `1f48e79` |
+| `removed_partitions = "keep"`, seed 528 | A held stream skipped a verdict whose Prepare entry was deleted. The resulting copy of every table stopped at the kept rows. Such a slot now retains the entry. Doing so for every slot was rejected, because an old PREPARE would then count toward its limits, so a publication without `delete` can still meet that stop. | `8c5c8f2` |
 
 ### Changes to what the campaign accepts
 
@@ -232,3 +233,18 @@ Seed 818 ended with NULL instead of 7 in one row of `history.conflict`. The defe
 a column whose default, 7, exists only on the publisher. A later `conflict` inserted a key on the subscriber, skipped the
 publisher's INSERT of that key, and kept its own row, which had NULL in that column. The repair now writes the whole row.
 Setting the default on the subscribers was rejected, because it would hide an applier that omits the column.
+
+## Campaigns with a background load
+
+Each ran on 24 of 32 cores beside other tests, on a tmpfs, with PostgreSQL 18, two relays, all features, and
+`--rate 1000 --clients 16`. The rates include the outages. Only 550 to 650 commits a second had receipts (370 with seed
+702); the freight transactions went to one subscriber, and were checked by their invariants and the final comparison.
+
+| Seed | Product | `--background-rate` | Injections | Faults | Seconds | Commits a second: mean, median | Violations |
+|---|---|---|---|---|---|---|---|
+| 702 | `e230d15` | 26,000 | All, with a standby | 54 | 352 | 4,647, 2,797 | 0 |
+| 703 | `efa9b9c` | 26,000 | All faults, conflicts, removed partitions and delayed verdicts; no standby | 56 | 203 | 19,309, 26,762 | 0 |
+| 704 | `efa9b9c` | 26,000 | Kills, cuts, table copies, synchronous failovers of both sides | 55 | 103 | 11,139, 13,236 | 0 |
+
+Only seed 703 reached a mean of 15,000, and it had no failover and no copy but the initial ones. Seed 702 ran at a load
+average of 135 to 175, and several of its rounds lasted long enough for the load to drop to a tenth.

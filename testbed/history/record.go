@@ -64,8 +64,7 @@ type Transaction struct {
 	IsCommitSent bool
 	// PrepareOutcome is that of PREPARE TRANSACTION, and Outcome that of the last request.
 	PrepareOutcome, Outcome coordinator.Outcome
-	// VerdictTime precedes the first request that ends a prepared transaction.
-	VerdictTime, EndTime time.Duration
+	EndTime                 time.Duration
 }
 
 // Receipt is a row of history.receipt.
