@@ -1,7 +1,7 @@
 # Gains against the baseline
 
 The baseline is the tag `baseline` (09b6133), whose default was one job connection. All figures are catch-up rates of
-the freight workload in txn/s, on the VM of [performance.md](../docs/performance.md#method).
+the freight workload in txn/s, on the VM of [the figures of 0.1.0](figures-0.1.0.md#method).
 
 ## Total
 
