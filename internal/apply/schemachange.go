@@ -23,6 +23,8 @@ type schemaState struct {
 	// changedTables is indexed by the publisher's OID. Only the entry's transaction sees their definitions.
 	changedTables map[pg.OID]*changedTable
 	messageTables map[schema.TableName]bool // those of the current message
+	// tablesByName has the last of changedTables that has had each name.
+	tablesByName map[schema.TableName]*changedTable
 }
 
 // changedTable is a table whose constraints and indexes follow the entry's rows, as they may have on the publisher.
@@ -144,6 +146,7 @@ func (w *entryWriter) discardModels(changes ...*schema.TableChange) {
 func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
 	if s.changedTables == nil {
 		s.changedTables = map[pg.OID]*changedTable{}
+		s.tablesByName = map[schema.TableName]*changedTable{}
 	}
 	changed := s.changedTables[change.GetTableOID()]
 	if changed == nil {
@@ -154,12 +157,28 @@ func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
 	return changed
 }
 
+// assignName makes changed the source of the constraints for the subscriber's table of change's new name. In a Copy
+// entry, that table can have been created for a publisher's table that was dropped since; it then needs all constraints.
+func (s *schemaState) assignName(changed *changedTable, change *schema.TableChange) {
+	name := change.After.Table.Name
+	if previous := s.tablesByName[name]; previous != nil && previous.change.Before == nil && change.Before == nil {
+		changed.change.Before = nil
+	}
+	s.tablesByName[name] = changed
+}
+
+// isNameReused reports whether a later table of the entry has taken the last name of changed.
+func (s *schemaState) isNameReused(changed *changedTable) bool {
+	last := s.tablesByName[changed.change.After.Table.Name]
+	return last != nil && last != changed
+}
+
 // finishSchemaChanges follows the entry's last row.
 func (w *entryWriter) finishSchemaChanges() error {
 	for _, oid := range slices.Sorted(maps.Keys(w.schema.changedTables)) {
 		changed := w.schema.changedTables[oid]
 		err := w.finishRefill(changed)
-		if err == nil && changed.isEditable {
+		if err == nil && changed.isEditable && !w.schema.isNameReused(changed) {
 			err = w.queryTransaction(func() error { return newSchemaEditor(w, &changed.change).addConstraints(changed) })
 		}
 		if err != nil {

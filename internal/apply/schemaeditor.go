@@ -114,6 +114,7 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 		return err
 	}
 	changed.setBaseline(existing, change)
+	e.schema.assignName(changed, change)
 	if err = e.runOptional(func(g *ddl.Generator) { g.CreateTable(change) }); err != nil {
 		return e.addConstraintsToRepair(err, change)
 	}
