@@ -28,6 +28,48 @@ The same comparison for the product of 00dc085, with [polling](applier-handover.
 | All 14 subscribers, 1% | 27,685; 31,744; 32,240 | 53,158; 71,693; 65,127 | 2.05x |
 | Decode | 386,027; 435,772; 469,038 | 517,326; 739,297; 560,448 | 1.29x |
 
+## From 199f98b to 15a93c5
+
+The [scheduler](applier-scheduler.md) and the checks added after 199f98b did not measurably change the speed of freight. Each commit
+ran its own `testbed bench 'catchup-*' fanout-1 --scale 0.2` three times, alternately. Cells are medians with their ranges.
+
+| Scenario | 15a93c5 | Built-in in those runs | Ratio within a run | 199f98b | Its ratio within a run | 15a93c5 / 199f98b |
+|---|---|---|---|---|---|---|
+| `catchup-0` | 261,252 (176,867 to 276,988) | 45,058 (29,342 to 46,927) | 6.03 (5.57 to 6.15) | 238,631 (200,576 to 239,203) | 5.48 (4.95 to 6.31) | 1.09 |
+| `catchup-1` | 120,285 (101,138 to 130,939) | 31,496 (25,397 to 36,034) | 3.82 (3.63 to 3.98) | 127,311 (104,053 to 130,081) | 3.73 (3.34 to 4.34) | 0.94 |
+| `catchup-5` | 43,514 (33,282 to 43,969) | 21,324 (17,504 to 22,261) | 1.98 (1.90 to 2.04) | 38,974 (37,296 to 43,477) | 1.98 (1.59 to 2.23) | 1.12 |
+| `catchup-30` | 8,365 (8,166 to 9,088) | 6,623 (5,464 to 7,065) | 1.29 (1.26 to 1.49) | 9,101 (8,650 to 9,816) | 1.41 (1.34 to 1.80) | 0.92 |
+| `fanout-1` | 74,780 (62,465 to 79,747) | 25,170 (24,518 to 25,634) | 2.92 (2.55 to 3.17) | 67,602 (23,588 to 83,667) | 2.95 (1.76 to 2.97) | 1.11 |
+
+The two commits' ranges overlap in every row, and the host was contended during the first pair of runs. A loss of about 10% cannot be
+excluded: at 30%, 15a93c5 was slower in all three pairs, by 0.1 to 15%. It also decoded more slowly in all three, by 2 to 24%, but
+was faster in two of three pairs shortly before that commit. Peak RSS rose from 94 to 126 MiB in the relay, and from 123 to 159 MiB in the applier.
+15a93c5 was not compared with 09b6133: in the one attempt, shortly before it, the baseline's runs timed out on a contended host.
+
+### A suspected regression
+
+A single run of `catchup-0` gave 7.1 times built-in replication, against 9.9 recorded for the release. Alternating runs did not reproduce a loss.
+Ratios compare only at one backlog size and on one VM, because the timed interval includes the applier's start: 199f98b gives 5.5 at
+`--scale 0.2`, and the 9.9 was measured at 0.8. A build of 0bce5a4 with temporary switches tested the scheduler's settings:
+
+| Three alternating runs, `--scale 0.3` | No two-phase | 1% |
+|---|---|---|
+| 199f98b, the mean of two in each run | 277,515; 288,908; 274,829 | 120,849; 128,177; 131,000 |
+| Default: an estimate of at most 10 ordered workers | 309,082; 300,295; 280,696 | 117,904; 132,464; 126,871 |
+| No trials by the tuner | 309,042; 303,667; 295,049 | 121,780; 140,307; 130,174 |
+| No trials, at most 16 | 267,465; 281,937; 266,601 | 107,037; 129,347; 105,796 |
+
+| Three runs in random order, `--scale 0.35`, another VM | No two-phase | 1% |
+|---|---|---|
+| Default | 291,877; 321,642; 318,985 | 135,392; 120,515; 118,233 |
+| At most 8 | 295,930; 343,376; 338,857 | 126,193; 119,751; 117,870 |
+| No trials | 307,195; 328,471; 322,454 | 128,850; 123,716; 123,718 |
+| No trials, at most 8 | 305,732; 369,513; 340,259 | 127,839; 117,324; 122,085 |
+| No trials, at most 6 | 273,575; 357,901; 321,947 | 120,301; 112,969; 105,997 |
+
+Fewer workers than in 199f98b were a suspect, but 16 are slower than 10. Eight gain about 5% without two-phase and lose about 3% at 1%,
+and the trials cost about 2%, so the settings are unchanged. The lookups for blocked pruning were another suspect; they were enabled once in these 48 catch-ups.
+
 ## Each change by itself, with polling
 
 A build of 3c87301 with temporary switches disabled one change at a time. The variants applied one backlog in turn
