@@ -248,3 +248,22 @@ Each ran on 24 of 32 cores beside other tests, on a tmpfs, with PostgreSQL 18, t
 
 Only seed 703 reached a mean of 15,000, and it had no failover and no copy but the initial ones. Seed 702 ran at a load
 average of 135 to 175, and several of its rounds lasted long enough for the load to drop to a tenth.
+
+## Parallel campaigns of release 0.2.0
+
+Each campaign had its own 8-core machine, all features, and about 600 commits a second. They covered versions 15 to 18 on both sides, one and two
+relays, standbys, `--adopt` and `--upgrade-from`.
+
+| Commit | Seeds from | Campaigns passed | Faults | Failures |
+|---|---|---|---|---|
+| f0cb03d | 618 | 13 of 14 | 535 | The snapshot without a new partition |
+| 3b96cc1 | 818 | 10 of 14 | 1,378 | Two defects of the campaign; `blocked` during a restart of the publisher (83a4fd5); a needless "upgrade the applier" (adb402f), first mistaken for a wrong combination of flags |
+| 9363fdb | 918 | 27 of 30 | 1,456 | That upgrade stop; `blocked` after three terminated backends (1b57056); a new applier prepared later transactions while it retried a conflict (a0519f0) |
+| a0519f0 | 1018 | 14 of 14 | 810 | |
+| 22cda78 | 1118 | 29 of 31 | 1,542 | The stop below |
+
+The last row checked 303 copies and 16.9 million snapshots.
+
+**Not fixed:** in seeds 1158 and 1160, the subscription with `removed_partitions = "keep"` stopped during `copy-table` of another table, because the copy had
+extended to the table with kept rows. The stop is explicit and deletes nothing, but its remedy, `resync --table`, discards those rows. 8c5c8f2 removed one cause
+of it; this one was not found. In seed 1160 it followed a crash of the publisher. Both campaigns ended at that stop, so their final states were not checked.

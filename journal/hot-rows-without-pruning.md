@@ -37,3 +37,8 @@ updates are HOT. PostgreSQL 15 keeps 512 hints, because it sorts all settings wh
 
 The remaining samples include the unique check of an update that is not HOT, which visits the key's index entries. SQL
 cannot avoid that.
+
+## One transaction that stays prepared
+
+At 9363fdb, `hot-rows --transactions 12000000` gave 51,374, 52,713 and 35,347 txn/s on three 8-core machines, on which `catchup-1` gave 92,733, 93,747 and
+77,203. That is 46% to 56% of the usual rate. The target of 80% is missed, and the hints neither help nor harm this case.

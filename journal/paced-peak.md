@@ -25,7 +25,7 @@ Each subscriber had its own machine with 8 cores, 2 GB of shared buffers and the
 | 3da1d46 | 40,000 | Fell to 2,700 txn/s in about the eighth minute, and did not recover | The largest warehouse also fell behind. No percentiles |
 | 80fa18a, with [TID hints](hot-rows-without-pruning.md) | 40,000 | Lag grew from the fourth minute to 78 s, of which about 12 s were stops by a debugger | p99: billing 1,350 ms, the warehouses 22 to 88 ms |
 | 15a93c5 | 40,000 | Lag grew from the third minute to 36 s, and ended at 20 s | p99: billing 202 ms, the warehouses 26 to 88 ms. All 14 equalled their slices |
-| 9363fdb | 80,000 | Fell behind; 13,500 txn/s after two thirds of the recording, where the run was abandoned | Billing and the largest warehouse had finished a minute after the release |
+| 9363fdb | 80,000 | Fell behind, at 13,500 and 51,000 txn/s in two samples; the run was abandoned at four fifths of the recording | Billing and the largest warehouse had finished a minute after the release |
 
 The targets were p99 <= 50 ms and p99.9 <= 250 ms, and a bounded lag at 80,000 txn/s. **Nine warehouses meet the first two. Three warehouses, billing and
 analytics miss them, and analytics misses the third.**

@@ -122,3 +122,20 @@ With 6 parallel rounds on 32 cores, beside [fault campaigns](fault-campaign.md),
 
 The first run missed the prefetch defect that the fault campaign's journal describes, which needs a definition that
 the subscriber cannot return.
+
+## Runs with DDL on the publisher alone
+
+Rounds of 100 cases, with kills.
+
+| Commit | Seeds | Passed | Failures |
+|---|---|---|---|
+| 05e1bce | From 11400 | 7 of 24 | False stops, half of them from the check for truncated tables |
+| 15a93c5 | From 71800 | 107 of 112 | Four differences, of which the two that were read were a time zone in text; one logged race with a dropped sequence |
+| 5e34ae5 | The same | 112 of 112 | |
+| a0519f0 | From 105000 | 114 of 119 | No difference. One needless stop, fixed in 22cda78, and the four below |
+
+These remain:
+
+- Seeds 105002, 105303 and 106202 fail the check of the logs. A range was read while its column was renamed or dropped, and the copy logged
+  SQLSTATE 42703 and retried successfully. The check permits only 42P01, and was not changed.
+- In seed 105606, case 42, `schema_changes = "all"` omits a unique index with a warning, because an earlier table of the subscriber still has that index name.
