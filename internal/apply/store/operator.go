@@ -20,9 +20,13 @@ func (s *Store) SetStop(ctx context.Context, lsn pg.LSN, cause string) error {
 
 // ReadStop returns the LSN of the last SetStop, or 0. The position may since have passed it.
 func (s *Store) ReadStop(ctx context.Context) (pg.LSN, error) {
+	return s.queryLSN(ctx, "SELECT coalesce(stop_lsn, '0/0')::text FROM pgfanout.subscriptions WHERE id = $1")
+}
+
+// queryLSN runs a query that takes the subscription's ID and returns the text of an LSN.
+func (s *Store) queryLSN(ctx context.Context, sql string) (pg.LSN, error) {
 	var text string
-	err := s.Conn.QueryRow(ctx, "SELECT coalesce(stop_lsn, '0/0')::text FROM pgfanout.subscriptions WHERE id = $1", s.ID).Scan(&text)
-	if err != nil {
+	if err := s.Conn.QueryRow(ctx, sql, s.ID).Scan(&text); err != nil {
 		return 0, err
 	}
 	return pg.ParseLSN(text)
@@ -50,13 +54,8 @@ func (s *Store) Skip(ctx context.Context, lsn pg.LSN) error {
 
 // ReadSkip returns the LSN of the transaction to skip, or 0.
 func (s *Store) ReadSkip(ctx context.Context) (pg.LSN, error) {
-	var text string
-	err := s.Conn.QueryRow(ctx, `SELECT coalesce(max(lsn), '0/0')::text FROM pgfanout.skips
-		JOIN pgfanout.subscriptions ON id = subscription_id AND lsn = stop_lsn WHERE id = $1`, s.ID).Scan(&text)
-	if err != nil {
-		return 0, err
-	}
-	return pg.ParseLSN(text)
+	return s.queryLSN(ctx, `SELECT coalesce(max(lsn), '0/0')::text FROM pgfanout.skips
+		JOIN pgfanout.subscriptions ON id = subscription_id AND lsn = stop_lsn WHERE id = $1`)
 }
 
 // AddTables records the tables that exist as replicated, so that a copy may replace their rows.
