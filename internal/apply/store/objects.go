@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+)
+
+// ObjectClass is the system catalog of an object of the subscriber.
+type ObjectClass struct{ column, aliasType string }
+
+// The classes of the objects that a subscription can own.
+var (
+	ClassRelation  = ObjectClass{"table_oid", "regclass"} // tables and indexes
+	ClassType      = ObjectClass{"type_oid", "regtype"}
+	ClassNamespace = ObjectClass{"namespace_oid", "regnamespace"}
+)
+
+// ObjectState is the relation of a subscription to an object of its subscriber.
+type ObjectState string
+
+const (
+	// ObjectLocal is the state of an object that belongs to the subscriber.
+	ObjectLocal ObjectState = ""
+	// ObjectCreated is the state of an object that the subscription has created.
+	ObjectCreated ObjectState = "created"
+	// ObjectProvided is the state of an object that an operator has handed to the subscription.
+	ObjectProvided ObjectState = "provided"
+	// ObjectRetired is the state of an owned object after the publisher has dropped its counterpart.
+	// The subscription may only rename it.
+	ObjectRetired ObjectState = "retired"
+)
+
+// Ownership is what a subscription has recorded about one object. It follows the object's OID, also through
+// a dump and restore. The zero value describes a local object.
+type Ownership struct {
+	State ObjectState
+	// PublisherOID identifies the publisher's object that this one follows. It is 0 if that is not yet known.
+	PublisherOID pg.OID
+}
+
+// IsOwned reports whether the subscription may alter the object.
+func (o Ownership) IsOwned() bool { return o.State == ObjectCreated || o.State == ObjectProvided }
+
+// ReadOwnerships returns the records of the objects that are not local. A table in pgfanout.replicated_tables
+// without another record is provided.
+func (s *Store) ReadOwnerships(ctx context.Context, class ObjectClass, oids ...pg.OID) (map[pg.OID]Ownership, error) {
+	rows, _ := s.Conn.Query(ctx, `SELECT listed, state, publisher_oid FROM unnest($2::oid[]) listed, LATERAL (
+		SELECT id, state, publisher_oid FROM pgfanout.owned_objects WHERE subscription_id = $1 AND `+class.column+` = listed
+		UNION ALL SELECT 0, 'provided', 0 FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = listed AND $3
+		ORDER BY id DESC LIMIT 1) latest`, s.ID, oids, class == ClassRelation)
+	ownerships := map[pg.OID]Ownership{}
+	var oid pg.OID
+	var ownership Ownership
+	_, err := pgx.ForEachRow(rows, []any{&oid, &ownership.State, &ownership.PublisherOID}, func() error {
+		ownerships[oid] = ownership
+		return nil
+	})
+	return ownerships, err
+}
+
+// GetOwnershipSQL returns the statement that records ownership for the object that has sqlName when it runs. It does
+// nothing if there is none. With ObjectProvided, it is also the repair SQL with which an operator hands an object over.
+func (id ID) GetOwnershipSQL(class ObjectClass, sqlName string, ownership Ownership) string {
+	return fmt.Sprintf("INSERT INTO pgfanout.owned_objects (subscription_id, %s, state, publisher_oid) "+
+		"SELECT %d, object, %s, %d FROM pg_catalog.to_%s(%s) object WHERE object IS NOT NULL",
+		class.column, id, pg.QuoteLiteral(string(ownership.State)), ownership.PublisherOID, class.aliasType, pg.QuoteLiteral(sqlName))
+}
