@@ -18,11 +18,6 @@ func (w *entryWriter) getColumnNumbersSQL(table *target.Table) string {
 	return w.store.ID.GetColumnNumbersSQL(table.OID, table.Source.OID, numbers)
 }
 
-func (w *entryWriter) readTableRecord(table *target.Table) (record store.TableRecord, err error) {
-	err = w.runWithTimeout(func(ctx context.Context) error { record, err = w.store.ReadTableRecord(ctx, table.OID); return err })
-	return record, err
-}
-
 // checkColumnNumbers refuses a column that has taken the name of the one with the replicated values,
 // and records the columns that are new.
 func (w *entryWriter) checkColumnNumbers(table *target.Table) error {

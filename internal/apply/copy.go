@@ -219,29 +219,3 @@ func (w *entryWriter) finishCopy() error {
 	})
 	return nil
 }
-
-// requireReplaceable refuses a table that the subscription has not written so far, if it has rows or
-// another subscription writes it.
-func (w *entryWriter) requireReplaceable(table *target.Table) error {
-	if record, err := w.readTableRecord(table); err != nil || record.IsReplicated {
-		return err
-	}
-	guard, err := w.findGuard(table, true)
-	if guard == nil {
-		return err
-	}
-	if hasRows, err := w.hasRows(table); !hasRows {
-		return err
-	}
-	return guard.Failure
-}
-
-// findGuard returns the condition under which the stream must not replace a table's rows, or nil.
-func (w *entryWriter) findGuard(table *target.Table, isFullyPublished bool) (guard *copier.Guard, err error) {
-	policy := &copier.Policy{StoreID: w.store.ID, IsRequested: func(schema.TableName) bool { return false }}
-	err = w.runWithTimeout(func(ctx context.Context) error {
-		guard, err = policy.FindGuard(ctx, w.store.Conn, table, isFullyPublished)
-		return err
-	})
-	return guard, err
-}

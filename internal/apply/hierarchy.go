@@ -25,7 +25,7 @@ func (e *schemaEditor) requireWholeHierarchy(rootSQL string) error {
 	if len(unchanged) == 0 {
 		return err
 	}
-	slice, err := e.progress.getClient().GetOrigins(e.sessionContext, e.schema.subscription.Name)
+	slice, err := e.listSliceTables()
 	for _, name := range unchanged {
 		if containsTable(slice, toUTF8(e.info.Encoding, name.Quote())) {
 			return failure.New(failure.CodeSubscriberSchema, "its columns changed, but the subscriber shares them through %s with %s, whose columns did not; "+

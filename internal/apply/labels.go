@@ -56,7 +56,7 @@ func (e *schemaEditor) restartWithLabel(addition ddl.Statement, isTypeUncommitte
 
 // commitSQL runs statements in a transaction of their own.
 func (e *schemaEditor) commitSQL(sql string) error {
-	control := e.tables.controlConnection
+	control := e.outerConnection
 	return control.runWithTimeout(func(ctx context.Context) error {
 		_, err := control.store.Conn.Exec(ctx, sql)
 		return err

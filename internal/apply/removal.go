@@ -145,7 +145,7 @@ func (e *schemaEditor) moveDetachedRows(change *schema.TableChange, allChanges [
 			return removal.Kind == schema.RemovalDetached && removal.Partition == name && removal.Bound != nil
 		})
 		if index >= 0 {
-			return newSchemaEditor(e.entryWriter, change, former).moveRows(former, change, former.Removals[index].Bound.FormatCondition(""))
+			return e.selectChanges(change, former).moveRows(former, change, former.Removals[index].Bound.FormatCondition(""))
 		}
 	}
 	return newSequenceError("the detached table %s without its former root", name)
@@ -194,7 +194,7 @@ const replicatedAncestorSQL = `SELECT (SELECT nspname::text FROM pg_namespace WH
 func (e *schemaEditor) detachFormerPartitions() error {
 	e.changes = slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool {
 		isPartition := slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return partition.Name == change.After.Table.Name })
-		return change.Before != nil || change.Rows != schema.RowsCopied || isPartition || e.recorder.getSettings().Generation == 0
+		return change.Before != nil || change.Rows != schema.RowsCopied || isPartition || e.getSettings().Generation == 0
 	})
 	for _, change := range e.changes {
 		table, err := e.readTable(change)
@@ -220,7 +220,7 @@ func (e *schemaEditor) detachFormerPartition(change *schema.TableChange, table *
 	if err != nil {
 		return err
 	}
-	isRootCopied := slices.ContainsFunc(e.recorder.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == root })
+	isRootCopied := slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == root })
 	if hasRows && !isRootCopied {
 		return e.recordPendingCopy(entry.CopyRequired{Table: root, Reason: "a detached partition still has rows of it", Mode: entry.CopyModeHold})
 	}

@@ -3,17 +3,13 @@ package apply
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -25,33 +21,6 @@ type schemaState struct {
 	messageTables map[schema.TableName]bool // those of the current message
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName map[schema.TableName]*changedTable
-}
-
-// changedTable is a table whose constraints and indexes follow the entry's rows, as they may have on the publisher.
-type changedTable struct {
-	// change has the first Before, or none if the entry has created the table, and the last After.
-	change schema.TableChange
-	// isEditable is false for a table that the subscriber lacks or that is not the subscription's.
-	isEditable bool
-	// addedColumns lists the numbers of the columns that the entry has added since its last row.
-	addedColumns []int16
-	// relaxedColumns lists the numbers of the columns that are nullable until the end of the entry.
-	relaxedColumns []int16
-	refill         *refill // nil unless inserts are being staged
-}
-
-// setBaseline selects the constraints to add: all for a table that the entry creates, the keys for one that an
-// earlier table has left, and none for one that the subscriber's owner has provided.
-func (c *changedTable) setBaseline(existing *ddl.Table, change *schema.TableChange) {
-	switch {
-	case existing == nil:
-		c.change.Before = nil
-	case change.Before != nil || c.isEditable:
-	case existing.IsReplicated && existing.Records[change.GetTableOID()] == nil:
-		c.change.Before = &schema.SliceTable{Table: change.After.Table, Definition: &schema.Definition{}}
-	default:
-		c.change.Before = change.After
-	}
 }
 
 // queryTransaction calls run after all earlier changes of the entry. Meanwhile the control connection is that
@@ -122,10 +91,10 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 	// Renaming a schema on the publisher does not wait for a prepared transaction, but moving its tables does.
 	for _, change := range changes {
 		if change.Before != nil && change.After != nil && change.Rows == schema.RowsKept && change.Before.Table.Name.Namespace != change.After.Table.Name.Namespace {
-			return w.requestCopy(change, "its schema was renamed while a prepared transaction had locked it")
+			return newSchemaEditor(w).requestCopy(change, "its schema was renamed while a prepared transaction had locked it")
 		}
 		if change.HasRemoval(schema.RemovalDetached) {
-			return w.requestCopy(change, "a partition was detached while a prepared transaction had locked it on the subscriber")
+			return newSchemaEditor(w).requestCopy(change, "a partition was detached while a prepared transaction had locked it on the subscriber")
 		}
 	}
 	return err
@@ -140,62 +109,6 @@ func (w *entryWriter) discardModels(changes ...*schema.TableChange) {
 		isTaken[cmp.Or(change.After, change.Before).Table.Name] = true
 	}
 	w.tables.discardModels(func(source *schema.Table) bool { return isChanged[source.OID] || isTaken[source.Name] })
-}
-
-// trackChange returns the changedTable of a change that has an After.
-func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
-	if s.changedTables == nil {
-		s.changedTables = map[pg.OID]*changedTable{}
-		s.tablesByName = map[schema.TableName]*changedTable{}
-	}
-	changed := s.changedTables[change.GetTableOID()]
-	if changed == nil {
-		changed = &changedTable{change: *change}
-		s.changedTables[change.GetTableOID()] = changed
-	}
-	changed.change.After = change.After
-	return changed
-}
-
-// assignName makes changed the source of the constraints for the subscriber's table of change's new name. In a Copy
-// entry, that table can have been created for a publisher's table that was dropped since; it then needs all constraints.
-func (s *schemaState) assignName(changed *changedTable, change *schema.TableChange) {
-	name := change.After.Table.Name
-	if previous := s.tablesByName[name]; previous != nil && previous.change.Before == nil && change.Before == nil {
-		changed.change.Before = nil
-	}
-	s.tablesByName[name] = changed
-}
-
-// isNameReused reports whether a later table of the entry has taken the last name of changed.
-func (s *schemaState) isNameReused(changed *changedTable) bool {
-	last := s.tablesByName[changed.change.After.Table.Name]
-	return last != nil && last != changed
-}
-
-// finishSchemaChanges follows the entry's last row.
-func (w *entryWriter) finishSchemaChanges() error {
-	for _, oid := range slices.Sorted(maps.Keys(w.schema.changedTables)) {
-		changed := w.schema.changedTables[oid]
-		err := w.finishRefill(changed)
-		if err == nil && changed.isEditable && !w.schema.isNameReused(changed) {
-			err = w.queryTransaction(func() error { return newSchemaEditor(w, &changed.change).addConstraints(changed) })
-		}
-		if err != nil {
-			return err
-		}
-		w.discardModels(&changed.change)
-	}
-	return nil
-}
-
-// requestCopy holds the stream before the current entry until a table is copied.
-func (w *entryWriter) requestCopy(change *schema.TableChange, reason string) error {
-	name := change.After.Table.Name
-	if !change.IsFullyPublished {
-		return failure.NewUnsafeCopy(reason).WithTable(name)
-	}
-	return w.recordPendingCopy(entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModeHold})
 }
 
 // recordPreparedChanges precedes the PREPARE, and removes the records of the transactions that have ended.

@@ -1,8 +1,7 @@
 package apply
 
 import (
-	"errors"
-	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -13,20 +12,59 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 )
 
 // schemaEditor performs the changes of one SchemaChange message, within entryWriter.queryTransaction.
 type schemaEditor struct {
-	*entryWriter
+	*controlConnection // that of the entry's transaction
+	// outerConnection is outside the entry's transaction, so its statements commit at once.
+	outerConnection *controlConnection
+	header          *entry.Header
+	info            *protocol.StreamInfo
+	schema          *schemaState
+	logger          *slog.Logger
+	mode            config.SchemaChanges
+
+	discardModels     func(...*schema.TableChange)
+	recordPendingCopy func(entry.CopyRequired) error
+	getSettings       func() store.Settings
+	listSliceTables   func() ([]protocol.TableOrigins, error)
+
 	changes []*schema.TableChange
-	mode    config.SchemaChanges
-	catalog *ddl.Catalog // nil after a statement
+	catalog *ddl.Catalog // of changes; nil after a statement
 }
 
 func newSchemaEditor(w *entryWriter, changes ...*schema.TableChange) *schemaEditor {
-	return &schemaEditor{entryWriter: w, changes: changes, mode: w.schema.subscription.GetSchemaChanges()}
+	return &schemaEditor{
+		controlConnection: w.controlConnection, outerConnection: w.tables.controlConnection,
+		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
+		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.recorder.getSettings,
+		listSliceTables: func() ([]protocol.TableOrigins, error) {
+			return w.progress.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
+		},
+		changes: changes,
+	}
+}
+
+// selectChanges returns an editor whose catalog has only the objects of changes.
+func (e *schemaEditor) selectChanges(changes ...*schema.TableChange) *schemaEditor {
+	selected := *e
+	selected.changes = changes
+	selected.catalog = nil
+	return &selected
+}
+
+// requestCopy holds the stream before the current entry until a table is copied.
+func (e *schemaEditor) requestCopy(change *schema.TableChange, reason string) error {
+	name := change.After.Table.Name
+	if !change.IsFullyPublished {
+		return failure.NewUnsafeCopy(reason).WithTable(name)
+	}
+	return e.recordPendingCopy(entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModeHold})
 }
 
 // applyChanges first gives all types and tables their names, and then changes one table after another.
@@ -50,7 +88,7 @@ func (e *schemaEditor) applyChanges() error {
 		return err
 	}
 	for _, change := range e.changes {
-		if err := newSchemaEditor(e.entryWriter, change).renameTypes(change); err != nil {
+		if err := e.selectChanges(change).renameTypes(change); err != nil {
 			return err
 		}
 	}
@@ -68,14 +106,14 @@ func (e *schemaEditor) applyChanges() error {
 	for _, isFirstPass := range []bool{true, false} {
 		for _, change := range remaining {
 			if err == nil && isDetached(change) == isFirstPass {
-				err = newSchemaEditor(e.entryWriter, change).applyTableChange(change, remaining)
+				err = e.selectChanges(change).applyTableChange(change, remaining)
 			}
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return newSchemaEditor(e.entryWriter, announced...).detachFormerPartitions()
+	return e.selectChanges(announced...).detachFormerPartitions()
 }
 
 // acceptDroppedTables keeps the fileChecker from reporting the tables that the applier drops.
@@ -84,21 +122,6 @@ func (e *schemaEditor) acceptDroppedTables() (err error) {
 		if err == nil && change.After == nil && e.mode == config.SchemaChangesAll {
 			err = e.executeSQL("SELECT pgfanout.accept_table(dropped) FROM to_regclass($1) dropped WHERE dropped IS NOT NULL", change.Before.Table.Name.Quote())
 		}
-	}
-	return err
-}
-
-// renameTypes leaves the types as they are under schema_changes = "none", where a renamed label needs a copy.
-func (e *schemaEditor) renameTypes(change *schema.TableChange) error {
-	if e.mode != config.SchemaChangesNone {
-		return e.runRequired(func(g *ddl.Generator) {
-			g.RenameTypes(change)
-			g.AddLabels(&schema.TableChange{After: change.After})
-		})
-	}
-	generator, err := e.generateStatements(func(g *ddl.Generator) { g.RenameTypes(change) })
-	if err == nil && change.Rows == schema.RowsKept && change.HasRenamedLabel() && len(generator.Statements)+len(generator.Obstacles) > 0 {
-		return e.requestCopy(change, "an enum label was renamed")
 	}
 	return err
 }
@@ -128,10 +151,7 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 	}
 	changed.isEditable = true
 	isEmpty := change.Rows == schema.RowsCreated
-	if err = e.runOptional(func(g *ddl.Generator) { g.RetireColumns(change) }); err != nil {
-		return err
-	}
-	if err = e.runRequired(func(g *ddl.Generator) { g.RenameColumns(change) }); err != nil {
+	if err = e.renameColumns(change); err != nil {
 		return err
 	}
 	if len(change.Removals) > 0 {
@@ -139,13 +159,10 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 			return err
 		}
 	}
-	if err = e.requireConvertibleKeys(change); err != nil {
+	if err = e.alterColumns(change, changed, isEmpty); err != nil {
 		return err
 	}
-	err = e.runOptional(func(g *ddl.Generator) {
-		changed.relaxedColumns = append(changed.relaxedColumns, g.AlterColumns(change, isEmpty)...)
-		g.CreatePartitions(change)
-	})
+	err = e.runOptional(func(g *ddl.Generator) { g.CreatePartitions(change) })
 	if err == nil && change.Rows == schema.RowsDetached {
 		err = e.moveDetachedRows(change, allChanges)
 	}
@@ -153,28 +170,6 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 		return err
 	}
 	return e.recordNewColumns(change, existing)
-}
-
-// requireConvertibleKeys refuses a key conversion that depends on TimeZone if rows must keep their subscriber-only
-// columns by that key. WAL does not record the TimeZone of the publisher's session.
-func (e *schemaEditor) requireConvertibleKeys(change *schema.TableChange) error {
-	if e.mode == config.SchemaChangesNone {
-		return nil
-	}
-	table, err := e.readTable(change)
-	if err != nil {
-		return err
-	}
-	key := table.FindZoneDependentKey(change)
-	if key == nil || !table.HasLocalValues(change) {
-		return nil
-	}
-	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
-		return err
-	}
-	return failure.New(failure.CodeSubscriberSchema, "its conversion to %s depends on the publisher's TimeZone, and rows keep their subscriber-only "+
-		"columns by this key; run the publisher's ALTER COLUMN TYPE on the subscriber, under the same TimeZone", ddl.FormatType(key.Type, key.TypeModifier)).
-		WithTable(table.Name).WithColumn(key.Name)
 }
 
 // findOwnTable returns the subscriber's table, or nil if it is missing or has rows from elsewhere; a row
@@ -231,51 +226,6 @@ func (e *schemaEditor) emptyTable(change *schema.TableChange, table *ddl.Table) 
 			"because not all changes are published: move them to another table, or replace them").WithTable(table.Name)
 	}
 	return e.executeSQL("DELETE FROM " + table.GetSQLName())
-}
-
-// recordNewColumns records the columns that the change has added, and the table that it has created.
-// previous is the subscriber's table before the change, or nil.
-func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *ddl.Table) error {
-	table, err := e.readTable(change)
-	// A partition has the columns of its parent.
-	if err == nil && !table.IsPartition && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
-		err = e.executeSQL("INSERT INTO pgfanout.created_columns SELECT $1, generate_series($2::int + 1, $3::int) ON CONFLICT DO NOTHING",
-			table.OID, previous.GetLastColumnNumber(), table.GetLastColumnNumber())
-	}
-	if err != nil || change.Rows == schema.RowsCopied {
-		return err
-	}
-	numbers := store.ColumnNumbers{}
-	for _, after := range change.After.Table.Columns {
-		if column := table.FindColumn(after.Name); column != nil && change.IsColumnNew(after.Number) {
-			numbers[after.Number] = column.Number
-		}
-	}
-	if change.Before == nil {
-		err = e.store.AddTables(e.sessionContext, table.Name)
-	}
-	if err != nil || len(numbers) == 0 {
-		return err
-	}
-	return e.executeSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
-}
-
-// addConstraints follows the last row of a table.
-func (e *schemaEditor) addConstraints(changed *changedTable) error {
-	return e.runOptional(func(g *ddl.Generator) { g.AddConstraints(&changed.change, changed.relaxedColumns) })
-}
-
-// addConstraintsToRepair completes the script with which an operator creates a table.
-func (e *schemaEditor) addConstraintsToRepair(err error, change *schema.TableChange) error {
-	refusal, isRefusal := errors.AsType[*failure.Error](err)
-	if !isRefusal {
-		return err
-	}
-	name := change.After.Table.Name
-	generator := &ddl.Generator{Catalog: &ddl.Catalog{Tables: map[schema.TableName]*ddl.Table{name: {Name: name}}}}
-	generator.AddConstraints(&schema.TableChange{After: change.After}, nil)
-	ownership := ddl.Statement{SQL: fmt.Sprintf("ALTER TABLE %s OWNER TO %s", name.Quote(), pg.QuoteIdentifier(e.store.Conn.Config().User))}
-	return refusal.WithRepairSQL(refusal.RepairSQL + "; " + ddl.FormatScript(append(generator.Statements, ownership)))
 }
 
 // readTable returns the subscriber's table of the change's new name, or nil.

@@ -102,18 +102,6 @@ func (e *schemaEditor) reportObstacle(obstacle ddl.Obstacle) error {
 	return e.requestCopy(obstacle.Change, obstacle.Reason)
 }
 
-// requireNoLocalValues refuses a column that has a value other than NULL and the given ones, which are in text form.
-func (e *schemaEditor) requireNoLocalValues(table *ddl.Table, column string, expectedValues []string) error {
-	name := pg.QuoteIdentifier(column)
-	hasValues, err := e.hasMatchingRows(table, fmt.Sprintf(`%s IS DISTINCT FROM NULL AND concat(%[1]s) COLLATE "C" <> ALL ($1::text[])`, name), append([]string{}, expectedValues...))
-	if !hasValues {
-		return err
-	}
-	return failure.New(failure.CodeSubscriberSchema, "the publisher now has a column of this name, and the subscriber's has values of its own").
-		WithTable(table.Name).WithColumn(column).
-		WithRepairSQL(fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s", table.Name.Quote(), name, pg.QuoteIdentifier("local_"+column)))
-}
-
 func (e *schemaEditor) hasMatchingRows(table *ddl.Table, condition string, arguments ...any) (hasRows bool, err error) {
 	arguments = slices.Insert(arguments, 0, any(pgx.QueryExecModeDescribeExec))
 	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM "+table.GetSQLName()+" WHERE "+condition+")", arguments...).Scan(&hasRows)

@@ -1,0 +1,105 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// changedTable is a table whose constraints and indexes follow the entry's rows, as they may have on the publisher.
+type changedTable struct {
+	// change has the first Before, or none if the entry has created the table, and the last After.
+	change schema.TableChange
+	// isEditable is false for a table that the subscriber lacks or that is not the subscription's.
+	isEditable bool
+	// addedColumns lists the numbers of the columns that the entry has added since its last row.
+	addedColumns []int16
+	// relaxedColumns lists the numbers of the columns that are nullable until the end of the entry.
+	relaxedColumns []int16
+	refill         *refill // nil unless inserts are being staged
+}
+
+// setBaseline selects the constraints to add: all for a table that the entry creates, the keys for one that an
+// earlier table has left, and none for one that the subscriber's owner has provided.
+func (c *changedTable) setBaseline(existing *ddl.Table, change *schema.TableChange) {
+	switch {
+	case existing == nil:
+		c.change.Before = nil
+	case change.Before != nil || c.isEditable:
+	case existing.IsReplicated && existing.Records[change.GetTableOID()] == nil:
+		c.change.Before = &schema.SliceTable{Table: change.After.Table, Definition: &schema.Definition{}}
+	default:
+		c.change.Before = change.After
+	}
+}
+
+// trackChange returns the changedTable of a change that has an After.
+func (s *schemaState) trackChange(change *schema.TableChange) *changedTable {
+	if s.changedTables == nil {
+		s.changedTables = map[pg.OID]*changedTable{}
+		s.tablesByName = map[schema.TableName]*changedTable{}
+	}
+	changed := s.changedTables[change.GetTableOID()]
+	if changed == nil {
+		changed = &changedTable{change: *change}
+		s.changedTables[change.GetTableOID()] = changed
+	}
+	changed.change.After = change.After
+	return changed
+}
+
+// assignName makes changed the source of the constraints for the subscriber's table of change's new name. In a Copy
+// entry, that table can have been created for a publisher's table that was dropped since; it then needs all constraints.
+func (s *schemaState) assignName(changed *changedTable, change *schema.TableChange) {
+	name := change.After.Table.Name
+	if previous := s.tablesByName[name]; previous != nil && previous.change.Before == nil && change.Before == nil {
+		changed.change.Before = nil
+	}
+	s.tablesByName[name] = changed
+}
+
+// isNameReused reports whether a later table of the entry has taken the last name of changed.
+func (s *schemaState) isNameReused(changed *changedTable) bool {
+	last := s.tablesByName[changed.change.After.Table.Name]
+	return last != nil && last != changed
+}
+
+// finishSchemaChanges follows the entry's last row.
+func (w *entryWriter) finishSchemaChanges() error {
+	for _, oid := range slices.Sorted(maps.Keys(w.schema.changedTables)) {
+		changed := w.schema.changedTables[oid]
+		err := w.finishRefill(changed)
+		if err == nil && changed.isEditable && !w.schema.isNameReused(changed) {
+			err = w.queryTransaction(func() error { return newSchemaEditor(w, &changed.change).addConstraints(changed) })
+		}
+		if err != nil {
+			return err
+		}
+		w.discardModels(&changed.change)
+	}
+	return nil
+}
+
+// addConstraints follows the last row of a table.
+func (e *schemaEditor) addConstraints(changed *changedTable) error {
+	return e.runOptional(func(g *ddl.Generator) { g.AddConstraints(&changed.change, changed.relaxedColumns) })
+}
+
+// addConstraintsToRepair completes the script with which an operator creates a table.
+func (e *schemaEditor) addConstraintsToRepair(err error, change *schema.TableChange) error {
+	refusal, isRefusal := errors.AsType[*failure.Error](err)
+	if !isRefusal {
+		return err
+	}
+	name := change.After.Table.Name
+	generator := &ddl.Generator{Catalog: &ddl.Catalog{Tables: map[schema.TableName]*ddl.Table{name: {Name: name}}}}
+	generator.AddConstraints(&schema.TableChange{After: change.After}, nil)
+	ownership := ddl.Statement{SQL: fmt.Sprintf("ALTER TABLE %s OWNER TO %s", name.Quote(), pg.QuoteIdentifier(e.store.Conn.Config().User))}
+	return refusal.WithRepairSQL(refusal.RepairSQL + "; " + ddl.FormatScript(append(generator.Statements, ownership)))
+}
