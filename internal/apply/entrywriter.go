@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 
@@ -90,7 +89,7 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 	case kind == entry.MessageCopyInstall && w.header.Kind == entry.Copy:
 		return w.applyCopyInstall()
 	default:
-		return cmp.Or(w.info.Capabilities.RequireOfRelay(protocol.CapabilitySchemaChanges), newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN))
+		return newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN)
 	}
 }
 

@@ -157,7 +157,7 @@ func readRefusal(response *http.Response) error {
 	if refusal := parseRefusal(text); refusal != nil {
 		return refusal
 	}
-	return failure.New(failure.CodeFormatMismatch, "unexpected response %q: the address is not that of a relay with protocol %s", response.Status, Version)
+	return failure.New(failure.CodeFormatMismatch, "unexpected response %q: expected a relay with protocol %s, actual another release or another program", response.Status, Version)
 }
 
 // parseRefusal returns nil if text is not an Error.

@@ -17,8 +17,8 @@ package protocol
 
 import "time"
 
-// Version is the protocol version.
-const Version = "v1"
+// Version is the protocol version. Processes with different versions refuse each other.
+const Version = "v2"
 
 // The request paths. A path whose comment names a type takes it in a POST request; the others take GET.
 const (

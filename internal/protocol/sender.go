@@ -67,7 +67,6 @@ func (s *Sender) Cancel(cause error) { s.cancel(cause) }
 
 // SendInfo sends the info frame, which must precede all messages.
 func (s *Sender) SendInfo(info StreamInfo) error {
-	info.Capabilities = SupportedCapabilities
 	return s.sendJSON(frameInfo, info)
 }
 

@@ -24,10 +24,17 @@ func NewError(code ErrorCode, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// NewBlockedError returns the refusal for a failure, whose text is in UTF-8. Message has the remedy too,
-// which an applier without CapabilityTypedFailures cannot derive.
+// NewBlockedError returns the refusal for a failure, whose text is in UTF-8. Message has the remedy too.
 func NewBlockedError(cause *failure.Error, subscription string) *Error {
 	return &Error{Code: CodeBlocked, Message: cause.Describe(subscription), LSN: cause.LSN, Failure: cause}
+}
+
+// NewVersionError returns the refusal of a request whose path this version lacks. Its code lets the
+// client try a relay that has not been upgraded yet.
+func NewVersionError(relayName string) *Error {
+	refusal := NewBlockedError(failure.New(failure.CodeFormatMismatch, "relay %s accepts only protocol %s, and the request is from another release", relayName, Version), "")
+	refusal.Code = CodeUnavailable
+	return refusal
 }
 
 // HasCode reports whether err is a refusal with one of codes.

@@ -56,7 +56,6 @@ type RelayStatus struct {
 	LogSize         int64         `json:"log_size"`
 	MaxLogSize      int64         `json:"max_log_size"`
 	MaxSlotLag      int64         `json:"max_slot_lag"`
-	Capabilities    Capabilities  `json:"capabilities"`
 }
 
 // SlotStatus describes a slot. A configured subscription that has no slot has Generation 0.

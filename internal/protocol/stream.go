@@ -27,7 +27,6 @@ type Stream struct {
 // OpenStream opens a stream, which lasts until Close or until ctx is done. It blocks while the
 // relay creates the slot. A refusal is an *Error.
 func (c *Client) OpenStream(ctx context.Context, request StreamRequest) (*Stream, error) {
-	request.Capabilities = SupportedCapabilities
 	return c.openStream(ctx, PathStream, request)
 }
 

@@ -60,8 +60,6 @@ type StreamRequest struct {
 	Staged []StagedTables `json:"staged,omitzero"`
 	// SkippedLSNs lists the transactions that a Copy entry omits, except from the copied tables.
 	SkippedLSNs []pg.LSN `json:"skipped_lsns,omitzero"`
-	// Capabilities are those of the applier. OpenStream sets them.
-	Capabilities Capabilities `json:"capabilities"`
 }
 
 // StreamInfo is the relay's answer to a StreamRequest.
@@ -72,8 +70,6 @@ type StreamInfo struct {
 	IsTwoPhase bool        `json:"two_phase"`
 	// LogEndLSN is the end of the change log when the stream starts.
 	LogEndLSN pg.LSN `json:"log_end_lsn,omitzero"`
-	// Capabilities are those of the relay. SendInfo sets them.
-	Capabilities Capabilities `json:"capabilities"`
 }
 
 // LogRequest opens a stream of the unfiltered change log.
@@ -125,7 +121,7 @@ type Report struct {
 	CopiedRowCount    int64                 `json:"copied_row_count"`
 	EstimatedRowCount int64                 `json:"estimated_row_count"`
 	CopyRate
-	// Check is nil if the applier or the relay is of release 0.1.0.
+	// Check is nil if the sender has not checked the subscriber.
 	Check *StateCheck `json:"check"`
 }
 

@@ -60,6 +60,9 @@ func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error 
 			}
 		})
 	}
+	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+		protocol.WriteResponse(writer, nil, protocol.NewVersionError(r.name))
+	})
 	server := &http.Server{
 		Handler: mux, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: attachConnection,

@@ -54,7 +54,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, BootstrapID: metadata.BootstrapID, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, OldestActiveLSN: metadata.OldestActive.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
-		Capabilities: protocol.SupportedCapabilities, AcceptedIncarnation: metadata.AcceptedIncarnation,
+		AcceptedIncarnation: metadata.AcceptedIncarnation,
 	}
 	if current.err != nil {
 		status.Error = failure.DescribeError(current.err, "NAME")

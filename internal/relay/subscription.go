@@ -111,17 +111,12 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Options, error) {
 	options := stream.Options{
 		Log: s.log, Relay: s, Logger: s.logger.With("subscription", s.subscription.Name),
-		IsTwoPhase: s.subscription.IsTwoPhase(), Send: adaptToApplier(s.request, output.SendMessages), OnCorruption: s.recordCorruption,
+		IsTwoPhase: s.subscription.IsTwoPhase(), Send: output.SendMessages, OnCorruption: s.recordCorruption,
 	}
 	var err error
 	options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications)
 	if err != nil {
 		return options, protocol.NewError(protocol.CodeBlocked, "%v", err)
-	}
-	if s.request.Generation == 0 || len(s.request.CopyTables) > 0 {
-		if err = s.request.Capabilities.RequireOfApplier(protocol.CapabilityStagedCopy); err != nil {
-			return options, err
-		}
 	}
 	options.Staged = s.request.Staged
 	if s.request.Generation == 0 {

@@ -75,6 +75,13 @@ func (c *cluster) upgradeDaemon(t *testing.T, daemon *topology.Daemon) {
 	topology.RequireNoError(t, daemon.Start())
 }
 
+func (c *cluster) upgradeDaemons(t *testing.T) {
+	for _, relay := range c.Relays {
+		c.upgradeDaemon(t, relay.Daemon)
+	}
+	c.upgradeDaemon(t, c.subscriber.Applier)
+}
+
 // requireHealthy waits until both relays and the subscription are streaming.
 func (c *cluster) requireHealthy(t *testing.T) {
 	t.Helper()
@@ -105,7 +112,7 @@ func TestUpgrade(t *testing.T) {
 	previousBinary := buildPreviousRelease(t)
 	for name, run := range map[string]func(*testing.T, *cluster){
 		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
-		"pending copy": testUpgradeWithPendingCopy, "previous applier": testPreviousApplier,
+		"pending copy": testUpgradeWithPendingCopy,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -114,17 +121,27 @@ func TestUpgrade(t *testing.T) {
 	}
 }
 
-// testRollingUpgrade upgrades one process at a time, each while a transaction is prepared.
+// testRollingUpgrade upgrades one process at a time, while transactions are prepared.
 func testRollingUpgrade(t *testing.T, c *cluster) {
-	for _, daemon := range []*topology.Daemon{c.Relays[0].Daemon, c.Relays[1].Daemon, c.subscriber.Applier} {
-		c.prepareTransaction(t, daemon.Name)
-		c.subscriber.RequirePreparedGIDs(t, daemon.Name)
-		c.upgradeDaemon(t, daemon)
-		c.Publisher.MustExec(t, c.buildChangeSQL())
-		c.requireEqualWithoutCopy(t)
-		c.Publisher.MustExec(t, "COMMIT PREPARED '"+daemon.Name+"'")
-		c.requireEqualWithoutCopy(t)
-	}
+	c.prepareTransaction(t, "first")
+	c.upgradeDaemon(t, c.Relays[0].Daemon)
+	c.prepareTransaction(t, "second")
+	c.subscriber.RequirePreparedGIDs(t, "first", "second") // from the relay of the applier's release
+
+	c.upgradeDaemon(t, c.Relays[1].Daemon)
+	c.Publisher.MustExec(t, "COMMIT PREPARED 'first'")
+	c.Publisher.MustExec(t, c.buildChangeSQL())
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if log := c.subscriber.Applier.ReadLog(); !strings.Contains(log, "run the same release") {
+			return fmt.Errorf("expected the refusal of another release, actual log:\n%s", log)
+		}
+		return nil
+	}))
+
+	c.upgradeDaemon(t, c.subscriber.Applier)
+	c.requireEqualWithoutCopy(t)
+	c.Publisher.MustExec(t, "COMMIT PREPARED 'second'")
+	c.requireEqualWithoutCopy(t)
 
 	topology.RequireNoError(t, c.subscriber.Applier.Stop(t.Context()))
 	c.subscriber.MustExec(t, "UPDATE pgfanout.subscriptions SET format_version = format_version + 1")
@@ -154,10 +171,7 @@ func testUpgradeWithBacklog(t *testing.T, c *cluster) {
 	for _, relay := range c.Relays {
 		relay.Kill()
 	}
-	for _, relay := range c.Relays {
-		c.upgradeDaemon(t, relay.Daemon)
-	}
-	c.upgradeDaemon(t, c.subscriber.Applier)
+	c.upgradeDaemons(t)
 	c.requireEqualWithoutCopy(t)
 	c.subscriber.RequirePreparedGIDs(t, "pending", "prepared_in_backlog", "rolled_back")
 

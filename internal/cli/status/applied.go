@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
-
-// uncheckedReportDelay bounds the time in which an applier of release 0.1.0 notices a change of its state.
-const uncheckedReportDelay = 2 * time.Second
 
 var (
 	errNoReport     = errors.New("the applier has not reported")
@@ -54,16 +52,13 @@ func (s *Subscription) checkApplied(expected target) error {
 // hasHistory reports whether the slot's LSNs are those of the given primary, or with a zero incarnation
 // of the last primary that the relay has seen.
 func (s relaySlot) hasHistory(incarnation pg.Incarnation) bool {
-	if len(s.relay.Capabilities) == 0 { // release 0.1.0
-		return incarnation == pg.Incarnation{} || s.relay.SystemID == incarnation.SystemID && s.relay.Timeline == incarnation.Timeline
-	}
 	return s.relay.Incarnation == cmp.Or(incarnation, s.relay.PublisherIncarnation)
 }
 
 // getCheck returns the age of the applier's last check of its subscriber, and whether a copy was outstanding.
 func (s relaySlot) getCheck() (age time.Duration, hasPendingCopy bool) {
 	if s.Report.Check == nil {
-		return s.ReportAge + uncheckedReportDelay, s.Report.State != protocol.StateStreaming
+		return math.MaxInt64, s.Report.State != protocol.StateStreaming
 	}
 	return s.CheckAge, s.Report.Check.HasPendingCopy
 }

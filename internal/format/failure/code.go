@@ -30,8 +30,6 @@ const (
 const (
 	CodeSlotLost           Code = "slot_lost"
 	CodeSlotDefinition     Code = "slot_definition"
-	CodeOutdatedApplier    Code = "outdated_applier"
-	CodeOutdatedRelay      Code = "outdated_relay"
 	CodeFormatMismatch     Code = "format_mismatch"
 	CodeRepeatedError      Code = "repeated_error"
 	CodeSynchronousStandby Code = "synchronous_standby"

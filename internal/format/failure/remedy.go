@@ -52,8 +52,6 @@ var remedies = map[Code]remedy{
 	CodeSynchronousStandby: {advice: "start the standby, or remove it from synchronous_standby_names"},
 	CodeDisconnected:       {command: commandApply},
 	CodeRelayStalled:       {},
-	CodeOutdatedApplier:    {advice: "upgrade the applier"},
-	CodeOutdatedRelay:      {advice: "upgrade the relay"},
 	CodeFormatMismatch:     {advice: "run the same release of pgfanout everywhere, and none older than one that ran before"},
 
 	CodeReplicationCycle:    {advice: "remove the table from one publication of the cycle, or drop one of its subscriptions"},

@@ -67,10 +67,9 @@ func (p Peer) IsStreaming(bootstrapID int64) bool {
 	return p.HasLog(bootstrapID) && p.Status.State == protocol.RelayStreaming
 }
 
-// IsFollowing reports whether the peer's change log is part of the WAL of a primary. Release 0.1.0
-// reports only a timeline.
+// IsFollowing reports whether the peer's change log is part of the WAL of a primary.
 func (p Peer) IsFollowing(primary pg.Incarnation) bool {
-	return p.Status.Timeline == primary.Timeline && (p.Status.Incarnation == primary || len(p.Status.Capabilities) == 0)
+	return p.Status.Timeline == primary.Timeline && p.Status.Incarnation == primary
 }
 
 // OpenData requests the peer's checkpoint and log in the format of package peer.
