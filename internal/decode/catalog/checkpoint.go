@@ -10,7 +10,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-const checkpointVersion = 2
+const checkpointVersion = 3
 
 // AppendCheckpoint appends the mirror's whole state, including that of open and prepared
 // transactions. Equal mirrors give equal bytes.
@@ -47,13 +47,16 @@ func ReadCheckpoint(src []byte) (*Mirror, error) {
 	m := newMirror(schema.ReadChange(reader).Database, codec.ReadInteger[pg.OID](reader))
 	m.overlayStartLSN = codec.ReadInteger[pg.LSN](reader)
 	for id := range m.mappedFiles {
-		if version > 1 || slices.Contains(version1CatalogIDs, catalogID(id)) {
+		if version == checkpointVersion || slices.Contains(earlierCatalogIDs[version], catalogID(id)) {
 			m.mappedFiles[id] = codec.ReadInteger[pg.OID](reader)
 		}
 	}
 	rows := readStore(reader, version)
 	if version == 1 {
 		markIncompleteClasses(rows)
+	}
+	if version < checkpointVersion {
+		rows.putRow(incompleteKey, marker)
 	}
 	m.buildDescriptors(rows)
 	for range reader.ReadCount() {
@@ -85,9 +88,9 @@ func appendGroupKey(dst []byte, group groupKey) []byte {
 func readGroupKey(reader *codec.Reader, version int) groupKey {
 	group := groupKey{codec.ReadInteger[catalogID](reader), codec.ReadInteger[pg.OID](reader)}
 	switch {
-	case version == 1 && int(group.catalog) < len(version1CatalogIDs):
-		group.catalog = version1CatalogIDs[group.catalog]
-	case version == 1 || group.catalog >= catalogIDCount:
+	case int(group.catalog) < len(earlierCatalogIDs[version]):
+		group.catalog = earlierCatalogIDs[version][group.catalog]
+	case version < checkpointVersion || group.catalog >= catalogIDCount:
 		reader.Fail()
 	}
 	return group

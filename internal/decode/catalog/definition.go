@@ -20,12 +20,14 @@ const (
 	pgPublicationNamespace
 	filterChunks // the TOAST relation of pg_publication_rel; its rows are never committed
 	pgPartitionedTable
+	pgConstraint
 
 	// Secondary indexes.
-	classesByFile      // file node, class OID: the pg_class row
-	rangesByMultirange // multirange OID: the pg_range row
+	classesByFile       // file node, class OID: the pg_class row
+	rangesByMultirange  // multirange OID: the pg_range row
+	constraintsByDomain // domain OID, constraint OID: the pg_constraint row
 
-	// Markers of an upgrade from version 1; see upgrade.go.
+	// Markers of an upgrade from an earlier version; see upgrade.go.
 	incompleteClasses      // class OID, 0
 	unannouncedDefinitions // 0, 0
 
@@ -49,13 +51,14 @@ func (id catalogID) isCommitted() bool { return id != filterChunks && id < creat
 type valueKind uint8
 
 const (
-	kindFixed     valueKind = iota // stored little-endian
-	kindName                       // stored without padding
-	kindBytes                      // stored decompressed
-	kindVector                     // an int2vector, stored as its little-endian elements
-	kindOIDVector                  // an oidvector, stored like kindVector
-	kindPresence                   // stored as a boolean that tells whether it is not NULL
-	kindMissing                    // attmissingval; see missing.go
+	kindFixed      valueKind = iota // stored little-endian
+	kindName                        // stored without padding
+	kindBytes                       // stored decompressed
+	kindVector                      // an int2vector or int2[], stored as its little-endian elements
+	kindOIDVector                   // an oidvector, stored like kindVector
+	kindPresence                    // stored as a boolean that tells whether it is not NULL
+	kindMissing                     // attmissingval; see missing.go
+	kindExpression                  // a node tree, stored as the result of digestExpression
 )
 
 type columnDefinition struct {
@@ -202,6 +205,17 @@ const (
 	partitionKeyCollations
 )
 
+// The fields of a pg_constraint row.
+const (
+	constraintOID = iota
+	constraintName
+	constraintKind
+	constraintClass
+	constraintDomain
+	constraintColumns
+	constraintExpression
+)
+
 // The fields of a TOAST chunk.
 const (
 	chunkValue = iota
@@ -271,6 +285,11 @@ var definitions = [...]definition{
 	pgPartitionedTable: {name: "pg_partitioned_table", oid: 3350, groupField: partitionKeyClass, keyField: noField, columns: []columnDefinition{
 		partitionKeyClass: {name: "partrelid"}, partitionKeyStrategy: {name: "partstrat"}, partitionKeyColumns: {name: "partattrs", kind: kindVector},
 		partitionKeyOperatorClasses: {name: "partclass", kind: kindOIDVector}, partitionKeyCollations: {name: "partcollation", kind: kindOIDVector},
+	}},
+	pgConstraint: {name: "pg_constraint", oid: 2606, groupField: constraintClass, keyField: constraintOID, columns: []columnDefinition{
+		constraintOID: {name: "oid"}, constraintName: {name: "conname", kind: kindName}, constraintKind: {name: "contype"},
+		constraintClass: {name: "conrelid"}, constraintDomain: {name: "contypid"}, constraintColumns: {name: "conkey", kind: kindVector},
+		constraintExpression: {name: "conbin", kind: kindExpression},
 	}},
 	filterChunks: {name: "pg_toast_6106", oid: 6228, groupField: chunkValue, keyField: chunkSequence, columns: []columnDefinition{
 		chunkValue: {name: "chunk_id"}, chunkSequence: {name: "chunk_seq"}, chunkData: {name: "chunk_data", kind: kindBytes},

@@ -21,7 +21,7 @@ func (d *descriptors) buildDefinition(class *fields, relation *schema.Relation) 
 	if d.getRow(makeKey(incompleteClasses, oid, 0)) != nil {
 		return nil
 	}
-	definition := &schema.Definition{Indexes: d.listIndexes(oid)}
+	definition := &schema.Definition{Indexes: d.listIndexes(oid), Constraints: d.listConstraints(relation.Table)}
 	for _, attribute := range d.listRows(pgAttribute, oid) {
 		if attribute.getBool(attributeIsNotNull) && !attribute.getBool(attributeIsDropped) {
 			definition.NotNullColumns = append(definition.NotNullColumns, attribute.getInt16(attributeNumber))
@@ -69,7 +69,7 @@ func (d *descriptors) listIndexes(table pg.OID) (indexes []schema.Index) {
 	for _, source := range d.listRows(pgIndex, table) {
 		d.graph.addEdge(groupKey{pgClass, table}, groupKey{pgClass, source.getOID(indexOID)})
 		class, _ := d.getObject(pgClass, source.getOID(indexOID))
-		index := schema.Index{Name: class.getString(className), Columns: getKeyColumns(&source), Properties: getIndexProperties(&source)}
+		index := schema.Index{OID: source.getOID(indexOID), Name: class.getString(className), Columns: getKeyColumns(&source), Properties: getIndexProperties(&source)}
 		if index.IsKey() || class.getOID(classAccessMethod) == btreeAccessMethodOID && isPlainIndex(&source) {
 			indexes = append(indexes, index)
 		}

@@ -63,6 +63,10 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 			values[attribute.field] = []byte{1}
 			continue
 		}
+		// The TOAST relation of pg_constraint is not mirrored.
+		if id == pgConstraint && form == datum.FormExternal || column.kind == kindExpression && len(data) > maxExpressionSize {
+			continue
+		}
 		if form == datum.FormExternal {
 			data, err = readExternal(data)
 		} else {
@@ -76,6 +80,8 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 			data, _, _ = bytes.Cut(data, []byte{0})
 		case kindVector, kindOIDVector:
 			data = data[min(len(data), vectorHeaderSize):]
+		case kindExpression:
+			data = digestExpression(data)
 		case kindMissing:
 			data = append([]byte{missingOnDisk}, data...)
 		}
@@ -85,7 +91,7 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 }
 
 // readExternal is the externalReader for a new tuple, whose chunks its transaction has inserted.
-// Among the stored columns only prqual can be external, and its rows are never updated.
+// It reads only prqual, whose rows are never updated.
 func (t *transaction) readExternal(data []byte) ([]byte, error) {
 	pointer, err := datum.ParseToastPointer(data)
 	if err != nil {

@@ -151,7 +151,9 @@ func (m *Mirror) TakeAddedColumns(topLevelXID, currentXID pg.XID) []AddedColumn 
 			continue
 		}
 		for index, column := range relation.Table.Columns {
-			if column.Number == attribute.getInt16(attributeNumber) && column.Generated == 0 {
+			// The marker has the value in the type of ADD COLUMN. After a conversion, a refill supplies the values.
+			if column.Number == attribute.getInt16(attributeNumber) && column.Generated == 0 &&
+				open.getRepresentation(column.Type.OID) == open.getRepresentation(attribute.getOID(attributeType)) {
 				missing, err := convertMissingValue(&attribute, visible.getType(column.Type.OID))
 				columns = append(columns, AddedColumn{relation.Table, index, missing, err})
 			}

@@ -141,7 +141,7 @@ func TestChangesAndAddedColumns(t *testing.T) {
 		{"CLUSTER a USING a_pkey; INSERT INTO a VALUES (2)", ""},
 		{"TRUNCATE b; ANALYZE a; GRANT SELECT ON a TO observer; CREATE INDEX ON a (lower(v)); CREATE TEMPORARY TABLE t (id int)", ""},
 		{"CREATE INDEX ON a (v)", "define a, commit"},
-		{"ALTER TABLE a ALTER id TYPE int USING id + 10", "rewrite a, commit"},
+		{"ALTER TABLE a ALTER id TYPE int USING id + 10", "define a, rewrite a, commit"},
 		{"BEGIN; SAVEPOINT s; ALTER TABLE a ALTER id TYPE int8; ROLLBACK TO s; COMMIT", ""},
 		{"BEGIN; TRUNCATE b; SAVEPOINT s; SAVEPOINT t; DROP TABLE a; RELEASE t; ROLLBACK TO s; TRUNCATE b; INSERT INTO a VALUES (9); COMMIT", ""},
 		{"ALTER TABLE a ALTER v TYPE text", "define a, commit"},

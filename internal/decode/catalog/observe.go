@@ -47,6 +47,14 @@ func (m *Mirror) observeBlocks(record *wal.Record, topLevelXID pg.XID) error {
 		return nil
 	}
 	err := (heapChange{m, file, record, topLevelXID}).applyRecord()
+	if file.catalog == pgConstraint && errors.Is(err, ErrMissingTuple) {
+		// A checkpoint before version 3 has no pages of pg_constraint. The mirror keeps the row as it was, and so
+		// do subscribers. The record may have reused a line pointer, so the cached tuples are no longer reliable.
+		for _, block := range record.Blocks {
+			delete(file.pages, block.Number)
+		}
+		return nil
+	}
 	// A version 1 checkpoint has no pages of pg_partitioned_table. No update changes a stored column, and the
 	// row of a dropped table is never read.
 	if err != nil && (file.catalog != pgPartitionedTable || !errors.Is(err, ErrMissingTuple)) {

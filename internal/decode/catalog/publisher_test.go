@@ -227,7 +227,8 @@ func (p *publisher) requireEqualStates(expected, actual *schema.State) {
 	p.Helper()
 	for oid, relation := range expected.Relations.All() {
 		if !reflect.DeepEqual(relation, actual.Relations.Get(oid)) {
-			p.Fatalf("relation %d: expected %+v %+v, actual %+v %+v", oid, relation, relation.Table, actual.Relations.Get(oid), actual.Relations.Get(oid).Table)
+			p.Fatalf("relation %d: expected %+v %+v %+v, actual %+v %+v %+v", oid, relation, relation.Table, relation.Definition,
+				actual.Relations.Get(oid), actual.Relations.Get(oid).Table, actual.Relations.Get(oid).Definition)
 		}
 	}
 	if !reflect.DeepEqual(expected, actual) {

@@ -82,6 +82,8 @@ func queryRows(ctx context.Context, conn *pgconn.PgConn, id catalogID, majorVers
 		expressions[index] = column.name
 		if column.kind == kindMissing || majorVersion < column.firstVersion {
 			expressions[index] = "NULL"
+		} else if column.kind == kindExpression {
+			expressions[index] = fmt.Sprintf("CASE WHEN pg_column_size(%s) - 4 <= %d THEN %[1]s END", column.name, maxExpressionSize)
 		}
 	}
 	sql := "SELECT " + strings.Join(expressions, ", ") + " FROM " + definitions[id].name
@@ -112,6 +114,8 @@ func convertSentValue(kind valueKind, sent []byte) []byte {
 		return convertSentVector(sent, 2)
 	case kindOIDVector:
 		return convertSentVector(sent, 4)
+	case kindExpression:
+		return digestExpression(sent)
 	case kindPresence:
 		if sent != nil {
 			return []byte{1}

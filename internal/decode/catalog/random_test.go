@@ -47,6 +47,11 @@ var ddlTemplates = []string{
 	"CREATE UNIQUE INDEX i{digit} ON {table} (id) {|INCLUDE (c0)}",
 	"ALTER TABLE {table} REPLICA IDENTITY USING INDEX i{digit}",
 	"DROP INDEX i{digit}",
+	"ALTER TABLE {table} ADD CONSTRAINT n{digit} CHECK (id NOT IN (-1, {numbers})) NOT VALID",
+	"ALTER TABLE {table} ADD CONSTRAINT n{digit} {CHECK (id > -1)|CHECK (id > -2) NOT VALID|EXCLUDE (id WITH =)}",
+	"ALTER TABLE {table} {DROP|VALIDATE} CONSTRAINT n{digit}",
+	"ALTER TABLE {table} RENAME CONSTRAINT n{digit} TO n{digit}",
+	"ALTER DOMAIN d{digit} {ADD CONSTRAINT n CHECK (true)|DROP CONSTRAINT n}",
 	"CLUSTER {table} USING i{digit}",
 	"CLUSTER {pg_enum USING pg_enum_oid_index|pg_publication_rel USING pg_publication_rel_oid_index|pg_type USING pg_type_oid_index}",
 	"ANALYZE {table}",
@@ -126,7 +131,7 @@ func (g *ddlGenerator) expandPlaceholder(placeholder string) string {
 	case "type":
 		return g.expandTemplate("{int|bigint|text|varchar(9)|numeric(9, 2)|aclitem|regclass}{|[]}", "{e|d|k|r|t}{digit}{||[]}", "r{digit}_multirange")
 	case "catalog":
-		return definitions[g.random.IntN(int(filterChunks))].name
+		return g.expandTemplate(definitions[g.random.IntN(int(filterChunks))].name, definitions[g.random.IntN(int(filterChunks))].name, "pg_constraint")
 	default:
 		return g.expandTemplate(strings.Split(name, "|")...)
 	}

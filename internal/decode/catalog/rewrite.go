@@ -1,6 +1,10 @@
 package catalog
 
 import (
+	"bytes"
+	"maps"
+	"slices"
+
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/wal"
@@ -106,4 +110,36 @@ func (m *Mirror) TakeRefills(topLevelXID, currentXID pg.XID) []schema.Refill {
 	}
 	open.hasStartedRefills = false
 	return refills
+}
+
+// markOutdatedLabels precedes the commit of overlay. RENAME VALUE does not wait for another transaction that gives a table
+// its first column of that enum type. If that transaction is prepared, a subscriber has the old label, and no later change
+// of the table shows the rename.
+func (m *Mirror) markOutdatedLabels(committingXID pg.XID, overlay store) {
+	for _, enum := range m.listRelabeledEnums(overlay) {
+		containsEnum := func(relation *Relation) bool { return isTable(relation) && relation.Table.IndexTypes()[enum] != nil }
+		for xid, open := range m.transactions {
+			for _, group := range slices.SortedFunc(maps.Keys(open.overlay), compareGroupKeys) {
+				if xid != committingXID && group.catalog == pgAttribute &&
+					containsEnum(m.getDescriptors(xid).getRelation(group.oid)) && !containsEnum(m.committed.relations[group.oid]) {
+					// undoOperations expects the operations of the innermost subtransaction last.
+					open.markValuesUnknown(open.operations[len(open.operations)-1].xid, group.oid)
+				}
+			}
+		}
+	}
+}
+
+// listRelabeledEnums returns the types of which overlay renames a committed label, in ascending order.
+func (m *Mirror) listRelabeledEnums(overlay store) (enums []pg.OID) {
+	for group, items := range overlay {
+		if group.catalog == pgEnum && slices.ContainsFunc(items, func(written item) bool {
+			committed := m.committed.getRow(rowKey{group, written.member})
+			return committed != nil && written.row != nil && !bytes.Equal(committed.split()[enumLabel], written.row.split()[enumLabel])
+		}) {
+			enums = append(enums, group.oid)
+		}
+	}
+	slices.Sort(enums)
+	return enums
 }

@@ -88,6 +88,8 @@ func (f *fields) listKeys(id catalogID) []rowKey {
 		return nil
 	case id == pgClass && f.getOID(classFileNode) != 0 && f.getByte(classPersistence) != persistenceTemporary:
 		keys = append(keys, makeKey(classesByFile, f.getOID(classFileNode), f.getOID(classOID)))
+	case id == pgConstraint && f.getOID(constraintDomain) != 0:
+		keys = append(keys, makeKey(constraintsByDomain, f.getOID(constraintDomain), f.getOID(constraintOID)))
 	case id == pgRange:
 		keys = append(keys, makeKey(rangesByMultirange, f.getOID(rangeMultirange), 0))
 	}

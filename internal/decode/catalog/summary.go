@@ -164,8 +164,19 @@ func isValueRetained(columnName string, before *fields) bool {
 	case "relpartbound":
 		return before.getBool(classIsPartition)
 	default:
-		return columnName == "indkey"
+		return columnName == "indkey" || columnName == "conkey" || columnName == "conbin"
 	}
+}
+
+// getKnownTail returns the last bytes of a tuple's data that its fields determine. Those are the elements of
+// attmissingval, the last column of pg_attribute, in a tuple that is too short to have been compressed.
+func getKnownTail(id catalogID, values *fields, dataLength int) []byte {
+	const maxUncompressedLength = 1900 // below TOAST_TUPLE_THRESHOLD
+	stored := values[attributeMissing]
+	if id != pgAttribute || len(stored) <= vectorHeaderSize || stored[0] != missingOnDisk || dataLength+len(stored) > maxUncompressedLength {
+		return nil
+	}
+	return stored[1+vectorHeaderSize:]
 }
 
 // inferUpdate returns the new fields of an update that omits a prefix or a suffix of a tuple of which
@@ -180,9 +191,14 @@ func (l layout) inferUpdate(id catalogID, update *wal.Update, before *fields, ol
 	fixedCount, fixedEnd, storedEnd := l.storeFixedFields(header, data, before)
 	copy(data[update.PrefixLength:], middle)
 	suffixStart := len(data) - update.SuffixLength
-	isSuffixMoved := len(data) != oldLength
+	// No update resizes a tuple of pg_constraint. Its oldLength is too large if SQL has expanded an external value.
+	isSuffixMoved := len(data) != oldLength && id != pgConstraint
 	if isSuffixMoved && suffixStart < storedEnd {
-		return nil
+		oldTail := getKnownTail(id, before, oldLength)
+		if len(oldTail) < update.SuffixLength {
+			return nil
+		}
+		copy(data[suffixStart:], oldTail[len(oldTail)-update.SuffixLength:])
 	}
 	isTailLogged := update.PrefixLength <= fixedEnd && update.SuffixLength == 0
 	isTailUnchanged := !isSuffixMoved && suffixStart <= fixedEnd

@@ -156,8 +156,9 @@ func (t *transaction) markAttributeEffects(xid pg.XID, before, after *fields) {
 		}
 		return
 	}
-	// CLUSTER clears the missing value after writing it to every row, so the marker keeps it.
-	if after.getBool(attributeHasMissing) && t.getRow(addedKey) != nil {
+	// CLUSTER clears the missing value after writing it to every row, so the marker keeps it. A default whose
+	// evaluation writes rows is stored only after TakeAddedColumns has returned the column, which it then returns again.
+	if after.getBool(attributeHasMissing) && (t.getRow(addedKey) != nil || !before.getBool(attributeHasMissing)) {
 		t.writeRow(xid, addedKey, after.join(pgAttribute))
 	}
 	if before.getByte(attributeGenerated) != after.getByte(attributeGenerated) ||

@@ -16,12 +16,22 @@ var version1FieldCounts = map[catalogID]int{
 	pgClass: classPartitionBound, pgAttribute: attributeIsNotNull, pgIndex: indexIsUnique, pgEnum: enumSortOrder,
 }
 
-// version1CatalogIDs maps the values of catalogID in a version 1 checkpoint.
-var version1CatalogIDs = []catalogID{
-	pgClass, pgAttribute, pgType, pgIndex, pgNamespace, pgEnum, pgInherits, pgRange, pgPublication, pgPublicationRel,
-	pgPublicationNamespace, filterChunks, classesByFile, rangesByMultirange,
-	createdClasses, rewrittenClasses, renamedEnums, addedColumns, transientFiles,
+// earlierCatalogIDs maps the values of catalogID in the checkpoints of earlier versions.
+var earlierCatalogIDs = map[int][]catalogID{
+	1: {
+		pgClass, pgAttribute, pgType, pgIndex, pgNamespace, pgEnum, pgInherits, pgRange, pgPublication, pgPublicationRel,
+		pgPublicationNamespace, filterChunks, classesByFile, rangesByMultirange,
+		createdClasses, rewrittenClasses, renamedEnums, addedColumns, transientFiles,
+	},
+	2: {
+		pgClass, pgAttribute, pgType, pgIndex, pgNamespace, pgEnum, pgInherits, pgRange, pgPublication, pgPublicationRel,
+		pgPublicationNamespace, filterChunks, pgPartitionedTable, classesByFile, rangesByMultirange, incompleteClasses, unannouncedDefinitions,
+		createdClasses, rewrittenClasses, renamedEnums, addedColumns, transientFiles, writtenFiles, refilledClasses, startedRefills,
+	},
 }
+
+// incompleteKey has a marker until CompleteDefinitions has read what an earlier version did not mirror.
+var incompleteKey = makeKey(incompleteClasses, 0, 0)
 
 // unannouncedKey has a marker while the change log lacks the definitions that CompleteDefinitions has read.
 var unannouncedKey = makeKey(unannouncedDefinitions, 0, 0)
@@ -33,7 +43,6 @@ func markIncompleteClasses(rows store) {
 			rows.putRow(makeKey(incompleteClasses, group.oid, 0), marker)
 		}
 	}
-	rows.putRow(makeKey(incompleteClasses, 0, 0), marker)
 }
 
 // isVersion1Row reports whether a row lacks the fields that version 2 added to its catalog.
@@ -42,12 +51,12 @@ func isVersion1Row(stored row, id catalogID) bool {
 	return len(values.join(id)) > len(stored)
 }
 
-// LacksDefinitions reports whether the mirror comes from a version 1 checkpoint and needs CompleteDefinitions.
+// LacksDefinitions reports whether the mirror comes from a checkpoint of an earlier version and needs CompleteDefinitions.
 func (m *Mirror) LacksDefinitions() bool {
-	return m.committed.getRow(makeKey(incompleteClasses, 0, 0)) != nil
+	return m.committed.getRow(incompleteKey) != nil
 }
 
-// CompleteDefinitions reads by SQL the fields that a version 1 checkpoint lacks.
+// CompleteDefinitions reads by SQL the fields that a version 1 checkpoint lacks, and the constraints that version 2 lacks.
 // The publisher may be ahead of the mirror, so a table stays without a
 // definition if it no longer exists or has another parent.
 func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error {
@@ -69,7 +78,7 @@ func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error 
 			rows.removeRow(makeKey(incompleteClasses, group.oid, 0))
 		}
 	}
-	rows.removeRow(makeKey(incompleteClasses, 0, 0))
+	rows.removeRow(incompleteKey)
 	rows.putRow(unannouncedKey, marker)
 	m.generation++
 	m.encodedRows = nil
@@ -79,11 +88,11 @@ func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error 
 
 func (m *Mirror) completeRow(key rowKey, source row) {
 	rows := m.committed.committed
-	if key.group.catalog == pgPartitionedTable {
+	stored, exists := rows.getRow(key)
+	if !exists && slices.Contains([]catalogID{pgPartitionedTable, pgConstraint, constraintsByDomain}, key.group.catalog) {
 		rows.putRow(key, source)
 	}
-	fieldCount, hasNewFields := version1FieldCounts[key.group.catalog]
-	if stored, exists := rows.getRow(key); exists && hasNewFields {
+	if fieldCount, hasNewFields := version1FieldCounts[key.group.catalog]; exists && hasNewFields && isVersion1Row(stored, key.group.catalog) {
 		completed := source.split()
 		known := stored.split()
 		copy(completed[:], known[:fieldCount])

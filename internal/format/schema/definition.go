@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"bytes"
+
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 )
@@ -12,10 +14,32 @@ type Definition struct {
 	Enums          []Enum // the enum types that the columns contain
 	PartitionKey   PartitionKey
 	PartitionBound string // relpartbound as a node tree; empty unless Relation.Parent is the direct parent
+
+	Constraints []Constraint
+	// GeneratedColumns is set only in a SliceTable. It lists those that are unpublished only because they are generated.
+	GeneratedColumns []GeneratedColumn
+	// IsVersion2 reports that the definition comes from a version 2 change log, and so lacks Constraints and Index.OID.
+	IsVersion2 bool
+}
+
+// GeneratedColumn is a column that a subscriber can compute itself.
+type GeneratedColumn struct {
+	Number int16
+	Name   string
+}
+
+// IsEquivalent reports whether later, which may be nil, has the same value in each field that the receiver has.
+func (d *Definition) IsEquivalent(later *Definition) bool {
+	encode := appendDefinition
+	if d.IsVersion2 {
+		encode = appendVersion2Definition
+	}
+	return later != nil && bytes.Equal(encode(nil, d), encode(nil, later))
 }
 
 // Index is a primary key, a replica identity index, or an ascending B-tree on columns of the whole table.
 type Index struct {
+	OID        pg.OID // ALTER COLUMN TYPE and SET EXPRESSION of one of its columns assign a new one; 0 if unknown
 	Name       string
 	Columns    []int16 // attnums of the key columns
 	Properties IndexProperties
@@ -70,6 +94,31 @@ type PartitionColumn struct {
 }
 
 func appendDefinition(dst []byte, definition *Definition) []byte {
+	dst = appendVersion2Definition(dst, definition)
+	for _, index := range definition.Indexes {
+		dst = codec.AppendInteger(dst, index.OID)
+	}
+	dst = codec.AppendList(dst, definition.Constraints, appendConstraint)
+	dst = codec.AppendList(dst, definition.GeneratedColumns, func(dst []byte, column GeneratedColumn) []byte {
+		return codec.AppendBytes(codec.AppendInteger(dst, column.Number), column.Name)
+	})
+	return codec.AppendBool(dst, definition.IsVersion2)
+}
+
+func readDefinition(r *codec.Reader) *Definition {
+	definition := readVersion2Definition(r)
+	for position := range definition.Indexes {
+		definition.Indexes[position].OID = codec.ReadInteger[pg.OID](r)
+	}
+	definition.Constraints = codec.ReadList(r, readConstraint)
+	definition.GeneratedColumns = codec.ReadList(r, func(r *codec.Reader) GeneratedColumn {
+		return GeneratedColumn{Number: codec.ReadInteger[int16](r), Name: r.ReadString()}
+	})
+	definition.IsVersion2 = r.ReadBool()
+	return definition
+}
+
+func appendVersion2Definition(dst []byte, definition *Definition) []byte {
 	dst = codec.AppendList(dst, definition.NotNullColumns, codec.AppendInteger)
 	dst = codec.AppendList(dst, definition.Indexes, func(dst []byte, index Index) []byte {
 		dst = codec.AppendList(codec.AppendBytes(dst, index.Name), index.Columns, codec.AppendInteger)
@@ -85,8 +134,9 @@ func appendDefinition(dst []byte, definition *Definition) []byte {
 	return codec.AppendBytes(dst, definition.PartitionBound)
 }
 
-func readDefinition(r *codec.Reader) *Definition {
+func readVersion2Definition(r *codec.Reader) *Definition {
 	return &Definition{
+		IsVersion2:     true,
 		NotNullColumns: codec.ReadList(r, codec.ReadInteger[int16]),
 		Indexes: codec.ReadList(r, func(r *codec.Reader) Index {
 			return Index{Name: r.ReadString(), Columns: codec.ReadList(r, codec.ReadInteger[int16]), Properties: codec.ReadInteger[IndexProperties](r)}

@@ -137,12 +137,13 @@ type changeFlags uint8
 const (
 	changeIsComplete changeFlags = 1 << iota
 	changeIsVersion2             // the fields of appendVersion2Fields follow those of version 1
+	changeIsVersion3             // each Definition has its constraints and the OIDs of its indexes
 )
 
 // AppendChange appends the encoding of change.
 func AppendChange(dst []byte, change *Change) []byte {
 	database := &change.Database
-	flags := changeIsVersion2
+	flags := changeIsVersion2 | changeIsVersion3
 	if change.IsComplete {
 		flags |= changeIsComplete
 	}
@@ -171,7 +172,7 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 	return codec.AppendList(dst, change.Reattached, codec.AppendInteger)
 }
 
-// ReadChange reads a value written by AppendChange, of version 1 or 2.
+// ReadChange reads a value written by AppendChange, of version 1 to 3.
 func ReadChange(r *codec.Reader) *Change {
 	flags := codec.ReadInteger[changeFlags](r)
 	change := &Change{
@@ -192,17 +193,21 @@ func ReadChange(r *codec.Reader) *Change {
 		Rewritten: codec.ReadList(r, codec.ReadInteger[pg.OID]),
 	}
 	if flags&changeIsVersion2 != 0 {
-		readVersion2Fields(r, change)
+		readVersion2Fields(r, change, flags)
 	}
 	return change
 }
 
-func readVersion2Fields(r *codec.Reader, change *Change) {
+func readVersion2Fields(r *codec.Reader, change *Change, flags changeFlags) {
+	readVersionedDefinition := readVersion2Definition
+	if flags&changeIsVersion3 != 0 {
+		readVersionedDefinition = readDefinition
+	}
 	for index := range change.Publications {
 		change.Publications[index].ExceptedTables = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	}
 	for index := range change.Relations {
-		change.Relations[index].Definition = readOptional(r, readDefinition)
+		change.Relations[index].Definition = readOptional(r, readVersionedDefinition)
 	}
 	change.Refills = codec.ReadList(r, ReadRefill)
 	change.Withdrawn = codec.ReadList(r, codec.ReadInteger[pg.OID])

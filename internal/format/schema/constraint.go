@@ -1,0 +1,42 @@
+package schema
+
+import (
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+)
+
+// ConstraintKind is pg_constraint.contype, or ConstraintUniqueIndex.
+type ConstraintKind uint8
+
+// The kinds of Constraint.
+const (
+	ConstraintCheck       ConstraintKind = 'c'
+	ConstraintForeignKey  ConstraintKind = 'f'
+	ConstraintExclusion   ConstraintKind = 'x'
+	ConstraintUniqueIndex ConstraintKind = 'i' // one with an expression, a predicate or other options that Index lacks
+)
+
+// Constraint identifies a constraint that a subscriber can drop or rename, but not create.
+type Constraint struct {
+	OID     pg.OID // ALTER COLUMN TYPE assigns a new one
+	Name    string
+	Kind    ConstraintKind
+	Domain  pg.OID  // 0 for a constraint of the table
+	Columns []int16 // attnums; nil if unknown
+	// The digests are checksums of a CHECK expression and of its constants. They are 0 for a very long one.
+	ExpressionDigest, ConstantsDigest uint32
+}
+
+func appendConstraint(dst []byte, constraint Constraint) []byte {
+	dst = codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, constraint.OID), constraint.Name), constraint.Kind)
+	dst = codec.AppendList(codec.AppendInteger(dst, constraint.Domain), constraint.Columns, codec.AppendInteger)
+	return codec.AppendInteger(codec.AppendInteger(dst, constraint.ExpressionDigest), constraint.ConstantsDigest)
+}
+
+func readConstraint(r *codec.Reader) Constraint {
+	return Constraint{
+		OID: codec.ReadInteger[pg.OID](r), Name: r.ReadString(), Kind: codec.ReadInteger[ConstraintKind](r),
+		Domain: codec.ReadInteger[pg.OID](r), Columns: codec.ReadList(r, codec.ReadInteger[int16]),
+		ExpressionDigest: codec.ReadInteger[uint32](r), ConstantsDigest: codec.ReadInteger[uint32](r),
+	}
+}
