@@ -70,7 +70,6 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
-	a.progress.defersPrepares = subscription.IsCoalescing()
 	a.progress.retainsPrepares = subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
 	a.files.progress = a.progress
 	if err := registerMetrics(registry, a.progress); err != nil {

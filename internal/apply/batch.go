@@ -38,7 +38,6 @@ type batcher struct {
 
 	planner, preparePlanner plan.Planner
 	preparedKeys            map[pg.LSN][]plan.Key // by prepare LSN, as far as they are known
-	deferred                deferredPrepares
 
 	open           *batchTransaction // collects the entries after the last submitted batch
 	fullSize       int               // at which open is submitted
@@ -49,7 +48,6 @@ type batcher struct {
 
 func newBatcher(executor *executor, records *recordBuilder, replays *replayPolicy) *batcher {
 	b := &batcher{executor: executor, records: records, replays: replays, preparedKeys: map[pg.LSN][]plan.Key{}}
-	b.deferred.entries = map[pg.LSN]*stagedEntry{}
 	b.preparePlanner.Earlier = &b.planner
 	b.openBatch(0)
 	return b
@@ -203,11 +201,6 @@ func (b *batcher) planVerdict(staged *stagedEntry, gid string) error {
 
 // submitDueBatch is the streamReader's idleHandler.
 func (b *batcher) submitDueBatch() (delay time.Duration, err error) {
-	if len(b.deferred.entries) > 0 && b.records.state.Position.LSN >= b.records.info.LogEndLSN {
-		if err := b.planDeferredPrepares(); err != nil {
-			return 0, err
-		}
-	}
 	if b.hasVerdicts() {
 		return 0, b.submitBatch()
 	}
@@ -254,9 +247,6 @@ func (b *batcher) submitBatch() error {
 // drainBatches returns when all planned entries are applied.
 func (b *batcher) drainBatches() error {
 	if err := context.Cause(b.executor.group.ctx); err != nil {
-		return err
-	}
-	if err := b.planDeferredPrepares(); err != nil {
 		return err
 	}
 	if b.records.hasChanges || b.hasVerdicts() {

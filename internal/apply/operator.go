@@ -93,7 +93,7 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 		}
 		state = includeAdopted(state, &adopted)
 		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: listPrepared(state, math.MaxInt)}
-		progress.NeedsCopy = len(state.CopyTables)+len(state.PreparesToResend) > 0
+		progress.NeedsCopy = len(state.CopyTables)+len(state.ListUnprepared()) > 0
 		return nil
 	})
 	if errors.Is(err, errNotStarted) {

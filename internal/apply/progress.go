@@ -43,8 +43,6 @@ type freshness struct {
 
 // progress is the applier's state as the relay and the metrics see it.
 type progress struct {
-	// defersPrepares reports that PREPAREs to resend do not indicate a copy; see deferredPrepares.
-	defersPrepares bool
 	// retainsPrepares keeps a Prepare entry in the change log until its verdict is applied. Otherwise a stream that is
 	// held before the verdict can need a copy of every table, which a table with kept partitions refuses.
 	retainsPrepares bool
@@ -264,7 +262,7 @@ func (p *progress) needsCopy() bool {
 func (p *progress) getMark() progressMark {
 	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, restartLSN: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
 	mark.hasPendingCopy = p.needsCopy() || len(p.applied.PreparesToResend) > 0
-	for _, lsn := range p.applied.PreparesToResend {
+	for _, lsn := range p.applied.ListUnprepared() {
 		mark.restartLSN = min(mark.restartLSN, lsn)
 	}
 	if p.retainsPrepares {

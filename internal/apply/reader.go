@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"slices"
+
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -10,13 +12,14 @@ import (
 // entryReader splits the stream into entries. It passes an ordinary one to the batcher, and any other to the
 // directApplier.
 type entryReader struct {
-	stream  *streamReader
-	tables  *tableCache
-	batcher *batcher
-	direct  *directApplier
-	editor  *stateEditor
-	replay  lsnRange
-	skipLSN pg.LSN
+	stream   *streamReader
+	tables   *tableCache
+	batcher  *batcher
+	direct   *directApplier
+	editor   *stateEditor
+	deferred *deferredPrepares
+	replay   lsnRange
+	skipLSN  pg.LSN
 	// stopLSN is the entry of the last stop. It is tried alone, so that no later PREPARE runs ahead of it.
 	stopLSN pg.LSN
 	staged  *stagedEntry
@@ -30,7 +33,11 @@ func (r *entryReader) readEntries() error {
 		if err := r.editor.startEntry(); err != nil {
 			return err
 		}
-		if err := r.readChanges(); err != nil {
+		isDeferred, err := r.deferPrepare()
+		if err == nil && !isDeferred {
+			err = r.readChanges()
+		}
+		if err != nil {
 			return err
 		}
 		r.staged.clearChanges()
@@ -49,11 +56,21 @@ func (r *entryReader) readHeader() error {
 	if err = entry.ParseBegin(message, header); err != nil {
 		return err
 	}
+	if len(r.deferred.entries) > 0 {
+		if isRestored, err := r.restoreDuePrepares(message); err != nil {
+			return err
+		} else if isRestored {
+			return r.readHeader()
+		}
+	}
 	isTransaction := header.Kind != entry.Copy && header.Kind != entry.Heartbeat
-	// A PREPARE that is sent again lies below the position, where no replay could reach it.
-	r.staged.isReplayed = isTransaction && (r.replay.containsEnd(header.EndLSN) || header.EndLSN <= r.batcher.records.state.Position.LSN)
+	r.staged.isReplayed = isTransaction && (r.replay.containsEnd(header.EndLSN) || slices.Contains(r.batcher.records.state.PreparesToResend, header.LSN))
 	r.staged.isSkipped = isTransaction && header.LSN == r.skipLSN
 	return nil
+}
+
+func (r *entryReader) hasFailedBefore(header *entry.Header) bool {
+	return r.replay.containsEnd(header.EndLSN) || header.LSN == r.stopLSN
 }
 
 func (r *entryReader) readChanges() error {
@@ -70,7 +87,7 @@ func (r *entryReader) readChanges() error {
 		isStaged := false
 		switch message.GetKind() {
 		case entry.MessageEnd:
-			return r.batcher.addEntry(r.staged)
+			return r.batcher.planEntry(r.staged)
 		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 			isStaged, err = r.stageRow(message)
 		case entry.MessageTruncate:

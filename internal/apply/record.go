@@ -36,10 +36,10 @@ type recordBuilder struct {
 	// hasChanges reports that entries have arrived since the last record.
 	hasChanges bool
 	// needsCompleteRecord reports a change of state that only a complete record can express.
-	needsCompleteRecord bool
-	ownsResendList      bool             // state.PreparesToResend may be modified in place
-	prepared            []store.Prepared // since the last record
-	update              progressUpdate
+	needsCompleteRecord  bool
+	prepared             []store.Prepared // since the last record
+	deferred, undeferred []pg.LSN         // since the last record
+	update               progressUpdate
 	// current and previous describe the records since the last compaction and since the one before.
 	current, previous cleanup
 }
@@ -63,6 +63,11 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 	switch header.Kind {
 	case entry.Commit:
 		b.update.transactionCount++
+		if header.PrepareLSN != 0 {
+			b.removeDeferred(header.PrepareLSN)
+		}
+	case entry.RollbackPrepared:
+		b.removeDeferred(header.PrepareLSN)
 	case entry.Prepare:
 		prepared := store.Prepared{LSN: header.LSN, GID: header.GID, Time: header.Time}
 		b.state.AddPrepared(prepared)
@@ -71,22 +76,34 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 	case entry.Heartbeat, entry.Copy:
 		b.update.resumeLSN = cmp.Or(header.PrepareLSN, header.EndLSN)
 	}
+	if header.Kind == entry.Copy {
+		b.state.Deferred = nil // its complete record lists those that are unresolved as PreparesToResend
+	}
 	b.advancePosition(header)
 }
 
-// setNeedsResend adds a PREPARE to those that the relay must send again, or removes it.
-func (b *recordBuilder) setNeedsResend(lsn pg.LSN, needsResend bool) {
+// addDeferred records that the position passes a Prepare entry that is not applied.
+func (b *recordBuilder) addDeferred(header *entry.Header) {
+	if !b.state.Deferred[header.LSN] {
+		b.state.AddDeferred(header.LSN)
+		b.deferred = append(b.deferred, header.LSN)
+	}
+	b.advancePosition(header)
+}
+
+// removeDeferred records that a PREPARE, if it is deferred, will never be applied.
+func (b *recordBuilder) removeDeferred(lsn pg.LSN) {
+	if b.state.Deferred[lsn] {
+		delete(b.state.Deferred, lsn)
+		b.undeferred = append(b.undeferred, lsn)
+	}
+}
+
+// removeUnprepared records that the relay need not send a PREPARE again.
+func (b *recordBuilder) removeUnprepared(lsn pg.LSN) {
+	b.removeDeferred(lsn)
 	// The last complete record shares the list.
-	if !b.ownsResendList {
-		b.state.PreparesToResend = slices.Sorted(slices.Values(b.state.PreparesToResend))
-		b.ownsResendList = true
-	}
-	index, isListed := slices.BinarySearch(b.state.PreparesToResend, lsn)
-	if needsResend && !isListed {
-		b.state.PreparesToResend = slices.Insert(b.state.PreparesToResend, index, lsn)
-	} else if !needsResend && isListed {
-		b.state.PreparesToResend = slices.Delete(b.state.PreparesToResend, index, index+1)
-	}
+	b.state.PreparesToResend = slices.DeleteFunc(slices.Clone(b.state.PreparesToResend), func(listed pg.LSN) bool { return listed == lsn })
 	b.needsCompleteRecord = true
 	b.hasChanges = true
 }
@@ -94,7 +111,7 @@ func (b *recordBuilder) setNeedsResend(lsn pg.LSN, needsResend bool) {
 // finishRecord returns the next batch's record.
 func (b *recordBuilder) finishRecord() *recordedBatch {
 	b.state.Sequence++
-	batch := &recordedBatch{sequence: b.state.Sequence, record: &store.Record{Position: b.state.Position, Prepared: b.prepared}}
+	batch := &recordedBatch{sequence: b.state.Sequence, record: &store.Record{Position: b.state.Position, Prepared: b.prepared, Deferred: b.deferred, Undeferred: b.undeferred}}
 	if batch.sequence-b.current.firstSequence >= int64(max(minRecordsPerCompaction, len(b.state.Prepared))) {
 		batch.obsolete = b.previous
 		b.previous = b.current
@@ -108,7 +125,8 @@ func (b *recordBuilder) finishRecord() *recordedBatch {
 	batch.progressUpdate = b.update
 	b.update.transactionCount = 0
 	b.prepared = nil
-	b.ownsResendList = false
+	b.deferred = nil
+	b.undeferred = nil
 	b.hasChanges = false
 	b.needsCompleteRecord = false
 	return batch

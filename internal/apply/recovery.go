@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/apply/store"
@@ -97,7 +98,8 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 // newStreamRequest returns the request for the entries after state.
 func newStreamRequest(subscription *config.Subscription, state *store.State, sessionID protocol.SessionID) protocol.StreamRequest {
 	request := protocol.StreamRequest{
-		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, PreparesToResend: state.PreparesToResend, SessionID: sessionID,
+		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, SessionID: sessionID,
+		PreparesToResend: state.ListUnprepared(), PreparedLSNs: slices.Collect(maps.Keys(state.Prepared)), IsCoalescing: subscription.IsCoalescing(),
 	}
 	for _, pending := range state.CopyTables {
 		request.CopyTables = append(request.CopyTables, protocol.PendingCopy{TableName: protocol.NewTableName(pending.Table), Mode: pending.Mode, LSN: pending.LSN})
@@ -113,7 +115,7 @@ func checkOrder(state *store.State, header *entry.Header) (isNew bool, err error
 		return false, nil
 	case state.Generation == 0 && header.Kind != entry.Copy:
 		return false, newSequenceError("entry %s before the initial copy", header.LSN)
-	case header.Kind == entry.Prepare && slices.Contains(state.PreparesToResend, header.LSN):
+	case header.Kind == entry.Prepare && (state.Deferred[header.LSN] || slices.Contains(state.PreparesToResend, header.LSN)):
 		return false, nil
 	case header.EndLSN < state.Position.LSN, header.EndLSN == state.Position.LSN && header.Kind != entry.Copy:
 		return false, newSequenceError("entry %s, which precedes the position %s", header.LSN, state.Position.LSN)

@@ -49,7 +49,7 @@ func (p *progress) getReport() protocol.Report {
 		report.Failure = current.cause
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected
-	case p.needsCopy(), report.Check.HasPendingCopy && !p.defersPrepares:
+	case p.needsCopy(), report.Check.HasPendingCopy:
 		p.describeCopy(&report)
 	}
 	if p.missingRows != nil {

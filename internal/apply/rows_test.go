@@ -28,6 +28,7 @@ func commitBacklog(t *testing.T, top *topology.Topology, statements ...string) {
 	for _, statement := range statements {
 		top.Publisher.MustExec(t, statement)
 	}
+	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
 	topology.RequireNoError(t, applier.Start())
 }
 

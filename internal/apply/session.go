@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -76,11 +77,15 @@ func (s *session) recoverAndApply(conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	stream, err := s.openStream(recovered)
+	adopted, err := loadAdoptedTransactions(s.control, s.progress, recovered.state)
 	if err != nil {
 		return err
 	}
-	reader, err := s.startParts(stream, recovered, limits)
+	stream, err := s.openStream(recovered, adopted)
+	if err != nil {
+		return err
+	}
+	reader, err := s.startParts(stream, recovered, adopted, limits)
 	if err != nil {
 		return err
 	}
@@ -117,10 +122,11 @@ func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits schedu
 	return limits, err
 }
 
-func (s *session) openStream(recovered *recoveredState) (*protocol.Stream, error) {
+func (s *session) openStream(recovered *recoveredState, adopted *adoptedTransactions) (*protocol.Stream, error) {
 	control := s.control
 	state := recovered.state
 	request := newStreamRequest(s.subscription, state, s.progress.getSessionID())
+	request.PreparedLSNs = append(request.PreparedLSNs, adopted.listPending()...)
 	request.SkippedLSNs = slices.DeleteFunc(append([]pg.LSN{recovered.skipLSN}, recovered.externallyCommittedLSNs...), func(lsn pg.LSN) bool { return lsn == 0 })
 	if !hasSamePendingCopies(&s.attempt.settings, &state.Settings) {
 		s.attempt = copyAttempt{settings: state.Settings}
@@ -142,15 +148,11 @@ func (s *session) openStream(recovered *recoveredState) (*protocol.Stream, error
 }
 
 // startParts starts the session's goroutines, and returns the part that the calling one runs.
-func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState, limits schedule.Limits) (*entryReader, error) {
+func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState, adopted *adoptedTransactions, limits schedule.Limits) (*entryReader, error) {
 	info := &stream.Info
 	connector := &connector{
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
 		activity: s.control.activity, poolLimit: &s.poolLimit,
-	}
-	adopted, err := loadAdoptedTransactions(s.control, s.progress, recovered.state)
-	if err != nil {
-		return nil, err
 	}
 	follower, err := openFollower(connector, s.progress.getClient(), s.logger)
 	if err != nil {
@@ -167,14 +169,14 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	s.group.startTask(lockWatcher.watchLocks)
 	executor := newExecutor(s.group, connector, limits, recovered, s.startMonitor(connector, tables))
 	batcher := newBatcher(executor, newRecordBuilder(info, recovered.state), &s.replays)
-	batcher.deferred.isEnabled = s.subscription.IsCoalescing()
+	deferred := &deferredPrepares{isCoalescing: s.subscription.IsCoalescing(), entries: map[pg.LSN]deferredPrepare{}}
 	messages := newStreamReader(tables, batcher.submitDueBatch)
 	messages.omissions.pending = recovered.omissions
 	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
 	staged := &stagedEntry{}
-	s.editor = &stateEditor{controlConnection: s.control, batcher: batcher, adopted: adopted, staged: staged, mayHavePreparedAhead: true}
+	s.editor = &stateEditor{controlConnection: s.control, batcher: batcher, adopted: adopted, unsentDeferred: maps.Clone(recovered.state.Deferred), staged: staged, mayHavePreparedAhead: true}
 	direct := &directApplier{stream: messages, batcher: batcher, editor: s.editor, lockWatcher: lockWatcher, staged: staged}
 	direct.newWriter = func() *entryWriter {
 		return &entryWriter{
@@ -189,7 +191,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 		return nil, err
 	}
 	return &entryReader{
-		stream: messages, tables: tables, batcher: batcher, direct: direct, editor: s.editor,
+		stream: messages, tables: tables, batcher: batcher, direct: direct, editor: s.editor, deferred: deferred,
 		replay: s.replays.replayed, skipLSN: recovered.skipLSN, stopLSN: recovered.stopLSN, staged: staged,
 	}, nil
 }

@@ -18,6 +18,8 @@ type stateEditor struct {
 	batcher *batcher
 	adopted *adoptedTransactions
 	staged  *stagedEntry
+	// unsentDeferred has the deferred PREPAREs of earlier sessions that the stream has yet to deliver.
+	unsentDeferred map[pg.LSN]bool
 	// mayHavePreparedAhead spares each entry a call of the scheduler.
 	mayHavePreparedAhead bool
 	// ownTransactions is read at the first PREPARE whose transaction is prepared ahead.
@@ -33,9 +35,18 @@ func (e *stateEditor) startEntry() error {
 	if err != nil {
 		return err
 	}
-	if isNew && len(records.state.PreparesToResend) > len(e.batcher.deferred.entries) {
-		records.state.PreparesToResend = slices.Sorted(maps.Keys(e.batcher.deferred.entries))
+	if isNew && len(records.state.PreparesToResend) > 0 {
+		records.state.PreparesToResend = nil
 		records.needsCompleteRecord = true
+	}
+	if header.Kind == entry.Prepare {
+		delete(e.unsentDeferred, header.LSN)
+	}
+	if isNew && header.Kind != entry.Copy && e.unsentDeferred != nil {
+		for lsn := range e.unsentDeferred {
+			records.removeDeferred(lsn)
+		}
+		e.unsentDeferred = nil
 	}
 	if isNew && e.mayHavePreparedAhead {
 		// A failover has erased the rest of the old timeline, and its LSNs now belong to other transactions.
@@ -114,7 +125,8 @@ func (e *stateEditor) rollBackPreparedAhead(isSelected func(pg.LSN) bool) error 
 func (e *stateEditor) skipEntry() error {
 	header := &e.staged.header
 	records := e.batcher.records
-	records.setNeedsResend(header.LSN, false)
+	records.removeUnprepared(header.LSN)
+	records.removeDeferred(header.PrepareLSN)
 	if _, isTracked := records.state.Prepared[header.PrepareLSN]; !isTracked || !e.staged.isVerdict() {
 		return nil
 	}

@@ -31,7 +31,9 @@ type streamReader struct {
 	err       error  // set before buffers is closed
 	hasFailed bool   // readMessage has returned err
 	buffer    []byte // the unread part of the current buffer
-	timer     *time.Timer
+	// unread is a stack of buffers that precede buffer. Their descriptors and omissions are processed.
+	unread [][]byte
+	timer  *time.Timer
 
 	isBufferLarge   bool
 	largeBufferRead chan struct{}
@@ -71,6 +73,13 @@ func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stre
 
 // readMessage returns the next message other than a table descriptor.
 func (r *streamReader) readMessage() (entry.Message, error) {
+	if last := len(r.unread) - 1; last >= 0 {
+		message, rest, err := entry.CutMessage(r.unread[last])
+		r.unread[last] = nil
+		r.unread = r.unread[:last]
+		r.unreadMessages(rest)
+		return message, err
+	}
 	for {
 		for len(r.buffer) == 0 {
 			if err := r.waitForBuffer(); err != nil {
@@ -88,6 +97,13 @@ func (r *streamReader) readMessage() (entry.Message, error) {
 		if _, err = r.tables.addSource(message); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// unreadMessages makes messages the next ones that readMessage returns.
+func (r *streamReader) unreadMessages(messages []byte) {
+	if len(messages) > 0 {
+		r.unread = append(r.unread, messages)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
@@ -39,6 +40,7 @@ type Log struct {
 
 	appender      appender
 	writerStopped chan struct{}
+	unresolved    atomic.Pointer[unresolvedPrepares]
 
 	syncMutex     sync.Mutex // serializes changes of the manifest
 	manifestErr   error      // guarded by syncMutex; one copy may be torn, so the other must stay

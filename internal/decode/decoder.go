@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
@@ -235,6 +236,16 @@ func (d *Decoder) reclaimSpillSpace() error {
 	return d.buffers.compactFiles(d.transactions.listBuffers())
 }
 
+// ListUnresolved returns the LSNs of the Prepare entries that have no verdict at the current position.
+func (d *Decoder) ListUnresolved() (lsns []pg.LSN) {
+	for _, t := range d.transactions.list {
+		if t.prepareLSN != 0 && !t.isIncomplete {
+			lsns = append(lsns, t.prepareLSN)
+		}
+	}
+	return lsns
+}
+
 // WriteHeartbeat outputs a Heartbeat entry at the current position.
 func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
 	if d.err != nil {
@@ -242,10 +253,8 @@ func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
 	}
 	position := d.GetPosition()
 	header := entry.Header{Kind: entry.Heartbeat, Timeline: position.Timeline, LSN: position.LSN, EndLSN: position.LSN, Time: now}
-	for _, t := range d.transactions.list {
-		if t.prepareLSN != 0 && !t.isIncomplete && (header.PrepareLSN == 0 || t.prepareLSN < header.PrepareLSN) {
-			header.PrepareLSN = t.prepareLSN
-		}
+	if lsns := d.ListUnresolved(); len(lsns) > 0 {
+		header.PrepareLSN = slices.Min(lsns)
 	}
 	d.output.pending = entry.AppendEnd(entry.AppendBegin(d.output.pending, &header))
 	return d.recordFailure(d.output.flush())

@@ -53,7 +53,11 @@ type StreamRequest struct {
 	// SessionID is repeated in the reports that descend from Position.
 	SessionID SessionID `json:"session_id,string"`
 	// PreparesToResend lists Prepare entries below Position that the relay sends before all others.
-	PreparesToResend []pg.LSN `json:"owed_prepares"`
+	PreparesToResend []pg.LSN `json:"prepares_to_resend"`
+	// PreparedLSNs lists the other Prepare entries below Position whose verdicts the subscriber awaits.
+	PreparedLSNs []pg.LSN `json:"prepared_lsns"`
+	// IsCoalescing requests entry.Header.IsResolved even if the verdict follows closely.
+	IsCoalescing bool `json:"coalescing,omitzero"`
 	// CopyTables lists the pending copies. A stream that is held for one has no entries, unless Staged is set.
 	CopyTables []PendingCopy `json:"copy_tables"`
 	// Staged requests the Copy entry for staged tables. Its last element has the latest snapshot.
@@ -68,8 +72,6 @@ type StreamInfo struct {
 	SystemID   pg.SystemID `json:"system_id,string"`
 	Encoding   string      `json:"encoding"` // the publisher's server_encoding
 	IsTwoPhase bool        `json:"two_phase"`
-	// LogEndLSN is the end of the change log when the stream starts.
-	LogEndLSN pg.LSN `json:"log_end_lsn,omitzero"`
 }
 
 // LogRequest opens a stream of the unfiltered change log.

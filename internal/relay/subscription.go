@@ -96,7 +96,7 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 		r.refusals.removeRefusal(subscription.Name)
 		err = output.SendInfo(protocol.StreamInfo{
 			Generation: protocol.Generation(s.generation), SystemID: s.log.GetEnd().SystemID,
-			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase, LogEndLSN: s.log.GetEnd().LSN,
+			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
 		})
 	}
 	if err == nil {
@@ -125,11 +125,13 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 	options.Position = s.request.Position.LSN
 	options.PreparesToResend = slices.Compact(slices.Sorted(slices.Values(s.request.PreparesToResend)))
 	if options.Position == 0 || slices.ContainsFunc(options.PreparesToResend, func(lsn pg.LSN) bool { return lsn == 0 || lsn >= options.Position }) {
-		return options, protocol.NewError(protocol.CodeBlocked, "invalid stream request: expected 0 < owed_prepares < position, actual position %s", options.Position)
+		return options, protocol.NewError(protocol.CodeBlocked, "invalid stream request: expected 0 < prepares_to_resend < position, actual position %s", options.Position)
 	}
 	for _, table := range s.request.CopyTables {
 		options.PendingCopies = append(options.PendingCopies, entry.PendingCopy{Table: table.ToSchema(), Mode: table.Mode, LSN: table.LSN})
 	}
+	options.PreparedLSNs = slices.Concat(s.request.PreparedLSNs, options.PreparesToResend)
+	options.IsCoalescing = s.request.IsCoalescing
 	options.SkippedLSNs = s.request.SkippedLSNs
 	return options, nil
 }

@@ -45,6 +45,9 @@ type SubscriptionStatus struct {
 // Status is the output of `pgfanout status --json`.
 type Status struct {
 	Subscriptions []SubscriptionStatus `json:"subscriptions"`
+	Relays        []struct {
+		EndLSN pg.LSN `json:"end_lsn"`
+	} `json:"relays"`
 }
 
 // GetSubscription returns the status of a subscription, or the zero value if it is not listed.
@@ -136,6 +139,26 @@ func (t *Topology) MarkPosition(ctx context.Context) (pg.LSN, error) {
 		return 0, err
 	}
 	return pg.ParseLSN(text)
+}
+
+// WaitUntilDecoded waits until every relay's change log has what the publisher has committed before the call.
+func (t *Topology) WaitUntilDecoded(ctx context.Context) error {
+	lsn, err := t.MarkPosition(ctx)
+	if err != nil {
+		return err
+	}
+	return WaitUntil(ctx, func(ctx context.Context) error {
+		status, err := t.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, relay := range status.Relays {
+			if relay.EndLSN < lsn {
+				return fmt.Errorf("a change log ends at %s, expected %s", relay.EndLSN, lsn)
+			}
+		}
+		return nil
+	})
 }
 
 // WaitUntilApplied waits until the given subscribers, or all if there are none, are streaming and

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"pgfanout/internal/base/pg"
@@ -42,7 +43,7 @@ func (s *Store) Skip(ctx context.Context, lsn pg.LSN) error {
 	switch {
 	case err != nil:
 		return err
-	case stop == 0 || stop < state.Position.LSN && (len(state.PreparesToResend) == 0 || stop < state.PreparesToResend[0]):
+	case stop == 0 || stop < state.Position.LSN && !slices.Contains(state.ListUnprepared(), stop):
 		return errors.New("the subscription is not stopped at a transaction, so there is nothing to skip")
 	case stop != lsn:
 		return fmt.Errorf("the subscription is stopped at LSN %s, not %s; only that transaction can be skipped", stop, lsn)

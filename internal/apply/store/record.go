@@ -43,6 +43,9 @@ type Record struct {
 	Prepared []Prepared
 	Verdicts []Verdict // directly follow the commit, in order
 	Settings *Settings // makes the record complete: it does not depend on earlier ones
+	// Deferred lists the additions to State.Deferred, as Prepared does, and Undeferred its members that have
+	// ended without being prepared.
+	Deferred, Undeferred []pg.LSN
 }
 
 // State is the result of applying records in sequence.
@@ -51,6 +54,9 @@ type State struct {
 	Sequence int64 // of the last record
 	Position pg.Position
 	Prepared map[pg.LSN]Prepared // the transactions that await their verdict
+	// Deferred has the Prepare entries below the position that are prepared only shortly before their verdict,
+	// which the relay already had. Unlike PreparesToResend, their absence violates no promise.
+	Deferred map[pg.LSN]bool
 }
 
 // Apply advances the state by one record, without its verdict. The state does not modify the
@@ -59,16 +65,37 @@ func (s *State) Apply(record *Record) {
 	if record.Settings != nil {
 		s.Settings = *record.Settings
 		s.Prepared = map[pg.LSN]Prepared{}
+		s.Deferred = nil
 	}
 	s.Position = record.Position
+	for _, lsn := range record.Deferred {
+		s.AddDeferred(lsn)
+	}
+	for _, lsn := range record.Undeferred {
+		delete(s.Deferred, lsn)
+	}
 	for _, prepared := range record.Prepared {
 		s.AddPrepared(prepared)
 	}
 }
 
+// AddDeferred adds a Prepare entry to Deferred.
+func (s *State) AddDeferred(lsn pg.LSN) {
+	if s.Deferred == nil {
+		s.Deferred = map[pg.LSN]bool{}
+	}
+	s.Deferred[lsn] = true
+}
+
+// ListUnprepared returns the Prepare entries that the next stream must begin with.
+func (s *State) ListUnprepared() []pg.LSN {
+	return slices.AppendSeq(slices.Clone(s.PreparesToResend), maps.Keys(s.Deferred))
+}
+
 // AddPrepared tracks a prepared transaction, which then needs no resend.
 func (s *State) AddPrepared(prepared Prepared) {
 	s.Prepared[prepared.LSN] = prepared
+	delete(s.Deferred, prepared.LSN)
 	if index := slices.Index(s.PreparesToResend, prepared.LSN); index >= 0 {
 		s.PreparesToResend = slices.Concat(s.PreparesToResend[:index], s.PreparesToResend[index+1:])
 	}
@@ -90,13 +117,14 @@ func (s *State) ListPrepared() []Prepared {
 // ToRecord returns the complete record that produces the state.
 func (s *State) ToRecord() *Record {
 	settings := s.Settings
-	return &Record{Position: s.Position, Prepared: s.ListPrepared(), Settings: &settings}
+	return &Record{Position: s.Position, Prepared: s.ListPrepared(), Settings: &settings, Deferred: slices.Sorted(maps.Keys(s.Deferred))}
 }
 
 // Clone returns a state that changes independently.
 func (s *State) Clone() *State {
 	clone := *s
 	clone.Prepared = maps.Clone(s.Prepared)
+	clone.Deferred = maps.Clone(s.Deferred)
 	return &clone
 }
 
@@ -129,7 +157,10 @@ func appendRecord(dst []byte, record *Record) []byte {
 	for _, pending := range record.listPendingCopies() {
 		dst = codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, pending.Mode), pending.LSN), pending.IsRequested)
 	}
-	return dst
+	if len(record.Deferred)+len(record.Undeferred) == 0 {
+		return dst
+	}
+	return codec.AppendList(codec.AppendList(dst, record.Deferred, codec.AppendInteger), record.Undeferred, codec.AppendInteger)
 }
 
 func parseRecord(src []byte) (*Record, error) {
@@ -162,6 +193,10 @@ func parseRecord(src []byte) (*Record, error) {
 		pending.Mode = codec.ReadInteger[entry.CopyMode](r)
 		pending.LSN = codec.ReadInteger[pg.LSN](r)
 		pending.IsRequested = r.ReadBool()
+	}
+	if r.HasInput() { // from format version 3
+		record.Deferred = codec.ReadList(r, codec.ReadInteger[pg.LSN])
+		record.Undeferred = codec.ReadList(r, codec.ReadInteger[pg.LSN])
 	}
 	return record, r.Finish()
 }

@@ -143,7 +143,7 @@ func (s *Store) ListCommitted(ctx context.Context) ([]pg.LSN, error) {
 func (s *Store) ReplaceState(ctx context.Context, state *State) error {
 	state.Sequence++
 	unresolvedLSNs := []int64{}
-	for _, lsn := range slices.AppendSeq(slices.Clone(state.PreparesToResend), maps.Keys(state.Prepared)) {
+	for _, lsn := range slices.AppendSeq(state.ListUnprepared(), maps.Keys(state.Prepared)) {
 		unresolvedLSNs = append(unresolvedLSNs, int64(lsn))
 	}
 	_, err := s.Conn.Exec(ctx, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),

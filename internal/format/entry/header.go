@@ -40,6 +40,9 @@ type Header struct {
 	// Heartbeat or Copy it is the LSN of the oldest unresolved Prepare entry, or 0 if there is none.
 	PrepareLSN pg.LSN
 	GID        string
+	// IsResolved reports that the relay has the verdict of a Prepare entry. It occurs only in a stream to an applier,
+	// and is encoded as a PrepareLSN of 1.
+	IsResolved bool
 	// Anchor is set in a Copy entry, in which it replaces the GID:
 	//
 	//	timeline u32 | XID u32 | LSN u64 | time i64
@@ -82,6 +85,9 @@ func AppendBegin(dst []byte, header *Header) []byte {
 	if header.Kind != Commit {
 		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(header.PrepareLSN)), header.GID...)
 	}
+	if header.IsResolved {
+		MarkResolved(dst[start:])
+	}
 	if header.Kind == Copy {
 		dst = binary.LittleEndian.AppendUint32(dst, uint32(header.Anchor.Timeline))
 		dst = binary.LittleEndian.AppendUint32(dst, uint32(header.Anchor.XID))
@@ -90,6 +96,9 @@ func AppendBegin(dst []byte, header *Header) []byte {
 	}
 	return FinishMessage(dst, start)
 }
+
+// MarkResolved sets Header.IsResolved in the Begin message of a Prepare entry.
+func MarkResolved(begin Message) { binary.LittleEndian.PutUint64(begin.GetBody()[fixedHeaderSize:], 1) }
 
 // ParseBegin decodes a Begin message into header. It allocates only for a GID.
 func ParseBegin(message Message, header *Header) error {
@@ -105,11 +114,16 @@ func ParseBegin(message Message, header *Header) error {
 	header.Time = pg.Timestamp(binary.LittleEndian.Uint64(body[21:]))
 	header.PrepareLSN = 0
 	header.GID = ""
+	header.IsResolved = false
 	header.Anchor = pg.Anchor{}
 	if header.Kind == Commit {
 		return nil
 	}
 	header.PrepareLSN = pg.LSN(binary.LittleEndian.Uint64(body[fixedHeaderSize:]))
+	if header.Kind == Prepare {
+		header.IsResolved = header.PrepareLSN != 0
+		header.PrepareLSN = 0
+	}
 	rest := body[fixedHeaderSize+8:]
 	if header.Kind == Copy && len(rest) == anchorSize {
 		header.Anchor.Timeline = pg.TimelineID(binary.LittleEndian.Uint32(rest))

@@ -183,7 +183,11 @@ func (p *pipeline) writeHeartbeat() error {
 		return nil
 	}
 	p.heartbeatLSN = lsn
-	return newStoreError(p.decoder.WriteHeartbeat(pg.NewTimestamp(time.Now())))
+	if err := p.decoder.WriteHeartbeat(pg.NewTimestamp(time.Now())); err != nil {
+		return newStoreError(err)
+	}
+	p.Store.GetLog().SetUnresolved(lsn, p.decoder.ListUnresolved())
+	return nil
 }
 
 func (p *pipeline) isCheckpointed() bool {

@@ -51,6 +51,7 @@ type Options struct {
 	Logger       *slog.Logger
 	Publications []string // in the server encoding
 	IsTwoPhase   bool
+	IsCoalescing bool // see protocol.StreamRequest
 	Generation   protocol.Generation
 	// Send transmits whole messages, which are valid only during the call.
 	Send func(messages []byte) error
@@ -62,6 +63,7 @@ type Options struct {
 	// Position is the LSN after which the stream starts, or 0 before the initial copy.
 	Position         pg.LSN
 	PreparesToResend []pg.LSN // ascending, below Position
+	PreparedLSNs     []pg.LSN // of the Prepare entries below Position whose verdicts are sent
 	PendingCopies    []entry.PendingCopy
 	Staged           []protocol.StagedTables
 	SkippedLSNs      []pg.LSN
@@ -108,9 +110,9 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if err != nil {
 		return err
 	}
-	output := newFilterStage(filter, o.Send)
+	output := newFilterStage(filter, o.newTwoPhaseStage(o.Send))
 	if !o.IsTwoPhase {
-		output = newResolver(ctx, o.getLogSource(), output)
+		output = newResolver(ctx, o.getLogSource(), newFilterStage(filter, o.Send))
 	}
 	if err := readPrepares(ctx, o.getLogSource(), o.PreparesToResend, output); err != nil {
 		return err

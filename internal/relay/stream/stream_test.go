@@ -64,6 +64,7 @@ func createLog(t *testing.T) *changelog.Log {
 	if err != nil {
 		t.Fatal(err)
 	}
+	log.SetUnresolved(180, []pg.LSN{130})
 	return log
 }
 
@@ -73,10 +74,13 @@ func TestStreamEntries(t *testing.T) {
 		expected string
 	}{
 		"two-phase": {
-			Options{IsTwoPhase: true, Position: 130}, "p130 before_schema c140 ordinary r150 k160 k170 k190",
+			Options{IsTwoPhase: true, Position: 130, PreparedLSNs: []pg.LSN{100, 110}}, "p130 before_schema c140 ordinary r150 k170 k190",
 		},
-		"owed prepares": {
-			Options{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100, 130}}, "p100 undone p130 before_schema r150 k160 k170 k190",
+		"prepares to resend": {
+			Options{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100, 130}}, "p100 resolved undone p130 before_schema r150 k190",
+		},
+		"verdict in a later buffer": {
+			Options{IsTwoPhase: true, Position: 1}, "p100 resolved undone p110 resolved cached p120 resolved large p130 before_schema c140 ordinary r150 k160 k170 k190",
 		},
 		"at commit": {
 			Options{Position: 1}, "c140 ordinary c160 large c170 cached c190 before_schema",
@@ -98,6 +102,9 @@ func TestStreamEntries(t *testing.T) {
 					case entry.MessageBegin:
 						err = entry.ParseBegin(message, &header)
 						received = append(received, fmt.Sprintf("%c%d", header.Kind, uint64(header.LSN)))
+						if header.IsResolved {
+							received = append(received, "resolved")
+						}
 					case entry.MessageInsert:
 						row, err = entry.ParseRow(message)
 						received = append(received, strings.TrimSpace(string(entry.Value(row.New).GetData())))

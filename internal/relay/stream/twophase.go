@@ -1,0 +1,98 @@
+package stream
+
+import (
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+// twoPhaseEditor edits the output of a filter in place. It removes the empty verdicts of transactions that the
+// subscriber has not received, which would otherwise tie it to a part of the history that is outside its slice. It
+// sets entry.Header.IsResolved unless the verdict is in the same buffer, where deferring the PREPARE gains nothing.
+type twoPhaseEditor struct {
+	isResolved func(prepareLSN pg.LSN) bool
+	// marksAllResolved also marks a PREPARE whose verdict is in the same buffer.
+	marksAllResolved bool
+	isAwaited        map[pg.LSN]bool          // by prepare LSN
+	unmarkedBegins   map[pg.LSN]entry.Message // of the Prepare entries in the current buffer
+	heldBegin        []byte                   // of a verdict that is not awaited, if the last buffer ended with it
+}
+
+func (o *Options) newTwoPhaseStage(next stage) stage {
+	editor := &twoPhaseEditor{
+		isResolved: o.Log.HasVerdict, marksAllResolved: o.IsCoalescing, isAwaited: map[pg.LSN]bool{}, unmarkedBegins: map[pg.LSN]entry.Message{},
+	}
+	for _, lsn := range o.PreparedLSNs {
+		editor.isAwaited[lsn] = true
+	}
+	return func(messages []byte) error {
+		messages, err := editor.editMessages(messages)
+		if err != nil || len(messages) == 0 {
+			return err
+		}
+		return next(messages)
+	}
+}
+
+func (e *twoPhaseEditor) editMessages(messages []byte) ([]byte, error) {
+	if e.heldBegin != nil {
+		messages = append(e.heldBegin, messages...)
+		e.heldBegin = nil
+	}
+	output := messages[:0]
+	for len(messages) > 0 {
+		message, rest, err := entry.CutMessage(messages)
+		if err != nil {
+			return nil, err
+		}
+		messages = rest
+		start := len(output)
+		output = append(output, message...)
+		message = output[start:]
+		if message.GetKind() != entry.MessageBegin {
+			continue
+		}
+		isNeeded, err := e.observeBegin(message)
+		switch {
+		case err != nil:
+			return nil, err
+		case isNeeded:
+		case len(messages) == 0:
+			e.heldBegin = slices.Clone(message)
+			output = output[:start]
+		case entry.Message(messages).GetKind() == entry.MessageEnd:
+			messages = messages[entry.MessageHeaderSize:]
+			output = output[:start]
+		}
+	}
+	for lsn, begin := range e.unmarkedBegins {
+		if e.isResolved(lsn) {
+			entry.MarkResolved(begin)
+		}
+	}
+	clear(e.unmarkedBegins)
+	return output, nil
+}
+
+// observeBegin reports whether the subscriber needs the entry even if that is empty.
+func (e *twoPhaseEditor) observeBegin(begin entry.Message) (isNeeded bool, err error) {
+	var header entry.Header
+	if err = entry.ParseBegin(begin, &header); err != nil {
+		return false, err
+	}
+	switch header.Kind {
+	case entry.Prepare:
+		e.isAwaited[header.LSN] = true
+		e.unmarkedBegins[header.LSN] = begin
+	case entry.CommitPrepared, entry.RollbackPrepared:
+		isNeeded = e.isAwaited[header.PrepareLSN]
+		delete(e.isAwaited, header.PrepareLSN)
+		if !e.marksAllResolved {
+			delete(e.unmarkedBegins, header.PrepareLSN)
+		}
+		return isNeeded, nil
+	default:
+	}
+	return true, nil
+}
