@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -83,7 +84,10 @@ func (w *entryWriter) finishSchemaChanges() error {
 		}
 		w.discardModels(&changed.change)
 	}
-	return nil
+	if w.header.Kind == entry.Copy {
+		return nil // finishCopy calls finishParents
+	}
+	return w.finishParents()
 }
 
 // addConstraints follows the last row of a table.

@@ -213,6 +213,9 @@ func (w *entryWriter) finishCopy() error {
 			return err
 		}
 	}
+	if err := w.finishParents(); err != nil {
+		return err
+	}
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
 	w.recorder.setSettings(store.Settings{
 		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, PreparesToResend: w.copy.preparesToResend,

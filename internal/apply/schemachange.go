@@ -18,6 +18,8 @@ type schemaState struct {
 	subscription *config.Subscription
 	// changedTables is indexed by the publisher's OID. Only the entry's transaction sees their definitions.
 	changedTables map[pg.OID]*changedTable
+	parents       map[pg.OID]*parentTable
+	detachedNames []schema.TableName
 	messageTables map[schema.TableName]bool // those of the current message
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName map[schema.TableName]*changedTable

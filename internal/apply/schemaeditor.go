@@ -6,10 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -72,18 +70,18 @@ func (e *schemaEditor) applyChanges() error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
-	announced := e.changes
-	// A table that an earlier change of the entry has created or renamed is visible only through changedTables.
-	if len(e.schema.changedTables) == 0 {
-		e.changes = slices.DeleteFunc(slices.Clone(announced), e.catalog.IsReadyForCopy)
+	for _, change := range e.changes {
+		if change.Parent != nil && change.After != nil {
+			e.schema.trackParent(change)
+		}
+	}
+	e.omitReadyTables()
+	for _, step := range []func() error{e.adoptParents, e.commitLabels, e.acceptVacatedNames} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
 	e.discardModels(e.changes...)
-	if err := e.commitLabels(); err != nil {
-		return err
-	}
-	if err := e.acceptVacatedNames(); err != nil {
-		return err
-	}
 	if err := e.runRequired(func(g *ddl.Generator) { g.RenameNamespaces(e.changes...) }); err != nil {
 		return err
 	}
@@ -93,37 +91,40 @@ func (e *schemaEditor) applyChanges() error {
 		}
 	}
 	e.catalog = nil
-	if err := e.acceptDroppedTables(); err != nil {
-		return err
-	}
-	err := e.runRequired(func(g *ddl.Generator) {
-		g.DropTables(e.changes...)
-		g.RenameTables(e.changes...)
-	})
+	err := e.assignTableNames()
 	remaining := slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool { return change.After == nil })
-	// A detached table takes its rows before they are removed from its former root.
-	isDetached := func(change *schema.TableChange) bool { return change.Rows == schema.RowsDetached }
-	for _, isFirstPass := range []bool{true, false} {
-		for _, change := range remaining {
-			if err == nil && isDetached(change) == isFirstPass {
-				err = e.selectChanges(change).applyTableChange(change, remaining)
-			}
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return e.selectChanges(announced...).detachFormerPartitions()
-}
-
-// acceptDroppedTables keeps the fileChecker from reporting the tables that the applier drops.
-func (e *schemaEditor) acceptDroppedTables() (err error) {
-	for _, change := range e.changes {
-		if err == nil && change.After == nil && e.mode == config.SchemaChangesAll {
-			err = e.executeSQL("SELECT pgfanout.accept_table(dropped) FROM to_regclass($1) dropped WHERE dropped IS NOT NULL", change.Before.Table.Name.Quote())
+	slices.SortStableFunc(remaining, func(a, b *schema.TableChange) int { return getChangeRank(a) - getChangeRank(b) })
+	for _, change := range remaining {
+		if parent := e.schema.parents[change.GetTableOID()]; err == nil && change.Parent != nil {
+			err = e.selectChanges(parent.change).applyParentChange(parent)
+		} else if err == nil {
+			delete(e.schema.parents, change.GetTableOID())
+			err = e.selectChanges(change).applyTableChange(change, remaining)
 		}
 	}
 	return err
+}
+
+// getChangeRank orders the changes of a message. Parents release their former partitions before any column changes.
+// A detached table takes its rows before they are removed from its former root. A new partition takes its columns
+// from a parent that has already changed.
+func getChangeRank(change *schema.TableChange) int {
+	return slices.Index([]bool{change.Parent != nil, change.Rows == schema.RowsDetached, change.Before != nil, true}, true)
+}
+
+// omitReadyTables removes the changes that only announce a copy, for an operator's table that needs no statement.
+func (e *schemaEditor) omitReadyTables() {
+	// A table that an earlier change of the entry has created or renamed is visible only through changedTables.
+	if len(e.schema.changedTables) == 0 {
+		e.changes = slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool {
+			if !e.catalog.IsReadyForCopy(change) {
+				return false
+			}
+			table := e.catalog.Tables[change.After.Table.Name]
+			return e.isHandedOver(table.Name) || !table.IsPartition && !table.HasChildren &&
+				(table.Follows(change.GetTableOID()) || change.IsListed && table.Ownership.State == store.ObjectLocal)
+		})
+	}
 }
 
 // applyTableChange changes one table. allChanges are those of the message.
@@ -138,13 +139,15 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 	}
 	changed.setBaseline(existing, change)
 	e.schema.assignName(changed, change)
-	if err = e.runOptional(func(g *ddl.Generator) { g.CreateTable(change) }); err != nil {
-		return e.addConstraintsToRepair(err, change)
+	if existing == nil && change.Rows != schema.RowsKept && e.mode != config.SchemaChangesNone {
+		if existing, err = e.createTable(change); err != nil {
+			return err
+		}
 	}
 	isFullyPublished := change.IsFullyPublished // findOwnTable can change it
 	table, err := e.findOwnTable(change)
 	if table != nil && err == nil && !isFullyPublished {
-		err = e.executeSQL("INSERT INTO pgfanout.partially_published_tables VALUES ($1, $2::oid) ON CONFLICT DO NOTHING", e.store.ID, table.OID)
+		err = e.store.MarkPartiallyPublished(e.sessionContext, table.OID)
 	}
 	if table == nil || err != nil {
 		return err
@@ -162,7 +165,7 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 	if err = e.alterColumns(change, changed, isEmpty); err != nil {
 		return err
 	}
-	err = e.runOptional(func(g *ddl.Generator) { g.CreatePartitions(change) })
+	err = e.followMembers(change)
 	if err == nil && change.Rows == schema.RowsDetached {
 		err = e.moveDetachedRows(change, allChanges)
 	}
@@ -172,60 +175,53 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 	return e.recordNewColumns(change, existing)
 }
 
-// findOwnTable returns the subscriber's table, or nil if it is missing or has rows from elsewhere; a row
-// change or the copy then reports that. It empties the table of one that the publisher has created.
-func (e *schemaEditor) findOwnTable(change *schema.TableChange) (*ddl.Table, error) {
+// createTable creates the table of a change. It returns that table if its columns are those of its parent, and
+// nil if they are the publisher's.
+func (e *schemaEditor) createTable(change *schema.TableChange) (*ddl.Table, error) {
+	name := change.After.Table.Name
+	if kind, err := e.findNameOccupant(name); err != nil {
+		return nil, err
+	} else if kind != "" {
+		return nil, newOccupiedNameError(kind, name, "which is not a table")
+	}
+	hasParent, err := e.createPartitionTable(change)
+	if err == nil && !hasParent {
+		err = e.runRequired(func(g *ddl.Generator) { g.CreateTable(change) })
+	}
+	if err != nil {
+		return nil, e.addConstraintsToRepair(err, change)
+	}
 	table, err := e.readTable(change)
-	switch {
-	case table == nil && err == nil && change.Rows == schema.RowsDetached:
-		return nil, e.requestCopy(change, "it was detached from a published table")
-	case table == nil:
-		return nil, err
-	case table.IsReplicated:
-		guard, err := e.findTableGuard(table)
-		if err != nil {
-			return nil, err
-		}
-		change.IsFullyPublished = change.IsFullyPublished && guard == nil
-	}
-	if change.Rows == schema.RowsCreated || change.Rows == schema.RowsDetached && !table.IsPartition {
-		return table, e.emptyTable(change, table)
-	}
-	if table.IsReplicated || change.Rows == schema.RowsDetached {
-		return table, nil
-	}
-	if hasRows, err := e.hasMatchingRows(table, "true"); hasRows || err != nil {
-		return nil, err
-	}
-	return table, nil
-}
-
-// findTableGuard returns nil if the stream may replace all rows of a table that is fully published.
-func (e *schemaEditor) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
-	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
-	if err != nil {
-		return nil, err
-	}
-	return e.findGuard(located, true)
-}
-
-// emptyTable deletes the rows that a dropped table of the same name has left.
-func (e *schemaEditor) emptyTable(change *schema.TableChange, table *ddl.Table) error {
-	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
 	if err == nil {
-		err = e.requireReplaceable(located)
+		err = e.recordOwnership(table, store.ObjectCreated, change.GetTableOID())
 	}
-	if err != nil {
-		return err
+	if !hasParent {
+		return nil, err
 	}
-	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
-		return err
+	return table, err
+}
+
+// getOwnerSQL returns the statement that gives the applier's role a table that an operator creates.
+func (e *schemaEditor) getOwnerSQL(name schema.TableName) string {
+	return "ALTER TABLE " + name.Quote() + " OWNER TO " + pg.QuoteIdentifier(e.store.Conn.Config().User)
+}
+
+// readPartitions returns the subscriber's tables that have the names of partitions and of their parents.
+func (e *schemaEditor) readPartitions(partitions []schema.Partition) (map[schema.TableName]*ddl.Table, error) {
+	selected := e.selectChanges(&schema.TableChange{Partitions: partitions})
+	if err := selected.readCatalog(); err != nil {
+		return nil, err
 	}
-	if !change.IsFullyPublished {
-		return failure.New(failure.CodeCopyRequired, "it is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
-			"because not all changes are published: move them to another table, or replace them").WithTable(table.Name)
+	return selected.catalog.Tables, nil
+}
+
+// readTables returns those of the named tables that the subscriber has.
+func (e *schemaEditor) readTables(names ...schema.TableName) (map[schema.TableName]*ddl.Table, error) {
+	partitions := make([]schema.Partition, len(names))
+	for index, name := range names {
+		partitions[index].Name = name
 	}
-	return e.executeSQL("DELETE FROM " + table.GetSQLName())
+	return e.readPartitions(partitions)
 }
 
 // readTable returns the subscriber's table of the change's new name, or nil.
@@ -248,10 +244,15 @@ func (e *schemaEditor) readCatalog() error {
 	for _, table := range catalog.Tables {
 		oids = append(oids, table.OID)
 	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
+	if err != nil {
+		return err
+	}
 	records, err := e.store.ReadTableRecords(e.sessionContext, oids...)
 	for _, table := range catalog.Tables {
 		table.IsReplicated = records[table.OID].IsReplicated
 		table.Records = records[table.OID].Columns
+		table.Ownership = ownerships[table.OID]
 	}
 	e.catalog = catalog
 	if err != nil {

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,17 +9,19 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 )
 
 func (e *schemaEditor) generateStatements(generate func(*ddl.Generator)) (*ddl.Generator, error) {
 	if err := e.readCatalog(); err != nil {
 		return nil, err
 	}
-	generator := &ddl.Generator{Catalog: e.catalog, LocksParents: true, FollowsAll: e.mode == config.SchemaChangesAll}
+	generator := &ddl.Generator{Catalog: e.catalog, FollowsAll: e.mode == config.SchemaChangesAll}
 	generate(generator)
 	if len(generator.Statements) > 0 {
 		e.catalog = nil
@@ -60,7 +63,34 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 			err = describeRefusal(e.executeStatement(statement), generator.Statements)
 		}
 	}
-	if refusal, isRefusal := errors.AsType[*failure.Error](err); isRefusal && len(e.changes) == 1 && e.changes[0].After != nil {
+	return e.addTableToRefusal(e.addExtensionsToRefusal(err, generator.Catalog))
+}
+
+// runSQL is runRequired for one statement.
+func (e *schemaEditor) runSQL(sql string) error {
+	return e.runRequired(func(g *ddl.Generator) { g.Statements = append(g.Statements, ddl.Statement{SQL: sql}) })
+}
+
+// typeExtensions names the extensions of the supported types that are not named after theirs.
+var typeExtensions = map[string]string{"geometry": "postgis", "geography": "postgis", "halfvec": "vector", "sparsevec": "vector"}
+
+// addExtensionsToRefusal starts the repair SQL of err with the extensions whose types catalog lacks.
+func (e *schemaEditor) addExtensionsToRefusal(err error, catalog *ddl.Catalog) error {
+	refusal, isFailure := errors.AsType[*failure.Error](err)
+	if !isFailure || refusal.RepairSQL == "" || len(e.changes) != 1 || e.changes[0].After == nil {
+		return err
+	}
+	for _, used := range e.changes[0].After.Table.ListTypes() {
+		if used.Kind == schema.KindBase && used.OID >= pg.FirstNormalOID && catalog.Types[used.GetName()] == nil {
+			refusal = refusal.WithRepairSQL(store.GetExtensionSQL(cmp.Or(typeExtensions[used.Name], used.Name), used.Namespace) + "; " + refusal.RepairSQL)
+		}
+	}
+	return refusal
+}
+
+// addTableToRefusal names the editor's table in a failure.
+func (e *schemaEditor) addTableToRefusal(err error) error {
+	if refusal, isFailure := errors.AsType[*failure.Error](err); isFailure && len(e.changes) == 1 && e.changes[0].After != nil {
 		return refusal.WithTable(e.changes[0].After.Table.Name)
 	}
 	return err
@@ -72,17 +102,29 @@ func (e *schemaEditor) executeStatement(statement ddl.Statement) error {
 			e.store.ID, statement.ConcurrentIndex, statement.SQL)
 	}
 	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, statement)
-	if ignoredErr != nil {
-		e.logger.Warn("omitted a schema change", "statement", toUTF8(e.info.Encoding, statement.SQL), "cause", toUTF8(e.info.Encoding, describeCause(ignoredErr)))
-	} else if err == nil {
-		e.logger.Info("changed the schema", "statement", toUTF8(e.info.Encoding, statement.SQL), "lsn", e.header.LSN)
+	if err == nil {
+		e.logStatement(statement.SQL, ignoredErr)
 	}
 	return err
 }
 
+// logStatement reports a statement that has succeeded, or has failed with ignoredErr.
+func (e *schemaEditor) logStatement(sql string, ignoredErr error) {
+	if ignoredErr != nil {
+		e.logger.Warn("omitted a schema change", "statement", toUTF8(e.info.Encoding, sql), "cause", toUTF8(e.info.Encoding, describeCause(ignoredErr)))
+	} else {
+		e.logger.Info("changed the schema", "statement", toUTF8(e.info.Encoding, sql), "lsn", e.header.LSN)
+	}
+}
+
+// isRefusal reports whether the subscriber has rejected a statement for another cause than a lock.
+func isRefusal(err error) bool {
+	return err != nil && isRejection(err) && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable)
+}
+
 // describeRefusal turns the subscriber's rejection of one of statements into a failure with all of them.
 func describeRefusal(err error, statements []ddl.Statement) error {
-	if err == nil || !isRejection(err) || sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+	if !isRefusal(err) {
 		return err
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s", describeCause(err)).WithRepairSQL(ddl.FormatScript(statements))

@@ -2,14 +2,17 @@ package publication
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication/nodetree"
+	"pgfanout/internal/publication/rowfilter"
 )
 
 // Rows of pg_collation and pg_opclass.
@@ -20,8 +23,13 @@ const (
 	oidOperatorClassOID = 1981
 )
 
+// patternOperatorClasses holds text_pattern_ops, varchar_pattern_ops and bpchar_pattern_ops for B-trees.
+var patternOperatorClasses = []pg.OID{4217, 4218, 4219}
+
 // textOperatorClasses holds text_ops, text_pattern_ops and varchar_pattern_ops for B-trees.
 var textOperatorClasses = []pg.OID{3126, 4217, 4218}
+
+var errOutsideSlice = errors.New("the row filters reject every row of the partition")
 
 // findBound returns the condition that selects exactly the rows of a partition among those of the target,
 // or nil if no such condition on the published columns is known.
@@ -54,7 +62,7 @@ func (t *Table) FormatRetainedCondition() string {
 // findBoundTerms is findBound among the rows of the partition's parent.
 func (t *Table) findBoundTerms(partition schema.Relation) (terms []schema.BoundTerm, isExact bool) {
 	parent := t.members[partition.Parent]
-	values, err := parsePartitionValues(parent, partition)
+	values, err := t.parseBound(partition)
 	if err != nil || values.Strategy == schema.PartitionByHash {
 		return nil, false
 	}
@@ -66,7 +74,9 @@ func (t *Table) findBoundTerms(partition schema.Relation) (terms []schema.BoundT
 		if sibling.Parent != partition.Parent || sibling.Table.OID == partition.Table.OID {
 			continue
 		}
-		if values, err = parsePartitionValues(parent, sibling); err != nil {
+		if values, err = t.parseBound(sibling); errors.Is(err, errOutsideSlice) {
+			continue
+		} else if err != nil {
 			return nil, false
 		}
 		terms = append(terms, schema.BoundTerm{Columns: columns, Values: values, IsNegated: true})
@@ -82,10 +92,12 @@ func (t *Table) findBoundColumns(parent schema.Relation) (columns []schema.Bound
 		if t.Table.FindColumn(column.Name) < 0 || !t.isComparedPortably(baseType, key.Columns[index], key.Strategy) {
 			return nil
 		}
-		bound := schema.BoundColumn{Name: column.Name, TypeName: baseType.Name, IsCollatable: key.Columns[index].Collation != 0}
+		bound := schema.BoundColumn{Name: column.Name, TypeName: baseType.Name}
 		if baseType.Kind == schema.KindEnum {
 			bound.TypeName = "text"
-			bound.IsCollatable = true
+		}
+		if baseType.Kind == schema.KindEnum || key.Columns[index].Collation != 0 {
+			bound.Encoding = t.database.Encoding
 		}
 		columns = append(columns, bound)
 	}
@@ -95,22 +107,27 @@ func (t *Table) findBoundColumns(parent schema.Relation) (columns []schema.Bound
 // isComparedPortably reports whether every server gives the same result as the publisher's partition key,
 // with the type's default operators and the C collation.
 func (t *Table) isComparedPortably(baseType *schema.Type, column schema.PartitionColumn, strategy schema.PartitionStrategy) bool {
-	isText := baseType.OID == datum.TextOID || baseType.OID == datum.VarcharOID
 	switch {
-	case column.OperatorClass >= pg.FirstNormalOID, column.Collation >= pg.FirstNormalOID:
+	case !hasOwnOperatorClass(baseType, column, strategy), column.Collation >= pg.FirstNormalOID:
 		return false
 	case baseType.Kind == schema.KindEnum:
 		return strategy == schema.PartitionByList
 	case baseType.OID >= pg.FirstNormalOID, baseType.Kind != schema.KindBase:
 		return false
-	case isText && !slices.Contains(textOperatorClasses, column.OperatorClass), column.OperatorClass == oidOperatorClassOID && baseType.Name != "oid":
-		return false // the operator class belongs to a binary-coercible type
 	case column.Collation == 0, strategy == schema.PartitionByList:
 		return true // every built-in collation is deterministic
 	case column.Collation == defaultCollationOID:
 		return t.database.LocaleProvider == 'b' || t.database.LocaleProvider == 'c' && (t.database.Collate == "C" || t.database.Collate == "POSIX")
 	}
 	return column.Collation == cCollationOID || column.Collation == posixCollationOID
+}
+
+// hasOwnOperatorClass is false for a user-defined operator class, and for a B-tree class of a binary-coercible type.
+func hasOwnOperatorClass(baseType *schema.Type, column schema.PartitionColumn, strategy schema.PartitionStrategy) bool {
+	if strategy != schema.PartitionByHash && (baseType.OID == datum.TextOID || baseType.OID == datum.VarcharOID) {
+		return slices.Contains(textOperatorClasses, column.OperatorClass)
+	}
+	return column.OperatorClass < pg.FirstNormalOID && (column.OperatorClass != oidOperatorClassOID || baseType.Name == "oid")
 }
 
 // listPartitionColumns returns the columns of a table's partition key, or nil if it is unknown or has an expression.
@@ -143,52 +160,104 @@ func (r *route) isKeyUniqueInTarget() bool {
 	return true
 }
 
-// parsePartitionValues converts the PartitionBoundSpec node of a partition.
-func parsePartitionValues(parent, partition schema.Relation) (values schema.PartitionValues, err error) {
+// parseBound returns the bound of a member below the target, without the list values that the row filters reject.
+// It returns errOutsideSlice if they reject all.
+func (t *Table) parseBound(partition schema.Relation) (schema.PartitionValues, error) {
+	parent := t.members[partition.Parent]
+	if t.CopyFilters == nil {
+		return parsePartitionValues(parent, partition, nil)
+	}
 	columns := listPartitionColumns(parent)
-	if columns == nil || partition.Definition == nil {
-		return values, fmt.Errorf("the partition key is unknown or has an expression: %w", datum.ErrUnsupported)
+	if columns == nil {
+		return schema.PartitionValues{}, fmt.Errorf("a row filter cannot be compared with a key expression: %w", datum.ErrUnsupported)
+	}
+	key := parent.Definition.PartitionKey
+	return parsePartitionValues(parent, partition, func(values rowfilter.ValueRange) bool {
+		values.Column = t.relation.Columns[t.relation.FindColumn(columns[0].Name)]
+		return !t.isComparedPortably(values.Column.Type.GetBaseType(), key.Columns[0], key.Strategy) ||
+			slices.ContainsFunc(t.CopyFilters, func(filter RowFilter) bool { return rowfilter.MayMatch(filter.Tree, t.database, values) })
+	})
+}
+
+// isOutsideSlice reports whether the row filters reject every row of a member.
+func (t *Table) isOutsideSlice(oid pg.OID) bool {
+	for ; t.CopyFilters != nil && oid != t.Table.OID && t.members[oid].Table != nil; oid = t.members[oid].Parent {
+		if _, err := t.parseBound(t.members[oid]); errors.Is(err, errOutsideSlice) {
+			return true
+		}
+	}
+	return false
+}
+
+// parsePartitionValues converts the PartitionBoundSpec node of a partition. Unless it is nil, isInSlice selects
+// values of the first key column. The result is the zero value after an error.
+func parsePartitionValues(parent, partition schema.Relation, isInSlice func(rowfilter.ValueRange) bool) (schema.PartitionValues, error) {
+	if parent.Definition == nil || len(parent.Definition.PartitionKey.Columns) == 0 || partition.Definition == nil {
+		return schema.PartitionValues{}, fmt.Errorf("the partition key is unknown: %w", datum.ErrUnsupported)
 	}
 	node, err := nodetree.Parse(partition.Definition.PartitionBound)
 	if err != nil {
-		return values, err
+		return schema.PartitionValues{}, err
 	}
+	key := parent.Definition.PartitionKey
 	reader := nodetree.Reader{Node: node}
-	values = schema.PartitionValues{
-		Strategy: parent.Definition.PartitionKey.Strategy, IsDefault: reader.ReadBool("is_default"),
+	values := schema.PartitionValues{
+		Strategy: key.Strategy, IsDefault: reader.ReadBool("is_default"),
 		Modulus: int(reader.ReadInteger("modulus")), Remainder: int(reader.ReadInteger("remainder")),
 	}
+	firstValues := map[*[]schema.BoundValue]entry.Value{}
 	for field, list := range map[string]*[]schema.BoundValue{"listdatums": &values.List, "lowerdatums": &values.Lower, "upperdatums": &values.Upper} {
 		for index, element := range reader.ReadNodes(field) {
-			value, err := parseBoundValue(element, columns[index%len(columns)].Type)
-			if err != nil {
-				return values, err
+			var columnType *schema.Type
+			if columnIndex := parent.Table.FindColumnByNumber(key.Columns[index%len(key.Columns)].Number); columnIndex >= 0 {
+				columnType = parent.Table.Columns[columnIndex].Type
 			}
-			*list = append(*list, value)
+			value, encoded, err := parseBoundValue(element, columnType)
+			if err != nil {
+				return schema.PartitionValues{}, err
+			}
+			if index == 0 {
+				firstValues[list] = encoded
+			}
+			if list != &values.List || isInSlice == nil || isInSlice(rowfilter.ValueRange{Lower: encoded, Upper: encoded, IsUpperInclusive: true}) {
+				*list = append(*list, value)
+			}
 		}
 	}
-	return values, reader.Err
+	limits := rowfilter.ValueRange{Lower: firstValues[&values.Lower], Upper: firstValues[&values.Upper], IsUpperInclusive: len(key.Columns) > 1}
+	switch {
+	case reader.Err != nil:
+		return schema.PartitionValues{}, reader.Err
+	case isInSlice == nil || values.IsDefault:
+	case key.Strategy == schema.PartitionByList && len(values.List) == 0, key.Strategy == schema.PartitionByRange && !isInSlice(limits):
+		return schema.PartitionValues{}, errOutsideSlice
+	}
+	return values, nil
 }
 
-// parseBoundValue converts a PartitionRangeDatum or Const node.
-func parseBoundValue(node *nodetree.Node, columnType *schema.Type) (schema.BoundValue, error) {
+// parseBoundValue converts a PartitionRangeDatum or Const node. columnType is nil for an expression. encoded is nil
+// for MINVALUE and MAXVALUE.
+func parseBoundValue(node *nodetree.Node, columnType *schema.Type) (_ schema.BoundValue, encoded entry.Value, _ error) {
 	reader := nodetree.Reader{Node: node}
 	if node.Type == "PARTITIONRANGEDATUM" {
 		switch kind := reader.ReadInteger("kind"); {
 		case kind < 0:
-			return schema.BoundValue{Kind: schema.BoundMinimum}, nil
+			return schema.BoundValue{Kind: schema.BoundMinimum}, nil, nil
 		case kind > 0:
-			return schema.BoundValue{Kind: schema.BoundMaximum}, nil
+			return schema.BoundValue{Kind: schema.BoundMaximum}, nil, nil
 		}
 		reader.Node = reader.ReadNode("value")
 	}
 	if reader.ReadBool("constisnull") {
-		return schema.BoundValue{Kind: schema.BoundNull}, reader.Err
+		return schema.BoundValue{Kind: schema.BoundNull}, entry.AppendNull(nil), reader.Err
+	}
+	if columnType = cmp.Or(columnType, rowfilter.DescribeType(pg.OID(reader.ReadInteger("consttype")))); columnType == nil {
+		return schema.BoundValue{}, nil, fmt.Errorf("the type of a key expression: %w", datum.ErrUnsupported)
 	}
 	sent, err := nodetree.ConvertConstant(reader.Node, columnType)
 	if err != nil {
-		return schema.BoundValue{}, err
+		return schema.BoundValue{}, nil, err
 	}
 	text, err := datum.AppendText(nil, columnType, sent)
-	return schema.BoundValue{Text: string(text)}, cmp.Or(reader.Err, err)
+	return schema.BoundValue{Text: string(text)}, entry.AppendValue(nil, sent), cmp.Or(reader.Err, err)
 }

@@ -3,6 +3,7 @@ package publication
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"pgfanout/internal/format/schema"
@@ -36,35 +37,75 @@ func (t *Table) listMembers() []schema.Relation {
 
 // newTableChange compares two versions of a target. previous may be nil.
 func newTableChange(previous, target *Table) schema.TableChange {
-	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished}
-	if previous == nil {
-		return change
-	}
-	change.Before = previous.Describe()
-	for _, column := range previous.Table.Columns {
-		if target.relation.FindColumnByNumber(column.Number) < 0 {
-			change.DroppedColumns = append(change.DroppedColumns, column.Number)
-		}
+	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished, IsListed: target.isListed}
+	if previous != nil {
+		change.Before = previous.Describe()
+		change.DroppedColumns = listDroppedColumns(previous.Table, target.relation)
 	}
 	return change
 }
 
-// listNewPartitions returns the members of target, including itself, that are partitions and that previous lacks.
-func listNewPartitions(state *schema.State, previous, target *Table) (partitions []schema.Partition) {
+// listDroppedColumns returns the numbers of the columns of earlier that relation, which has all columns, lacks.
+func listDroppedColumns(earlier, relation *schema.Table) (numbers []int16) {
+	for _, column := range earlier.Columns {
+		if relation.FindColumnByNumber(column.Number) < 0 {
+			numbers = append(numbers, column.Number)
+		}
+	}
+	return numbers
+}
+
+// describePartition returns a partition without its bound.
+func describePartition(parent, child schema.Relation) schema.Partition {
+	partition := schema.Partition{OID: child.Table.OID, Name: child.Table.Name, Parent: parent.Table.Name}
+	if parent.Definition == nil {
+		return partition
+	}
+	partition.KeyColumns = make([]string, len(parent.Definition.PartitionKey.Columns))
+	for position, column := range parent.Definition.PartitionKey.Columns {
+		if index := parent.Table.FindColumnByNumber(column.Number); index >= 0 {
+			partition.KeyColumns[position] = parent.Table.Columns[index].Name
+		}
+	}
+	return partition
+}
+
+// publishesKey reports whether the bound of a partition consists of values of published columns.
+func (t *Table) publishesKey(partition schema.Partition) bool {
+	return !slices.ContainsFunc(partition.KeyColumns, func(name string) bool { return t.Table.FindColumn(name) < 0 && (name != "" || t.hasColumnList) })
+}
+
+// listChangedPartitions returns the partitions below target that are new to the slice, or whose name or bound
+// differs from that in previous, which may be nil.
+func listChangedPartitions(previous, target *Table) (partitions []schema.Partition) {
+	hasSameFilters := previous != nil && areFiltersEqual(previous.CopyFilters, target.CopyFilters)
 	for _, member := range target.listMembers() {
-		if previous != nil && previous.members[member.Table.OID].Table != nil {
+		oid := member.Table.OID
+		var earlier schema.Relation
+		if previous != nil {
+			earlier = previous.members[oid]
+		}
+		hasSameDefinition := earlier.Table != nil && earlier.Table.Name == member.Table.Name && hasSameBound(earlier, member)
+		if oid == target.Table.OID || hasSameDefinition && hasSameFilters || target.isOutsideSlice(oid) {
 			continue
 		}
-		parent := state.Relations.Get(member.Parent)
-		values, err := parsePartitionValues(parent, member)
+		values, err := target.parseBound(member)
 		if err != nil {
 			continue
 		}
-		partition := schema.Partition{Name: member.Table.Name, Parent: parent.Table.Name, Values: values}
-		for _, column := range listPartitionColumns(parent) {
-			partition.KeyColumns = append(partition.KeyColumns, column.Name)
+		partition := describePartition(target.members[member.Parent], member)
+		partition.Values = values
+		if earlier.Table != nil && !previous.isOutsideSlice(oid) {
+			earlierValues, _ := previous.parseBound(earlier) // the zero value differs from every bound
+			partition.HasNewBound = earlier.Parent == member.Parent && !reflect.DeepEqual(earlierValues, values)
+			if hasSameDefinition && !partition.HasNewBound {
+				continue
+			}
+			if earlier.Table.Name != partition.Name {
+				partition.FormerName = earlier.Table.Name
+			}
 		}
-		if !slices.ContainsFunc(partition.KeyColumns, func(name string) bool { return target.Table.FindColumn(name) < 0 }) {
+		if target.publishesKey(partition) {
 			partitions = append(partitions, partition)
 		}
 	}
@@ -72,17 +113,19 @@ func listNewPartitions(state *schema.State, previous, target *Table) (partitions
 }
 
 // listRemovedPartitions returns a removal for each source of previous that target lacks.
-func listRemovedPartitions(state *schema.State, previous, target *Table) (removals []schema.Removal) {
+func (f *Filter) listRemovedPartitions(previous, target *Table) (removals []schema.Removal) {
 	for _, source := range previous.Sources {
-		if target.members[source.Table.OID].Table != nil {
+		if target.members[source.Table.OID].Table != nil || previous.isOutsideSlice(source.Table.OID) {
 			continue
 		}
 		removal := schema.Removal{
-			Partition: source.Table.Name, Bound: renameBound(previous.findBound(source.Table.OID), previous.Table, target.Table),
+			OID: source.Table.OID, Partition: source.Table.Name, Bound: renameBound(previous.findBound(source.Table.OID), previous.Table, target.Table),
 			IsUnpublished: source.Actions&schema.ActionDelete == 0,
 		}
-		if detached, exists := state.Relations.Find(source.Table.OID); exists {
+		if _, exists := f.state.Relations.Find(removal.OID); exists {
 			removal.Kind = schema.RemovalDetached
+		}
+		if detached := f.slice.byOID[removal.OID]; detached != nil {
 			removal.Partition = detached.Table.Name
 		}
 		removals = append(removals, removal)

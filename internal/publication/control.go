@@ -133,6 +133,9 @@ func (f *Filter) appendPartialTruncate(dst []byte, target *Table, sourceOIDs []p
 	}
 	change := newTableChange(target, target)
 	change.Removals = f.listRemovals(schema.RemovalTruncated, target, sourceOIDs)
+	if len(change.Removals) == 0 {
+		return dst
+	}
 	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change})
 }
 

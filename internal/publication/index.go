@@ -15,6 +15,7 @@ type slice struct {
 	byName     map[schema.TableName]*Table
 	byOID      map[pg.OID]*Table
 	bySource   map[pg.OID]member
+	parents    map[pg.OID]*parentTable
 }
 
 // member is a source with its target.
@@ -24,20 +25,23 @@ type member struct {
 }
 
 func newSlice() *slice {
-	return &slice{byName: map[schema.TableName]*Table{}, byOID: map[pg.OID]*Table{}, bySource: map[pg.OID]member{}}
+	return &slice{byName: map[schema.TableName]*Table{}, byOID: map[pg.OID]*Table{}, bySource: map[pg.OID]member{}, parents: map[pg.OID]*parentTable{}}
 }
 
 func (s *slice) cloneIndexes() *slice {
-	return &slice{missingErr: s.missingErr, byName: maps.Clone(s.byName), byOID: maps.Clone(s.byOID), bySource: maps.Clone(s.bySource)}
+	return &slice{missingErr: s.missingErr, byName: maps.Clone(s.byName), byOID: maps.Clone(s.byOID), bySource: maps.Clone(s.bySource), parents: maps.Clone(s.parents)}
 }
 
-// addTargets adds the targets of state and returns them, sorted by name.
-func (s *slice) addTargets(state *schema.State, publications []string) (targets []Table) {
-	targets, s.missingErr = ResolveSlice(state, publications)
-	for index := range targets {
-		s.addTarget(&targets[index])
+// addTargets adds the targets and the parents of state, and returns them.
+func (s *slice) addTargets(state *schema.State, publications []string) (added transition) {
+	selected, missingErr := selectPublications(state, publications)
+	s.missingErr = missingErr
+	added = transition{targets: resolveTargets(state, selected), parents: resolveParents(state, selected)}
+	for index := range added.targets {
+		s.addTarget(&added.targets[index])
 	}
-	return targets
+	maps.Copy(s.parents, added.parents)
+	return added
 }
 
 func (s *slice) addTarget(target *Table) {
@@ -47,6 +51,8 @@ func (s *slice) addTarget(target *Table) {
 		s.bySource[source.Table.OID] = member{target, source}
 	}
 }
+
+func (s *slice) findTarget(oid pg.OID) *Table { return s.byOID[oid] }
 
 func (s *slice) removeTarget(target *Table) {
 	delete(s.byName, target.Table.Name)
@@ -59,17 +65,26 @@ func (s *slice) removeTarget(target *Table) {
 // applyChange updates the slice from the state previous to the state next. It returns the targets
 // that change may affect, in their earlier and their later version. Unless change modifies one of
 // the publications, it resolves only the partition trees of the changed relations.
-func (s *slice) applyChange(previous, next *schema.State, change *schema.Change, publications []string) (replaced *slice, targets []Table) {
-	replaced = newSlice()
+func (s *slice) applyChange(previous, next *schema.State, change *schema.Change, publications []string) transition {
+	replaced := newSlice()
+	addTargets := func(state *schema.State) transition {
+		effect := s.addTargets(state, publications)
+		effect.replaced = replaced
+		return effect
+	}
 	before, _ := selectPublications(previous, publications)
 	if after, _ := selectPublications(next, publications); change.IsComplete || !reflect.DeepEqual(before, after) {
 		*s, *replaced = *replaced, *s
-		return replaced, s.addTargets(next, publications)
+		return addTargets(next)
 	}
 	var affected []schema.Relation
 	for _, oid := range listAffectedOIDs(previous, next, change) {
 		if relation, exists := next.Relations.Find(oid); exists {
 			affected = append(affected, relation)
+		}
+		if parent := s.parents[oid]; parent != nil {
+			replaced.parents[oid] = parent
+			delete(s.parents, oid)
 		}
 		if relation, existed := previous.Relations.Find(oid); existed {
 			if target := s.byName[relation.Table.Name]; target != nil {
@@ -78,7 +93,7 @@ func (s *slice) applyChange(previous, next *schema.State, change *schema.Change,
 			}
 		}
 	}
-	return replaced, s.addTargets(&schema.State{Database: next.Database, Publications: next.Publications, Relations: schema.NewRelationMap(affected...)}, publications)
+	return addTargets(&schema.State{Database: next.Database, Publications: next.Publications, Relations: schema.NewRelationMap(affected...)})
 }
 
 // listAffectedOIDs returns the relations of change, and all that share a partition tree with one of

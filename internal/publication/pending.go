@@ -84,6 +84,8 @@ func (f *Filter) chooseCopyMode(previous, target *Table, change *schema.Change) 
 	switch {
 	case f.findWideningConflict(previous, target, change) != "":
 		return entry.CopyModeHold
+	case previous == nil && f.isVisibleBeforeCopy(target, change):
+		return entry.CopyModeHold
 	case previous == nil:
 		return entry.CopyModeOmit
 	case hasReattachedPartition(target, change):
@@ -94,6 +96,26 @@ func (f *Filter) chooseCopyMode(previous, target *Table, change *schema.Change) 
 	default:
 		return entry.CopyModeHold
 	}
+}
+
+// isVisibleBeforeCopy reports whether readers of the slice would notice that a target which enters it lacks its
+// rows: it takes the name of another table, or is attached to a parent that was already published.
+func (f *Filter) isVisibleBeforeCopy(target *Table, change *schema.Change) bool {
+	replaced := f.details.replaced
+	isMoved := false
+	for _, ancestor := range listAncestors(f.state, target.members[target.Table.OID]) {
+		name := ancestor.Table.Name
+		isMoved = isMoved || slices.ContainsFunc(change.Relations, func(changed schema.Relation) bool { return changed.Table.OID == ancestor.Table.OID })
+		if replaced.byName[name] != nil {
+			return true
+		}
+		for _, parent := range replaced.parents {
+			if isMoved && parent.isPublished && parent.relation.Table.Name == name {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findWideningConflict tells why the earlier version of a target cannot stay in force after change, or returns "".
@@ -122,10 +144,10 @@ func (f *Filter) getMemberInForce(current member) member {
 	return current
 }
 
-// DescribeCopy returns the change that gives a subscriber what it lacks of the table under state.
-func (t *Table) DescribeCopy(state *schema.State) schema.TableChange {
+// DescribeCopy returns the change that gives a subscriber what it lacks of the table.
+func (t *Table) DescribeCopy() schema.TableChange {
 	change := newTableChange(nil, t)
 	change.Rows = schema.RowsCopied
-	change.Partitions = listNewPartitions(state, nil, t)
+	change.Partitions = listChangedPartitions(nil, t)
 	return change
 }

@@ -15,8 +15,9 @@ const firstUnvalidatedNotNullVersion = 18
 
 // transition is the effect of a Schema message on the slice.
 type transition struct {
-	replaced *slice  // the earlier versions of targets, and the targets that left the slice
-	targets  []Table // those that the message may affect, sorted by name
+	replaced *slice                  // the earlier versions of targets, and the targets that left the slice
+	targets  []Table                 // those that the message may affect, sorted by name
+	parents  map[pg.OID]*parentTable // those of the partition trees of targets
 }
 
 func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effect transition, err error) {
@@ -34,8 +35,7 @@ func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effe
 func (f *Filter) applyChange(change *schema.Change) transition {
 	previous := f.state
 	f.state = previous.Apply(change)
-	replaced, targets := f.slice.applyChange(previous, f.state, change, f.publications)
-	return transition{replaced: replaced, targets: targets}
+	return f.slice.applyChange(previous, f.state, change, f.publications)
 }
 
 func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error) {
@@ -69,7 +69,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	f.details.isUsed = true
 	f.details.change = change
 	f.details.replaced = effect.replaced
-	changes := listDroppedTables(change, effect.replaced)
+	changes := append(f.listDepartedTables(change, effect.replaced), f.describeParentChanges(effect)...)
 	var requireCopies []func([]byte) []byte
 	for index := range effect.targets {
 		target := &effect.targets[index]
@@ -116,10 +116,27 @@ func (f *Filter) isAwaitingCopy(target *Table) bool {
 	return f.excluded[target.Table.Name] || f.earlierTargets[target.Table.Name] != nil
 }
 
-func listDroppedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
-	for _, oid := range change.Dropped {
-		if dropped := replaced.byOID[oid]; dropped != nil && !slices.Contains(change.Withdrawn, oid) {
-			changes = append(changes, schema.TableChange{Before: dropped.Describe(), IsFullyPublished: dropped.IsFullyPublished})
+// listDepartedTables returns a change for each target and published parent that was dropped, or whose rows are no
+// longer published under any name.
+func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
+	addChange := func(departure schema.TableChange) {
+		oid := departure.GetTableOID()
+		departure.StillExists = f.state.Relations.Get(oid).Table != nil || slices.Contains(change.Withdrawn, oid)
+		changes = append(changes, departure)
+	}
+	isPresent := func(oid pg.OID) bool {
+		relation, exists := f.state.Relations.Find(oid)
+		return exists && (f.slice.parents[oid] != nil ||
+			slices.ContainsFunc(listAncestors(f.state, relation), func(ancestor schema.Relation) bool { return f.slice.byOID[ancestor.Table.OID] != nil }))
+	}
+	for _, oid := range slices.Sorted(maps.Keys(replaced.byOID)) {
+		if target := replaced.byOID[oid]; !isPresent(oid) {
+			addChange(schema.TableChange{Before: target.Describe(), IsFullyPublished: target.IsFullyPublished})
+		}
+	}
+	for _, oid := range slices.Sorted(maps.Keys(replaced.parents)) {
+		if parent := replaced.parents[oid]; parent.isPublished && !isPresent(oid) {
+			addChange(schema.TableChange{Before: parent.describe(), Rows: schema.RowsInPartitions, Parent: &schema.Parent{IsPublished: true}})
 		}
 	}
 	return changes
@@ -129,7 +146,7 @@ func listDroppedTables(change *schema.Change, replaced *slice) (changes []schema
 func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool) schema.TableChange {
 	previous := f.details.replaced.byOID[target.Table.OID]
 	result := newTableChange(previous, target)
-	result.Partitions = listNewPartitions(f.state, previous, target)
+	result.Partitions = listChangedPartitions(previous, target)
 	switch {
 	case previous == nil && f.isMovable(predecessor, target):
 		result.Rows = schema.RowsDetached
@@ -143,7 +160,7 @@ func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool)
 		f.awaitRefills(target)
 	default:
 		refilledOIDs := f.awaitRefills(target)
-		result.Removals = listRemovedPartitions(f.state, previous, target)
+		result.Removals = f.listRemovedPartitions(previous, target)
 		result.Removals = append(result.Removals, f.listRemovals(schema.RemovalRewritten, target, refilledOIDs)...)
 		if len(refilledOIDs) < len(listExistingOIDs(target, f.details.change)) {
 			result.After.Table = removeAddedColumns(previous, target)
@@ -164,7 +181,7 @@ func (f *Filter) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs
 	if f.details.replaced != nil && f.details.replaced.byOID[target.Table.OID] != nil {
 		hasStableBounds = haveSamePartitions(f.details.replaced.byOID[target.Table.OID], target)
 	}
-	for _, oid := range sourceOIDs {
+	for _, oid := range slices.DeleteFunc(slices.Clone(sourceOIDs), func(oid pg.OID) bool { return hasStableBounds && target.isOutsideSlice(oid) }) {
 		removal := schema.Removal{Kind: kind, Partition: f.state.Relations.Get(oid).Table.Name}
 		if hasStableBounds {
 			removal.Bound = target.findBound(oid)

@@ -3,7 +3,8 @@
 // the messages of one subscription.
 //
 // A target is a table as the subscriber sees it. Its sources are the tables whose rows appear under
-// its name: itself, or with publish_via_partition_root the leaf partitions below it.
+// its name: itself, or with publish_via_partition_root the leaf partitions below it. A parent is a partitioned
+// table above targets.
 //
 // The package is deterministic: the output for an entry depends only on the entry, the schema.State
 // and the excluded tables, so a stream can resume at any entry on any relay.
@@ -70,7 +71,9 @@ func resolveTargets(state *schema.State, publications []*schema.Publication) []T
 		}
 		members[member.target][oid] = relation
 		if member.target == oid {
-			targets = append(targets, newTarget(&database, relation, member.publications))
+			target := newTarget(&database, relation, member.publications)
+			target.isListed = member.isListed
+			targets = append(targets, target)
 		}
 		if !relation.IsPartitioned {
 			sources[member.target] = append(sources[member.target], Source{relation.Table, member.actions, relation.IsNonHeap})
@@ -91,6 +94,7 @@ func compareNames(a, b schema.TableName) int {
 // membership tells how a list of publications publishes one relation.
 type membership struct {
 	target       pg.OID
+	isListed     bool                  // a publication names the relation or an ancestor
 	actions      schema.Action         // of every publication that contains the relation
 	publications []*schema.Publication // those that publish it as target; they supply filters and column lists
 }
@@ -100,14 +104,11 @@ func resolveMembership(state *schema.State, publications []*schema.Publication, 
 	var member membership
 	targetLevel := -1
 	for _, publication := range publications {
-		level := len(ancestors) - 1
-		for level >= 0 && !isListed(publication, ancestors[level]) {
-			level--
-		}
-		isExcepted := slices.Contains(publication.ExceptedTables, ancestors[len(ancestors)-1].Table.OID)
-		if level < 0 || isExcepted || (relation.IsPartitioned && !publication.IsViaRoot) {
+		level := findListedLevel(publication, ancestors)
+		if level < 0 || (relation.IsPartitioned && !publication.IsViaRoot) {
 			continue
 		}
+		member.isListed = member.isListed || !coversNamespace(publication, ancestors[level])
 		if !publication.IsViaRoot {
 			level = 0
 		}
@@ -122,6 +123,18 @@ func resolveMembership(state *schema.State, publications []*schema.Publication, 
 		}
 	}
 	return member
+}
+
+// findListedLevel returns the index of the highest of ancestors that a publication contains, or -1.
+func findListedLevel(publication *schema.Publication, ancestors []schema.Relation) int {
+	level := len(ancestors) - 1
+	if slices.Contains(publication.ExceptedTables, ancestors[level].Table.OID) {
+		return -1
+	}
+	for level >= 0 && !isListed(publication, ancestors[level]) {
+		level--
+	}
+	return level
 }
 
 // listAncestors returns the relation, followed by its partition ancestors from the nearest to the root.

@@ -26,6 +26,7 @@ type Table struct {
 	members            map[pg.OID]schema.Relation // the relation and the partitions below it
 	database           *schema.Database
 	actionFilters      map[schema.Action][]RowFilter
+	isListed           bool // as in schema.TableChange
 	hasColumnList      bool
 	hasStoredGenerated bool
 	columnListErr      error

@@ -117,6 +117,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if guard != nil {
 		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
 	}
+	body += r.policy.StoreID.GetTableClaimSQL(table.source.Name, table.source.OID) + ";"
 	return getBlockSQL(body), nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -23,6 +24,7 @@ type Policy struct {
 type tableHistory struct {
 	OtherWriter      string
 	IsReplicated     bool
+	IsRetired        bool
 	HasRetainedRows  bool
 	HasInsertTrigger bool
 	HasChildren      bool // by inheritance
@@ -32,11 +34,13 @@ type tableHistory struct {
 
 // Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
 const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
-	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2),
+	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)
+		OR state = 'created' AND (SELECT relkind = 'p' FROM pg_class WHERE oid = $2), state = 'retired',
 	EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = $2),
 	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),
 	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
-	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), '')`
+	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), '')
+FROM coalesce((SELECT state FROM pgfanout.owned_objects WHERE subscription_id = $1 AND table_oid = $2 ORDER BY id DESC LIMIT 1), '') state`
 
 // Guard is a condition under which a table's rows must not be replaced.
 type Guard struct {
@@ -68,11 +72,21 @@ func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Ta
 	case !isFullyPublished || history.HasRetainedRows:
 		guard.Failure = failure.New(failure.CodeCopyRequired, "it is not copied automatically, "+
 			"because not all of its changes were published and a copy would remove the rows that only the subscriber has")
+	case history.IsRetired:
+		return NewRetirementGuard(p.StoreID, table.OID, name), nil
 	default:
 		return nil, nil
 	}
 	guard.Failure = guard.Failure.WithTable(name)
 	return guard, nil
+}
+
+// NewRetirementGuard returns the guard for the rows that the subscriber has written while a table was outside the slice.
+func NewRetirementGuard(id store.ID, table pg.OID, name schema.TableName) *Guard {
+	return &Guard{
+		Condition: id.GetLaterRowsSQL(table),
+		Failure:   failure.New(failure.CodeForeignRows, "it has rows that were written on the subscriber while it was outside the slice").WithTable(name),
+	}
 }
 
 // newForeignRowsError reports rows that the subscription has not written.

@@ -51,6 +51,7 @@ type Table struct {
 	CreatedColumns []int16 // the numbers of those that an applier has created
 	// IsReplicated reports that the subscription has written the table.
 	IsReplicated bool
+	Ownership    store.Ownership
 	// Records maps the OID of a publisher's table and its attnums to the columns that received its values.
 	Records map[pg.OID]store.ColumnNumbers
 }
@@ -171,8 +172,11 @@ func ReadCatalog(ctx context.Context, conn *pgx.Conn, changes ...*schema.TableCh
 			}
 		}
 		for _, partition := range change.Partitions {
-			reader.queueTable(partition.Name)
-			reader.queueTable(partition.Parent)
+			if change.Parent == nil { // a parent lists all of its partitions, of which few need a statement
+				reader.queueTable(partition.Name)
+				reader.queueTable(partition.FormerName)
+				reader.queueTable(partition.Parent)
+			}
 		}
 		for _, removal := range change.Removals {
 			reader.queueTable(removal.Partition)
@@ -224,6 +228,9 @@ func (r *catalogReader) queueVersion(table *schema.Table) {
 }
 
 func (r *catalogReader) queueTable(name schema.TableName) {
+	if name == (schema.TableName{}) {
+		return
+	}
 	r.queueNamespace(name.Namespace)
 	table := &Table{Name: name}
 	r.queueQuery(tableSQL, name, func(rows pgx.Rows) error {

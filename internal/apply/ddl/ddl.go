@@ -46,8 +46,6 @@ type Generator struct {
 	Catalog *Catalog
 	// FollowsAll also drops tables and columns, and follows plain indexes.
 	FollowsAll bool
-	// LocksParents makes a new partition wait for the readers of its parent. It requires the schema pgfanout.
-	LocksParents bool
 	// Extensions holds the extensions to create, by the publisher's OID of their types. Only an operator's
 	// command sets it.
 	Extensions map[pg.OID]Extension

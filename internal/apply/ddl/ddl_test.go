@@ -93,12 +93,3 @@ func TestLostTableIsNotCreated(t *testing.T) {
 	g.CreateTable(&schema.TableChange{Before: newVersion(1, "a", "id"), After: newVersion(1, "a", "id added")})
 	requireScript(t, g, 0, "")
 }
-
-func TestArchiveIsNotDropped(t *testing.T) {
-	archive := &schema.TableChange{Before: newVersion(1, "archive", "id")}
-	replica := &schema.TableChange{Before: newVersion(2, "replica", "id"), IsFullyPublished: true}
-	g := newGenerator(archive.Before, replica.Before)
-	g.FollowsAll = true
-	g.DropTables(archive, replica)
-	requireScript(t, g, 0, "DROP TABLE s.replica")
-}

@@ -2,49 +2,174 @@ package ddl
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
-// CreatePartitions adds new partitions to the subscriber's tables that have the publisher's partition key.
-func (g *Generator) CreatePartitions(change *schema.TableChange) {
-	// A table that has none of the publisher's existing partitions may be partitioned in its owner's way.
-	isPresent := func(partition schema.Partition) bool { return g.Catalog.Tables[partition.Name] != nil }
-	isOptional := change.Before == nil && !slices.ContainsFunc(change.Partitions, isPresent)
-	if isOptional && g.Catalog.Tables[change.After.Table.Name].HasDefaultPartition {
-		return
+// RangeConflictStates are the SQLSTATEs of an ATTACH PARTITION whose range overlaps another one, or disagrees with rows.
+var RangeConflictStates = []string{stateOverlappingBounds, classIntegrityViolation}
+
+// HasKeyOf reports whether the table, which may be nil, is partitioned like the publisher's parent of partition.
+func (t *Table) HasKeyOf(partition schema.Partition) bool {
+	return t != nil && t.PartitionStrategy != 0 && t.PartitionStrategy == partition.Values.Strategy && slices.Equal(t.PartitionColumns, partition.KeyColumns)
+}
+
+// CanAttach reports whether GetAttachSQL is defined for partition.
+func (t *Table) CanAttach(partition schema.Partition) bool {
+	return t.HasKeyOf(partition) || t != nil && t.PartitionStrategy == 0 && !t.IsPartition
+}
+
+// GetAttachSQL returns the statement that adds the rows of partition to those of the table. An ordinary table
+// becomes its inheritance parent.
+func (t *Table) GetAttachSQL(partition schema.Partition) string {
+	if t.PartitionStrategy == 0 {
+		return fmt.Sprintf("ALTER TABLE %s INHERIT %s", partition.Name.Quote(), t.Name.Quote())
 	}
-	firstIndex := len(g.Statements)
-	for _, partition := range change.Partitions {
-		isBelowTable := func(parent *Table) bool { return parent.Name == change.After.Table.Name || parent.IsPartition }
-		if parent := g.Catalog.Tables[partition.Parent]; parent != nil && isBelowTable(parent) && partition.Name != change.After.Table.Name {
-			g.createPartition(partition)
-		}
+	return fmt.Sprintf("ALTER TABLE %s ATTACH PARTITION %s %s", t.Name.Quote(), partition.Name.Quote(), formatPartitionValues(partition.Values))
+}
+
+// GetDetachSQL returns the statement that separates the table from its parent.
+func (t *Table) GetDetachSQL() string {
+	if !t.IsPartition {
+		return fmt.Sprintf("ALTER TABLE %s NO INHERIT %s", t.Name.Quote(), t.Ancestors[0])
 	}
-	for index := firstIndex; isOptional && index < len(g.Statements); index++ {
-		g.Statements[index].IgnoredStates = append(g.Statements[index].IgnoredStates, sqlconn.CodeInsufficientPrivilege)
+	return fmt.Sprintf("ALTER TABLE %s DETACH PARTITION %s", t.Ancestors[0], t.Name.Quote())
+}
+
+// GetChildCreationSQL returns the statement that creates a table which can be attached to this one.
+func (t *Table) GetChildCreationSQL(name schema.TableName) string {
+	return fmt.Sprintf("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE)", name.Quote(), t.Name.Quote())
+}
+
+// CreateChild is CreateTable with the columns of parent, which may differ from the publisher's.
+func (g *Generator) CreateChild(parent *Table, name schema.TableName) {
+	g.createNamespace(name.Namespace)
+	g.addStatement("%s", parent.GetChildCreationSQL(name))
+}
+
+// CreateSchema creates the schema of a table, if it is missing.
+func (g *Generator) CreateSchema(name schema.TableName) { g.createNamespace(name.Namespace) }
+
+// CreateParent creates the table of a change that has a Parent, with the columns of ancestor unless that is nil.
+// Without isPartitioned it is an inheritance parent.
+func (g *Generator) CreateParent(change *schema.TableChange, ancestor *Table, isPartitioned bool) {
+	after := change.After.Table
+	if ancestor != nil {
+		g.CreateChild(ancestor, after.Name)
+	} else {
+		g.CreateTable(change)
+	}
+	if isPartitioned {
+		g.Statements[len(g.Statements)-1].SQL += " PARTITION BY " + change.Parent.KeySQL
 	}
 }
 
-// createPartition does nothing if other partitions hold part of the range. Unlike PARTITION OF, ATTACH PARTITION
-// does not wait for a prepared transaction that has written to the parent.
-func (g *Generator) createPartition(partition schema.Partition) {
-	parent := g.Catalog.Tables[partition.Parent]
-	if parent == nil || g.Catalog.Tables[partition.Name] != nil ||
-		parent.PartitionStrategy != partition.Values.Strategy || !slices.Equal(parent.PartitionColumns, partition.KeyColumns) {
-		return
+// RetireParentConstraints drops the constraints that the partitions of a parent inherit, and that the publisher has dropped.
+func (g *Generator) RetireParentConstraints(change *schema.TableChange) {
+	if change.Before != nil {
+		g.dropIndexes(change, g.Catalog.Tables[change.After.Table.Name])
 	}
-	g.createNamespace(partition.Name.Namespace)
-	statement := g.addStatement("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE); "+
-		"ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s", partition.Name.Quote(), parent.Name.Quote(), formatPartitionValues(partition.Values))
-	statement.IgnoredStates = []string{stateOverlappingBounds, classIntegrityViolation}
-	if g.LocksParents {
-		g.addStatement("SELECT pgfanout.lock_partition_parent(%s)", pg.QuoteLiteral(parent.Name.Quote()))
+}
+
+// AddInheritedColumns gives an inheritance parent the columns that its children have gained.
+func (g *Generator) AddInheritedColumns(change *schema.TableChange) {
+	table := g.Catalog.Tables[change.After.Table.Name]
+	for _, column := range change.After.Table.Columns {
+		if table.FindColumn(column.Name) == nil {
+			g.addStatement("ALTER TABLE %s ADD COLUMN %s", table.Name.Quote(), formatColumn(column))
+		}
 	}
+}
+
+// RenameMembers gives the partitions below a table that receives their rows their new names.
+func (g *Generator) RenameMembers(change *schema.TableChange) {
+	tables := g.Catalog.Tables
+	var moves []move[schema.TableName]
+	for _, partition := range change.Partitions {
+		if table := tables[partition.FormerName]; table != nil && table.IsPartitionOf(tables[change.After.Table.Name]) {
+			moves = append(moves, g.newTableMove(table, partition.Name, func() {}))
+		}
+	}
+	firstIndex := len(g.Statements)
+	performMoves(moves, func(name schema.TableName) bool { return tables[name] != nil })
+	for index := firstIndex; index < len(g.Statements); index++ {
+		g.Statements[index].IgnoredStates = []string{classAccessRuleViolation}
+	}
+}
+
+// CanReproduceKey reports whether the subscriber would assign every row to the same partition as the publisher.
+func CanReproduceKey(ctx context.Context, conn *pgx.Conn, parent *schema.Parent) (canReproduce bool, err error) {
+	// PostgreSQL 17 renamed daticulocale to datlocale.
+	err = conn.QueryRow(ctx, `SELECT $1 IN ('', pg_encoding_to_char(encoding)::text) AND $2 IN ('', datlocprovider::text
+		|| coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale', datcollate)) FROM pg_database d WHERE datname = current_database()`,
+		parent.RequiredEncoding, parent.RequiredCollation).Scan(&canReproduce)
+	return canReproduce && parent.KeySQL != "", err
+}
+
+// alignmentSQL selects the statements that give the tables $1 and $2 the same columns, and $1 the constraints of $2.
+const alignmentSQL = `
+WITH columns AS (
+	SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull,
+		format_type(atttypid, atttypmod) || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS type_sql,
+		(SELECT format(CASE attgenerated WHEN 's' THEN ' GENERATED ALWAYS AS (%s) STORED' WHEN 'v' THEN ' GENERATED ALWAYS AS (%s)' ELSE ' DEFAULT %s' END,
+			pg_get_expr(adbin, adrelid)) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)) AS value_sql
+	FROM pg_attribute WHERE attrelid IN ($1, $2) AND attnum > 0 AND NOT attisdropped)
+SELECT statement, is_lossy FROM (
+	SELECT step, p.attnum, statement, is_lossy
+	FROM (SELECT * FROM columns WHERE attrelid = $1) c FULL JOIN (SELECT * FROM columns WHERE attrelid = $2) p USING (attname), LATERAL (VALUES
+		(1, c.type_sql <> p.type_sql, format('ALTER TABLE %s ALTER COLUMN %I TYPE %s', $1::regclass, attname, p.type_sql),
+			(c.atttypid, c.atttypmod) <> (p.atttypid, p.atttypmod) AND NOT (p.atttypmod < 0 AND (p.atttypid = c.atttypid
+				OR p.atttypid IN ('text'::regtype, 'varchar'::regtype) AND c.atttypid IN ('text'::regtype, 'varchar'::regtype, 'uuid'::regtype)
+				OR p.atttypid IN ('int4'::regtype, 'int8'::regtype, 'numeric'::regtype) AND c.atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)))),
+		(2, c.attnum IS NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', $1::regclass, attname, p.type_sql, p.value_sql), false),
+		(3, p.attnum IS NULL AND pg_partition_root($2) IS NOT NULL, format('ALTER TABLE %s ADD COLUMN %I %s', pg_partition_root($2), attname, c.type_sql), false),
+		(4, p.attnotnull AND c.attnotnull IS NOT TRUE, format('ALTER TABLE %s ALTER COLUMN %I SET NOT NULL', $1::regclass, attname), false)
+	) steps (step, is_needed, statement, is_lossy) WHERE is_needed
+	UNION ALL
+	SELECT 5, 0, format('ALTER TABLE %s ADD CONSTRAINT %I %s', $1::regclass, conname, pg_get_constraintdef(oid)), false FROM pg_constraint p
+	WHERE conrelid = $2 AND contype = 'c' AND NOT connoinherit AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = $1 AND conname = p.conname)
+) statements ORDER BY step, attnum`
+
+// ListAlignmentStatements returns the statements after which child can be attached to parent. isLossy reports that
+// one of them may change values, so that only an operator may run them.
+func ListAlignmentStatements(ctx context.Context, conn *pgx.Conn, child, parent *Table) (statements []string, isLossy bool, err error) {
+	rows, _ := conn.Query(ctx, alignmentSQL, child.OID, parent.OID) // ForEachRow returns the error
+	var statement string
+	var isStatementLossy bool
+	_, err = pgx.ForEachRow(rows, []any{&statement, &isStatementLossy}, func() error {
+		statements = append(statements, statement)
+		isLossy = isLossy || isStatementLossy
+		return nil
+	})
+	return statements, isLossy, err
+}
+
+// Descendant is a partition or an inheritance child, at any level.
+type Descendant struct {
+	OID              pg.OID
+	IsDirect, IsLeaf bool
+}
+
+// ReadDescendants returns the descendants of a table. It takes no lock.
+func ReadDescendants(ctx context.Context, conn *pgx.Conn, table pg.OID) (map[schema.TableName]Descendant, error) {
+	rows, _ := conn.Query(ctx, `WITH RECURSIVE tree (member, is_direct) AS (SELECT inhrelid, true FROM pg_inherits WHERE inhparent = $1
+			UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = member)), false FROM tree)
+		SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, member, is_direct, relkind <> 'p'
+		FROM tree, LATERAL (SELECT relnamespace, relname, relkind FROM pg_class WHERE oid = member OFFSET 0) c`, table) // ForEachRow returns the error
+	descendants := map[schema.TableName]Descendant{}
+	var name schema.TableName
+	var descendant Descendant
+	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &descendant.OID, &descendant.IsDirect, &descendant.IsLeaf}, func() error {
+		descendants[name] = descendant
+		return nil
+	})
+	return descendants, err
 }
 
 func formatPartitionValues(values schema.PartitionValues) string {
@@ -63,18 +188,8 @@ func formatPartitionValues(values schema.PartitionValues) string {
 	return fmt.Sprintf("FOR VALUES FROM (%s) TO (%s)", formatList(values.Lower), formatList(values.Upper))
 }
 
-// DetachPartition detaches a partition of the subscriber.
-func (g *Generator) DetachPartition(partition *Table) {
-	g.addStatement("ALTER TABLE %s DETACH PARTITION %s", partition.Ancestors[0], partition.Name.Quote())
-}
-
 // DropPartition drops an empty partition, unless that has to wait: DETACH CONCURRENTLY on the publisher does not.
 func (g *Generator) DropPartition(partition *Table) {
 	statement := g.addStatement("LOCK ONLY %s, %s NOWAIT; DROP TABLE %[2]s", partition.Ancestors[0], partition.Name.Quote())
 	statement.IgnoredStates = []string{stateLockNotAvailable, stateDependentObjects}
-}
-
-// VacatePartitionName renames a partition, which does not lock its parent.
-func (g *Generator) VacatePartitionName(partition *Table) {
-	g.addStatement("ALTER TABLE %s RENAME TO pgfanout_detached_%d", partition.Name.Quote(), partition.OID)
 }

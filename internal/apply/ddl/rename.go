@@ -28,12 +28,6 @@ func (g *Generator) renameObject(kind string, name, newName schema.TableName, oi
 	}
 }
 
-// holdsRowsOf reports whether a table, which may be nil, has received the rows of the publisher's table.
-// A dump and restore removes all Records.
-func (t *Table) holdsRowsOf(publisherOID pg.OID) bool {
-	return t != nil && (t.Records[publisherOID] != nil || t.IsReplicated && len(t.Records) == 0)
-}
-
 // RenameNamespaces renames each schema whose objects all move to the same new one. That locks no table.
 func (g *Generator) RenameNamespaces(changes ...*schema.TableChange) {
 	movedOIDs := map[[2]string]map[pg.OID]bool{}
@@ -52,7 +46,7 @@ func (g *Generator) RenameNamespaces(changes ...*schema.TableChange) {
 		}
 	}
 	for _, change := range changes {
-		if change.Before != nil && change.After != nil && g.Catalog.Tables[change.Before.Table.Name].holdsRowsOf(change.GetTableOID()) {
+		if change.Before != nil && change.After != nil && g.Catalog.Tables[change.Before.Table.Name].Follows(change.GetTableOID()) {
 			addMove(change.GetTableOID(), change.Before.Table.Name, change.After.Table.Name)
 		}
 		visitKeptTypes(change, func(before, after *schema.Type) {
@@ -61,44 +55,6 @@ func (g *Generator) RenameNamespaces(changes ...*schema.TableChange) {
 			}
 		})
 	}
-}
-
-// DropTables drops the fully published tables that the publisher has dropped, if FollowsAll is set.
-func (g *Generator) DropTables(changes ...*schema.TableChange) {
-	var names []schema.TableName
-	for _, change := range changes {
-		if g.FollowsAll && change.After == nil && change.IsFullyPublished && g.Catalog.Tables[change.Before.Table.Name].holdsRowsOf(change.Before.Table.OID) {
-			names = append(names, change.Before.Table.Name)
-			delete(g.Catalog.Tables, change.Before.Table.Name)
-		}
-	}
-	if len(names) > 0 {
-		g.addStatement("DROP TABLE %s", joinFormatted(names, ", ", schema.TableName.Quote))
-	}
-}
-
-// RenameTables gives tables their new names, which may be the old names of others.
-func (g *Generator) RenameTables(changes ...*schema.TableChange) {
-	tables := g.Catalog.Tables
-	var moves []move[schema.TableName]
-	for _, change := range changes {
-		if change.Before == nil || change.After == nil || change.Before.Table.Name == change.After.Table.Name {
-			continue
-		}
-		before := change.Before.Table
-		obstacle := Obstacle{Change: change, Reason: fmt.Sprintf("it was renamed from %s, and the subscriber's table of the new name may lack its rows", before.Name)}
-		if table := tables[before.Name]; table.holdsRowsOf(before.OID) {
-			temporary := schema.TableName{Namespace: before.Name.Namespace, Name: getTemporaryName(table.OID)}
-			moves = append(moves, move[schema.TableName]{
-				from: before.Name, to: change.After.Table.Name, temporary: temporary,
-				rename:         func(from, to schema.TableName) { g.renameObject("TABLE", from, to, table.OID) },
-				reportOccupied: func() { g.addObstacle(obstacle) },
-			})
-		} else if !tables[change.After.Table.Name].holdsRowsOf(before.OID) {
-			g.addObstacle(obstacle)
-		}
-	}
-	performMoves(moves, func(name schema.TableName) bool { return tables[name] != nil })
 }
 
 // move renames one of several objects that share a namespace.

@@ -1,21 +1,24 @@
 package ddl
 
 import (
+	"fmt"
 	"slices"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
 
 // The SQLSTATEs and classes that some statements ignore.
 const (
-	classIntegrityViolation = "23"
-	stateSyntaxError        = "42601"
-	stateUndefinedObject    = "42704"
-	stateDuplicateRelation  = "42P07"
-	stateOverlappingBounds  = "42P17"
-	stateLockNotAvailable   = "55P03"
-	stateDependentObjects   = "2BP01"
-	stateNotSupported       = "0A000"
+	classIntegrityViolation  = "23"
+	classAccessRuleViolation = "42"
+	stateSyntaxError         = "42601"
+	stateUndefinedObject     = "42704"
+	stateDuplicateRelation   = "42P07"
+	stateOverlappingBounds   = "42P17"
+	stateLockNotAvailable    = "55P03"
+	stateDependentObjects    = "2BP01"
+	stateNotSupported        = "0A000"
 )
 
 // IsReadyForCopy reports whether a change only announces the copy of a table that needs no statement.
@@ -30,16 +33,15 @@ func (c *Catalog) IsReadyForCopy(change *schema.TableChange) bool {
 			g.Catalog.Types[t.GetName()] = new(*existing)
 		}
 	}
-	for _, partition := range change.Partitions {
-		g.Catalog.Tables[partition.Name] = c.Tables[partition.Name]
-	}
 	table := *c.Tables[change.After.Table.Name]
 	table.Columns = slices.Clone(table.Columns)
 	g.Catalog.Tables[table.Name] = &table
 	g.AddLabels(change)
 	g.AlterColumns(change, false)
-	g.CreatePartitions(change)
-	return len(g.Statements) == 0
+	return len(g.Statements) == 0 && !slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool {
+		member := c.Tables[partition.Name]
+		return table.PartitionStrategy != 0 && (member == nil || !member.IsPartitionOf(&table))
+	})
 }
 
 // CreateTable creates a table that enters the slice or awaits a copy, without constraints.
@@ -51,15 +53,97 @@ func (g *Generator) CreateTable(change *schema.TableChange) {
 	}
 	g.CreateTypes(change)
 	g.createNamespace(after.Name.Namespace)
-	command := "CREATE TABLE"
-	for _, partition := range change.Partitions {
-		if partition.Name == after.Name && g.Catalog.Tables[partition.Parent] != nil {
-			g.createPartition(partition)
-			command += " IF NOT EXISTS"
+	g.addStatement("CREATE TABLE %s (%s)", after.Name.Quote(), joinFormatted(after.Columns, ", ", formatColumn))
+	g.Catalog.Types[after.Name] = &Type{Kind: schema.KindPseudo}
+}
+
+// Follows reports whether a table, which may be nil, is the subscription's counterpart of a table of the publisher.
+// A dump and restore removes all Records, and earlier releases recorded no Ownership.PublisherOID.
+func (t *Table) Follows(publisherOID pg.OID) bool {
+	switch {
+	case t == nil:
+		return false
+	case t.Ownership.PublisherOID != 0:
+		return t.Ownership.PublisherOID == publisherOID
+	}
+	return t.Records[publisherOID] != nil || t.Ownership.IsOwned() && len(t.Records) == 0
+}
+
+// HasLocalStructure reports whether the subscriber's owner has added columns to a table that receives rows, or has partitioned it.
+func (t *Table) HasLocalStructure() bool {
+	return t.IsReplicated && (t.PartitionStrategy != 0 || slices.ContainsFunc(t.Columns, func(column Column) bool { return !t.IsColumnReplicated(&column) }))
+}
+
+// HasOnlyColumnsOf reports whether the table has the columns and types of source, and none of the subscriber's own.
+func (t *Table) HasOnlyColumnsOf(source *schema.Table) bool {
+	return t.HasAllColumns(source) && !slices.ContainsFunc(t.Columns, func(column Column) bool {
+		index := source.FindColumn(column.Name)
+		return index < 0 && !t.IsColumnReplicated(&column) || index >= 0 && !column.HasTypeOf(source.Columns[index])
+	})
+}
+
+// HasAllColumns reports whether the table has a column for each of source.
+func (t *Table) HasAllColumns(source *schema.Table) bool {
+	return !slices.ContainsFunc(source.Columns, func(column schema.Column) bool { return t.FindColumn(column.Name) == nil })
+}
+
+// CanSucceed reports whether the table of a change only rebuilds the one that this table has followed: every
+// published column already exists and was replicated, and a parent has the same key.
+func (t *Table) CanSucceed(change *schema.TableChange) bool {
+	if len(t.Ancestors) > 0 || !t.HasAllColumns(change.After.Table) {
+		return false
+	}
+	if change.Parent != nil {
+		return !t.IsReplicated && t.PartitionStrategy != 0 && !slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return !t.HasKeyOf(partition) })
+	}
+	return t.IsReplicated && (len(t.Records) == 0 ||
+		!slices.ContainsFunc(change.After.Table.Columns, func(column schema.Column) bool { return !t.IsColumnReplicated(t.FindColumn(column.Name)) }))
+}
+
+// VacateName renames a table and its indexes, so that another table can take their names. It does not lock a parent.
+func (g *Generator) VacateName(table *Table) {
+	const maxPrefixLength = 38 // leaves room for the suffixes within NAMEDATALEN
+	name := fmt.Sprintf("%s_retired_%d", table.Name.Name, table.OID)
+	if len(table.Name.Name) > maxPrefixLength {
+		name = fmt.Sprintf("retired_%d", table.OID)
+	}
+	g.addStatement("ALTER TABLE %s RENAME TO %s", table.Name.Quote(), pg.QuoteIdentifier(name))
+	for position, index := range table.Indexes {
+		g.addStatement("ALTER INDEX %s RENAME TO %s", pg.QuoteIdentifier(table.Name.Namespace, index.Name), pg.QuoteIdentifier(fmt.Sprintf("%s_%d", name, position)))
+	}
+}
+
+// DropTables drops tables in one statement, so that they may depend on each other.
+func (g *Generator) DropTables(tables ...*Table) {
+	if len(tables) > 0 {
+		g.addStatement("DROP TABLE %s", joinFormatted(tables, ", ", func(table *Table) string { return table.Name.Quote() }))
+	}
+}
+
+// RenameTables gives tables their new names, which may be the old names of others.
+func (g *Generator) RenameTables(changes ...*schema.TableChange) {
+	tables := g.Catalog.Tables
+	var moves []move[schema.TableName]
+	for _, change := range changes {
+		if !change.IsRenamed() {
+			continue
+		}
+		before := change.Before.Table
+		obstacle := Obstacle{Change: change, Reason: fmt.Sprintf("it was renamed from %s, and the subscriber's table of the new name may lack its rows", before.Name)}
+		if table := tables[before.Name]; table.Follows(before.OID) {
+			moves = append(moves, g.newTableMove(table, change.After.Table.Name, func() { g.addObstacle(obstacle) }))
+		} else if !tables[change.After.Table.Name].Follows(before.OID) {
+			g.addObstacle(obstacle)
 		}
 	}
-	g.addStatement("%s %s (%s)", command, after.Name.Quote(), joinFormatted(after.Columns, ", ", formatColumn))
-	g.Catalog.Types[after.Name] = &Type{Kind: schema.KindPseudo}
+	performMoves(moves, func(name schema.TableName) bool { return tables[name] != nil })
+}
+
+func (g *Generator) newTableMove(table *Table, newName schema.TableName, reportOccupied func()) move[schema.TableName] {
+	return move[schema.TableName]{
+		from: table.Name, to: newName, temporary: schema.TableName{Namespace: table.Name.Namespace, Name: getTemporaryName(table.OID)},
+		rename: func(from, to schema.TableName) { g.renameObject("TABLE", from, to, table.OID) }, reportOccupied: reportOccupied,
+	}
 }
 
 // retireLeftovers removes the constraints that a table has from an earlier time in the slice, or from a dropped
@@ -73,7 +157,7 @@ func (g *Generator) retireLeftovers(change *schema.TableChange, table *Table) {
 			return column != nil && !table.IsColumnReplicated(column)
 		})
 		// The subscriber's owner may have given the same table a key that the publisher lacks.
-		wasSatisfied := table.holdsRowsOf(after.Table.OID) &&
+		wasSatisfied := table.Follows(after.Table.OID) &&
 			!slices.ContainsFunc(index.Columns, func(name string) bool { return after.Table.FindColumn(name) < 0 })
 		switch {
 		case !index.IsPrimary:

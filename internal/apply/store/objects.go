@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // ObjectClass is the system catalog of an object of the subscriber.
@@ -29,7 +30,7 @@ const (
 	ObjectCreated ObjectState = "created"
 	// ObjectProvided is the state of an object that an operator has handed to the subscription.
 	ObjectProvided ObjectState = "provided"
-	// ObjectRetired is the state of an owned object after the publisher has dropped its counterpart.
+	// ObjectRetired is the state of an owned object after its counterpart was dropped or has left the slice.
 	// The subscription may only rename it.
 	ObjectRetired ObjectState = "retired"
 )
@@ -62,10 +63,24 @@ func (s *Store) ReadOwnerships(ctx context.Context, class ObjectClass, oids ...p
 	return ownerships, err
 }
 
+// RecordOwnership records ownership for an object.
+func (s *Store) RecordOwnership(ctx context.Context, class ObjectClass, oid pg.OID, ownership Ownership) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.owned_objects (subscription_id, "+class.column+", state, publisher_oid) VALUES ($1, $2::oid, $3, $4)",
+		s.ID, oid, ownership.State, ownership.PublisherOID)
+	return err
+}
+
 // GetOwnershipSQL returns the statement that records ownership for the object that has sqlName when it runs. It does
 // nothing if there is none. With ObjectProvided, it is also the repair SQL with which an operator hands an object over.
 func (id ID) GetOwnershipSQL(class ObjectClass, sqlName string, ownership Ownership) string {
 	return fmt.Sprintf("INSERT INTO pgfanout.owned_objects (subscription_id, %s, state, publisher_oid) "+
 		"SELECT %d, object, %s, %d FROM pg_catalog.to_%s(%s) object WHERE object IS NOT NULL",
 		class.column, id, pg.QuoteLiteral(string(ownership.State)), ownership.PublisherOID, class.aliasType, pg.QuoteLiteral(sqlName))
+}
+
+// GetTableClaimSQL returns the statement that makes a table the counterpart of a table of the publisher, unless it already is.
+func (id ID) GetTableClaimSQL(name schema.TableName, publisherOID pg.OID) string {
+	return id.GetOwnershipSQL(ClassRelation, name.Quote(), Ownership{State: ObjectProvided, PublisherOID: publisherOID}) + fmt.Sprintf(
+		" AND (SELECT state <> 'retired' AND publisher_oid = %d FROM pgfanout.owned_objects WHERE subscription_id = %d AND table_oid = object ORDER BY id DESC LIMIT 1) IS NOT TRUE",
+		publisherOID, id)
 }

@@ -100,7 +100,7 @@ func (c *checker) checkToastValues(ctx context.Context, target *publication.Tabl
 }
 
 func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *subscriber) error {
-	plan, err := provision.BuildPlan(ctx, c.publisher, conn, s.targets)
+	plan, err := provision.BuildPlan(ctx, c.publisher, conn, s.Publications, s.targets)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 		return err
 	}
 	defer subscriber.Close(ctx)
-	plan, err := BuildPlan(ctx, publisher, subscriber, targets)
+	plan, err := BuildPlan(ctx, publisher, subscriber, subscription.Publications, targets)
 	if err != nil || len(plan.Tables) == 0 {
 		return err
 	}

@@ -22,13 +22,29 @@ type Plan struct {
 	Statements []ddl.Statement
 }
 
-// BuildPlan returns the plan for the targets that the subscriber lacks. It changes nothing.
-func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *pgx.Conn, targets []publication.Table) (*Plan, error) {
+// BuildPlan returns the plan for the targets that the subscriber lacks, and for their parents. It changes nothing.
+func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *pgx.Conn, publications []string, targets []publication.Table) (*Plan, error) {
+	publications, err := publication.EncodeNames(publisher.State, publications)
+	if err != nil {
+		return nil, err
+	}
 	changes := make([]*schema.TableChange, len(targets))
 	unplanned := map[schema.TableName]*schema.TableChange{}
 	for index, target := range targets {
 		changes[index] = &schema.TableChange{After: target.Describe(), Rows: schema.RowsCopied}
 		unplanned[target.Table.Name] = changes[index]
+	}
+	parents := publication.DescribeParents(publisher.State, publications, targets)
+	p := &planner{
+		unplanned: unplanned, columnCounts: map[schema.TableName]int{},
+		parents: map[schema.TableName]*schema.TableChange{}, partitions: map[schema.TableName]schema.Partition{},
+	}
+	for index, parent := range parents {
+		changes = append(changes, &parents[index])
+		p.parents[parent.After.Table.Name] = &parents[index]
+		for _, partition := range parent.Partitions {
+			p.partitions[partition.Name] = partition
+		}
 	}
 	if err := removeUnvalidatedNotNull(ctx, publisher.Conn, changes); err != nil {
 		return nil, err
@@ -41,19 +57,31 @@ func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{generator: ddl.Generator{Catalog: catalog, Extensions: extensions}, unplanned: unplanned}
+	p.generator = ddl.Generator{Catalog: catalog, Extensions: extensions}
 	for _, target := range targets {
 		if err := p.addTable(target.Table.Name); err != nil {
 			return nil, fmt.Errorf("table %s: %w", target.Table.Name, err)
+		}
+	}
+	for index := range parents {
+		if parent := &parents[index]; len(p.tables) > 0 && p.isMissingRoot(parent) {
+			isPartitioned, err := ddl.CanReproduceKey(ctx, subscriber, parent.Parent)
+			if err != nil {
+				return nil, err
+			}
+			p.addParent(parent, isPartitioned)
 		}
 	}
 	return &Plan{Tables: p.tables, Statements: p.generator.Statements}, nil
 }
 
 type planner struct {
-	generator ddl.Generator
-	unplanned map[schema.TableName]*schema.TableChange
-	tables    []schema.TableName
+	generator    ddl.Generator
+	unplanned    map[schema.TableName]*schema.TableChange
+	tables       []schema.TableName
+	columnCounts map[schema.TableName]int // of tables
+	parents      map[schema.TableName]*schema.TableChange
+	partitions   map[schema.TableName]schema.Partition // those that parents list
 }
 
 // addTable plans a table after those whose row types it contains.
@@ -73,10 +101,16 @@ func (p *planner) addTable(name schema.TableName) error {
 			return err
 		}
 	}
-	p.generator.CreateTable(change)
+	// The applier attaches it to an existing parent, once it has checked that it may.
+	if partition := p.partitions[name]; catalog.Tables[partition.Parent].HasKeyOf(partition) {
+		p.generator.CreateChild(catalog.Tables[partition.Parent], name)
+	} else {
+		p.generator.CreateTable(change)
+	}
 	catalog.Tables[name] = &ddl.Table{Name: name}
 	p.generator.AddConstraints(change, nil)
 	p.tables = append(p.tables, name)
+	p.columnCounts[name] = len(change.After.Table.Columns)
 	return nil
 }
 
@@ -102,7 +136,7 @@ func removeUnvalidatedNotNull(ctx context.Context, publisher *pgx.Conn, changes 
 	var unvalidated int16
 	_, err := pgx.ForEachRow(rows, []any{&table, &unvalidated}, func() error {
 		for _, change := range changes {
-			if definition := change.After.Definition; change.GetTableOID() == table {
+			if definition := change.After.Definition; definition != nil && change.GetTableOID() == table {
 				definition.NotNullColumns = slices.DeleteFunc(definition.NotNullColumns, func(number int16) bool { return number == unvalidated })
 			}
 		}

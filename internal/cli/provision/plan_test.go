@@ -26,7 +26,7 @@ func TestPlanCreatesOnlyMissingTablesAfterTheirDependencies(t *testing.T) {
 	topology.RequireNoError(t, err)
 
 	for _, expected := range []string{"[public.element public.container]", "[]"} {
-		plan, err := BuildPlan(ctx, publisher, subscriber, targets)
+		plan, err := BuildPlan(ctx, publisher, subscriber, []string{"slice"}, targets)
 		topology.RequireNoError(t, err)
 		if actual := fmt.Sprint(plan.Tables); actual != expected {
 			t.Fatalf("tables: expected %s, actual %s", expected, actual)

@@ -47,9 +47,10 @@ type BoundTerm struct {
 
 // BoundColumn is a published column of a partition key.
 type BoundColumn struct {
-	Name         string
-	TypeName     string // of a type in pg_catalog
-	IsCollatable bool   // its values are compared bytewise
+	Name     string
+	TypeName string // of a type in pg_catalog
+	// Encoding is the publisher's, in which the values of a collatable type are compared bytewise. It is "" for other types.
+	Encoding string
 }
 
 // FormatCondition returns the bound as an SQL condition. qualifier, such as "t.", precedes each column.
@@ -72,10 +73,18 @@ func (b *Bound) FormatCondition(qualifier string) string {
 // formatOperand casts an expression to the publisher's type, so that it compares as it does there.
 func (c BoundColumn) formatOperand(expression string) string {
 	operand := expression + "::" + pg.QuoteIdentifier("pg_catalog", c.TypeName)
-	if c.IsCollatable {
+	if c.Encoding != "" {
 		operand += ` COLLATE pg_catalog."C"`
 	}
 	return operand
+}
+
+// formatOrderedOperand is formatOperand for a range. The order of characters depends on the encoding.
+func (c BoundColumn) formatOrderedOperand(expression string) string {
+	if c.Encoding == "" {
+		return c.formatOperand(expression)
+	}
+	return "pg_catalog.convert_to((" + c.formatOperand(expression) + ")::pg_catalog.text, " + pg.QuoteLiteral(c.Encoding) + ")"
 }
 
 func (t BoundTerm) formatList(qualifier string) string {
@@ -117,8 +126,8 @@ func (t BoundTerm) appendComparison(conditions []string, qualifier string, limit
 			break
 		}
 		column := t.Columns[index]
-		columns = append(columns, column.formatOperand(qualifier+pg.QuoteIdentifier(column.Name)))
-		constants = append(constants, column.formatOperand(pg.QuoteLiteral(value.Text)))
+		columns = append(columns, column.formatOrderedOperand(qualifier+pg.QuoteIdentifier(column.Name)))
+		constants = append(constants, column.formatOrderedOperand(pg.QuoteLiteral(value.Text)))
 	}
 	if len(columns) == 0 {
 		return conditions
@@ -150,7 +159,7 @@ func readPartitionValues(r *codec.Reader) PartitionValues {
 func appendBound(dst []byte, bound *Bound) []byte {
 	return codec.AppendList(dst, bound.Terms, func(dst []byte, term BoundTerm) []byte {
 		dst = codec.AppendList(dst, term.Columns, func(dst []byte, column BoundColumn) []byte {
-			return codec.AppendBool(codec.AppendBytes(codec.AppendBytes(dst, column.Name), column.TypeName), column.IsCollatable)
+			return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, column.Name), column.TypeName), column.Encoding)
 		})
 		return codec.AppendBool(appendPartitionValues(dst, term.Values), term.IsNegated)
 	})
@@ -160,7 +169,7 @@ func readBound(r *codec.Reader) *Bound {
 	return &Bound{Terms: codec.ReadList(r, func(r *codec.Reader) BoundTerm {
 		term := BoundTerm{
 			Columns: codec.ReadList(r, func(r *codec.Reader) BoundColumn {
-				return BoundColumn{Name: r.ReadString(), TypeName: r.ReadString(), IsCollatable: r.ReadBool()}
+				return BoundColumn{Name: r.ReadString(), TypeName: r.ReadString(), Encoding: r.ReadString()}
 			}),
 			Values: readPartitionValues(r), IsNegated: r.ReadBool(),
 		}

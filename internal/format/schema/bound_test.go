@@ -21,7 +21,7 @@ func parseBoundValues(list string) (values []BoundValue) {
 // and of its negation with the contents of the partition and of the default partition.
 func TestBoundSelectsTheRowsThatPostgreSQLRoutes(t *testing.T) {
 	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
-	columns := []BoundColumn{{Name: "number", TypeName: "int4"}, {Name: "label", TypeName: "text", IsCollatable: true}}
+	columns := []BoundColumn{{Name: "number", TypeName: "int4"}, {Name: "label", TypeName: "text", Encoding: "UTF8"}}
 	checkTerm := func(key, clause string, term BoundTerm) {
 		t.Helper()
 		pgserver.MustExec(t, conn, fmt.Sprintf(`BEGIN; CREATE TABLE items (number int, label text) PARTITION BY %s;

@@ -16,23 +16,16 @@ type SliceTable struct {
 	Definition *Definition
 }
 
-// Partition describes a partition that a subscriber with an equally partitioned table needs.
-type Partition struct {
-	Name       TableName
-	Parent     TableName
-	KeyColumns []string // of Parent
-	Values     PartitionValues
-}
-
 // RowSource tells where the rows of a changed table come from.
 type RowSource uint8
 
 // The sources of rows.
 const (
-	RowsKept     RowSource = iota // the subscriber has them, apart from TableChange.Removals
-	RowsCreated                   // the table enters the slice, and all of its rows follow in the entry
-	RowsDetached                  // the table enters the slice with the rows of a Removal of kind RemovalDetached
-	RowsCopied                    // the table awaits a copy
+	RowsKept         RowSource = iota // the subscriber has them, apart from TableChange.Removals
+	RowsCreated                       // the table enters the slice, and all of its rows follow in the entry
+	RowsDetached                      // the table enters the slice with the rows of a Removal of kind RemovalDetached
+	RowsCopied                        // the table awaits a copy
+	RowsInPartitions                  // the table is a parent, whose partitions are tables of the slice
 )
 
 // RemovalKind is the cause of a Removal.
@@ -49,6 +42,7 @@ const (
 // Removal identifies rows that left a table without a change for each.
 type Removal struct {
 	Kind      RemovalKind
+	OID       pg.OID // of a dropped or detached partition
 	Partition TableName
 	Bound     *Bound // nil if no condition provably selects the rows; without terms if it selects all
 	// IsUnpublished is true if the subscription receives no deletes of the partition, and so keeps the rows.
@@ -64,13 +58,20 @@ type AddedValue struct {
 // TableChange is the effect of DDL on one table of a slice. Columns correspond by their numbers.
 type TableChange struct {
 	Before *SliceTable // nil if the table enters the slice
-	After  *SliceTable // nil if the publisher dropped the table
-	Rows   RowSource
+	After  *SliceTable // nil if the table leaves the slice
+	// StillExists reports that the publisher has not dropped a table that leaves the slice.
+	StillExists bool
+	Rows        RowSource
 	// IsFullyPublished is false if the subscriber may be meant to keep rows that the publisher no longer has.
 	IsFullyPublished bool
 	Removals         []Removal
-	Partitions       []Partition // those that are new, parents first
-	AddedValue       *AddedValue
+	// IsListed reports that a publication names the table or an ancestor, instead of only its schema or all tables.
+	IsListed bool
+	// Partitions has all direct partitions of a parent that are in the slice. For another table it has the
+	// partitions at any level that are new, renamed or have a new bound.
+	Partitions []Partition
+	Parent     *Parent // nil unless Rows is RowsInPartitions
+	AddedValue *AddedValue
 	// DroppedColumns lists the numbers of the columns of Before that no longer exist. Others that After
 	// lacks have only left the slice.
 	DroppedColumns []int16
@@ -92,6 +93,11 @@ func (c *TableChange) hasChangedDefinition() bool {
 // GetTableOID returns the publisher's OID of the table.
 func (c *TableChange) GetTableOID() pg.OID { return cmp.Or(c.After, c.Before).Table.OID }
 
+// IsRenamed reports whether the table stays in the slice under another name.
+func (c *TableChange) IsRenamed() bool {
+	return c.Before != nil && c.After != nil && c.Before.Table.Name != c.After.Table.Name
+}
+
 // IsColumnNew reports whether Before lacks the column with the given number.
 func (c *TableChange) IsColumnNew(number int16) bool {
 	return c.Before == nil || c.Before.Table.FindColumnByNumber(number) < 0
@@ -105,6 +111,9 @@ func (c *TableChange) HasRenamedLabel() bool {
 
 // AffectsRows reports whether a subscriber that ignored the change could have wrong rows without noticing.
 func (c *TableChange) AffectsRows() bool {
+	if c.Parent != nil {
+		return false
+	}
 	if c.Before == nil || c.After == nil {
 		return c.After != nil
 	}
@@ -134,13 +143,11 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = appendOptional(dst, change.After, appendSliceTable)
 	dst = codec.AppendBool(codec.AppendInteger(dst, change.Rows), change.IsFullyPublished)
 	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
-		dst = AppendTableName(codec.AppendInteger(dst, removal.Kind), removal.Partition)
+		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
 		return codec.AppendBool(appendOptional(dst, removal.Bound, appendBound), removal.IsUnpublished)
 	})
-	dst = codec.AppendList(dst, change.Partitions, func(dst []byte, partition Partition) []byte {
-		dst = AppendTableName(AppendTableName(dst, partition.Name), partition.Parent)
-		return appendPartitionValues(codec.AppendList(dst, partition.KeyColumns, codec.AppendBytes), partition.Values)
-	})
+	dst = codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed)
+	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
@@ -154,15 +161,11 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool(),
 		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
 			return Removal{
-				Kind: codec.ReadInteger[RemovalKind](r), Partition: ReadTableName(r), Bound: readOptional(r, readBound), IsUnpublished: r.ReadBool(),
+				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r),
+				Bound: readOptional(r, readBound), IsUnpublished: r.ReadBool(),
 			}
 		}),
-		Partitions: codec.ReadList(r, func(r *codec.Reader) Partition {
-			return Partition{
-				Name: ReadTableName(r), Parent: ReadTableName(r),
-				KeyColumns: codec.ReadList(r, (*codec.Reader).ReadString), Values: readPartitionValues(r),
-			}
-		}),
+		StillExists: r.ReadBool(), IsListed: r.ReadBool(), Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
 		}),
@@ -171,6 +174,8 @@ func ReadTableChange(r *codec.Reader) TableChange {
 	hasBothVersions := change.Before != nil && change.After != nil
 	switch {
 	case change.Before == nil && change.After == nil, len(change.Removals) > 0 && !hasBothVersions:
+		r.Fail()
+	case (change.Parent != nil) != (change.Rows == RowsInPartitions):
 		r.Fail()
 	case change.AddedValue != nil && (!hasBothVersions || change.After.Table.FindColumn(change.AddedValue.Column) < 0):
 		r.Fail()

@@ -150,7 +150,7 @@ func compileConstant(r *nodetree.Reader) (*expression, error) {
 	if r.ReadBool("constisnull") {
 		return newConstant(typeOID, null), nil
 	}
-	constantType := describeType(typeOID)
+	constantType := DescribeType(typeOID)
 	if constantType == nil {
 		return nil, newUnsupportedError(fmt.Sprintf("a constant of the type that SELECT %d::regtype names", typeOID), rewriteRemedy)
 	}
@@ -165,12 +165,12 @@ func compileConstant(r *nodetree.Reader) (*expression, error) {
 	return newConstant(typeOID, constant), nil
 }
 
-// describeType returns the descriptor of a scalar type or an array of one, or nil.
-func describeType(oid pg.OID) *schema.Type {
+// DescribeType returns the descriptor of a scalar type or an array of one, or nil.
+func DescribeType(oid pg.OID) *schema.Type {
 	result := &schema.Type{OID: oid, Namespace: "pg_catalog", Kind: schema.KindBase, Storage: schema.Storage{Length: -1, Alignment: 4}}
 	if elementOID := findElementOID(oid); elementOID != 0 {
 		result.Kind = schema.KindArray
-		result.Element = describeType(elementOID)
+		result.Element = DescribeType(elementOID)
 		return result
 	}
 	scalar, exists := scalarTypes[oid]

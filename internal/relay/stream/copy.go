@@ -100,6 +100,11 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 			return err
 		}
 	}
+	if parents := publication.DescribeParents(selected.state, o.Publications, selected.targets); len(parents) > 0 {
+		if err = output.write(entry.AppendSchemaChange(nil, parents)); err != nil {
+			return err
+		}
+	}
 	if err = output.write(entry.StartMessage(nil, entry.MessageCopyInstall)); err != nil {
 		return err
 	}

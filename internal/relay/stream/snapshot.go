@@ -182,7 +182,7 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 		if staged[name].canAdvance(table.target) {
 			table.staged = staged[name]
 		}
-		plan.Definition = entry.AppendSchemaChange(nil, []schema.TableChange{table.target.DescribeCopy(s.state)})
+		plan.Definition = entry.AppendSchemaChange(nil, []schema.TableChange{table.target.DescribeCopy()})
 		plan.IsStagedValid = table.staged != nil
 		plan.HasChanges = plan.IsStagedValid && table.staged.hasChanges(table.target)
 		s.tables[name] = table

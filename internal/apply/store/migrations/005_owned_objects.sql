@@ -9,6 +9,7 @@ CREATE TABLE pgfanout.owned_objects (
     namespace_oid   regnamespace,
     state           text NOT NULL,
     publisher_oid   oid NOT NULL DEFAULT 0,
+    xid             xid8 NOT NULL DEFAULT pg_current_xact_id(),
     CHECK (num_nonnulls(table_oid, type_oid, namespace_oid) = 1)
 );
 CREATE INDEX ON pgfanout.owned_objects (table_oid);

@@ -1,0 +1,253 @@
+package apply
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// finishParents follows the entry's rows and constraints. Afterwards, each published parent that the subscriber has
+// contains the rows of all its partitions.
+func (w *entryWriter) finishParents() error {
+	if len(w.schema.parents) == 0 {
+		return nil
+	}
+	return w.queryTransaction(func() error {
+		w.tables.discardModels(w.schema.isInChangedTree)
+		for _, oid := range slices.Sorted(maps.Keys(w.schema.parents)) {
+			if above, _ := w.schema.findParent(oid); above != nil {
+				continue
+			}
+			if err := newSchemaEditor(w).completeTree(w.schema.parents[oid], nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// completeTree creates a parent if necessary, and attaches its partitions. ancestor is the subscriber's table of
+// the nearest published parent above it that has one, or nil.
+func (e *schemaEditor) completeTree(parent *parentTable, ancestor *ddl.Table) error {
+	e = e.selectChanges(parent.change)
+	constraints := &changedTable{change: *parent.change}
+	table, err := e.readParent(parent)
+	if err == nil && table == nil && parent.change.Parent.IsPublished {
+		constraints.change.Before = nil
+		table, err = e.createParent(parent, ancestor)
+	} else if constraints.change.Before == nil {
+		constraints.change.Before = constraints.change.After
+	}
+	if table != nil && parent.change.Parent.IsPublished {
+		ancestor = table
+	}
+	for _, partition := range parent.partitions {
+		if below := e.schema.parents[partition.OID]; err == nil && below != nil {
+			err = e.completeTree(below, ancestor)
+		}
+	}
+	if err == nil && table != nil {
+		err = e.visitMissingPartitions(parent, table, func(partition schema.Partition, child *ddl.Table) error {
+			// The owner of an unpublished parent decides which of the existing tables belong to it.
+			isOptional := !parent.change.Parent.IsPublished && !partition.HasNewBound && (child.Ownership.State != store.ObjectCreated || !table.HasKeyOf(partition))
+			if isOptional || !table.CanAttach(partition) {
+				return nil
+			}
+			return e.attachPartition(table, partition, child)
+		})
+	}
+	if err == nil && ancestor != nil {
+		err = e.visitMissingPartitions(parent, ancestor, func(partition schema.Partition, _ *ddl.Table) error {
+			return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and is partitioned otherwise than the publisher's; "+
+				"create or attach it as a partition there", ancestor.Name).WithTable(partition.Name)
+		})
+	}
+	if err != nil || table == nil || !parent.change.Parent.IsPublished {
+		return err
+	}
+	e.catalog = nil
+	if table.PartitionStrategy != 0 {
+		return e.addConstraints(constraints)
+	}
+	return e.runOptional(func(g *ddl.Generator) { g.AddInheritedColumns(parent.change) })
+}
+
+// visitMissingPartitions calls visit for each table of the subscription that parent lists and that is not below table.
+func (e *schemaEditor) visitMissingPartitions(parent *parentTable, table *ddl.Table, visit func(schema.Partition, *ddl.Table) error) error {
+	descendants, err := e.readDescendants(table.OID)
+	missing := slices.DeleteFunc(slices.Clone(parent.partitions), func(partition schema.Partition) bool { return descendants[partition.Name].OID != 0 })
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	children, err := e.readPartitions(missing)
+	for _, partition := range missing {
+		if child := children[partition.Name]; err == nil && child.Follows(partition.OID) {
+			err = visit(partition, child)
+		}
+	}
+	return err
+}
+
+// createParent returns nil if the subscriber's owner has arranged the partitions without this parent.
+func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*ddl.Table, error) {
+	change := parent.change
+	if occupant, err := e.findNameOccupant(change.After.Table.Name); err != nil || occupant != "" || e.mode == config.SchemaChangesNone {
+		return nil, err
+	}
+	hasCreatedTable, isUniform, err := e.surveyPartitions(parent)
+	if err != nil || !isUniform || !hasCreatedTable && !parent.isNew && ancestor == nil {
+		return nil, err
+	}
+	isPartitioned, err := ddl.CanReproduceKey(e.sessionContext, e.store.Conn, change.Parent)
+	// Partitioning and inheritance cannot be mixed.
+	if err != nil || ancestor != nil && ancestor.PartitionStrategy != 0 && !isPartitioned {
+		return nil, err
+	}
+	isPartitioned = isPartitioned && (ancestor == nil || ancestor.PartitionStrategy != 0)
+	if err = e.runRequired(func(g *ddl.Generator) { g.CreateParent(change, ancestor, isPartitioned) }); err != nil {
+		return nil, e.addConstraintsToRepair(err, change)
+	}
+	table, err := e.readTable(change)
+	if err != nil {
+		return nil, err
+	}
+	if err = e.recordOwnership(table, store.ObjectCreated, change.GetTableOID()); err != nil {
+		return nil, err
+	}
+	return table, e.recordParentColumns(change)
+}
+
+// surveyPartitions examines the subscriber's tables below a missing parent. isUniform reports that none has another
+// parent, and that those of an operator have exactly the publisher's columns.
+func (e *schemaEditor) surveyPartitions(parent *parentTable) (hasCreatedTable, isUniform bool, err error) {
+	children, err := e.readPartitions(parent.partitions)
+	if err != nil {
+		return false, false, err
+	}
+	for _, partition := range parent.partitions {
+		child := children[partition.Name]
+		isCreated := child != nil && child.Ownership.State == store.ObjectCreated
+		if below := e.schema.parents[partition.OID]; child == nil && below != nil {
+			if isCreated, isUniform, err = e.surveyPartitions(below); !isUniform {
+				return false, false, err
+			}
+		} else if child != nil && (len(child.Ancestors) > 0 || !isCreated && !child.HasOnlyColumnsOf(parent.change.After.Table)) {
+			return false, false, nil
+		}
+		hasCreatedTable = hasCreatedTable || isCreated
+	}
+	return hasCreatedTable, true, nil
+}
+
+// createPartitionTable creates a table of the slice with the columns of its parent, and reports whether the
+// subscriber has such a parent.
+func (e *schemaEditor) createPartitionTable(change *schema.TableChange) (isCreated bool, err error) {
+	listing, partition := e.schema.findParent(change.GetTableOID())
+	parent, err := e.readParent(listing)
+	if !parent.HasKeyOf(partition) {
+		return false, err
+	}
+	if err = e.runRequired(func(g *ddl.Generator) { g.CreateChild(parent, partition.Name) }); err != nil {
+		return false, err
+	}
+	// The entry may write rows of the new range to the default partition before it moves them. Only the parent's
+	// triggers need the partition to be attached before the rows.
+	var hasTriggers bool
+	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND tgenabled IN ('R', 'A'))", parent.OID).Scan(&hasTriggers)
+	if err == nil && (hasTriggers || !parent.HasDefaultPartition) {
+		_, err = e.tryAttach(parent, []string{parent.GetAttachSQL(partition)}, sqlconn.CodeInsufficientPrivilege)
+	}
+	return true, err
+}
+
+// tryAttach runs statements that end with an ATTACH PARTITION, all or none. rangeErr is an error with one of
+// ddl.RangeConflictStates or ignoredStates.
+func (e *schemaEditor) tryAttach(parent *ddl.Table, statements []string, ignoredStates ...string) (rangeErr, err error) {
+	e.catalog = nil
+	sql := strings.Join(statements, "; ")
+	rangeErr, err = ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(ddl.RangeConflictStates, ignoredStates)})
+	if rangeErr != nil || err != nil {
+		return rangeErr, err
+	}
+	e.logStatement(sql, nil)
+	return nil, e.executeSQL("SELECT pgfanout.lock_partition_parent($1::oid)", parent.OID)
+}
+
+// attachPartition attaches a table of the slice to its parent, or returns the statements that an operator must run.
+func (e *schemaEditor) attachPartition(parent *ddl.Table, partition schema.Partition, child *ddl.Table) error {
+	statements, isLossy, err := ddl.ListAlignmentStatements(e.sessionContext, e.store.Conn, child, parent)
+	if err != nil {
+		return err
+	}
+	if len(child.Ancestors) > 0 {
+		statements = slices.Insert(statements, 0, child.GetDetachSQL())
+	}
+	statements = append(statements, parent.GetAttachSQL(partition))
+	cause := "their column types differ"
+	if e.mode == config.SchemaChangesNone {
+		cause = `schema_changes is "none"`
+	} else if !isLossy {
+		rangeErr, overlapped, err := e.attachOverRetired(parent, statements)
+		if overlapped != nil {
+			return failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there", parent.Name, overlapped.Name).
+				WithTable(child.Name).WithRepairSQL(overlapped.GetDetachSQL())
+		}
+		if err = cmp.Or(err, rangeErr); !isRefusal(err) {
+			return err
+		}
+		cause = describeCause(err)
+	}
+	// The operator does not see a table that the entry has created.
+	if changed := e.schema.changedTables[partition.OID]; changed != nil && changed.change.Before == nil {
+		statements = []string{parent.GetChildCreationSQL(child.Name), e.getOwnerSQL(child.Name), parent.GetAttachSQL(partition)}
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and it cannot be attached: %s", parent.Name, cause).
+		WithTable(child.Name).WithRepairSQL(strings.Join(statements, "; "))
+}
+
+// attachOverRetired is tryAttach, and detaches the empty retired partitions that occupy the range. overlapped is
+// another partition that does.
+func (e *schemaEditor) attachOverRetired(parent *ddl.Table, statements []string, ignoredStates ...string) (rangeErr error, overlapped *ddl.Table, err error) {
+	for {
+		if rangeErr, err = e.tryAttach(parent, statements, ignoredStates...); rangeErr == nil {
+			return nil, nil, err
+		}
+		if overlapped, err = e.findOverlappedPartition(parent, rangeErr); overlapped == nil || overlapped.Ownership.State != store.ObjectRetired {
+			return rangeErr, overlapped, err
+		}
+		if hasRows, err := e.hasMatchingRows(overlapped, "true"); hasRows || err != nil {
+			return rangeErr, overlapped, err
+		}
+		if err = e.runSQL(overlapped.GetDetachSQL()); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// findOverlappedPartition returns the partition of parent that an error of ATTACH PARTITION names, or nil. The
+// error has no field for it, and the quotation marks depend on lc_messages.
+func (e *schemaEditor) findOverlappedPartition(parent *ddl.Table, rangeErr error) (*ddl.Table, error) {
+	if !sqlconn.HasErrorCode(rangeErr, ddl.RangeConflictStates[0]) {
+		return nil, nil
+	}
+	descendants, err := e.readDescendants(parent.OID)
+	for name, descendant := range descendants {
+		isNamed := slices.ContainsFunc([]string{`"%s"`, "»%s«", "«%s»", "« %s »"}, func(format string) bool {
+			return strings.Contains(rangeErr.Error(), fmt.Sprintf(format, name.Name))
+		})
+		if descendant.IsDirect && isNamed {
+			tables, err := e.readTables(name)
+			return tables[name], err
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,194 @@
+package apply
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// findOwnTable returns the subscriber's table, or nil if it is missing or has rows from elsewhere; a row
+// change or the copy then reports that. It empties the table of one whose rows all follow.
+func (e *schemaEditor) findOwnTable(change *schema.TableChange) (*ddl.Table, error) {
+	table, err := e.readTable(change)
+	switch {
+	case table == nil && err == nil && change.Rows == schema.RowsDetached:
+		return nil, e.requestCopy(change, "it was detached from a published table")
+	case table == nil:
+		return nil, err
+	case table.IsReplicated:
+		guard, err := e.findTableGuard(table)
+		if err != nil {
+			return nil, err
+		}
+		change.IsFullyPublished = change.IsFullyPublished && guard == nil
+	}
+	isMember := change.Rows == schema.RowsDetached && table.IsPartition
+	needsEmptyTable := change.Rows == schema.RowsCreated || change.Rows == schema.RowsDetached && !isMember
+	if table.Ownership.State == store.ObjectLocal && !isMember {
+		if isClaimable, err := e.isClaimable(change, table, needsEmptyTable); !isClaimable {
+			return nil, err
+		}
+	}
+	if needsEmptyTable {
+		err = e.emptyTable(change, table)
+	}
+	// A copy records its tables once it has checked their rows.
+	if err == nil && (needsEmptyTable || isMember) {
+		err = e.recordClaim(table, change.GetTableOID())
+	}
+	return table, err
+}
+
+// isClaimable reports whether the subscription may take a local table. It returns an error unless a later row
+// change or copy will report the cause.
+func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table, needsEmptyTable bool) (bool, error) {
+	if needsEmptyTable {
+		located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+		if err == nil {
+			err = e.requireReplaceable(located)
+		}
+		if err != nil {
+			return false, err
+		}
+	} else if e.isCopyRequested(table.Name) {
+		return true, nil
+	} else if hasRows, err := e.hasMatchingRows(table, "true"); hasRows || err != nil {
+		return false, err
+	}
+	refusal, err := e.findClaimRefusal(change, table)
+	if refusal != nil {
+		return false, refusal
+	}
+	return err == nil, err
+}
+
+func (e *schemaEditor) isCopyRequested(name schema.TableName) bool {
+	return slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
+}
+
+// isHandedOver reports whether an operator has started the copy into the subscriber's table of a name.
+func (e *schemaEditor) isHandedOver(name schema.TableName) bool {
+	return e.getSettings().Generation == 0 || e.isCopyRequested(name)
+}
+
+// findClaimRefusal returns nil if an operator has evidently prepared a local table for that of a change. Any role
+// of the publisher that can create a table can choose its name, so the name is no evidence.
+func (e *schemaEditor) findClaimRefusal(change *schema.TableChange, table *ddl.Table) (*failure.Error, error) {
+	refuse := func(cause string) *failure.Error {
+		if change.Parent == nil {
+			cause += "; `pgfanout resync " + e.subscriptionName + " --table` hands it to the subscription"
+		}
+		return newOccupiedNameError("TABLE", table.Name, cause)
+	}
+	isHandedOver := e.isHandedOver(table.Name)
+	if isHandedOver && change.Parent == nil {
+		return nil, nil
+	}
+	if hasRows, err := e.isInLocalHierarchy(table); err != nil {
+		return nil, err
+	} else if hasRows {
+		return refuse("which belongs to a table with local rows"), nil
+	}
+	if isHandedOver || change.IsListed {
+		return nil, nil
+	}
+	after := change.After.Table
+	hasOwnColumn := slices.ContainsFunc(table.Columns, func(column ddl.Column) bool { return after.FindColumn(column.Name) < 0 })
+	if hasOwnColumn && !table.HasAllColumns(after) && e.mode != config.SchemaChangesNone {
+		return refuse("which has other columns"), nil
+	}
+	if isTrusted, err := e.store.IsOwnerTrusted(e.sessionContext, table.OID); isTrusted || err != nil {
+		return nil, err
+	}
+	return refuse("whose owner has no replicated table, and has granted nothing to the applier's role"), nil
+}
+
+// isInLocalHierarchy reports whether the topmost ancestor of a table, or the table itself, has rows and no table
+// of the subscription below it.
+func (e *schemaEditor) isInLocalHierarchy(table *ddl.Table) (hasRows bool, err error) {
+	rootSQL, rootOID := table.Name.Quote(), table.OID
+	if count := len(table.Ancestors); count > 0 {
+		rootSQL, rootOID = table.Ancestors[count-1], table.AncestorOIDs[count-1]
+	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, rootOID)
+	if err != nil || ownerships[rootOID].IsOwned() {
+		return false, err
+	}
+	if isProvided, err := e.hasOwnedDescendant(rootOID); isProvided || err != nil {
+		return false, err
+	}
+	// The applier's role may have privileges on the leaves alone.
+	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT has_table_privilege($1::oid, 'SELECT')", rootOID).Scan(&hasRows)
+	if hasRows {
+		err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM "+rootSQL+")", pgx.QueryExecModeExec).Scan(&hasRows)
+	}
+	return hasRows, err
+}
+
+// recordClaim makes an existing table the counterpart of a table of the publisher.
+func (e *schemaEditor) recordClaim(table *ddl.Table, publisherOID pg.OID) error {
+	if table.Ownership.IsOwned() && table.Ownership.PublisherOID == publisherOID {
+		return nil
+	}
+	return e.recordOwnership(table, store.ObjectProvided, publisherOID)
+}
+
+func (e *schemaEditor) recordOwnership(table *ddl.Table, state store.ObjectState, publisherOID pg.OID) error {
+	table.Ownership = store.Ownership{State: state, PublisherOID: publisherOID}
+	return e.store.RecordOwnership(e.sessionContext, store.ClassRelation, table.OID, table.Ownership)
+}
+
+// findTableGuard returns nil if the stream may replace all rows that it has written to a fully published table.
+func (e *schemaEditor) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
+	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+	if err != nil {
+		return nil, err
+	}
+	guard, err := e.findGuard(located, true)
+	if guard == nil || guard.Failure.Code == failure.CodeForeignRows {
+		return nil, err
+	}
+	return guard, nil
+}
+
+// requireNoLaterRows refuses a retired table that the subscriber has written since.
+func (e *schemaEditor) requireNoLaterRows(table *ddl.Table) error {
+	if table.Ownership.State != store.ObjectRetired {
+		return nil
+	}
+	guard := copier.NewRetirementGuard(e.store.ID, table.OID, table.Name)
+	var hasRows bool
+	if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT "+guard.Condition, pgx.QueryExecModeExec).Scan(&hasRows); !hasRows {
+		return err
+	}
+	return guard.Failure
+}
+
+// emptyTable removes the rows that a table has from an earlier time in the slice, or from its predecessor.
+func (e *schemaEditor) emptyTable(change *schema.TableChange, table *ddl.Table) error {
+	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
+		return err
+	}
+	switch isSameTable := table.Records[change.GetTableOID()] != nil; {
+	case !change.IsFullyPublished:
+		return failure.New(failure.CodeCopyRequired, "it is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
+			"because not all changes are published: move them to another table, or replace them").WithTable(table.Name)
+	case isSameTable && change.Rows == schema.RowsCreated:
+		// SET LOGGED is a rewrite, in which rows keep their subscriber-only columns.
+		change.Removals = []schema.Removal{{Kind: schema.RemovalRewritten, Partition: table.Name, Bound: &schema.Bound{}}}
+		return nil
+	case isSameTable && table.HasLocalValues(change):
+		return e.requestCopy(change, "it was detached, and its rows have subscriber-only columns")
+	}
+	return e.executeSQL("DELETE FROM " + table.GetSQLName())
+}

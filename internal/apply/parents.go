@@ -1,0 +1,250 @@
+package apply
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// A parent is a partitioned table of the publisher whose partitions are tables of the slice. Its change lists all
+// of them with their bounds. The applier detaches former partitions before the entry's rows, in this file, and
+// attaches those that are missing after them, in attach.go.
+
+// parentTable is the last state of a parent in the current entry.
+type parentTable struct {
+	change     *schema.TableChange // without Partitions, so that its catalog does not include them
+	partitions []schema.Partition  // sorted by OID
+	isNew      bool                // the entry has created it on the publisher
+}
+
+// trackParent takes the partitions from a change that has a Parent and an After.
+func (s *schemaState) trackParent(change *schema.TableChange) {
+	if s.parents == nil {
+		s.parents = map[pg.OID]*parentTable{}
+	}
+	earlier := s.parents[change.GetTableOID()]
+	withoutPartitions := *change
+	withoutPartitions.Partitions = nil
+	s.parents[change.GetTableOID()] = &parentTable{&withoutPartitions, change.Partitions, change.Parent.IsNew || earlier != nil && earlier.isNew}
+}
+
+// findParent returns the parent that lists a table of the publisher, or nil.
+func (s *schemaState) findParent(oid pg.OID) (*parentTable, schema.Partition) {
+	for _, parent := range s.parents {
+		if index, exists := slices.BinarySearchFunc(parent.partitions, oid, func(p schema.Partition, oid pg.OID) int { return cmp.Compare(p.OID, oid) }); exists {
+			return parent, parent.partitions[index]
+		}
+	}
+	return nil, schema.Partition{}
+}
+
+// isInChangedTree reports whether the entry may have locked a table by attaching or detaching it or a sibling.
+func (s *schemaState) isInChangedTree(source *schema.Table) bool {
+	parent, _ := s.findParent(source.OID)
+	return parent != nil || slices.Contains(s.detachedNames, source.Name)
+}
+
+// readParent returns the subscriber's table that follows a parent. Either may be nil.
+func (e *schemaEditor) readParent(parent *parentTable) (*ddl.Table, error) {
+	if parent == nil {
+		return nil, nil
+	}
+	table, err := e.selectChanges(parent.change).readTable(parent.change)
+	if !table.Follows(parent.change.GetTableOID()) {
+		return nil, err
+	}
+	return table, nil
+}
+
+func (e *schemaEditor) readDescendants(table pg.OID) (map[schema.TableName]ddl.Descendant, error) {
+	return ddl.ReadDescendants(e.sessionContext, e.store.Conn, table)
+}
+
+// listOwnedDescendants returns the names of those descendants that are not local.
+func (e *schemaEditor) listOwnedDescendants(descendants map[schema.TableName]ddl.Descendant) ([]schema.TableName, error) {
+	var oids []pg.OID
+	for _, descendant := range descendants {
+		oids = append(oids, descendant.OID)
+	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
+	names := slices.SortedFunc(maps.Keys(descendants), func(a, b schema.TableName) int { return cmp.Compare(descendants[a].OID, descendants[b].OID) })
+	return slices.DeleteFunc(names, func(name schema.TableName) bool { return ownerships[descendants[name].OID].State == store.ObjectLocal }), err
+}
+
+func (e *schemaEditor) hasOwnedDescendant(table pg.OID) (bool, error) {
+	descendants, err := e.readDescendants(table)
+	if err != nil {
+		return false, err
+	}
+	owned, err := e.listOwnedDescendants(descendants)
+	return len(owned) > 0, err
+}
+
+// adoptParents records the existing parents to which an operator has attached tables of the subscription.
+func (e *schemaEditor) adoptParents() error {
+	for _, change := range e.changes {
+		if change.Parent == nil || change.Before == nil {
+			continue
+		}
+		table := e.catalog.Tables[change.Before.Table.Name]
+		if table == nil || table.Ownership.State != store.ObjectLocal {
+			continue
+		}
+		isProvided, err := e.hasOwnedDescendant(table.OID)
+		if isProvided {
+			err = e.recordOwnership(table, store.ObjectProvided, change.GetTableOID())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyParentChange precedes the changes of the partitions.
+func (e *schemaEditor) applyParentChange(parent *parentTable) error {
+	change := parent.change
+	table, err := e.readTable(change)
+	if table == nil {
+		return err
+	}
+	if isOwned, err := e.claimParent(change, table); !isOwned {
+		return err
+	}
+	descendants, err := e.detachFormerPartitions(parent, table)
+	if err != nil || !change.Parent.IsPublished {
+		return err
+	}
+	// The changes of attached partitions alter the columns of the whole tree.
+	if slices.ContainsFunc(slices.Collect(maps.Values(descendants)), func(descendant ddl.Descendant) bool { return descendant.IsLeaf }) || len(table.Ancestors) > 0 {
+		return e.runOptional(func(g *ddl.Generator) { g.RetireParentConstraints(change) })
+	}
+	if err = e.renameColumns(change); err != nil {
+		return err
+	}
+	if err = e.alterColumns(change, &changedTable{}, true); err != nil {
+		return err
+	}
+	return e.recordParentColumns(change)
+}
+
+// recordParentColumns marks the columns of a parent as replicated, so that they are retired like those of a leaf.
+func (e *schemaEditor) recordParentColumns(change *schema.TableChange) error {
+	table, err := e.readTable(change)
+	if err != nil {
+		return err
+	}
+	numbers := store.ColumnNumbers{}
+	for _, published := range change.After.Table.Columns {
+		if column := table.FindColumn(published.Name); column != nil {
+			numbers[published.Number] = column.Number
+		}
+	}
+	if len(numbers) == 0 {
+		return nil
+	}
+	return e.executeSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
+}
+
+// claimParent takes a local table only if it has tables of the subscription below it, or could be claimed as a leaf.
+func (e *schemaEditor) claimParent(change *schema.TableChange, table *ddl.Table) (isOwned bool, err error) {
+	if !change.Parent.IsPublished && table.PartitionStrategy == 0 {
+		return false, nil
+	}
+	if isOwned = table.Ownership.State != store.ObjectLocal; !isOwned {
+		isOwned, err = e.hasOwnedDescendant(table.OID)
+	}
+	var refusal *failure.Error
+	if !isOwned && err == nil {
+		refusal, err = e.findClaimRefusal(change, table)
+	}
+	switch {
+	case err != nil, refusal != nil && !change.Parent.IsPublished:
+		return false, err
+	case refusal != nil:
+		return false, refusal
+	}
+	err = e.recordClaim(table, change.GetTableOID())
+	return err == nil, err
+}
+
+func (e *schemaEditor) keepsPartitions() bool {
+	return e.schema.subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
+}
+
+// isKeptByParent reports whether a table that the publisher has dropped stays below a parent that still exists.
+func (e *schemaEditor) isKeptByParent(table *ddl.Table) bool {
+	return e.keepsPartitions() && slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
+		if change.Parent == nil || change.Before == nil || change.After == nil {
+			return false
+		}
+		parent := e.catalog.Tables[change.Before.Table.Name]
+		return parent != nil && slices.Contains(table.AncestorOIDs, parent.OID)
+	})
+}
+
+// detachFormerPartitions detaches the tables that have left a parent or have a new bound, and returns the
+// descendants that remain. No stream has named the former partitions of a parent that is new or copied anew.
+func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table) (map[schema.TableName]ddl.Descendant, error) {
+	descendants, err := e.readDescendants(table.OID)
+	if err != nil {
+		return nil, err
+	}
+	listed := map[schema.TableName]schema.Partition{}
+	for _, partition := range parent.partitions {
+		listed[partition.Name] = partition
+	}
+	isHistoryUnknown := parent.change.Parent.IsNew || e.getSettings().Generation == 0
+	former := maps.Clone(descendants)
+	maps.DeleteFunc(former, func(name schema.TableName, descendant ddl.Descendant) bool {
+		if partition, isListed := listed[name]; isListed {
+			// An operator who has detached and attached the table must not be asked to detach it again.
+			return !partition.HasNewBound || !descendant.IsDirect || !table.HasKeyOf(partition) || e.mode == config.SchemaChangesNone
+		}
+		return !slices.Contains(parent.change.Parent.FormerPartitions, name) && (!isHistoryUnknown || !descendant.IsDirect || e.schema.isListedPartition(name))
+	})
+	names, err := e.listOwnedDescendants(former)
+	if len(names) == 0 {
+		return descendants, err
+	}
+	children, err := e.readTables(names...)
+	for index := 0; err == nil && index < len(names); index++ {
+		_, isListed := listed[names[index]]
+		err = e.detachFormerPartition(table, children[names[index]], !isListed && !parent.change.Parent.IsNew)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return e.readDescendants(table.OID)
+}
+
+// detachFormerPartition leaves child attached if mayBeKept is set and the subscription does not follow its deletes.
+func (e *schemaEditor) detachFormerPartition(parent, child *ddl.Table, mayBeKept bool) error {
+	guard, err := e.findTableGuard(child)
+	if err != nil {
+		return err
+	}
+	isLeftToOperator := e.mode == config.SchemaChangesNone && child.Ownership.State == store.ObjectRetired
+	if mayBeKept && (e.keepsPartitions() || guard != nil || isLeftToOperator) {
+		return e.store.MarkPartiallyPublished(e.sessionContext, parent.OID)
+	}
+	e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
+	return e.runSQL(child.GetDetachSQL())
+}
+
+// isListedPartition reports whether any parent lists a table.
+func (s *schemaState) isListedPartition(name schema.TableName) bool {
+	for _, parent := range s.parents {
+		if slices.ContainsFunc(parent.partitions, func(partition schema.Partition) bool { return partition.Name == name }) {
+			return true
+		}
+	}
+	return false
+}

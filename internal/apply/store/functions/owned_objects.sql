@@ -1,0 +1,57 @@
+-- Whether a retired table has a row version of a transaction after the one that retired it. A frozen row of an earlier
+-- XID epoch can count as one.
+CREATE OR REPLACE FUNCTION pgfanout.has_later_rows(own_id bigint, checked regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    has_rows boolean;
+    retired_xid constant bigint := (SELECT CASE state WHEN 'retired' THEN xid::text END FROM pgfanout.owned_objects
+        WHERE subscription_id = own_id AND table_oid = checked ORDER BY id DESC LIMIT 1);
+BEGIN
+    IF retired_xid IS NULL OR retired_xid = pg_current_xact_id_if_assigned()::text::bigint THEN
+        RETURN false;
+    END IF;
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE (xmin::text::bigint - $1) & 4294967295 BETWEEN 1 AND $2)', checked) INTO has_rows
+        USING retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid);
+    RETURN has_rows;
+END $$;
+
+-- CREATE EXTENSION for an operator. WAL does not show which tables belong to an extension, so an applier creates
+-- them as ordinary ones. Their rows and records move to the extension's tables.
+CREATE OR REPLACE FUNCTION pgfanout.create_extension(extension_name name, namespace_name name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    message text;
+    occupant record;
+    records regclass;
+    columns text;
+    moved_names text[] := '{}';
+    moved_tables regclass[] := '{}';
+BEGIN
+    EXECUTE format('CREATE SCHEMA IF NOT EXISTS %I', namespace_name);
+    LOOP
+        BEGIN
+            EXECUTE format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %I CASCADE', extension_name, namespace_name);
+            EXIT;
+        EXCEPTION WHEN duplicate_table THEN
+            -- The error has no field for the name.
+            GET STACKED DIAGNOSTICS message = MESSAGE_TEXT;
+            SELECT oid::regclass AS table_oid, format('%s.%I', relnamespace::regnamespace, relname) AS name INTO occupant FROM pg_class
+            WHERE oid IN (SELECT table_oid FROM pgfanout.replicated_tables) AND oid <> ALL (moved_tables::oid[]) AND strpos(message, relname) > 0
+            ORDER BY length(relname) DESC, relnamespace <> to_regnamespace(quote_ident(namespace_name)) LIMIT 1;
+            IF NOT FOUND THEN
+                RAISE;
+            END IF;
+            moved_names := moved_names || occupant.name;
+            moved_tables := moved_tables || occupant.table_oid;
+            EXECUTE format('ALTER TABLE %s RENAME TO pgfanout_renamed_%s', occupant.name, occupant.table_oid::oid);
+        END;
+    END LOOP;
+    FOR occupant IN SELECT table_oid, name::regclass AS successor FROM unnest(moved_tables, moved_names) moved (table_oid, name) LOOP
+        columns := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = occupant.table_oid AND attnum > 0 AND NOT attisdropped);
+        EXECUTE format('DELETE FROM %s; INSERT INTO %1$s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s', occupant.successor, columns, occupant.table_oid);
+        PERFORM pgfanout.accept_table(occupant.table_oid);
+        DELETE FROM pgfanout.replicated_columns WHERE table_oid = occupant.table_oid;
+        FOREACH records IN ARRAY '{pgfanout.replicated_tables, pgfanout.partially_published_tables, pgfanout.owned_objects}'::regclass[] LOOP
+            EXECUTE format('UPDATE %s SET table_oid = $1 WHERE table_oid = $2', records) USING occupant.successor, occupant.table_oid;
+        END LOOP;
+        EXECUTE format('DROP TABLE %s', occupant.table_oid);
+    END LOOP;
+END $$;

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+)
+
+// AcceptTable makes the next CheckTableFiles take the present files of a table as complete.
+func (s *Store) AcceptTable(ctx context.Context, table pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.accept_table($1::oid)", table)
+	return err
+}
+
+// MarkPartiallyPublished records that a table may have rows that the publisher lacks.
+func (s *Store) MarkPartiallyPublished(ctx context.Context, table pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.partially_published_tables VALUES ($1, $2::oid) ON CONFLICT DO NOTHING", s.ID, table)
+	return err
+}
+
+// ListRetainedConditions returns the conditions that RetainRows has recorded for a table.
+func (s *Store) ListRetainedConditions(ctx context.Context, table pg.OID) ([]string, error) {
+	rows, _ := s.Conn.Query(ctx, "SELECT condition FROM pgfanout.retained_rows WHERE subscription_id = $1 AND table_oid = $2::oid", s.ID, table)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+// GetRetentionResetSQL returns the statement with which an operator permits the removal of a table's retained rows.
+func (id ID) GetRetentionResetSQL(table pg.OID) string {
+	return fmt.Sprintf("DELETE FROM pgfanout.retained_rows WHERE subscription_id = %d AND table_oid = %d", id, table)
+}
+
+// GetExtensionSQL returns the statement with which an operator creates an extension whose tables may already be replicated.
+func GetExtensionSQL(name, namespace string) string {
+	return fmt.Sprintf("SELECT pgfanout.create_extension(%s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(namespace))
+}
+
+// IsOwnerTrusted reports whether the owner of a table has consented to replication: the applier's role is or belongs
+// to that owner, has a grant on the table, or replicates another table of that owner. The server enforces the
+// first two unless the role is a superuser.
+func (s *Store) IsOwnerTrusted(ctx context.Context, table pg.OID) (isTrusted bool, err error) {
+	err = s.Conn.QueryRow(ctx, `SELECT NOT r.rolsuper OR t.relowner = r.oid OR r.oid IN (SELECT grantee FROM aclexplode(t.relacl))
+			OR EXISTS (SELECT FROM pg_auth_members WHERE (roleid, member) = (t.relowner, r.oid))
+			OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND (SELECT relowner FROM pg_class WHERE oid = table_oid) = t.relowner)
+		FROM pg_class t, pg_roles r WHERE t.oid = $2 AND r.rolname = current_user`, s.ID, table).Scan(&isTrusted)
+	return isTrusted, err
+}
+
+// GetLaterRowsSQL returns the condition that a table is retired, and that the subscriber has written rows of it since.
+func (id ID) GetLaterRowsSQL(table pg.OID) string {
+	return fmt.Sprintf("pgfanout.has_later_rows(%d, %d::oid)", id, table)
+}

@@ -1,0 +1,195 @@
+package apply
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// assignTableNames leaves each name of the message either free, or with the table that is to receive its rows,
+// or with a local table.
+func (e *schemaEditor) assignTableNames() error {
+	if err := e.retireTables(); err != nil {
+		return err
+	}
+	if err := e.readCatalog(); err != nil {
+		return err
+	}
+	occupants := e.catalog.Tables
+	isVacated := map[schema.TableName]bool{}
+	for _, change := range e.changes {
+		if change.IsRenamed() && occupants[change.Before.Table.Name].Follows(change.GetTableOID()) {
+			isVacated[change.Before.Table.Name] = true
+		}
+	}
+	for _, change := range e.changes {
+		if change.Before != nil && !change.IsRenamed() {
+			continue
+		}
+		if occupant := occupants[change.After.Table.Name]; occupant != nil && !isVacated[occupant.Name] {
+			if err := e.acquireName(change, occupant); err != nil {
+				return err
+			}
+		}
+	}
+	return e.runRequired(func(g *ddl.Generator) { g.RenameTables(e.changes...) })
+}
+
+// retireTables records the tables that leave the slice, and under schema_changes = "all" drops those that no longer exist.
+func (e *schemaEditor) retireTables() error {
+	if err := e.readCatalog(); err != nil {
+		return err
+	}
+	var dropped, droppedParents []*ddl.Table
+	for _, change := range e.changes {
+		if change.After != nil {
+			continue
+		}
+		delete(e.schema.parents, change.GetTableOID())
+		table := e.catalog.Tables[change.Before.Table.Name]
+		if !table.Follows(change.GetTableOID()) {
+			continue
+		}
+		if err := e.recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
+			return err
+		}
+		switch {
+		case e.mode != config.SchemaChangesAll || change.StillExists || e.isKeptByParent(table):
+		case change.Parent != nil:
+			droppedParents = append(droppedParents, table)
+		case change.IsFullyPublished:
+			dropped = append(dropped, table)
+		}
+	}
+	// DROP TABLE of a parent would also drop the partitions that the subscriber keeps, or has added.
+	for _, parent := range droppedParents {
+		descendants, err := e.readDescendants(parent.OID)
+		if err != nil {
+			return err
+		}
+		for _, table := range slices.Concat(dropped, droppedParents) {
+			delete(descendants, table.Name)
+		}
+		if len(descendants) == 0 {
+			dropped = append(dropped, parent)
+		}
+	}
+	return e.runRequired(func(g *ddl.Generator) { g.DropTables(dropped...) })
+}
+
+// acquireName renames occupant if it has the name of change's table only as a remnant of another table.
+func (e *schemaEditor) acquireName(change *schema.TableChange, occupant *ddl.Table) error {
+	oid := change.GetTableOID()
+	if occupant.Follows(oid) && hasOtherRole(change, occupant) {
+		return e.vacateName(occupant)
+	}
+	if e.isHandedOver(occupant.Name) {
+		return nil
+	}
+	if isMember, err := e.isMemberOfOtherTable(change, occupant); err != nil {
+		return err
+	} else if isMember {
+		return e.vacateName(occupant)
+	}
+	// Without records, as after a dump and restore, an owned table follows any table that is not new.
+	isNew := change.Rows == schema.RowsCreated && occupant.Records[oid] == nil && occupant.Ownership.PublisherOID != oid
+	if occupant.Ownership.State == store.ObjectLocal || change.Parent != nil && occupant.Follows(oid) {
+		return nil
+	}
+	if err := e.requireNoLaterRows(occupant); err != nil || occupant.Follows(oid) && !isNew || e.mode == config.SchemaChangesNone {
+		return err
+	}
+	usage, err := e.readUsage(occupant)
+	if err != nil || (usage.IsCustomized || occupant.HasLocalStructure()) && occupant.CanSucceed(change) {
+		return err
+	}
+	return e.vacateName(occupant)
+}
+
+// hasOtherRole reports whether a table cannot serve after publish_via_partition_root was switched: it stores the
+// rows that partitions now receive, or its inheritance children store those that it now receives.
+func hasOtherRole(change *schema.TableChange, table *ddl.Table) bool {
+	if change.Parent == nil {
+		return !table.IsReplicated && table.PartitionStrategy == 0 && table.HasChildren
+	}
+	return change.Parent.IsPublished && table.IsReplicated && (table.PartitionStrategy == 0 || len(change.Partitions) > 0 && !slices.ContainsFunc(change.Partitions, table.HasKeyOf))
+}
+
+// isMemberOfOtherTable reports whether occupant is a partition of a table that receives rows, although change's
+// table has no parent. The rows of the two would mix.
+func (e *schemaEditor) isMemberOfOtherTable(change *schema.TableChange, occupant *ddl.Table) (bool, error) {
+	if parent, _ := e.schema.findParent(change.GetTableOID()); parent != nil || !occupant.IsPartition {
+		return false, nil
+	}
+	if change.Rows == schema.RowsDetached && !e.keepsPartitions() {
+		return false, nil // moveDetachedRows detaches it
+	}
+	records, err := e.store.ReadTableRecords(e.sessionContext, occupant.AncestorOIDs...)
+	return slices.ContainsFunc(occupant.AncestorOIDs, func(oid pg.OID) bool { return records[oid].IsReplicated }), err
+}
+
+// tableUsage is what the subscriber's owner has built on a table.
+type tableUsage struct {
+	// Dependent describes an object that would follow the table to another name, or is "".
+	Dependent    string
+	IsCustomized bool
+}
+
+const tableUsageSQL = `
+WITH dependents AS (
+	SELECT pg_describe_object(classid, objid, 0) AS description FROM pg_depend
+	WHERE refclassid = 'pg_class'::regclass AND refobjid = $1 AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_publication_rel'::regclass)
+	UNION ALL SELECT pg_describe_object(tableoid, oid, 0) FROM pg_constraint WHERE confrelid = $1 AND conrelid <> $1 AND conparentid = 0)
+SELECT coalesce((SELECT min(description) FROM dependents), ''),
+	EXISTS (TABLE dependents) OR relacl IS NOT NULL OR pg_get_userbyid(relowner) <> current_user OR relrowsecurity
+		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
+FROM pg_class WHERE oid = $1`
+
+func (e *schemaEditor) readUsage(table *ddl.Table) (tableUsage, error) {
+	rows, _ := e.store.Conn.Query(e.sessionContext, tableUsageSQL, table.OID) // CollectOneRow returns the error
+	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[tableUsage])
+}
+
+// vacateName renames a table of the subscription whose name another table needs. It keeps its rows and its parent.
+func (e *schemaEditor) vacateName(table *ddl.Table) error {
+	usage, err := e.readUsage(table)
+	if err != nil {
+		return err
+	}
+	if usage.Dependent != "" {
+		generator := &ddl.Generator{}
+		generator.VacateName(table)
+		return failure.New(failure.CodeSubscriberSchema, "another table of the publisher has taken its name, and %s would follow the former table to a new name; "+
+			"define it again afterwards", usage.Dependent).WithTable(table.Name).WithRepairSQL(ddl.FormatScript(generator.Statements))
+	}
+	if err = e.recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
+		return err
+	}
+	if err = e.store.AcceptTable(e.sessionContext, table.OID); err != nil {
+		return err
+	}
+	return e.runRequired(func(g *ddl.Generator) { g.VacateName(table) })
+}
+
+// findNameOccupant returns TABLE or TYPE, the kind by which ALTER addresses an object that prevents a new table, or "".
+func (e *schemaEditor) findNameOccupant(name schema.TableName) (kind string, err error) {
+	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT coalesce(
+		(SELECT 'TABLE' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = ($1, $2) AND relkind <> 'c'),
+		(SELECT 'TYPE' FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE (nspname, typname) = ($1, $2) AND typelem = 0), '')`,
+		name.Namespace, name.Name).Scan(&kind)
+	return kind, err
+}
+
+// newOccupiedNameError reports a local object of the given kind that has the name of a published table.
+func newOccupiedNameError(kind string, name schema.TableName, cause string) *failure.Error {
+	return failure.New(failure.CodeSubscriberSchema, "its name belongs to an object of the subscriber's own, %s", cause).WithTable(name).
+		WithRepairSQL(fmt.Sprintf("ALTER %s %s RENAME TO %s", kind, name.Quote(), pg.QuoteIdentifier("local_"+name.Name)))
+}

@@ -1,0 +1,68 @@
+package schema
+
+import (
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+)
+
+// Partition is the parent and the bound of one table of the publisher.
+type Partition struct {
+	OID        pg.OID
+	Name       TableName
+	FormerName TableName // set if the change renames a partition whose rows are published by an ancestor
+	Parent     TableName
+	KeyColumns []string        // of Parent; "" stands for an expression
+	Values     PartitionValues // the zero value if the bound is unknown or outside the slice
+	// HasNewBound reports that the table had the same parent, but another bound, before the change.
+	HasNewBound bool
+}
+
+// Parent describes a partitioned table whose partitions are published under their own names.
+type Parent struct {
+	// IsPublished is false if only partitions of the table are. Its descriptors then have no columns.
+	IsPublished bool
+	IsNew       bool // the change has created the table
+	// KeySQL follows PARTITION BY. It is "" unless every key of the partition tree consists of columns with
+	// built-in operator classes and collations, which assign a row to the same partition on every server.
+	KeySQL string
+	// RequiredEncoding and RequiredCollation, unless they are "", are the server_encoding and the result of
+	// Database.FormatCollation that such a server must have.
+	RequiredEncoding, RequiredCollation string
+	// FormerPartitions names the tables that the change has detached from the table, or has dropped.
+	FormerPartitions []TableName
+}
+
+// FormatCollation returns datlocprovider, followed by the locale by which that provider sorts.
+func (d *Database) FormatCollation() string {
+	if d.LocaleProvider == 'c' {
+		return "c" + d.Collate
+	}
+	return string(rune(d.LocaleProvider)) + d.Locale
+}
+
+func appendPartition(dst []byte, partition Partition) []byte {
+	dst = codec.AppendInteger(dst, partition.OID)
+	dst = AppendTableName(AppendTableName(AppendTableName(dst, partition.Name), partition.FormerName), partition.Parent)
+	dst = appendPartitionValues(codec.AppendList(dst, partition.KeyColumns, codec.AppendBytes), partition.Values)
+	return codec.AppendBool(dst, partition.HasNewBound)
+}
+
+func readPartition(r *codec.Reader) Partition {
+	return Partition{
+		OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), FormerName: ReadTableName(r), Parent: ReadTableName(r),
+		KeyColumns: codec.ReadList(r, (*codec.Reader).ReadString), Values: readPartitionValues(r), HasNewBound: r.ReadBool(),
+	}
+}
+
+func appendParent(dst []byte, parent *Parent) []byte {
+	dst = codec.AppendBytes(codec.AppendBool(codec.AppendBool(dst, parent.IsPublished), parent.IsNew), parent.KeySQL)
+	dst = codec.AppendBytes(codec.AppendBytes(dst, parent.RequiredEncoding), parent.RequiredCollation)
+	return codec.AppendList(dst, parent.FormerPartitions, AppendTableName)
+}
+
+func readParent(r *codec.Reader) *Parent {
+	return &Parent{
+		IsPublished: r.ReadBool(), IsNew: r.ReadBool(), KeySQL: r.ReadString(), RequiredEncoding: r.ReadString(), RequiredCollation: r.ReadString(),
+		FormerPartitions: codec.ReadList(r, ReadTableName),
+	}
+}

@@ -1,0 +1,221 @@
+package publication
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// parentTable is a partitioned table above targets. It receives no rows, but a subscriber's readers query it.
+type parentTable struct {
+	relation           schema.Relation
+	rootOID            pg.OID
+	isPublished        bool
+	hasStoredGenerated bool                       // a publication that contains it publishes stored generated columns
+	children           map[pg.OID]schema.Relation // the targets and parents that are its direct partitions
+}
+
+// resolveParents returns the ancestors of targets, and the published partitioned tables that belong to no target.
+func resolveParents(state *schema.State, publications []*schema.Publication) map[pg.OID]*parentTable {
+	parents := map[pg.OID]*parentTable{}
+	withGenerated := slices.DeleteFunc(slices.Clone(publications), func(publication *schema.Publication) bool { return !publication.HasStoredGenerated })
+	for oid, relation := range state.Relations.All() {
+		if !relation.IsPartitioned && relation.Parent == 0 {
+			continue
+		}
+		ancestors := listAncestors(state, relation)
+		member := resolveMembership(state, publications, relation)
+		isTarget := member.target == oid
+		if !isTarget && (member.target != 0 || !containsRelation(publications, ancestors)) {
+			continue
+		}
+		for level, ancestor := range ancestors {
+			if level == 0 && isTarget {
+				continue
+			}
+			if parents[ancestor.Table.OID] == nil {
+				parents[ancestor.Table.OID] = &parentTable{
+					relation: ancestor, rootOID: ancestors[len(ancestors)-1].Table.OID,
+					isPublished: containsRelation(publications, ancestors[level:]), children: map[pg.OID]schema.Relation{},
+					hasStoredGenerated: containsRelation(withGenerated, ancestors[level:]),
+				}
+			}
+			if level > 0 {
+				parents[ancestor.Table.OID].children[ancestors[level-1].Table.OID] = ancestors[level-1]
+			}
+		}
+	}
+	return parents
+}
+
+// containsRelation reports whether a publication contains the first element of a result of listAncestors.
+func containsRelation(publications []*schema.Publication, ancestors []schema.Relation) bool {
+	return slices.ContainsFunc(publications, func(publication *schema.Publication) bool { return findListedLevel(publication, ancestors) >= 0 })
+}
+
+func (p *parentTable) describe() *schema.SliceTable {
+	table := p.relation.Table
+	if !p.isPublished {
+		return &schema.SliceTable{Table: (&schema.Table{OID: table.OID, Name: table.Name, Identity: schema.IdentityNone}).Seal()}
+	}
+	asTarget := Table{relation: table, members: map[pg.OID]schema.Relation{table.OID: p.relation}}
+	asTarget.Table = asTarget.newDescriptor(slices.DeleteFunc(slices.Clone(table.Columns), func(column schema.Column) bool {
+		return !isPublishedWithoutList(column, p.hasStoredGenerated)
+	}), table)
+	return asTarget.Describe()
+}
+
+// hasSameState reports whether earlier, which may be nil, has the same definition, partitions and bounds.
+func (p *parentTable) hasSameState(earlier *parentTable) bool {
+	return earlier != nil && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
+		!(&schema.TableChange{Before: earlier.describe(), After: p.describe()}).HasEffect()
+}
+
+func hasSameBound(a, b schema.Relation) bool {
+	// A relation of a version 1 change log has no Definition.
+	return a.Parent == b.Parent && (a.Definition == nil || b.Definition == nil || a.Definition.PartitionBound == b.Definition.PartitionBound ||
+		removeLocations(a.Definition.PartitionBound) == removeLocations(b.Definition.PartitionBound))
+}
+
+// describeTrees returns a change for each of parents whose partition tree has a selected one. It holds the whole
+// state of that table, so a subscriber can check its catalog whatever it has missed.
+func describeTrees(database *schema.Database, parents map[pg.OID]*parentTable, findTarget func(pg.OID) *Table, isSelected func(*parentTable) bool) (changes []schema.TableChange) {
+	trees := map[pg.OID][]*parentTable{}
+	for _, oid := range slices.Sorted(maps.Keys(parents)) {
+		trees[parents[oid].rootOID] = append(trees[parents[oid].rootOID], parents[oid])
+	}
+	for _, rootOID := range slices.Sorted(maps.Keys(trees)) {
+		tree := trees[rootOID]
+		if !slices.ContainsFunc(tree, isSelected) {
+			continue
+		}
+		for index, described := range describeKeys(database, tree) {
+			parent := tree[index]
+			change := schema.TableChange{After: parent.describe(), Rows: schema.RowsInPartitions, Parent: &described, IsFullyPublished: true}
+			for _, oid := range slices.Sorted(maps.Keys(parent.children)) {
+				partition := describePartition(parent.relation, parent.children[oid])
+				target := findTarget(oid)
+				if parent.isPublished || target != nil && target.publishesKey(partition) {
+					partition.Values, _ = parsePartitionValues(parent.relation, parent.children[oid], nil) // an error leaves the bound unknown
+				} else {
+					partition.KeyColumns = nil
+				}
+				change.IsFullyPublished = change.IsFullyPublished && (target == nil || target.IsFullyPublished)
+				change.Partitions = append(change.Partitions, partition)
+			}
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+var strategyKeywords = map[schema.PartitionStrategy]string{schema.PartitionByHash: "HASH", schema.PartitionByList: "LIST", schema.PartitionByRange: "RANGE"}
+
+// describeKeys describes the parents of one tree. PostgreSQL cannot mix partitioning with inheritance, so a
+// subscriber reproduces either all of their keys or none.
+func describeKeys(database *schema.Database, tree []*parentTable) []schema.Parent {
+	var common schema.Parent
+	isPortable := true
+	keys := make([]string, len(tree))
+	for index, parent := range tree {
+		if parent.isPublished {
+			keys[index] = formatKey(database, parent.relation, &common)
+			isPortable = isPortable && keys[index] != ""
+		}
+	}
+	described := slices.Repeat([]schema.Parent{common}, len(tree))
+	for index, parent := range tree {
+		described[index].IsPublished = parent.isPublished
+		if isPortable {
+			described[index].KeySQL = keys[index]
+		}
+	}
+	return described
+}
+
+// formatKey returns schema.Parent.KeySQL for one table, and adds to the requirements.
+func formatKey(database *schema.Database, relation schema.Relation, requirements *schema.Parent) string {
+	var elements []string
+	for index, column := range listPartitionColumns(relation) {
+		strategy, element := relation.Definition.PartitionKey.Strategy, relation.Definition.PartitionKey.Columns[index]
+		baseType := column.Type.GetBaseType()
+		// The hash of an enum value is that of its OID.
+		isTypePortable := baseType.OID < pg.FirstNormalOID || baseType.Kind == schema.KindEnum && strategy != schema.PartitionByHash
+		isBytewise := element.Collation == cCollationOID || element.Collation == posixCollationOID || slices.Contains(patternOperatorClasses, element.OperatorClass)
+		name := pg.QuoteIdentifier(column.Name)
+		switch {
+		case !isTypePortable, column.Generated != 0, !hasOwnOperatorClass(baseType, element, strategy):
+			return ""
+		case isBytewise:
+			name += ` COLLATE pg_catalog."C"`
+		case element.Collation >= pg.FirstNormalOID, strategy == schema.PartitionByRange && element.Collation > defaultCollationOID:
+			return ""
+		case strategy == schema.PartitionByRange && element.Collation == defaultCollationOID:
+			requirements.RequiredCollation = database.FormatCollation()
+		}
+		if strategy != schema.PartitionByList && element.Collation != 0 {
+			requirements.RequiredEncoding = database.Encoding
+		}
+		elements = append(elements, name)
+	}
+	if elements == nil {
+		return ""
+	}
+	return strategyKeywords[relation.Definition.PartitionKey.Strategy] + " (" + strings.Join(elements, ", ") + ")"
+}
+
+// DescribeParents returns the state of the partition trees that have one of targets, and of those that have no
+// target at all.
+func DescribeParents(state *schema.State, publications []string, targets []Table) []schema.TableChange {
+	resolved := newSlice()
+	resolved.addTargets(state, publications)
+	isSelected := map[pg.OID]bool{} // has a key for the root of each target
+	for oid := range resolved.byOID {
+		isSelected[findRoot(state, state.Relations.Get(oid)).Table.OID] = false
+	}
+	for _, target := range targets {
+		isSelected[findRoot(state, target.members[target.Table.OID]).Table.OID] = true
+	}
+	return describeTrees(&state.Database, resolved.parents, resolved.findTarget, func(parent *parentTable) bool {
+		isTreeSelected, hasTarget := isSelected[parent.rootOID]
+		return isTreeSelected || !hasTarget
+	})
+}
+
+// describeParentChanges returns what the entry's Schema message does to parents.
+func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
+	changes := describeTrees(&f.state.Database, effect.parents, f.slice.findTarget, func(parent *parentTable) bool {
+		return !parent.hasSameState(effect.replaced.parents[parent.relation.Table.OID])
+	})
+	for index := range changes {
+		change := &changes[index]
+		oid := change.GetTableOID()
+		change.Parent.IsNew = slices.Contains(f.details.change.Created, oid)
+		earlier, later := effect.replaced.parents[oid], effect.parents[oid]
+		if earlier == nil || earlier.isPublished != later.isPublished {
+			continue
+		}
+		change.Before = earlier.describe()
+		change.DroppedColumns = listDroppedColumns(change.Before.Table, later.relation.Table)
+		for position, partition := range change.Partitions {
+			child, wasChild := earlier.children[partition.OID]
+			change.Partitions[position].HasNewBound = wasChild && !hasSameBound(child, later.children[partition.OID])
+		}
+		for _, childOID := range slices.Sorted(maps.Keys(earlier.children)) {
+			child := f.state.Relations.Get(childOID)
+			if child.Parent == oid {
+				continue
+			}
+			// A subscriber does not learn the new name of a table that leaves the slice.
+			if f.slice.byOID[childOID] == nil && f.slice.parents[childOID] == nil {
+				child.Table = nil
+			}
+			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions, cmp.Or(child.Table, earlier.children[childOID].Table).Name)
+		}
+	}
+	return changes
+}
