@@ -39,6 +39,10 @@ func (e *schemaEditor) runOptional(generate func(*ddl.Generator)) error {
 
 // runRequired executes statements without which later rows could reach the wrong table or column.
 func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
+	if err := e.readCatalog(); err != nil {
+		return err
+	}
+	extensionSQL := e.getMissingExtensionSQL()
 	generator, err := e.generateStatements(generate)
 	if err != nil {
 		return err
@@ -63,7 +67,10 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 			err = describeRefusal(e.executeStatement(statement), generator.Statements)
 		}
 	}
-	return e.addTableToRefusal(e.addExtensionsToRefusal(err, generator.Catalog))
+	if refusal, isFailure := errors.AsType[*failure.Error](err); isFailure && refusal.RepairSQL != "" {
+		err = refusal.WithRepairSQL(extensionSQL + refusal.RepairSQL)
+	}
+	return e.addTableToRefusal(err)
 }
 
 // runSQL is runRequired for one statement.
@@ -74,18 +81,17 @@ func (e *schemaEditor) runSQL(sql string) error {
 // typeExtensions names the extensions of the supported types that are not named after theirs.
 var typeExtensions = map[string]string{"geometry": "postgis", "geography": "postgis", "halfvec": "vector", "sparsevec": "vector"}
 
-// addExtensionsToRefusal starts the repair SQL of err with the extensions whose types catalog lacks.
-func (e *schemaEditor) addExtensionsToRefusal(err error, catalog *ddl.Catalog) error {
-	refusal, isFailure := errors.AsType[*failure.Error](err)
-	if !isFailure || refusal.RepairSQL == "" || len(e.changes) != 1 || e.changes[0].After == nil {
-		return err
+// getMissingExtensionSQL returns the start of a repair script, which creates the extensions whose types the catalog lacks.
+func (e *schemaEditor) getMissingExtensionSQL() (sql string) {
+	if len(e.changes) != 1 || e.changes[0].After == nil {
+		return ""
 	}
 	for _, used := range e.changes[0].After.Table.ListTypes() {
-		if used.Kind == schema.KindBase && used.OID >= pg.FirstNormalOID && catalog.Types[used.GetName()] == nil {
-			refusal = refusal.WithRepairSQL(store.GetExtensionSQL(cmp.Or(typeExtensions[used.Name], used.Name), used.Namespace) + "; " + refusal.RepairSQL)
+		if used.Kind == schema.KindBase && used.OID >= pg.FirstNormalOID && e.catalog.Types[used.GetName()] == nil {
+			sql += store.GetExtensionSQL(cmp.Or(typeExtensions[used.Name], used.Name), used.Namespace) + "; "
 		}
 	}
-	return refusal
+	return sql
 }
 
 // addTableToRefusal names the editor's table in a failure.
