@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"pgfanout/testbed/load"
 	"pgfanout/testbed/probe"
+	"pgfanout/testbed/topology"
 )
+
+// longPrepareCommitCount is five minutes at 40,000 transactions a second.
+const longPrepareCommitCount = 12_000_000
 
 var (
 	decodeRate = measure{key: "decode", title: "Decode: relay start to durable change log", unit: "txn/s", limit: 1_000_000}
@@ -30,8 +35,9 @@ type catchUp struct {
 	targetRatio      float64
 	// isDecodeMeasured keeps the relay stopped while the backlog is written, and then times it.
 	isDecodeMeasured bool
-	// hasLongPrepare keeps one transaction prepared from the start of the backlog to its end.
-	hasLongPrepare bool
+	// hasLongPrepares keeps maxDelayedCount transactions prepared for longPrepareCommitCount commits each, or
+	// until the end of the backlog.
+	hasLongPrepares bool
 	// largeRowCount is the size of each of largeCount additional freight transactions.
 	largeRowCount int64
 	largeCount    int
@@ -76,6 +82,9 @@ func (c catchUp) run(ctx context.Context, r *runner) (err error) {
 // addStoppedSets returns a current, stopped replica set for each turn. A kept run gets one more,
 // for manual use.
 func (d *deployment) addStoppedSets(ctx context.Context) ([]*replicaSet, error) {
+	if err := d.addRelays(); err != nil {
+		return nil, err
+	}
 	turns := d.runner.listTurns()
 	contenders := turns
 	if d.runner.isKept {
@@ -86,7 +95,7 @@ func (d *deployment) addStoppedSets(ctx context.Context) ([]*replicaSet, error) 
 			return nil, err
 		}
 	}
-	if _, err := d.startRelay(ctx, 0); err != nil {
+	if err := d.startRelays(ctx); err != nil {
 		return nil, err
 	}
 	for _, set := range d.sets {
@@ -109,8 +118,10 @@ func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, er
 		}
 	}
 	if c.isDecodeMeasured {
-		if err := d.Relays[0].Stop(ctx); err != nil {
-			return b, err
+		for _, relay := range d.Relays {
+			if err := relay.Stop(ctx); err != nil {
+				return b, err
+			}
 		}
 	}
 	b.size, err = c.commitTransactions(ctx, d)
@@ -121,12 +132,13 @@ func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, er
 	if err != nil {
 		return b, err
 	}
-	if c.isDecodeMeasured {
-		return b, d.measureDecode(ctx, b.size)
-	}
 	endLSN, err := d.MarkPosition(ctx)
-	if err == nil {
-		_, err = d.startRelay(ctx, endLSN)
+	for _, relay := range d.Relays {
+		if err == nil && c.isDecodeMeasured {
+			err = d.measureDecode(ctx, relay, b.size)
+		} else if err == nil {
+			_, err = d.startRelay(ctx, relay, endLSN)
+		}
 	}
 	return b, err
 }
@@ -134,11 +146,8 @@ func (c catchUp) writeBacklog(ctx context.Context, d *deployment) (b backlog, er
 // commitTransactions returns the size of the backlog.
 func (c catchUp) commitTransactions(ctx context.Context, d *deployment) (float64, error) {
 	r := d.runner
-	if c.hasLongPrepare {
+	if c.hasLongPrepares {
 		if err := d.Publisher.Exec(ctx, d.workload.UnprunedSQL); err != nil {
-			return 0, err
-		}
-		if err := d.Publisher.Exec(ctx, "BEGIN; INSERT INTO lag_probe VALUES (-1); PREPARE TRANSACTION 'long'"); err != nil {
 			return 0, err
 		}
 	}
@@ -161,10 +170,8 @@ func (c catchUp) commitTransactions(ctx context.Context, d *deployment) (float64
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil || !c.hasLongPrepare {
-		return size, err
-	}
-	return size, d.Publisher.Exec(ctx, "COMMIT PREPARED 'long'")
+	err := group.Wait()
+	return size, err
 }
 
 func (c catchUp) commitSmallTransactions(ctx context.Context, d *deployment, transactionCount int64) (committedCount int64, err error) {
@@ -173,16 +180,20 @@ func (c catchUp) commitSmallTransactions(ctx context.Context, d *deployment, tra
 	}
 	options := d.getLoadOptions(c.twoPhaseShare)
 	options.TransactionCount = transactionCount
+	if c.hasLongPrepares {
+		options.VerdictDelay = 24 * time.Hour
+		options.VerdictCommitCount = longPrepareCommitCount
+		options.MaxDelayedCount = maxDelayedCount
+	}
 	counts, err := load.Run(ctx, options)
 	d.runner.logf("backlog: %v", counts)
 	return counts.Committed, err
 }
 
 // measureDecode times the stopped relay on the backlog, and leaves it running.
-func (d *deployment) measureDecode(ctx context.Context, transactionCount float64) error {
+func (d *deployment) measureDecode(ctx context.Context, relay *topology.Relay, transactionCount float64) error {
 	r := d.runner
-	relay := d.Relays[0]
-	contender := r.Contenders[0]
+	contender := r.Contenders[slices.IndexFunc(r.Contenders, func(c Contender) bool { return c.Binary == relay.Options.Path })]
 	endLSN, err := d.MarkPosition(ctx)
 	if err != nil {
 		return err
@@ -191,7 +202,7 @@ func (d *deployment) measureDecode(ctx context.Context, transactionCount float64
 		return err
 	}
 	startTime := time.Now()
-	if _, err := d.startRelay(ctx, endLSN); err != nil {
+	if _, err := d.startRelay(ctx, relay, endLSN); err != nil {
 		return err
 	}
 	decodeTime := time.Since(startTime)
@@ -202,7 +213,7 @@ func (d *deployment) measureDecode(ctx context.Context, transactionCount float64
 		return err
 	}
 	durableTime := time.Since(startTime)
-	status, err := d.startRelay(ctx, endLSN)
+	status, err := d.startRelay(ctx, relay, endLSN)
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (d *deployment) timeCopies(ctx context.Context, title string, rowCount int6
 	if err := r.cluster.writeCheckpoints(ctx); err != nil {
 		return err
 	}
-	if _, err := d.startRelay(ctx, 0); err != nil {
+	if _, err := d.startRelay(ctx, d.Relays[0], 0); err != nil {
 		return err
 	}
 	for _, set := range d.sets {

@@ -6,11 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"pgfanout/internal/base/pg"
-	"pgfanout/internal/base/task"
-	"pgfanout/internal/config"
-	"pgfanout/internal/protocol"
-	"pgfanout/internal/protocol/credential"
 	"pgfanout/testbed/load"
 	"pgfanout/testbed/probe"
 	"pgfanout/testbed/proxy"
@@ -56,9 +51,10 @@ type deployment struct {
 	schema        string
 	subscriptions []topology.Subscription
 
-	sets      []*replicaSet
-	activeSet *replicaSet // the set that was started last
-	proxies   []*proxy.Proxy
+	relayBinaries []string // by index in Relays
+	sets          []*replicaSet
+	activeSet     *replicaSet // the set that was started last
+	proxies       []*proxy.Proxy
 }
 
 // deploy replaces the previous deployment. The relay, which is not started, is the contender's.
@@ -90,6 +86,7 @@ func (r *runner) deploy(ctx context.Context, l layout, contender Contender) (*de
 		return nil, err
 	}
 	d.Relays[0].Options.Environment = contender.Environment
+	d.relayBinaries = []string{contender.Binary}
 	r.deployment = d
 	if l.suiteCase != nil {
 		return d, d.createCase(ctx)
@@ -114,29 +111,6 @@ func (d *deployment) startProxy(address string, roundTripTime time.Duration) (*p
 	p.SetRoundTripTime(roundTripTime)
 	d.proxies = append(d.proxies, p)
 	return p, nil
-}
-
-// startRelay starts the relay and waits until its change log has reached an LSN.
-func (d *deployment) startRelay(ctx context.Context, lsn pg.LSN) (protocol.RelayStatus, error) {
-	relay := d.Relays[0]
-	identity := credential.Identity{Role: credential.RoleOperator}
-	client, err := protocol.NewClient(&config.Config{}, &config.Relay{Name: relay.Name, Address: relay.Address}, identity)
-	if err != nil {
-		return protocol.RelayStatus{}, err
-	}
-	defer client.Close()
-	if err := relay.Start(); err != nil {
-		return protocol.RelayStatus{}, err
-	}
-	for relay.IsRunning() {
-		if status, err := client.GetStatus(ctx); err == nil && status.Relay.State == protocol.RelayStreaming && status.Relay.EndLSN >= lsn {
-			return status.Relay, nil
-		}
-		if err := task.Sleep(ctx, 2*time.Millisecond); err != nil {
-			return protocol.RelayStatus{}, fmt.Errorf("wait until the relay has reached %s: %w", lsn, err)
-		}
-	}
-	return protocol.RelayStatus{}, errors.New("the relay exited")
 }
 
 func (d *deployment) printAddresses() {

@@ -63,7 +63,7 @@ func (r *runner) startLiveSet(ctx context.Context, l layout, contender Contender
 		return nil, err
 	}
 	if !contender.isBuiltIn() {
-		if _, err := d.startRelay(ctx, 0); err != nil {
+		if _, err := d.startRelay(ctx, d.Relays[0], 0); err != nil {
 			return nil, err
 		}
 	}

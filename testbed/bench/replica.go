@@ -82,7 +82,7 @@ func (s *replicaSet) createSubscriptions(ctx context.Context) error {
 
 func (s *replicaSet) configureAppliers() error {
 	d := s.deployment
-	relay := *d.Relays[0]
+	relay := *s.getRelay()
 	if d.sourceRoundTripTime > 0 {
 		p, err := d.startProxy(relay.Address, d.sourceRoundTripTime)
 		if err != nil {
@@ -241,10 +241,10 @@ func (s *replicaSet) checkHealth(ctx context.Context) error {
 			return err
 		})
 	}
-	if !s.deployment.Relays[0].IsRunning() {
+	if !s.getRelay().IsRunning() {
 		return errors.New("the relay exited")
 	}
-	status, err := s.deployment.GetStatus(ctx)
+	status, err := s.deployment.getCommandView(s.contender.Binary).GetStatus(ctx)
 	if err != nil {
 		return err
 	}

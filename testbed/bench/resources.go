@@ -72,7 +72,7 @@ func (s *replicaSet) recordMemory(ctx context.Context) error {
 		return nil
 	}
 	r := s.deployment.runner
-	_, err := r.recordPeakRSS(relayMemory, s.contender, s.deployment.Relays[0].Daemon)
+	_, err := r.recordPeakRSS(relayMemory, s.contender, s.getRelay().Daemon)
 	for _, replica := range s.replicas {
 		_, applierErr := r.recordPeakRSS(applierMemory, s.contender, replica.Applier)
 		err = errors.Join(err, applierErr, s.recordBackendMemory(ctx, replica))
@@ -112,7 +112,7 @@ func (s *replicaSet) profile(ctx context.Context, action func() error) error {
 		"SUBSCRIBER_DSN=" + first.GetDSN(), fmt.Sprint("SUBSCRIBER_PID=", first.Server.GetPID()),
 	}
 	if !s.contender.isBuiltIn() {
-		environment = append(environment, fmt.Sprint("APPLIER_PID=", first.Applier.GetPID()), fmt.Sprint("RELAY_PID=", d.Relays[0].GetPID()))
+		environment = append(environment, fmt.Sprint("APPLIER_PID=", first.Applier.GetPID()), fmt.Sprint("RELAY_PID=", s.getRelay().GetPID()))
 	}
 	logPath := filepath.Join(d.Directory, "profile-"+first.Name+".log")
 	profiler, err := process.Start(process.Options{Path: "bash", Arguments: []string{"-c", d.runner.ProfileCommand}, Environment: environment, LogPath: logPath})

@@ -36,6 +36,10 @@ func newWorkloadScenario(name, description string, transactionCount int64) scena
 }
 
 var fixedScenarios = []scenario{
+	newCatchUpScenario("long-prepares", DefaultGroup, catchUp{
+		layout: analytics, title: "Catch-up, analytics alone, 1% two-phase, 1,000 long PREPAREs", transactionCount: longPrepareCommitCount,
+		twoPhaseShare: 0.01, hasLongPrepares: true, targetRatio: 6,
+	}),
 	newCatchUpScenario("catchup-0", DefaultGroup, catchUp{
 		layout: analytics, title: "Catch-up, analytics alone, no two-phase", transactionCount: 1_500_000, targetRatio: 10,
 	}),
@@ -79,10 +83,6 @@ var fixedScenarios = []scenario{
 		transactionCount: 100_000, twoPhaseShare: 0.1, targetRatio: 1,
 	}),
 
-	newCatchUpScenario("hot-rows", extendedGroup, catchUp{
-		layout: analytics, title: "Catch-up under a long prepared transaction, 1% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.01,
-		hasLongPrepare: true, targetRatio: 1,
-	}),
 	newCatchUpScenario("under-load", extendedGroup, catchUp{
 		layout: analytics, title: "Catch-up while half the peak load continues, 1% two-phase", transactionCount: 1_000_000, twoPhaseShare: 0.01,
 		concurrentLoadShare: 0.5, targetRatio: 1,
