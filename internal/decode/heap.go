@@ -118,6 +118,9 @@ func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalo
 		d.message = d.encodeFailure(relation.Table, err)
 	}
 	t.tables.add(relation.Table)
+	if change.kind != entry.MessageInsert {
+		d.mirror.RecordOverwrite(t.xid, record.XID, relation.OID)
+	}
 	if change.isSpeculative {
 		return d.writeBuffer(&t.speculative, d.message)
 	}
@@ -164,6 +167,7 @@ func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {
 		}
 		if relation.Kind == catalog.KindTable {
 			t.tables.add(relation.Table)
+			d.mirror.RecordOverwrite(t.xid, record.XID, oid)
 			truncate.Tables = append(truncate.Tables, relation.Table.ID)
 		}
 	}

@@ -84,7 +84,7 @@ func (f *Filter) chooseCopyMode(previous, target *Table, change *schema.Change) 
 	switch {
 	case f.findWideningConflict(previous, target, change) != "":
 		return entry.CopyModeHold
-	case previous == nil && f.isVisibleBeforeCopy(target, change):
+	case previous == nil && (isRewritten || f.isVisibleBeforeCopy(target, change)):
 		return entry.CopyModeHold
 	case previous == nil:
 		return entry.CopyModeOmit

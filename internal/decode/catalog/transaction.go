@@ -111,6 +111,7 @@ func (t *transaction) applyChange(xid pg.XID, id catalogID, before, after *field
 			return
 		}
 		t.markEffects(xid, id, before, after)
+		t.markAdmission(xid, id, before, after)
 	}
 	if before != nil {
 		for _, key := range before.listKeys(id) {
