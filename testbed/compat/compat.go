@@ -30,6 +30,8 @@ type Options struct {
 	CasesPerRound int
 	// CaseIndexes, if not empty, restricts each round to these cases.
 	CaseIndexes []int
+	// HasHierarchies selects the cases of hierarchy.go, with partition trees and local objects, instead of those of script.go.
+	HasHierarchies bool
 	// ParallelRoundCount is the number of rounds that run at the same time.
 	ParallelRoundCount int
 	// Output receives one line for each round, and the details of each failure.
@@ -45,13 +47,28 @@ type Statistics struct {
 	PgoutputFailureCount atomic.Int64
 	// CopyCount counts the copies, and ResyncCount the documented stops that needed `resync --table`.
 	CopyCount, ResyncCount atomic.Int64
+	// CollisionCount counts the stops at a local object that has the name of a published table.
+	CollisionCount atomic.Int64
 }
 
 func (s *Statistics) String() string {
 	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
-		"(which failed in %d rounds), %d copies, %d resyncs",
+		"(which failed in %d rounds), %d copies, %d resyncs, %d name collisions",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
-		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load())
+		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load())
+}
+
+// runner is one round.
+type runner interface {
+	fmt.Stringer
+	run(context.Context) error
+}
+
+func newRunner(seed uint64, options *Options, statistics *Statistics) runner {
+	if options.HasHierarchies {
+		return newHierarchyRound(seed, options, statistics)
+	}
+	return newRound(seed, options, statistics)
 }
 
 // Run runs all rounds, and returns an error that lists the seeds of those that failed.
@@ -63,13 +80,14 @@ func Run(ctx context.Context, options Options) (*Statistics, error) {
 	group.SetLimit(max(options.ParallelRoundCount, 1))
 	for index := 0; index < options.RoundCount && ctx.Err() == nil; index++ {
 		group.Go(func() error {
-			r := newRound(options.Seed+uint64(index), &options, statistics)
+			seed := options.Seed + uint64(index)
+			r := newRunner(seed, &options, statistics)
 			err := r.run(ctx)
 			mutex.Lock()
 			defer mutex.Unlock()
 			result := "ok"
 			if err != nil {
-				failedSeeds = append(failedSeeds, r.seed)
+				failedSeeds = append(failedSeeds, seed)
 				result = "FAILED: " + err.Error()
 			}
 			_, err = fmt.Fprintf(options.Output, "%s: %s\n", r, result)

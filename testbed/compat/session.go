@@ -19,6 +19,8 @@ import (
 const sessionSettings = `SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET array_nulls = on; SET xmloption = content;
 	SET search_path = public; SET default_transaction_isolation = 'read committed'; SET jit = off`
 
+const syntaxError = "42601"
+
 // session is a connection to the publisher, with the state of its transaction.
 type session struct {
 	number         int
@@ -49,7 +51,6 @@ func (s *script) record(ctx context.Context, session *session, sql string, err e
 	}
 	s.statistics.FailedStatementCount.Add(1)
 	s.log = append(s.log, "-- "+err.Error())
-	const syntaxError = "42601"
 	if serverErr, isServerError := errors.AsType[*pgconn.PgError](err); !isServerError || serverErr.Code == syntaxError {
 		s.err = fmt.Errorf("%s: %.500s: %w", s.namespace, sql, err)
 	} else if session.isInTransaction() && session.savepointCount > 0 {
