@@ -5,12 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -20,6 +22,9 @@ import (
 
 // DefaultMaxCopyConnections is the default of max_copy_connections.
 const DefaultMaxCopyConnections = 16
+
+// stagingSettings leaves the flush of the staging tables to a later commit. copier.Result.CheckStaging detects their loss.
+const stagingSettings = "SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'"
 
 // maxSwapTimeoutCount is the number of times that the stream continues because readers prevent a swap. The
 // rows are then inserted instead, which pauses the stream for much longer.
@@ -105,8 +110,7 @@ func (s *stager) StartWait() func() {
 
 // stageTables stores its result in attempt, and returns errRestart.
 func (s *stager) stageTables(attempt *copyAttempt) error {
-	// A later commit of the applier flushes the staging tables, and copier.Result.CheckStaging detects their loss.
-	conn, err := s.joinSession("SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'")
+	conn, err := s.joinSession(stagingSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		_, err = s.openWriter() // names the remedy
 	}
@@ -147,15 +151,25 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 	return errRestart
 }
 
-// dropStaging removes the staging tables of a copy that has committed.
+// dropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents
+// that, the stream continues.
 func (s *stager) dropStaging() error {
-	conn, err := s.joinSession("")
+	conn, err := s.joinSession(stagingSettings)
 	if err != nil {
 		return err
 	}
 	defer sqlconn.Close(conn)
 	defer s.progress.hasManyStagingTables.Store(false)
-	return s.store.ID.DropAllStaging(s.ctx, conn)
+	for delay := time.Second; ; delay = min(2*delay, time.Hour) {
+		if err = s.store.ID.DropAllStaging(s.ctx, conn); !isRejection(err) {
+			return err
+		}
+		s.progress.hasManyStagingTables.Store(false)
+		s.logger.Warn("cannot drop the staging tables of a committed copy", "error", describeCause(err), "retry_delay", delay)
+		if task.Sleep(s.ctx, delay) != nil {
+			return nil
+		}
+	}
 }
 
 // awaitPendingChange ends the session once a record has committed that adds or settles a pending copy.

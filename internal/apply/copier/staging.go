@@ -278,10 +278,8 @@ func (l *loader) createStaging(ctx context.Context, table *stagedTable, snapshot
 	default:
 		sql = target.GetUnmappedStagingSQL(table.source, name)
 	}
-	// A publication of all tables would otherwise refuse the DELETE of a refresh.
-	options := "ALTER TABLE " + name + " REPLICA IDENTITY FULL, SET (autovacuum_enabled = false)"
 	return l.workers.useWorker(ctx, func(w *worker) error {
-		return w.runStatements("BEGIN", sql, options, table.staging.GetInsertSQL(l.Policy.StoreID), "COMMIT")
+		return w.runStatements("BEGIN", sql, table.staging.GetInsertSQL(l.Policy.StoreID), "COMMIT")
 	})
 }
 

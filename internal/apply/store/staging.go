@@ -37,9 +37,13 @@ func (s *Staging) GetKeyTableName() schema.TableName {
 	return schema.TableName{Namespace: "pgfanout", Name: s.Name + "_keys"}
 }
 
-// ListStaging returns the subscription's staging tables.
+// ListStaging returns the subscription's staging tables. SnapshotID is 0 for one that a crash has emptied, or that a
+// publication has come to contain.
 func (id ID) ListStaging(ctx context.Context, conn *pgx.Conn) ([]*Staging, error) {
-	rows, _ := conn.Query(ctx, `SELECT name, descriptor, fingerprint, scan_ids, snapshot_id, ranges.* FROM pgfanout.copy_tables t,
+	rows, _ := conn.Query(ctx, `SELECT name, descriptor, fingerprint, scan_ids,
+			CASE WHEN name IN (TABLE pgfanout.unlogged_copy_tables) OR NOT (SELECT pgfanout.is_staging_published())
+				AND (SELECT relpersistence = 'p' FROM pg_class WHERE oid = to_regclass('pgfanout.' || name)) THEN snapshot_id ELSE 0 END,
+			ranges.* FROM pgfanout.copy_tables t,
 		LATERAL (SELECT coalesce(sum(row_count), 0)::int8, coalesce(jsonb_agg(
 			jsonb_build_object('scan_id', scan_id::text, 'first_block', first_block, 'end_block', end_block)
 			ORDER BY scan_id, first_block) FILTER (WHERE row_count IS NULL), '[]') FROM pgfanout.copy_ranges WHERE name = t.name) ranges
@@ -72,8 +76,9 @@ func (s *Staging) GetInsertSQL(id ID) string {
 		ranges = append(ranges, fmt.Sprintf("{%d,%d,%d}", blocks.ScanID, blocks.FirstBlock, blocks.EndBlock))
 	}
 	return fmt.Sprintf(`WITH ranges AS (INSERT INTO pgfanout.copy_ranges SELECT %s, listed[i][1], listed[i][2], listed[i][3]
-			FROM CAST('{%s}' AS int8[]) listed, generate_subscripts(listed, 1) i)
-		INSERT INTO pgfanout.copy_tables VALUES (%d, %[1]s, decode('%[4]x', 'hex'), '%d', '{%s}', %d)`,
+			FROM CAST('{%s}' AS int8[]) listed, generate_subscripts(listed, 1) i),
+		marker AS (INSERT INTO pgfanout.unlogged_copy_tables SELECT relname FROM pg_class WHERE oid = to_regclass('pgfanout.' || %[1]s) AND relpersistence = 'u')
+		INSERT INTO pgfanout.copy_tables VALUES (%[3]d, %[1]s, decode('%[4]x', 'hex'), '%d', '{%s}', %d)`,
 		pg.QuoteLiteral(s.Name), strings.Join(ranges, ","), id, []byte(s.Descriptor), s.Fingerprint, strings.Join(scanIDs, ","), s.SnapshotID)
 }
 
@@ -108,7 +113,8 @@ func DropStaging(ctx context.Context, conn *pgx.Conn, all ...*Staging) error {
 			names = append(names, pg.QuoteLiteral(staging.Name))
 		}
 		_, err := conn.Exec(ctx, fmt.Sprintf(`SET LOCAL synchronous_commit = off; DROP TABLE IF EXISTS %s;
-			DELETE FROM pgfanout.copy_ranges WHERE name IN (%s); DELETE FROM pgfanout.copy_tables WHERE name IN (%[2]s)`,
+			DELETE FROM pgfanout.copy_ranges WHERE name IN (%s); DELETE FROM pgfanout.copy_tables WHERE name IN (%[2]s);
+			DELETE FROM pgfanout.unlogged_copy_tables WHERE name IN (%[2]s)`,
 			strings.Join(tables, ", "), strings.Join(names, ", ")))
 		if err != nil {
 			return err

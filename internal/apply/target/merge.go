@@ -1,15 +1,12 @@
 package target
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -17,11 +14,13 @@ import (
 // The statements of this file replace the contents of a table. A parameter named rows is a table or a
 // parenthesized query with the published columns.
 
-// formatColumns joins format over the given columns. Its arguments are a column's name, index, equality operator and base type.
+// formatColumns joins format over the given columns. Its arguments are a column's name, index, equality operator,
+// base type, stored type and collation.
 func (t *Table) formatColumns(indexes []int, format, separator string) string {
 	items := make([]string, len(indexes))
 	for position, index := range indexes {
-		items[position] = fmt.Sprintf(format, t.Columns[index].name, index, t.Columns[index].equalityOperator, t.Columns[index].baseType)
+		column := &t.Columns[index]
+		items[position] = fmt.Sprintf(format, column.name, index, column.equalityOperator, column.baseType, column.storedType, column.collation)
 	}
 	return strings.Join(items, separator)
 }
@@ -37,71 +36,6 @@ func (t *Table) formatAllColumns(format string) string {
 // joinList joins the items that are not empty with commas.
 func joinList(items ...string) string {
 	return strings.Join(slices.DeleteFunc(items, func(item string) bool { return item == "" }), ", ")
-}
-
-// GetStagingSQL returns the statement that creates an empty table with the published columns.
-func (t *Table) GetStagingSQL(name string) string {
-	return fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WITH NO DATA", name, t.formatAllColumns("%[1]s"), t.name)
-}
-
-// GetUnmappedStagingSQL is GetStagingSQL for a table whose columns or types the subscriber may lack so far.
-// It stages timestamptz as text in UTC, because GetConversionSQL would print it in the session's TimeZone.
-func GetUnmappedStagingSQL(source *schema.Table, name string) string {
-	columns := make([]string, len(source.Columns))
-	for index, column := range source.Columns {
-		typeName := "text"
-		baseType := column.Type.GetBaseType()
-		if baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil && !containsTimestamptz(baseType) {
-			typeName = baseType.Name
-		}
-		columns[index] = pg.QuoteIdentifier(column.Name) + " " + pg.QuoteIdentifier("pg_catalog", typeName)
-	}
-	return "CREATE TABLE " + name + " (" + strings.Join(columns, ", ") + ")"
-}
-
-// containsTimestamptz reports whether a built-in type is timestamptz, or an array, range or multirange over it.
-func containsTimestamptz(builtIn *schema.Type) bool {
-	return builtIn.OID == datum.TimestamptzOID || builtIn.Element != nil && containsTimestamptz(builtIn.Element)
-}
-
-// GetConversionSQL returns the rows of a table from GetUnmappedStagingSQL with the subscriber's types.
-func (t *Table) GetConversionSQL(name string) string {
-	values := make([]string, len(t.Columns))
-	for index := range t.Columns {
-		column := &t.Columns[index]
-		value := column.name
-		// Like the stream, it converts through the output function: a cast to text would strip a char(n).
-		if t.Source.Columns[index].Type.GetBaseType().OID != column.columnType.OID {
-			value = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN concat(%[1]s) END", value)
-		}
-		values[index] = value + "::" + column.baseType + " AS " + column.name
-	}
-	return "(SELECT " + strings.Join(values, ", ") + " FROM " + name + ")"
-}
-
-// GetKeyTableSQL returns the statement that creates a table for values of the given columns.
-func (t *Table) GetKeyTableSQL(name string, keyColumns []int) string {
-	return fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s AS SELECT %s FROM %s WITH NO DATA", name, t.formatColumns(keyColumns, "%[1]s", ", "), t.name)
-}
-
-// GetKeyDeletionSQL returns the statement that deletes the rows whose keys are in a table from GetKeyTableSQL.
-// It also compares bytes, because the subscriber's operator can equate keys that the publisher's does not.
-func (t *Table) GetKeyDeletionSQL(name string, keyColumns []int) string {
-	return fmt.Sprintf("DELETE FROM %s t USING %s s WHERE %s AND record_image_eq(ROW(%s), ROW(%s))", t.name, name,
-		t.formatColumns(keyColumns, "t.%[1]s %[3]s s.%[1]s", " AND "), t.formatColumns(keyColumns, "t.%[1]s", ", "), t.formatColumns(keyColumns, "s.%[1]s", ", "))
-}
-
-// IsSwappable reports whether the table is empty, and can be dropped for another with the same definition.
-// The default of an unpublished column prevents that if it may depend on the transaction that inserts the row.
-func (t *Table) IsSwappable(ctx context.Context, conn *pgx.Conn) (isSwappable bool, err error) {
-	publishedNumbers := make([]int16, len(t.Columns))
-	for index := range t.Columns {
-		publishedNumbers[index] = t.Columns[index].Number
-	}
-	err = conn.QueryRow(ctx, `SELECT pgfanout.is_swappable($1) AND NOT EXISTS (SELECT FROM `+t.name+`)
-		AND NOT EXISTS (SELECT FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = $1 AND adnum <> ALL ($2)
-			AND attgenerated = '' AND adbin NOT LIKE '{CONST%' AND pg_get_expr(adbin, adrelid) NOT LIKE 'nextval(%')`, t.OID, publishedNumbers).Scan(&isSwappable)
-	return isSwappable, err
 }
 
 // getInsertPrefix returns an INSERT without its query.
@@ -120,75 +54,133 @@ func (t *Table) GetInsertSQL(rows string) string {
 
 // GetMergeSQL returns statements for WriteBulk after which the table's rows that satisfy condition, or all
 // if that is empty, equal rows. They write only the rows that differ, and keep the unpublished columns of
-// those that remain. They fail if the table has such columns and no key tells which row remains.
+// those that remain. They fail if two of rows have the same Key, or if the table has unpublished values and no
+// key tells which row remains.
 func (t *Table) GetMergeSQL(rows, condition string) []string {
-	return t.buildMerge(rows, condition, false)
+	return newMerge(t, rows, cmp.Or(condition, "true"), false).listStatements()
 }
 
-// GetForcedMergeSQL is GetMergeSQL for all rows, but treats a changed row without a key as a new one.
-func (t *Table) GetForcedMergeSQL(rows string) []string { return t.buildMerge(rows, "", true) }
+// GetForcedMergeSQL is GetMergeSQL for all rows, but treats a changed row that no key identifies as a new one.
+func (t *Table) GetForcedMergeSQL(rows string) []string {
+	return newMerge(t, rows, "true", true).listStatements()
+}
 
-func (t *Table) buildMerge(rows, condition string, isForced bool) []string {
-	if condition == "" {
-		condition = "true"
+// merge builds the statements of GetMergeSQL. They call the table t, and the new rows s.
+type merge struct {
+	*Table
+	source    string // the FROM item s. Its column names keep those in condition unambiguous.
+	condition string
+	isForced  bool
+	// A stored and a new row are versions of one row if they agree in keyColumns and in extraColumns. The latter are
+	// the rest of the publisher's key. A stored NULL agrees with any value there, because the key has gained that column.
+	keyColumns, extraColumns []int
+}
+
+func newMerge(table *Table, rows, condition string, isForced bool) *merge {
+	m := &merge{Table: table, condition: "(" + condition + ")", isForced: isForced, keyColumns: table.Key}
+	m.source = "(SELECT " + table.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s) s"
+	if table.Source.Identity == schema.IdentityKey {
+		if table.Key == nil {
+			m.keyColumns = table.matchColumns
+		}
+		m.extraColumns = slices.DeleteFunc(slices.Clone(table.matchColumns), func(index int) bool { return slices.Contains(m.keyColumns, index) })
 	}
-	// Other column names keep those in condition unambiguous.
-	source := "(SELECT " + t.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s) s"
+	return m
+}
+
+func (m *merge) listStatements() []string {
+	if m.Key == nil {
+		return []string{m.buildReinsertion()}
+	}
 	// UPDATE can neither exchange two unique values nor assign to an identity column.
-	if t.Key == nil || t.HasOtherUniqueIndex || slices.ContainsFunc(t.Columns, func(column Column) bool { return column.isIdentityAlways }) {
-		return []string{t.buildReinsertion(source, condition, isForced)}
+	if m.HasOtherUniqueIndex || slices.ContainsFunc(m.Columns, func(column Column) bool { return column.isIdentityAlways }) {
+		return []string{m.buildKeyCheck(), m.buildReinsertion()}
 	}
-	isSameKey := t.formatColumns(t.Key, "t.%[1]s %[3]s s.pgfanout_%[2]d", " AND ")
+	isSameKey := m.formatColumns(m.Key, "t.%[1]s %[3]s s.pgfanout_%[2]d", " AND ") + m.formatExtraCondition("t.%[1]s")
 	return []string{
-		fmt.Sprintf("DELETE FROM %s t WHERE (%s) AND NOT EXISTS (SELECT FROM %s WHERE %s)", t.name, condition, source, isSameKey),
-		fmt.Sprintf(`UPDATE %s t SET %s FROM %s WHERE (%s) AND %s AND NOT record_image_eq(ROW(%s), ROW(%s))`, t.name,
-			t.formatAllColumns("%[1]s = s.pgfanout_%[2]d"), source, condition, isSameKey,
-			t.formatAllColumns("t.%[1]s::%[4]s"), t.formatAllColumns("s.pgfanout_%[2]d::%[4]s")),
-		fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE (%s) AND %s)", t.getInsertPrefix(), source, t.name, condition, isSameKey),
+		m.buildKeyCheck(),
+		fmt.Sprintf("DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.condition, m.source, isSameKey),
+		fmt.Sprintf(`UPDATE %s t SET %s FROM %s WHERE %s AND %s AND NOT record_image_eq(ROW(%s), ROW(%s))`, m.name,
+			m.formatAllColumns("%[1]s = s.pgfanout_%[2]d"), m.source, m.condition, isSameKey,
+			m.formatAllColumns("t.%[1]s::%[4]s"), m.formatAllColumns("s.pgfanout_%[2]d::%[4]s")),
+		fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s AND %s)", m.getInsertPrefix(), m.source, m.name, m.condition, isSameKey),
 	}
 }
+
+// formatExtraCondition compares extraColumns, and starts with AND. storedFormat gives a stored value for formatColumns.
+func (m *merge) formatExtraCondition(storedFormat string) string {
+	return m.formatColumns(m.extraColumns, " AND (num_nulls("+storedFormat+") = 1 OR record_image_eq(ROW("+storedFormat+"::%[4]s), ROW(s.pgfanout_%[2]d::%[5]s)))", "")
+}
+
+// buildKeyCheck returns the statement that fails if two new rows have one Key, of which a join would keep only one.
+func (m *merge) buildKeyCheck() string {
+	columns := m.formatColumns(m.Key, "%[1]s", ", ")
+	name := m.Source.Name
+	cause := failure.New(failure.CodeSubscriberSchema, "several published rows have the same (%s), which is unique on the subscriber", columns).WithTable(name)
+	for _, index := range m.definition.indexes {
+		if keyColumns, areAllPublished := m.findColumns(index.KeyColumns); index.IsUnique && index.IsPlain && areAllPublished && slices.Equal(keyColumns, m.Key) {
+			cause.RepairSQL += fmt.Sprintf("ALTER TABLE %s DROP CONSTRAINT IF EXISTS %s; DROP INDEX IF EXISTS %s; ",
+				name.Quote(), pg.QuoteIdentifier(index.Name), pg.QuoteIdentifier(name.Namespace, index.Name))
+		}
+	}
+	cause.RepairSQL += fmt.Sprintf("CREATE INDEX ON %s (%s)", name.Quote(), columns)
+	return fmt.Sprintf("SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1", GetRaiseSQL(cause), m.source, m.formatColumns(m.Key, "s.pgfanout_%[2]d::%[5]s%[6]s", ", "))
+}
+
+func formatDigest(values string) string { return "sha256(textsend(ROW(" + values + ")::text))" }
 
 // buildReinsertion deletes the rows that have no equal in source, and then inserts those of source that
 // had none. Rows are compared by a digest of their text, and duplicates are paired by their ordinals.
-func (t *Table) buildReinsertion(source, condition string, isForced bool) string {
-	keyColumns := t.Key
-	if keyColumns == nil && t.Source.Identity == schema.IdentityKey {
-		keyColumns = t.matchColumns
+func (m *merge) buildReinsertion() string {
+	const numberedFormat = "MATERIALIZED (SELECT *, row_number() OVER (PARTITION BY digest) AS ordinal FROM (SELECT %s AS digest FROM %s) q)"
+	const isSameRow = "stored.digest = staged.digest AND stored.ordinal = staged.ordinal"
+	values := m.formatAllColumns("pgfanout_%[2]d")
+	comparison := fmt.Sprintf("WITH stored AS "+numberedFormat+", staged AS "+numberedFormat,
+		"tableoid AS member, ctid AS location, "+formatDigest(m.formatAllColumns("t.%[1]s")), m.name+" t WHERE "+m.condition,
+		joinList(values, formatDigest(m.formatAllColumns("pgfanout_%[2]d::%[5]s"))), m.source) +
+		", surplus AS MATERIALIZED (SELECT * FROM stored WHERE NOT EXISTS (SELECT FROM staged WHERE " + isSameRow + "))"
+	returned := []string{
+		formatDigest(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
+		"num_nulls(" + cmp.Or(m.formatColumns(m.keyColumns, "t.%[1]s", ", "), "NULL") + ") = 0 AS has_key",
+		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "),
 	}
-	digest := func(values string) string { return "sha256(textsend(ROW(" + values + ")::text))" }
-	number := func(column, query string) string {
-		return fmt.Sprintf("MATERIALIZED (SELECT *, row_number() OVER (PARTITION BY %s) AS %[1]s_ordinal FROM (%s) q)", column, query)
-	}
-	var returned, restored []string
-	for index, name := range t.unpublishedColumns {
+	var localValues []string
+	for index, name := range m.unpublishedColumns {
 		returned = append(returned, fmt.Sprintf("t.%s AS local_%d", name, index))
-		restored = append(restored, fmt.Sprintf("local_%d", index))
+		localValues = append(localValues, fmt.Sprintf("local_%d", index))
 	}
-	values := t.formatAllColumns("pgfanout_%[2]d")
-	const isSameRow = "stored.digest = staged.digest AND stored.digest_ordinal = staged.digest_ordinal"
-	sql := "WITH stored AS " + number("digest", fmt.Sprintf("SELECT tableoid AS member, ctid AS location, %s AS digest FROM %s t WHERE %s",
-		digest(t.formatAllColumns("t.%[1]s")), t.name, condition)) +
-		", staged AS " + number("digest", "SELECT "+joinList(values, digest(values))+" AS digest FROM "+source) +
-		", removed AS (DELETE FROM " + t.name + " t USING stored WHERE t.tableoid = stored.member AND t.ctid = stored.location" +
-		" AND NOT EXISTS (SELECT FROM staged WHERE " + isSameRow + ") RETURNING " +
-		joinList(digest(t.formatColumns(keyColumns, "t.%[1]s", ", "))+" AS key", strings.Join(returned, ", ")) + ")" +
+	replacement := comparison +
+		", removed AS (DELETE FROM " + m.name + " t USING surplus WHERE t.tableoid = surplus.member AND t.ctid = surplus.location RETURNING " + joinList(returned...) + ")" +
 		// Counting completes the DELETE before the first INSERT.
-		", missing AS " + number("key", "SELECT *, "+digest(t.formatColumns(keyColumns, "pgfanout_%[2]d", ", "))+" AS key FROM staged"+
-		" WHERE (SELECT count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE "+isSameRow+")")
-	insert := " " + t.getInsertPrefix() + " SELECT " + values + " FROM missing"
-	switch {
-	case len(restored) == 0 || len(keyColumns) == 0 && isForced:
-		return sql + insert
-	case len(keyColumns) == 0:
-		cause := failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns")
-		return sql + insert + fmt.Sprintf(" WHERE CASE WHEN key_ordinal = 1 AND EXISTS (SELECT FROM removed WHERE num_nonnulls(%s) > 0) THEN %s ELSE true END",
-			strings.Join(restored, ") + num_nonnulls("), GetRaiseSQL(cause.WithTable(t.Source.Name)))
-	default:
-		return sql + ", replaced AS " + number("key", "TABLE removed") +
-			", restored AS (" + t.getInsertPrefix(t.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(restored, ", ")) +
-			" FROM missing JOIN replaced USING (key, key_ordinal))" +
-			insert + " WHERE NOT EXISTS (SELECT FROM replaced WHERE key = missing.key AND key_ordinal = missing.key_ordinal)"
+		", missing AS MATERIALIZED (SELECT *, " + formatDigest(m.formatColumns(m.keyColumns, "pgfanout_%[2]d::%[5]s", ", ")) + " AS key FROM staged" +
+		" WHERE (SELECT count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE " + isSameRow + "))" +
+		m.buildInsertions(values, localValues) + " SELECT (SELECT count(*) FROM surplus) - (SELECT count(*) FROM removed)"
+	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
+	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " + m.condition + " AND " +
+		formatDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
+	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)", pg.QuoteLiteral(replacement), pg.QuoteLiteral(lock), m.HasTriggers)
+}
+
+// buildInsertions returns the WITH queries that insert the missing rows, each with the localValues of its removed version.
+func (m *merge) buildInsertions(values string, localValues []string) string {
+	insert := m.getInsertPrefix() + " SELECT " + values + " FROM missing"
+	if len(localValues) == 0 {
+		return ", inserted AS (" + insert + ")"
 	}
+	check := "true"
+	if !m.isForced {
+		cause := failure.New(failure.CodeCopyRequired, "it has no unique key by which its changed rows could keep the values of its subscriber-only columns")
+		check = fmt.Sprintf(`NOT EXISTS (SELECT FROM (SELECT %s FROM removed LEFT JOIN shared USING (key)
+			WHERE (NOT has_key OR row_count > 2) AND num_nonnulls(%s) > 0 AND EXISTS (TABLE missing)) ambiguous)`,
+			GetRaiseSQL(cause.WithTable(m.Source.Name)), strings.Join(localValues, ") + num_nonnulls("))
+	}
+	return `, shared AS MATERIALIZED (SELECT key, count(*) AS row_count
+			FROM (SELECT key, true FROM removed WHERE has_key UNION ALL SELECT key, false FROM missing) sides(key, is_removed)
+			GROUP BY key HAVING bool_or(is_removed) AND NOT bool_and(is_removed))
+		, paired AS MATERIALIZED (SELECT * FROM (SELECT * FROM missing JOIN shared USING (key) WHERE row_count = 2 OFFSET 0) s
+			JOIN removed USING (key) WHERE has_key` + m.formatExtraCondition("extra_%[2]d") + ")" +
+		", restored AS (" + m.getInsertPrefix(m.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(localValues, ", ")) + " FROM paired)" +
+		", inserted AS (" + insert + " WHERE " + check + " AND NOT EXISTS (SELECT FROM paired WHERE key = missing.key))"
 }
 
 // WriteBulk queues a statement that may scan and join whole tables.

@@ -87,7 +87,55 @@ EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation THEN
 END $$;
 
 -- Raises the error that target.ConvertRaisedFailure converts to a failure.
-CREATE OR REPLACE FUNCTION pgfanout.raise_failure(code text, schema_name text, table_name text, cause text) RETURNS boolean LANGUAGE plpgsql AS $$
+DROP FUNCTION IF EXISTS pgfanout.raise_failure(text, text, text, text);
+CREATE OR REPLACE FUNCTION pgfanout.raise_failure(code text, schema_name text, table_name text, cause text, repair_sql text DEFAULT '') RETURNS boolean
+LANGUAGE plpgsql AS $$
 BEGIN
-    RAISE EXCEPTION USING ERRCODE = 'PF001', CONSTRAINT = code, SCHEMA = schema_name, TABLE = table_name, MESSAGE = cause;
+    RAISE EXCEPTION USING ERRCODE = 'PF001', CONSTRAINT = code, SCHEMA = schema_name, TABLE = table_name, MESSAGE = cause, HINT = repair_sql;
+END $$;
+
+-- Runs a statement that deletes rows by their ctids, inserts their replacements, and returns the number of rows that it
+-- has not deleted. It misses a row that another transaction updates, so it is then undone, and repeated once
+-- lock_statement has locked the rows. After that, only a trigger can keep one.
+CREATE OR REPLACE FUNCTION pgfanout.replace_rows(statement text, lock_statement text, has_triggers boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    missed_count bigint;
+BEGIN
+    BEGIN
+        EXECUTE statement INTO missed_count;
+        IF missed_count = 0 THEN RETURN; END IF;
+        RAISE serialization_failure;
+    EXCEPTION WHEN serialization_failure OR unique_violation OR exclusion_violation THEN
+        EXECUTE lock_statement;
+    END;
+    EXECUTE statement INTO missed_count;
+    IF missed_count > 0 AND NOT has_triggers THEN
+        RAISE serialization_failure USING MESSAGE = format('another transaction has written the published columns of %s rows', missed_count);
+    END IF;
+END $$;
+
+-- Creates a table that only its owner can use: row security without a policy also applies to pg_read_all_data. A
+-- publication can exclude only an unlogged table, which a crash empties, so the table is logged unless one would contain it.
+CREATE OR REPLACE FUNCTION pgfanout.create_staging_table(table_name text, definition text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    role_oid oid;
+BEGIN
+    EXECUTE format('CREATE %s TABLE %s %s', CASE WHEN pgfanout.is_staging_published() THEN 'UNLOGGED' END, table_name, definition);
+    -- The lock of autovacuum would prevent a swap. A later publication would refuse a DELETE without a replica identity.
+    EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, REPLICA IDENTITY FULL, SET (autovacuum_enabled = false)', table_name);
+    FOR role_oid IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = table_name::regclass AND grantee <> relowner LOOP
+        EXECUTE format('REVOKE ALL ON %s FROM %s', table_name, coalesce(nullif(role_oid, 0)::regrole::text, 'PUBLIC'));
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION pgfanout.is_staging_published() RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM pg_publication WHERE puballtables) OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = 'pgfanout'::regnamespace)
+$$;
+
+-- The index only speeds up changes, and a type or a value may not permit it.
+CREATE OR REPLACE FUNCTION pgfanout.create_lookup_index(staging_name name, column_list text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('CREATE INDEX IF NOT EXISTS %I ON pgfanout.%I (%s)', staging_name || '_lookup', staging_name, column_list);
+EXCEPTION WHEN undefined_object OR undefined_function OR program_limit_exceeded OR configuration_limit_exceeded OR data_exception THEN
+    RAISE LOG 'pgfanout cannot index table %: %', staging_name, SQLERRM;
 END $$;

@@ -6,7 +6,7 @@ CREATE OR REPLACE FUNCTION pgfanout.is_swappable(table_oid oid) RETURNS boolean 
         AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('R', 'A'))
         -- The snapshots of a standby cannot be awaited, and a publication would not send the staged rows.
         AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid IN (SELECT pid FROM pg_stat_replication) AND datid IS NULL)
-        AND NOT EXISTS (SELECT FROM pg_publication WHERE puballtables)
+        AND NOT pgfanout.is_staging_published()
         AND NOT EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = t.relnamespace)
         AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid)
         AND NOT EXISTS (SELECT FROM pg_seclabel WHERE objoid = t.oid)
@@ -21,6 +21,9 @@ CREATE OR REPLACE FUNCTION pgfanout.is_swappable(table_oid oid) RETURNS boolean 
             WHEN 'pg_class'::regclass THEN (SELECT relkind IN ('i', 't') OR relkind = 'S'
                 AND (deptype = 'a' OR relacl IS NULL AND obj_description(oid, 'pg_class') IS NULL) FROM pg_class WHERE oid = objid)
             END IS NOT TRUE)
+        -- An expression that reads the whole row or a system column is valid only for this table.
+        AND NOT EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = t.oid UNION ALL SELECT adbin::text FROM pg_attrdef WHERE adrelid = t.oid
+            UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = t.oid) expressions(tree) WHERE tree ~ ':varattno (0|-)')
         AND (SELECT count(*) FROM pg_index WHERE indrelid = t.oid) = (SELECT count(*) FROM pgfanout.list_rebuildable_indexes(t.oid))
     FROM pg_class t WHERE t.oid = table_oid
 $$;
@@ -28,14 +31,14 @@ $$;
 CREATE OR REPLACE FUNCTION pgfanout.create_replacement(old_table regclass, staging_name name) RETURNS void LANGUAGE plpgsql
 SET default_tablespace = '' AS $$
 BEGIN
-    EXECUTE format('CREATE TABLE pgfanout.%I (LIKE %s INCLUDING ALL EXCLUDING INDEXES) %s', staging_name, old_table,
+    PERFORM pgfanout.create_staging_table(format('pgfanout.%I', staging_name), format('(LIKE %s INCLUDING ALL EXCLUDING INDEXES) %s', old_table,
         (SELECT 'WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')'
-            FROM pg_class, pg_options_to_table(reloptions) WHERE oid = old_table));
+            FROM pg_class, pg_options_to_table(reloptions) WHERE oid = old_table)));
 END $$;
 
 -- The properties of a table that its replacement must already have.
 CREATE OR REPLACE FUNCTION pgfanout.describe_table(table_oid oid) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT ROW(relam, reltablespace, relpersistence, relrowsecurity, relforcerowsecurity, nullif(array_remove(reloptions, 'autovacuum_enabled=false'), '{}'),
+    SELECT ROW(relam, reltablespace, relpersistence, relforcerowsecurity, nullif(array_remove(reloptions, 'autovacuum_enabled=false'), '{}'),
         (SELECT reloptions FROM pg_class WHERE oid = t.reltoastrelid),
         ARRAY(SELECT ROW(attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attstorage, attcompression, attidentity,
                 attgenerated, attstattarget, attoptions, attacl, col_description(attrelid, attnum),
@@ -53,8 +56,9 @@ DECLARE
     staging_name constant name := (SELECT relname FROM pg_class WHERE oid = staging_table);
     table_name constant text := format('%s.%I', old.relnamespace::regnamespace, old.relname);
     privileges constant aclitem[] := coalesce(old.relacl, acldefault('r', old.relowner));
-    script text := format('COMMENT ON TABLE %s IS %L; ALTER TABLE %1$s OWNER TO %3$s, REPLICA IDENTITY %s;', table_name,
-        obj_description(old_table, 'pg_class'), old.relowner::regrole, CASE old.relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'f' THEN 'FULL' ELSE 'NOTHING' END);
+    script text := format('COMMENT ON TABLE %s IS %L; ALTER TABLE %1$s OWNER TO %3$s, REPLICA IDENTITY %s, %s ROW LEVEL SECURITY;', table_name,
+        obj_description(old_table, 'pg_class'), old.relowner::regrole, CASE old.relreplident WHEN 'd' THEN 'DEFAULT' WHEN 'f' THEN 'FULL' ELSE 'NOTHING' END,
+        CASE WHEN old.relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END);
     selected record;
     is_used boolean;
     has_rows boolean;
@@ -63,6 +67,13 @@ BEGIN
     IF has_rows OR NOT pgfanout.is_swappable(old_table) OR pgfanout.describe_table(old_table) <> pgfanout.describe_table(staging_table) THEN
         RAISE EXCEPTION 'table % has changed during its copy', old_table;
     END IF;
+    -- If the old index was altered instead of dropped, renaming its counterpart fails.
+    FOR selected IN SELECT indexrelid::regclass AS index_oid FROM pg_index WHERE indrelid = staging_table
+        EXCEPT SELECT n.index_oid::regclass FROM pgfanout.list_rebuildable_indexes(staging_table) n JOIN pgfanout.list_rebuildable_indexes(old_table) o
+            ON n.index_name = staging_name || '_' || o.index_oid AND n.definition = o.definition
+    LOOP
+        EXECUTE format('DROP INDEX %s', selected.index_oid);
+    END LOOP;
     FOR selected IN SELECT * FROM pgfanout.list_rebuildable_indexes(old_table) LOOP
         script := script || format('ALTER INDEX %s.%I RENAME TO %I;', old.relnamespace::regnamespace, staging_name || '_' || selected.index_oid, selected.index_name);
         IF selected.constraint_kind IS NOT NULL THEN

@@ -1,0 +1,101 @@
+package target
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
+)
+
+// formatStagingCreation returns the statement that creates a table which neither other roles nor publications
+// can read. definition is the text after the name in CREATE TABLE.
+func formatStagingCreation(name, definition string) string {
+	return "SELECT pgfanout.create_staging_table(" + pg.QuoteLiteral(name) + ", " + pg.QuoteLiteral(definition) + ")"
+}
+
+// ListLookupColumns returns the names of the columns by which an index of a staging table finds the row of a
+// change to source. destination is the subscriber's table, or nil.
+func ListLookupColumns(source *schema.Table, destination *Table) (names []string) {
+	for index, column := range source.Columns {
+		isSelected := source.Identity == schema.IdentityKey && column.IsKey
+		if source.Identity != schema.IdentityKey && destination != nil {
+			isSelected = slices.Contains(destination.Key, index) || destination.Key == nil && destination.Columns[index].isIndexed
+		}
+		if isSelected {
+			names = append(names, pg.QuoteIdentifier(column.Name))
+		}
+	}
+	return names
+}
+
+// GetStagingSQL returns the statement that creates an empty table with the published columns.
+func (t *Table) GetStagingSQL(name string) string {
+	return formatStagingCreation(name, "AS SELECT "+t.formatAllColumns("%[1]s")+" FROM "+t.name+" WITH NO DATA")
+}
+
+// GetUnmappedStagingSQL is GetStagingSQL for a table whose columns or types the subscriber may lack so far.
+// It stages timestamptz as text in UTC, because GetConversionSQL would print it in the session's TimeZone.
+func GetUnmappedStagingSQL(source *schema.Table, name string) string {
+	columns := make([]string, len(source.Columns))
+	for index, column := range source.Columns {
+		typeName := "text"
+		baseType := column.Type.GetBaseType()
+		if baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil && !containsTimestamptz(baseType) {
+			typeName = baseType.Name
+		}
+		columns[index] = pg.QuoteIdentifier(column.Name) + " " + pg.QuoteIdentifier("pg_catalog", typeName)
+	}
+	return formatStagingCreation(name, "("+strings.Join(columns, ", ")+")")
+}
+
+// containsTimestamptz reports whether a built-in type is timestamptz, or an array, range or multirange over it.
+func containsTimestamptz(builtIn *schema.Type) bool {
+	return builtIn.OID == datum.TimestamptzOID || builtIn.Element != nil && containsTimestamptz(builtIn.Element)
+}
+
+// GetConversionSQL returns the rows of a table from GetUnmappedStagingSQL with the subscriber's types.
+func (t *Table) GetConversionSQL(name string) string {
+	values := make([]string, len(t.Columns))
+	for index := range t.Columns {
+		column := &t.Columns[index]
+		value := column.name
+		// Like the stream, it converts through the output function: a cast to text would strip a char(n).
+		if t.Source.Columns[index].Type.GetBaseType().OID != column.columnType.OID {
+			value = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN concat(%[1]s) END", value)
+		}
+		values[index] = value + "::" + column.baseType + " AS " + column.name
+	}
+	return "(SELECT " + strings.Join(values, ", ") + " FROM " + name + ")"
+}
+
+// GetKeyTableSQL returns the statement that creates a table for values of the given columns, unless it exists.
+func (t *Table) GetKeyTableSQL(name string, keyColumns []int) string {
+	return formatStagingCreation(name, "AS SELECT "+t.formatColumns(keyColumns, "%[1]s", ", ")+" FROM "+t.name+" WITH NO DATA") +
+		" WHERE to_regclass(" + pg.QuoteLiteral(name) + ") IS NULL"
+}
+
+// GetKeyDeletionSQL returns the statement that deletes the rows whose keys are in a table from GetKeyTableSQL.
+// It also compares bytes, because the subscriber's operator can equate keys that the publisher's does not.
+func (t *Table) GetKeyDeletionSQL(name string, keyColumns []int) string {
+	return fmt.Sprintf("DELETE FROM %s t USING %s s WHERE %s AND record_image_eq(ROW(%s), ROW(%s))", t.name, name,
+		t.formatColumns(keyColumns, "t.%[1]s %[3]s s.%[1]s", " AND "), t.formatColumns(keyColumns, "t.%[1]s", ", "), t.formatColumns(keyColumns, "s.%[1]s", ", "))
+}
+
+// IsSwappable reports whether the table is empty, and can be dropped for another with the same definition.
+// The default of an unpublished column prevents that if it may depend on the transaction that inserts the row.
+func (t *Table) IsSwappable(ctx context.Context, conn *pgx.Conn) (isSwappable bool, err error) {
+	publishedNumbers := make([]int16, len(t.Columns))
+	for index := range t.Columns {
+		publishedNumbers[index] = t.Columns[index].Number
+	}
+	err = conn.QueryRow(ctx, `SELECT pgfanout.is_swappable($1) AND NOT EXISTS (SELECT FROM `+t.name+`)
+		AND NOT EXISTS (SELECT FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE adrelid = $1 AND adnum <> ALL ($2)
+			AND attgenerated = '' AND adbin NOT LIKE '{CONST%' AND pg_get_expr(adbin, adrelid) NOT LIKE 'nextval(%')`, t.OID, publishedNumbers).Scan(&isSwappable)
+	return isSwappable, err
+}
