@@ -20,8 +20,8 @@ type copySwitch struct {
 	openWriter func() (*target.Writer, error)
 
 	preparesToResend []pg.LSN
-	// shouldSwap means that the entry's changes go to the staging tables, which are installed at its end.
-	shouldSwap bool
+	shouldSwap       bool
+	// stagingIDs is not nil while the changes of the entry go to the staging tables.
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
 }
 
@@ -131,8 +131,10 @@ func (w *entryWriter) queueTableSQL(table *target.Table, sql string) {
 	w.writer.Conn.QueueUnnamed()
 }
 
-// applyCopyInstall makes the staged rows the subject of the entry's remaining changes.
-func (w *entryWriter) applyCopyInstall() error {
+// startCopyChanges decides where the changes go that the staged rows lack. They go to the staging tables, so that a merge
+// never undoes a change that the stream has applied. A copy without a position has no such change, and installs the
+// rows first unless it swaps, which spares the staging tables an index.
+func (w *entryWriter) startCopyChanges() error {
 	if w.copy.staged == nil {
 		return newSequenceError("a copy of tables that are not staged")
 	}
@@ -140,10 +142,21 @@ func (w *entryWriter) applyCopyInstall() error {
 		if err := w.reconcileTables(); err != nil {
 			return err
 		}
-		return w.installTables()
+		if w.copy.settings.Generation == 0 {
+			return w.installTables()
+		}
 	}
 	w.copy.stagingIDs = map[schema.TableID]schema.TableID{}
 	return nil
+}
+
+// finishCopyChanges installs the staged rows, unless startCopyChanges has.
+func (w *entryWriter) finishCopyChanges() error {
+	if w.copy.stagingIDs == nil {
+		return nil
+	}
+	w.copy.stagingIDs = nil
+	return w.installTables()
 }
 
 // redirectTable returns the descriptor under which the changes of a published one are written.
@@ -206,12 +219,6 @@ func (w *entryWriter) installTables() error {
 func (w *entryWriter) finishCopy() error {
 	if w.copy.staged == nil {
 		return newSequenceError("a copy of tables that are not staged")
-	}
-	w.copy.stagingIDs = nil
-	if w.copy.shouldSwap {
-		if err := w.installTables(); err != nil {
-			return err
-		}
 	}
 	if err := w.finishParents(); err != nil {
 		return err

@@ -86,8 +86,10 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 		return w.applyTruncate(message)
 	case kind == entry.MessageCopyStart && w.header.Kind == entry.Copy:
 		return w.startCopy(message)
+	case kind == entry.MessageCopyChanges && w.header.Kind == entry.Copy:
+		return w.startCopyChanges()
 	case kind == entry.MessageCopyInstall && w.header.Kind == entry.Copy:
-		return w.applyCopyInstall()
+		return w.finishCopyChanges()
 	default:
 		return newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN)
 	}

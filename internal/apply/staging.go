@@ -15,7 +15,6 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -25,53 +24,6 @@ const DefaultMaxCopyConnections = 16
 
 // stagingSettings leaves the flush of the staging tables to a later commit. copier.Result.CheckStaging detects their loss.
 const stagingSettings = "SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'"
-
-// maxSwapTimeoutCount is the number of times that the stream continues because readers prevent a swap. The
-// rows are then inserted instead, which pauses the stream for much longer.
-const maxSwapTimeoutCount = 10
-
-// A copy takes three sessions. The first stages the rows beside its stream, the second receives the Copy
-// entry that installs them, and the third drops the staging tables.
-
-// copyAttempt is what one session of a copy passes to the next.
-type copyAttempt struct {
-	settings store.Settings // has the pending copies to which the other fields refer
-	staged   *copier.Result // nil unless the next session can request the Copy entry
-	// shouldHold reports that the stream has stopped, which a requested copy may repair.
-	shouldHold bool
-	// wasRejected reports that the previous Copy entry failed, which its merged changes can have caused.
-	wasRejected bool
-	// wasBlockedByLock reports that it waited for a lock, which a transaction that stayed prepared can hold.
-	wasBlockedByLock bool
-	// mayLackPartition reports that a Copy entry failed with the SQLSTATE of a row without a partition.
-	mayLackPartition bool
-	swapTimeoutCount int
-}
-
-// finishSession updates the attempt from the error of a session that had requested the Copy entry, and
-// returns the error to report. The first rejection of each kind is not reported.
-func (a *copyAttempt) finishSession(err error) error {
-	if errors.Is(err, copier.ErrStagingLost) || protocol.HasCode(err, protocol.CodeCopyOutdated) {
-		return errRestart
-	}
-	if failure.HasCode(err, failure.CodeCopyWaiting) {
-		a.swapTimeoutCount++
-		return errRestart
-	}
-	stop, isStop := errors.AsType[*stopError](err)
-	if !isStop || !stop.isCopy {
-		return err
-	}
-	previous := *a
-	a.wasRejected = true
-	a.wasBlockedByLock = sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable)
-	const codeCheckViolation = "23514"
-	a.mayLackPartition = a.mayLackPartition || sqlconn.HasErrorCode(err, codeCheckViolation)
-	if !previous.wasRejected || a.mayLackPartition != previous.mayLackPartition || a.wasBlockedByLock && !previous.wasBlockedByLock {
-		return errRestart
-	}
-	return err
-}
 
 func hasSamePendingCopies(left, right *store.Settings) bool {
 	return left.Generation == right.Generation && slices.Equal(left.CopyTables, right.CopyTables)
@@ -123,7 +75,15 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		return isInitial && s.store.MayReplaceRows ||
 			slices.ContainsFunc(s.settings.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
 	}
-	attempt.staged, err = copier.Load(s.ctx, copier.Options{
+	var previous *copier.Result
+	if attempt.phase == copyRepairing {
+		previous = attempt.outdated
+	}
+	if attempt.phase == copyStarting {
+		s.progress.copy.ForgetRestarts()
+		attempt.phase = copyRefreshing
+	}
+	staged, err := copier.Load(s.ctx, copier.Options{
 		Subscription: s.subscription.Name, Client: s.progress.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
 		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: isHeld(&s.settings),
 		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
@@ -134,7 +94,7 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 				s.progress.clearCopyProblem()
 			}
 		},
-		MaxBytesPerSecond: int64(s.subscription.MaxCopyRate),
+		MaxBytesPerSecond: int64(s.subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.phase == copyReloading,
 	})
 	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && isRejection(err) {
 		subject := ""
@@ -147,7 +107,8 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 	if err != nil {
 		return err
 	}
-	s.progress.hasManyStagingTables.Store(len(attempt.staged.ListSources()) > store.MaxDropCount)
+	attempt.startSwitch(staged)
+	s.progress.hasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
 	return errRestart
 }
 

@@ -13,7 +13,7 @@ import (
 // A copy has three kinds of request. Package relay/stream describes the algorithm.
 //
 //	PathCopySnapshot  answers with a CopyPlan, and holds its snapshot until the client disconnects
-//	PathCopyRange     answers with row messages and an End message
+//	PathCopyRange     answers with row messages, an End message and a RangeResult
 //	PathStream        with Staged, includes the Copy entry that commits the staged rows
 const (
 	PathCopySnapshot = "/" + Version + "/copy/snapshot" // SnapshotRequest
@@ -26,6 +26,8 @@ const (
 	CodeCopyPostponed ErrorCode = "copy_postponed"
 	// CodeCopyOutdated means that the copy needs a new snapshot.
 	CodeCopyOutdated ErrorCode = "copy_outdated"
+	// CodeNotRefreshable means that a table's staged rows must be discarded instead of refreshed.
+	CodeNotRefreshable ErrorCode = "not_refreshable"
 )
 
 // NewTableName converts a name for a request or a response.
@@ -53,29 +55,45 @@ type CopySnapshot struct {
 	ID         SnapshotID  `json:"id,string"`
 	Generation Generation  `json:"generation"`
 	XIDs       pg.Snapshot `json:"xids"`
+	// Publications has the sorted names, in the server encoding, of those that selected the rows.
+	Publications [][]byte `json:"publications"`
+	History      History  `json:"history"`
 	// The snapshot contains every commit at or below OldestActiveLSN, and none above End.
 	OldestActiveLSN pg.LSN      `json:"horizon_lsn"`
 	End             pg.Position `json:"end"`
 }
 
+// History tells apart the histories of a publisher that a restore has given the same timeline and LSNs.
+type History struct {
+	// BootstrapID identifies the change log. That of another bootstrap lacks earlier commits, even above its floor.
+	BootstrapID int64 `json:"bootstrap_id,string"`
+	// While ServerStartTime is the same, no commit has been erased.
+	ServerStartTime pg.Timestamp `json:"server_start_time,string"`
+}
+
 // StagedTables names the tables whose staged rows are at least as recent as one snapshot.
 type StagedTables struct {
-	Snapshot CopySnapshot `json:"snapshot"`
-	Tables   []TableName  `json:"tables"`
+	Snapshot CopySnapshot  `json:"snapshot"`
+	Tables   []StagedTable `json:"tables"`
+}
+
+// StagedTable is one of StagedTables. Its LSNs are 0 unless all its rows are staged and need no refresh.
+type StagedTable struct {
+	TableName
+	PlanLSN pg.LSN `json:"plan_lsn"` // the end of the last snapshot whose TablePlan was carried out
+	ReadLSN pg.LSN `json:"read_lsn"` // the highest RangeResult.EndLSN under that plan
 }
 
 // SnapshotRequest takes a snapshot for the pending copies of a subscription's open stream.
 type SnapshotRequest struct {
 	Subscription string         `json:"subscription"`
-	Staged       []StagedTables `json:"staged"`
+	Staged       []StagedTables `json:"staged"` // ends with the last snapshot from which rows were read
 }
 
 // CopyPlan describes the tables that a subscription must copy.
 type CopyPlan struct {
 	Snapshot CopySnapshot `json:"snapshot"`
-	Tables   []TablePlan  `json:"tables"`
-	// MaxConnectionCount is the number of concurrent ranges for which the publisher has spare connections.
-	MaxConnectionCount int `json:"max_connection_count"`
+	Tables   []TablePlan  `json:"-"`
 }
 
 // TablePlan describes one table of a CopyPlan.
@@ -87,14 +105,29 @@ type TablePlan struct {
 	// IdentityColumns lists the indexes of the columns that RangeRequest.KeyColumns may use.
 	IdentityColumns []int  `json:"identity_columns"`
 	Scans           []Scan `json:"scans"`
-	// IsStagedValid reports that the request named the table in Staged, and that those rows can be kept.
+	// OutdatedReason tells why this snapshot cannot deliver the table, or is empty.
+	OutdatedReason string `json:"outdated_reason,omitzero"`
+
+	// The remaining fields concern a table that the request named in Staged.
+
+	// IsFinished reports that its rows need no work. It then has no Scans.
+	IsFinished bool `json:"finished,omitzero"`
+	// DiscardReason tells why its rows cannot be kept, or is empty.
+	DiscardReason string `json:"discard_reason,omitzero"`
 	// HasChanges reports that a transaction has changed the table since their snapshot.
-	IsStagedValid bool `json:"staged_valid"`
-	HasChanges    bool `json:"has_changes"`
+	HasChanges bool `json:"has_changes,omitzero"`
+	// Removals is a SchemaChange message with the partitions that the table has lost since then, or empty.
+	Removals entry.Message `json:"removals,omitzero"`
 }
 
 // ScanID identifies the files that a Scan reads. While it is the same, an unmodified row stays in its block.
 type ScanID int64
+
+// NewScanID combines a relation and the identifier of its files.
+func NewScanID(relation pg.OID, files uint32) ScanID { return ScanID(relation)<<32 | ScanID(files) }
+
+// GetRelation returns the first argument of NewScanID.
+func (id ScanID) GetRelation() pg.OID { return pg.OID(id >> 32) }
 
 // Scan is a relation of the publisher that holds rows of a table.
 type Scan struct {
@@ -127,29 +160,79 @@ func (c *Client) OpenSnapshot(ctx context.Context, request SnapshotRequest) (*St
 	return c.openStream(ctx, PathCopySnapshot, request)
 }
 
-// SendPlan answers OpenSnapshot.
-func (s *Sender) SendPlan(plan *CopyPlan) error { return s.sendJSON(frameData, plan) }
+// SendPlan answers OpenSnapshot. Each table has a payload of its own, so that no buffer holds the whole plan.
+func (s *Sender) SendPlan(plan *CopyPlan) error {
+	err := s.sendDocument(planHeader{CopyPlan: plan, TableCount: len(plan.Tables)})
+	for index := 0; err == nil && index < len(plan.Tables); index++ {
+		err = s.sendDocument(&plan.Tables[index])
+	}
+	return err
+}
+
+type planHeader struct {
+	*CopyPlan
+	TableCount int `json:"table_count"`
+}
 
 // ReceivePlan returns the argument of SendPlan.
 func (s *Stream) ReceivePlan() (*CopyPlan, error) {
-	payload, err := s.Receive()
-	if err != nil {
-		return nil, err
-	}
 	plan := &CopyPlan{}
-	return plan, json.Unmarshal(payload, plan)
+	header := planHeader{CopyPlan: plan}
+	err := s.receiveDocument(&header)
+	for index := 0; err == nil && index < header.TableCount; index++ {
+		plan.Tables = append(plan.Tables, TablePlan{})
+		err = s.receiveDocument(&plan.Tables[index])
+	}
+	return plan, err
 }
 
-// ReadRange passes the row messages of a range to consume, one buffer at a time.
-func (c *Client) ReadRange(ctx context.Context, request RangeRequest, consume func(rows []entry.Message) error) error {
-	stream, err := c.openStream(ctx, PathCopyRange, request)
+// sendDocument sends JSON as a message, because a data frame holds only messages.
+func (s *Sender) sendDocument(value any) error {
+	document, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
+	return s.SendMessages(entry.FinishMessage(append(entry.StartMessage(nil, entry.MessageDocument), document...), 0))
+}
+
+func (s *Stream) receiveDocument(value any) error {
+	payload, err := s.Receive()
+	if err != nil {
+		return err
+	}
+	message, _, err := entry.CutMessage(payload)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(message.GetBody(), value)
+}
+
+// RangeResult follows the rows of a range.
+type RangeResult struct {
+	// EndLSN is the publisher's WAL insert position after the last row was read. Later DDL has not affected the rows.
+	EndLSN pg.LSN `json:"end_lsn"`
+}
+
+// SendRangeResult ends the answer to ReadRange.
+func (s *Sender) SendRangeResult(result RangeResult) error { return s.sendDocument(result) }
+
+// ReadRange passes the row messages of a range to consume, one buffer at a time.
+func (c *Client) ReadRange(ctx context.Context, request RangeRequest, consume func(rows []entry.Message) error) (result RangeResult, err error) {
+	stream, err := c.openStream(ctx, PathCopyRange, request)
+	if err != nil {
+		return result, err
+	}
 	defer stream.Close()
+	if err = stream.receiveRows(consume); err == nil {
+		err = stream.receiveDocument(&result)
+	}
+	return result, err
+}
+
+func (s *Stream) receiveRows(consume func(rows []entry.Message) error) error {
 	var rows []entry.Message
 	for {
-		buffer, err := stream.Receive()
+		buffer, err := s.Receive()
 		if err != nil {
 			return err
 		}

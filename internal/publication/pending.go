@@ -9,27 +9,6 @@ import (
 	"pgfanout/internal/publication/nodetree"
 )
 
-// ListChangedTargets advances the filter by a Schema message, without output. It returns the names of
-// the targets whose rows differ afterwards by more than the entry's row changes.
-func (f *Filter) ListChangedTargets(message entry.Message) (names []schema.TableName, err error) {
-	change, effect, err := f.applySchema(message)
-	if err != nil {
-		return nil, err
-	}
-	for name := range effect.replaced.byName {
-		if f.slice.byName[name] == nil {
-			names = append(names, name)
-		}
-	}
-	for index := range effect.targets {
-		target := &effect.targets[index]
-		if !hasSameRows(effect.replaced.byName[target.Table.Name], target, change) {
-			names = append(names, target.Table.Name)
-		}
-	}
-	return names, nil
-}
-
 // hasSameRows reports whether change has left a target as it was, apart from new empty partitions.
 func hasSameRows(previous, target *Table, change *schema.Change) bool {
 	if previous == nil || previous.Table.ID != target.Table.ID || previous.Actions != target.Actions || previous.IsFullyPublished != target.IsFullyPublished ||

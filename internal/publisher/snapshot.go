@@ -7,6 +7,7 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -18,13 +19,42 @@ import (
 const codeInvalidParameter = "22023"
 
 // ErrRewritten reports a table that was truncated or rewritten after a snapshot, in which its rows are
-// then missing or in other blocks, or one whose column names no longer select the same columns.
-var ErrRewritten = errors.New("it was truncated, rewritten or altered after the snapshot")
+// then missing or in other blocks, or one whose name or column names no longer select the same objects.
+var ErrRewritten = errors.New("it was truncated, rewritten, renamed or altered after the snapshot")
+
+// copyApplicationName lets all relays count the connections of each other's copies.
+const copyApplicationName = "pgfanout copy"
 
 // ConnectForCopy opens a connection that transfers names and values in the server's encoding. Its
 // lock_timeout is short because it may hold one lock while it waits for the next.
 func (h *Host) ConnectForCopy(ctx context.Context, database schema.Database) (*pgx.Conn, error) {
-	return h.Connect(ctx, sqlconn.Settings{"client_encoding": database.Encoding, "lock_timeout": "500ms", "max_parallel_workers_per_gather": "0"})
+	return h.Connect(ctx, sqlconn.Settings{
+		"application_name": copyApplicationName, "client_encoding": database.Encoding, "lock_timeout": "500ms", "max_parallel_workers_per_gather": "0",
+	})
+}
+
+// ConnectionUsage counts connections of the publisher.
+type ConnectionUsage struct {
+	CopyCount int // from ConnectForCopy, of all relays
+	FreeCount int // that the limits of the server, the database and the role still allow
+}
+
+// ReadConnectionUsage needs a connection that is outside a transaction.
+func ReadConnectionUsage(ctx context.Context, conn *pgx.Conn) (usage ConnectionUsage, err error) {
+	err = conn.QueryRow(ctx, `SELECT count(*) FILTER (WHERE application_name = $1), least(
+			current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
+				- coalesce(current_setting('reserved_connections', true)::int, 0) - count(*),
+			(SELECT nullif(datconnlimit, -1) FROM pg_database WHERE datname = current_database()) - count(*) FILTER (WHERE datname = current_database()),
+			(SELECT nullif(rolconnlimit, -1) FROM pg_roles WHERE rolname = session_user) - count(*) FILTER (WHERE usename = session_user))
+		FROM pg_stat_activity WHERE datid IS NOT NULL AND usesysid IS NOT NULL`, copyApplicationName).Scan(&usage.CopyCount, &usage.FreeCount)
+	return usage, err
+}
+
+// ReadStartTime returns the time at which the server started.
+func ReadStartTime(ctx context.Context, conn *pgx.Conn) (pg.Timestamp, error) {
+	var startTime time.Time
+	err := conn.QueryRow(ctx, "SELECT pg_postmaster_start_time()").Scan(&startTime)
+	return pg.NewTimestamp(startTime), err
 }
 
 // ReadInsertPosition returns the timeline and the LSN at which a primary inserts WAL. The LSN may
@@ -39,9 +69,8 @@ func ReadInsertPosition(ctx context.Context, conn *pgx.Conn) (timeline pg.Timeli
 
 // ExportedSnapshot is a snapshot that other connections can import while its transaction lasts.
 type ExportedSnapshot struct {
-	Name                string
-	XIDs                pg.Snapshot
-	FreeConnectionCount int // that the server and the role's limit still allow
+	Name string
+	XIDs pg.Snapshot
 }
 
 // ExportSnapshot starts a transaction on conn and exports its snapshot. It locks no table.
@@ -50,9 +79,7 @@ func ExportSnapshot(ctx context.Context, conn *pgx.Conn) (exported ExportedSnaps
 		return exported, err
 	}
 	var text string
-	err = conn.QueryRow(ctx, `SELECT pg_export_snapshot(), pg_current_snapshot()::text, least(
-		current_setting('max_connections')::int - (SELECT sum(numbackends) FROM pg_stat_database),
-		(SELECT nullif(rolconnlimit, -1) FROM pg_roles WHERE rolname = session_user))::int`).Scan(&exported.Name, &text, &exported.FreeConnectionCount)
+	err = conn.QueryRow(ctx, "SELECT pg_export_snapshot(), pg_current_snapshot()::text").Scan(&exported.Name, &text)
 	if err != nil {
 		return exported, fmt.Errorf("take a snapshot: %w", err)
 	}
@@ -62,40 +89,36 @@ func ExportSnapshot(ctx context.Context, conn *pgx.Conn) (exported ExportedSnaps
 
 // Scan is a relation from which a copy selects rows.
 type Scan struct {
-	Relation string   // as SQL, with ONLY unless it is partitioned
-	LeafOIDs []pg.OID // the tables that store the selected rows
+	Table         *schema.Table
+	IsPartitioned bool
+	LeafOIDs      []pg.OID // the tables that store the selected rows
 }
 
 // ImportSnapshot starts a transaction with an exported snapshot, and locks the scan's tables.
 func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan) error {
+	relation := scan.Table.Name.Quote()
+	if !scan.IsPartitioned {
+		relation = "ONLY " + relation
+	}
 	script := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " + pg.QuoteLiteral(name) +
-		"; LOCK TABLE " + scan.Relation + " IN ACCESS SHARE MODE"
+		"; LOCK TABLE " + relation + " IN ACCESS SHARE MODE"
 	if err := conn.PgConn().Exec(ctx, script).Close(); sqlconn.HasErrorCode(err, codeInvalidParameter) {
 		return errors.New("the transaction that exported the snapshot has ended")
 	} else if err != nil {
 		return err
 	}
-	if err := checkFiles(ctx, conn, scan); err != nil {
-		return err
-	}
-	return checkColumns(ctx, conn, scan)
+	return requireUnchanged(ctx, conn, scan)
 }
 
-// checkColumns compares the snapshot's column names with the current ones, which pg_identify_object_as_address reads.
-func checkColumns(ctx context.Context, conn *pgx.Conn, scan Scan) error {
-	return requireUnchanged(ctx, conn, scan, `SELECT FROM pg_attribute WHERE attrelid = ANY ($1) AND CASE WHEN attnum > 0 AND NOT attisdropped
-		THEN attname::text IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3] END`)
-}
-
-// checkFiles compares the snapshot's rows of pg_class with the current ones, which pg_relation_filenode reads.
-func checkFiles(ctx context.Context, conn *pgx.Conn, scan Scan) error {
-	return requireUnchanged(ctx, conn, scan, "SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)")
-}
-
-// requireUnchanged returns ErrRewritten if changesSQL selects a row for the scan's tables.
-func requireUnchanged(ctx context.Context, conn *pgx.Conn, scan Scan, changesSQL string) error {
+// requireUnchanged returns ErrRewritten if the snapshot's catalog rows for the scan differ from the current ones,
+// which to_regclass, pg_relation_filenode and pg_identify_object_as_address read.
+func requireUnchanged(ctx context.Context, conn *pgx.Conn, scan Scan) error {
 	var hasChanged bool
-	err := conn.QueryRow(ctx, "SELECT EXISTS ("+changesSQL+")", scan.LeafOIDs).Scan(&hasChanged)
+	err := conn.QueryRow(ctx, `SELECT to_regclass($2)::oid IS DISTINCT FROM $3
+		OR EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid))
+		OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY ($1) AND CASE WHEN attnum > 0 AND NOT attisdropped
+			THEN attname::text IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3] END)`,
+		scan.LeafOIDs, scan.Table.Name.Quote(), scan.Table.OID).Scan(&hasChanged)
 	if hasChanged {
 		return ErrRewritten
 	}
@@ -122,20 +145,21 @@ func CanReadDirectly(ctx context.Context, conn *pgx.Conn, tables []pg.OID) (canR
 
 // Storage describes the files of a scan.
 type Storage struct {
-	FileHash   int64 // changes when a table is truncated or rewritten
-	BlockCount int64 // of the largest table
-	Size       int64 // of all tables in bytes, with TOAST
+	FileID     uint32 // changes when a table is truncated or rewritten
+	BlockCount int64  // of the largest table
+	Size       int64  // of all tables in bytes, with TOAST
 }
 
 // ReadStorage returns the files that the scan has in conn's snapshot, with their current sizes.
 func ReadStorage(ctx context.Context, conn *pgx.Conn, scan Scan) (storage Storage, err error) {
-	err = conn.QueryRow(ctx, `SELECT hashtextextended(coalesce(string_agg(oid || ':' || relfilenode, ',' ORDER BY oid), ''), 0),
+	err = conn.QueryRow(ctx, `SELECT CASE WHEN count(*) = 1 THEN min(relfilenode)
+			ELSE hashtext(coalesce(string_agg(oid || ':' || relfilenode, ',' ORDER BY oid), ''))::oid END,
 		coalesce(max(pg_relation_size(oid)), 0) / current_setting('block_size')::int, coalesce(sum(pg_table_size(oid)), 0)::int8
-		FROM pg_class WHERE oid = ANY ($1)`, scan.LeafOIDs).Scan(&storage.FileHash, &storage.BlockCount, &storage.Size)
+		FROM pg_class WHERE oid = ANY ($1)`, scan.LeafOIDs).Scan(&storage.FileID, &storage.BlockCount, &storage.Size)
 	if err != nil {
 		return storage, err
 	}
-	return storage, checkFiles(ctx, conn, scan)
+	return storage, requireUnchanged(ctx, conn, scan)
 }
 
 // DescribeLockHolders names the sessions and prepared transactions that hold or await an exclusive lock

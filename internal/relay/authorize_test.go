@@ -94,7 +94,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 		for request, err := range map[string]error{
 			"stream":    getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
 			"snapshot":  getError(client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: "other"})),
-			"range":     client.ReadRange(ctx, protocol.RangeRequest{Subscription: "other"}, nil),
+			"range":     getError(client.ReadRange(ctx, protocol.RangeRequest{Subscription: "other"}, nil)),
 			"report":    getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
 			"reset":     client.ResetSlot(ctx, "other"),
 			"adopt":     getError(client.AdoptSlot(ctx, protocol.AdoptRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),

@@ -34,6 +34,7 @@ import (
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
+	"pgfanout/internal/relay/stream"
 )
 
 // pollInterval is the interval of the background tasks that read files, peers and slots.
@@ -58,6 +59,8 @@ type relay struct {
 	peers    *peers.Set
 	streams  streamRegistry
 	refusals refusalRegistry
+
+	copyResources *stream.CopyResources
 
 	health     health
 	statistics atomic.Pointer[decode.Statistics]
@@ -98,6 +101,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher}
 	r.peers = peers.NewSet(name, watcher.getConfig, r.getRelayStatus)
 	r.streams = streamRegistry{streams: map[string]*activeStream{}, failures: task.NewFailureLog(logger, "continue a stream")}
+	r.copyResources = stream.NewCopyResources(settings.DataDirectory)
 	r.statistics.Store(&decode.Statistics{})
 	r.store, err = datastore.New(datastore.Options{
 		FS: filesystem, Directory: settings.DataDirectory, SegmentSize: int64(settings.SegmentSize), BufferSize: int64(settings.BufferSize), Logger: logger,

@@ -36,7 +36,7 @@ func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error 
 	for pattern, handle := range map[string]handler{
 		"POST " + protocol.PathStream:       r.handleStream,
 		"POST " + protocol.PathCopySnapshot: r.handleSnapshot,
-		"POST " + protocol.PathCopyRange:    r.newRangeHandler(),
+		"POST " + protocol.PathCopyRange:    r.handleRange,
 		"POST " + protocol.PathLog:          r.handleLog,
 		"POST " + protocol.PathReport:       r.handleReport,
 		"POST " + protocol.PathResetSlot:    r.newSlotHandler(r.resetSlot),

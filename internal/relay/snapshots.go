@@ -5,14 +5,9 @@ import (
 	"errors"
 	"net/http"
 
-	"golang.org/x/sync/semaphore"
-
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay/stream"
 )
-
-// maxRangeCount is the number of connections on which a relay reads ranges, for all subscriptions together.
-const maxRangeCount = 24
 
 var errSnapshotEnded = errors.New("the snapshot of the copy has ended")
 
@@ -43,13 +38,13 @@ func (r *relay) handleSnapshot(writer http.ResponseWriter, request *http.Request
 	}
 	// The client receives the error.
 	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
-		return active.serveSnapshot(ctx, snapshotRequest.Staged, output)
+		return active.serveSnapshot(ctx, r.copyResources, snapshotRequest.Staged, output)
 	})
 	return nil
 }
 
 // serveSnapshot holds a snapshot until its client disconnects, another replaces it, or the stream ends.
-func (a *activeStream) serveSnapshot(ctx context.Context, staged []protocol.StagedTables, output *protocol.Sender) error {
+func (a *activeStream) serveSnapshot(ctx context.Context, resources *stream.CopyResources, staged []protocol.StagedTables, output *protocol.Sender) error {
 	go func() {
 		select {
 		case <-a.done:
@@ -59,7 +54,7 @@ func (a *activeStream) serveSnapshot(ctx context.Context, staged []protocol.Stag
 	}()
 	options := *a.options.Load()
 	options.Staged = staged
-	snapshot, err := stream.TakeSnapshot(ctx, options)
+	snapshot, err := stream.TakeSnapshot(ctx, options, resources)
 	if err != nil {
 		return convertLostError(options.Relay.HandleLogError(ctx, err))
 	}
@@ -75,36 +70,33 @@ func (a *activeStream) serveSnapshot(ctx context.Context, staged []protocol.Stag
 	return snapshot.Hold(ctx)
 }
 
-func (r *relay) newRangeHandler() handler {
-	connections := semaphore.NewWeighted(maxRangeCount)
-	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
-		var rangeRequest protocol.RangeRequest
-		if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &rangeRequest); err != nil {
-			return err
-		}
-		if err := sender.requireSlot(rangeRequest.Subscription); err != nil {
-			return err
-		}
-		var held *heldSnapshot
-		if active := r.streams.findStream(rangeRequest.Subscription); active != nil {
-			held = active.snapshot.Load()
-		}
-		if held == nil || held.Plan.Snapshot.ID != rangeRequest.SnapshotID {
-			return errSnapshotEnded
-		}
-		// The client receives the error.
-		_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
-			// Without the snapshot's connection, nothing would make the range yield its lock.
-			defer context.AfterFunc(held.ctx, func() { output.Cancel(errSnapshotEnded) })()
-			if err := connections.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer connections.Release(1)
-			if err := output.SendInfo(protocol.StreamInfo{}); err != nil {
-				return err
-			}
-			return held.SendRange(ctx, &rangeRequest, output.SendMessages)
-		})
-		return nil
+func (r *relay) handleRange(writer http.ResponseWriter, request *http.Request, sender caller) error {
+	var rangeRequest protocol.RangeRequest
+	if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &rangeRequest); err != nil {
+		return err
 	}
+	if err := sender.requireSlot(rangeRequest.Subscription); err != nil {
+		return err
+	}
+	var held *heldSnapshot
+	if active := r.streams.findStream(rangeRequest.Subscription); active != nil {
+		held = active.snapshot.Load()
+	}
+	if held == nil || held.Plan.Snapshot.ID != rangeRequest.SnapshotID {
+		return errSnapshotEnded
+	}
+	// The client receives the error.
+	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
+		// Without the snapshot's connection, nothing would make the range yield its lock.
+		defer context.AfterFunc(held.ctx, func() { output.Cancel(errSnapshotEnded) })()
+		if err := output.SendInfo(protocol.StreamInfo{}); err != nil {
+			return err
+		}
+		result, err := held.SendRange(ctx, &rangeRequest, output.SendMessages)
+		if err != nil {
+			return err
+		}
+		return output.SendRangeResult(result)
+	})
+	return nil
 }

@@ -4,10 +4,12 @@
 // commit separately on several connections. No reader sees them, and the stream is not involved. A table
 // passes through these states, each of which follows from its store.Staging:
 //
-//	absent --> loading (has unloaded ranges) --> behind (has an earlier snapshot) <--> current
+//	absent --> loading (has unloaded ranges) --> behind (has an earlier snapshot) <--> finished
 //	   ^------------------------ the relay or the subscriber's schema invalidates it ------'
 //
-// Only a table with a key can be refreshed from behind to current. Any other is loaded in one snapshot.
+// Only a table with a key can be refreshed from behind to finished. Any other needs a single snapshot, unless no
+// transaction writes it. A round takes a snapshot and works on the tables that are not finished, so one that DDL has
+// invalidated is soon read again, however many others there are. A pass repeats rounds until all are finished.
 //
 // The Result then gives the statements that install the staged rows in the transaction of the Copy
 // entry (install.go). Empty tables are swapped for their staging tables if possible, so their indexes are
@@ -18,6 +20,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,9 +38,9 @@ import (
 const (
 	// retryInterval separates two requests that the relay has postponed.
 	retryInterval = 200 * time.Millisecond
-	// While the other tables stream, the staged rows are refreshed until a round takes less than
-	// maxFinalRoundDuration or no less than the previous one, because the rest delays those tables.
-	maxFinalRoundDuration = 500 * time.Millisecond
+	// While the other tables stream, the staged rows are refreshed until a pass takes less than
+	// maxFinalPassDuration or no less than the previous one, because the rest delays those tables.
+	maxFinalPassDuration = 500 * time.Millisecond
 	// rateBurstSize is the number of bytes that may be read at once under MaxBytesPerSecond.
 	rateBurstSize = 256 << 10
 )
@@ -60,6 +64,11 @@ type Options struct {
 	// OnAccepted is called when the relay and the subscriber have accepted the tables, before rows are transferred.
 	OnAccepted func()
 
+	// Previous is the result of an earlier call whose tables count as finished, or nil.
+	Previous *Result
+	// NeedsNewSnapshot forbids keeping a table at an earlier snapshot, because the changes since then have failed.
+	NeedsNewSnapshot bool
+
 	FollowsSchema      bool // schema_changes is not "none"
 	IsHeld             bool // no entry is applied until the copy commits
 	MaxConnectionCount int
@@ -70,44 +79,66 @@ type Options struct {
 type loader struct {
 	Options
 	limiter *rate.Limiter
-	workers *workerPool // nil until the first plan
-	// singleSnapshotNames has the staging tables without a key that this loader has filled.
-	singleSnapshotNames map[string]bool
+	workers *workerPool
+	// finished has the tables on which the current pass has no more work.
+	finished map[schema.TableName]*stagedTable
 }
 
 // Load stages the tables that the subscription's open stream must copy, and keeps what an earlier call
 // has staged as far as that is valid.
 func Load(ctx context.Context, options Options) (*Result, error) {
-	l := &loader{Options: options, limiter: rate.NewLimiter(rate.Inf, rateBurstSize), singleSnapshotNames: map[string]bool{}}
+	l := &loader{
+		Options: options, limiter: rate.NewLimiter(rate.Inf, rateBurstSize), workers: newWorkerPool(options.Subscriber, options.MaxConnectionCount),
+		finished: map[schema.TableName]*stagedTable{},
+	}
 	if options.MaxBytesPerSecond > 0 {
 		l.limiter.SetLimit(rate.Limit(options.MaxBytesPerSecond))
+	}
+	if l.Previous != nil {
+		for _, table := range l.Previous.tables {
+			l.finished[table.source.Name] = table
+		}
 	}
 	l.Progress.recordWait(time.Now(), "")
 	var previousDuration time.Duration
 	for {
 		startTime := time.Now()
-		result, err := l.runRound(ctx)
-		if protocol.HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) {
-			if err = l.waitToRetry(ctx, err); err == nil {
-				continue
-			}
-		}
+		result, err := l.runPass(ctx)
 		duration := time.Since(startTime)
-		if err != nil || l.IsHeld || duration < maxFinalRoundDuration || previousDuration != 0 && duration >= previousDuration {
+		if err != nil || l.IsHeld || duration < maxFinalPassDuration || previousDuration != 0 && duration >= previousDuration {
 			return result, err
 		}
 		previousDuration = duration
+		clear(l.finished)
 	}
+}
+
+func (l *loader) runPass(ctx context.Context) (*Result, error) {
+	for {
+		result, err := l.runRound(ctx)
+		if !isRetryable(err) {
+			return result, err
+		}
+		if err = l.waitToRetry(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// isRetryable reports a refusal of the relay that a later round may not meet.
+func isRetryable(err error) bool {
+	return protocol.HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated, protocol.CodeNotRefreshable)
 }
 
 func (l *loader) waitToRetry(ctx context.Context, cause error) error {
 	if l.Progress.recordWait(time.Now(), cause.Error()) {
 		l.Logger.Warn("the copy waits", "cause", cause)
 	}
-	return task.Sleep(ctx, retryInterval)
+	// A constant delay could keep every round in step with periodic DDL.
+	return task.Sleep(ctx, retryInterval/2+rand.N(retryInterval))
 }
 
-// runRound brings all staging tables up to one new snapshot.
+// runRound brings the tables that are not finished up to one new snapshot.
 func (l *loader) runRound(ctx context.Context) (*Result, error) {
 	stored, err := l.readStaging(ctx)
 	if err != nil {
@@ -117,7 +148,8 @@ func (l *loader) runRound(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream, err := l.Client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: l.Subscription, Staged: groupBySnapshot(snapshots, stored)})
+	maps.DeleteFunc(l.finished, func(name schema.TableName, table *stagedTable) bool { return !table.isStoredAs(stored[name]) })
+	stream, err := l.Client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: l.Subscription, Staged: l.groupBySnapshot(snapshots, stored)})
 	if err != nil {
 		return nil, err
 	}
@@ -127,67 +159,91 @@ func (l *loader) runRound(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	go func() { _, _ = stream.Receive() }() // discards keepalives; a range reports the loss of the snapshot
-	if l.workers == nil {
-		l.workers = newWorkerPool(l.Subscriber, min(l.MaxConnectionCount, plan.MaxConnectionCount))
-	}
-	result, err := l.prepareTables(ctx, plan, stored)
+	result, unfinished, err := l.prepareTables(ctx, plan, stored)
 	if err != nil {
 		return nil, err
 	}
+	l.NeedsNewSnapshot = false
 	l.OnAccepted()
-	if err = l.fillTables(ctx, result.tables, plan.Snapshot.ID, stream.Close); err != nil {
+	if err = l.fillTables(ctx, unfinished, &plan.Snapshot, stream.Close); err != nil {
 		return nil, err
+	}
+	for _, table := range plan.Tables {
+		if table.OutdatedReason != "" {
+			return nil, protocol.NewError(protocol.CodeCopyOutdated, "%s", table.OutdatedReason)
+		}
 	}
 	clear(stored)
 	for _, table := range result.tables {
 		stored[table.source.Name] = table.staging
 	}
-	result.Staged = groupBySnapshot(append(snapshots, plan.Snapshot), stored)
+	result.Staged = l.groupBySnapshot(append(snapshots, plan.Snapshot), stored)
 	return result, nil
 }
 
-// fillTables calls releaseSnapshot once no table needs the publisher any more.
-func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshotID protocol.SnapshotID, releaseSnapshot func()) error {
+// fillTables calls releaseSnapshot once no table needs the publisher any more. It finishes the other tables
+// before it returns the error of one that needs another round.
+func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot *protocol.CopySnapshot, releaseSnapshot func()) error {
 	builds, buildCtx := errgroup.WithContext(ctx)
 	transfers, transferCtx := errgroup.WithContext(buildCtx)
 	transfers.SetLimit(l.MaxConnectionCount)
 	indexer := newIndexer(l.workers, tables)
+	refusals := make([]error, len(tables))
 	builds.Go(func() error {
 		defer releaseSnapshot()
-		for _, table := range tables {
+		for index, table := range tables {
 			transfers.Go(func() error {
-				transfer := &tableTransfer{loader: l, table: table, snapshotID: snapshotID}
-				if err := transfer.transferRows(transferCtx); err != nil {
+				switch err := (&tableTransfer{loader: l, table: table, snapshotID: snapshot.ID}).transferRows(transferCtx); {
+				case isRetryable(err):
+					refusals[index] = err
+				case err != nil:
 					return table.wrapError(err)
+				default:
+					builds.Go(func() error { return table.wrapError(indexer.finishTable(buildCtx, table)) })
 				}
-				builds.Go(func() error { return table.wrapError(indexer.finishTable(buildCtx, table)) })
 				return nil
 			})
 		}
 		err := transfers.Wait()
-		if err == nil {
+		if err == nil && cmp.Or(refusals...) == nil {
 			l.Logger.Info("all rows are staged")
 		}
 		return err
 	})
 	err := builds.Wait()
-	for _, table := range tables {
-		l.singleSnapshotNames[table.staging.Name] = len(table.staging.Ranges) == 0
-		if table.isRefreshRefused {
-			err = cmp.Or(store.DropStaging(ctx, l.Conn, table.staging), err)
+	for index := 0; err == nil && index < len(tables); index++ {
+		switch table := tables[index]; {
+		case refusals[index] == nil:
+			table.planLSN = snapshot.End.LSN
+			l.finished[table.source.Name] = table
+		case protocol.HasCode(refusals[index], protocol.CodeNotRefreshable):
+			l.reportRestart(table.source.Name, refusals[index].Error())
+			err = store.DropStaging(ctx, l.Conn, table.staging)
 		}
 	}
-	return err
+	return cmp.Or(err, cmp.Or(refusals...))
 }
 
-func groupBySnapshot(snapshots []protocol.CopySnapshot, stored map[schema.TableName]*store.Staging) []protocol.StagedTables {
+// reportRestart tells the operator why the staged rows of a table are discarded.
+func (l *loader) reportRestart(name schema.TableName, reason string) {
+	count := l.Progress.recordRestart(time.Now(), name, reason)
+	l.Logger.Warn("the copy of a table restarts", "table", name, "cause", reason, "restart_count", count)
+}
+
+func (l *loader) groupBySnapshot(snapshots []protocol.CopySnapshot, stored map[schema.TableName]*store.Staging) []protocol.StagedTables {
 	groups := make([]protocol.StagedTables, len(snapshots))
 	for index, snapshot := range snapshots {
 		groups[index].Snapshot = snapshot
 		for name, staging := range stored {
-			if staging.SnapshotID == snapshot.ID {
-				groups[index].Tables = append(groups[index].Tables, protocol.NewTableName(name))
+			if staging.SnapshotID != snapshot.ID {
+				continue
 			}
+			staged := protocol.StagedTable{TableName: protocol.NewTableName(name)}
+			if table := l.finished[name]; table != nil {
+				staged.PlanLSN = table.planLSN
+				staged.ReadLSN = table.readLSN
+			}
+			groups[index].Tables = append(groups[index].Tables, staged)
 		}
 	}
 	return groups

@@ -3,12 +3,15 @@ package copier
 import (
 	"context"
 	"fmt"
-
-	"pgfanout/internal/format/schema"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // Concurrent index builds share totalBuildMemory. PostgreSQL gives each process of a build at least
@@ -55,6 +58,15 @@ func (t *stagedTable) listMissingIndexes(ctx context.Context, conn *pgx.Conn) ([
 		FROM pgfanout.list_rebuildable_indexes($1), concat($2::text, '_', index_oid) name WHERE to_regclass('pgfanout.' || name) IS NULL`,
 		t.destination.OID, t.staging.Name)
 	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+// listLookupIndexes returns the statement that lets the changes of the Copy entry find their staged rows, if any can.
+func (t *stagedTable) listLookupIndexes() []string {
+	columns := target.ListLookupColumns(t.source, t.destination)
+	if len(columns) == 0 || t.model.Key != nil {
+		return nil
+	}
+	return []string{"SELECT pgfanout.create_lookup_index(" + pg.QuoteLiteral(t.staging.Name) + ", " + pg.QuoteLiteral(strings.Join(columns, ", ")) + ")"}
 }
 
 func getAnalyzeSQL(name schema.TableName) string {

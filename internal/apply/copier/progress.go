@@ -1,6 +1,7 @@
 package copier
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -20,6 +21,29 @@ type Status struct {
 	// WaitReason tells why the copy has made no progress for WaitDuration, or is empty.
 	WaitReason   string
 	WaitDuration time.Duration
+	// LastRestart is zero unless the copy has discarded the staged rows of a table.
+	LastRestart Restart
+}
+
+// Restart describes the times that the copy of one table has restarted.
+type Restart struct {
+	Table  schema.TableName
+	Reason string // of the last
+	Count  int
+
+	firstTime, lastTime time.Time
+}
+
+// A table's copy restarts periodically once it has done so minRestartCount times, over minRestartDuration.
+const (
+	minRestartCount    = 3
+	minRestartDuration = 5 * time.Second
+)
+
+// IsPeriodic reports whether the copy cannot be expected to end while the cause recurs. That lasts for two periods.
+func (r *Restart) IsPeriodic(now time.Time) bool {
+	duration := r.lastTime.Sub(r.firstTime)
+	return r.Count >= minRestartCount && duration >= minRestartDuration && now.Sub(r.lastTime) < 2*duration/time.Duration(r.Count-1)
 }
 
 type rateSample struct {
@@ -33,6 +57,28 @@ type Progress struct {
 	status         Status
 	earlier, later rateSample
 	waitStartTime  time.Time
+	restarts       map[schema.TableName]Restart
+}
+
+// ForgetRestarts precedes a new copy.
+func (p *Progress) ForgetRestarts() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.restarts = nil
+	p.status.LastRestart = Restart{}
+}
+
+// recordRestart returns the table's Restart.Count.
+func (p *Progress) recordRestart(now time.Time, table schema.TableName, reason string) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.restarts == nil {
+		p.restarts = map[schema.TableName]Restart{}
+	}
+	previous := p.restarts[table]
+	p.status.LastRestart = Restart{Table: table, Reason: reason, Count: previous.Count + 1, firstTime: cmp.Or(previous.firstTime, now), lastTime: now}
+	p.restarts[table] = p.status.LastRestart
+	return previous.Count + 1
 }
 
 // GetStatus returns the status at the time now.
@@ -61,7 +107,7 @@ func (p *Progress) GetStatus(now time.Time) Status {
 func (p *Progress) startRound(now time.Time, rowCount, estimatedRowCount int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status = Status{Table: p.status.Table, RowCount: rowCount, EstimatedRowCount: estimatedRowCount}
+	p.status = Status{Table: p.status.Table, LastRestart: p.status.LastRestart, RowCount: rowCount, EstimatedRowCount: estimatedRowCount}
 	p.earlier = rateSample{time: now, rowCount: rowCount}
 	p.later = p.earlier
 }

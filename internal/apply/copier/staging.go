@@ -14,6 +14,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -39,11 +40,18 @@ type stagedTable struct {
 	destination *target.Table
 	keyColumns  []int // nil if the table cannot be refreshed
 
-	staging          *store.Staging
-	model, keyModel  *target.Table // of the staging table, and of its key table if a refresh is due
-	indexStatements  []string
-	needsStatistics  bool
-	isRefreshRefused bool
+	staging         *store.Staging
+	model, keyModel *target.Table // of the staging table, and of its key table if a refresh is due
+	indexStatements []string
+	needsStatistics bool
+	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
+	isReplacement    bool
+	planLSN, readLSN pg.LSN // see protocol.StagedTable
+}
+
+// isStoredAs reports whether stored, which may be nil, has all that a finished table has committed.
+func (t *stagedTable) isStoredAs(stored *store.Staging) bool {
+	return stored != nil && stored.Name == t.staging.Name && stored.SnapshotID == t.staging.SnapshotID && len(stored.Ranges) == 0
 }
 
 func (t *stagedTable) getSize() (size int64) {
@@ -53,11 +61,12 @@ func (t *stagedTable) getSize() (size int64) {
 	return size
 }
 
+// getFingerprint includes the key, so that a table without one never has rows that await a refresh.
 func (t *stagedTable) getFingerprint() int64 {
 	if t.destination == nil {
 		return 0
 	}
-	return t.destination.GetFingerprint()
+	return t.destination.GetFingerprint() + int64(len(t.keyColumns))
 }
 
 func (t *stagedTable) listScanIDs() []protocol.ScanID {
@@ -127,43 +136,67 @@ func (l *loader) readStaging(ctx context.Context) (map[schema.TableName]*store.S
 	return stored, err
 }
 
-// prepareTables gives each table of the plan a staging table, and drops the stored ones that are of no use.
-func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, stored map[schema.TableName]*store.Staging) (*Result, error) {
-	result := &Result{policy: l.Policy}
-	var totalSize, rowCount, estimatedRowCount int64
+// prepareTables gives each table that the plan can deliver a staging table, and drops the stored ones that are of no use.
+func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, stored map[schema.TableName]*store.Staging) (
+	result *Result, unfinished []*stagedTable, err error,
+) {
+	result = &Result{policy: l.Policy}
+	var sources []*schema.Table
 	for index := range plan.Tables {
-		source, err := entry.ParseTable(plan.Tables[index].Descriptor)
-		if err != nil {
-			return nil, err
+		table := &stagedTable{plan: &plan.Tables[index]}
+		if table.source, err = entry.ParseTable(table.plan.Descriptor); err != nil {
+			return nil, nil, err
 		}
-		result.tables = append(result.tables, &stagedTable{plan: &plan.Tables[index], source: source})
+		name := table.source.Name
+		switch finished := l.finished[name]; {
+		case table.plan.IsFinished && finished != nil:
+			finished.plan.Definition = table.plan.Definition
+			result.tables = append(result.tables, finished)
+			delete(stored, name)
+			continue
+		case table.plan.OutdatedReason == "":
+			unfinished = append(unfinished, table)
+			sources = append(sources, table.source)
+		case table.plan.DiscardReason == "":
+			delete(stored, name)
+		default:
+			l.reportRestart(name, table.plan.DiscardReason)
+		}
+		delete(l.finished, name)
 	}
-	destinations, err := prefetchModels(ctx, l.Conn, result.ListSources())
+	destinations, err := prefetchModels(ctx, l.Conn, sources)
+	for index := 0; err == nil && index < len(unfinished); index++ {
+		if err = l.inspectTable(ctx, unfinished[index], destinations); err == nil {
+			l.takeStaging(unfinished[index], stored)
+		}
+	}
+	if err == nil {
+		err = store.DropStaging(ctx, l.Conn, slices.Collect(maps.Values(stored))...)
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for _, table := range result.tables {
-		if err := l.inspectTable(ctx, table, destinations); err != nil {
-			return nil, err
-		}
-		if staging := stored[table.source.Name]; staging != nil && l.canKeep(table, staging) {
-			table.staging = staging
-			rowCount += staging.RowCount
-			delete(stored, table.source.Name)
+	result.tables = append(result.tables, unfinished...)
+	// The largest table starts first, because its indexes take longest.
+	for _, tables := range [][]*stagedTable{result.tables, unfinished} {
+		slices.SortStableFunc(tables, func(left, right *stagedTable) int { return cmp.Compare(right.getSize(), left.getSize()) })
+	}
+	l.reportRound(result.tables)
+	return result, unfinished, l.createStagingTables(ctx, result, unfinished, &plan.Snapshot)
+}
+
+func (l *loader) reportRound(tables []*stagedTable) {
+	var rowCount, estimatedRowCount int64
+	for _, table := range tables {
+		if table.staging != nil {
+			rowCount += table.staging.RowCount
 		}
 		for _, scan := range table.plan.Scans {
 			estimatedRowCount += scan.EstimatedRowCount
 		}
-		totalSize += table.getSize()
 	}
-	if err := store.DropStaging(ctx, l.Conn, slices.Collect(maps.Values(stored))...); err != nil {
-		return nil, err
-	}
-	// The largest table starts first, because its indexes take longest.
-	slices.SortStableFunc(result.tables, func(left, right *stagedTable) int { return cmp.Compare(right.getSize(), left.getSize()) })
 	l.Progress.startRound(time.Now(), rowCount, estimatedRowCount)
-	l.Logger.Info("staging tables", "table_count", len(plan.Tables), "estimated_row_count", estimatedRowCount, "kept_row_count", rowCount)
-	return result, l.createStagingTables(ctx, result, &plan.Snapshot, totalSize)
+	l.Logger.Info("staging tables", "table_count", len(tables), "estimated_row_count", estimatedRowCount, "kept_row_count", rowCount)
 }
 
 // inspectTable reads the subscriber's table, and refuses it before any row is transferred.
@@ -197,24 +230,67 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	return err
 }
 
-func (l *loader) canKeep(table *stagedTable, staging *store.Staging) bool {
-	scanIDs := table.listScanIDs()
-	hasLostScan := slices.ContainsFunc(staging.ScanIDs, func(id protocol.ScanID) bool { return !slices.Contains(scanIDs, id) })
-	return table.plan.IsStagedValid && !hasLostScan && slices.Equal(staging.Descriptor, table.plan.Descriptor) &&
-		staging.Fingerprint == table.getFingerprint() && (table.keyColumns != nil || l.singleSnapshotNames[staging.Name])
+// takeStaging moves the table's staging table out of stored if its rows can be kept.
+func (l *loader) takeStaging(table *stagedTable, stored map[schema.TableName]*store.Staging) {
+	name := table.source.Name
+	if stored[name] == nil {
+		return
+	}
+	if reason := l.findDiscardReason(table, stored[name]); reason != "" {
+		l.reportRestart(name, reason)
+		return
+	}
+	table.staging = stored[name]
+	delete(stored, name)
 }
 
-func (l *loader) createStagingTables(ctx context.Context, result *Result, snapshot *protocol.CopySnapshot, totalSize int64) (err error) {
+// findDiscardReason tells why the rows of staging cannot be kept for table, or returns "".
+func (l *loader) findDiscardReason(table *stagedTable, staging *store.Staging) string {
+	scanIDs := map[pg.OID]protocol.ScanID{}
+	for _, scan := range table.plan.Scans {
+		scanIDs[scan.ID.GetRelation()] = scan.ID
+	}
+	hasOtherFiles := slices.ContainsFunc(staging.ScanIDs, func(id protocol.ScanID) bool {
+		current, exists := scanIDs[id.GetRelation()]
+		isRemovedPartition := !exists && len(table.plan.Removals) > 0 && id.GetRelation() != table.source.OID && scanIDs[table.source.OID] == 0
+		return current != id && !isRemovedPartition
+	})
+	switch {
+	case table.plan.DiscardReason != "":
+		return table.plan.DiscardReason
+	case staging.SnapshotID == 0:
+		return "the subscriber no longer has its staged rows"
+	case hasOtherFiles || !slices.Equal(staging.Descriptor, table.plan.Descriptor):
+		return "it was truncated, rewritten or altered on the publisher"
+	case staging.Fingerprint != table.getFingerprint():
+		return "its key or its definition on the subscriber changed"
+	case table.keyColumns == nil && table.plan.HasChanges && (len(staging.Ranges) > 0 || l.NeedsNewSnapshot):
+		return "the copy was interrupted, and the table has no key by which the rows that changed since could be read again"
+	}
+	return ""
+}
+
+func sumSizes(tables []*stagedTable) (size int64) {
+	for _, table := range tables {
+		size += table.getSize()
+	}
+	return size
+}
+
+// createStagingTables prepares the unfinished ones among the tables of result, and sets its ShouldSwap.
+func (l *loader) createStagingTables(ctx context.Context, result *Result, unfinished []*stagedTable, snapshot *protocol.CopySnapshot) (err error) {
 	if err = l.Policy.StoreID.InsertSnapshot(ctx, l.Conn, snapshot); err != nil {
 		return err
 	}
 	// The other changes of a held stream would become visible later than the swapped rows.
-	result.ShouldSwap = (l.Policy.IsInitial || !l.IsHeld) && totalSize >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
-		!slices.ContainsFunc(result.tables, func(table *stagedTable) bool { return table.destination == nil })
-	for index := 0; err == nil && result.ShouldSwap && index < len(result.tables); index++ {
-		result.ShouldSwap, err = result.tables[index].destination.IsSwappable(ctx, l.Conn)
+	result.ShouldSwap = (l.Policy.IsInitial || !l.IsHeld) && sumSizes(result.tables) >= minSwapSize && len(result.tables) <= maxSwapTableCount &&
+		!slices.ContainsFunc(result.tables, func(table *stagedTable) bool {
+			return table.destination == nil || l.finished[table.source.Name] != nil && !table.isReplacement
+		})
+	for index := 0; err == nil && result.ShouldSwap && index < len(unfinished); index++ {
+		result.ShouldSwap, err = unfinished[index].destination.IsSwappable(ctx, l.Conn)
 	}
-	rangeSize := min(max(totalSize/int64(2*l.MaxConnectionCount), minRangeSize), maxRangeSize)
+	rangeSize := min(max(sumSizes(unfinished)/int64(2*l.MaxConnectionCount), minRangeSize), maxRangeSize)
 	if l.MaxBytesPerSecond > 0 {
 		rangeSize = min(rangeSize, max(rateBurstSize, l.MaxBytesPerSecond*maxRangeSeconds/int64(l.MaxConnectionCount)))
 	}
@@ -223,7 +299,7 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, snapsh
 	}
 	creations, creationCtx := errgroup.WithContext(ctx)
 	creations.SetLimit(l.MaxConnectionCount)
-	for _, table := range result.tables {
+	for _, table := range unfinished {
 		if table.staging == nil {
 			creations.Go(func() error {
 				return table.wrapError(l.createStaging(creationCtx, table, snapshot.ID, rangeSize, result.ShouldSwap))
@@ -233,18 +309,18 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, snapsh
 	if err = creations.Wait(); err != nil {
 		return err
 	}
-	return l.inspectStagingTables(ctx, result, snapshot.ID)
+	return l.inspectStagingTables(ctx, result, unfinished, snapshot.ID)
 }
 
-// inspectStagingTables reads their models, and their missing indexes if they can be swapped.
-func (l *loader) inspectStagingTables(ctx context.Context, result *Result, snapshotID protocol.SnapshotID) error {
-	descriptors := make([]*schema.Table, len(result.tables))
-	for index, table := range result.tables {
+// inspectStagingTables reads their models, and lists the indexes that they lack.
+func (l *loader) inspectStagingTables(ctx context.Context, result *Result, tables []*stagedTable, snapshotID protocol.SnapshotID) error {
+	descriptors := make([]*schema.Table, len(tables))
+	for index, table := range tables {
 		descriptors[index] = renameDescriptor(table.source, table.staging.GetTableName(), nil)
 	}
 	models, err := prefetchModels(ctx, l.Conn, descriptors)
-	for index := 0; err == nil && index < len(result.tables); index++ {
-		table := result.tables[index]
+	for index := 0; err == nil && index < len(tables); index++ {
+		table := tables[index]
 		table.needsStatistics = len(table.staging.Ranges) > 0 && (result.ShouldSwap || table.getSize() >= minRangeSize)
 		table.model, err = models.loadModel(ctx, descriptors[index])
 		if err == nil {
@@ -255,10 +331,15 @@ func (l *loader) inspectStagingTables(ctx context.Context, result *Result, snaps
 		}
 		err = table.wrapError(err)
 	}
-	for index := 0; err == nil && result.ShouldSwap && index < len(result.tables); index++ {
-		table := result.tables[index]
-		table.indexStatements, err = table.listMissingIndexes(ctx, l.Conn)
-		table.needsStatistics = table.needsStatistics || len(table.indexStatements) > 0
+	for index := 0; err == nil && index < len(tables); index++ {
+		switch table := tables[index]; {
+		case result.ShouldSwap:
+			table.isReplacement = true
+			table.indexStatements, err = table.listMissingIndexes(ctx, l.Conn)
+			table.needsStatistics = table.needsStatistics || len(table.indexStatements) > 0
+		case !l.Policy.IsInitial:
+			table.indexStatements = table.listLookupIndexes()
+		}
 	}
 	return err
 }

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
@@ -17,32 +18,80 @@ type tableTransfer struct {
 	*loader
 	table      *stagedTable
 	snapshotID protocol.SnapshotID
-	rowCount   atomic.Int64 // of the ranges that it has committed
+	mutex      sync.Mutex // guards the table's readLSN and RowCount
 }
 
 func (t *tableTransfer) transferRows(ctx context.Context) error {
-	staging := t.table.staging
+	table := t.table
+	if err := t.reuseRows(ctx); err != nil {
+		return err
+	}
+	// The other ranges continue after one of a dropped partition, because a table without a key cannot change its snapshot.
+	refusals := make([]error, len(table.staging.Ranges))
 	ranges, rangeCtx := errgroup.WithContext(ctx)
 	ranges.SetLimit(t.MaxConnectionCount)
-	for _, blocks := range staging.Ranges {
+	var refusedScans sync.Map
+	for index, blocks := range table.staging.Ranges {
 		ranges.Go(func() error {
-			return t.runTransaction(rangeCtx, func(w *worker) error { return t.loadRange(rangeCtx, w, blocks) })
+			if _, isRefused := refusedScans.Load(blocks.ScanID); isRefused {
+				return nil
+			}
+			err := t.runTransaction(rangeCtx, func(w *worker) error { return t.loadRange(rangeCtx, w, blocks) })
+			if isRetryable(err) {
+				refusedScans.Store(blocks.ScanID, true)
+				refusals[index], err = err, nil
+			}
+			return err
 		})
 	}
 	if err := ranges.Wait(); err != nil {
 		return err
 	}
-	staging.Ranges = nil
-	staging.RowCount += t.rowCount.Load()
-	if staging.SnapshotID == t.snapshotID || t.table.plan.HasChanges && t.table.keyModel == nil {
+	if err := cmp.Or(refusals...); err != nil {
+		return err
+	}
+	table.staging.Ranges = nil
+	if table.keyModel == nil {
 		return nil
 	}
 	if err := t.runTransaction(ctx, func(w *worker) error { return t.refreshRows(ctx, w) }); err != nil {
-		t.table.isRefreshRefused = protocol.HasCode(err, protocol.CodeCopyOutdated)
 		return err
 	}
-	staging.SnapshotID = t.snapshotID
+	table.staging.SnapshotID = t.snapshotID
 	return nil
+}
+
+// reuseRows prepares the rows of an earlier snapshot. It deletes those of removed partitions, and assigns the others
+// to this snapshot if they are the same in it.
+func (t *tableTransfer) reuseRows(ctx context.Context) error {
+	table := t.table
+	var statements []string
+	if table.staging.SnapshotID == t.snapshotID {
+		return nil
+	}
+	scanIDs := table.listScanIDs()
+	if len(table.plan.Removals) > 0 {
+		changes, err := entry.ParseSchemaChange(table.plan.Removals)
+		if err != nil {
+			return err
+		}
+		condition := "false"
+		for _, change := range changes {
+			for _, removal := range change.Removals {
+				condition += " OR " + removal.Bound.FormatCondition("")
+			}
+		}
+		deletion := "DELETE FROM " + table.staging.GetTableName().Quote() + " WHERE " + condition
+		statements = append(statements, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(deletion)+")", table.staging.RemoveOtherScans(scanIDs))
+	}
+	if !table.plan.HasChanges {
+		statements = append(statements, table.staging.GetRefreshedSQL(t.snapshotID, scanIDs))
+		table.staging.SnapshotID = t.snapshotID
+	}
+	if len(statements) == 0 {
+		return nil
+	}
+	return t.runTransaction(ctx, func(w *worker) error { return w.runStatements(append(statements, "COMMIT")...) })
 }
 
 // runTransaction calls write, which commits, until the relay does not postpone its request.
@@ -70,7 +119,7 @@ func (t *tableTransfer) readRange(ctx context.Context, request protocol.RangeReq
 	request.Subscription = t.Subscription
 	request.SnapshotID = t.snapshotID
 	request.Table = protocol.NewTableName(t.table.source.Name)
-	return t.Client.ReadRange(ctx, request, func(rows []entry.Message) error {
+	result, err := t.Client.ReadRange(ctx, request, func(rows []entry.Message) error {
 		size := 0
 		for _, row := range rows {
 			size += len(row)
@@ -82,6 +131,10 @@ func (t *tableTransfer) readRange(ctx context.Context, request protocol.RangeReq
 		}
 		return consume(rows)
 	})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.table.readLSN = max(t.table.readLSN, result.EndLSN)
+	return err
 }
 
 func (t *tableTransfer) loadRange(ctx context.Context, w *worker, blocks protocol.BlockRange) error {
@@ -95,7 +148,9 @@ func (t *tableTransfer) loadRange(ctx context.Context, w *worker, blocks protoco
 		t.Progress.addRows(t.table.source.Name, -rowCount)
 		return err
 	}
-	t.rowCount.Add(rowCount)
+	t.mutex.Lock()
+	t.table.staging.RowCount += rowCount
+	t.mutex.Unlock()
 	return w.runStatements(t.table.staging.GetRangeLoadedSQL(blocks, rowCount), "COMMIT")
 }
 
@@ -131,5 +186,5 @@ func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
 		}
 		deleteKeys()
 	}
-	return w.runStatements(table.staging.GetRefreshedSQL(t.snapshotID), "COMMIT")
+	return w.runStatements(table.staging.GetRefreshedSQL(t.snapshotID, table.listScanIDs()), "COMMIT")
 }

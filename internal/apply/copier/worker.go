@@ -7,7 +7,6 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
-	"pgfanout/internal/protocol"
 )
 
 // worker is a connection that writes staging tables.
@@ -103,7 +102,7 @@ func (w *worker) runStatements(statements ...string) error {
 // isRolledBack reports whether a transaction that failed with err is rolled back, so that its worker can continue.
 func isRolledBack(ctx context.Context, err error) bool {
 	_, isConversionError := errors.AsType[*failure.Error](err)
-	return protocol.HasCode(err, protocol.CodeCopyPostponed, protocol.CodeCopyOutdated) || err != nil && !isConversionError && ctx.Err() != nil
+	return isRetryable(err) || err != nil && !isConversionError && ctx.Err() != nil
 }
 
 // workerPool opens connections as they are needed. It is safe for concurrent use.

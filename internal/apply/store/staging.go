@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,11 +52,12 @@ func (id ID) ListStaging(ctx context.Context, conn *pgx.Conn) ([]*Staging, error
 	return pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[Staging])
 }
 
-// ListSnapshots returns the snapshots to which the subscription's staging tables refer.
+// ListSnapshots returns the snapshots from which the subscription's staging tables can have rows. The latest is the last.
 func (id ID) ListSnapshots(ctx context.Context, conn *pgx.Conn) ([]protocol.CopySnapshot, error) {
-	rows, _ := conn.Query(ctx, `SELECT snapshot FROM pgfanout.copy_snapshots
-		WHERE subscription_id = $1 AND id IN (SELECT snapshot_id FROM pgfanout.copy_tables)`, id)
-	return pgx.CollectRows(rows, pgx.RowTo[protocol.CopySnapshot])
+	rows, _ := conn.Query(ctx, `SELECT snapshot FROM pgfanout.copy_snapshots WHERE subscription_id = $1`, id)
+	snapshots, err := pgx.CollectRows(rows, pgx.RowTo[protocol.CopySnapshot])
+	slices.SortFunc(snapshots, func(left, right protocol.CopySnapshot) int { return cmp.Compare(left.End.LSN, right.End.LSN) })
+	return snapshots, err
 }
 
 const deleteUnusedSnapshotsSQL = "DELETE FROM pgfanout.copy_snapshots WHERE subscription_id = $1 AND id NOT IN (SELECT snapshot_id FROM pgfanout.copy_tables)"
@@ -68,10 +70,7 @@ func (id ID) InsertSnapshot(ctx context.Context, conn *pgx.Conn, snapshot *proto
 
 // GetInsertSQL returns the statement that records the staging table in the transaction that creates it.
 func (s *Staging) GetInsertSQL(id ID) string {
-	var scanIDs, ranges []string
-	for _, scanID := range s.ScanIDs {
-		scanIDs = append(scanIDs, fmt.Sprint(scanID))
-	}
+	var ranges []string
 	for _, blocks := range s.Ranges {
 		ranges = append(ranges, fmt.Sprintf("{%d,%d,%d}", blocks.ScanID, blocks.FirstBlock, blocks.EndBlock))
 	}
@@ -79,7 +78,21 @@ func (s *Staging) GetInsertSQL(id ID) string {
 			FROM CAST('{%s}' AS int8[]) listed, generate_subscripts(listed, 1) i),
 		marker AS (INSERT INTO pgfanout.unlogged_copy_tables SELECT relname FROM pg_class WHERE oid = to_regclass('pgfanout.' || %[1]s) AND relpersistence = 'u')
 		INSERT INTO pgfanout.copy_tables VALUES (%[3]d, %[1]s, decode('%[4]x', 'hex'), '%d', '{%s}', %d)`,
-		pg.QuoteLiteral(s.Name), strings.Join(ranges, ","), id, []byte(s.Descriptor), s.Fingerprint, strings.Join(scanIDs, ","), s.SnapshotID)
+		pg.QuoteLiteral(s.Name), strings.Join(ranges, ","), id, []byte(s.Descriptor), s.Fingerprint, joinScanIDs(s.ScanIDs), s.SnapshotID)
+}
+
+func joinScanIDs(ids []protocol.ScanID) string {
+	texts := make([]string, len(ids))
+	for index, id := range ids {
+		texts[index] = fmt.Sprint(id)
+	}
+	return strings.Join(texts, ",")
+}
+
+// RemoveOtherScans removes the Ranges of the scans that keptIDs lacks, and returns the statement that stores that.
+func (s *Staging) RemoveOtherScans(keptIDs []protocol.ScanID) string {
+	s.Ranges = slices.DeleteFunc(s.Ranges, func(blocks protocol.BlockRange) bool { return !slices.Contains(keptIDs, blocks.ScanID) })
+	return fmt.Sprintf("DELETE FROM pgfanout.copy_ranges WHERE name = %s AND scan_id <> ALL ('{%s}')", pg.QuoteLiteral(s.Name), joinScanIDs(keptIDs))
 }
 
 // GetRangeLoadedSQL returns the statement that commits with the rows of a range.
@@ -89,8 +102,8 @@ func (s *Staging) GetRangeLoadedSQL(blocks protocol.BlockRange, rowCount int64) 
 }
 
 // GetRefreshedSQL returns the statement that commits with the refresh to a later snapshot.
-func (s *Staging) GetRefreshedSQL(snapshotID protocol.SnapshotID) string {
-	return fmt.Sprintf("UPDATE pgfanout.copy_tables SET snapshot_id = %d WHERE name = %s", snapshotID, pg.QuoteLiteral(s.Name))
+func (s *Staging) GetRefreshedSQL(snapshotID protocol.SnapshotID, scanIDs []protocol.ScanID) string {
+	return fmt.Sprintf("UPDATE pgfanout.copy_tables SET snapshot_id = %d, scan_ids = '{%s}' WHERE name = %s", snapshotID, joinScanIDs(scanIDs), pg.QuoteLiteral(s.Name))
 }
 
 // QueueFinishCopy queues the statements that commit with a Copy entry. They record the copy, detach its staging

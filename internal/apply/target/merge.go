@@ -169,7 +169,7 @@ func (m *merge) buildInsertions(values string, localValues []string) string {
 	}
 	check := "true"
 	if !m.isForced {
-		cause := failure.New(failure.CodeCopyRequired, "it has no unique key by which its changed rows could keep the values of its subscriber-only columns")
+		cause := failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns")
 		check = fmt.Sprintf(`NOT EXISTS (SELECT FROM (SELECT %s FROM removed LEFT JOIN shared USING (key)
 			WHERE (NOT has_key OR row_count > 2) AND num_nonnulls(%s) > 0 AND EXISTS (TABLE missing)) ambiguous)`,
 			GetRaiseSQL(cause.WithTable(m.Source.Name)), strings.Join(localValues, ") + num_nonnulls("))

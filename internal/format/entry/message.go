@@ -44,7 +44,9 @@ const (
 	MessageFailure        MessageKind = 'F' // Failure
 	MessageCopyRequired   MessageKind = 'R' // CopyRequired; in the change log, only in a Prepare entry
 	MessageCopyStart      MessageKind = 'C' // CopyStart; only to an applier
-	MessageCopyInstall    MessageKind = 'c' // empty; the point in a Copy entry at which the staged rows are installed
+	MessageCopyChanges    MessageKind = 'm' // empty; in a Copy entry, precedes the changes that the staged rows lack
+	MessageCopyInstall    MessageKind = 'c' // empty; in a Copy entry, follows those changes
+	MessageDocument       MessageKind = 'j' // JSON; only in the answers to a copy's requests
 )
 
 // MessageHeaderSize is the size of a message without its body.

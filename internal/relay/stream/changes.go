@@ -2,9 +2,6 @@ package stream
 
 import (
 	"context"
-	"hash/maphash"
-	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -16,50 +13,13 @@ import (
 )
 
 const (
-	// maxKeySetSize limits the memory of one keySet, in which a key occupies keyOverhead more than its length.
+	// maxKeySetSize limits the memory of one keySet.
 	maxKeySetSize = 16 << 20
-	keyOverhead   = 40
 	// maxLookupKeyCount is the number of keys in one query.
 	maxLookupKeyCount = 5000
+	// refreshCostFactor is the number of rows of a range that cost as much as the refresh of one key.
+	refreshCostFactor = 4
 )
-
-// keySet holds the distinct keys whose hashes lie in an interval. It narrows the interval to stay within maxSize.
-type keySet struct {
-	seed                maphash.Seed
-	firstHash, lastHash uint64
-	keys                map[string]bool
-	size, maxSize       int
-}
-
-func newKeySet(maxSize int) *keySet {
-	return &keySet{seed: maphash.MakeSeed(), lastHash: math.MaxUint64, keys: map[string]bool{}, maxSize: maxSize}
-}
-
-func (s *keySet) addKey(key entry.Tuple) {
-	if hash := maphash.Bytes(s.seed, key); hash < s.firstHash || hash > s.lastHash || s.keys[string(key)] {
-		return
-	}
-	s.keys[string(key)] = true
-	s.size += len(key) + keyOverhead
-	for s.size > s.maxSize && len(s.keys) > 1 && s.firstHash < s.lastHash {
-		s.lastHash = s.firstHash + (s.lastHash-s.firstHash)/2
-		for key := range s.keys {
-			if maphash.String(s.seed, key) > s.lastHash {
-				delete(s.keys, key)
-				s.size -= len(key) + keyOverhead
-			}
-		}
-	}
-}
-
-// startNextInterval empties the set. It returns false if the last interval ended with the largest hash.
-func (s *keySet) startNextInterval() bool {
-	clear(s.keys)
-	s.size = 0
-	s.firstHash = s.lastHash + 1
-	s.lastHash = math.MaxUint64
-	return s.firstHash != 0
-}
 
 // keyExtractor selects the key columns of a table's tuples.
 type keyExtractor struct {
@@ -112,10 +72,13 @@ func (e *keyExtractor) buildCondition(keys []string) (string, error) {
 	return "(" + strings.Join(items, ", ") + ") IN (VALUES (" + strings.Join(rows, "), (") + "))", nil
 }
 
-var errNotRefreshable = protocol.NewError(protocol.CodeCopyOutdated, "a change since the earlier snapshot has no usable key")
+var (
+	errNotRefreshable = protocol.NewError(protocol.CodeNotRefreshable, "a change since the snapshot of its staged rows has no usable key")
+	errTooManyChanges = protocol.NewError(protocol.CodeNotRefreshable, "reading all rows again costs less than reading those that have changed")
+)
 
 // sendChangedRows performs step 3. All Delete messages precede the first Insert, so that no row meets an
-// outdated one in a unique index. The log is read once for each set of keys that fits in memory.
+// outdated one in a unique index.
 func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int) error {
 	table := r.table.target.Table
 	identityColumns := r.table.listIdentityColumns()
@@ -124,28 +87,26 @@ func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int) err
 		return protocol.NewError(protocol.CodeBlocked, "invalid range request: expected valid staged rows, and key_columns among %v", identityColumns)
 	}
 	extractor := &keyExtractor{table: table, columns: keyColumns, values: make([]entry.Value, len(table.Columns))}
-	changed := newKeySet(maxKeySetSize)
-	var message []byte
-	for hasInterval := true; hasInterval; hasInterval = changed.startNextInterval() {
-		err := r.readChangedKeys(ctx, extractor, func(key entry.Tuple) error {
-			isSent := changed.firstHash > 0 || changed.keys[string(key)]
-			changed.addKey(key)
-			if isSent {
-				return nil
-			}
-			message = entry.FinishMessage(append(entry.StartRow(message[:0], entry.MessageDelete, table.ID), key...), 0)
-			return r.output.write(message)
-		})
-		if err != nil {
-			return err
+	changed := newKeySet(r.snapshot.connections.resources.temporaryDirectory, maxKeySetSize)
+	defer changed.close()
+	err := r.readChangedKeys(ctx, extractor, func(key entry.Tuple) error {
+		if changed.spilledCount*refreshCostFactor > r.table.estimatedRowCount {
+			return errTooManyChanges
 		}
-		for keys := range slices.Chunk(slices.Sorted(maps.Keys(changed.keys)), maxLookupKeyCount) {
-			if err := r.sendRowsByKey(ctx, extractor, keys); err != nil {
-				return err
-			}
-		}
+		return changed.addKey(key)
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	var message []byte
+	err = changed.visitChunks(1, func(keys []string) error {
+		message = entry.FinishMessage(append(entry.StartRow(message[:0], entry.MessageDelete, table.ID), keys[0]...), 0)
+		return r.output.write(message)
+	})
+	if err != nil {
+		return err
+	}
+	return changed.visitChunks(maxLookupKeyCount, func(keys []string) error { return r.sendRowsByKey(ctx, extractor, keys) })
 }
 
 // readChangedKeys visits the old and the new key of each change between two snapshots.

@@ -21,15 +21,16 @@ const maxEarlyPrepareSize = 8 << 20
 // sendSwitch performs step 4. The last element of Staged has the latest snapshot.
 func (o *Options) sendSwitch(ctx context.Context) error {
 	latest := &o.Staged[len(o.Staged)-1].Snapshot
-	// A range can have been read after DDL that follows its snapshot, so the check extends to the present.
-	present, err := o.readPresentPosition(ctx)
+	present, history, err := o.readPresentPosition(ctx)
 	if err != nil {
 		return o.classifyAccessError(err)
 	}
-	if latest.Generation != o.Generation || latest.End.Timeline != present.Timeline || latest.OldestActiveLSN < o.Log.GetFloor() {
-		return protocol.NewError(protocol.CodeCopyOutdated, "the snapshot of the staged rows is not in this change log")
+	if reason, err := o.findDiscardReason(ctx, latest, present, history); err != nil {
+		return o.classifyCopyError(err)
+	} else if reason != "" {
+		return protocol.NewError(protocol.CodeCopyOutdated, "%s", reason)
 	}
-	valid, err := o.compareStaged(ctx, present)
+	staged, err := o.compareStaged(ctx, present, history)
 	if err != nil {
 		return o.classifyCopyError(err)
 	}
@@ -39,12 +40,8 @@ func (o *Options) sendSwitch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stagedCount := 0
-	for _, staged := range o.Staged {
-		stagedCount += len(staged.Tables)
-	}
-	isMissing := func(target publication.Table) bool { return !valid[target.Table.Name].canAdvance(&target) }
-	if stagedCount != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
+	isMissing := func(target publication.Table) bool { return !staged[target.Table.Name].isFinished(&target, end.LSN) }
+	if len(staged) != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the published tables changed during the copy")
 	}
 	if !o.IsHeld() {
@@ -55,23 +52,26 @@ func (o *Options) sendSwitch(ctx context.Context) error {
 	return o.sendCopyEntry(ctx, selected, latest.OldestActiveLSN, end)
 }
 
-func (o *Options) readPresentPosition(ctx context.Context) (pg.Position, error) {
+func (o *Options) readPresentPosition(ctx context.Context) (present pg.Position, history protocol.History, err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	host, err := o.Relay.GetPrimary()
 	if err != nil {
-		return pg.Position{}, err
+		return present, history, err
 	}
 	conn, err := host.Connect(ctx, nil)
 	if err != nil {
-		return pg.Position{}, err
+		return present, history, err
 	}
 	defer sqlconn.Close(conn)
-	return o.waitForPublisher(ctx, conn)
+	if history, err = readHistory(ctx, conn); err == nil {
+		present, err = o.waitForPublisher(ctx, conn)
+	}
+	return present, history, err
 }
 
-// sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyInstall,
-// and the changes that the staged rows lack.
+// sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyChanges,
+// the changes that the staged rows lack, and CopyInstall.
 func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldestActiveLSN pg.LSN, end pg.Position) error {
 	anchor, err := o.Log.FindAnchor(ctx, end)
 	if err != nil {
@@ -96,7 +96,7 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 	}
 	output := &outputBuffer{next: o.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), entry.CopyStart{Prepares: prepares})}
 	if o.IsHeld() && selected.excluded != nil {
-		if _, err = o.readSkippedEntries(ctx, end.LSN, selected.excluded, output.write); err != nil {
+		if _, err = o.readSkippedEntries(ctx, end.LSN, selected.excluded, selected.transient.newRemover(output.write)); err != nil {
 			return err
 		}
 	}
@@ -105,7 +105,7 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 			return err
 		}
 	}
-	if err = output.write(entry.StartMessage(nil, entry.MessageCopyInstall)); err != nil {
+	if err = output.write(entry.StartMessage(nil, entry.MessageCopyChanges)); err != nil {
 		return err
 	}
 	for _, staged := range o.Staged {
@@ -113,7 +113,7 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 			return err
 		}
 	}
-	if err = output.write(entry.AppendEnd(nil)); err != nil {
+	if err = output.write(entry.AppendEnd(entry.StartMessage(nil, entry.MessageCopyInstall))); err != nil {
 		return err
 	}
 	o.Logger.Info("copy sent", "lsn", end.LSN, "table_count", len(selected.targets), "unresolved_prepare_count", len(prepares))

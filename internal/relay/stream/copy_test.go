@@ -15,7 +15,7 @@ func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 	if err := options.sendMissingChanges(t.Context(), &staged, 150, itemState, discard); err != nil {
 		t.Errorf("snapshot without tables: expected no error, actual %v", err)
 	}
-	staged.Tables = []protocol.TableName{protocol.NewTableName(itemTable.Name)}
+	staged.Tables = []protocol.StagedTable{{TableName: protocol.NewTableName(itemTable.Name)}}
 	err := options.sendMissingChanges(t.Context(), &staged, 150, itemState, discard)
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code != protocol.CodeCopyOutdated {
 		t.Errorf("snapshot with a table: expected the code %s, actual error %v", protocol.CodeCopyOutdated, err)

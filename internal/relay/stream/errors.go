@@ -11,6 +11,8 @@ import (
 	"pgfanout/internal/publisher"
 )
 
+const codeTooManyConnections = "53300"
+
 // ErrOldestActiveLSNNotRetained is the error of Relay.PinOldestActiveLSN that another relay would have too.
 var ErrOldestActiveLSNNotRetained = errors.New(
 	"a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
@@ -25,7 +27,6 @@ func (o *Options) newBlockedError(cause error) error {
 // classifyAccessError is classifyCopyError for a step that reads no table. If it fails because the publisher
 // is unreachable or the log is behind, the applier tries another relay.
 func (o *Options) classifyAccessError(err error) error {
-	const codeTooManyConnections = "53300"
 	_, isRefusal := errors.AsType[*protocol.Error](err)
 	if isRefusal || errors.Is(err, ErrOldestActiveLSNNotRetained) || sqlconn.HasErrorCode(err, codeTooManyConnections) {
 		return o.classifyCopyError(err)

@@ -3,13 +3,11 @@ package stream
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 )
@@ -22,59 +20,17 @@ type rangeReader struct {
 	output   outputBuffer
 }
 
-// maxIdleConnectionCount bounds the connections that a snapshot keeps for later ranges.
-const maxIdleConnectionCount = 4
-
-// connectionPool spares a range of a small table the start of a backend. It is safe for concurrent use.
-type connectionPool struct {
-	mutex    sync.Mutex
-	idle     []*pgx.Conn
-	isClosed bool
-}
-
-func (p *connectionPool) takeConnection(ctx context.Context, host *publisher.Host, database schema.Database) (*pgx.Conn, error) {
-	p.mutex.Lock()
-	if len(p.idle) == 0 {
-		p.mutex.Unlock()
-		return host.ConnectForCopy(ctx, database)
-	}
-	defer p.mutex.Unlock()
-	conn := p.idle[0]
-	p.idle = p.idle[1:]
-	return conn, nil
-}
-
-func (p *connectionPool) returnConnection(conn *pgx.Conn) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isClosed || len(p.idle) == maxIdleConnectionCount || conn.IsClosed() || conn.PgConn().TxStatus() != 'I' {
-		sqlconn.Close(conn)
-		return
-	}
-	p.idle = append(p.idle, conn)
-}
-
-func (p *connectionPool) closeConnections() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, conn := range p.idle {
-		sqlconn.Close(conn)
-	}
-	p.idle = nil
-	p.isClosed = true
-}
-
 // SendRange performs step 2 or 3 for one request.
-func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest, send func(messages []byte) error) error {
+func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest, send func(messages []byte) error) (result protocol.RangeResult, err error) {
 	table := s.tables[request.Table.ToSchema()]
 	if table == nil {
-		return protocol.NewError(protocol.CodeBlocked, "invalid range request: the table is not in the snapshot's plan")
+		return result, protocol.NewError(protocol.CodeBlocked, "invalid range request: the table is not in the snapshot's plan")
 	}
-	conn, err := s.idleConnections.takeConnection(ctx, s.host, s.state.Database)
+	conn, err := s.connections.takeConnection(ctx)
 	if err != nil {
-		return s.options.classifyAccessError(err)
+		return result, s.options.classifyAccessError(err)
 	}
-	defer s.idleConnections.returnConnection(conn)
+	defer s.connections.returnConnection(conn)
 	pid := sqlconn.GetBackendPID(conn.PgConn())
 	s.readerPIDs.Store(pid, true)
 	defer s.readerPIDs.Delete(pid)
@@ -85,13 +41,16 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	} else {
 		err = reader.sendBlocks(ctx, request.Blocks)
 	}
+	if err == nil {
+		_, result.EndLSN, err = publisher.ReadInsertPosition(ctx, conn)
+	}
 	if err != nil {
-		return s.options.classifyCopyError(table.describeError(ctx, conn, err))
+		return result, s.options.classifyCopyError(table.describeError(ctx, conn, err))
 	}
 	if err := reader.output.write(entry.AppendEnd(nil)); err != nil {
-		return err
+		return result, err
 	}
-	return reader.output.flush()
+	return result, reader.output.flush()
 }
 
 func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange) error {

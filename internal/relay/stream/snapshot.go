@@ -23,8 +23,6 @@ const (
 	snapshotTimeout = 8 * time.Second
 	// yieldInterval is the longest time for which a range does not notice that it blocks another backend.
 	yieldInterval = 200 * time.Millisecond
-	// connectionShare is the divisor of the publisher's free connections that gives the limit of one copy.
-	connectionShare = 4
 )
 
 // Snapshot is an exported snapshot of the publisher, with the tables that a subscription must copy. It
@@ -32,20 +30,27 @@ const (
 type Snapshot struct {
 	Plan protocol.CopyPlan
 
-	options         *Options
-	host            *publisher.Host
-	conn            *pgx.Conn // has the exporting transaction
-	name            string
-	state           *schema.State
-	tables          map[schema.TableName]*copiedTable
-	idleConnections connectionPool
-	readerPIDs      sync.Map // of the backends that read ranges
+	options     *Options
+	conn        *pgx.Conn // has the exporting transaction
+	name        string
+	state       *schema.State
+	tables      map[schema.TableName]*copiedTable
+	connections *connectionPool
+	readerPIDs  sync.Map // of the backends that read ranges
 }
 
 // TakeSnapshot performs step 1. The caller closes the result.
-func TakeSnapshot(ctx context.Context, options Options) (*Snapshot, error) {
+func TakeSnapshot(ctx context.Context, options Options, resources *CopyResources) (*Snapshot, error) {
 	s := &Snapshot{options: &options, tables: map[schema.TableName]*copiedTable{}}
-	err := s.exportSnapshot(ctx)
+	host, err := options.Relay.GetPrimary()
+	if err != nil {
+		return nil, options.classifyAccessError(err)
+	}
+	database := options.Log.GetState().Database
+	s.connections = newConnectionPool(resources, func(ctx context.Context) (*pgx.Conn, error) { return host.ConnectForCopy(ctx, database) })
+	if s.conn, err = s.connections.startCopy(ctx); err == nil {
+		err = s.exportSnapshot(ctx)
+	}
 	if err != nil {
 		err = options.classifyAccessError(err)
 	} else {
@@ -61,7 +66,7 @@ func TakeSnapshot(ctx context.Context, options Options) (*Snapshot, error) {
 
 // Close ends the exporting transaction.
 func (s *Snapshot) Close() {
-	s.idleConnections.closeConnections()
+	s.connections.closeConnections()
 	if s.conn != nil {
 		sqlconn.Close(s.conn)
 	}
@@ -90,11 +95,7 @@ func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	o := s.options
-	s.host, err = o.Relay.GetPrimary()
-	if err != nil {
-		return err
-	}
-	s.conn, err = s.host.ConnectForCopy(ctx, o.Log.GetState().Database)
+	history, err := readHistory(ctx, s.conn)
 	if err != nil {
 		return err
 	}
@@ -123,9 +124,20 @@ func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	}
 	end.Anchor, err = o.Log.FindAnchor(ctx, end)
 	s.name = exported.Name
-	s.Plan.MaxConnectionCount = max(1, exported.FreeConnectionCount/connectionShare)
-	s.Plan.Snapshot = protocol.CopySnapshot{ID: protocol.SnapshotID(rand.Int64()), Generation: o.Generation, XIDs: exported.XIDs, OldestActiveLSN: oldestActiveLSN, End: end}
+	s.Plan.Snapshot = protocol.CopySnapshot{
+		ID: protocol.SnapshotID(rand.Int64()), Generation: o.Generation, Publications: o.listPublications(), History: history,
+		XIDs: exported.XIDs, OldestActiveLSN: oldestActiveLSN, End: end,
+	}
 	return err
+}
+
+func readHistory(ctx context.Context, conn *pgx.Conn) (protocol.History, error) {
+	claim, err := publisher.ReadClaim(ctx, conn)
+	if err != nil {
+		return protocol.History{}, err
+	}
+	startTime, err := publisher.ReadStartTime(ctx, conn)
+	return protocol.History{BootstrapID: claim.BootstrapID, ServerStartTime: startTime}, err
 }
 
 // waitForPublisher returns the end of the log once that holds all WAL that existed at the call.
@@ -161,32 +173,54 @@ func (s *Snapshot) planTables(ctx context.Context) error {
 	if err != nil {
 		return o.classifyCopyError(err)
 	}
-	staged, err := o.compareStaged(ctx, end)
+	staged, err := o.compareStaged(ctx, end, s.Plan.Snapshot.History)
 	if err != nil {
 		return o.classifyCopyError(err)
 	}
 	for index := range selected.targets {
 		table := &copiedTable{target: &selected.targets[index]}
-		name := table.target.Table.Name
-		if !comparison.canAdvance(table.target) {
-			return o.classifyCopyError(fmt.Errorf("table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", name))
-		}
-		var plan protocol.TablePlan
-		err := publisher.RunAndUnlock(ctx, s.conn, func() (err error) {
-			plan, err = table.planScans(ctx, s.conn)
-			return err
-		})
+		plan, err := s.planTable(ctx, table, comparison, staged[table.target.Table.Name])
 		if err != nil {
-			return o.classifyCopyError(table.describeError(ctx, s.conn, err))
+			return err
 		}
-		if staged[name].canAdvance(table.target) {
-			table.staged = staged[name]
-		}
-		plan.Definition = entry.AppendSchemaChange(nil, []schema.TableChange{table.target.DescribeCopy()})
-		plan.IsStagedValid = table.staged != nil
-		plan.HasChanges = plan.IsStagedValid && table.staged.hasChanges(table.target)
-		s.tables[name] = table
+		s.tables[table.target.Table.Name] = table
 		s.Plan.Tables = append(s.Plan.Tables, plan)
 	}
 	return nil
+}
+
+// planTable compares the table with the log through current, which is for this snapshot. staged may be nil.
+func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *snapshotComparison, staged *stagedRows) (protocol.TablePlan, error) {
+	target := table.target
+	endLSN := s.Plan.Snapshot.End.LSN
+	plan := protocol.TablePlan{
+		Descriptor: entry.AppendTable(nil, target.Table), Definition: entry.AppendSchemaChange(nil, []schema.TableChange{target.DescribeCopy()}),
+		IsFullyPublished: target.IsFullyPublished, IdentityColumns: table.listIdentityColumns(), IsFinished: staged.isFinished(target, endLSN),
+	}
+	if plan.IsFinished {
+		return plan, nil
+	}
+	if staged != nil {
+		staged.describeReuse(&plan, target)
+		if plan.DiscardReason == "" {
+			table.staged = staged.comparison
+		}
+	}
+	if !current.isUnchanged(target, 0, endLSN) {
+		plan.OutdatedReason = s.options.decodeText(fmt.Sprintf(
+			"table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", target.Table.Name))
+		return plan, nil
+	}
+	err := publisher.RunAndUnlock(ctx, s.conn, func() (err error) {
+		plan.Scans, err = table.planScans(ctx, s.conn)
+		return err
+	})
+	if err != nil {
+		err = s.options.classifyCopyError(table.describeError(ctx, s.conn, err))
+	}
+	if protocol.HasCode(err, protocol.CodeCopyOutdated) {
+		plan.OutdatedReason = err.Error()
+		return plan, nil
+	}
+	return plan, err
 }

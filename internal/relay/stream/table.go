@@ -10,7 +10,6 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
@@ -18,9 +17,10 @@ import (
 
 // copiedTable is a target with the queries that read its rows.
 type copiedTable struct {
-	target *publication.Table
-	scans  []tableScan
-	staged *snapshotComparison // nil unless the subscriber has staged rows that it can keep
+	target            *publication.Table
+	scans             []tableScan
+	estimatedRowCount int64
+	staged            *snapshotComparison // nil unless the subscriber has staged rows that it can keep
 }
 
 type tableScan struct {
@@ -38,37 +38,39 @@ func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if t.target.IsPartitioned && !canReadSources {
 		query, err := t.target.BuildQuery(ctx, conn)
-		t.scans = []tableScan{{Scan: publisher.Scan{Relation: t.target.Table.Name.Quote(), LeafOIDs: t.target.GetSourceOIDs()}, query: query}}
+		t.scans = []tableScan{{Scan: publisher.Scan{Table: t.target.Table, IsPartitioned: true, LeafOIDs: t.target.GetSourceOIDs()}, query: query}}
 		return cmp.Or(err, publisher.RequireAttached(ctx, conn, t.target.GetSourceOIDs()))
 	}
 	queries, err := t.target.BuildSourceQueries(ctx, conn)
 	for index, query := range queries {
 		source := t.target.Sources[index].Table
-		t.scans = append(t.scans, tableScan{Scan: publisher.Scan{Relation: "ONLY " + source.Name.Quote(), LeafOIDs: []pg.OID{source.OID}}, query: query})
+		// No lock keeps a schema from being renamed between the check of the name and the query.
+		query += fmt.Sprintf(" AND tableoid = '%d'", source.OID)
+		t.scans = append(t.scans, tableScan{Scan: publisher.Scan{Table: source, LeafOIDs: []pg.OID{source.OID}}, query: query})
 	}
 	return err
 }
 
 // planScans sets scans, and describes them.
-func (t *copiedTable) planScans(ctx context.Context, conn *pgx.Conn) (protocol.TablePlan, error) {
-	plan := protocol.TablePlan{Descriptor: entry.AppendTable(nil, t.target.Table), IsFullyPublished: t.target.IsFullyPublished, IdentityColumns: t.listIdentityColumns()}
+func (t *copiedTable) planScans(ctx context.Context, conn *pgx.Conn) (scans []protocol.Scan, err error) {
 	if err := t.buildScans(ctx, conn); err != nil {
-		return plan, err
+		return nil, err
 	}
 	for index := range t.scans {
 		scan := &t.scans[index]
 		storage, err := publisher.ReadStorage(ctx, conn, scan.Scan)
 		if err != nil {
-			return plan, err
+			return nil, err
 		}
 		rowCount, err := publisher.EstimateRowCount(ctx, conn, scan.query)
 		if err != nil {
-			return plan, err
+			return nil, err
 		}
-		scan.id = protocol.ScanID(storage.FileHash)
-		plan.Scans = append(plan.Scans, protocol.Scan{ID: scan.id, BlockCount: storage.BlockCount, Size: storage.Size, EstimatedRowCount: rowCount})
+		scan.id = protocol.NewScanID(scan.Table.OID, storage.FileID)
+		t.estimatedRowCount += rowCount
+		scans = append(scans, protocol.Scan{ID: scan.id, BlockCount: storage.BlockCount, Size: storage.Size, EstimatedRowCount: rowCount})
 	}
-	return plan, nil
+	return scans, nil
 }
 
 // listIdentityColumns returns the columns whose old values the stream has for every change of the table.

@@ -1,0 +1,102 @@
+package apply
+
+import (
+	"errors"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
+)
+
+// copyPhase tells what a session does for the pending copies. Each phase takes one session, and all but
+// copySwitching run copier.Load beside the stream.
+//
+//	copyStarting ---> copySwitching ---> committed; the next session drops the staging tables
+//	                    |      ^
+//	                    +--> copyRepairing    DDL has outdated a table, or the subscriber has lost its rows
+//	                    +--> copyRefreshing   readers prevent the swap, or a connection has failed
+//	                    +--> copyReloading    the Copy entry has failed
+//
+// A change of the pending copies leads to copyStarting from every phase.
+type copyPhase uint8
+
+const (
+	// copyStarting stages all tables, and keeps what an earlier process has staged.
+	copyStarting copyPhase = iota
+	// copySwitching receives the Copy entry, which installs the staged rows.
+	copySwitching
+	// copyRepairing stages only the tables that are not finished.
+	copyRepairing
+	// copyRefreshing brings the tables that have a key up to a new snapshot.
+	copyRefreshing
+	// copyReloading brings all tables up to a new snapshot, so that no change since an earlier one can fail again.
+	copyReloading
+)
+
+// maxSwapTimeoutCount is the number of times that the stream continues because readers prevent a swap. The
+// rows are then inserted instead, which pauses the stream for much longer.
+const maxSwapTimeoutCount = 10
+
+// copyAttempt is what one session of a copy passes to the next.
+type copyAttempt struct {
+	settings store.Settings // has the pending copies to which the other fields refer
+	phase    copyPhase
+	staged   *copier.Result // only in copySwitching
+	outdated *copier.Result // only in copyRepairing
+	copyFallbacks
+	swapTimeoutCount int
+}
+
+// copyFallbacks select slower ways to apply the Copy entry, after it has failed.
+type copyFallbacks struct {
+	// shouldHold reports that the stream has stopped, which a requested copy may repair.
+	shouldHold bool
+	// wasRejected reports any failure, which its merged changes can have caused.
+	wasRejected bool
+	// wasBlockedByLock reports that it waited for a lock, which a transaction that stayed prepared can hold.
+	wasBlockedByLock bool
+	// mayLackPartition reports that it failed with the SQLSTATE of a row without a partition.
+	mayLackPartition bool
+}
+
+// startSwitch follows a successful copier.Load.
+func (a *copyAttempt) startSwitch(staged *copier.Result) {
+	a.phase = copySwitching
+	a.staged = staged
+	a.outdated = staged
+}
+
+// finishSession leaves copySwitching with the error of its session, and returns the error to report. A failure
+// is not reported if it selects another fallback.
+func (a *copyAttempt) finishSession(err error) error {
+	stop, isStop := errors.AsType[*stopError](err)
+	switch {
+	case errors.Is(err, copier.ErrStagingLost) || protocol.HasCode(err, protocol.CodeCopyOutdated):
+		a.phase = copyRepairing
+		return errRestart
+	case failure.HasCode(err, failure.CodeCopyWaiting):
+		a.phase = copyRefreshing
+		a.swapTimeoutCount++
+		return errRestart
+	case !isRejection(err) && !errors.Is(err, errRestart):
+		a.phase = copyRefreshing
+		return err
+	}
+	a.phase = copyReloading
+	if isStop && stop.isCopy && a.addFallbacks(err) {
+		return errRestart
+	}
+	return err
+}
+
+// addFallbacks reports whether the rejection of a Copy entry has selected a new one.
+func (f *copyFallbacks) addFallbacks(rejection error) bool {
+	const codeCheckViolation = "23514"
+	previous := *f
+	f.wasRejected = true
+	f.wasBlockedByLock = sqlconn.HasErrorCode(rejection, sqlconn.CodeLockNotAvailable)
+	f.mayLackPartition = f.mayLackPartition || sqlconn.HasErrorCode(rejection, codeCheckViolation)
+	return !previous.wasRejected || f.mayLackPartition != previous.mayLackPartition || f.wasBlockedByLock && !previous.wasBlockedByLock
+}

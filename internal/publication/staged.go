@@ -1,0 +1,74 @@
+package publication
+
+import (
+	"slices"
+
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// TargetChange is the effect of a Schema message on the rows that a copy has read of a target.
+type TargetChange struct {
+	Name     schema.TableName
+	Kind     TargetChangeKind
+	Previous *Table // the target before the message; nil for TargetRedefined
+}
+
+// TargetChangeKind is the kind of a TargetChange.
+type TargetChangeKind uint8
+
+// The kinds of TargetChange.
+const (
+	// TargetRedefined means that the rows are of no use.
+	TargetRedefined TargetChangeKind = iota
+	// PartitionsAdded means that the target has new empty partitions, which can narrow the bound of a default partition.
+	PartitionsAdded
+	// PartitionsRemoved means that it has lost the rows of some partitions, and may have new empty ones.
+	PartitionsRemoved
+)
+
+// ListTargetChanges advances the filter by a Schema message, without output.
+func (f *Filter) ListTargetChanges(message entry.Message) (changes []TargetChange, err error) {
+	change, effect, err := f.applySchema(message)
+	if err != nil {
+		return nil, err
+	}
+	for name := range effect.replaced.byName {
+		if f.slice.byName[name] == nil {
+			changes = append(changes, TargetChange{Name: name})
+		}
+	}
+	for index := range effect.targets {
+		target := &effect.targets[index]
+		name := target.Table.Name
+		previous := effect.replaced.byName[name]
+		switch {
+		case previous == nil || !hasSameRows(omitRemovedSources(previous, target), target, change):
+			changes = append(changes, TargetChange{Name: name})
+		case !hasSameRows(previous, target, change):
+			changes = append(changes, TargetChange{Name: name, Kind: PartitionsRemoved, Previous: previous})
+		case len(previous.members) != len(target.members):
+			changes = append(changes, TargetChange{Name: name, Kind: PartitionsAdded, Previous: previous})
+		}
+	}
+	return changes, nil
+}
+
+// omitRemovedSources returns previous without the sources that target lacks.
+func omitRemovedSources(previous, target *Table) *Table {
+	remainder := *previous
+	remainder.Sources = slices.DeleteFunc(slices.Clone(previous.Sources), func(source Source) bool { return target.members[source.Table.OID].Table == nil })
+	return &remainder
+}
+
+// DescribeRemovals returns a change with the partitions that the target has lost since an earlier version, and the bounds
+// that they had in that version.
+func (t *Table) DescribeRemovals(earlier *Table) schema.TableChange {
+	change := schema.TableChange{After: &schema.SliceTable{Table: t.Table}}
+	for _, oid := range earlier.GetSourceOIDs() {
+		if t.members[oid].Table == nil && !earlier.isOutsideSlice(oid) {
+			change.Removals = append(change.Removals, schema.Removal{Bound: earlier.findBound(oid)})
+		}
+	}
+	return change
+}

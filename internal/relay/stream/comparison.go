@@ -1,0 +1,211 @@
+package stream
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+)
+
+// snapshotComparison is how the log differs from a snapshot.
+type snapshotComparison struct {
+	snapshot *protocol.CopySnapshot
+	targets  map[schema.TableName]targetHistory
+	// written has the tables that a commit which the snapshot lacks, or any prepared transaction, changes.
+	written map[pg.OID]bool
+	// incomplete has the tables of which neither the snapshot nor the log has all commits.
+	incomplete map[pg.OID]bool
+}
+
+// targetHistory is the DDL on a target in or after the first commit that a snapshot lacks.
+type targetHistory struct {
+	// redefinitionLSN is that of the first entry after which the snapshot's rows are of no use, or 0.
+	redefinitionLSN pg.LSN
+	// removalLSNs are those of the entries that only dropped or detached partitions.
+	removalLSNs []pg.LSN
+	// original is the target in the snapshot, or nil if it still has the same partitions.
+	original *publication.Table
+}
+
+// compareSnapshot reads the log from the snapshot's oldest active LSN up to endLSN.
+func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN) (*snapshotComparison, error) {
+	source, err := openCursor(ctx, o.getLogSource(), snapshot.OldestActiveLSN)
+	if err != nil {
+		return nil, err
+	}
+	defer source.close()
+	filter := publication.NewFilter(o.Publications, source.reader.GetState(), nil)
+	comparison := &snapshotComparison{snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]bool{}, incomplete: map[pg.OID]bool{}}
+	oids := map[schema.TableID]pg.OID{}
+	var header entry.Header
+	var isMissing, lacksCommit bool
+	observeMessage := func(message entry.Message) error {
+		switch message.GetKind() {
+		case entry.MessageBegin:
+			err := entry.ParseBegin(message, &header)
+			isMissing = lacksEntry(snapshot, &header)
+			lacksCommit = lacksCommit || isMissing && (header.Kind == entry.Commit || header.Kind == entry.CommitPrepared)
+			return err
+		case entry.MessageTable:
+			table, err := entry.ParseTable(message)
+			if err == nil {
+				oids[table.ID] = table.OID
+			}
+			return err
+		case entry.MessageSchema:
+			changes, err := filter.ListTargetChanges(message)
+			for index := 0; lacksCommit && index < len(changes); index++ {
+				comparison.addChange(changes[index], header.LSN, isMissing)
+			}
+			return err
+		case entry.MessageOmitted:
+			omitted, err := entry.ParseOmitted(message)
+			if slices.ContainsFunc(omitted.XIDs, func(xid pg.XID) bool { return !snapshot.XIDs.HasEnded(xid) }) {
+				comparison.incomplete[omitted.Table] = true
+			}
+			return err
+		case entry.MessageFailure:
+			failed, err := entry.ParseFailure(message)
+			comparison.written[failed.Table] = true
+			return err
+		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+			if body := message.GetBody(); isMissing && len(body) >= entry.TableIDSize {
+				comparison.written[oids[schema.TableID(binary.LittleEndian.Uint64(body))]] = true
+			}
+		default:
+		}
+		return nil
+	}
+	return comparison, source.readUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) })
+}
+
+// addChange records the DDL of the entry at lsn. isMissing reports that the snapshot lacks that entry itself.
+func (c *snapshotComparison) addChange(change publication.TargetChange, lsn pg.LSN, isMissing bool) {
+	history := c.targets[change.Name]
+	switch {
+	case change.Kind == publication.TargetRedefined, change.Kind == publication.PartitionsRemoved && !isMissing:
+		history.redefinitionLSN = cmp.Or(history.redefinitionLSN, lsn)
+	case change.Kind == publication.PartitionsRemoved:
+		history.removalLSNs = append(history.removalLSNs, lsn)
+	}
+	if isMissing {
+		history.original = cmp.Or(history.original, change.Previous)
+	}
+	c.targets[change.Name] = history
+}
+
+// canAdvance reports whether row changes and the removal of partitions bring the target's rows in the snapshot up to endLSN.
+func (c *snapshotComparison) canAdvance(target *publication.Table, endLSN pg.LSN) bool {
+	lsn := c.targets[target.Table.Name].redefinitionLSN
+	return (lsn == 0 || lsn >= endLSN) && !slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.incomplete[source.Table.OID] })
+}
+
+// isUnchanged is canAdvance for a target that has lost no partition from startLSN on.
+func (c *snapshotComparison) isUnchanged(target *publication.Table, startLSN, endLSN pg.LSN) bool {
+	return c.canAdvance(target, endLSN) &&
+		!slices.ContainsFunc(c.targets[target.Table.Name].removalLSNs, func(lsn pg.LSN) bool { return startLSN <= lsn && lsn < endLSN })
+}
+
+// hasChanges reports whether a transaction may have changed the target's rows. OID 0 is that of a
+// failure of all tables.
+func (c *snapshotComparison) hasChanges(target *publication.Table) bool {
+	return c.written[0] || slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.written[source.Table.OID] })
+}
+
+// stagedRows is what the subscriber has staged of one target.
+type stagedRows struct {
+	protocol.StagedTable
+	// Exactly one of these is set.
+	comparison    *snapshotComparison
+	discardReason string
+}
+
+// isFinished reports whether a Copy entry at endLSN can install the rows. r may be nil. A range is read with the
+// current catalog, so DDL after endLSN matters too if it preceded the end of the last one.
+func (r *stagedRows) isFinished(target *publication.Table, endLSN pg.LSN) bool {
+	return r != nil && r.comparison != nil && r.PlanLSN != 0 && r.comparison.isUnchanged(target, r.PlanLSN, max(endLSN, r.ReadLSN))
+}
+
+// describeReuse tells the applier through plan whether and how to bring the rows up to date.
+func (r *stagedRows) describeReuse(plan *protocol.TablePlan, target *publication.Table) {
+	if r.comparison == nil || !r.comparison.canAdvance(target, noLimit) {
+		plan.DiscardReason = cmp.Or(r.discardReason, "its definition or its publication changed on the publisher")
+		return
+	}
+	plan.HasChanges = r.comparison.hasChanges(target)
+	if history := r.comparison.targets[target.Table.Name]; len(history.removalLSNs) > 0 {
+		change := target.DescribeRemovals(history.original)
+		plan.Removals = entry.AppendSchemaChange(nil, []schema.TableChange{change})
+		if slices.ContainsFunc(change.Removals, func(removal schema.Removal) bool { return removal.Bound == nil }) {
+			plan.DiscardReason = "it lost a partition on the publisher whose rows no condition on the published columns selects"
+		}
+	}
+}
+
+// listPublications returns protocol.CopySnapshot.Publications.
+func (o *Options) listPublications() (names [][]byte) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(o.Publications))) {
+		names = append(names, []byte(name))
+	}
+	return names
+}
+
+// findDiscardReason tells why no row that was read in snapshot belongs to the slice at end, or returns "".
+// history is that of the publisher at end.
+func (o *Options) findDiscardReason(ctx context.Context, snapshot *protocol.CopySnapshot, end pg.Position, history protocol.History) (string, error) {
+	const erasedReason = "a failover or a restore of the publisher may have erased commits that its staged rows contain"
+	switch {
+	case snapshot.Generation != o.Generation:
+		return "the slot was created again", nil
+	case !slices.EqualFunc(snapshot.Publications, o.listPublications(), bytes.Equal):
+		return "its staged rows are not known to be from the configured publications", nil
+	case snapshot.End.SystemID != end.SystemID || snapshot.End.Timeline != end.Timeline || snapshot.End.LSN > end.LSN,
+		snapshot.History.BootstrapID != history.BootstrapID:
+		return erasedReason, nil
+	case snapshot.OldestActiveLSN < o.Log.GetFloor():
+		return missingLogReason, nil
+	case snapshot.History == history:
+		return "", nil
+	}
+	if anchor, err := o.Log.FindAnchor(ctx, snapshot.End); err != nil || anchor != snapshot.End.Anchor {
+		return erasedReason, err
+	}
+	return "", nil
+}
+
+const missingLogReason = "the change log lacks changes since the snapshot of its staged rows"
+
+// compareStaged compares each staged table's snapshot with the log up to end.
+func (o *Options) compareStaged(ctx context.Context, end pg.Position, history protocol.History) (map[schema.TableName]*stagedRows, error) {
+	tables := map[schema.TableName]*stagedRows{}
+	// Any table can have rows of the last snapshot.
+	var lastReason string
+	for index, staged := range slices.Backward(o.Staged) {
+		reason, err := o.findDiscardReason(ctx, &staged.Snapshot, end, history)
+		if index == len(o.Staged)-1 {
+			lastReason = reason
+		}
+		rows := stagedRows{discardReason: cmp.Or(reason, lastReason)}
+		if err == nil && rows.discardReason == "" && len(staged.Tables) > 0 {
+			rows.comparison, err = o.compareSnapshot(ctx, &staged.Snapshot, end.LSN)
+		}
+		if _, isGap := errors.AsType[*GapError](err); isGap {
+			rows = stagedRows{discardReason: missingLogReason}
+		} else if err != nil {
+			return nil, err
+		}
+		for _, table := range staged.Tables {
+			rows.StagedTable = table
+			tables[table.ToSchema()] = new(rows)
+		}
+	}
+	return tables, nil
+}

@@ -1,0 +1,76 @@
+package stream
+
+import (
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// transientTables has the tables that the entries which a held stream skips both create and drop. Those entries
+// commit as one transaction, so no reader would see such a table, but each would occupy the subscriber's lock table.
+type transientTables struct {
+	isDropped map[pg.OID]bool // has a key for each created table
+}
+
+// newCollector returns the stage that finds the tables in the contents of the skipped entries. It disregards
+// partitions and tables that are not fully published, whose rows a subscriber may be meant to keep.
+func (t *transientTables) newCollector() stage {
+	t.isDropped = map[pg.OID]bool{}
+	observeMessage := func(message entry.Message) error {
+		if message.GetKind() != entry.MessageSchemaChange {
+			return nil
+		}
+		changes, err := entry.ParseSchemaChange(message)
+		for _, change := range changes {
+			oid := change.GetTableOID()
+			_, isCreated := t.isDropped[oid]
+			switch {
+			case !change.IsFullyPublished || len(change.Partitions) > 0:
+				delete(t.isDropped, oid)
+			case isCreated || change.Before == nil && change.Rows == schema.RowsCreated:
+				t.isDropped[oid] = change.After == nil
+			}
+		}
+		return err
+	}
+	return func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) }
+}
+
+// newRemover returns a stage that passes those contents without the tables.
+func (t *transientTables) newRemover(next stage) stage {
+	isOmitted := map[schema.TableID]bool{}
+	return newTransform(func(dst, messages []byte) ([]byte, error) {
+		err := entry.ForEachMessage(messages, func(message entry.Message) error {
+			switch message.GetKind() {
+			case entry.MessageTable:
+				table, err := entry.ParseTable(message)
+				if err != nil {
+					return err
+				}
+				isOmitted[table.ID] = t.isDropped[table.OID]
+			case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+				if row, err := entry.ParseRow(message); err != nil || isOmitted[row.Table] {
+					return err
+				}
+			case entry.MessageTruncate:
+				truncate, err := entry.ParseTruncate(message)
+				if truncate.Tables = slices.DeleteFunc(truncate.Tables, func(id schema.TableID) bool { return isOmitted[id] }); len(truncate.Tables) > 0 {
+					dst = entry.AppendTruncate(dst, truncate)
+				}
+				return err
+			case entry.MessageSchemaChange:
+				changes, err := entry.ParseSchemaChange(message)
+				if changes = slices.DeleteFunc(changes, func(change schema.TableChange) bool { return t.isDropped[change.GetTableOID()] }); len(changes) > 0 {
+					dst = entry.AppendSchemaChange(dst, changes)
+				}
+				return err
+			default:
+			}
+			dst = append(dst, message...)
+			return nil
+		})
+		return dst, err
+	}, next)
+}
