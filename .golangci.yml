@@ -73,6 +73,10 @@ linters:
           files: ["**/internal/apply/schedule/**", "!$test"]
           list-mode: strict
           allow: [cmp, fmt, maps, math$, slices, pgfanout/internal/base/pg]
+        order:
+          files: ["**/internal/apply/order/**", "!$test"]
+          list-mode: strict
+          allow: [cmp, context, errors, fmt, maps, slices, pgfanout/internal/apply/schedule, pgfanout/internal/base/pg, pgfanout/internal/format/entry, pgfanout/internal/format/failure]
     errcheck:
       exclude-functions:
         - (*github.com/jackc/pgx/v5.Conn).Close

@@ -3,7 +3,7 @@
 // The applier runs one session after another. A session fences the earlier ones, recovers the
 // stored position, opens the stream there, and ends at its first error of any kind.
 //
-// One goroutine reads entries (reader.go) and merges consecutive transactions into batches (batch.go).
+// One goroutine runs an order.Sequencer, which has consecutive transactions merged into batches (batch.go).
 // Package schedule orders the batches, PREPAREs and verdicts, and several connections execute its runs
 // (executor.go, worker.go, encoder.go). Whatever does not fit a batch, such as a large transaction, a copy or
 // a schema change, is applied alone on one connection (direct.go).
@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -50,7 +51,8 @@ type applier struct {
 	progress     *progress
 
 	epoch              store.Epoch
-	recoveredSequence  int64 // see store.Store
+	memory             order.Memory
+	lockTimeouts       lockTimeoutPolicy
 	subscriberTimeline subscriberTimeline
 	files              fileChecker
 	relayIndex         int
@@ -70,7 +72,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
-	a.progress.retainsPrepares = subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
+	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
 	a.files.progress = a.progress
 	if err := registerMetrics(registry, a.progress); err != nil {
 		return err
@@ -103,6 +105,15 @@ func (a *applier) runSessions(ctx context.Context) error {
 			continue
 		}
 		if errors.Is(err, errRestart) {
+			continue
+		}
+		if timeout, isTimeout := errors.AsType[*lockTimeoutError](err); isTimeout {
+			if timeout.duration >= stallReportDelay {
+				a.recordFailure(timeout.toStop(), start, &retries)
+			}
+			if task.Sleep(ctx, lockRetryDelay) != nil {
+				return nil
+			}
 			continue
 		}
 		current := a.recordFailure(err, start, &retries)

@@ -2,53 +2,90 @@ package apply
 
 import (
 	"errors"
+	"fmt"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/pipeline"
-	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
 
-// directApplier applies the current entry alone, after all earlier ones, through an entryWriter.
+// directApplier applies one entry at a time through an entryWriter. It implements order.EntryWriter.
 type directApplier struct {
-	stream      *streamReader
-	batcher     *batcher
-	editor      *stateEditor
-	lockWatcher *lockWatcher
-	staged      *stagedEntry
-	newWriter   func() *entryWriter
+	*entryBuffer
+	borrowWriter func() (*target.Writer, error)
+	lockWatcher  *lockWatcher
+	newWriter    func(order.Entry) *entryWriter
+
+	current *entryWriter
+	hasDDL  bool // the current entry changes the schema or truncates
 }
 
-// applyEntry continues after the staged changes with next, unless that is nil.
-func (d *directApplier) applyEntry(next entry.Message) error {
-	if err := d.batcher.drainBatches(); err != nil {
-		return err
+func (d *directApplier) WriteChanges(next order.Entry) error {
+	d.current = d.newWriter(next)
+	d.hasDDL = false
+	return d.runStep(func(w *entryWriter) error {
+		if err := d.writeMessages(w, next); err != nil {
+			return err
+		}
+		if err := w.finishSchemaChanges(); err != nil || next.Header.Kind != entry.Copy {
+			return err
+		}
+		return w.finishCopy()
+	})
+}
+
+func (d *directApplier) CommitChanges(batch *order.Batch) error {
+	return d.finishEntry(func(conn *pipeline.Conn) {
+		d.current.store.ID.QueueRecord(conn, batch.Sequence, &batch.Record, 0)
+		conn.Queue("COMMIT")
+	})
+}
+
+func (d *directApplier) PrepareChanges() error {
+	return d.finishEntry(func(conn *pipeline.Conn) {
+		(&prepareTransaction{header: *d.current.header}).queueStart(conn, d.current.store.ID, 0)
+		conn.QueueUnnamed()
+	})
+}
+
+func (d *directApplier) finishEntry(queueEnd func(*pipeline.Conn)) error {
+	defer func() { d.current = nil }()
+	return d.runStep(func(w *entryWriter) error { return w.finishWrites(queueEnd) })
+}
+
+// runStep runs a part of the current entry, and returns the error with which the session ends.
+func (d *directApplier) runStep(step func(*entryWriter) error) error {
+	d.lockWatcher.isAlone.Store(true)
+	defer d.lockWatcher.isAlone.Store(false)
+	if err := step(d.current); err != nil {
+		return d.describeFailure(d.current, err)
 	}
-	// The planner does not see the entry's keys.
-	d.batcher.planner.AddVerdict(nil, schedule.GetVerdictIndex(d.batcher.getOpenSequence()-1))
-	d.lockWatcher.isFinal.Store(len(d.batcher.executor.listPreparedAhead()) == 0 || d.staged.header.Kind == entry.Copy)
-	defer d.lockWatcher.isFinal.Store(false)
-	w := d.newWriter()
-	err := d.writeChanges(w, next)
-	if err == nil {
-		err = w.finishSchemaChanges()
-	}
-	if err == nil {
-		err = d.finishEntry(w)
-	}
-	if err == nil {
-		return nil
-	}
-	// The state may now describe a part of the entry, so no further batch is submitted.
-	d.batcher.records.hasChanges = false
-	return d.describeFailure(w, err)
+	return nil
+}
+
+func describeLockConflict(w *entryWriter, err error, blockingLSN pg.LSN) *stopError {
+	stop := newStopError(w.header, w.describeStatement(err), fmt.Errorf("it needs a lock of the prepared transaction at LSN %s, "+
+		"although it did not on the publisher; the subscription continues once the publisher has committed or rolled back that transaction", blockingLSN))
+	stop.state = protocol.StateBlocked
+	return stop
 }
 
 func (d *directApplier) describeFailure(w *entryWriter, err error) error {
-	header := &d.staged.header
+	header := w.header
+	statement, _ := w.findStatement(err)
+	isUniqueCheck := statement.IsRowByRow && statement.Operations[0].Kind == target.VerifyUnique
+	if blockingLSNs := w.activity.lockCancellation.listBlockers(err); len(blockingLSNs) > 0 && !isUniqueCheck {
+		conflict := &order.LockConflict{BlockingLSNs: blockingLSNs, HasDDL: d.hasDDL, Cause: describeLockConflict(w, err, blockingLSNs[0])}
+		// Only a replay tells whether rows wait for a uniqueness check.
+		if len(statement.Operations) == 0 || w.isRowByRow || d.hasDDL || header.Kind == entry.Copy {
+			return conflict
+		}
+	}
 	if w.sessionContext.Err() != nil || d.stream.hasFailed || !isRejection(err) {
 		return err
 	}
@@ -58,7 +95,7 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 	}
 	stop := newStopError(header, w.describeStatement(err), err)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
-		if statement, _ := w.findStatement(err); statement.IsRowByRow && statement.Operations[0].Kind == target.VerifyUnique {
+		if isUniqueCheck {
 			stop.state = protocol.StateConflict
 			stop.text += "; a pending prepared transaction has written the same value of a deferrable unique constraint, or holds a lock"
 		}
@@ -67,33 +104,36 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 	return stop
 }
 
-func (d *directApplier) writeChanges(w *entryWriter, next entry.Message) (err error) {
-	header := &d.staged.header
-	isPrepared := header.Kind == entry.Prepare && d.batcher.executor.getPreparedState(header.LSN) == schedule.PreparedAhead
-	if !d.staged.isSkipped && !d.staged.isVerdict() && !isPrepared {
-		err = d.beginTransaction(w)
+func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err error) {
+	if current.HasTransaction {
+		err = d.beginTransaction(w, current.IsInDoubt)
 	}
-	if err == nil && next == nil {
-		next, err = d.stream.readMessage()
-	}
-	for err == nil && next.GetKind() != entry.MessageEnd {
-		if err = w.applyMessage(next, d.staged.isSkipped); err == nil {
-			next, err = d.stream.readMessage()
+	d.staged.clearChanges()
+	for err == nil {
+		var message entry.Message
+		if message, err = d.stream.ReadMessage(); err != nil || message.GetKind() == entry.MessageEnd {
+			break
 		}
+		d.hasDDL = d.hasDDL || message.GetKind() == entry.MessageSchemaChange || message.GetKind() == entry.MessageTruncate
+		err = w.applyMessage(message, current.IsSkipped)
 	}
 	return err
 }
 
-func (d *directApplier) beginTransaction(w *entryWriter) error {
-	writer, err := d.batcher.executor.borrowWriter()
+func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
+	writer, err := d.borrowWriter()
 	if err != nil {
 		return err
 	}
 	w.writer = writer
 	w.writer.Conn.Begin()
+	if isInDoubt {
+		w.writer.Conn.Queue(store.MarkInDoubtSQL)
+	}
 	w.openPart()
 	for _, staged := range d.staged.changes {
 		if staged.truncation != nil {
+			d.hasDDL = true
 			err = w.applyMessage(staged.truncation.message, false)
 		} else {
 			err = w.addOperation(staged.table, staged.Operation)
@@ -103,55 +143,5 @@ func (d *directApplier) beginTransaction(w *entryWriter) error {
 		}
 	}
 	w.partSize = d.staged.size
-	d.staged.clearChanges()
-	return nil
-}
-
-func (d *directApplier) finishEntry(w *entryWriter) error {
-	header := &d.staged.header
-	if d.staged.isSkipped {
-		w.logger.Warn("skipped a transaction on request", "lsn", header.LSN, "xid", header.XID)
-		if err := d.editor.skipEntry(); err != nil {
-			return err
-		}
-	}
-	switch {
-	case d.staged.isVerdict():
-		if err := d.batcher.planEntry(d.staged); err != nil {
-			return err
-		}
-		return d.batcher.drainBatches()
-	case d.staged.isSkipped:
-		d.batcher.records.advancePosition(header)
-		return d.batcher.drainBatches()
-	case header.Kind == entry.Prepare:
-		return d.finishPrepare(w)
-	case header.Kind == entry.Copy:
-		if err := w.finishCopy(); err != nil {
-			return err
-		}
-	}
-	d.batcher.records.addEntry(header)
-	return d.batcher.commitRecord(func(sequence int64, record *store.Record) error {
-		return w.finishWrites(func(conn *pipeline.Conn) {
-			w.store.ID.QueueRecord(conn, sequence, record, 0)
-			conn.Queue("COMMIT")
-		})
-	})
-}
-
-func (d *directApplier) finishPrepare(w *entryWriter) error {
-	header := &d.staged.header
-	if w.writer != nil {
-		err := w.finishWrites(func(conn *pipeline.Conn) {
-			(&prepareTransaction{header: *header}).queueStart(conn, w.store.ID, 0)
-			conn.QueueUnnamed()
-		})
-		if err != nil {
-			return err
-		}
-	}
-	d.batcher.executor.setPreparedState(header.LSN, header.GID, schedule.Prepared)
-	d.batcher.records.addEntry(header)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
@@ -22,16 +23,18 @@ const (
 )
 
 // stateRecorder changes the subscription's stored state. Unless noted, a change commits with the current entry.
-type stateRecorder interface {
-	// getSettings returns the settings after all earlier entries and changes. The caller must not modify its slices.
-	getSettings() store.Settings
-	setSettings(store.Settings)
-	addPendingCopy(entry.PendingCopy)
-	// storeState commits the changes at once, with the position before the current entry.
-	storeState(context.Context) error
-	// settlePrepares rolls back the prepared transactions that a Copy entry resolves or changes, and with
-	// releasesOverlapping all that write its tables. It returns the LSNs of those to prepare after the copy.
-	settlePrepares(unresolved []entry.UnresolvedPrepare, releasesOverlapping bool) ([]pg.LSN, error)
+type stateRecorder struct{ *order.Sequencer }
+
+func (r stateRecorder) getSettings() store.Settings { return r.GetSettings() }
+
+func (r stateRecorder) setSettings(settings store.Settings) { r.SetSettings(settings) }
+
+func (r stateRecorder) addPendingCopy(pending entry.PendingCopy) { r.AddPendingCopy(pending) }
+
+func (r stateRecorder) storeState(context.Context) error { return r.StoreState() }
+
+func (r stateRecorder) settlePrepares(unresolved []entry.UnresolvedPrepare, _ bool) ([]pg.LSN, error) {
+	return r.RollBackPreparesForCopy(unresolved)
 }
 
 // entryWriter applies one entry of any size while no batch runs. It sends the entry in parts, and

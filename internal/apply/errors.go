@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/codec"
@@ -24,8 +25,7 @@ var (
 	// ErrSuperseded reports that another applier has started for the subscription.
 	ErrSuperseded = store.ErrSuperseded
 
-	// errRestart ends a session that a new one can replace at once.
-	errRestart = errors.New("the session must restart")
+	errRestart = order.ErrRestart
 	// errExternallyCommitted is the conflict at a PREPARE whose rows the subscriber already has.
 	errExternallyCommitted = &stopError{state: protocol.StateConflict, text: "it was committed by hand on the subscriber; " +
 		"skip it, and then resync its tables if the publisher rolls it back or they were copied in the meantime"}

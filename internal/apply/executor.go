@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 )
 
 // executor gives a schedule.Scheduler its events, and passes its runs to the workers. The goroutine that reads
@@ -16,7 +16,7 @@ type executor struct {
 	group     *taskGroup
 	connector *connector
 	// publishBatch is called for each complete batch, in commit order, while mutex is held.
-	publishBatch func(*recordedBatch)
+	publishBatch func(*order.Batch)
 
 	mutex     sync.Mutex
 	scheduler *schedule.Scheduler
@@ -26,17 +26,8 @@ type executor struct {
 	waitEnded     chan struct{}
 }
 
-func newExecutor(group *taskGroup, connector *connector, limits schedule.Limits, recovered *recoveredState, publishBatch func(*recordedBatch)) *executor {
-	scheduler := schedule.New(limits, recovered.state.Sequence)
-	for _, lsn := range recovered.externallyCommittedLSNs {
-		scheduler.SetPrepared(schedule.PreparedTransaction{LSN: lsn, State: schedule.ExternallyCommitted})
-	}
-	for lsn, prepared := range recovered.state.Prepared {
-		scheduler.SetPrepared(schedule.PreparedTransaction{LSN: lsn, GID: prepared.GID, State: schedule.Prepared})
-	}
-	for lsn, gid := range recovered.preparedAheadGIDs {
-		scheduler.SetPrepared(schedule.PreparedTransaction{LSN: lsn, GID: gid, State: schedule.PreparedAhead})
-	}
+func newExecutor(group *taskGroup, connector *connector, limits schedule.Limits, completedSequence int64, publishBatch func(*order.Batch)) *executor {
+	scheduler := schedule.New(limits, completedSequence)
 	return &executor{group: group, connector: connector, publishBatch: publishBatch, scheduler: scheduler, workers: make([]*worker, limits.MaxWorkerCount)}
 }
 
@@ -57,7 +48,7 @@ func (e *executor) callScheduler(call func(*schedule.Scheduler)) {
 	}
 	for _, payload := range actions.Completed {
 		e.connector.activity.awaitCount.Add(-1)
-		e.publishBatch(payload.(*batchTransaction).recordedBatch)
+		e.publishBatch(payload.(*batchTransaction).Batch)
 	}
 	if e.waitCondition != nil && e.waitCondition(e.scheduler) {
 		e.waitCondition = nil
@@ -87,22 +78,6 @@ func (e *executor) waitUntil(condition func(*schedule.Scheduler) bool) error {
 	return e.group.waitUntilClosed(waitEnded)
 }
 
-func (e *executor) getPreparedState(lsn pg.LSN) (state schedule.PreparedState) {
-	e.callScheduler(func(scheduler *schedule.Scheduler) { state = scheduler.GetPrepared(lsn).State })
-	return state
-}
-
-func (e *executor) setPreparedState(lsn pg.LSN, gid string, state schedule.PreparedState) {
-	e.callScheduler(func(scheduler *schedule.Scheduler) {
-		scheduler.SetPrepared(schedule.PreparedTransaction{LSN: lsn, GID: gid, State: state})
-	})
-}
-
-func (e *executor) listPreparedAhead() (lsns []pg.LSN) {
-	e.callScheduler(func(scheduler *schedule.Scheduler) { lsns = scheduler.ListPreparedAhead() })
-	return lsns
-}
-
 // borrowWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
 // drained for as long as the caller uses it.
 func (e *executor) borrowWriter() (*target.Writer, error) {
@@ -118,7 +93,7 @@ func (e *executor) borrowWriter() (*target.Writer, error) {
 }
 
 // addCommittedBatch records a batch that the caller has committed while the scheduler was drained.
-func (e *executor) addCommittedBatch(batch *recordedBatch) {
+func (e *executor) addCommittedBatch(batch *order.Batch) {
 	e.callScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.SkipSequence()
 		e.publishBatch(batch)

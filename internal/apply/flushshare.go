@@ -14,8 +14,9 @@ import (
 const flushShareWeight = 0.05
 
 // isFlushingVerdictSQL also counts the wait for a synchronous standby. PostgreSQL 17 changed the case of the events.
+// Unlike a batch or a PREPARE, a verdict has no XID of its own.
 const isFlushingVerdictSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
-	AND pg_catalog.lower(wait_event) IN ('walsync', 'walwrite', 'syncrep') AND query ~ '^(COMMIT|ROLLBACK) PREPARED')`
+	AND pg_catalog.lower(wait_event) IN ('walsync', 'walwrite', 'syncrep') AND backend_xid IS NULL)`
 
 // flushShare estimates the share of time in which a backlog waits for the flush of a verdict. One goroutine
 // adds samples, and any may read the result.

@@ -19,7 +19,7 @@ func (p *progress) observeBuffer(buffer []byte) {
 	if header.EndLSN != p.applied.Position.LSN {
 		return
 	}
-	p.total.time = max(p.total.time, header.Time)
+	p.total.Time = max(p.total.Time, header.Time)
 	if p.getMark() == p.confirmed {
 		p.idleAt = time.Now()
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 )
@@ -23,31 +25,26 @@ const (
 	codeQueryCanceled = "57014"
 )
 
-// cancelLockWaitsSQL cancels the lock waits of the writers $1 in row changes, if no writer is running and they
-// wait for no running process. pg_blocking_pids returns 0 for a prepared transaction. A backend counts as running
-// while it waits for a lock that is held only within a statement, such as that to extend a table.
-const cancelLockWaitsSQL = `
-	WITH RECURSIVE backends AS MATERIALIZED (SELECT pid, wait_event, state, query,
-		CASE WHEN wait_event NOT IN ('extend', 'page', 'spectoken') THEN wait_event_type END AS wait_event_type FROM pg_catalog.pg_stat_get_activity(NULL)),
-	writers AS (SELECT * FROM backends WHERE pid = ANY ($1::int8[])),
-	waiters AS (SELECT pid FROM writers WHERE wait_event_type = 'Lock'
-		AND (wait_event <> 'advisory' OR state = 'active' AND query NOT LIKE '%pgfanout.await%')),
-	blockers AS (SELECT pid FROM waiters UNION SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM blockers)
-	SELECT pg_catalog.pg_cancel_backend(pid) FROM waiters
-	WHERE NOT EXISTS (SELECT FROM writers WHERE (wait_event_type IN ('Lock', 'Client') OR wait_event = 'PgSleep') IS NOT TRUE)
-	AND NOT EXISTS (SELECT FROM blockers WHERE pid <> 0 AND pid <> ALL ($1::int8[]) AND pg_catalog.pg_blocking_pids(pid) = '{}')
-	AND pg_catalog.pg_blocking_pids(pid) <> '{}'`
+// waitEventsSQL tells whether one of the backends $1 runs, waits for an advisory lock, or waits for another lock.
+const waitEventsSQL = `SELECT bool_or((is_locked OR wait_event_type = 'Client' OR wait_event = 'PgSleep') IS NOT TRUE) IS TRUE,
+		bool_or(is_locked AND wait_event = 'advisory') IS TRUE, bool_or(is_locked AND wait_event <> 'advisory') IS TRUE
+	FROM pg_catalog.pg_stat_get_activity(NULL), LATERAL (SELECT wait_event_type = 'Lock' AND wait_event NOT IN ` + store.StatementLockTypes + `) flags (is_locked)
+	WHERE pid = ANY ($1::int8[])`
 
-// lockWatcher cancels the lock waits that cannot end: those for a later transaction of the stream, or for a
-// prepared transaction, whose verdict may come later in the stream. The server's deadlock detection needs a
-// second for the first kind, and does not see the second.
+// lockWatcher ends two kinds of lock wait.
 //
-// A lock_timeout would also end a wait for another process. TRUNCATE would then lose its position in the lock
-// queue, and never pass overlapping readers or cancel autovacuum.
+// It cancels a wait that cannot end: one for a later transaction of the stream, or for a prepared transaction,
+// whose verdict may come later in the stream. The server's deadlock detection needs a second for the former, and
+// does not see the latter.
+//
+// It ends the session if a wait for another process makes further processes wait; see lockTimeoutPolicy.
 type lockWatcher struct {
 	connector *connector
-	// isFinal is set while a failure stops the subscription, instead of causing a replay.
-	isFinal atomic.Bool
+	timeouts  *lockTimeoutPolicy
+	// endSession must precede the termination of the writers, so that their errors are not taken for the cause.
+	endSession func(cause error)
+	// isAlone is set while an entry is applied alone, during which the control connection can wait too.
+	isAlone atomic.Bool
 	conn    *pgx.Conn // opened at its first use
 }
 
@@ -64,6 +61,7 @@ func (w *lockWatcher) watchLocks() error {
 	var waitDuration time.Duration
 	for task.Sleep(w.connector.ctx, interval) == nil {
 		responseCount := activity.responseCount.Load()
+		isAwaiting := activity.awaitCount.Load() > 0
 		if responseCount != lastResponseCount {
 			lastResponseCount = responseCount
 			waitDuration = 0
@@ -72,10 +70,10 @@ func (w *lockWatcher) watchLocks() error {
 		}
 		waitDuration += interval
 		interval = min(2*interval, maxLockCheckInterval)
-		if activity.awaitCount.Load() == 0 {
+		if !isAwaiting && !w.isAlone.Load() {
 			waitDuration = 0
-		} else if waitDuration >= finalLockTimeout || !w.isFinal.Load() {
-			if err := w.cancelLockWaits(); err != nil {
+		} else if isAwaiting || waitDuration >= maxLockCheckInterval {
+			if err := w.checkLockWaits(); err != nil {
 				return err
 			}
 		}
@@ -83,36 +81,76 @@ func (w *lockWatcher) watchLocks() error {
 	return nil
 }
 
-func (w *lockWatcher) cancelLockWaits() error {
+func (w *lockWatcher) checkLockWaits() (err error) {
 	if w.conn == nil {
-		conn, err := w.connector.joinSession("")
-		if err != nil {
+		if w.conn, err = w.connector.joinSession(""); err != nil {
 			return err
 		}
-		w.conn = conn
 	}
 	ctx, cancel := context.WithTimeout(w.connector.ctx, controlTimeout)
 	defer cancel()
-	activity := w.connector.activity
-	return activity.lockCancellation.recordResult(func() (bool, error) {
-		tag, err := w.conn.Exec(ctx, cancelLockWaitsSQL, activity.listWriterPIDs())
-		return tag.RowsAffected() > 0, err
-	})
+	pids := w.connector.activity.listWriterPIDs()
+	isAlone := w.isAlone.Load()
+	if isAlone {
+		pids = append(pids, int64(sqlconn.GetBackendPID(w.connector.store.Conn.PgConn())))
+	}
+	var isRunning, awaitsAdvisoryLock, awaitsOtherLock bool
+	err = w.conn.QueryRow(ctx, waitEventsSQL, pids).Scan(&isRunning, &awaitsAdvisoryLock, &awaitsOtherLock)
+	if err != nil || !awaitsOtherLock && (isRunning || !awaitsAdvisoryLock) {
+		return err
+	}
+	graph := waitGraph{ownPIDs: pids}
+	if graph.waits, err = w.connector.store.ID.ListLockWaits(ctx, w.conn); err != nil {
+		return err
+	}
+	if timeout := w.timeouts.checkWaits(&graph, w.connector.activity.listBackendPIDs()); timeout != nil {
+		return w.terminateWriters(timeout)
+	}
+	waiters := graph.listOwnWaits()
+	blockingLSNs, canEnd := graph.findBlockers(waiters)
+	if isRunning || canEnd || len(waiters) == 0 || isAlone && len(blockingLSNs) == 0 && waiters[0].Duration < finalLockTimeout {
+		return nil
+	}
+	return w.connector.activity.lockCancellation.cancelWaits(ctx, w.conn, waiters, blockingLSNs)
+}
+
+// terminateWriters releases their locks at once. A waiting backend does not notice that its connection is closed.
+func (w *lockWatcher) terminateWriters(cause error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.connector.ctx), sqlconn.ConnectTimeout)
+	defer cancel()
+	w.endSession(cause)
+	_, err := w.conn.Exec(ctx, "SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.unnest($1::int4[]) pid", w.connector.activity.listWriterPIDs())
+	return err
 }
 
 // lockCancellation distinguishes the lockWatcher's cancellations from an administrator's.
 type lockCancellation struct {
-	// mutex is held during a cancellation, because a writer can receive its error before the result is known.
-	mutex       sync.Mutex
-	hasCanceled bool
+	mutex        sync.Mutex
+	hasCanceled  bool
+	blockingLSNs []pg.LSN // of the subscription's prepared transactions that caused the last cancellation
 }
 
-func (c *lockCancellation) recordResult(cancelWaits func() (hasCanceled bool, err error)) error {
+func (c *lockCancellation) cancelWaits(ctx context.Context, conn *pgx.Conn, waits []*store.LockWait, blockingLSNs []pg.LSN) error {
+	c.mutex.Lock()
+	c.hasCanceled = true
+	c.blockingLSNs = blockingLSNs
+	c.mutex.Unlock()
+	pids := make([]int64, len(waits))
+	for index, wait := range waits {
+		pids[index] = wait.PID
+	}
+	_, err := conn.Exec(ctx, "SELECT pg_catalog.pg_cancel_backend(pid) FROM pg_catalog.unnest($1::int4[]) pid WHERE pg_catalog.pg_blocking_pids(pid) <> '{}'", pids)
+	return err
+}
+
+// listBlockers returns the subscription's prepared transactions that have caused err.
+func (c *lockCancellation) listBlockers(err error) []pg.LSN {
+	if !sqlconn.HasErrorCode(err, codeQueryCanceled, sqlconn.CodeLockNotAvailable) {
+		return nil
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasCanceled, err := cancelWaits()
-	c.hasCanceled = c.hasCanceled || hasCanceled
-	return err
+	return c.blockingLSNs
 }
 
 // translateError turns the error of a canceled lock wait into that of a lock timeout.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/sqlconn"
@@ -43,7 +44,7 @@ func (m *monitor) runChecks() error {
 			err = m.runQueries(m.checkAll)
 		case obsolete := <-m.cleanups:
 			err = m.runQueries(func(ctx context.Context) error {
-				return store.DeleteObsolete(ctx, conn, m.store.ID, obsolete.firstSequence, obsolete.endSequence, obsolete.prepareLSNs)
+				return store.DeleteObsolete(ctx, conn, m.store.ID, obsolete)
 			})
 		case <-m.ctx.Done():
 			return nil
@@ -57,7 +58,7 @@ type monitor struct {
 	progress *progress
 	files    *fileChecker
 	tables   *tableCache
-	cleanups <-chan cleanup
+	cleanups <-chan order.Cleanup
 
 	conn              *pgx.Conn
 	nextTableCheck    time.Time
@@ -128,7 +129,8 @@ func (a *activity) checkXminAge(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration. A backend
-// that awaits another one does not work, but one whose trigger sleeps or awaits an advisory lock does.
+// that awaits another writer's advisory lock does not work, but one whose trigger awaits another process's does. One
+// that sleeps runs a trigger, or polls for another writer and fails by itself.
 func (m *monitor) checkStall(ctx context.Context) error {
 	if count := m.activity.responseCount.Load(); count != m.lastResponseCount || m.activity.awaitCount.Load() == 0 {
 		m.lastResponseCount = count
@@ -137,7 +139,8 @@ func (m *monitor) checkStall(ctx context.Context) error {
 	}
 	var isWorking bool
 	err := m.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
-		AND wait_event_type IS DISTINCT FROM 'Client' AND (wait_event IN ('advisory', 'PgSleep') AND query ~ 'pgfanout\.await_|pg_advisory_') IS NOT TRUE)`,
+		AND wait_event_type IS DISTINCT FROM 'Client' AND CASE WHEN wait_event = 'advisory'
+		THEN NOT pg_catalog.pg_blocking_pids(pid)::int8[] <@ ($1 || 0::int8) ELSE true END)`,
 		m.activity.listWriterPIDs()).Scan(&isWorking)
 	m.idleCheckCount++
 	if isWorking {

@@ -10,20 +10,12 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
-
-// progressUpdate is what a batch adds to the progress besides its record.
-type progressUpdate struct {
-	time             pg.Timestamp // of the last entry
-	transactionCount int64
-	// resumeLSN is a position below every PREPARE that is unresolved after the batch, or 0 if unknown.
-	// Without two_phase, the relay needs the log from there.
-	resumeLSN pg.LSN
-}
 
 // progressMark is a position on the subscriber. restartLSN <= lsn.
 type progressMark struct {
@@ -43,17 +35,13 @@ type freshness struct {
 
 // progress is the applier's state as the relay and the metrics see it.
 type progress struct {
-	// retainsPrepares keeps a Prepare entry in the change log until its verdict is applied. Otherwise a stream that is
-	// held before the verdict can need a copy of every table, which a table with kept partitions refuses.
-	retainsPrepares bool
-	flushShare      flushShare
-	subscription    string
-	replayCount     atomic.Int64
-	copy            copier.Progress
+	flushShare   flushShare
+	subscription string
+	replayCount  atomic.Int64
+	copy         copier.Progress
 	// hasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
 	hasManyStagingTables atomic.Bool
 	settingsApplied      chan struct{} // signals a complete record
-	adopted              atomic.Pointer[map[pg.LSN]store.Adopted]
 	checked              chan struct{} // signals finishCheck to sendReports
 
 	mutex       sync.Mutex
@@ -61,8 +49,9 @@ type progress struct {
 	info        protocol.StreamInfo
 	isStreaming bool         // the session has a stream
 	applied     *store.State // visible on the subscriber
+	adopted     map[pg.LSN]store.Adopted
 	confirmed   progressMark // durable on the subscriber
-	total       progressUpdate
+	total       order.Progress
 	sessionID   protocol.SessionID
 	idleAt      time.Time // see observeBuffer
 	// sessionSequence is applied.Sequence at the start of the session.
@@ -99,7 +88,7 @@ func (p *progress) getClient() *protocol.Client {
 }
 
 // startSession takes the recovered state, which is durable.
-func (p *progress) startSession(state *store.State) {
+func (p *progress) startSession(state *store.State, adopted map[pg.LSN]store.Adopted) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !hasSamePendingCopies(&state.Settings, &p.applied.Settings) {
@@ -107,8 +96,9 @@ func (p *progress) startSession(state *store.State) {
 		p.recurring = nil
 	}
 	p.applied = state
+	p.adopted = adopted
 	p.sessionSequence = state.Sequence
-	p.total.resumeLSN = 0
+	p.total.ResumeLSN = 0
 	p.lossReport = nil
 	p.info = protocol.StreamInfo{Generation: state.Generation, Encoding: state.Encoding}
 	p.confirmed = p.getMark()
@@ -154,10 +144,11 @@ func (p *progress) getSettings() store.Settings {
 	return p.applied.Settings
 }
 
-func (p *progress) applyRecord(sequence int64, record *store.Record, update progressUpdate) {
+func (p *progress) applyBatch(batch *order.Batch) {
+	record := &batch.Record
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.applied.Sequence = sequence
+	p.applied.Sequence = batch.Sequence
 	p.recurring = nil
 	wasCopying := p.needsCopy()
 	p.applied.Apply(record)
@@ -171,9 +162,7 @@ func (p *progress) applyRecord(sequence int64, record *store.Record, update prog
 		}
 	}
 	p.applied.ApplyVerdicts(record.Verdicts...)
-	p.total = progressUpdate{
-		time: max(p.total.time, update.time), transactionCount: p.total.transactionCount + update.transactionCount, resumeLSN: update.resumeLSN,
-	}
+	p.total = order.Progress{Time: max(p.total.Time, batch.Time), TransactionCount: p.total.TransactionCount + batch.TransactionCount, ResumeLSN: batch.ResumeLSN}
 	if p.problem != nil && p.problem.lsn != 0 && !p.problem.isCopy && p.applied.Position.LSN > p.problem.lsn {
 		p.problem = nil
 	}
@@ -260,18 +249,11 @@ func (p *progress) needsCopy() bool {
 }
 
 func (p *progress) getMark() progressMark {
-	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, restartLSN: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
+	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
 	mark.hasPendingCopy = p.needsCopy() || len(p.applied.PreparesToResend) > 0
-	for _, lsn := range p.applied.ListUnprepared() {
-		mark.restartLSN = min(mark.restartLSN, lsn)
-	}
-	if p.retainsPrepares {
-		for lsn := range p.applied.Prepared {
-			mark.restartLSN = min(mark.restartLSN, lsn)
-		}
-	}
+	mark.restartLSN = p.applied.GetRestartLSN(p.adopted)
 	if !p.applied.IsTwoPhase {
-		mark.restartLSN = min(mark.restartLSN, p.total.resumeLSN)
+		mark.restartLSN = min(mark.restartLSN, p.total.ResumeLSN)
 	}
 	// The relay moves restart_lsn back for a copy.
 	if p.needsCopy() {
@@ -291,4 +273,16 @@ func (p *progress) getConfirmed() progressMark {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.confirmed
+}
+
+func (p *progress) getAppliedLSN() pg.LSN {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.applied.Position.LSN
+}
+
+func (p *progress) removeAdopted(prepareLSN pg.LSN) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.adopted, prepareLSN)
 }

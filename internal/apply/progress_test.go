@@ -12,7 +12,7 @@ import (
 func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 	p := newProgress("copy")
 	for attempt := range 2 {
-		p.startSession(&store.State{})
+		p.startSession(&store.State{}, nil)
 		p.startStream(protocol.StreamInfo{Generation: 1})
 		if state := p.getReport().State; attempt > 0 && state != protocol.StateBlocked {
 			t.Fatalf("state during a retry: expected blocked, actual %s", state)
@@ -28,15 +28,14 @@ func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 	}
 }
 
-func TestRestartLSNRetainsPreparesOnlyOnRequest(t *testing.T) {
-	for retainsPrepares, expected := range map[bool]pg.LSN{false: 800, true: 160} {
-		p := newProgress("copy")
-		p.retainsPrepares = retainsPrepares
-		state := &store.State{Settings: store.Settings{Generation: 1, IsTwoPhase: true}, Prepared: map[pg.LSN]store.Prepared{160: {}, 240: {}}}
-		state.Position.LSN = 800
-		p.startSession(state)
+func TestRestartLSNRetainsPendingPrepares(t *testing.T) {
+	p := newProgress("copy")
+	state := &store.State{Settings: store.Settings{Generation: 1, IsTwoPhase: true}, Prepared: map[pg.LSN]store.Prepared{160: {}, 240: {}}}
+	state.Position.LSN = 800
+	for expected, adopted := range map[pg.LSN]map[pg.LSN]store.Adopted{160: nil, 80: {80: {}}} {
+		p.startSession(state, adopted)
 		if actual := p.getReport().RestartLSN; actual != expected {
-			t.Errorf("restart_lsn with retainsPrepares = %t: expected %s, actual %s", retainsPrepares, expected, actual)
+			t.Errorf("restart_lsn: expected %s, actual %s", expected, actual)
 		}
 	}
 }

@@ -3,22 +3,18 @@ package apply
 import (
 	"time"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/base/pg"
 )
-
-// lsnRange selects the entries that end after startLSN, and at or below endLSN.
-type lsnRange struct{ startLSN, endLSN pg.LSN }
-
-func (r lsnRange) containsEnd(endLSN pg.LSN) bool { return r.startLSN < endLSN && endLSN <= r.endLSN }
 
 // uniqueOrderDuration is how long a failed batch raises the plan.UniqueOrder.
 const uniqueOrderDuration = 5 * time.Minute
 
 // replayPolicy is what the applier has learned from failed batches.
 type replayPolicy struct {
-	replayed       lsnRange // the entries that are applied alone and one row at a time
-	lastFailedLSN  pg.LSN   // the end of the last failed batch
+	replayed       order.LSNRange // the entries that are applied alone and one row at a time
+	lastFailedLSN  pg.LSN         // the end of the last failed batch
 	uniqueOrder    plan.UniqueOrder
 	expirationTime time.Time // of uniqueOrder
 }
@@ -26,7 +22,7 @@ type replayPolicy struct {
 func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
 	// Most first failures are false, and batches in the next order find that out much faster than a replay.
 	if p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.startLSN <= p.lastFailedLSN {
-		p.replayed = lsnRange{startLSN: failure.startLSN, endLSN: failure.endLSN}
+		p.replayed = order.LSNRange{StartLSN: failure.startLSN, EndLSN: failure.endLSN}
 	}
 	p.lastFailedLSN = failure.endLSN
 	p.uniqueOrder = min(p.getUniqueOrder(now)+1, plan.UniqueOrderByStream)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
@@ -29,16 +30,16 @@ func (p *progress) takeLossReport() error {
 func (p *progress) getReport() protocol.Report {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	visible := includeAdopted(p.applied, p.adopted.Load())
+	visible := includeAdopted(p.applied, &p.adopted)
 	report := protocol.Report{
 		Subscription: p.subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
 		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
 		Anchor: p.confirmed.anchor, SessionID: p.sessionID, VerdictFlushShare: p.flushShare.getShare(),
-		TransactionCount: p.total.transactionCount, PreparedCount: len(visible.Prepared),
+		TransactionCount: p.total.TransactionCount, PreparedCount: len(visible.Prepared),
 		OldestPrepared: listPrepared(visible, maxReportedPreparedCount),
 	}
-	if p.total.time != 0 {
-		report.AppliedTime = p.total.time.ToTime()
+	if p.total.Time != 0 {
+		report.AppliedTime = p.total.Time.ToTime()
 	}
 	report.Check = &protocol.StateCheck{After: p.freshness.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load()}
 	switch current := p.getProblem(); {
@@ -78,6 +79,20 @@ func (p *progress) describeCopy(report *protocol.Report) {
 		report.Failure = failure.New(failure.CodeCopyWaiting, "the copy waits: %s", status.WaitReason)
 		report.Error = report.Failure.Describe(p.subscription)
 	}
+}
+
+// includeAdopted returns a state for display whose Prepared also has the adopted transactions.
+func includeAdopted(state *store.State, adopted *map[pg.LSN]store.Adopted) *store.State {
+	if adopted == nil || len(*adopted) == 0 {
+		return state
+	}
+	state = state.Clone()
+	for lsn, transaction := range *adopted {
+		if transaction.GID != "" {
+			state.Prepared[lsn] = store.Prepared{LSN: lsn, GID: transaction.GID, Time: transaction.Time}
+		}
+	}
+	return state
 }
 
 func listPrepared(state *store.State, maxCount int) []protocol.PreparedTransaction {

@@ -5,18 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
@@ -28,10 +26,11 @@ import (
 // session is one attempt to apply the stream. It connects the parts, none of which refers to it.
 type session struct {
 	*applier
-	group   *taskGroup
-	control *controlConnection
-	attempt copyAttempt
-	editor  *stateEditor // nil until the stream is open
+	group     *taskGroup
+	control   *controlConnection
+	attempt   copyAttempt
+	sequencer *order.Sequencer // nil until the state is recovered
+	encoding  string           // of the stream
 
 	hasRelayFailed atomic.Bool
 }
@@ -66,7 +65,7 @@ func (a *applier) runSession(ctx context.Context) error {
 
 func (s *session) recoverAndApply(conn *pgx.Conn) error {
 	var recovered *recoveredState
-	var limits schedule.Limits
+	var limits sessionLimits
 	err := s.control.runWithTimeout(func(ctx context.Context) (err error) {
 		recovered, err = s.openStore(ctx, conn)
 		if err == nil {
@@ -77,21 +76,25 @@ func (s *session) recoverAndApply(conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	adopted, err := loadAdoptedTransactions(s.control, s.progress, recovered.state)
-	if err != nil {
-		return err
+	stream, err := s.openStream(recovered.state)
+	if err == nil {
+		err = s.startParts(stream, recovered, limits)
 	}
-	stream, err := s.openStream(recovered, adopted)
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.sequencer.Run()
 	}
-	reader, err := s.startParts(stream, recovered, adopted, limits)
-	if err != nil {
-		return err
+	return describeEntryError(err)
+}
+
+// describeEntryError turns the rejection of an entry by the sequencer into a stop.
+func describeEntryError(err error) error {
+	switch rejected, isEntryError := errors.AsType[*order.EntryError](err); {
+	case isEntryError && errors.Is(err, order.ErrExternallyCommitted):
+		return newStopError(&rejected.Header, "", errExternallyCommitted)
+	case isEntryError && isRejection(err):
+		return newStopError(&rejected.Header, "", rejected.Cause)
 	}
-	err = reader.readEntries()
-	// Everything before the entry that failed is applied first.
-	return cmp.Or(reader.batcher.drainBatches(), err)
+	return err
 }
 
 func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredState, error) {
@@ -103,31 +106,35 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 		return nil, err
 	}
 	s.control.store = subscriberStore
-	recovered, err := s.recoverState(ctx, subscriberStore)
+	recovered, err := s.recoverState(ctx, s.control)
 	if err != nil {
 		return nil, err
 	}
+	s.sequencer = recovered.sequencer
 	if recovered.state.Generation == 0 {
-		s.replays.replayed = lsnRange{}
+		s.replays.replayed = order.LSNRange{}
 	}
 	return recovered, s.control.activity.checkXminAge(ctx, conn)
 }
 
-func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits schedule.Limits, err error) {
+type sessionLimits struct {
+	schedule.Limits
+	maxPreparedCount int // see order.Session
+}
+
+func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits sessionLimits, err error) {
 	limits.IsPollingAllowed = s.subscription.BusyWait == nil || *s.subscription.BusyWait
 	limits.MaxWorkerCount, err = limitConnections(ctx, conn, s.poolLimit.getMaxConnections(conn, s.subscription))
 	if err == nil {
-		err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int").Scan(&limits.MaxPreparedCount)
+		err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int - count(*) + $1 FROM pg_catalog.pg_prepared_xacts",
+			s.sequencer.GetPreparedCount()).Scan(&limits.maxPreparedCount)
 	}
 	return limits, err
 }
 
-func (s *session) openStream(recovered *recoveredState, adopted *adoptedTransactions) (*protocol.Stream, error) {
+func (s *session) openStream(state *store.State) (*protocol.Stream, error) {
 	control := s.control
-	state := recovered.state
-	request := newStreamRequest(s.subscription, state, s.progress.getSessionID())
-	request.PreparedLSNs = append(request.PreparedLSNs, adopted.listPending()...)
-	request.SkippedLSNs = slices.DeleteFunc(append([]pg.LSN{recovered.skipLSN}, recovered.externallyCommittedLSNs...), func(lsn pg.LSN) bool { return lsn == 0 })
+	request := newStreamRequest(s.subscription, state, s.sequencer.GetRequest(), s.progress.getSessionID())
 	if !hasSamePendingCopies(&s.attempt.settings, &state.Settings) {
 		s.attempt = copyAttempt{settings: state.Settings}
 		s.copy = s.attempt
@@ -138,7 +145,9 @@ func (s *session) openStream(recovered *recoveredState, adopted *adoptedTransact
 	// The stream closes with the session. Closing it earlier would count as a failure of the relay.
 	stream, err := s.progress.getClient().OpenStream(s.group.ctx, request)
 	if err != nil {
-		err = control.runWithTimeout(func(ctx context.Context) error { return rewindPosition(ctx, control.store, state, err) })
+		if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Code == protocol.CodeRewind {
+			err = s.sequencer.RewindPosition(refusal.LSN)
+		}
 		s.hasRelayFailed.Store(!errors.Is(err, errRestart))
 		return nil, err
 	}
@@ -147,16 +156,17 @@ func (s *session) openStream(recovered *recoveredState, adopted *adoptedTransact
 	})
 }
 
-// startParts starts the session's goroutines, and returns the part that the calling one runs.
-func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState, adopted *adoptedTransactions, limits schedule.Limits) (*entryReader, error) {
+// startParts starts the session's goroutines and the sequencer.
+func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState, limits sessionLimits) error {
 	info := &stream.Info
+	s.encoding = info.Encoding
 	connector := &connector{
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
 		activity: s.control.activity, poolLimit: &s.poolLimit,
 	}
 	follower, err := openFollower(connector, s.progress.getClient(), s.logger)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.group.startTask(follower.followPublisher)
 	s.progress.startStream(*info)
@@ -165,35 +175,34 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 		s.group.startTask((&indexBuilder{connector: connector, logger: s.logger}).runStatements)
 	}
 	tables := newTableCache(s.control)
-	lockWatcher := &lockWatcher{connector: connector}
+	lockWatcher := &lockWatcher{connector: connector, timeouts: &s.lockTimeouts, endSession: s.group.cancel}
 	s.group.startTask(lockWatcher.watchLocks)
-	executor := newExecutor(s.group, connector, limits, recovered, s.startMonitor(connector, tables))
-	batcher := newBatcher(executor, newRecordBuilder(info, recovered.state), &s.replays)
-	deferred := &deferredPrepares{isCoalescing: s.subscription.IsCoalescing(), entries: map[pg.LSN]deferredPrepare{}}
-	messages := newStreamReader(tables, batcher.submitDueBatch)
+	executor := newExecutor(s.group, connector, limits.Limits, recovered.state.Sequence, s.startMonitor(connector, tables))
+	buffer := &entryBuffer{tables: tables}
+	batcher := newBatcher(buffer, executor, &s.replays, recovered.state.Sequence)
+	messages := newStreamReader(tables, func() (time.Duration, error) { return batcher.submitDueBatch(s.sequencer) })
+	buffer.stream = messages
 	messages.omissions.pending = recovered.omissions
 	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
-	staged := &stagedEntry{}
-	s.editor = &stateEditor{controlConnection: s.control, batcher: batcher, adopted: adopted, unsentDeferred: maps.Clone(recovered.state.Deferred), staged: staged, mayHavePreparedAhead: true}
-	direct := &directApplier{stream: messages, batcher: batcher, editor: s.editor, lockWatcher: lockWatcher, staged: staged}
-	direct.newWriter = func() *entryWriter {
+	direct := &directApplier{entryBuffer: buffer, borrowWriter: executor.borrowWriter, lockWatcher: lockWatcher}
+	direct.newWriter = func(current order.Entry) *entryWriter {
 		return &entryWriter{
-			controlConnection: s.control, tables: tables, recorder: s.editor, logger: s.logger, progress: s.progress, info: info,
-			header: &staged.header, isRowByRow: staged.isReplayed || staged.header.Kind == entry.Copy && s.attempt.wasRejected,
+			controlConnection: s.control, tables: tables, recorder: stateRecorder{s.sequencer}, logger: s.logger, progress: s.progress, info: info,
+			header: current.Header, isRowByRow: current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.wasRejected,
 			copy:   copySwitch{copyAttempt: s.attempt, openWriter: connector.openWriter},
 			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription},
 		}
 	}
-	stager := &stager{connector: connector, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}
-	if err = s.startStager(stager); err != nil {
-		return nil, err
+	err = s.sequencer.Start(order.Session{
+		Stream: messages, Batcher: batcher, Writer: direct, SystemID: info.SystemID, ResolvedLSNs: info.ResolvedLSNs, MaxPreparedCount: limits.maxPreparedCount,
+	})
+	if err != nil {
+		return err
 	}
-	return &entryReader{
-		stream: messages, tables: tables, batcher: batcher, direct: direct, editor: s.editor, deferred: deferred,
-		replay: s.replays.replayed, skipLSN: recovered.skipLSN, stopLSN: recovered.stopLSN, staged: staged,
-	}, nil
+	stager := &stager{connector: connector, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}
+	return s.startStager(stager)
 }
 
 // startStager starts the step of a copy that is due, unless that is the Copy entry.
@@ -206,7 +215,7 @@ func (s *session) startStager(stager *stager) error {
 		case isHeld(&stager.settings):
 			// Such a transaction has ended by the time of the snapshot, or else it is prepared again.
 			lsns, err := s.control.store.ListExclusivePrepares(ctx)
-			if err = cmp.Or(err, s.editor.releasePrepares(lsns)); err != nil {
+			if err = cmp.Or(err, s.sequencer.ReleasePrepares(lsns)); err != nil {
 				return err
 			}
 		case len(stager.settings.CopyTables) == 0:
@@ -224,14 +233,14 @@ func (s *session) startStager(stager *stager) error {
 }
 
 // startMonitor returns the function that publishes the effects of a complete batch.
-func (s *session) startMonitor(connector *connector, tables *tableCache) func(*recordedBatch) {
-	cleanups := make(chan cleanup, 16)
+func (s *session) startMonitor(connector *connector, tables *tableCache) func(*order.Batch) {
+	cleanups := make(chan order.Cleanup, 16)
 	s.group.startTask((&monitor{connector: connector, progress: s.progress, files: &s.files, tables: tables, cleanups: cleanups}).runChecks)
 	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.subscription) })
-	return func(batch *recordedBatch) {
-		s.progress.applyRecord(batch.sequence, batch.record, batch.progressUpdate)
-		if batch.obsolete.endSequence != 0 {
-			sendValue(s.group.ctx, cleanups, batch.obsolete)
+	return func(batch *order.Batch) {
+		s.progress.applyBatch(batch)
+		if batch.Obsolete.EndSequence != 0 {
+			sendValue(s.group.ctx, cleanups, batch.Obsolete)
 		}
 	}
 }
@@ -244,18 +253,14 @@ func (s *session) recordStop(cause error) error {
 		stop.lsn = s.progress.getCopyLSN()
 		return cause
 	}
-	if !isStop || stop.lsn == 0 || s.editor == nil || stop.state == protocol.StateDisconnected {
+	if !isStop || stop.lsn == 0 || s.sequencer == nil || stop.state == protocol.StateDisconnected {
 		return cause
 	}
-	if (&store.State{Settings: s.progress.getSettings()}).HoldForRequestedCopies() {
-		s.copy.shouldHold = true
+	if s.sequencer.ShouldRetryStop() {
 		return errRestart
 	}
-	if len(s.editor.batcher.executor.listPreparedAhead()) > 0 {
-		return cmp.Or(s.editor.rollBackPreparedAhead(func(pg.LSN) bool { return true }), errRestart)
-	}
 	err := s.control.runWithTimeout(func(ctx context.Context) error {
-		return s.control.store.SetStop(ctx, stop.lsn, toUTF8(s.editor.batcher.records.info.Encoding, stop.text))
+		return s.control.store.SetStop(ctx, stop.lsn, toUTF8(s.encoding, stop.text))
 	})
 	return cmp.Or(err, cause)
 }

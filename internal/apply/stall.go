@@ -2,7 +2,6 @@ package apply
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,31 +9,24 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
-	"pgfanout/internal/format/schema"
 )
 
 const (
 	// stallReportDelay is how long the confirmed position stands still before the applier looks for the cause.
 	stallReportDelay   = 4 * time.Second
 	stallCheckInterval = 500 * time.Millisecond
+	// minStallWaitDuration is the duration from which a wait counts as the cause.
+	minStallWaitDuration = 3 * time.Second
 )
 
-// stallSQL returns the wait of one of the backends $1 for a standby or for other processes' locks.
-// pg_blocking_pids returns 0 for a prepared transaction.
-const stallSQL = `
-	SELECT wait_event = 'SyncRep', pg_catalog.current_setting('synchronous_standby_names'), coalesce(blockers, ''),
-		coalesce((SELECT pg_catalog.json_build_object('namespace', nspname, 'name', relname)
-			FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid = relation JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-			WHERE l.pid = a.pid AND (NOT granted OR locktype = 'tuple') LIMIT 1), '{}')
-	FROM pg_catalog.pg_stat_activity a, LATERAL (
-		SELECT string_agg(DISTINCT coalesce('process ' || nullif(blocker, 0), 'a prepared transaction'), ', ')
-		FROM unnest(pg_catalog.pg_blocking_pids(pid)) blocker WHERE wait_event_type = 'Lock' AND blocker <> ALL ($1::int8[])) locks (blockers)
-	WHERE pid = ANY ($1::int8[]) AND state_change < now() - interval '3 seconds' AND (wait_event = 'SyncRep' OR blockers IS NOT NULL)
-	ORDER BY 1 DESC LIMIT 1`
+// standbyWaitSQL returns the transactions of the backends $1 that wait for a synchronous standby.
+const standbyWaitSQL = `SELECT pg_catalog.current_setting('synchronous_standby_names'), ARRAY(
+	SELECT pid || '/' || coalesce(backend_xid::text, '') FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[]) AND wait_event = 'SyncRep')`
 
 // stallWatcher reports why a session that has not failed makes no progress. It opens a connection only
 // during a stall, because all others of the session can be part of it.
@@ -44,6 +36,8 @@ type stallWatcher struct {
 	activity     *activity
 
 	conn *pgx.Conn
+	// standbyWaiters is the last result of standbyWaitSQL. Without track_activities, the server has no start time of a wait.
+	standbyWaiters []string
 }
 
 // watchProgress runs until ctx ends.
@@ -81,21 +75,23 @@ func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 		}
 		w.conn = conn
 	}
-	var awaitsStandby bool
-	var standbyNames, blockers string
-	var table schema.TableName
-	err := w.conn.QueryRow(ctx, stallSQL, w.activity.listBackendPIDs()).Scan(&awaitsStandby, &standbyNames, &blockers, &table)
-	switch {
-	case errors.Is(err, pgx.ErrNoRows):
-		return nil, nil
-	case err != nil:
+	var standbyNames string
+	earlierWaiters := w.standbyWaiters
+	w.standbyWaiters = nil
+	graph := waitGraph{ownPIDs: w.activity.listBackendPIDs()}
+	err := w.conn.QueryRow(ctx, standbyWaitSQL, graph.ownPIDs).Scan(&standbyNames, &w.standbyWaiters)
+	if err != nil {
 		return nil, err
-	case awaitsStandby:
+	}
+	if slices.ContainsFunc(w.standbyWaiters, func(waiter string) bool { return slices.Contains(earlierWaiters, waiter) }) {
 		return failure.New(failure.CodeSynchronousStandby,
 			"commits on the subscriber wait for a synchronous standby (synchronous_standby_names = %q)", standbyNames), nil
-	default:
-		return failure.New(failure.CodeLockWait, "the applier waits for a lock of %s on the subscriber", blockers).WithTable(table), nil
 	}
+	graph.waits, err = store.ListLockWaits(ctx, w.conn)
+	if wait := graph.findExternalWait(minStallWaitDuration); wait != nil {
+		return graph.describeWait(wait), nil
+	}
+	return nil, err
 }
 
 func (w *stallWatcher) closeConnection() {

@@ -2,10 +2,10 @@ package apply
 
 import (
 	"context"
-	"fmt"
 	"runtime/debug"
 	"time"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
@@ -29,7 +29,7 @@ type streamReader struct {
 
 	buffers   chan []byte
 	err       error  // set before buffers is closed
-	hasFailed bool   // readMessage has returned err
+	hasFailed bool   // ReadMessage has returned err
 	buffer    []byte // the unread part of the current buffer
 	// unread is a stack of buffers that precede buffer. Their descriptors and omissions are processed.
 	unread [][]byte
@@ -71,13 +71,13 @@ func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stre
 	}
 }
 
-// readMessage returns the next message other than a table descriptor.
-func (r *streamReader) readMessage() (entry.Message, error) {
+// ReadMessage returns the next message other than a table descriptor.
+func (r *streamReader) ReadMessage() (entry.Message, error) {
 	if last := len(r.unread) - 1; last >= 0 {
 		message, rest, err := entry.CutMessage(r.unread[last])
 		r.unread[last] = nil
 		r.unread = r.unread[:last]
-		r.unreadMessages(rest)
+		r.UnreadMessages(rest)
 		return message, err
 	}
 	for {
@@ -100,12 +100,15 @@ func (r *streamReader) readMessage() (entry.Message, error) {
 	}
 }
 
-// unreadMessages makes messages the next ones that readMessage returns.
-func (r *streamReader) unreadMessages(messages []byte) {
+// UnreadMessages makes messages the next ones that ReadMessage returns.
+func (r *streamReader) UnreadMessages(messages []byte) {
 	if len(messages) > 0 {
 		r.unread = append(r.unread, messages)
 	}
 }
+
+// PeekMessages returns the unread part of the current buffer.
+func (r *streamReader) PeekMessages() []byte { return r.buffer }
 
 func (r *streamReader) waitForBuffer() error {
 	if r.isBufferLarge {
@@ -139,6 +142,4 @@ func (r *streamReader) waitForBuffer() error {
 	return nil
 }
 
-func newSequenceError(format string, arguments ...any) error {
-	return fmt.Errorf("the relay sent "+format, arguments...)
-}
+var newSequenceError = order.NewSequenceError

@@ -1,10 +1,10 @@
 package apply
 
 import (
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
 
@@ -31,47 +31,43 @@ func (p *plannedRows) takeRows() *plan.Batch {
 // batchTransaction is consecutive entries that commit together, and the verdict after them, if any.
 type batchTransaction struct {
 	plannedRows
-	*recordedBatch        // set when the batch is closed
-	startLSN       pg.LSN // the position before the batch
-	size           int
-	verdictGIDs    []string
-	// replayedVerdict is the verdict's entry if that is replayed alone, so that its failure is a conflict.
-	replayedVerdict *entry.Header
+	*order.Batch // set when the batch is closed
+	size         int
 }
 
 func (b *batchTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
-	id.QueueRecord(conn, b.sequence, b.record, wakeLock)
-	if len(b.verdictGIDs) > 0 {
+	id.QueueRecord(conn, b.Sequence, &b.Record, wakeLock)
+	if len(b.VerdictGIDs) > 0 {
 		b.parseVerdict(conn, 0)
 	}
 }
 
 func (b *batchTransaction) parseVerdict(conn *pipeline.Conn, index int) {
-	conn.ParseUnnamed(store.GetVerdictSQL(b.verdictGIDs[index], b.record.Verdicts[index].IsCommit))
+	conn.ParseUnnamed(store.GetVerdictSQL(b.VerdictGIDs[index], b.Record.Verdicts[index].IsCommit))
 }
 
 func (b *batchTransaction) queueTwoPhaseCommands(conn *pipeline.Conn) {
 	conn.QueueUnnamed()
-	for index := 1; index < len(b.verdictGIDs); index++ {
+	for index := 1; index < len(b.VerdictGIDs); index++ {
 		b.parseVerdict(conn, index)
 		conn.QueueUnnamed()
 	}
 }
 
 func (b *batchTransaction) getWakeLock(id store.ID) store.WakeLock {
-	return id.GetBatchWakeLock(b.sequence)
+	return id.GetBatchWakeLock(b.Sequence)
 }
 
 func (b *batchTransaction) describeFailure(err error) error {
-	switch verdicts := b.record.Verdicts; {
+	switch verdicts := b.Record.Verdicts; {
 	case !isRejection(err), b.size == 0 && len(verdicts) == 0:
 		return err
-	case b.replayedVerdict != nil:
-		return newStopError(b.replayedVerdict, "", err)
+	case b.ReplayedVerdict != nil:
+		return newStopError(b.ReplayedVerdict, "", err)
 	case len(verdicts) > 0:
-		return &replayError{startLSN: b.startLSN, endLSN: verdicts[len(verdicts)-1].Position.LSN, cause: err}
+		return &replayError{startLSN: b.StartLSN, endLSN: verdicts[len(verdicts)-1].Position.LSN, cause: err}
 	default:
-		return &replayError{startLSN: b.startLSN, endLSN: b.record.Position.LSN, cause: err}
+		return &replayError{startLSN: b.StartLSN, endLSN: b.Record.Position.LSN, cause: err}
 	}
 }
 
@@ -82,7 +78,7 @@ type prepareTransaction struct {
 }
 
 func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
-	id.QueueMarker(conn, p.header.LSN, store.NewIdentity(p.header.Time), wakeLock)
+	id.QueueMarker(conn, p.header.LSN, order.NewIdentity(p.header.Time), wakeLock)
 	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 )
 
@@ -31,7 +32,7 @@ func (s State) GetDefaultFailureCode() failure.Code {
 }
 
 // Generation distinguishes successive slots of one name.
-type Generation int64
+type Generation = entry.Generation
 
 // SessionID is a random identifier of one recovery of a subscriber's state by an applier.
 type SessionID uint64
@@ -56,6 +57,8 @@ type StreamRequest struct {
 	PreparesToResend []pg.LSN `json:"prepares_to_resend"`
 	// PreparedLSNs lists the other Prepare entries below Position whose verdicts the subscriber awaits.
 	PreparedLSNs []pg.LSN `json:"prepared_lsns"`
+	// ContendedLSNs lists the Prepare entries from which StreamInfo.ResolvedLSNs is selected.
+	ContendedLSNs []pg.LSN `json:"contended_lsns,omitzero"`
 	// IsCoalescing requests entry.Header.IsResolved even if the verdict follows closely.
 	IsCoalescing bool `json:"coalescing,omitzero"`
 	// CopyTables lists the pending copies. A stream that is held for one has no entries, unless Staged is set.
@@ -72,6 +75,8 @@ type StreamInfo struct {
 	SystemID   pg.SystemID `json:"system_id,string"`
 	Encoding   string      `json:"encoding"` // the publisher's server_encoding
 	IsTwoPhase bool        `json:"two_phase"`
+	// ResolvedLSNs lists those of StreamRequest.ContendedLSNs whose verdicts are in the change log.
+	ResolvedLSNs []pg.LSN `json:"resolved_lsns,omitzero"`
 }
 
 // LogRequest opens a stream of the unfiltered change log.

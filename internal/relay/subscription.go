@@ -97,6 +97,7 @@ func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRe
 		err = output.SendInfo(protocol.StreamInfo{
 			Generation: protocol.Generation(s.generation), SystemID: s.log.GetEnd().SystemID,
 			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
+			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !s.log.HasVerdict(lsn) }),
 		})
 	}
 	if err == nil {

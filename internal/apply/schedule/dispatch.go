@@ -72,9 +72,6 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) {
 	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch)})
 	w.unsentEffects.lastSequence = batch.sequence
 	w.lastSequence = batch.sequence
-	for _, verdict := range batch.Verdicts {
-		s.prepared.setState(s.prepared.byLSN[verdict.PrepareLSN], Ending)
-	}
 }
 
 // chainPrepares sends the waiting PREPAREs that batch needs. They wait for their dependencies on the subscriber,
@@ -91,9 +88,9 @@ func (s *Scheduler) chainPrepares(batch *queuedBatch) {
 
 func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare) {
 	w.unsent = append(w.unsent, Transaction{Payload: prepare.Payload, Steps: s.newStepBuilder(w).buildPrepare(prepare)})
-	w.unsentEffects.prepared = append(w.unsentEffects.prepared, prepare.PreparedTransaction)
+	w.unsentEffects.prepared = append(w.unsentEffects.prepared, prepare)
 	w.unsentEffects.hasChainedPrepare = prepare.isChained
-	s.prepared.setState(prepare.PreparedTransaction, Sent)
+	prepare.State = Sent
 }
 
 // chooseOrdered returns the worker for the next batch. It stays on the previous worker if little could run in

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -19,9 +18,9 @@ func countTransactions(scheduler *Scheduler) []int {
 }
 
 func TestManyPreparesAreSpreadOverWorkers(t *testing.T) {
-	scheduler := New(Limits{MaxWorkerCount: 8, MaxPreparedCount: 1000}, 0)
+	scheduler := New(Limits{MaxWorkerCount: 8}, 0)
 	for lsn := range pg.LSN(800) {
-		scheduler.SubmitPrepare(lsn, fmt.Sprint(lsn), Changes{})
+		scheduler.SubmitPrepare(lsn, 0, Changes{})
 	}
 	expected := []int{0, 0, 0, 0, 200, 200, 200, 200}
 	actual := countTransactions(scheduler)

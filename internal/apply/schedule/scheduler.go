@@ -33,7 +33,6 @@ const millisecond Microseconds = 1000
 // Limits describes the subscriber.
 type Limits struct {
 	MaxWorkerCount   int // at least 2
-	MaxPreparedCount int // max_prepared_transactions
 	IsPollingAllowed bool
 }
 
@@ -55,7 +54,7 @@ type Batch struct {
 	Changes
 	// Size is the memory of the batch and of the PREPAREs since the previous batch, in bytes.
 	Size int
-	// Verdicts directly follow the commit. Their transactions must not be Absent.
+	// Verdicts directly follow the commit. Their transactions must be prepared or submitted.
 	Verdicts []Verdict
 }
 
@@ -68,9 +67,20 @@ type queuedBatch struct {
 	prepares   []*queuedPrepare // since the previous batch
 }
 
+// PrepareState is the progress of a submitted PREPARE.
+type PrepareState uint8
+
+// The states of a PREPARE, in order.
+const (
+	Waiting  PrepareState = iota
+	Sent                  // in a run whose result is unknown
+	Prepared              // acknowledged by the subscriber
+)
+
 type queuedPrepare struct {
 	Changes
-	*PreparedTransaction
+	LSN   pg.LSN
+	State PrepareState
 	// The PREPARE runs after dependency, and before the batch with sequence commits.
 	dependency CommitIndex
 	sequence   int64
@@ -79,10 +89,9 @@ type queuedPrepare struct {
 
 // Scheduler orders the transactions of one session. It is not safe for concurrent use.
 type Scheduler struct {
-	limits   Limits
-	prepared preparedTable
-	workers  workerPool
-	policy   policy
+	limits  Limits
+	workers workerPool
+	policy  policy
 
 	// completedSequence is the last batch that is known to be complete. batches holds those after it, of which
 	// the first sentCount are in runs.
@@ -100,7 +109,6 @@ type Scheduler struct {
 func New(limits Limits, completedSequence int64) *Scheduler {
 	return &Scheduler{
 		limits:            limits,
-		prepared:          newPreparedTable(),
 		workers:           newWorkerPool(limits.MaxWorkerCount),
 		policy:            newPolicy(limits),
 		completedSequence: completedSequence,
@@ -125,14 +133,12 @@ func (s *Scheduler) HasCapacity() bool {
 	return len(s.batches) <= MaxBatchCount-MaxBatchCount/8 && s.queuedSize <= maxQueuedSize
 }
 
-// SubmitPrepare adds a PREPARE, which precedes the next batch. Its transaction must be Absent.
-func (s *Scheduler) SubmitPrepare(lsn pg.LSN, gid string, changes Changes) {
-	prepare := &queuedPrepare{Changes: changes, sequence: s.getNextSequence()}
-	prepare.dependency = s.prepared.getDependency(gid, s.limits.MaxPreparedCount)
+// SubmitPrepare adds a PREPARE, which follows dependency and precedes the next batch.
+func (s *Scheduler) SubmitPrepare(lsn pg.LSN, dependency CommitIndex, changes Changes) {
+	prepare := &queuedPrepare{Changes: changes, LSN: lsn, dependency: dependency, sequence: s.getNextSequence()}
 	if count := len(changes.Dependencies); count > 0 {
 		prepare.dependency = max(prepare.dependency, changes.Dependencies[count-1].Index)
 	}
-	prepare.PreparedTransaction = s.prepared.addTransaction(PreparedTransaction{LSN: lsn, GID: gid, State: Waiting})
 	s.nextPrepares = append(s.nextPrepares, prepare)
 	s.waitingPrepares = append(s.waitingPrepares, prepare)
 }
@@ -141,9 +147,6 @@ func (s *Scheduler) SubmitPrepare(lsn pg.LSN, gid string, changes Changes) {
 func (s *Scheduler) SubmitBatch(batch Batch, now Microseconds) {
 	queued := &queuedBatch{Batch: batch, sequence: s.getNextSequence(), submitTime: now, prepares: s.nextPrepares}
 	s.nextPrepares = nil
-	for _, verdict := range batch.Verdicts {
-		s.prepared.addVerdict(s.prepared.byLSN[verdict.PrepareLSN], GetVerdictIndex(queued.sequence))
-	}
 	s.batches = append(s.batches, queued)
 	s.queuedSize += batch.Size
 	s.policy.recordSubmission(queued, len(s.batches), len(s.batches) >= MaxBatchCount/2 || s.queuedSize >= maxQueuedSize/2)
@@ -157,7 +160,7 @@ func (s *Scheduler) CompleteRun(worker WorkerID, now Microseconds) {
 	run := s.workers.takeOldestRun(worker)
 	for _, transaction := range run.prepared {
 		if transaction.State == Sent {
-			s.prepared.setState(transaction, Prepared)
+			transaction.State = Prepared
 		}
 	}
 	// A batch commits after all earlier ones, whose results may still be in transit.
@@ -174,11 +177,8 @@ func (s *Scheduler) completeOldestBatch(now Microseconds) {
 	s.completedSequence = batch.sequence
 	for _, prepare := range batch.prepares {
 		if prepare.State == Sent {
-			s.prepared.setState(prepare.PreparedTransaction, Prepared)
+			prepare.State = Prepared
 		}
-	}
-	for _, verdict := range batch.Verdicts {
-		s.prepared.completeVerdict(s.prepared.byLSN[verdict.PrepareLSN])
 	}
 	s.policy.recordCompletion(batch, now)
 	s.actions.Completed = append(s.actions.Completed, batch.Payload)

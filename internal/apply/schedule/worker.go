@@ -12,7 +12,7 @@ const (
 // runEffects is what the scheduler remembers of a run.
 type runEffects struct {
 	lastSequence      int64 // of its batches, or 0
-	prepared          []*PreparedTransaction
+	prepared          []*queuedPrepare
 	hasChainedPrepare bool
 }
 

@@ -10,15 +10,6 @@ import (
 	"pgfanout/internal/format/failure"
 )
 
-// Adopted is a row of pgfanout.adopted_transactions.
-type Adopted struct {
-	LSN          pg.LSN       // of the Prepare entry
-	Time         pg.Timestamp // of the Prepare entry
-	PublisherXID pg.XID
-	LocalXID     pg.XID
-	GID          string // on the subscriber; empty if the transaction has ended there
-}
-
 // ListAdopted returns the adopted transactions that await their verdicts, by prepare LSN.
 func (s *Store) ListAdopted(ctx context.Context) (map[pg.LSN]Adopted, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT prepare_lsn, prepare_time, publisher_xid, local_xid, coalesce(gid, '')

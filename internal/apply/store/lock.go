@@ -12,6 +12,7 @@ const (
 	lockBatchWake
 	lockKindBits  = 3
 	lockValueBits = 53
+	lockValueMask = 1<<lockValueBits - 1
 	// lsnAlignment is the alignment of WAL records, by which an LSN is divided to fit a lock key.
 	lsnAlignment = 8
 	// installLockKey serializes the creation of the schema and of subscription rows.
@@ -34,4 +35,8 @@ const (
 	advisoryLockCondition = `l.locktype = 'advisory' AND l.objsubid = 1
 		AND l.database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())`
 	lockKeyExpression = `(l.classid::int8 << 32 | l.objid::int8)`
+	lockTagExpression = `(l.locktype, l.database, l.relation, l.page, l.tuple, l.virtualxid, l.transactionid, l.classid, l.objid, l.objsubid)::text`
 )
+
+// MarkInDoubtSQL makes pgfanout.lock_partition_parent take no lock in the current transaction.
+const MarkInDoubtSQL = "SET LOCAL pgfanout.is_in_doubt = on"

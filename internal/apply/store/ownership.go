@@ -2,62 +2,118 @@ package store
 
 import (
 	"context"
-	"math"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 )
 
-// Identity distinguishes the transactions that different histories of the publisher prepared at one LSN.
-// It is 0 for a transaction that release 0.1 prepared.
-type Identity uint32
-
-// NewIdentity returns the identity of the transaction that the publisher prepared at prepareTime. It is never 0.
-func NewIdentity(prepareTime pg.Timestamp) Identity {
-	return Identity(uint64(prepareTime)%math.MaxInt32 + 1)
-}
-
-// OwnTransaction is a transaction that the subscription has prepared on the subscriber.
-type OwnTransaction struct {
-	GID      string
-	Identity Identity
-}
-
-// ownTransactionsSQL selects the prepared transactions whose prepare lock has a key between $1 and $2.
-//
-// Any application can take an advisory lock in that range, but only an applier writes pgfanout.markers. A
-// trigger in an applier's transaction can take further advisory locks, so the prepare lock is the one whose low
-// 32 bits the identity lock repeats, or else the one with the lowest value. A shared lock is that of another
-// transaction, whose verdict this one has awaited.
-const ownTransactionsSQL = `
-	WITH transactions AS MATERIALIZED (
-		SELECT max(gid) AS gid,
-			array_agg(` + lockKeyExpression + `) FILTER (WHERE locktype = 'advisory' AND objsubid = 1 AND mode = 'ExclusiveLock') AS keys,
-			array_agg(` + lockKeyExpression + `) FILTER (WHERE locktype = 'advisory' AND objsubid = 2) AS identity_keys
-		FROM pg_catalog.pg_locks l LEFT JOIN pg_catalog.pg_prepared_xacts p ON transaction = transactionid
-		WHERE pid IS NULL GROUP BY virtualtransaction
-		HAVING bool_or(p.database = pg_catalog.current_database())
-			AND bool_or(relation = 'pgfanout.markers'::regclass AND mode = 'RowExclusiveLock'))
-	SELECT key - $1, gid, identity FROM transactions, LATERAL (
-		SELECT key, coalesce((SELECT min(candidate & 4294967295) FROM unnest(identity_keys) candidate
-			WHERE (candidate >> 32) & 4294967295 = key & 4294967295), 0) AS identity
-		FROM unnest(keys) key WHERE (key >> $3) & $4 = ($1::int8 >> $3) & $4
-		ORDER BY identity DESC, key & ($2::int8 - $1) LIMIT 1) prepare_lock
-	WHERE key BETWEEN $1 AND $2`
-
 // ListOwnTransactions returns the subscription's prepared transactions, by prepare LSN.
-func (s *Store) ListOwnTransactions(ctx context.Context) (map[pg.LSN]OwnTransaction, error) {
-	rows, _ := s.Conn.Query(ctx, ownTransactionsSQL,
-		s.ID.getLockKey(lockPrepare, 0), s.ID.getLockKey(lockPrepare, 1<<lockValueBits-1), lockValueBits, 1<<lockKindBits-1)
-	transactions := map[pg.LSN]OwnTransaction{}
-	var value int64
-	var transaction OwnTransaction
-	_, err := pgx.ForEachRow(rows, []any{&value, &transaction.GID, &transaction.Identity}, func() error {
-		transactions[pg.LSN(value)*lsnAlignment] = transaction
+func (s *Store) ListOwnTransactions(ctx context.Context) (map[pg.LSN]order.OwnTransaction, error) {
+	holders, err := s.ID.listLockHolders(ctx, s.Conn, nil, "false")
+	transactions := make(map[pg.LSN]order.OwnTransaction, len(holders))
+	for lsn, holder := range holders {
+		transactions[lsn] = holder.OwnTransaction
+	}
+	return transactions, err
+}
+
+// lockHolder is a prepared transaction with some of its locks.
+type lockHolder struct {
+	order.OwnTransaction
+	xid                pg.XID
+	writesMarkers      bool
+	keys, identityKeys []int64 // of its advisory locks
+	selectedLocks      []lock
+}
+
+// preparedLocksSQL selects the locks that identify a prepared transaction, and those that meet a condition. The
+// planner has no statistics on pg_locks, and joins it in quadratic time, so the caller groups the rows.
+const preparedLocksSQL = `SELECT virtualtransaction, coalesce(transactionid, '0'), coalesce(` + lockKeyExpression + `, 0),
+		locktype = 'advisory' AND objsubid = 1 AND mode = 'ExclusiveLock', locktype = 'advisory' AND objsubid = 2,
+		writes_markers IS TRUE, CASE WHEN is_selected THEN ` + lockTagExpression + ` ELSE '' END, mode
+	FROM pg_catalog.pg_locks l, LATERAL (SELECT relation = 'pgfanout.markers'::regclass AND mode = 'RowExclusiveLock', %s) flags (writes_markers, is_selected)
+	WHERE pid IS NULL AND (locktype IN ('advisory', 'transactionid') OR writes_markers OR is_selected)`
+
+// listLockHolders returns the subscription's prepared transactions by prepare LSN, with their rows of pg_locks
+// that meet condition. Any application can take an advisory lock, but only an applier writes pgfanout.markers.
+func (id ID) listLockHolders(ctx context.Context, conn *pgx.Conn, adoptedLSNs map[pg.XID]pg.LSN, condition string, arguments ...any) (map[pg.LSN]*lockHolder, error) {
+	gids, err := readPreparedGIDs(ctx, conn)
+	if err != nil || len(gids) == 0 {
+		return nil, err
+	}
+	holders := map[string]*lockHolder{}
+	var virtualTransaction string
+	var xid pg.XID
+	var key int64
+	var isKey, isIdentityKey, writesMarkers bool
+	var selected lock
+	rows, _ := conn.Query(ctx, fmt.Sprintf(preparedLocksSQL, condition), arguments...)
+	_, err = pgx.ForEachRow(rows, []any{&virtualTransaction, &xid, &key, &isKey, &isIdentityKey, &writesMarkers, &selected.tag, &selected.mode}, func() error {
+		if holders[virtualTransaction] == nil {
+			holders[virtualTransaction] = &lockHolder{}
+		}
+		holder := holders[virtualTransaction]
+		switch _, isPreparedXID := gids[xid]; {
+		case isPreparedXID:
+			holder.xid = xid
+		case isKey:
+			holder.keys = append(holder.keys, key)
+		case isIdentityKey:
+			holder.identityKeys = append(holder.identityKeys, key)
+		case writesMarkers:
+			holder.writesMarkers = true
+		}
+		if selected.tag != "" {
+			holder.selectedLocks = append(holder.selectedLocks, selected)
+		}
 		return nil
 	})
-	return transactions, err
+	own := make(map[pg.LSN]*lockHolder, len(holders))
+	for _, holder := range holders {
+		key, identity := holder.findPrepareLock()
+		lsn := pg.LSN(key&lockValueMask) * lsnAlignment
+		if adoptedLSN, isAdopted := adoptedLSNs[holder.xid]; isAdopted {
+			own[adoptedLSN] = holder
+		} else if holder.xid != 0 && holder.writesMarkers && key == id.getPrepareLockKey(lsn) {
+			holder.OwnTransaction = order.OwnTransaction{GID: gids[holder.xid], Identity: identity}
+			own[lsn] = holder
+		}
+	}
+	return own, err
+}
+
+func readPreparedGIDs(ctx context.Context, conn *pgx.Conn) (map[pg.XID]string, error) {
+	gids := map[pg.XID]string{}
+	var xid pg.XID
+	var gid string
+	rows, _ := conn.Query(ctx, "SELECT transaction, gid FROM pg_catalog.pg_prepared_xacts WHERE database = pg_catalog.current_database()")
+	_, err := pgx.ForEachRow(rows, []any{&xid, &gid}, func() error {
+		gids[xid] = gid
+		return nil
+	})
+	return gids, err
+}
+
+// findPrepareLock returns the key of the prepare lock, or 0. A trigger in an applier's transaction can take further
+// advisory locks, so it is the one whose low 32 bits the identity lock repeats, or else the one with the lowest value.
+func (h *lockHolder) findPrepareLock() (lowestKey int64, identity order.Identity) {
+	for _, key := range h.keys {
+		if key>>lockValueBits&(1<<lockKindBits-1) != lockPrepare {
+			continue
+		}
+		for _, identityKey := range h.identityKeys {
+			if uint32(identityKey>>32) == uint32(key) {
+				return key, order.Identity(identityKey)
+			}
+		}
+		if lowestKey == 0 || key&lockValueMask < lowestKey&lockValueMask {
+			lowestKey = key
+		}
+	}
+	return lowestKey, 0
 }
 
 // ListPrepared returns the GIDs of the subscription's prepared transactions, by prepare LSN.

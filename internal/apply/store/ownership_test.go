@@ -5,6 +5,7 @@ import (
 	"maps"
 	"testing"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
@@ -43,7 +44,7 @@ func TestOnlyOwnTransactionsAreRolledBack(t *testing.T) {
 
 	actual, err := own.ListOwnTransactions(ctx)
 	topology.RequireNoError(t, err)
-	if expected := (map[pg.LSN]OwnTransaction{highLSN: {GID: "own", Identity: 7}, 2400: {GID: "version 1"}}); !maps.Equal(actual, expected) {
+	if expected := (map[pg.LSN]order.OwnTransaction{highLSN: {GID: "own", Identity: 7}, 2400: {GID: "version 1"}}); !maps.Equal(actual, expected) {
 		t.Errorf("own transactions: expected %v, actual %v", expected, actual)
 	}
 	_, err = own.RollBackPrepared(ctx, func(pg.LSN) bool { return true })

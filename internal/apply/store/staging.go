@@ -149,36 +149,6 @@ func (id ID) DropAllStaging(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// AddPendingCopy records that a table must be copied. A stream that is held for the table stays held.
-func (s *State) AddPendingCopy(added entry.PendingCopy) {
-	s.CopyTables = slices.Clone(s.CopyTables)
-	index := slices.IndexFunc(s.CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == added.Table })
-	if index < 0 {
-		s.CopyTables = append(s.CopyTables, added)
-		return
-	}
-	pending := &s.CopyTables[index]
-	if !pending.IsHeld() && added.Mode != entry.CopyModeWiden {
-		pending.Mode = added.Mode
-	}
-	if pending.LSN == 0 {
-		pending.LSN = added.LSN
-	}
-	pending.IsRequested = pending.IsRequested || added.IsRequested
-}
-
-// HoldForRequestedCopies holds the stream for the copies that an operator has requested, and reports whether
-// that has changed the state.
-func (s *State) HoldForRequestedCopies() (hasChanged bool) {
-	for _, pending := range s.CopyTables {
-		if pending.IsRequested && !pending.IsHeld() {
-			s.AddPendingCopy(entry.PendingCopy{Table: pending.Table, Mode: entry.CopyModeHold})
-			hasChanged = true
-		}
-	}
-	return hasChanged
-}
-
 // ListExclusivePrepares returns the prepare LSNs of the subscription's transactions that keep a table from being read.
 func (s *Store) ListExclusivePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
 	prepared, err := s.ListPrepared(ctx)

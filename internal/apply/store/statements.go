@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
 )
@@ -26,7 +27,7 @@ func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record, wa
 
 // QueueMarker queues a statement that gives a transaction that is to be prepared its marker, its prepare lock
 // and its identity lock. CASE takes wakeLock first, as pgfanout.await_prepare requires.
-func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN, identity Identity, wakeLock WakeLock) {
+func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN, identity order.Identity, wakeLock WakeLock) {
 	key := id.getPrepareLockKey(lsn)
 	conn.Queue(`INSERT INTO pgfanout.markers SELECT $1::int8, $2::int8 WHERE CASE WHEN `+takeWakeLockSQL+`
 		THEN pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL

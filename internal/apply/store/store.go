@@ -11,7 +11,7 @@
 //
 // Advisory locks have the key
 //
-//	subscription ID (7 bits) | kind (2 bits) | value (54 bits)
+//	subscription ID (7 bits) | kind (3 bits) | value (53 bits)
 //
 // Every connection of an applier shares the fence lock with value 0, and the one that read the state
 // holds one with a random value. A batch holds the lock of its sequence number, and a prepared
@@ -53,9 +53,6 @@ type Store struct {
 	// MayReplaceRows permits the initial copy to delete existing rows.
 	MayReplaceRows bool
 	IsDropped      bool
-	// RecoveredSequence is the Sequence that an earlier Recover returned. That record is complete and
-	// durable, so Recover writes nothing while it is the last one.
-	RecoveredSequence int64
 
 	formatVersion  int
 	sessionLockKey int64 // set by StartSession

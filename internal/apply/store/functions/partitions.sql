@@ -1,11 +1,9 @@
 -- ATTACH PARTITION does not block readers. One that plans before its commit and takes its snapshot afterwards
 -- would see the transaction without the new partition's rows, so this takes the lock of CREATE TABLE ... PARTITION OF.
--- It cannot wait for a prepared transaction, whose verdict is later in the stream.
+-- A transaction that is in doubt would block readers and the stream with it, and is prepared again at its verdict.
 CREATE OR REPLACE FUNCTION pgfanout.lock_partition_parent(parent regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM FROM pg_catalog.pg_locks WHERE locktype = 'relation' AND relation = parent AND pid IS NULL
-        AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database());
-    IF NOT FOUND THEN
+    IF pg_catalog.current_setting('pgfanout.is_in_doubt', true) IS DISTINCT FROM 'on' THEN
         EXECUTE pg_catalog.format('LOCK ONLY %s', parent);
     END IF;
 END $$;

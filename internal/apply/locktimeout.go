@@ -1,0 +1,84 @@
+package apply
+
+import (
+	"slices"
+	"time"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	minLockTimeout = 250 * time.Millisecond
+	maxLockTimeout = 8 * time.Second
+	// lockRetryDelay is the time for which the queries that were queued run before the next attempt.
+	lockRetryDelay = time.Second
+)
+
+// lockTimeoutError ends a session whose lock request has made other processes wait.
+type lockTimeoutError struct {
+	cause    *failure.Error
+	lsn      pg.LSN        // the applied position
+	duration time.Duration // of all attempts at that position
+}
+
+func (e *lockTimeoutError) Error() string { return e.cause.Error() }
+
+// toStop returns the error to report until the position advances.
+func (e *lockTimeoutError) toStop() *stopError {
+	return &stopError{state: protocol.StateBlocked, lsn: e.lsn, isAtEntry: true, text: e.Error(), cause: e.cause}
+}
+
+// lockTimeoutPolicy limits the time for which queries queue behind DDL or TRUNCATE that waits for another
+// process. Unlike lock_timeout, it lets a request keep its position while it delays nobody.
+//
+// No timeout passes one long query, so it stays short while a holder remains from the previous attempt. Queries
+// that overlap each other are passed only by a timeout above their duration, so otherwise it doubles.
+type lockTimeoutPolicy struct {
+	getAppliedLSN func() pg.LSN
+
+	// The other fields describe the attempts at lsn.
+	lsn       pg.LSN
+	startTime time.Time
+	timeout   time.Duration
+	holders   []string // at the last timeout
+}
+
+// checkWaits returns nil unless the session must release its locks. sessionPIDs has all of its backends.
+func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *lockTimeoutError {
+	if lsn := p.getAppliedLSN(); lsn != p.lsn || p.timeout == 0 {
+		*p = lockTimeoutPolicy{getAppliedLSN: p.getAppliedLSN, lsn: lsn, timeout: minLockTimeout}
+	}
+	wait := graph.findExternalWait(minLockTimeout)
+	if wait == nil || len(wait.Holders) == 0 {
+		return nil
+	}
+	hasSameHolder := slices.ContainsFunc(wait.Holders, func(holder string) bool { return slices.Contains(p.holders, holder) })
+	timeout := p.timeout
+	if hasSameHolder {
+		timeout = minLockTimeout
+	}
+	if wait.Duration < timeout || !graph.delaysOthers(sessionPIDs, timeout) {
+		return nil
+	}
+	if p.startTime.IsZero() {
+		p.startTime = time.Now().Add(-wait.Duration)
+	}
+	if !hasSameHolder {
+		p.timeout = min(2*p.timeout, maxLockTimeout)
+		p.holders = wait.Holders
+	}
+	return &lockTimeoutError{cause: graph.describeWait(wait), lsn: p.lsn, duration: time.Since(p.startTime)}
+}
+
+// delaysOthers reports whether a process outside sessionPIDs has waited for minDuration for a table that an own
+// backend has locked or requested.
+func (g *waitGraph) delaysOthers(sessionPIDs []int64, minDuration time.Duration) bool {
+	for pid, wait := range g.waits {
+		if wait.IsForTable() && wait.Duration >= minDuration && !slices.Contains(sessionPIDs, pid) && slices.ContainsFunc(wait.BlockingPIDs, g.isOwn) {
+			return true
+		}
+	}
+	return false
+}

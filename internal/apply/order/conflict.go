@@ -1,0 +1,154 @@
+package order
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+// An entry that waits for a prepared transaction would wait forever, since the verdict is later in the stream.
+// The wait ends the session, and the next one does one of the following. Each keeps P3.
+//
+//   - If the transaction ran ahead of the entry, it is rolled back.
+//   - If the entry commits DDL, the transaction is released and withheld: the session applies only that entry. The
+//     session after it begins by preparing the transaction again.
+//   - Otherwise the transaction is contended, and so is the entry if it is a PREPARE. Every later change can
+//     have the same conflict. The subscription stops until the relay has a verdict, and then defers that transaction.
+
+// maxSelectiveAttemptCount is the number of attempts at DDL after which all prepared transactions are released,
+// instead of those that have blocked it so far.
+const maxSelectiveAttemptCount = 3
+
+// Memory is what a session passes to the next one of its process. Its loss costs only repeated attempts.
+type Memory struct {
+	recoveredSequence int64 // see SettleVerdicts
+	// hasStopped and blockingLSNs are instructions for the next Recover.
+	hasStopped   bool
+	blockingLSNs []pg.LSN
+
+	// ddl is the only entry that may commit while released transactions are withheld, unless its Kind is 0.
+	ddl             entry.Header
+	ddlAttemptCount int
+	// dueVerdict is a verdict at the position whose transaction must be prepared first, unless its Kind is 0.
+	dueVerdict     entry.Header
+	isContended    map[pg.LSN]bool // by prepare LSN
+	wasCopyBlocked bool
+}
+
+// pruneMemory removes what the recovered state has outdated.
+func (s *Sequencer) pruneMemory() {
+	m := s.memory
+	if m.ddl.EndLSN <= s.position.LSN || s.settings.IsHeld() {
+		m.ddl = entry.Header{}
+	}
+	if m.dueVerdict.EndLSN <= s.position.LSN {
+		m.dueVerdict = entry.Header{}
+	}
+	m.wasCopyBlocked = m.wasCopyBlocked && s.settings.NeedsCopy()
+	maps.DeleteFunc(m.isContended, func(lsn pg.LSN, _ bool) bool { return lsn < s.position.LSN && s.table.byLSN[lsn] == nil })
+}
+
+func (s *Sequencer) isWithholding() bool { return s.memory.ddl.Kind != 0 }
+
+func (s *Sequencer) isWithheld(t *transaction) bool {
+	return t.recorded == released && s.isWithholding() && !s.isDue(t.LSN)
+}
+
+func (s *Sequencer) isDue(prepareLSN pg.LSN) bool {
+	return prepareLSN == s.memory.dueVerdict.PrepareLSN
+}
+
+// requireWithheldPrepares returns ErrRestart unless the current entry, which is new, may precede the withheld PREPAREs.
+func (s *Sequencer) requireWithheldPrepares() error {
+	if ddl := &s.memory.ddl; s.isWithholding() && s.header != *ddl && (s.header.Kind != entry.Heartbeat || s.header.EndLSN > ddl.LSN) {
+		*ddl = entry.Header{}
+		return ErrRestart
+	}
+	return nil
+}
+
+// resolveConflict returns ErrRestart if the next session can avoid the current entry's conflict, or else its cause.
+func (s *Sequencer) resolveConflict(conflict *LockConflict) error {
+	m := s.memory
+	switch {
+	case slices.ContainsFunc(conflict.BlockingLSNs, func(lsn pg.LSN) bool { return s.table.getTransaction(lsn).isAhead() }):
+		m.blockingLSNs = s.table.listLSNs((*transaction).isAhead)
+	case s.header.Kind == entry.Copy && !m.wasCopyBlocked:
+		m.wasCopyBlocked = true
+	case s.header.Kind == entry.Commit && conflict.HasDDL:
+		s.withholdPrepares(s.header, conflict.BlockingLSNs)
+	case s.header.Kind == entry.Prepare && conflict.HasDDL && s.isDue(s.header.LSN):
+		s.withholdPrepares(m.dueVerdict, conflict.BlockingLSNs)
+	case s.header.Kind == entry.Copy || !s.addContended(conflict.BlockingLSNs):
+		return conflict.Cause
+	}
+	return ErrRestart
+}
+
+func (s *Sequencer) withholdPrepares(ddl entry.Header, blockingLSNs []pg.LSN) {
+	m := s.memory
+	if m.ddl != ddl {
+		m.ddl = ddl
+		m.ddlAttemptCount = 0
+	}
+	m.blockingLSNs = blockingLSNs
+	if m.ddlAttemptCount++; m.ddlAttemptCount >= maxSelectiveAttemptCount {
+		m.blockingLSNs = s.table.listLSNs((*transaction).isPending)
+	}
+}
+
+// addContended reports whether the next session may be able to defer a transaction that this one did not.
+func (s *Sequencer) addContended(blockingLSNs []pg.LSN) (hasChanged bool) {
+	m := s.memory
+	if m.isContended == nil {
+		m.isContended = map[pg.LSN]bool{}
+	}
+	lsns := slices.DeleteFunc(slices.Clone(blockingLSNs), func(lsn pg.LSN) bool { return lsn == s.header.PrepareLSN })
+	// A crash of the subscriber can have moved the position back from the verdict.
+	if slices.ContainsFunc(lsns, s.isDue) {
+		m.dueVerdict = entry.Header{}
+		hasChanged = true
+	}
+	if s.header.Kind == entry.Prepare {
+		lsns = append(lsns, s.header.LSN)
+	}
+	for _, lsn := range lsns {
+		hasChanged = hasChanged || !m.isContended[lsn]
+		m.isContended[lsn] = true
+	}
+	return hasChanged
+}
+
+// deferContended rolls back the contended transactions whose verdicts the relay has.
+func (s *Sequencer) deferContended() error {
+	s.resolvedLSNs = slices.DeleteFunc(slices.Sorted(slices.Values(s.session.ResolvedLSNs)), s.isDue)
+	return s.rollBackPrepares(s.resolvedLSNs, deferred)
+}
+
+// requireLockedParents returns ErrRestart if the transaction of the current CommitPrepared entry must be prepared
+// again, with the locks that it did not take while it was in doubt.
+func (s *Sequencer) requireLockedParents() error {
+	lsn := s.header.PrepareLSN
+	if s.table.getTransaction(lsn).recorded != tracked || s.lockedLSN == lsn {
+		return nil
+	}
+	return s.options.RunWithTimeout(func(ctx context.Context) error {
+		if isUnlocked, err := s.options.Store.HasUnlockedParent(ctx, lsn); !isUnlocked {
+			return err
+		}
+		s.memory.dueVerdict = s.header
+		s.memory.blockingLSNs = []pg.LSN{lsn}
+		return ErrRestart
+	})
+}
+
+// ShouldRetryStop reports whether the next session may avoid the stop that has ended this one: by a copy that an
+// operator has requested, or without the transactions that were prepared ahead.
+func (s *Sequencer) ShouldRetryStop() bool {
+	settings := s.settings
+	s.memory.hasStopped = settings.HoldForRequestedCopies() || len(s.table.listLSNs((*transaction).isAhead)) > 0
+	return s.memory.hasStopped
+}

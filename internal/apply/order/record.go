@@ -1,0 +1,187 @@
+package order
+
+import (
+	"cmp"
+
+	"pgfanout/internal/apply/schedule"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+// DefaultCompactionInterval is the default of Options.CompactionInterval.
+const DefaultCompactionInterval = 16 * schedule.MaxBatchCount
+
+// Batch is what one commit adds to the stored state and to the progress.
+type Batch struct {
+	Sequence int64
+	StartLSN pg.LSN // the position before the batch
+	Record   Record
+	// VerdictGIDs has the GID of each of Record.Verdicts.
+	VerdictGIDs []string
+	// ReplayedVerdict is the verdict's entry if that is replayed alone, so that its failure is a conflict.
+	ReplayedVerdict *entry.Header
+	// Obsolete may be deleted once the batch is complete, unless its EndSequence is 0.
+	Obsolete Cleanup
+	Progress
+}
+
+// Progress is what a batch adds to an applier's report besides its record.
+type Progress struct {
+	Time             pg.Timestamp // of the last entry
+	TransactionCount int64
+	// ResumeLSN is a position below every PREPARE that is unresolved after the batch, or 0 if unknown.
+	// Without two_phase, the relay needs the log from there.
+	ResumeLSN pg.LSN
+}
+
+// Cleanup is the records from FirstSequence up to but excluding the complete record EndSequence.
+type Cleanup struct {
+	FirstSequence, EndSequence int64
+	PrepareLSNs                []int64 // of the transactions that were committed in the range
+}
+
+// recordBuilder holds the state after all entries read so far, and builds the record of each batch.
+type recordBuilder struct {
+	table    preparedTable
+	settings Settings // without PreparesToResend, which table has
+	sequence int64    // of the last record
+	position pg.Position
+
+	// hasChanges reports that entries have arrived since the last record, whose verdicts end at startLSN.
+	hasChanges bool
+	startLSN   pg.LSN
+	progress   Progress
+
+	compactionInterval int
+	// current and previous describe the records since the last compaction and since the one before.
+	current, previous Cleanup
+}
+
+func newRecordBuilder(state *State, compactionInterval int) recordBuilder {
+	b := recordBuilder{
+		table: newPreparedTable(), settings: state.Settings, sequence: state.Sequence, position: state.Position, startLSN: state.Position.LSN,
+		compactionInterval: cmp.Or(compactionInterval, DefaultCompactionInterval), current: Cleanup{FirstSequence: state.Sequence},
+	}
+	b.settings.PreparesToResend = nil
+	for _, lsn := range state.PreparesToResend {
+		b.table.putTransaction(&transaction{Prepared: Prepared{LSN: lsn}, recorded: released})
+	}
+	for lsn := range state.Deferred {
+		b.table.putTransaction(&transaction{Prepared: Prepared{LSN: lsn}, recorded: deferred})
+	}
+	for _, stored := range state.Prepared {
+		b.table.setActual(&transaction{Prepared: stored, recorded: tracked}, prepared)
+	}
+	return b
+}
+
+// GetState returns a copy of the state after all entries read so far.
+func (b *recordBuilder) GetState() *State {
+	state := &State{Settings: b.settings, Sequence: b.sequence, Position: b.position, Prepared: make(map[pg.LSN]Prepared, b.table.preparedCount)}
+	state.PreparesToResend = b.table.listLSNs(func(t *transaction) bool { return t.recorded == released })
+	for lsn, t := range b.table.byLSN {
+		switch t.recorded {
+		case tracked:
+			state.Prepared[lsn] = t.Prepared
+		case deferred:
+			state.addDeferred(lsn)
+		}
+	}
+	return state
+}
+
+// GetSettings returns the settings without PreparesToResend. The caller must not modify their slices.
+func (b *recordBuilder) GetSettings() Settings { return b.settings }
+
+// SetSettings changes the settings other than PreparesToResend with the next record.
+func (b *recordBuilder) SetSettings(settings Settings) {
+	b.settings = settings
+	b.settings.PreparesToResend = nil
+	b.table.needsCompleteRecord = true
+}
+
+// AddPendingCopy records a copy with the next record.
+func (b *recordBuilder) AddPendingCopy(pending entry.PendingCopy) {
+	b.settings.AddPendingCopy(pending)
+	b.table.needsCompleteRecord = true
+}
+
+// advancePosition moves the position past an entry, unless that is a PREPARE that is sent again. A copy at
+// the position itself moves the anchor.
+func (b *recordBuilder) advancePosition(header *entry.Header) {
+	if header.EndLSN > b.position.LSN || header.Kind == entry.Copy {
+		b.position = header.GetEndPosition(b.position)
+		b.progress.Time = header.Time
+		b.hasChanges = true
+	}
+}
+
+// addEntry records an entry that is applied, other than the verdict of a tracked transaction.
+func (b *recordBuilder) addEntry(header *entry.Header) {
+	switch header.Kind {
+	case entry.Commit:
+		b.progress.TransactionCount++
+		b.removeTransaction(header.PrepareLSN)
+	case entry.RollbackPrepared:
+		b.removeTransaction(header.PrepareLSN)
+	case entry.Prepare:
+		t := b.table.getTransaction(header.LSN)
+		t.Prepared = Prepared{LSN: header.LSN, GID: header.GID, Time: header.Time}
+		b.table.setRecorded(t, tracked)
+		b.table.setActual(t, prepared)
+		b.hasChanges = true
+	case entry.Heartbeat, entry.Copy:
+		b.progress.ResumeLSN = cmp.Or(header.PrepareLSN, header.EndLSN)
+	}
+	b.advancePosition(header)
+}
+
+// removeTransaction records that a transaction, if there is one at lsn, needs no PREPARE or verdict.
+func (b *recordBuilder) removeTransaction(lsn pg.LSN) {
+	if lsn == 0 {
+		return
+	}
+	if t := b.table.byLSN[lsn]; t != nil && t.recorded != unrecorded {
+		b.table.setRecorded(t, unrecorded)
+		b.hasChanges = true
+	}
+}
+
+// finishRecord returns the next batch.
+func (b *recordBuilder) finishRecord() *Batch {
+	b.sequence++
+	batch := &Batch{Sequence: b.sequence, StartLSN: b.startLSN, Record: b.table.changes, Progress: b.progress}
+	batch.Record.Position = b.position
+	// The records of one further interval remain, since running batches wait for them.
+	isCompaction := b.sequence-b.current.FirstSequence >= int64(max(b.compactionInterval, len(b.table.byLSN)))
+	if isCompaction {
+		batch.Obsolete = b.previous
+		b.previous = b.current
+		b.previous.EndSequence = b.sequence
+		b.current = Cleanup{FirstSequence: b.sequence}
+	}
+	if isCompaction || b.table.needsCompleteRecord {
+		batch.Record = *b.GetState().ToRecord()
+	}
+	b.table.changes = Record{}
+	b.table.needsCompleteRecord = false
+	b.progress.TransactionCount = 0
+	b.startLSN = b.position.LSN
+	b.hasChanges = false
+	return batch
+}
+
+// addVerdict announces a verdict in the last record. No other entry may have been added since finishRecord.
+func (b *recordBuilder) addVerdict(last *Batch, header *entry.Header, t *transaction) {
+	b.position = header.GetEndPosition(b.position)
+	b.startLSN = b.position.LSN
+	b.table.addVerdict(t, schedule.GetVerdictIndex(last.Sequence))
+	verdict := Verdict{PrepareLSN: t.LSN, IsCommit: header.Kind == entry.CommitPrepared, Position: b.position}
+	last.Record.Verdicts = append(last.Record.Verdicts, verdict)
+	last.VerdictGIDs = append(last.VerdictGIDs, t.GID)
+	last.Time = header.Time
+	if verdict.IsCommit {
+		last.TransactionCount++
+		b.current.PrepareLSNs = append(b.current.PrepareLSNs, int64(t.LSN))
+	}
+}

@@ -1,0 +1,160 @@
+package order
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+)
+
+// SettleVerdicts runs the verdicts that the last record announces. It returns the resulting state and the
+// transactions that remain prepared. The store must be fenced. The record recoveredSequence is known to be
+// complete and durable, so nothing is written while it is the last one.
+func SettleVerdicts(ctx context.Context, store Store, recoveredSequence int64) (*State, map[pg.LSN]OwnTransaction, error) {
+	state, verdicts, err := store.LoadState(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	own, err := store.ListOwnTransactions(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var committedLSNs []pg.LSN
+	if len(verdicts) > 0 {
+		if committedLSNs, err = store.ListCommitted(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, verdict := range verdicts {
+		if pending, isPrepared := own[verdict.PrepareLSN]; isPrepared {
+			if err = store.EndPrepared(ctx, pending.GID, verdict.IsCommit); err != nil {
+				return nil, nil, err
+			}
+			delete(own, verdict.PrepareLSN)
+		} else if slices.Contains(committedLSNs, verdict.PrepareLSN) != verdict.IsCommit {
+			break // An operator has chosen the other outcome. The verdict arrives again, and is a conflict.
+		}
+		state.ApplyVerdicts(verdict)
+	}
+	if state.Generation != 0 && state.Sequence != recoveredSequence {
+		err = store.ReplaceState(ctx, state)
+	}
+	return state, own, err
+}
+
+// Recover returns the Sequencer of a new session. The earlier sessions must be fenced.
+func Recover(ctx context.Context, options Options) (*Sequencer, error) {
+	memory := options.Memory
+	state, own, err := SettleVerdicts(ctx, options.Store, memory.recoveredSequence)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sequencer{options: options, memory: memory, recordBuilder: newRecordBuilder(state, options.CompactionInterval)}
+	if err = s.loadActualStates(ctx, own); err != nil {
+		return nil, err
+	}
+	if memory.hasStopped && s.settings.HoldForRequestedCopies() {
+		s.table.needsCompleteRecord = true
+	}
+	s.pruneMemory()
+	// A change that precedes their verdicts may wait behind that DDL, or be stopped until it has run.
+	releasedLSNs, err := options.Store.ListBlockingDDL(ctx)
+	if err != nil {
+		return nil, err
+	}
+	releasedLSNs = append(releasedLSNs, memory.blockingLSNs...)
+	if memory.hasStopped || state.Generation == 0 || len(releasedLSNs) > 0 {
+		releasedLSNs = append(releasedLSNs, s.table.listLSNs((*transaction).isAhead)...)
+	}
+	isInterrupted := func(t *transaction) bool { return t.actual == adopted && t.recorded != unrecorded }
+	if err = s.rollBackPrepares(append(releasedLSNs, s.table.listLSNs(isInterrupted)...), released); err != nil {
+		return nil, err
+	}
+	memory.hasStopped = false
+	memory.blockingLSNs = nil
+	memory.recoveredSequence = s.sequence
+	s.aheadLSNs = s.table.listLSNs((*transaction).isAhead)
+	for _, t := range s.table.byLSN {
+		t.isRequested = t.recorded == deferred || t.recorded == released && !s.isWithheld(t)
+	}
+	return s, nil
+}
+
+func (s *Sequencer) loadActualStates(ctx context.Context, own map[pg.LSN]OwnTransaction) error {
+	committedLSNs, err := s.options.Store.ListCommitted(ctx)
+	if err != nil {
+		return err
+	}
+	for _, lsn := range committedLSNs {
+		s.table.setActual(s.table.getTransaction(lsn), externallyCommitted)
+	}
+	for lsn, pending := range own {
+		t := s.table.getTransaction(lsn)
+		t.GID = pending.GID
+		t.identity = pending.Identity
+		s.table.setActual(t, prepared)
+	}
+	adoptions, err := s.options.Store.ListAdopted(ctx)
+	for lsn, adoption := range adoptions {
+		t := s.table.getTransaction(lsn)
+		t.adoption = &adoption
+		s.table.setActual(t, adopted)
+	}
+	return err
+}
+
+// ListAdopted returns the adopted transactions that await their verdicts, by prepare LSN.
+func (s *Sequencer) ListAdopted() map[pg.LSN]Adopted {
+	adoptions := map[pg.LSN]Adopted{}
+	for lsn, t := range s.table.byLSN {
+		if t.actual == adopted {
+			adoptions[lsn] = *t.adoption
+		}
+	}
+	return adoptions
+}
+
+// Request is what the relay must know about the prepared transactions. Each list has prepare LSNs.
+type Request struct {
+	// ResentLSNs has the entries with which the stream begins, and AwaitedLSNs the others whose verdicts it needs.
+	ResentLSNs, AwaitedLSNs []pg.LSN
+	// SkippedLSNs has the entries that must not be prepared after a copy.
+	SkippedLSNs []pg.LSN
+	// ContendedLSNs has the entries from which Session.ResolvedLSNs is selected.
+	ContendedLSNs []pg.LSN
+}
+
+// GetRequest must precede Start.
+func (s *Sequencer) GetRequest() Request {
+	request := Request{
+		ResentLSNs:    s.table.listLSNs(func(t *transaction) bool { return t.isRequested }),
+		AwaitedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.isPending() || s.isWithheld(t) }),
+		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted }),
+		ContendedLSNs: slices.Sorted(maps.Keys(s.memory.isContended)),
+	}
+	if s.options.SkipLSN != 0 {
+		request.SkippedLSNs = append(request.SkippedLSNs, s.options.SkipLSN)
+	}
+	return request
+}
+
+// RewindPosition moves the position back over heartbeats of a history that a failover has erased, and returns
+// ErrRestart. It must precede Start.
+func (s *Sequencer) RewindPosition(lsn pg.LSN) error {
+	anchor := s.position.GetAnchor()
+	if lsn < anchor.LSN || lsn >= s.position.LSN {
+		return fmt.Errorf("the relay requested a rewind to %s, expected at least %s and less than %s", lsn, anchor.LSN, s.position.LSN)
+	}
+	// The transactions that were prepared ahead are of the erased history too.
+	if err := s.rollBackPrepares(s.aheadLSNs, released); err != nil {
+		return err
+	}
+	s.position.Timeline = anchor.Timeline
+	s.position.LSN = lsn
+	if err := s.StoreState(); err != nil {
+		return err
+	}
+	return ErrRestart
+}

@@ -1,0 +1,114 @@
+package order
+
+import (
+	"context"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+)
+
+// rollBackPrepares is the only way in which a transaction ends without its verdict. Those that are pending are
+// first durably recorded in state next, so that they are sent again. No batch may be incomplete if there is one.
+func (s *Sequencer) rollBackPrepares(lsns []pg.LSN, next recordedState) error {
+	pendingCount := 0
+	for _, lsn := range lsns {
+		if t := s.table.getTransaction(lsn); t.recorded == tracked || t.actual == adopted && t.recorded == unrecorded {
+			s.table.setRecorded(t, next)
+			pendingCount++
+		}
+	}
+	if pendingCount > 0 || s.session == nil && s.table.needsCompleteRecord {
+		if err := s.StoreState(); err != nil {
+			return err
+		}
+	}
+	if pendingCount > 0 {
+		s.options.OnRollback(pendingCount)
+	}
+	isSelected := map[pg.LSN]bool{}
+	for _, lsn := range lsns {
+		switch t := s.table.getTransaction(lsn); t.actual {
+		case prepared:
+			isSelected[lsn] = true
+			s.table.setActual(t, absent)
+		case adopted:
+			if err := s.endAdopted(t, false, false); err != nil {
+				return err
+			}
+		}
+	}
+	if len(isSelected) == 0 {
+		return nil
+	}
+	return s.options.RunWithTimeout(func(ctx context.Context) error {
+		_, err := s.options.Store.RollBackPrepared(ctx, func(lsn pg.LSN) bool { return isSelected[lsn] })
+		return err
+	})
+}
+
+// endAdopted accepts with isSkipped that an operator has chosen the other outcome.
+func (s *Sequencer) endAdopted(t *transaction, isCommit, isSkipped bool) error {
+	err := s.options.RunWithTimeout(func(ctx context.Context) error {
+		err := s.options.Store.EndAdopted(ctx, *t.adoption, isCommit)
+		if isSkipped && failure.HasCode(err, failure.CodeConflict) {
+			return s.options.Store.DeleteAdopted(ctx, t.LSN)
+		}
+		return err
+	})
+	if err == nil {
+		s.table.setActual(t, absent)
+		s.options.OnAdoptedEnd(t.LSN)
+	}
+	return err
+}
+
+// StoreState commits the changes of the state at once, with the position before the current entry. No batch may
+// be incomplete.
+func (s *Sequencer) StoreState() error {
+	s.table.needsCompleteRecord = true
+	batch := s.finishRecord()
+	err := s.options.RunWithTimeout(func(ctx context.Context) error {
+		return s.options.Store.InsertRecord(ctx, batch.Sequence, &batch.Record)
+	})
+	if err != nil {
+		s.isAborted = true
+	} else if s.session != nil {
+		s.session.Batcher.AddCommittedBatch(batch)
+	}
+	return err
+}
+
+// ReleasePrepares rolls back the given transactions, and those that are prepared ahead. Each is prepared again,
+// unless a Copy entry commits its outcome. No other entry may follow in the session.
+func (s *Sequencer) ReleasePrepares(lsns []pg.LSN) error {
+	return s.rollBackPrepares(slices.Concat(lsns, s.table.listLSNs((*transaction).isAhead)), released)
+}
+
+// RollBackPreparesForCopy rolls back the transactions that the current Copy entry resolves or changes, or all if
+// an earlier attempt has waited for one. It returns the ascending LSNs of those to prepare after the copy.
+func (s *Sequencer) RollBackPreparesForCopy(unresolved []entry.UnresolvedPrepare) ([]pg.LSN, error) {
+	isKept := map[pg.LSN]bool{}
+	s.resentAfterCopy = nil
+	for _, prepare := range unresolved {
+		switch t := s.table.getTransaction(prepare.LSN); {
+		case t.isPending() && prepare.Effect != entry.PrepareChanged && !s.memory.wasCopyBlocked:
+			isKept[t.LSN] = true
+		case t.isPending(), prepare.Effect != entry.PrepareUnaffected, t.recorded == deferred && !t.isRequested:
+			s.resentAfterCopy = append(s.resentAfterCopy, t.LSN)
+		}
+	}
+	return s.resentAfterCopy, s.ReleasePrepares(s.table.listLSNs(func(t *transaction) bool { return t.isPending() && !isKept[t.LSN] }))
+}
+
+// recordCopy leaves unprepared only the transactions whose outcome the current Copy entry lacks.
+func (s *Sequencer) recordCopy() {
+	for _, lsn := range s.table.listLSNs(func(t *transaction) bool { return t.recorded != tracked }) {
+		s.removeTransaction(lsn)
+	}
+	for _, lsn := range s.resentAfterCopy {
+		s.table.setRecorded(s.table.getTransaction(lsn), released)
+	}
+	s.table.needsCompleteRecord = true
+}

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// StatementLockTypes lists, as SQL, the types of the locks that are released within a statement.
+const StatementLockTypes = "('extend', 'page', 'spectoken')"
+
+// lockMode is a value of pg_locks.mode.
+type lockMode string
+
+// lockConflicts is the table "Conflicting Lock Modes" of PostgreSQL's manual. Its columns are in the order of its rows.
+var lockConflicts = []struct {
+	mode      lockMode
+	conflicts string
+}{
+	{"AccessShareLock", ".......X"},
+	{"RowShareLock", "......XX"},
+	{"RowExclusiveLock", "....XXXX"},
+	{"ShareUpdateExclusiveLock", "...XXXXX"},
+	{"ShareLock", "..XX.XXX"},
+	{"ShareRowExclusiveLock", "..XXXXXX"},
+	{"ExclusiveLock", ".XXXXXXX"},
+	{"AccessExclusiveLock", "XXXXXXXX"},
+}
+
+func (m lockMode) conflictsWith(other lockMode) bool {
+	for _, row := range lockConflicts {
+		for index, column := range lockConflicts {
+			if row.mode == m && column.mode == other {
+				return row.conflicts[index] == 'X'
+			}
+		}
+	}
+	return false
+}
+
+// lock is a lock that is held or awaited.
+type lock struct {
+	tag  string // identifies the object
+	mode lockMode
+}
+
+// LockWait is a backend's wait for a lock.
+type LockWait struct {
+	PID      int64
+	Duration time.Duration
+	// BlockingPIDs has the holders of the lock and the waiters that precede this one. A prepared transaction has PID 0.
+	BlockingPIDs []int64
+	// Holders has the virtual transaction IDs of the lock's other holders.
+	Holders []string
+	// Table is the table whose lock or row is awaited, if that is known.
+	Table schema.TableName
+	// AutovacuumDelay is the time after which the server cancels the only holder, or 0 unless that is autovacuum.
+	AutovacuumDelay time.Duration
+
+	// BlockingLSNs has the subscription's prepared transactions that hold the lock in a conflicting mode.
+	BlockingLSNs []pg.LSN
+	// IsOrdering reports a lock with which the subscription orders its transactions.
+	IsOrdering bool
+
+	lock
+	lockType    string
+	advisoryKey int64
+}
+
+// IsForTable reports whether the lock is that of a table or an index.
+func (w *LockWait) IsForTable() bool { return w.lockType == "relation" }
+
+const lockWaitsSQL = `
+	WITH locks AS MATERIALIZED (SELECT *, ` + lockTagExpression + ` AS tag FROM pg_catalog.pg_locks l
+		WHERE pid IS NOT NULL AND locktype NOT IN ` + StatementLockTypes + `)
+	SELECT pid, coalesce(pg_catalog.clock_timestamp() - waitstart, '0'), blocking_pids,
+		ARRAY(SELECT virtualtransaction FROM locks WHERE tag = l.tag AND granted AND pid <> l.pid),
+		coalesce((SELECT pg_catalog.json_build_object('namespace', nspname, 'name', relname)
+			FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+			WHERE c.oid = coalesce(l.relation, (SELECT relation FROM locks WHERE pid = l.pid AND locktype = 'tuple' LIMIT 1))), '{}'),
+		CASE WHEN blocking_pids <@ ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity WHERE usesysid IS NULL)
+			THEN pg_catalog.current_setting('deadlock_timeout') ELSE '0' END::interval,
+		tag, mode, locktype, CASE WHEN ` + advisoryLockCondition + ` THEN ` + lockKeyExpression + ` ELSE 0 END
+	FROM locks l, pg_catalog.pg_blocking_pids(pid) blocking_pids WHERE NOT granted`
+
+// ListLockWaits returns the waits of all backends by PID, without their BlockingLSNs and IsOrdering.
+func ListLockWaits(ctx context.Context, conn *pgx.Conn) (map[int64]*LockWait, error) {
+	waits := map[int64]*LockWait{}
+	var w LockWait
+	rows, _ := conn.Query(ctx, lockWaitsSQL)
+	_, err := pgx.ForEachRow(rows, []any{&w.PID, &w.Duration, &w.BlockingPIDs, &w.Holders, &w.Table, &w.AutovacuumDelay, &w.tag, &w.mode, &w.lockType, &w.advisoryKey}, func() error {
+		if len(w.BlockingPIDs) > 0 {
+			waits[w.PID] = new(w)
+		}
+		w = LockWait{}
+		return nil
+	})
+	return waits, err
+}
+
+// ListLockWaits returns the waits of all backends by PID, as they concern the subscription.
+func (id ID) ListLockWaits(ctx context.Context, conn *pgx.Conn) (map[int64]*LockWait, error) {
+	waits, err := ListLockWaits(ctx, conn)
+	var tags []string
+	waitsByTag := map[string][]*LockWait{}
+	for _, wait := range waits {
+		wait.IsOrdering = wait.advisoryKey != 0 && wait.advisoryKey&^(1<<(lockValueBits+lockKindBits)-1) == id.getLockKey(0, 0)
+		if !wait.IsOrdering && slices.Contains(wait.BlockingPIDs, 0) {
+			tags = append(tags, wait.tag)
+			waitsByTag[wait.tag] = append(waitsByTag[wait.tag], wait)
+		}
+	}
+	if err != nil || len(tags) == 0 {
+		return waits, err
+	}
+	adoptions, err := (&Store{Conn: conn, ID: id}).ListAdopted(ctx)
+	if err != nil {
+		return nil, err
+	}
+	adoptedLSNs := map[pg.XID]pg.LSN{}
+	for lsn, adoption := range adoptions {
+		adoptedLSNs[adoption.LocalXID] = lsn
+	}
+	holders, err := id.listLockHolders(ctx, conn, adoptedLSNs, lockTagExpression+" = ANY ($1)", tags)
+	for lsn, holder := range holders {
+		for _, held := range holder.selectedLocks {
+			for _, wait := range waitsByTag[held.tag] {
+				if wait.mode.conflictsWith(held.mode) {
+					wait.BlockingLSNs = append(wait.BlockingLSNs, lsn)
+				}
+			}
+		}
+	}
+	return waits, err
+}
+
+// ListBlockingDDL returns the subscription's prepared transactions for which a lock request waits, if changes
+// of the table's rows would wait behind that request.
+func (s *Store) ListBlockingDDL(ctx context.Context) (lsns []pg.LSN, err error) {
+	var hasWaiter bool
+	// Unlike pg_locks, pg_blocking_pids does not take longer with many prepared transactions.
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE 0 = ANY (pg_catalog.pg_blocking_pids(pid)))").Scan(&hasWaiter)
+	if !hasWaiter {
+		return nil, err
+	}
+	waits, err := s.ID.ListLockWaits(ctx, s.Conn)
+	for _, wait := range waits {
+		if wait.IsForTable() && wait.mode.conflictsWith("RowExclusiveLock") {
+			lsns = append(lsns, wait.BlockingLSNs...)
+		}
+	}
+	return lsns, err
+}
+
+// HasUnlockedParent reports whether a prepared transaction holds the lock of ATTACH PARTITION on a partitioned
+// table, but not that of pgfanout.lock_partition_parent.
+func (s *Store) HasUnlockedParent(ctx context.Context, prepareLSN pg.LSN) (bool, error) {
+	holders, err := s.ID.listLockHolders(ctx, s.Conn, nil, `locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')
+		AND relation = ANY (ARRAY(SELECT partrelid FROM pg_catalog.pg_partitioned_table))`)
+	holder := holders[prepareLSN]
+	return err == nil && holder != nil && slices.ContainsFunc(holder.selectedLocks, func(held lock) bool {
+		return !slices.Contains(holder.selectedLocks, lock{tag: held.tag, mode: "AccessExclusiveLock"})
+	}), err
+}
