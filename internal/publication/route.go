@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -41,6 +42,8 @@ type route struct {
 	isDefined    bool          // the stream has the Table message of output
 
 	unsupportedIndexes []int // of the columns of output in which only NULL passes
+	// outdatedShapes has the columns of output whose values were written before an ALTER TYPE, by index.
+	outdatedShapes map[int]*datum.Shape
 }
 
 // rule is the plan for one action.
@@ -110,6 +113,7 @@ func (t *Table) isNewColumnPublished(column schema.Column) bool {
 // they describe the bytes. A published column that input lacks is omitted: a Fill message follows.
 func (r *route) mapColumns(isPrepare bool) {
 	var columns []schema.Column
+	r.outdatedShapes = map[int]*datum.Shape{}
 	appendColumn := func(inputIndex int, name string, number int16) {
 		column := r.input.Columns[inputIndex]
 		column.Name = name
@@ -120,6 +124,10 @@ func (r *route) mapColumns(isPrepare bool) {
 	for _, column := range r.target.Table.Columns {
 		if inputIndex := r.findInputIndex(column.Name); inputIndex >= 0 {
 			appendColumn(inputIndex, column.Name, column.Number)
+			if shape := findOutdatedShape(r.input.Columns[inputIndex], column); shape != nil {
+				r.outdatedShapes[len(columns)-1] = shape
+				columns[len(columns)-1].Type = column.Type
+			}
 		}
 	}
 	provisionalNumber := int16(maxAttributeNumber)
@@ -141,7 +149,7 @@ func (r *route) mapColumns(isPrepare bool) {
 		r.output.Seal()
 	}
 	r.unsupportedIndexes = r.listUnsupportedIndexes()
-	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes) && r.unsupportedIndexes == nil
+	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes) && r.unsupportedIndexes == nil && len(r.outdatedShapes) == 0
 }
 
 func (r *route) checkColumns() error {

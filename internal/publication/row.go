@@ -160,15 +160,16 @@ func (f *Filter) appendRow(dst []byte, r *route, kind entry.MessageKind, row ent
 	start := len(dst)
 	dst = entry.StartRow(dst, kind, r.output.ID)
 	if len(row.Old) > 0 || kind == entry.MessageDelete {
-		if dst, err = r.appendTuple(dst, row.Old); err != nil {
-			return dst, err
-		}
+		dst, err = r.appendTuple(dst, row.Old)
 	}
 	if kind == entry.MessageUpdate {
 		entry.FinishOldTuple(dst, start)
 	}
-	if kind != entry.MessageDelete {
+	if kind != entry.MessageDelete && err == nil {
 		dst, err = r.appendTuple(dst, row.New)
+	}
+	if err != nil && errors.Is(err, errOutdatedValue) {
+		return f.failChange(dst[:start], r, r.wrapError(failure.New(failure.CodeOutdatedValue, "%v", err))), nil
 	}
 	return entry.FinishMessage(dst, start), err
 }
@@ -177,6 +178,11 @@ func (f *Filter) appendRow(dst []byte, r *route, kind entry.MessageKind, row ent
 func (r *route) appendTuple(dst []byte, tuple entry.Tuple) ([]byte, error) {
 	if err := tuple.Split(r.values); err != nil {
 		return dst, err
+	}
+	if len(r.outdatedShapes) > 0 {
+		if err := r.reshapeValues(); err != nil {
+			return dst, err
+		}
 	}
 	for _, inputIndex := range r.inputIndexes {
 		dst = append(dst, r.values[inputIndex]...)
