@@ -15,7 +15,7 @@ import (
 )
 
 // writerSettings leaves durability to store.Flush, and lock waits to the lockWatcher.
-const writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off;` + target.LookupSettings
+var writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off;` + target.LookupSettings
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
 	conn, err := sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, nil)
@@ -31,6 +31,7 @@ type connector struct {
 	encoding     string // of the publisher
 	activity     *activity
 	poolLimit    *poolLimit
+	localWrites  target.LocalWriteDetector
 }
 
 // openConnection restarts the session with fewer writers if a connection pooler has too few connections.
@@ -76,12 +77,14 @@ func (c *connector) openWriter() (*target.Writer, error) {
 		return nil, err
 	}
 	c.activity.writerPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
-	pipelineConn, err := pipeline.NewShared(c.ctx, conn, c.activity.lockCancellation.translateError)
+	pipelineConn, err := pipeline.NewShared(c.ctx, conn, c.activity.lockCancellation.translateError, target.TranslateError, c.localWrites.ObserveError)
 	if err != nil {
 		return nil, err
 	}
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
-	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize}, nil
+	return &target.Writer{
+		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: &c.localWrites,
+	}, nil
 }
 
 // limitConnections returns how many of limit connections the session may open. It leaves half of the

@@ -1,6 +1,8 @@
 package apply_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -17,6 +19,16 @@ func TestPreparedTransactionPrefersItsOwnDuplicate(t *testing.T) {
 	requireNoReplay(t, subscriber)
 }
 
+func waitForLockWait(t *testing.T, subscriber *topology.Subscriber) {
+	t.Helper()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if subscriber.MustQueryText(t, "SELECT count(*) FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted") == "0" {
+			return errors.New("no backend waits for a row lock")
+		}
+		return nil
+	}))
+}
+
 func TestLockedKeylessRowIsNotMissing(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE job (state text); ALTER TABLE job REPLICA IDENTITY FULL", "")
 	top.Publisher.MustExec(t, "INSERT INTO job VALUES ('new')")
@@ -25,7 +37,7 @@ func TestLockedKeylessRowIsNotMissing(t *testing.T) {
 	_, err := holder.Exec(t.Context(), "BEGIN; SELECT FROM job FOR SHARE")
 	topology.RequireNoError(t, err)
 	top.Publisher.MustExec(t, "UPDATE job SET state = 'done'")
-	requireStop(t, top, "blocked", "lock")
+	waitForLockWait(t, subscriber)
 	topology.RequireNoError(t, holder.Close(t.Context()))
 	requireEqualRows(t, top)
 }

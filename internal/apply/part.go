@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/entry"
 )
 
 // addOperation adds a change to the part. INSERTs into one table at its start need no planning.
@@ -29,6 +30,7 @@ func (w *entryWriter) getPartRowCount() int {
 
 func (w *entryWriter) openPart() {
 	w.partPlanner.UniqueOrder = plan.UniqueOrderByStream // one connection gains nothing from assumptions
+	w.partPlanner.IsPrepared = w.header.Kind == entry.Prepare
 	w.partPlanner.Forget(maxCommitIndex)
 	w.partSequence++
 	clear(w.leadingInserts.Operations)
@@ -43,14 +45,18 @@ func (w *entryWriter) openPart() {
 
 // queuePart queues the planned rows.
 func (w *entryWriter) queuePart() error {
+	w.partPlanner.SplitTransaction(w.part)
 	statements := w.part.GetStatements([]schedule.CommitIndex{maxCommitIndex})
 	if len(w.leadingInserts.Operations) > 0 {
 		statements = slices.Insert(statements, 0, w.leadingInserts)
 	}
 	for _, statement := range statements {
-		w.queued[w.writer.Conn.GetStatementCount()] = statement
+		firstIndex := w.writer.Conn.GetStatementCount()
 		if err := statement.Queue(w.writer); err != nil {
 			return err
+		}
+		for index := firstIndex; index < w.writer.Conn.GetStatementCount(); index++ {
+			w.queued[index] = statement
 		}
 	}
 	w.openPart()
@@ -121,7 +127,7 @@ func (w *entryWriter) describeStatement(err error) string {
 	switch {
 	case !isKnown:
 		return ""
-	case statement.IsRowByRow:
+	case statement.IsRowByRow && operationNames[statement.Operations[0].Kind] != "":
 		operation := &statement.Operations[0]
 		return fmt.Sprintf("%s on table %s, key %s: ", operationNames[operation.Kind], statement.Table.Source.Name, statement.Table.DescribeKey(operation))
 	default:

@@ -27,14 +27,16 @@ func (t *tableCache) activateRecordedTable(id schema.TableID, unread []byte) (*t
 			return nil, err
 		}
 	}
-	if descriptor == nil || !descriptor.isRecorded || len(t.listRivals(descriptor)) > 0 {
+	if descriptor == nil || !descriptor.isRecorded || len(t.listConflictingDescriptors(descriptor)) > 0 {
 		return nil, nil
 	}
 	t.activateDescriptor(descriptor)
 	return descriptor.model, nil
 }
 
-func (d *cachedDescriptor) needsPrefetch() bool { return d != nil && d.model == nil && !d.isPrefetched }
+func (d *cachedDescriptor) needsPrefetch() bool {
+	return d != nil && d.model == nil && !d.skipsPrefetch
+}
 
 // addBufferedSources adds the descriptors in the unread part of the buffer, and returns their IDs.
 func (t *tableCache) addBufferedSources(buffer []byte) (ids []schema.TableID, err error) {
@@ -60,7 +62,7 @@ func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 	var sources []*schema.Table
 	for _, id := range ids {
 		if descriptor := t.descriptors[id]; descriptor.needsPrefetch() {
-			descriptor.isPrefetched = true
+			descriptor.skipsPrefetch = true
 			sources = append(sources, descriptor.source)
 		}
 	}

@@ -104,13 +104,9 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 
 // discardModels forgets the tables of changes, and those whose names they take.
 func (w *entryWriter) discardModels(changes ...*schema.TableChange) {
-	isChanged := map[pg.OID]bool{}
-	isTaken := map[schema.TableName]bool{}
 	for _, change := range changes {
-		isChanged[change.GetTableOID()] = true
-		isTaken[cmp.Or(change.After, change.Before).Table.Name] = true
+		w.tables.discardSourceModels(change.GetTableOID(), cmp.Or(change.After, change.Before).Table.Name)
 	}
-	w.tables.discardModels(func(source *schema.Table) bool { return isChanged[source.OID] || isTaken[source.Name] })
 }
 
 // recordPreparedChanges precedes the PREPARE, and removes the records of the transactions that have ended.

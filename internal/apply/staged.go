@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"slices"
+
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
@@ -43,6 +45,23 @@ func (e *stagedEntry) clearChanges() {
 
 func (e *stagedEntry) isVerdict() bool {
 	return e.header.Kind == entry.CommitPrepared || e.header.Kind == entry.RollbackPrepared
+}
+
+// isIsolated reports whether the entry must start a batch; see target.Table.IsolatedKinds.
+func (e *stagedEntry) isIsolated() bool {
+	for index := range e.changes {
+		if e.changes[index].isIsolated() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *change) isIsolated() bool {
+	if c.truncation == nil {
+		return c.table.IsolatedKinds&c.Kind != 0
+	}
+	return slices.ContainsFunc(c.truncation.Tables, func(table *target.Table) bool { return table.IsolatedKinds&target.Truncate != 0 })
 }
 
 func (e *stagedEntry) planChanges(planner *plan.Planner, batch *plan.Batch) error {

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -20,7 +21,10 @@ import (
 type tableCache struct {
 	*controlConnection
 
-	descriptors map[schema.TableID]*cachedDescriptor
+	descriptors       map[schema.TableID]*cachedDescriptor
+	descriptorsByOID  map[pg.OID][]*cachedDescriptor // of the publisher's table
+	descriptorsByName map[schema.TableName][]*cachedDescriptor
+	hasOutdatedTables atomic.Bool
 
 	mutex  sync.Mutex // guards tables against the monitor, which reads the fingerprints
 	tables map[pg.OID]*cachedTable
@@ -32,8 +36,8 @@ type cachedDescriptor struct {
 	model  *target.Table // nil until it is loaded
 	// isActive means that changes can be planned. The planner cannot order the changes of two versions of a
 	// table, so all changes of one are written before the next becomes active.
-	isActive     bool
-	isPrefetched bool // prefetchTables has tried to load it
+	isActive      bool
+	skipsPrefetch bool // prefetchTables has tried to load it, or must not
 	// isRecorded means that the store has the table and all of its columns, so that entryWriter.getTable
 	// would find nothing to refuse or to record.
 	isRecorded bool
@@ -45,10 +49,14 @@ type cachedTable struct {
 	fingerprint int64
 	// isUncommitted means that only the current entry's transaction sees the definition.
 	isUncommitted bool
+	isOutdated    bool // by DDL on the subscriber
 }
 
 func newTableCache(control *controlConnection) *tableCache {
-	return &tableCache{controlConnection: control, descriptors: map[schema.TableID]*cachedDescriptor{}, tables: map[pg.OID]*cachedTable{}}
+	return &tableCache{
+		controlConnection: control, descriptors: map[schema.TableID]*cachedDescriptor{}, tables: map[pg.OID]*cachedTable{},
+		descriptorsByOID: map[pg.OID][]*cachedDescriptor{}, descriptorsByName: map[schema.TableName][]*cachedDescriptor{},
+	}
 }
 
 func (t *tableCache) addSource(message entry.Message) (schema.TableID, error) {
@@ -62,7 +70,10 @@ func (t *tableCache) addSource(message entry.Message) (schema.TableID, error) {
 
 func (t *tableCache) putSource(source *schema.Table) {
 	if t.descriptors[source.ID] == nil {
-		t.descriptors[source.ID] = &cachedDescriptor{source: source}
+		descriptor := &cachedDescriptor{source: source}
+		t.descriptors[source.ID] = descriptor
+		t.descriptorsByOID[source.OID] = append(t.descriptorsByOID[source.OID], descriptor)
+		t.descriptorsByName[source.Name] = append(t.descriptorsByName[source.Name], descriptor)
 	}
 }
 
@@ -76,6 +87,9 @@ func (t *tableCache) getSource(id schema.TableID) *schema.Table {
 
 // getActiveModel returns nil unless the descriptor is active.
 func (t *tableCache) getActiveModel(id schema.TableID) *target.Table {
+	if t.hasOutdatedTables.Load() {
+		t.discardOutdatedModels()
+	}
 	if descriptor := t.descriptors[id]; descriptor != nil && descriptor.isActive {
 		return descriptor.model
 	}
@@ -93,39 +107,69 @@ func (t *tableCache) addModel(model *target.Table, isUncommitted bool) {
 	t.tables[model.OID].descriptors = append(t.tables[model.OID].descriptors, descriptor)
 }
 
-// discardModels forgets the subscriber's tables that have a model for one of the publisher's.
+// discardModels forgets the subscriber's tables that have a model for one of the publisher's. It visits all tables.
 func (t *tableCache) discardModels(isOutdated func(source *schema.Table) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for oid, table := range t.tables {
 		if slices.ContainsFunc(table.descriptors, func(descriptor *cachedDescriptor) bool { return isOutdated(descriptor.source) }) {
-			delete(t.tables, oid)
-			for _, descriptor := range table.descriptors {
-				*descriptor = cachedDescriptor{source: descriptor.source}
-			}
+			t.discardTable(oid, false)
 		}
 	}
 }
 
-// listRivals returns the active descriptors that cannot stay so beside the given one. Those of the partitions
+// discardSourceModels forgets the subscriber's tables that have a model for the publisher's table sourceOID, or for one with the name.
+func (t *tableCache) discardSourceModels(sourceOID pg.OID, name schema.TableName) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, descriptor := range slices.Concat(t.descriptorsByOID[sourceOID], t.descriptorsByName[name]) {
+		if descriptor.model != nil {
+			t.discardTable(descriptor.model.OID, false)
+		}
+	}
+}
+
+// discardOutdatedModels lets entryWriter.getTable load the tables again, which first waits for the changes
+// that were planned with the old models.
+func (t *tableCache) discardOutdatedModels() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hasOutdatedTables.Store(false)
+	for oid, table := range t.tables {
+		if table.isOutdated {
+			t.discardTable(oid, true)
+		}
+	}
+}
+
+// discardTable requires the mutex.
+func (t *tableCache) discardTable(oid pg.OID, skipsPrefetch bool) {
+	for _, descriptor := range t.tables[oid].descriptors {
+		*descriptor = cachedDescriptor{source: descriptor.source, skipsPrefetch: skipsPrefetch}
+	}
+	delete(t.tables, oid)
+}
+
+// listConflictingDescriptors returns the active descriptors that cannot stay so beside the given one. Those of the partitions
 // of one version of a table can, since they share no row.
-func (t *tableCache) listRivals(descriptor *cachedDescriptor) []*cachedDescriptor {
+func (t *tableCache) listConflictingDescriptors(descriptor *cachedDescriptor) []*cachedDescriptor {
 	return slices.DeleteFunc(slices.Clone(t.tables[descriptor.model.OID].descriptors), func(other *cachedDescriptor) bool {
 		bound := descriptor.source.Bound
 		return !other.isActive || bound != nil && other.source.Bound != nil && !reflect.DeepEqual(bound, other.source.Bound)
 	})
 }
 
-// activateDescriptor requires a model. No planned change of a rival may be unsent.
+// activateDescriptor requires a model. No planned change of a conflicting descriptor may be unsent.
 func (t *tableCache) activateDescriptor(descriptor *cachedDescriptor) {
-	for _, rival := range t.listRivals(descriptor) {
-		rival.isActive = false
+	for _, conflicting := range t.listConflictingDescriptors(descriptor) {
+		conflicting.isActive = false
 	}
 	descriptor.isActive = true
 }
 
-// hasTableChanged reports whether DDL on the subscriber has outdated a model.
-func (t *tableCache) hasTableChanged(ctx context.Context, conn *pgx.Conn) (bool, error) {
+// hasTableChanged reports whether DDL on the subscriber has outdated a model. If the session continues,
+// the next change of that table gets a new one.
+func (t *tableCache) hasTableChanged(ctx context.Context, conn *pgx.Conn) (hasChanged bool, err error) {
 	t.mutex.Lock()
 	checked := maps.Clone(t.tables)
 	t.mutex.Unlock()
@@ -137,10 +181,12 @@ func (t *tableCache) hasTableChanged(ctx context.Context, conn *pgx.Conn) (bool,
 	defer t.mutex.Unlock()
 	for oid, table := range checked {
 		if t.tables[oid] == table && !table.isUncommitted && table.fingerprint != actual[oid] {
-			return true, nil
+			table.isOutdated = true
+			t.hasOutdatedTables.Store(true)
+			hasChanged = true
 		}
 	}
-	return false, nil
+	return hasChanged, nil
 }
 
 // findChangedTable returns nil unless the entry has changed the schema of a descriptor's table.
@@ -164,10 +210,14 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 		return descriptor.model, nil
 	}
 	err := w.sendPart()
-	if err == nil && changed == nil {
-		err = w.activateTable(descriptor, false)
-	} else if err == nil {
+	switch {
+	case err != nil:
+	case changed != nil:
 		err = w.queryTransaction(func() error { return w.activateChangedTable(descriptor, changed) })
+	case w.schema.isInChangedTree(descriptor.source): // another connection could wait for the entry's lock
+		err = w.queryTransaction(func() error { return w.activateTable(descriptor, true) })
+	default:
+		err = w.activateTable(descriptor, false)
 	}
 	return descriptor.model, err
 }

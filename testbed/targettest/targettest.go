@@ -31,9 +31,9 @@ func OpenWriter(t testing.TB, server *pgserver.Server, settingsSQL string) *targ
 		t.Fatal(err)
 	}
 	pgserver.MustExec(t, conn, "SET session_replication_role = replica; SET synchronous_commit = off;"+target.LookupSettings+settingsSQL)
-	pipelineConn, err := pipeline.New(t.Context(), conn.PgConn())
+	pipelineConn, err := pipeline.New(t.Context(), conn.PgConn(), target.TranslateError)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &atomic.Bool{}, PlanSize: &atomic.Int64{}}
+	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &atomic.Bool{}, PlanSize: &atomic.Int64{}, LocalWrites: &target.LocalWriteDetector{}}
 }

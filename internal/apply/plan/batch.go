@@ -129,13 +129,8 @@ func (b *Batch) orderAfter(next *step, last write) {
 	next.round = max(next.round, round)
 }
 
-// canJoinBarrier reports whether next can share the statement of the preceding step, which is then a barrier.
-func (b *Batch) canJoinBarrier(next *step) bool {
-	if b.isRowByRow || !next.table.HasLogTriggers || !next.Kind.IsChange() || len(b.steps) == 0 {
-		return false
-	}
-	last := &b.steps[len(b.steps)-1]
-	return last.table == next.table && last.Kind.IsChange() && next.round <= last.round
+func (b *Batch) needsBarrier(next *step) bool {
+	return b.isRowByRow || next.table.BarrierKinds&next.Kind != 0
 }
 
 // addBarrier appends a step that runs after all earlier batches and steps, and before all later steps.
@@ -144,9 +139,7 @@ func (b *Batch) addBarrier(next step) {
 		b.firstBarrierIndex = len(b.steps)
 	}
 	b.keyVersions = nil
-	if !b.canJoinBarrier(&next) {
-		b.maxRound++
-	}
+	b.maxRound++
 	b.barrierRound = b.maxRound
 	next.dependency = b.getPredecessorIndex()
 	next.round = b.maxRound
@@ -157,7 +150,7 @@ func (b *Batch) addBarrier(next step) {
 // addStep appends a step. isNeutral tells that it neither acquires nor releases a value of a unique
 // index other than the table's key.
 func (b *Batch) addStep(next step, isNeutral bool) {
-	if b.isRowByRow || next.table.NeedsBarrier {
+	if b.needsBarrier(&next) {
 		b.addBarrier(next)
 		return
 	}

@@ -72,12 +72,31 @@ func (p *Planner) countKeys(batch *Batch, next *step) error {
 		}
 		count.Operation = added
 		count.Transaction = batch.transactionCount + 1
-		batch.steps = append(batch.steps, count)
+		p.addKeyCount(batch, count)
 	}
 	if next.Kind != target.Insert {
 		count.Operation = removed
 		count.Transaction = -(batch.transactionCount + 1)
-		batch.steps = append(batch.steps, count)
+		p.addKeyCount(batch, count)
 	}
 	return nil
+}
+
+func (p *Planner) addKeyCount(batch *Batch, count step) {
+	p.transaction.countIndexes = append(p.transaction.countIndexes, int32(len(batch.steps)))
+	batch.steps = append(batch.steps, count)
+}
+
+// SplitTransaction must precede a barrier, or the end of batch, within a transaction. A deferrable key may have duplicates
+// at that point, so the keys that the transaction has added are verified at its end instead of counted.
+func (p *Planner) SplitTransaction(batch *Batch) {
+	for _, index := range p.transaction.countIndexes {
+		count := &batch.steps[index]
+		p.mergedValues = resizeValues(p.mergedValues, len(count.table.Columns))
+		if count.Transaction > 0 && count.New.Split(p.mergedValues) == nil {
+			p.transaction.deferVerification(count.table, p.mergedValues)
+		}
+		batch.cancelStep(index)
+	}
+	p.transaction.countIndexes = p.transaction.countIndexes[:0]
 }

@@ -110,7 +110,7 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 			}
 		}
 		// A failure must undo all transactions, so a full batch commits only if its triggers need that.
-		if len(transactions) == 0 || s.table.DeferredTriggers == target.DeferredSome {
+		if len(transactions) == 0 || s.table.IsolatedKinds != 0 {
 			s.writer.Conn.Queue("COMMIT")
 		}
 	}
@@ -176,7 +176,7 @@ func (c *comparison) compareBatch(t *testing.T) {
 		}
 		c.source.rows = previousRows
 		c.conflictCount++
-		if c.batched.table.DeferredTriggers == target.DeferredSome {
+		if c.batched.table.IsolatedKinds != 0 {
 			c.requireAccepted(t, accepted)
 			accepted = nil
 		}

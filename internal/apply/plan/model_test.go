@@ -196,7 +196,7 @@ func (tx *transaction) executeStatement(statement Statement) error {
 	}
 	indexes := map[string]int{} // of the operation that affects each ID
 	for index, operation := range statement.Operations {
-		if !statement.IsRowByRow && statement.Table.NeedsBarrier {
+		if !statement.IsRowByRow && statement.Table.BarrierKinds&operation.Kind != 0 {
 			tx.t.Fatalf("an operation of kind %d needs an exact statement", operation.Kind)
 		}
 		for _, tuple := range []entry.Tuple{operation.Old, operation.New} {

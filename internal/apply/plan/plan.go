@@ -13,8 +13,8 @@
 //   - In a table with a second unique index, WAL does not tell which values an operation releases,
 //     so operations that can acquire or release one stay in stream order.
 //   - Keys that the subscriber can equate have the same hash, so their operations stay in stream order.
-//   - A change to a table with triggers is a barrier, unless they only compute columns of the row: a trigger
-//     reads every table as the stream has left it. Deferred triggers fire at the end of each transaction.
+//   - A change that fires a trigger is a barrier, so the trigger reads every table as the stream has left it. Its
+//     transaction fills the batch, which the caller must have started with that transaction.
 //
 // They can invent a conflict, for example when a unique value moves between rows of two batches. The
 // caller replays a failed batch row by row before it reports anything.
@@ -43,6 +43,8 @@ type Planner struct {
 	// Earlier, if not nil, has planned the batches that precede all of this planner's, which are
 	// prepared transactions.
 	Earlier *Planner
+	// IsPrepared reports that the batches are the parts of one prepared transaction.
+	IsPrepared bool
 
 	tracker           tracker
 	rowValues         rowValues                       // only with UniqueOrderByValue
@@ -59,9 +61,13 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	if err := p.splitTuples(table, &operation); err != nil {
 		return err
 	}
+	operation.IsPrepared = p.IsPrepared || p.Earlier != nil
 	next := step{Operation: operation, table: table, dependency: max(p.tracker.barrier, p.getTruncationDependency(batch, table))}
 	p.addTable(table)
-	isBarrier := batch.isRowByRow || table.NeedsBarrier
+	isBarrier := batch.needsBarrier(&next)
+	if isBarrier {
+		p.SplitTransaction(batch)
+	}
 	p.transaction.addChange(&next)
 	switch {
 	case len(table.DeferrableKeys) == 0:

@@ -16,12 +16,20 @@ type openTransaction struct {
 	verifications []step          // VerifyUnique operations for its end
 	wholeTables   []*target.Table // tables to verify entirely at its end
 	triggerTable  *target.Table   // a changed table whose triggers can leave deferred trigger events, or nil
+	countIndexes  []int32         // of its CountKey steps in the current batch
+	// isIsolated and canQuery report an operation of target.Table.IsolatedKinds and of QueryKinds.
+	isIsolated, canQuery bool
 	// writtenTables holds the tables without a key in which it has written a row.
 	writtenTables []*target.Table
 }
 
-func (t *openTransaction) addTriggers(table *target.Table) {
-	if table.DeferredTriggers != target.DeferredNone {
+func (t *openTransaction) addSubscriberCode(table *target.Table, kind target.OperationKind) {
+	t.isIsolated = t.isIsolated || table.IsolatedKinds&kind != 0
+	if table.QueryKinds&kind == 0 {
+		return
+	}
+	t.canQuery = true
+	if table.HasDeferrableTriggers || table.MayDeferTriggers && t.triggerTable == nil {
 		t.triggerTable = table
 	}
 }
@@ -29,7 +37,7 @@ func (t *openTransaction) addTriggers(table *target.Table) {
 // addChange sets next.MayMatchOwnRow.
 func (t *openTransaction) addChange(next *step) {
 	table := next.table
-	t.addTriggers(table)
+	t.addSubscriberCode(table, next.Kind)
 	if table.Key != nil {
 		return
 	}
@@ -60,14 +68,14 @@ func (p *Planner) FinishTransaction(batch *Batch) {
 	batch.transactionCount++
 	finished := &p.transaction
 	if table := finished.triggerTable; table != nil {
-		if table.DeferredTriggers == target.DeferredAll {
-			batch.addBarrier(step{Operation: target.Operation{Kind: target.FireDeferredTriggers}, table: table})
-		} else {
-			batch.isFull = true
-		}
+		batch.addBarrier(step{Operation: target.Operation{Kind: target.FireDeferredTriggers}, table: table})
+	}
+	batch.isFull = batch.isFull || finished.isIsolated
+	if finished.canQuery && p.Earlier == nil {
+		p.tracker.barrier = batch.commitIndex // a trigger may have written any row
 	}
 	for _, verification := range finished.verifications {
 		batch.addBarrier(verification)
 	}
-	*finished = openTransaction{writtenTables: finished.writtenTables[:0]}
+	*finished = openTransaction{writtenTables: finished.writtenTables[:0], countIndexes: finished.countIndexes[:0]}
 }

@@ -20,8 +20,9 @@ func (p *Planner) AddTruncate(batch *Batch, tables []*target.Table, restartsIden
 	for _, table := range tables {
 		truncation.IsRepeated = truncation.IsRepeated && p.truncationIndexes[table.OID] == batch.commitIndex
 		p.truncationIndexes[table.OID] = batch.commitIndex
-		p.transaction.addTriggers(table)
+		p.transaction.addSubscriberCode(table, target.Truncate)
 	}
+	p.SplitTransaction(batch)
 	batch.addBarrier(step{Operation: target.Operation{Kind: target.Truncate}, table: tables[0]})
 	batch.truncations[batch.barrierRound] = truncation
 }

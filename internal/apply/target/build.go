@@ -15,7 +15,7 @@ const maxBackwardPartitionCount = 64
 func newTable(source *schema.Table, relation *relationRow) *Table {
 	t := &Table{
 		Source: source, OID: relation.OID, name: "ONLY " + source.Name.Quote(),
-		IsSequential: relation.HasTriggers || relation.HasRules, HasTriggers: relation.HasTriggers, statements: map[shape]string{},
+		IsSequential: relation.HasTriggers || relation.HasRules, refusesMerge: relation.HasRules, statements: map[shape]string{},
 	}
 	if relation.IsPartitioned {
 		t.name = source.Name.Quote()
@@ -37,7 +37,7 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	case !d.relation.IsWritable:
 		return nil, failure.New(failure.CodeSubscriberPrivilege, "the subscriber's role lacks privileges on it").WithTable(name).
 			WithRepairSQL("GRANT ALL ON " + name.Quote() + " TO " + pg.QuoteIdentifier(d.relation.Role))
-	case d.relation.UnloggedMember != "":
+	case d.relation.UnloggedMember != "" && name.Namespace != "pgfanout": // the loss of a staging table is detected
 		return nil, failure.New(failure.CodeSubscriberSchema, "%s is UNLOGGED, so a crash of the subscriber would remove its rows but not the position",
 			d.relation.UnloggedMember).WithTable(name).WithRepairSQL("ALTER TABLE " + d.relation.UnloggedMember + " SET LOGGED")
 	case d.relation.HasRowSecurity:
@@ -45,8 +45,6 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 			WithRepairSQL("ALTER ROLE " + pg.QuoteIdentifier(d.relation.Role) + " BYPASSRLS")
 	case d.relation.HasActiveRules:
 		return nil, t.newSchemaError("it has a REPLICA or ALWAYS rule on the subscriber, where only triggers can act on replicated rows")
-	case d.relation.HasTriggers:
-		t.DeferredTriggers = d.deferredTriggers
 	}
 	t.definition = d
 	if err := t.mapColumns(d.columns); err != nil {
@@ -57,10 +55,14 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, err
 	}
 	t.addChecks(d)
-	t.HasLogTriggers = t.hasOnlyLogTriggers(d)
+	if err := t.addSubscriberCode(d); err != nil {
+		return nil, err
+	}
 	t.addPartitions(d.partitions)
 	// CountKey needs one descriptor with a Key.
-	t.NeedsBarrier = d.relation.HasRules || !t.areTriggersRowLocal(d) || len(t.DeferrableKeys) > 0 && (t.Key == nil || source.Bound != nil)
+	if t.refusesMerge || len(t.DeferrableKeys) > 0 && (t.Key == nil || source.Bound != nil) {
+		t.BarrierKinds |= Insert | Update | Delete
+	}
 	return t, nil
 }
 
@@ -127,7 +129,7 @@ func (t *Table) chooseKey(indexes []indexRow) {
 		if t.Source.Identity == schema.IdentityKey {
 			return !t.Source.Columns[index].IsKey
 		}
-		return !t.Columns[index].IsNotNull
+		return t.Columns[index].mayHaveNulls
 	}
 	for _, row := range indexes {
 		columns, areAllPublished := t.findColumns(row.KeyColumns)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -15,13 +14,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// LookupSettings leaves the planner only index lookups in nested loops, planned once for each statement.
-// The statistics of a catalog or of a new table can be arbitrarily wrong.
-const LookupSettings = `SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET enable_bitmapscan = off;
-SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off;
-SET max_parallel_workers_per_gather = 0; SET jit = off; SET enable_sort = off; SET enable_incremental_sort = off;`
-
-var localLookupSettings = strings.ReplaceAll(LookupSettings+"SET enable_sort = on; SET TimeZone = 'UTC';", "SET ", "SET LOCAL ")
+var localLookupSettings = formatTransition(plannerDefault, plannerLookup, "true") + "; SET LOCAL enable_sort = on; SET LOCAL TimeZone = 'UTC';"
 
 // readCatalog runs queries with LookupSettings and one snapshot. They use subqueries in place of joins,
 // which leaves the planner no join order to search or to get wrong.
@@ -45,6 +38,12 @@ const tableNameSQL = `c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_ca
 
 const isWritableSQL = `(SELECT bool_and(pg_catalog.has_table_privilege(c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) p)`
 
+const (
+	isWritableByOwnerSQL = `pg_catalog.has_schema_privilege(c.relowner, c.relnamespace, 'USAGE')
+  AND (SELECT bool_and(pg_catalog.has_table_privilege(c.relowner, c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}'::text[]) p)`
+	hasRowSecurityForOwnerSQL = `c.relrowsecurity AND c.relforcerowsecurity AND (SELECT NOT (rolsuper OR rolbypassrls) FROM pg_catalog.pg_roles WHERE oid = c.relowner)`
+)
+
 type relationRow struct {
 	OID            pg.OID
 	MemberOIDs     []pg.OID // see membersSQL
@@ -57,6 +56,11 @@ type relationRow struct {
 	MayBePublished bool   // the subscriber's database has a publication
 	Role           string // of the connection
 	UnloggedMember string // the quoted name of the table or of a partition, if that is UNLOGGED
+	// AssumableOwner is the table's owner, if that is another role than Role, and SET ROLE accepts it.
+	AssumableOwner         string
+	IsWritableByOwner      bool
+	HasRowSecurityForOwner bool
+	HasDefaults            bool // of a column, or possibly of its type
 }
 
 const relationSQL = `
@@ -67,7 +71,11 @@ SELECT c.oid, members, c.relkind = 'p',
   c.relhasrules AND EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND ev_enabled IN ('R', 'A')),
   c.relhasrules, EXISTS (SELECT FROM pg_catalog.pg_publication WHERE oid > 0), current_user::text,
   coalesce((SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class
-    WHERE oid = ANY (members) AND relkind = 'r' AND relpersistence = 'u' LIMIT 1), '')
+    WHERE oid = ANY (members) AND relkind = 'r' AND relpersistence = 'u' LIMIT 1), ''),
+  coalesce(CASE WHEN pg_catalog.pg_has_role(session_user, c.relowner, CASE WHEN pg_catalog.current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+    THEN nullif(pg_catalog.pg_get_userbyid(c.relowner), current_user) END::text, ''),
+  ` + isWritableByOwnerSQL + `, ` + hasRowSecurityForOwnerSQL + `,
+  (SELECT bool_or(atthasdef OR atttypid >= 16384) FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0) IS TRUE
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
 WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 
@@ -88,6 +96,8 @@ type columnRow struct {
 	Collation                        string // a COLLATE clause, or empty
 	IsDeterministic                  bool
 	IsVariableLength, IsPlainStorage bool
+	// MayHaveNulls can be true with IsNotNull, if the constraint is NOT VALID or covers only some partitions.
+	MayHaveNulls bool
 
 	columnType        *typeNode // of TypeOID
 	isUTF8            bool      // a character of the column is one of UTF-8 on the connection
@@ -127,7 +137,9 @@ SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
   attname = ANY (ARRAY(SELECT DISTINCT attname FROM pg_catalog.pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND attnotnull)),
   has_default, attidentity = 'a', attgenerated <> '', (attname IN (TABLE computed)) IS TRUE,
   coalesce((SELECT pg_catalog.format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_catalog.pg_collation WHERE oid = attcollation), ''),
-  (SELECT collisdeterministic FROM pg_catalog.pg_collation WHERE oid = attcollation) IS NOT FALSE, typlen < 0, attstorage = 'p'
+  (SELECT collisdeterministic FROM pg_catalog.pg_collation WHERE oid = attcollation) IS NOT FALSE, typlen < 0, attstorage = 'p',
+  attnum <> ALL (ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND attnotnull))
+    OR attnum = ANY (ARRAY(SELECT conkey[1] FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'n' AND NOT convalidated))
 FROM typed, LATERAL (SELECT typlen, typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
 
 type indexRow struct {
@@ -168,14 +180,16 @@ ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`
 
 // definition holds the subscriber's catalog rows for one table.
 type definition struct {
-	relation         relationRow
-	columns          []columnRow
-	indexes          []indexRow
-	checks           []checkRow
-	partitions       []partitionRow // only if the table is partitioned
-	triggers         []triggerRow
-	fingerprint      int64
-	deferredTriggers DeferredTriggers // only if the table has triggers
+	relation    relationRow
+	columns     []columnRow
+	indexes     []indexRow
+	checks      []checkRow
+	partitions  []partitionRow // only if the table is partitioned
+	triggers    []triggerRow
+	fingerprint int64
+	defaults    []defaultRow
+	// hasDeferrableTriggers refers to the whole database. It is read only if canQuery.
+	hasDeferrableTriggers bool
 }
 
 // queueRows adds a query to batch, whose result is stored in destination.
@@ -222,6 +236,9 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 			if d.relation.IsPartitioned {
 				queueRows(batch, &d.partitions, partitionsSQL, d.relation.MemberOIDs)
 			}
+			if d.relation.HasDefaults {
+				queueRows(batch, &d.defaults, defaultsSQL, d.relation.OID)
+			}
 			if d.relation.HasTriggers {
 				queueRows(batch, &d.triggers, triggersSQL, d.relation.MemberOIDs)
 			}
@@ -233,22 +250,21 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		for _, d := range definitions {
 			d.fingerprint = fingerprints[d.relation.OID]
 		}
-		if err := loadDeferredTriggers(ctx, conn, definitions); err != nil {
+		if err := loadDeferrableTriggers(ctx, conn, definitions); err != nil {
 			return err
 		}
 		return loadColumnTypes(ctx, conn, definitions)
 	})
 }
 
-func loadDeferredTriggers(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
-	if !slices.ContainsFunc(definitions, func(d *definition) bool { return d.relation.HasTriggers }) {
+func loadDeferrableTriggers(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
+	if !slices.ContainsFunc(definitions, (*definition).canQuery) {
 		return nil
 	}
-	var triggers DeferredTriggers
-	err := conn.QueryRow(ctx, `SELECT CASE WHEN bool_and(tginitdeferred) THEN $1::int WHEN bool_or(tginitdeferred) THEN $2 ELSE $3 END
-		FROM pg_catalog.pg_trigger WHERE tgdeferrable AND tgenabled IN ('R', 'A')`, DeferredAll, DeferredSome, DeferredNone).Scan(&triggers)
+	var hasTriggers bool
+	err := conn.QueryRow(ctx, "SELECT "+hasDeferrableTriggersSQL).Scan(&hasTriggers)
 	for _, d := range definitions {
-		d.deferredTriggers = triggers
+		d.hasDeferrableTriggers = hasTriggers
 	}
 	return err
 }

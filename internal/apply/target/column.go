@@ -56,6 +56,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		parameterType:    row.TypeOID,
 		isText:           !isBinary,
 		isBytewise:       row.IsDeterministic && row.columnType.isBytewise(),
+		mayHaveNulls:     row.MayHaveNulls,
 		isArray:          row.ElementOID != 0,
 		isIdentityAlways: row.IsIdentityAlways,
 	}

@@ -8,33 +8,27 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// fieldVersionsSQL is an array of the row versions of all fields of composite types that the type atttypid contains.
+// fieldVersionsSQL is an array of the row versions of all fields of composite types that the type atttypid contains,
+// and of the defaults of its domains.
 const fieldVersionsSQL = `ARRAY(WITH RECURSIVE contained(type, version) AS (SELECT atttypid, NULL::text UNION ALL
     SELECT part.* FROM contained, LATERAL (
-      SELECT greatest(typelem, typbasetype), NULL::text FROM pg_catalog.pg_type WHERE oid = type
+      SELECT greatest(typelem, typbasetype), typdefault COLLATE "default" FROM pg_catalog.pg_type WHERE oid = type
       UNION ALL SELECT rngsubtype, NULL FROM pg_catalog.pg_range WHERE rngtypid = type
       UNION ALL SELECT rngtypid, NULL FROM pg_catalog.pg_range WHERE rngmultitypid = type
       UNION ALL SELECT atttypid, xmin::text FROM pg_catalog.pg_attribute
         WHERE attrelid = (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = type) AND attnum > 0) part WHERE type >= 16384)
   SELECT version FROM contained)`
 
-// functionVersionsSQL selects the row versions of the functions of member's active triggers, and those of the
-// triggers and rules of the tables into which these insert. It also changes with hasOnlyKnownCallsSQL.
-const functionVersionsSQL = `SELECT concat(p.xmin, ` + hasOnlyKnownCallsSQL + `, ARRAY(
-    SELECT concat(relhasrules, relrowsecurity, ARRAY(SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid = inserted.oid))
-    FROM pg_catalog.pg_class inserted WHERE relname = ANY (` + insertedNamesSQL + `)))
-  FROM pg_catalog.pg_trigger, LATERAL (SELECT xmin, prosrc AS source FROM pg_catalog.pg_proc WHERE oid = tgfoid OFFSET 0) p
-  WHERE tgrelid = member AND tgenabled IN ('R', 'A')`
-
 // fingerprintSQL changes when DDL changes what Load would return for one of the tables $1. It takes
 // no lock on them, and omits those that were dropped.
 const fingerprintSQL = `
 SELECT c.oid, (SELECT sum(pg_catalog.hashtext(version)) FROM (` + membersSQL + `) tree, LATERAL (
-    SELECT relnamespace || relname || relpersistence::text || relrowsecurity || relforcerowsecurity FROM pg_catalog.pg_class WHERE oid = member
+    SELECT relnamespace || relname || relowner || relpersistence::text || relrowsecurity || relforcerowsecurity FROM pg_catalog.pg_class WHERE oid = member
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0
     UNION ALL SELECT unnest(` + fieldVersionsSQL + `) FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0 AND atttypid >= 16384
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_rewrite WHERE ev_class = member
-    UNION ALL ` + functionVersionsSQL + `
+    UNION ALL SELECT concat(xmin, ARRAY(SELECT (SELECT provolatile FROM pg_catalog.pg_proc WHERE oid = refobjid) FROM pg_catalog.pg_depend
+      WHERE classid = 'pg_catalog.pg_attrdef'::regclass AND objid = d.oid)) FROM pg_catalog.pg_attrdef d WHERE adrelid = member
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_index WHERE indrelid = member
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_trigger WHERE tgrelid = member
     UNION ALL SELECT xmin::text FROM pg_catalog.pg_constraint WHERE conrelid = member) versions(version))::int8

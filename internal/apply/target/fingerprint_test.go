@@ -14,9 +14,8 @@ func TestFingerprintCoversReferencedObjects(t *testing.T) {
 	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
 	pgserver.MustExec(t, conn, `CREATE TYPE pair AS (a int, b int); CREATE DOMAIN pairs AS pair[]; CREATE TYPE wrapper AS (pairs pairs);
 		CREATE TYPE bound AS (a int); CREATE TYPE bound_range AS RANGE (subtype = bound);
-		CREATE TABLE item (id int, nested wrapper, bounds bound_multirange); CREATE TABLE audit (id int);
-		CREATE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NULL; END';
-		CREATE TRIGGER log AFTER INSERT ON item FOR EACH ROW EXECUTE FUNCTION log_change(); ALTER TABLE item ENABLE REPLICA TRIGGER log`)
+		CREATE FUNCTION get_origin() RETURNS int IMMUTABLE RETURN 1;
+		CREATE TABLE item (id int DEFAULT get_origin(), nested wrapper, bounds bound_multirange)`)
 	oid := pgserver.MustQueryValue[pg.OID](t, conn, "SELECT 'item'::regclass::oid")
 	readFingerprint := func() int64 {
 		fingerprints, err := target.ReadFingerprints(t.Context(), conn, []pg.OID{oid})
@@ -33,8 +32,9 @@ func TestFingerprintCoversReferencedObjects(t *testing.T) {
 		"ALTER TABLE item FORCE ROW LEVEL SECURITY":                   true,
 		"ANALYZE item; CREATE TYPE unrelated AS (a int)":              false,
 
-		"CREATE OR REPLACE FUNCTION log_change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END'": true,
-		"CREATE TRIGGER log AFTER INSERT ON audit EXECUTE FUNCTION log_change(); ALTER TABLE audit ENABLE ALWAYS TRIGGER log":                true,
+		"ALTER FUNCTION get_origin VOLATILE":             true,
+		"ALTER DOMAIN pairs SET DEFAULT '{}'":            true,
+		"CREATE ROLE app; ALTER TABLE item OWNER TO app": true,
 	} {
 		previous := readFingerprint()
 		pgserver.MustExec(t, conn, sql)

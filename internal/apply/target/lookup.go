@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	isOwnRow = "t.xmin = pg_catalog.pg_current_xact_id()::pg_catalog.xid"
-
-	raiseMissingRow   = "pgfanout.raise_conflict('the row does not exist')"
-	raiseAmbiguousRow = "pgfanout.raise_conflict('several rows have this replica identity; if they belong to different partitions " +
-		"of the publisher, give those a replica identity that includes the partition key')"
+	isOwnRow    = "t.xmin = pg_catalog.pg_current_xact_id()::pg_catalog.xid"
+	isLockedRow = "t.xmax = pg_catalog.pg_current_xact_id()::pg_catalog.xid"
 )
+
+// isSearchable reports whether a plain condition on the column selects index entries or partitions.
+func (c *Column) isSearchable() bool { return c.isIndexed || c.isPartitionKey }
 
 func (b *builder) getKeyCondition() string {
 	conditions := make([]string, len(b.matchColumns))
@@ -90,7 +90,7 @@ func (b *builder) getIdenticalCondition() string {
 		case strings.ContainsRune(b.shape.nullMatches, rune(index)):
 			conditions = append(conditions, "t."+column.name+" IS NULL")
 		case !column.columnType.hasEquality():
-		case column.isIndexed || b.Source.Identity == schema.IdentityKey:
+		case column.isSearchable() || b.Source.Identity == schema.IdentityKey:
 			conditions = append(conditions, column.compareEqual(value))
 		default:
 			conditions = append(conditions, fmt.Sprintf("coalesce(%s, t.%s IS NULL AND %s IS NULL)", column.compareEqual(value), column.name, value))
@@ -108,7 +108,7 @@ func (b *builder) buildKeylessLookup() string {
 	if b.Source.Identity == schema.IdentityKey {
 		// The key is unique only within a partition whose bound is unknown, or the subscriber has a row of its own.
 		return "SELECT pg_catalog.min(t.tableoid), pg_catalog.min(t.ctid) " + matches +
-			" HAVING CASE WHEN pg_catalog.count(*) > 1 THEN " + raiseAmbiguousRow + " ELSE true END"
+			" HAVING CASE WHEN pg_catalog.count(*) > 1 THEN " + b.formatRaise(causeAmbiguousRow) + " ELSE true END"
 	}
 	// Identical rows are interchangeable, except for their locks. If this transaction is prepared, it must
 	// lock no more committed rows than on the publisher, so its own rows come first. Another prepared
@@ -118,18 +118,35 @@ func (b *builder) buildKeylessLookup() string {
 	if b.shape.mayMatchOwnRow {
 		queries = append(queries, candidates+" AND "+isOwnRow+" LIMIT 1")
 	}
-	queries = append(queries, "SELECT * FROM ("+candidates+" LIMIT 1 FOR UPDATE SKIP LOCKED) unlocked")
-	if b.shape.isRowByRow {
+	if b.shape.isLocked {
+		queries = append(queries, candidates+" AND "+isLockedRow+" LIMIT 1")
+	}
+	queries = append(queries, "SELECT * FROM ("+candidates+" LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED) unlocked")
+	if b.shape.kinds == lockRow {
 		queries = append(queries, candidates+" LIMIT 1")
 	}
 	return "SELECT * FROM ((" + strings.Join(queries, ") UNION ALL (") + ")) candidate LIMIT 1"
+}
+
+// getPruningConditions returns the further conjuncts that select the partition of a row which is found by its ctid.
+func (b *builder) getPruningConditions() (conditions string) {
+	for _, index := range b.matchColumns {
+		switch column := &b.Columns[index]; {
+		case !column.isPartitionKey || b.shape.partition.isLeaf:
+		case strings.ContainsRune(b.shape.nullMatches, rune(index)):
+			conditions += " AND t." + column.name + " IS NULL"
+		default:
+			conditions += " AND " + column.compareEqual(b.oldValues[index])
+		}
+	}
+	return conditions
 }
 
 // getRowCondition matches one row t, or none, in a statement for a single row.
 func (b *builder) getRowCondition() string {
 	switch {
 	case b.Key == nil:
-		return "(t.tableoid, t.ctid) = (" + b.buildKeylessLookup() + ")"
+		return "(t.tableoid, t.ctid) = (" + b.buildKeylessLookup() + ")" + b.getPruningConditions()
 	case b.shape.isBackward:
 		return b.getBackwardCondition()
 	default:
@@ -147,7 +164,8 @@ func (b *builder) getMergeJoin() (source, condition string) {
 		}
 		return b.buildScanSource(), condition
 	case b.Key == nil:
-		return b.getSource() + " LEFT JOIN LATERAL (" + b.buildKeylessLookup() + ") m(table_oid, tid) ON true", "t.ctid = m.tid AND t.tableoid = m.table_oid"
+		return b.getSource() + " LEFT JOIN LATERAL (" + b.buildKeylessLookup() + ") m(table_oid, tid) ON true",
+			"t.ctid = m.tid AND t.tableoid = m.table_oid" + b.getPruningConditions()
 	default:
 		return b.getSource(), b.getRowCondition()
 	}

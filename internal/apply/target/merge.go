@@ -158,7 +158,7 @@ func (m *merge) buildReinsertion() string {
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
 	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " + m.condition + " AND " +
 		formatDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
-	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)", pg.QuoteLiteral(replacement), pg.QuoteLiteral(lock), m.HasTriggers)
+	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)", pg.QuoteLiteral(replacement), pg.QuoteLiteral(lock), m.definition.relation.HasTriggers)
 }
 
 // buildInsertions returns the WITH queries that insert the missing rows, each with the localValues of its removed version.

@@ -45,20 +45,26 @@ type partitionRow struct {
 	IsWritable     bool
 	Bound          string // DEFAULT or a FOR VALUES clause
 	KeyColumn      string // empty unless the partition key is one column with its default comparison
+	KeyColumns     []string
+	// IsWritableByOwner refers to the owner of the table, as whom its triggers run.
+	IsWritableByOwner bool
 }
 
 // partitionsSQL takes relationRow.MemberOIDs, and keeps their order, in which parents come first.
 const partitionsSQL = `
-SELECT member, coalesce((SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = member), 0), c.*,
+SELECT member, coalesce((SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = member), 0), c.name, c.is_leaf, c.is_writable, c.bound,
   coalesce((SELECT (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = partattrs[0] AND attcollation = partcollation[0])
     FROM pg_catalog.pg_partitioned_table WHERE partrelid = member AND partnatts = 1
-      AND (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = partclass[0])), '')
+      AND (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = partclass[0])), ''),
+  ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE NOT c.is_leaf AND attrelid = member
+    AND attnum = ANY ((SELECT partattrs FROM pg_catalog.pg_partitioned_table WHERE partrelid = member)::int2[])), c.is_writable_by_owner
 FROM unnest($1::oid[]) member, LATERAL (
   SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relkind <> 'p',
     relkind <> 'f' AND NOT relhasrules AND ` + isWritableSQL + ` AND NOT pg_catalog.row_security_active(c.oid)
       AND pg_catalog.has_schema_privilege(relnamespace, 'USAGE'),
-    coalesce(pg_catalog.pg_get_expr(relpartbound, 0), '')
-  FROM pg_catalog.pg_class c WHERE oid = member OFFSET 0) c`
+    coalesce(pg_catalog.pg_get_expr(relpartbound, 0), ''),
+    relowner = (SELECT relowner FROM pg_catalog.pg_class WHERE oid = ($1::oid[])[1]) AND ` + isWritableByOwnerSQL + ` AND NOT relforcerowsecurity
+  FROM pg_catalog.pg_class c WHERE oid = member OFFSET 0) c(name, is_leaf, is_writable, bound, is_writable_by_owner)`
 
 // boundPattern matches the constants of a FOR VALUES clause for a list or a range.
 var boundPattern = regexp.MustCompile(`'(?:[^']|'')*'|[0-9]+|NULL|MINVALUE|MAXVALUE|true|false`)
@@ -96,9 +102,14 @@ func (t *Table) addPartitions(rows []partitionRow) {
 	for index, row := range rows {
 		added := &partition{name: row.Name, isLeaf: row.IsLeaf, column: t.findRoutingColumn(row.KeyColumn)}
 		partitions[row.OID] = added
+		keyColumns, _ := t.findColumns(row.KeyColumns)
+		for _, column := range keyColumns {
+			t.Columns[column].isPartitionKey = t.Columns[column].columnType.hasEquality()
+		}
+		isWritable := row.IsWritable && (t.ownerRole == "" || row.IsWritableByOwner)
 		if index == 0 {
 			t.root = added
-		} else if parent := partitions[row.ParentOID]; parent.column >= 0 && (!row.IsWritable || !parent.addChild(added, &t.Columns[parent.column], row.Bound)) {
+		} else if parent := partitions[row.ParentOID]; parent.column >= 0 && (!isWritable || !parent.addChild(added, &t.Columns[parent.column], row.Bound)) {
 			parent.column = -1
 		}
 	}

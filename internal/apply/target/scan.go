@@ -37,8 +37,9 @@ func (b *builder) buildScanSource() string {
 	return fmt.Sprintf(`(SELECT %[1]s, pg_catalog.unnest(table_oids) AS table_oid, pg_catalog.unnest(tids) AS tid FROM (
 		SELECT pg_catalog.array_agg(table_oid ORDER BY number), pg_catalog.array_agg(tid ORDER BY number) FROM (
 			SELECT number, pg_catalog.first_value(table_oid) OVER identical, pg_catalog.first_value(tid) OVER identical FROM (
-				SELECT pg_catalog.row_number() OVER (), NULL::pg_catalog.oid, NULL::pg_catalog.tid, 3, %[3]s::pg_catalog.text FROM %[2]s
-				UNION ALL SELECT NULL, t.tableoid, t.ctid, CASE WHEN `+isOwnRow+` THEN 0 WHEN t.xmax = '0' THEN 1 ELSE 2 END, %[4]s::pg_catalog.text
+				SELECT pg_catalog.row_number() OVER (), NULL::pg_catalog.oid, NULL::pg_catalog.tid, 4, %[3]s::pg_catalog.text FROM %[2]s
+				UNION ALL SELECT NULL, t.tableoid, t.ctid, CASE WHEN `+isOwnRow+` THEN 0 WHEN `+isLockedRow+` THEN 1 WHEN t.xmax = '0' THEN 2 ELSE 3 END,
+					%[4]s::pg_catalog.text
 				FROM %[5]s t WHERE (pg_catalog.hash_record(%[6]s) IN (SELECT pg_catalog.hash_record(%[7]s) FROM %[2]s)) IS TRUE
 			) candidates(number, table_oid, tid, preference, image) WINDOW identical AS (PARTITION BY image COLLATE pg_catalog."C" ORDER BY preference)
 		) matches(number, table_oid, tid) WHERE number IS NOT NULL) arrays(table_oids, tids)) u`,

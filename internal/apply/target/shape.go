@@ -16,15 +16,23 @@ type shape struct {
 	hasOld              bool // the match columns have their own parameters
 	hasUnchanged        bool // a mask has one byte for each column, which is 1 if the row keeps its value
 	isBackward          bool // finds rows by getBackwardCondition
+	isLocked            bool // an earlier statement has locked the rows
 	usesHints           bool // tries buildHintedLookup before the backward scan
 	mayMatchOwnRow      bool // see Operation
 	keepsDeferrableKeys bool // see Operation
 	isSubscripted       bool // reads the arrays by subscript instead of unnest
 	sizeClass           uint8
-	nullMatches         string // a rune for each indexed match column that is NULL; only without Key
+	nullMatches         string // a rune for each match column that isSearchable and NULL; only without Key
+	// unchangedColumns has a rune for each column that the row keeps. It replaces the mask if a trigger has a column list.
+	unchangedColumns string
+	plannerMode      plannerMode
 }
 
-func (s *shape) hasNew() bool { return s.kinds != Delete && s.kinds != ProbeKey }
+func (s *shape) hasNew() bool { return s.kinds&^(Delete|ProbeKey|lockRow|requireRow) != 0 }
+
+// usesMerge applies to UPDATE and DELETE. PostgreSQL 18 fails a MERGE that it prunes at its start to a partition
+// with another column order.
+func (s *shape) usesMerge() bool { return !s.isRowByRow && (!s.isSingleRow || s.partition.isLeaf) }
 
 // needsTag reports whether Operation.getTag is a parameter: if it differs between rows, or if no
 // column gives the number of rows.
@@ -43,7 +51,7 @@ func (t *Table) getStatement(s shape, addPlan func(shape)) string {
 		}
 		// The size class makes the server plan again as the table grows, before it is analyzed.
 		// Two descriptors can yield the same SQL but differ in the parameters that it does not use.
-		sql = fmt.Sprintf("/* descriptor %x, size class %d */ %s", t.Source.ID, s.sizeClass, newBuilder(t, new(s)).build())
+		sql = fmt.Sprintf("/* descriptor %x, size class %d, planner mode %d */ %s", t.Source.ID, s.sizeClass, s.plannerMode, newBuilder(t, new(s)).build())
 		t.statements[s] = sql
 		addPlan(s)
 	}

@@ -92,12 +92,13 @@ func (b *builder) build() string {
 		return b.buildUniqueProbe()
 	case b.shape.kinds == ProbeKey:
 		return fmt.Sprintf("SELECT pgfanout.raise_conflict('the row exists') FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)", b.getSource(), b.name, b.getRowCondition())
+	case b.shape.kinds == lockRow || b.shape.kinds == requireRow:
+		return b.buildLock()
 	case b.shape.kinds == CountKey:
 		return b.buildKeyCount()
 	case b.shape.kinds == VerifyUnique:
 		return b.buildDuplicateSearch(b.newValues)
-	case b.shape.isRowByRow, b.shape.isSingleRow && !b.shape.partition.isLeaf:
-		// PostgreSQL 18 fails a MERGE that it prunes at its start to a partition with another column order.
+	case !b.shape.usesMerge():
 		return b.buildRowChange()
 	default:
 		return b.buildMerge()
@@ -129,17 +130,18 @@ func (b *builder) getUpdatedValue(index int) string {
 }
 
 // getAssignments returns the SET list, and the conditions under which it suffices: UPDATE cannot
-// assign a GENERATED ALWAYS AS IDENTITY column, so that must keep its value.
+// assign a GENERATED ALWAYS AS IDENTITY column, so that must keep its value. For a trigger with a column list,
+// it assigns the columns that built-in replication does: all but the unchanged TOAST values.
 func (b *builder) getAssignments() (assignments, conditions []string) {
 	var keyAssignment []string
 	for index, column := range b.Columns {
 		assignment := column.name + " = " + b.getUpdatedValue(index)
 		isSameKey := !b.shape.hasOld && slices.Contains(b.matchColumns, index)
 		switch {
-		case column.isIdentityAlways && isSameKey:
+		case column.isIdentityAlways && isSameKey, strings.ContainsRune(b.shape.unchangedColumns, rune(index)):
 		case column.isIdentityAlways:
 			conditions = append(conditions, "t."+assignment)
-		case isSameKey:
+		case isSameKey && !b.hasColumnTriggers:
 			keyAssignment = []string{assignment}
 		default:
 			assignments = append(assignments, assignment)
@@ -182,22 +184,21 @@ func (b *builder) buildMerge() string {
 	addAction("MATCHED", Delete, nil, "DELETE")
 	addAction("NOT MATCHED", Insert, nil, fmt.Sprintf("INSERT %s VALUES (%s)", b.getInsertColumns(), strings.Join(b.newValues, ", ")))
 	if hasCondition {
-		sql.WriteString(" WHEN MATCHED AND pgfanout.raise_conflict('the row needs its own statement') THEN DO NOTHING")
+		sql.WriteString(" WHEN MATCHED AND " + b.formatRaise(causeOwnStatement) + " THEN DO NOTHING")
 	}
-	sql.WriteString(" WHEN NOT MATCHED AND " + raiseMissingRow + " THEN INSERT DEFAULT VALUES")
+	sql.WriteString(" WHEN NOT MATCHED AND " + b.formatRaise(causeMissingRow) + " THEN INSERT DEFAULT VALUES")
 	return sql.String()
 }
 
 // buildRowChange changes one row with a statement that fires only the triggers of its own kind.
 func (b *builder) buildRowChange() string {
 	match := strings.Join(slices.Concat([]string{b.getRowCondition()}, b.listKeptKeyConditions(), b.listAttachmentConditions()), " AND ")
-	requireRow := " SELECT " + raiseMissingRow + " WHERE NOT EXISTS (SELECT FROM changed)"
-	if b.HasTriggers && b.NeedsBarrier {
-		// A BEFORE trigger can suppress the change of a row that exists.
-		requireRow += fmt.Sprintf(" AND NOT EXISTS (SELECT FROM %s t WHERE %s)", b.name, match)
+	requireChange := " SELECT " + b.formatRaise(causeMissingRow) + " WHERE NOT EXISTS (SELECT FROM changed)"
+	if b.hasBeforeRowTriggers {
+		requireChange = " SELECT" // a trigger may suppress the change, so a statement of kind requireRow has locked the row
 	}
 	if b.shape.kinds == Delete {
-		return fmt.Sprintf("WITH changed AS (DELETE FROM %s t WHERE %s RETURNING 1)", b.name, match) + requireRow
+		return fmt.Sprintf("WITH changed AS (DELETE FROM %s t WHERE %s RETURNING 1)", b.name, match) + requireChange
 	}
 	assignments, conditions := b.getAssignments()
 	condition := strings.Join(append([]string{match}, conditions...), " AND ")
@@ -206,7 +207,11 @@ func (b *builder) buildRowChange() string {
 		update = fmt.Sprintf("UPDATE %s t SET %s WHERE %s RETURNING 1", b.name, strings.Join(assignments, ", "), condition)
 	}
 	if conditions == nil {
-		return "WITH changed AS (" + update + ")" + requireRow
+		return "WITH changed AS (" + update + ")" + requireChange
+	}
+	if b.triggerKinds.IsChange() {
+		return fmt.Sprintf("WITH changed AS (%s) SELECT CASE WHEN EXISTS (SELECT FROM %s t WHERE %s) THEN true WHEN EXISTS (SELECT FROM %[2]s t WHERE %[4]s) THEN %[5]s ELSE %[6]s END",
+			update, b.name, condition, match, b.formatRaise(causeIdentityChange), b.formatRaise(causeMissingRow))
 	}
 	// A row whose identity column changes is deleted and inserted, with its unpublished columns.
 	names := b.getColumnNames()
@@ -222,5 +227,5 @@ func (b *builder) buildRowChange() string {
 		"inserted AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM deleted t), "+
 		"changed AS (SELECT FROM updated UNION ALL SELECT FROM deleted)",
 		update, b.name, match+" AND NOT ("+strings.Join(conditions, " AND ")+")",
-		b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireRow
+		b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireChange
 }

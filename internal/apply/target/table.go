@@ -31,17 +31,18 @@ type Table struct {
 	// HasOpaqueUniqueIndex reports that there are more.
 	OtherUniqueKeys      []UniqueKey
 	HasOpaqueUniqueIndex bool
-	// IsSequential reports a trigger, a rule or a deferrable constraint. Even INSERTs then need the planner.
+	// IsSequential reports QueryKinds, a rule or a deferrable constraint. Even INSERTs then need the planner.
 	IsSequential bool
-	// HasTriggers reports triggers that fire on replicated rows, and so must see every change.
-	HasTriggers bool
-	// NeedsBarrier reports that every change needs its own statement, in stream order with all others.
-	NeedsBarrier bool
-	// HasLogTriggers reports that all triggers only insert each changed row into another table. They cannot tell
-	// whether consecutive changes share a statement.
-	HasLogTriggers bool
-	// DeferredTriggers is DeferredNone for a table without triggers.
-	DeferredTriggers DeferredTriggers
+	// IsolatedKinds has the kinds of operation that run a trigger or a default which can observe its transaction. A
+	// publisher's transaction with one of them must be the only one in its subscriber transaction.
+	IsolatedKinds OperationKind
+	// QueryKinds has those of IsolatedKinds whose trigger or default can read and write any table.
+	QueryKinds OperationKind
+	// BarrierKinds has the kinds that need their own statement, in stream order with all others. It includes QueryKinds.
+	BarrierKinds OperationKind
+	// MayDeferTriggers reports that QueryKinds can leave deferred trigger events, and HasDeferrableTriggers that
+	// those can be the table's own.
+	MayDeferTriggers, HasDeferrableTriggers bool
 	// DeferrableKeys lists the deferrable unique constraints, which PostgreSQL does not enforce while
 	// session_replication_role is replica.
 	DeferrableKeys []UniqueKey
@@ -57,20 +58,13 @@ type Table struct {
 	insertedCount      atomic.Uint64
 	statementMutex     sync.Mutex
 	statements         map[shape]string
+
+	triggerKinds         OperationKind
+	hasColumnTriggers    bool
+	hasBeforeRowTriggers bool
+	refusesMerge         bool   // because of a rule or a statement trigger
+	ownerRole            string // as SQL, if IsolatedKinds run as another role than the connection's
 }
-
-// DeferredTriggers tells which of the database's deferrable triggers that fire on replicated rows are
-// INITIALLY DEFERRED. Any trigger can cause their events, by writing to their tables.
-type DeferredTriggers uint8
-
-// The values of DeferredTriggers.
-const (
-	DeferredNone DeferredTriggers = iota
-	// DeferredAll permits FireDeferredTriggers.
-	DeferredAll
-	// DeferredSome needs a commit, because SET CONSTRAINTS cannot restore the initial modes.
-	DeferredSome
-)
 
 // UniqueKey is a unique index on published columns.
 type UniqueKey struct {
@@ -104,6 +98,8 @@ type Column struct {
 	parameterType    pg.OID // the base type, or text
 	isText           bool   // values are sent as text and cast to baseType
 	isBytewise       bool   // equal values are identical
+	mayHaveNulls     bool
+	isPartitionKey   bool // of the table or of a partition
 	isArray          bool
 	isIdentityAlways bool
 	maxLength        int  // in characters, of a varchar that may be narrower than the publisher's column; else 0
@@ -134,6 +130,9 @@ const (
 	FireDeferredTriggers
 	// Truncate stands for a Truncation.
 	Truncate
+	// lockRow locks the row Old if it exists, and requireRow fails otherwise.
+	lockRow
+	requireRow
 )
 
 // IsChange reports whether the kind is Insert, Update or Delete.
@@ -149,6 +148,8 @@ type Operation struct {
 	MayMatchOwnRow bool
 	// KeepsDeferrableKeys makes an Update fail if it changes one of them, so that it needs no CountKey.
 	KeepsDeferrableKeys bool
+	// IsPrepared reports that the transaction will be prepared, and so must lock only the partitions that it changes.
+	IsPrepared bool
 	// Transaction numbers the publisher's transactions from 1, and is negated if the row loses the key. Only for CountKey.
 	Transaction int32
 }
@@ -166,6 +167,9 @@ func (o *Operation) GetIdentity() entry.Tuple {
 
 // HasIdentity reports whether the table can receive UPDATE and DELETE, or has a Key.
 func (t *Table) HasIdentity() bool { return t.Key != nil || t.Source.Identity != schema.IdentityNone }
+
+// AcceptsMerge reports whether a MERGE of one row has the effect of the plain statement.
+func (t *Table) AcceptsMerge() bool { return !t.refusesMerge }
 
 // CanReplaceRow reports whether an UPDATE has the effect of a DELETE and an INSERT of the same key.
 func (t *Table) CanReplaceRow() bool {

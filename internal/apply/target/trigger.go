@@ -1,111 +1,120 @@
 package target
 
 import (
-	"regexp"
 	"slices"
-	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 )
 
-// insertedNamesSQL is an array of the unqualified names of the tables into which the function text source inserts.
-const insertedNamesSQL = `ARRAY(SELECT (pg_catalog.regexp_matches(lower(source), 'into\s+(?:\w+\.)?(\w+)', 'g'))[1]::name)`
+// A trigger, or the default of an unpublished column, is code of the subscriber that a change runs. This file
+// derives from catalog fields which changes run such code, and what it can observe.
+
+// The bits of pg_trigger.tgtype.
+const (
+	triggerForRow = 1 << iota
+	triggerBefore
+	triggerOnInsert
+	triggerOnDelete
+	triggerOnUpdate
+	triggerOnTruncate
+)
 
 // triggersSQL takes relationRow.MemberOIDs, and selects the triggers that fire on replicated rows.
-const triggersSQL = `
-SELECT DISTINCT CASE WHEN ` + hasOnlyKnownCallsSQL + ` THEN source ELSE '' END,
-  tgtype & 1 = 0, tgtype & 11 = 3, tgtype & 3 = 1 AND tgoldtable IS NULL AND tgnewtable IS NULL,
-  (SELECT bool_and(relkind = 'r' AND NOT relhasrules AND NOT relrowsecurity AND oid <> ALL ($1::oid[])
-      AND (SELECT count(*) = 0 FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('R', 'A')))
-    FROM pg_catalog.pg_class c
-    WHERE relname = ANY (` + insertedNamesSQL + `)) IS TRUE
-FROM pg_catalog.pg_trigger, LATERAL (SELECT coalesce((SELECT prosrc FROM pg_catalog.pg_proc WHERE oid = tgfoid
-  AND prolang = (SELECT oid FROM pg_catalog.pg_language WHERE lanname = 'plpgsql')
-  AND tgattr::text = '' AND concat(tgqual) NOT LIKE '%FUNCEXPR%'), '') OFFSET 0) function(source)
-WHERE tgrelid = ANY ($1::oid[]) AND tgenabled IN ('R', 'A')`
+const triggersSQL = `SELECT DISTINCT tgtype, tgattr::text <> '', tgdeferrable FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ($1::oid[]) AND tgenabled IN ('R', 'A')`
+
+// hasDeferrableTriggersSQL covers the whole database, because a trigger can write any table.
+const hasDeferrableTriggersSQL = `EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A'))`
 
 type triggerRow struct {
-	// Source is empty unless the function is in PL/pgSQL and satisfies hasOnlyKnownCallsSQL, and the trigger
-	// has no column list or function in WHEN.
-	Source         string
-	IsForStatement bool
-	IsBeforeWrite  bool // runs before each inserted or updated row
-	IsAfterRow     bool
-	// InsertsPlainly reports that Source inserts only into other tables, which have no triggers, rules or row security.
-	InsertsPlainly bool
+	Type          int16
+	HasColumnList bool
+	IsDeferrable  bool
 }
 
-// AcceptsMerge reports whether a MERGE of one row has the effect of the plain statement. MERGE refuses a
-// table with rules, and fires the statement triggers of all its actions.
-func (t *Table) AcceptsMerge() bool {
-	return !t.definition.relation.HasRules && !slices.ContainsFunc(t.definition.triggers, func(row triggerRow) bool { return row.IsForStatement })
-}
-
-// operandPattern matches the parts of an expression that can neither read a table nor have an effect.
-// A name that it does not list, such as SELECT or that of a user's function, fails the match.
-const operandPattern = `(?:new|old)\.\w+\b\s*(?:[),]|::|$|[-+*/|<>=]|(?:is|then|else|end|and|or|when|at)\b)|'[^'\\]*'|[0-9]+(?:\.[0-9]+)?|[-+*/|<>=(),\s]|::|` +
-	`\b(?:now|clock_timestamp|statement_timestamp|transaction_timestamp|current_timestamp|current_date|localtimestamp|timezone|date_trunc|` +
-	`new|old|to_jsonb|to_json|row_to_json|jsonb_build_object|json|jsonb|tg_table_name|tg_table_schema|` +
-	`current_user|session_user|tg_op|lower|upper|trim|btrim|left|md5|concat|concat_ws|to_tsvector|setweight|coalesce|nullif|greatest|least|` +
-	`case|when|then|else|end|and|or|not|is|null|true|false|at|time|zone|text|date|timestamp|timestamptz|int|integer|bigint|numeric)\b`
-
-var (
-	functionPattern     = regexp.MustCompile(`^\s*begin\s((?s).*?)\breturn\s+new\s*;\s*end\s*;?\s*$`)
-	logStatementPattern = regexp.MustCompile(`^(?:\s*(?:begin|else|(?:els)?if\b(?:` + operandPattern + `)+?then)\b)*\s*(?:` +
-		`insert\s+into\s+(?:\w+\.)?\w+\b\s*(?:\([\w\s,]+\))?\s*values(?:` + operandPattern + `)+|return\s+(?:null|new|old)|end(?:\s+if)?|)\s*$`)
-	assignmentPattern = regexp.MustCompile(`^\s*new\.(\w+)\s*:?=(?:` + operandPattern + `)+$`)
-)
-
-func mayHaveComment(source string) bool {
-	return strings.Contains(source, "--") || strings.Contains(source, "/*")
-}
-
-// isLogFunction recognizes a function that only inserts values which it computes from the row and the time.
-func isLogFunction(source string) bool {
-	return source != "" && !mayHaveComment(source) &&
-		!slices.ContainsFunc(strings.Split(strings.ToLower(source), ";"), func(statement string) bool { return !logStatementPattern.MatchString(statement) })
-}
-
-// hasOnlyLogTriggers implements Table.HasLogTriggers. The writer would reorder the rows of different partitions.
-func (t *Table) hasOnlyLogTriggers(d *definition) bool {
-	return t.HasTriggers && t.Key != nil && !d.relation.IsPartitioned && !d.relation.HasRules &&
-		!slices.ContainsFunc(d.triggers, func(row triggerRow) bool { return !row.IsAfterRow || !row.InsertsPlainly || !isLogFunction(row.Source) })
-}
-
-// findAssignedColumns recognizes a function that only computes columns of NEW from the row and the time.
-func findAssignedColumns(source string) (columns []string, isRecognized bool) {
-	body := functionPattern.FindStringSubmatch(strings.ToLower(source))
-	if body == nil || mayHaveComment(source) {
-		return nil, false
-	}
-	for statement := range strings.SplitSeq(body[1], ";") {
-		if assignment := assignmentPattern.FindStringSubmatch(statement); assignment != nil {
-			columns = append(columns, assignment[1])
-		} else if strings.TrimSpace(statement) != "" {
-			return nil, false
+func (r triggerRow) getKinds() (kinds OperationKind) {
+	for bit, kind := range map[int16]OperationKind{triggerOnInsert: Insert, triggerOnDelete: Delete, triggerOnUpdate: Update, triggerOnTruncate: Truncate} {
+		if r.Type&bit != 0 {
+			kinds |= kind
 		}
 	}
-	return columns, true
+	return kinds
 }
 
-// areTriggersRowLocal reports whether the table's triggers have the same result in any order of the rows.
-func (t *Table) areTriggersRowLocal(d *definition) bool {
-	var assignedColumns []string
+// transactionIndependentFunctions lists the built-in functions that are not immutable, but whose result depends neither
+// on the transaction nor on the role or a table.
+const transactionIndependentFunctions = `'{nextval,clock_timestamp,statement_timestamp,timeofday,random,gen_random_uuid,uuidv4,uuidv7,` +
+	`timezone,timestamp,timestamptz,date,date_part,date_trunc,extract,to_char,timestamptz_pl_interval,timestamptz_mi_interval,concat,current_database}'`
+
+// defaultsSQL selects the columns of the table $1 whose default can observe its transaction. A column
+// without a default takes that of its domain. A node tree names each function and operator by a field that ends
+// in funcid, and CURRENT_USER or CURRENT_TIMESTAMP by SQLVALUEFUNCTION.
+const defaultsSQL = `
+SELECT attname::text, can_query IS TRUE FROM pg_catalog.pg_attribute,
+  LATERAL (SELECT coalesce((SELECT adbin::text FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
+    (SELECT typdefaultbin::text FROM pg_catalog.pg_type WHERE oid = atttypid)) OFFSET 0) expression(tree),
+  LATERAL (SELECT bool_or(oid >= 16384 OR proname ~ '_to_xml|^ts_(stat|rewrite)$|^(curr|last)val$') FROM pg_catalog.pg_proc
+    WHERE oid = ANY (ARRAY(SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid))
+      AND provolatile <> 'i' AND (oid >= 16384 OR proname <> ALL (` + transactionIndependentFunctions + `))) calls(can_query)
+WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND (atthasdef OR atttypid >= 16384)
+  AND (can_query IS NOT NULL OR tree LIKE '%{SQLVALUEFUNCTION %')`
+
+type defaultRow struct {
+	ColumnName string
+	CanQuery   bool
+}
+
+// addSubscriberCode sets the fields that follow from the table's triggers and defaults.
+func (t *Table) addSubscriberCode(d *definition) error {
 	for _, trigger := range d.triggers {
-		columns, isRecognized := findAssignedColumns(trigger.Source)
-		if !isRecognized || !trigger.IsBeforeWrite || t.Key == nil && t.HasIdentity() {
-			return false
+		kinds := trigger.getKinds()
+		t.triggerKinds |= kinds
+		t.hasColumnTriggers = t.hasColumnTriggers || trigger.HasColumnList
+		t.hasBeforeRowTriggers = t.hasBeforeRowTriggers || trigger.Type&triggerForRow != 0 && trigger.Type&triggerBefore != 0
+		t.HasDeferrableTriggers = t.HasDeferrableTriggers || trigger.IsDeferrable
+		// MERGE fires the statement triggers of all its actions.
+		t.refusesMerge = t.refusesMerge || trigger.Type&triggerForRow == 0 && kinds.IsChange()
+	}
+	t.QueryKinds = t.triggerKinds
+	if d.relation.IsPartitioned && t.triggerKinds.IsChange() {
+		t.QueryKinds |= Update // a row moves between partitions by DELETE and INSERT
+	}
+	for _, row := range d.defaults {
+		if t.Source.FindColumn(row.ColumnName) < 0 {
+			t.IsolatedKinds |= Insert
+			if row.CanQuery {
+				t.QueryKinds |= Insert
+			}
 		}
-		assignedColumns = append(assignedColumns, columns...)
 	}
-	if len(assignedColumns) == 0 {
-		return true
+	t.IsolatedKinds |= t.QueryKinds
+	t.BarrierKinds |= t.QueryKinds
+	t.IsSequential = t.IsSequential || t.QueryKinds != 0
+	t.MayDeferTriggers = t.QueryKinds != 0 && d.hasDeferrableTriggers
+	return t.chooseRole(&d.relation)
+}
+
+// chooseRole lets the subscriber's code run as the table's owner, if the connection's role may assume that role.
+func (t *Table) chooseRole(relation *relationRow) error {
+	if t.IsolatedKinds == 0 || relation.AssumableOwner == "" {
+		return nil
 	}
-	for _, column := range d.columns {
-		if column.IsGenerated {
-			assignedColumns = append(assignedColumns, column.Name)
-		}
+	name := t.Source.Name
+	owner := pg.QuoteIdentifier(relation.AssumableOwner)
+	switch {
+	case relation.IsWritableByOwner && !relation.HasRowSecurityForOwner:
+		t.ownerRole = owner
+	case t.QueryKinds == 0: // only built-in functions run
+	case relation.HasRowSecurityForOwner:
+		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its triggers and defaults run").WithTable(name).
+			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")
+	default:
+		return failure.New(failure.CodeSubscriberPrivilege, "its owner, as whom its triggers and defaults run, lacks privileges on it").WithTable(name).
+			WithRepairSQL("GRANT USAGE ON SCHEMA " + pg.QuoteIdentifier(name.Namespace) + " TO " + owner + "; GRANT ALL ON " + name.Quote() + " TO " + owner)
 	}
-	return !slices.ContainsFunc(d.indexes, func(index indexRow) bool {
-		return (index.IsUnique || index.IsExclusion) &&
-			slices.ContainsFunc(index.ReadColumns, func(name string) bool { return slices.Contains(assignedColumns, name) })
-	})
+	return nil
+}
+
+func (d *definition) canQuery() bool {
+	return d.relation.HasTriggers || slices.ContainsFunc(d.defaults, func(row defaultRow) bool { return row.CanQuery })
 }

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -11,6 +12,17 @@ type Truncation struct {
 	RestartsIdentity bool
 	// IsRepeated reports that the subscriber's transaction has already truncated all of Tables.
 	IsRepeated bool
+}
+
+// getRole returns the role for the triggers. One statement has one role, so tables of several owners leave it unchanged.
+func (t *Truncation) getRole() (role string) {
+	for _, table := range t.Tables {
+		if relation := &table.definition.relation; relation.AssumableOwner != t.Tables[0].definition.relation.AssumableOwner || !relation.IsWritableByOwner {
+			return ""
+		}
+		role = cmp.Or(role, table.getRole(Truncate))
+	}
+	return role
 }
 
 // WriteTruncation queues the statements that empty the tables. A repeated TRUNCATE becomes a DELETE of the
@@ -29,7 +41,13 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		}
 		return
 	}
-	w.Conn.Queue("TRUNCATE " + strings.Join(names, ", "))
+	if slices.ContainsFunc(truncation.Tables, func(table *Table) bool { return table.QueryKinds&Truncate != 0 }) {
+		w.setPlannerMode(plannerDefault)
+	}
+	_ = w.queueAsRole(truncation.getRole(), func() error {
+		w.Conn.Queue("TRUNCATE " + strings.Join(names, ", "))
+		return nil
+	})
 	for _, table := range truncation.Tables {
 		w.Conn.Queue("SELECT pgfanout.accept_table($1::int8::oid)", int64(table.OID))
 		if truncation.RestartsIdentity {

@@ -26,13 +26,14 @@ func formatReadNumbers(tree string) string {
 	return "ARRAY(SELECT (pg_catalog.regexp_matches(" + tree + ", ':varattno (-?[0-9]+)', 'g'))[1]::int2)"
 }
 
-// checksSQL selects the CHECK constraints of the table $1, and conditions that evaluate its generated columns,
-// index predicates and domains.
+// checksSQL selects the enforced CHECK constraints of the table $1, and conditions that evaluate its generated columns,
+// index predicates and domains. The column conenforced exists from PostgreSQL 18.
 var checksSQL = `
 SELECT expression, ARRAY(SELECT coalesce(
   (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = k AND k > 0), '') FROM unnest(numbers) k)
 FROM (
-  SELECT pg_catalog.pg_get_expr(conbin, conrelid), conkey FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'c'
+  SELECT pg_catalog.pg_get_expr(conbin, conrelid), conkey FROM pg_catalog.pg_constraint k
+    WHERE conrelid = $1 AND CASE WHEN contype = 'c' THEN pg_catalog.to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false' END
   UNION ALL
   SELECT (SELECT pg_catalog.format('pg_catalog.num_nonnulls((%s)::%s) >= %s', pg_catalog.pg_get_expr(adbin, adrelid),
       pg_catalog.format_type(atttypid, atttypmod), attnotnull::int) FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = adnum),

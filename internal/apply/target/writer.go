@@ -23,6 +23,8 @@ const (
 	// Above largePlanSize, a statement with arrays is worth its plan only from minRareArrayLength rows.
 	largePlanSize      = 32 << 20
 	minRareArrayLength = 32
+	// preparedRowsPerPartition is the size from which a statement of a prepared transaction may lock all partitions.
+	preparedRowsPerPartition = 4
 )
 
 // Writer queues statements on one connection. It reuses its buffers.
@@ -32,11 +34,13 @@ type Writer struct {
 	// Lookups then cost a few microseconds more, and far less on hot rows (journal/hot-rows-without-pruning.md).
 	IsPruningBlocked *atomic.Bool
 	// PlanSize estimates the bytes that one backend needs for all statements of the writers that share it.
-	PlanSize *atomic.Int64
+	PlanSize    *atomic.Int64
+	LocalWrites *LocalWriteDetector
 
-	values []entry.Value
-	inputs []input
-	types  []pg.OID
+	plannerMode plannerMode
+	values      []entry.Value
+	inputs      []input
+	types       []pg.OID
 }
 
 // Write queues the statements for operations on one table, in order. No two of them may affect the
@@ -45,10 +49,13 @@ func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error 
 	w.values = slices.Grow(w.values[:0], len(t.Columns))[:len(t.Columns)]
 	switch first := &operations[0]; {
 	case first.Kind == FireDeferredTriggers:
-		w.Conn.Queue("SET CONSTRAINTS ALL IMMEDIATE")
-		w.Conn.Queue("SET CONSTRAINTS ALL DEFERRED")
-		return nil
+		w.setPlannerMode(plannerDefault)
+		return w.queueAsRole(t.ownerRole, func() error {
+			w.Conn.Queue("SET CONSTRAINTS ALL IMMEDIATE")
+			return nil
+		})
 	case first.Kind == VerifyUnique && first.New == nil:
+		w.setPlannerMode(plannerLookup)
 		w.Conn.Queue(t.buildDuplicateSearch(nil))
 		return nil
 	case t.root.column >= 0 && !isRowByRow && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind&(Update|Delete) != 0 }):
@@ -85,7 +92,7 @@ func (w *Writer) findNullMatches(t *Table, old entry.Tuple) (columns string, err
 		return "", err
 	}
 	for _, column := range t.matchColumns {
-		if t.Columns[column].isIndexed && w.values[column].IsNull() {
+		if t.Columns[column].isSearchable() && w.values[column].IsNull() {
 			columns += string(rune(column))
 		}
 	}
@@ -98,6 +105,9 @@ func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
 	if w.PlanSize.Load() > largePlanSize && !t.needsScan() {
 		minArrayLength = minRareArrayLength
 	}
+	if operations[0].IsPrepared && !s.partition.isLeaf && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind != Insert }) {
+		minArrayLength = max(minCopyRowCount, preparedRowsPerPartition*s.partition.memberCount)
+	}
 	if len(operations) >= minArrayLength || !operations[0].Kind.IsChange() {
 		return w.writeStatement(t, s, operations)
 	}
@@ -109,7 +119,7 @@ func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
 	return nil
 }
 
-func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error {
+func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err error) {
 	s.isSingleRow = len(operations) == 1
 	s.isSubscripted = t.Key != nil && len(t.Columns) >= minSubscriptColumnCount && len(operations) <= maxSubscriptRowCount
 	for index := range operations {
@@ -123,14 +133,67 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) error
 	if s.kinds&Insert != 0 {
 		t.insertedCount.Add(uint64(len(operations)))
 	}
-	if s.kinds == Insert && t.canCopy && len(operations) >= minCopyRowCount {
-		return w.writeCopy(t, operations)
-	}
 	if s.kinds != Insert {
 		s.sizeClass = uint8(bits.Len64(t.insertedCount.Load()/uint64(1+t.root.memberCount)>>8) / 2)
-		s.isBackward = t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (t.keyIndex.hasCompetitor || w.IsPruningBlocked.Load())
+		// Only plannerLookup guarantees that the order of a backward scan excludes a competitor.
+		hasCompetitor := t.keyIndex.hasCompetitor && s.kinds&t.QueryKinds == 0
+		s.isBackward = t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (hasCompetitor || w.IsPruningBlocked.Load())
 		s.usesHints = s.isBackward && s.partition.isLeaf && !s.isRowByRow && w.IsPruningBlocked.Load() && w.PlanSize.Load() < largePlanSize
 	}
+	if s.hasUnchanged && s.kinds == Update && t.hasColumnTriggers {
+		s.hasUnchanged = false
+		if s.unchangedColumns, err = w.findUnchangedColumns(operations[0].New); err != nil {
+			return err
+		}
+	}
+	s.plannerMode = w.choosePlannerMode(t, &s, operations[0].IsPrepared)
+	w.setPlannerMode(s.plannerMode)
+	if w.needsLock(t, &s) {
+		err = w.lockRows(t, s, lockRow, operations)
+		s.isLocked = true
+	}
+	if err == nil && s.kinds&(Update|Delete) != 0 && t.hasBeforeRowTriggers && !s.usesMerge() {
+		err = w.lockRows(t, s, requireRow, operations)
+		s.isLocked = true
+	}
+	if err != nil {
+		return err
+	}
+	return w.queueAsRole(t.getRole(s.kinds), func() error {
+		if s.kinds == Insert && t.canCopy && len(operations) >= minCopyRowCount {
+			return w.writeCopy(t, operations)
+		}
+		return w.queueStatement(t, s, operations)
+	})
+}
+
+// choosePlannerMode keeps the current mode for a statement that has the same plan in all, since a change costs a statement.
+func (w *Writer) choosePlannerMode(t *Table, s *shape, isPrepared bool) plannerMode {
+	switch {
+	case s.kinds&t.QueryKinds != 0:
+		return plannerDefault
+	case isPrepared && s.isSingleRow && s.kinds != Insert && !s.partition.isLeaf:
+		return plannerPruning
+	case w.plannerMode == plannerDefault && (s.kinds == Insert || s.kinds.IsChange() && s.isSingleRow && t.Key != nil && !s.isBackward && s.partition.isLeaf):
+		return plannerDefault
+	default:
+		return plannerLookup
+	}
+}
+
+func (w *Writer) findUnchangedColumns(tuple entry.Tuple) (columns string, err error) {
+	if err := tuple.Split(w.values); err != nil {
+		return "", err
+	}
+	for index, value := range w.values {
+		if value.IsUnchanged() {
+			columns += string(rune(index))
+		}
+	}
+	return columns, nil
+}
+
+func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error {
 	w.resetInputs(t, &s)
 	for index := range operations {
 		if err := w.appendOperation(t, &s, &operations[index]); err != nil {
