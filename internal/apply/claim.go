@@ -163,7 +163,8 @@ func (e *schemaEditor) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
 
 // requireNoLaterRows refuses a retired table that the subscriber has written since.
 func (e *schemaEditor) requireNoLaterRows(table *ddl.Table) error {
-	if table.Ownership.State != store.ObjectRetired {
+	// The applier itself can route rows to a retired partition.
+	if table.Ownership.State != store.ObjectRetired || table.IsPartition {
 		return nil
 	}
 	guard := copier.NewRetirementGuard(e.store.ID, table.OID, table.Name)

@@ -1,11 +1,13 @@
 package apply
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/schema"
@@ -32,21 +34,25 @@ func (e *schemaEditor) followMembers(change *schema.TableChange) error {
 	if root.PartitionStrategy == 0 || ignoredStates != nil && root.HasDefaultPartition {
 		return nil
 	}
-	for _, partition := range change.Partitions {
-		if occupant := tables[partition.Name]; err == nil && occupant != nil && occupant.Ownership.State == store.ObjectRetired && occupant.Ownership.PublisherOID != partition.OID {
-			err = e.vacateName(occupant)
-		}
+	if err = e.renameMembers(change, root); err != nil {
+		return err
 	}
-	if err == nil {
-		err = e.runRequired(func(g *ddl.Generator) { g.RenameMembers(change) })
+	if tables, err = e.readPartitions(change.Partitions); err != nil {
+		return err
 	}
-	if err == nil {
-		tables, err = e.readPartitions(change.Partitions)
-	}
-	for _, partition := range change.Partitions {
-		if parent := tables[partition.Parent]; err == nil && parent.HasKeyOf(partition) && (parent.OID == root.OID || parent.IsPartitionOf(root)) {
-			err = e.followMember(parent, partition, tables[partition.Name], ignoredStates)
-		}
+	// A member that leaves a range can precede or follow the one that takes it.
+	omitted := slices.Clone(change.Partitions)
+	for previousCount := -1; err == nil && len(omitted) != previousCount; {
+		previousCount = len(omitted)
+		omitted = slices.DeleteFunc(omitted, func(partition schema.Partition) (isDone bool) {
+			parent := tables[partition.Parent]
+			if err != nil || !parent.HasKeyOf(partition) || parent.OID != root.OID && !parent.IsPartitionOf(root) {
+				return true
+			}
+			attacher := &memberAttacher{e, change, parent, partition, ignoredStates}
+			isDone, err = attacher.attachMember(tables)
+			return isDone
+		})
 	}
 	if err != nil {
 		return err
@@ -54,52 +60,152 @@ func (e *schemaEditor) followMembers(change *schema.TableChange) error {
 	return e.store.AcceptTable(e.sessionContext, root.OID)
 }
 
-// followMember creates a member, or attaches existing, the table that has its name.
-func (e *schemaEditor) followMember(parent *ddl.Table, partition schema.Partition, existing *ddl.Table, ignoredStates []string) error {
-	attach := func(statements ...string) (isAttached bool, err error) {
-		statements = append(statements, parent.GetAttachSQL(partition))
-		rangeErr, _, err := e.attachOverRetired(parent, statements, ignoredStates...)
-		script := strings.Join(statements, "; ")
-		if rangeErr != nil {
-			e.logStatement(script, rangeErr)
-		}
-		return rangeErr == nil && err == nil, e.addTableToRefusal(describeRefusal(err, []ddl.Statement{{SQL: script}}))
-	}
-	switch {
-	case existing == nil:
-	case existing.IsPartition && existing.AncestorOIDs[0] == parent.OID:
-		if !partition.HasNewBound && existing.Ownership.State != store.ObjectRetired {
-			return nil
-		}
-		if _, err := attach(existing.GetDetachSQL()); err != nil {
-			return err
-		}
-		return e.recordClaim(existing, partition.OID)
-	case existing.Ownership.State == store.ObjectLocal:
-		return nil
-	case existing.Follows(partition.OID) && len(existing.Ancestors) == 0:
-		// The copy of the root, which every attached table requires, corrects its rows.
-		statements, isLossy, err := ddl.ListAlignmentStatements(e.sessionContext, e.store.Conn, existing, parent)
-		isAttached := false
-		if err == nil && !isLossy {
-			isAttached, err = attach(statements...)
+// renameMembers frees the names that retired tables have, and gives the members of root their new names.
+func (e *schemaEditor) renameMembers(change *schema.TableChange, root *ddl.Table) error {
+	tables := e.catalog.Tables
+	for _, partition := range change.Partitions {
+		occupant, renamed := tables[partition.Name], tables[partition.FormerName]
+		isRenamed := renamed != nil && renamed.IsPartitionOf(root)
+		var err error
+		switch {
+		case occupant != nil && occupant.Ownership.State == store.ObjectRetired && (isRenamed || occupant.Ownership.PublisherOID != partition.OID):
+			err = e.vacateName(occupant)
+		case !isRenamed || occupant != nil && occupant.IsPartitionOf(root):
+		case occupant != nil && occupant.Ownership.State != store.ObjectLocal:
+			err = e.vacateName(occupant)
+		default:
+			err = e.requireFreeName(partition.Name)
 		}
 		if err != nil {
 			return err
-		} else if isAttached {
-			return e.recordClaim(existing, partition.OID)
-		}
-		fallthrough
-	default:
-		if err := e.vacateName(existing); err != nil {
-			return err
 		}
 	}
-	err := e.runRequired(func(g *ddl.Generator) { g.CreateSchema(partition.Name) })
+	return e.runRequired(func(g *ddl.Generator) { g.RenameMembers(change) })
+}
+
+// memberAttacher adds one member to its parent.
+type memberAttacher struct {
+	editor        *schemaEditor
+	change        *schema.TableChange // of the table that publishes the member's rows
+	parent        *ddl.Table
+	partition     schema.Partition
+	ignoredStates []string
+}
+
+// attachMember creates the member, or attaches the one of tables that has its name. isDone is false if the range is occupied.
+func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (isDone bool, err error) {
+	e, existing := a.editor, tables[a.partition.Name]
+	if existing == nil {
+		return a.createMember()
+	}
+	isAttached := existing.IsPartition && existing.AncestorOIDs[0] == a.parent.OID
+	if isAttached && !a.partition.HasNewBound && existing.Ownership.State != store.ObjectRetired {
+		return true, nil
+	}
+	if isAttached || existing.Follows(a.partition.OID) && len(existing.Ancestors) == 0 && a.change.Rows == schema.RowsCopied {
+		if isDone, err = a.attachExisting(existing); isDone || isAttached && err == nil {
+			err = e.recordClaim(existing, a.partition.OID)
+		}
+		if isDone || isAttached || err != nil {
+			return isDone, err
+		}
+	}
+	isOwned := existing.Ownership.State != store.ObjectLocal
+	if !isOwned {
+		isOwned, err = e.isMember(existing)
+	}
+	if isOwned {
+		delete(tables, existing.Name)
+		err = e.vacateName(existing)
+	}
+	if err != nil {
+		return false, err
+	}
+	return a.createMember()
+}
+
+// attachExisting attaches a table with rows. The copy of the root, which that requires, corrects them.
+func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err error) {
+	statements, isLossy, err := ddl.ListAlignmentStatements(a.editor.sessionContext, a.editor.store.Conn, table, a.parent)
+	if isLossy || err != nil {
+		return false, err
+	}
+	if table.IsPartition {
+		statements = slices.Insert(statements, 0, table.GetDetachSQL())
+	}
+	if table.IsPartition && !a.partition.HasNewBound { // it returns to the slice, most often with the same bound
+		a.ignoredStates = []string{sqlconn.CodeInsufficientPrivilege}
+	}
+	if a.change.IsFullyPublished && a.change.Rows == schema.RowsCopied && a.partition.Bound != nil {
+		statements = append(statements, "DELETE FROM "+table.GetSQLName()+" WHERE "+a.partition.Bound.FormatCondition("")+" IS NOT TRUE")
+	}
+	return a.runAttach(statements)
+}
+
+// createMember needs the member's name only if its range is free.
+func (a *memberAttacher) createMember() (isAttached bool, err error) {
+	e, name := a.editor, a.partition.Name
+	occupant, err := e.findNameOccupant(name)
 	if err == nil {
-		_, err = attach(parent.GetChildCreationSQL(partition.Name))
+		err = e.runRequired(func(g *ddl.Generator) { g.CreateSchema(name) })
 	}
-	return err
+	if err != nil {
+		return false, err
+	}
+	if occupant != "" {
+		a.partition.Name.Name = fmt.Sprintf("pgfanout_partition_%d", a.partition.OID)
+	}
+	if isAttached, err = a.runAttach([]string{a.parent.GetChildCreationSQL(a.partition.Name)}); isAttached && occupant != "" {
+		err = e.requireFreeName(name)
+	}
+	return isAttached, err
+}
+
+// runAttach runs statements, moves the member's rows out of the default partition, and attaches it: all or none.
+func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err error) {
+	e := a.editor
+	if a.parent.HasDefaultPartition && !a.partition.Values.IsDefault && a.partition.Bound != nil {
+		// A trigger or a foreign key would observe the move.
+		var defaultSQL string
+		err = e.store.Conn.QueryRow(e.sessionContext, `SELECT coalesce((SELECT oid::regclass::text FROM pg_class
+			WHERE oid = (SELECT partdefid FROM pg_partitioned_table WHERE partrelid = $1) AND NOT relhastriggers), '')`, a.parent.OID).Scan(&defaultSQL)
+		if err != nil {
+			return false, err
+		}
+		if defaultSQL != "" {
+			statements = append(statements, fmt.Sprintf("WITH moved AS (DELETE FROM %s WHERE %s RETURNING *) ", defaultSQL, a.partition.Bound.FormatCondition(""))+
+				getTransferSQL(a.parent, &ddl.Table{Name: a.partition.Name, Columns: a.parent.Columns}, "moved"))
+		}
+	}
+	statements = append(statements, a.parent.GetAttachSQL(a.partition))
+	rangeErr, _, err := e.attachOverRetired(a.parent, statements, a.ignoredStates...)
+	script := strings.Join(statements, "; ")
+	if rangeErr != nil {
+		e.logStatement(script, rangeErr)
+	}
+	return rangeErr == nil && err == nil, e.addTableToRefusal(describeRefusal(err, []ddl.Statement{{SQL: script}}))
+}
+
+// isMember reports whether a table is a partition below one that receives rows.
+func (e *schemaEditor) isMember(table *ddl.Table) (bool, error) {
+	if !table.IsPartition {
+		return false, nil
+	}
+	records, err := e.store.ReadTableRecords(e.sessionContext, table.AncestorOIDs...)
+	return slices.ContainsFunc(table.AncestorOIDs, func(oid pg.OID) bool { return records[oid].IsReplicated }), err
+}
+
+// retireMembers retires the partitions of a table that leaves the slice, so that they give way when it returns or
+// has a successor.
+func (e *schemaEditor) retireMembers(root *ddl.Table, members []schema.Partition) error {
+	for _, member := range members {
+		if table := e.catalog.Tables[member.Name]; table != nil && table.IsPartitionOf(root) {
+			if err := e.recordOwnership(table, store.ObjectRetired, member.OID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // retireMember retires the subscriber's partition that has the name of a removed one. Under schema_changes = "all"

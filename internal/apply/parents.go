@@ -67,15 +67,13 @@ func (e *schemaEditor) readDescendants(table pg.OID) (map[schema.TableName]ddl.D
 	return ddl.ReadDescendants(e.sessionContext, e.store.Conn, table)
 }
 
-// listOwnedDescendants returns the names of those descendants that are not local.
-func (e *schemaEditor) listOwnedDescendants(descendants map[schema.TableName]ddl.Descendant) ([]schema.TableName, error) {
+// readOwnerships returns the records of those descendants that are not local.
+func (e *schemaEditor) readOwnerships(descendants map[schema.TableName]ddl.Descendant) (map[pg.OID]store.Ownership, error) {
 	var oids []pg.OID
 	for _, descendant := range descendants {
 		oids = append(oids, descendant.OID)
 	}
-	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
-	names := slices.SortedFunc(maps.Keys(descendants), func(a, b schema.TableName) int { return cmp.Compare(descendants[a].OID, descendants[b].OID) })
-	return slices.DeleteFunc(names, func(name schema.TableName) bool { return ownerships[descendants[name].OID].State == store.ObjectLocal }), err
+	return e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
 }
 
 func (e *schemaEditor) hasOwnedDescendant(table pg.OID) (bool, error) {
@@ -83,7 +81,7 @@ func (e *schemaEditor) hasOwnedDescendant(table pg.OID) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	owned, err := e.listOwnedDescendants(descendants)
+	owned, err := e.readOwnerships(descendants)
 	return len(owned) > 0, err
 }
 
@@ -115,10 +113,12 @@ func (e *schemaEditor) applyParentChange(parent *parentTable) error {
 	if table == nil {
 		return err
 	}
+	// No stream has named the former partitions of a parent that is new, returns to the slice, or is copied anew.
+	isHistoryUnknown := change.Parent.IsNew || table.Ownership.State == store.ObjectRetired || e.getSettings().Generation == 0
 	if isOwned, err := e.claimParent(change, table); !isOwned {
 		return err
 	}
-	descendants, err := e.detachFormerPartitions(parent, table)
+	descendants, err := e.detachFormerPartitions(parent, table, isHistoryUnknown)
 	if err != nil || !change.Parent.IsPublished {
 		return err
 	}
@@ -191,8 +191,8 @@ func (e *schemaEditor) isKeptByParent(table *ddl.Table) bool {
 }
 
 // detachFormerPartitions detaches the tables that have left a parent or have a new bound, and returns the
-// descendants that remain. No stream has named the former partitions of a parent that is new or copied anew.
-func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table) (map[schema.TableName]ddl.Descendant, error) {
+// descendants that remain.
+func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) (map[schema.TableName]ddl.Descendant, error) {
 	descendants, err := e.readDescendants(table.OID)
 	if err != nil {
 		return nil, err
@@ -201,19 +201,24 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 	for _, partition := range parent.partitions {
 		listed[partition.Name] = partition
 	}
-	isHistoryUnknown := parent.change.Parent.IsNew || e.getSettings().Generation == 0
-	former := maps.Clone(descendants)
-	maps.DeleteFunc(former, func(name schema.TableName, descendant ddl.Descendant) bool {
+	ownerships, err := e.readOwnerships(descendants)
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(descendants)), func(name schema.TableName) bool {
+		descendant := descendants[name]
+		ownership, isOwned := ownerships[descendant.OID]
 		if partition, isListed := listed[name]; isListed {
 			// An operator who has detached and attached the table must not be asked to detach it again.
-			return !partition.HasNewBound || !descendant.IsDirect || !table.HasKeyOf(partition) || e.mode == config.SchemaChangesNone
+			mayHaveNewBound := partition.HasNewBound || ownership.State == store.ObjectRetired && isHistoryUnknown
+			return !isOwned || !mayHaveNewBound || !descendant.IsDirect || !table.HasKeyOf(partition) || e.mode == config.SchemaChangesNone
 		}
-		return !slices.Contains(parent.change.Parent.FormerPartitions, name) && (!isHistoryUnknown || !descendant.IsDirect || e.schema.isListedPartition(name))
+		isFormer := slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool {
+			return former.OID == ownership.PublisherOID || ownership.PublisherOID == 0 && former.Name == name
+		})
+		return !isOwned || !isFormer && (!isHistoryUnknown || !descendant.IsDirect || e.schema.isListedPartition(name))
 	})
-	names, err := e.listOwnedDescendants(former)
 	if len(names) == 0 {
 		return descendants, err
 	}
+	slices.SortFunc(names, func(a, b schema.TableName) int { return cmp.Compare(descendants[a].OID, descendants[b].OID) })
 	children, err := e.readTables(names...)
 	for index := 0; err == nil && index < len(names); index++ {
 		_, isListed := listed[names[index]]

@@ -178,11 +178,8 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 // createTable creates the table of a change. It returns that table if its columns are those of its parent, and
 // nil if they are the publisher's.
 func (e *schemaEditor) createTable(change *schema.TableChange) (*ddl.Table, error) {
-	name := change.After.Table.Name
-	if kind, err := e.findNameOccupant(name); err != nil {
+	if err := e.requireFreeName(change.After.Table.Name); err != nil {
 		return nil, err
-	} else if kind != "" {
-		return nil, newOccupiedNameError(kind, name, "which is not a table")
 	}
 	hasParent, err := e.createPartitionTable(change)
 	if err == nil && !hasParent {

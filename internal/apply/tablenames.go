@@ -34,10 +34,19 @@ func (e *schemaEditor) assignTableNames() error {
 		if change.Before != nil && !change.IsRenamed() {
 			continue
 		}
-		if occupant := occupants[change.After.Table.Name]; occupant != nil && !isVacated[occupant.Name] {
-			if err := e.acquireName(change, occupant); err != nil {
-				return err
-			}
+		var renamed *ddl.Table
+		if change.Before != nil && isVacated[change.Before.Table.Name] {
+			renamed = occupants[change.Before.Table.Name]
+		}
+		var err error
+		if occupant := occupants[change.After.Table.Name]; occupant == nil && renamed != nil {
+			err = e.requireFreeName(change.After.Table.Name)
+		} else if occupant != nil && !isVacated[occupant.Name] {
+			// A copy can replace the rename of an independent table only.
+			err = e.acquireName(change, occupant, renamed != nil && (change.Parent != nil || len(renamed.Ancestors) > 0 || renamed.PartitionStrategy != 0))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return e.runRequired(func(g *ddl.Generator) { g.RenameTables(e.changes...) })
@@ -59,6 +68,9 @@ func (e *schemaEditor) retireTables() error {
 			continue
 		}
 		if err := e.recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
+			return err
+		}
+		if err := e.retireMembers(table, change.Partitions); err != nil {
 			return err
 		}
 		switch {
@@ -86,18 +98,27 @@ func (e *schemaEditor) retireTables() error {
 }
 
 // acquireName renames occupant if it has the name of change's table only as a remnant of another table.
-func (e *schemaEditor) acquireName(change *schema.TableChange, occupant *ddl.Table) error {
+// Unless needsFreeName is set, occupant may become the counterpart of change's table instead.
+func (e *schemaEditor) acquireName(change *schema.TableChange, occupant *ddl.Table, needsFreeName bool) error {
 	oid := change.GetTableOID()
+	if needsFreeName && occupant.Ownership.State != store.ObjectLocal {
+		if err := e.requireNoLaterRows(occupant); err != nil && !e.isHandedOver(occupant.Name) {
+			return err
+		}
+		return e.vacateName(occupant)
+	}
 	if occupant.Follows(oid) && hasOtherRole(change, occupant) {
 		return e.vacateName(occupant)
 	}
-	if e.isHandedOver(occupant.Name) {
+	if e.isHandedOver(occupant.Name) && !needsFreeName {
 		return nil
 	}
 	if isMember, err := e.isMemberOfOtherTable(change, occupant); err != nil {
 		return err
 	} else if isMember {
 		return e.vacateName(occupant)
+	} else if needsFreeName {
+		return e.requireFreeName(occupant.Name)
 	}
 	// Without records, as after a dump and restore, an owned table follows any table that is not new.
 	isNew := change.Rows == schema.RowsCreated && occupant.Records[oid] == nil && occupant.Ownership.PublisherOID != oid
@@ -108,7 +129,7 @@ func (e *schemaEditor) acquireName(change *schema.TableChange, occupant *ddl.Tab
 		return err
 	}
 	usage, err := e.readUsage(occupant)
-	if err != nil || (usage.IsCustomized || occupant.HasLocalStructure()) && occupant.CanSucceed(change) {
+	if err != nil || (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) {
 		return err
 	}
 	return e.vacateName(occupant)
@@ -126,14 +147,13 @@ func hasOtherRole(change *schema.TableChange, table *ddl.Table) bool {
 // isMemberOfOtherTable reports whether occupant is a partition of a table that receives rows, although change's
 // table has no parent. The rows of the two would mix.
 func (e *schemaEditor) isMemberOfOtherTable(change *schema.TableChange, occupant *ddl.Table) (bool, error) {
-	if parent, _ := e.schema.findParent(change.GetTableOID()); parent != nil || !occupant.IsPartition {
+	if parent, _ := e.schema.findParent(change.GetTableOID()); parent != nil {
 		return false, nil
 	}
 	if change.Rows == schema.RowsDetached && !e.keepsPartitions() {
 		return false, nil // moveDetachedRows detaches it
 	}
-	records, err := e.store.ReadTableRecords(e.sessionContext, occupant.AncestorOIDs...)
-	return slices.ContainsFunc(occupant.AncestorOIDs, func(oid pg.OID) bool { return records[oid].IsReplicated }), err
+	return e.isMember(occupant)
 }
 
 // tableUsage is what the subscriber's owner has built on a table.
@@ -186,6 +206,15 @@ func (e *schemaEditor) findNameOccupant(name schema.TableName) (kind string, err
 		(SELECT 'TYPE' FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE (nspname, typname) = ($1, $2) AND typelem = 0), '')`,
 		name.Namespace, name.Name).Scan(&kind)
 	return kind, err
+}
+
+// requireFreeName refuses a name that a local object has.
+func (e *schemaEditor) requireFreeName(name schema.TableName) error {
+	kind, err := e.findNameOccupant(name)
+	if kind == "" {
+		return err
+	}
+	return newOccupiedNameError(kind, name, "which cannot serve in its place")
 }
 
 // newOccupiedNameError reports a local object of the given kind that has the name of a published table.

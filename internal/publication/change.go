@@ -106,6 +106,7 @@ func listChangedPartitions(previous, target *Table) (partitions []schema.Partiti
 			}
 		}
 		if target.publishesKey(partition) {
+			partition.Bound = target.findBound(oid)
 			partitions = append(partitions, partition)
 		}
 	}

@@ -214,7 +214,8 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 			if f.slice.byOID[childOID] == nil && f.slice.parents[childOID] == nil {
 				child.Table = nil
 			}
-			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions, cmp.Or(child.Table, earlier.children[childOID].Table).Name)
+			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions,
+				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlier.children[childOID].Table).Name})
 		}
 	}
 	return changes

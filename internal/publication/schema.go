@@ -131,7 +131,7 @@ func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (cha
 	}
 	for _, oid := range slices.Sorted(maps.Keys(replaced.byOID)) {
 		if target := replaced.byOID[oid]; !isPresent(oid) {
-			addChange(schema.TableChange{Before: target.Describe(), IsFullyPublished: target.IsFullyPublished})
+			addChange(schema.TableChange{Before: target.Describe(), IsFullyPublished: target.IsFullyPublished, Partitions: listChangedPartitions(nil, target)})
 		}
 	}
 	for _, oid := range slices.Sorted(maps.Keys(replaced.parents)) {

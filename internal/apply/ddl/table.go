@@ -69,9 +69,11 @@ func (t *Table) Follows(publisherOID pg.OID) bool {
 	return t.Records[publisherOID] != nil || t.Ownership.IsOwned() && len(t.Records) == 0
 }
 
-// HasLocalStructure reports whether the subscriber's owner has added columns to a table that receives rows, or has partitioned it.
-func (t *Table) HasLocalStructure() bool {
-	return t.IsReplicated && (t.PartitionStrategy != 0 || slices.ContainsFunc(t.Columns, func(column Column) bool { return !t.IsColumnReplicated(&column) }))
+// HasLocalStructure reports whether the subscriber's owner has added columns to a table that receives rows, or has
+// partitioned it like the table of change.
+func (t *Table) HasLocalStructure(change *schema.TableChange) bool {
+	return t.IsReplicated && (slices.ContainsFunc(change.Partitions, t.HasKeyOf) ||
+		slices.ContainsFunc(t.Columns, func(column Column) bool { return !t.IsColumnReplicated(&column) }))
 }
 
 // HasOnlyColumnsOf reports whether the table has the columns and types of source, and none of the subscriber's own.

@@ -15,6 +15,7 @@ type Partition struct {
 	Values     PartitionValues // the zero value if the bound is unknown or outside the slice
 	// HasNewBound reports that the table had the same parent, but another bound, before the change.
 	HasNewBound bool
+	Bound       *Bound // as in Removal, for a partition whose rows are published by an ancestor
 }
 
 // Parent describes a partitioned table whose partitions are published under their own names.
@@ -28,8 +29,8 @@ type Parent struct {
 	// RequiredEncoding and RequiredCollation, unless they are "", are the server_encoding and the result of
 	// Database.FormatCollation that such a server must have.
 	RequiredEncoding, RequiredCollation string
-	// FormerPartitions names the tables that the change has detached from the table, or has dropped.
-	FormerPartitions []TableName
+	// FormerPartitions has the OID and the Name of each table that the change has detached from the table, or has dropped.
+	FormerPartitions []Partition
 }
 
 // FormatCollation returns datlocprovider, followed by the locale by which that provider sorts.
@@ -44,25 +45,26 @@ func appendPartition(dst []byte, partition Partition) []byte {
 	dst = codec.AppendInteger(dst, partition.OID)
 	dst = AppendTableName(AppendTableName(AppendTableName(dst, partition.Name), partition.FormerName), partition.Parent)
 	dst = appendPartitionValues(codec.AppendList(dst, partition.KeyColumns, codec.AppendBytes), partition.Values)
-	return codec.AppendBool(dst, partition.HasNewBound)
+	return appendOptional(codec.AppendBool(dst, partition.HasNewBound), partition.Bound, appendBound)
 }
 
 func readPartition(r *codec.Reader) Partition {
 	return Partition{
 		OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), FormerName: ReadTableName(r), Parent: ReadTableName(r),
 		KeyColumns: codec.ReadList(r, (*codec.Reader).ReadString), Values: readPartitionValues(r), HasNewBound: r.ReadBool(),
+		Bound: readOptional(r, readBound),
 	}
 }
 
 func appendParent(dst []byte, parent *Parent) []byte {
 	dst = codec.AppendBytes(codec.AppendBool(codec.AppendBool(dst, parent.IsPublished), parent.IsNew), parent.KeySQL)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, parent.RequiredEncoding), parent.RequiredCollation)
-	return codec.AppendList(dst, parent.FormerPartitions, AppendTableName)
+	return codec.AppendList(dst, parent.FormerPartitions, appendPartition)
 }
 
 func readParent(r *codec.Reader) *Parent {
 	return &Parent{
 		IsPublished: r.ReadBool(), IsNew: r.ReadBool(), KeySQL: r.ReadString(), RequiredEncoding: r.ReadString(), RequiredCollation: r.ReadString(),
-		FormerPartitions: codec.ReadList(r, ReadTableName),
+		FormerPartitions: codec.ReadList(r, readPartition),
 	}
 }
