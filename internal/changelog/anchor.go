@@ -39,6 +39,7 @@ func (l *Log) findLastAnchor(ctx context.Context, startLSN, endLSN pg.LSN) (anch
 		return anchor, err
 	}
 	defer reader.Close()
+	reader.KeepRowBlocks()
 	var header entry.Header
 	observeMessage := func(message entry.Message) error {
 		if message.GetKind() != entry.MessageBegin {

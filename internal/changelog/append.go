@@ -132,7 +132,7 @@ func measurePlainEntry(messages []byte, header *entry.Header) int {
 		switch message.GetKind() {
 		case entry.MessageEnd:
 			return len(messages) - len(rest)
-		case entry.MessageBegin, entry.MessageSchema, entry.MessageTable:
+		case entry.MessageBegin, entry.MessageSchema, entry.MessageTable, entry.MessageRowBlock:
 			return 0
 		default:
 		}
@@ -158,6 +158,9 @@ func (l *Log) appendMessage(message entry.Message) error {
 		if kind == entry.MessageSchema || kind == entry.MessageTable {
 			a.flags |= flagDefinitions
 			return a.tracker.observeMessage(message)
+		}
+		if kind == entry.MessageRowBlock {
+			a.flags |= flagRowBlocks
 		}
 	}
 	return nil
@@ -294,6 +297,7 @@ func (l *Log) sealBlock() {
 func (l *Log) publishAppended() {
 	a := &l.appender
 	a.block.messages = a.messages[:len(a.messages):len(a.messages)]
+	a.block.flags = a.complete.flags | a.flags
 	l.end = a.end
 	l.state = a.endState
 	l.heartbeat = a.heartbeat

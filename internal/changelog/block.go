@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/compression"
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 )
@@ -20,6 +21,7 @@ type blockFlags uint8
 const (
 	flagDefinitions  blockFlags = 1 << iota // contains a Schema or Table message
 	flagSegmentStart                        // repeats the definitions in force
+	flagRowBlocks                           // contains a RowBlock message
 )
 
 type blockHeader struct {
@@ -31,7 +33,7 @@ type blockHeader struct {
 }
 
 // freeEncodings holds results of encodeBlock that have been written.
-var freeEncodings = make(chan []byte, 2*compressorCount)
+var freeEncodings = make(chan []byte, 2*compression.Concurrency)
 
 // recycleEncoding allows the reuse of a result of encodeBlock.
 func recycleEncoding(block []byte) {
@@ -52,9 +54,9 @@ func encodeBlock(messages []byte, flags blockFlags, lastLSN pg.LSN) []byte {
 		block = make([]byte, 0, blockHeaderSize+min(len(messages), largerow.MinSize)/2)
 	}
 	if len(messages) >= largerow.MinSize {
-		block = largerow.GrowBuffer(block[:0], blockHeaderSize+encoder.MaxEncodedSize(len(messages)))
+		block = largerow.GrowBuffer(block[:0], blockHeaderSize+compression.GetMaxSize(len(messages)))
 	}
-	block = compressMessages(block[:blockHeaderSize], messages)
+	block = compression.Compress(block[:blockHeaderSize], messages)
 	payload := block[blockHeaderSize:]
 	block[4] = byte(flags)
 	binary.LittleEndian.PutUint32(block[5:], uint32(len(messages)))

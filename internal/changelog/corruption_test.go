@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/base/compression"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/internal/format/entry"
@@ -92,7 +93,7 @@ func TestDamagedManifest(t *testing.T) {
 	}
 	_, err := openAfterIncrement(22, manifestCopySize+22)
 	requireErrorIs(t, err, ErrCorrupt)
-	if _, err := openAfterIncrement(8, manifestCopySize+8); errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := openAfterIncrement(8, manifestCopySize+8); errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version 3") {
 		t.Fatalf("expected an error about the version, actual %v", err)
 	}
 }
@@ -162,9 +163,9 @@ func FuzzOpen(f *testing.F) {
 
 // FuzzDecompress checks that a payload yields exactly the size in its header, or an error.
 func FuzzDecompress(f *testing.F) {
-	visitModelSeeds(func(messages []byte) { f.Add(compressMessages(nil, messages), uint16(len(messages))) })
+	visitModelSeeds(func(messages []byte) { f.Add(compression.Compress(nil, messages), uint16(len(messages))) })
 	f.Fuzz(func(t *testing.T, payload []byte, size uint16) {
-		if messages, err := decompressMessages(nil, payload, int(size)); err == nil {
+		if messages, err := compression.Decompress(nil, payload, int(size)); err == nil {
 			requireEqual(t, "size", len(messages), int(size))
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/compression"
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
@@ -90,10 +91,16 @@ func (c *cursor) readPayload() error {
 
 // readMessages returns the block's messages after readHeader. They are valid until the next call.
 func (c *cursor) readMessages() ([]byte, error) {
+	pooled := payloadPool.Get().(*[]byte)
+	c.payload = *pooled
+	defer func() {
+		*pooled, c.payload = c.payload, nil
+		payloadPool.Put(pooled)
+	}()
 	if err := c.readPayload(); err != nil {
 		return nil, err
 	}
-	messages, err := decompressMessages(c.messages, c.payload, int(c.header.size))
+	messages, err := compression.Decompress(c.messages, c.payload, int(c.header.size))
 	if err != nil {
 		return nil, c.newCorruptionError(err)
 	}

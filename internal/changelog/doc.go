@@ -9,9 +9,9 @@
 // The latest heartbeat is kept beside the tail and in the manifest. It enters a block only when
 // another kind of entry follows it, so an idle log does not grow.
 //
-// # Format, version 1
+// # Format, version 2
 //
-// A directory holds a manifest and segments. Integers of fixed size are little-endian, and
+// A directory holds a manifest, segments and, from version 2, row files. Integers of fixed size are little-endian, and
 // checksums are CRC-32C.
 //
 // The log is one sequence of blocks, and a block's offset counts all bytes before it, including
@@ -43,6 +43,10 @@
 // The manifest is the commit point. The synced offset is always the end of an entry, and Open
 // discards everything above it: a torn block, an incomplete entry, and whatever was not synced,
 // all of which the decoder repeats. Any defect below the synced offset is a CorruptionError.
+//
+// A RowBlock message refers to a block of the file ENDLSN-NUMBER.rows (package rowfile), which the
+// decoder wrote before the transaction ended. That file is synced before the manifest that covers its
+// entry, and is deleted when the floor reaches ENDLSN.
 //
 // TruncateAfter writes the new last segment as OFFSET-LSN.replacement, named after the new synced
 // offset and end. Open renames that file if the manifest has those values, and otherwise removes it.

@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,7 @@ type Log struct {
 	// synced also requires syncMutex.
 	synced        manifest
 	segments      segmentList
+	rowFiles      rowFileList
 	writtenOffset int64
 	tail          tail
 	end           pg.Position
@@ -90,11 +92,16 @@ func (l *Log) GetState() *schema.State {
 	return l.state
 }
 
-// GetSize returns the total size of the segments.
+// GetSize returns the total size of the segments, and of the row files of published tables.
 func (l *Log) GetSize() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.writtenOffset - l.synced.floorOffset
+	return l.getSizeFrom(l.segments[0])
+}
+
+// getSizeFrom returns the result of GetSize if first were the first segment. It requires mutex.
+func (l *Log) getSizeFrom(first segment) int64 {
+	return l.writtenOffset - first.offset + l.rowFiles.getRange(first.lsn, math.MaxUint64).getPublishedSize()
 }
 
 // WaitForLSN returns when the log's end is at or above lsn.

@@ -17,7 +17,7 @@ import (
 const (
 	manifestName       = "manifest"
 	manifestMagic      = "PGFANLOG"
-	formatVersion      = 1
+	formatVersion      = 2
 	manifestHeaderSize = 20
 	manifestCopySize   = 4096
 )
@@ -52,7 +52,7 @@ func parseManifestCopy(data []byte) (m manifest, version uint32, isValid bool) {
 	}
 	version = binary.LittleEndian.Uint32(data[8:])
 	end := manifestHeaderSize + int(binary.LittleEndian.Uint32(data[16:]))
-	if version != formatVersion || end > manifestCopySize ||
+	if version < 1 || version > formatVersion || end > manifestCopySize ||
 		codec.ComputeChecksum(data[16:end]) != binary.LittleEndian.Uint32(data[12:]) {
 		return m, version, false
 	}
@@ -83,7 +83,7 @@ func readManifest(filesystem vfs.FS, directory string) (m manifest, copyIndex in
 		}
 	}
 	if versions[0] == versions[1] && versions[0] > formatVersion {
-		return m, 0, fmt.Errorf("%s has format version %d, expected %d: run the pgfanout release that wrote it", path, versions[0], formatVersion)
+		return m, 0, fmt.Errorf("%s has format version %d, expected at most %d: run the pgfanout release that wrote it", path, versions[0], formatVersion)
 	}
 	return m, 0, &CorruptionError{Path: path, Detail: "neither copy of the manifest is valid"}
 }

@@ -68,6 +68,9 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 		return nil, err
 	}
 	obsolete, err := l.selectSegments(names)
+	if err == nil {
+		err = l.loadRowFiles(names)
+	}
 	if err == nil && !options.IsReadOnly {
 		err = l.recoverManifest(copyIndex, names)
 	}
@@ -167,7 +170,7 @@ func (l *Log) recoverManifest(copyIndex int, names []string) error {
 
 // discardUnsynced removes everything outside the manifest's extent, and opens the writer's file.
 func (l *Log) discardUnsynced(writer *segmentWriter, obsolete segmentList) error {
-	if err := l.removeSegments(obsolete); err != nil {
+	if err := errors.Join(l.removeSegments(obsolete), l.removeRowFiles(l.synced.end.LSN)); err != nil {
 		return err
 	}
 	// A removed segment must not return after a crash, when its offset may be below the synced one.

@@ -23,6 +23,7 @@ type Reader struct {
 	// tables holds the Table messages in force at the start, until they are returned or discarded.
 	tables []byte
 	unread []byte
+	rows   *RowReader // nil after KeepRowBlocks
 }
 
 // NewReader returns a reader of the entries with an EndLSN above after. It waits until the log's
@@ -31,7 +32,7 @@ func (l *Log) NewReader(ctx context.Context, after pg.LSN) (*Reader, error) {
 	if err := l.WaitForLSN(ctx, after); err != nil {
 		return nil, err
 	}
-	r := &Reader{source: messageSource{cursor: cursor{log: l}}}
+	r := &Reader{source: messageSource{cursor: cursor{log: l}}, rows: l.NewRowReader()}
 	tracker, err := r.source.seekBlock(after)
 	if err == nil {
 		err = r.skipEntries(after, &tracker)
@@ -116,6 +117,10 @@ func (r *Reader) readMessages() (messages []byte, appended <-chan struct{}, err 
 	}
 	if err == nil && len(r.tables) > 0 {
 		messages, err = r.insertTables(messages)
+	}
+	// Messages that insertTables has left unread follow a result without rows.
+	if err == nil && r.source.flags&flagRowBlocks != 0 && r.rows != nil && len(r.unread) == 0 {
+		messages, err = r.expandRowBlock(messages)
 	}
 	return messages, appended, err
 }

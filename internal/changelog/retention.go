@@ -3,6 +3,8 @@ package changelog
 import (
 	"errors"
 	"io/fs"
+	"math"
+	"sort"
 
 	"pgfanout/internal/base/pg"
 )
@@ -20,11 +22,11 @@ func (l *Log) GetFloorForSize(maxSize int64) pg.LSN {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	segments := l.segments.getBelow(l.synced.syncedOffset)
-	return segments[min(len(segments.getBelow(l.writtenOffset-maxSize)), len(segments)-1)].lsn
+	return segments[sort.Search(len(segments)-1, func(index int) bool { return l.getSizeFrom(segments[index]) <= maxSize })].lsn
 }
 
 // DeleteBefore durably raises the floor as far towards lsn as whole segments allow, and deletes
-// those segments. It keeps the last synced segment, and does nothing while a Snapshot is open. A
+// those segments with their row files. It keeps the last synced segment, and does nothing while a Snapshot is open. A
 // reader that still needs a deleted segment fails with ErrBelowFloor.
 func (l *Log) DeleteBefore(lsn pg.LSN) error {
 	l.syncMutex.Lock()
@@ -39,14 +41,20 @@ func (l *Log) DeleteBefore(lsn pg.LSN) error {
 	if err := l.commitManifest(&next); err != nil {
 		return err
 	}
-	return l.removeSegments(segments[:floorIndex])
+	return errors.Join(l.removeSegments(segments[:floorIndex]), l.removeRowFiles(math.MaxUint64))
 }
 
 func (l *Log) removeSegments(segments segmentList) (err error) {
 	for _, obsolete := range segments {
-		if removeErr := l.filesystem.Remove(l.getSegmentPath(obsolete)); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = errors.Join(err, removeErr)
-		}
+		err = errors.Join(err, l.removeFile(l.getSegmentPath(obsolete)))
 	}
 	return err
+}
+
+// removeFile accepts a missing file.
+func (l *Log) removeFile(path string) error {
+	if err := l.filesystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -39,6 +39,11 @@ func (l *Log) OpenSnapshot() *Snapshot {
 		}
 		snapshot.Files = append(snapshot.Files, SnapshotFile{Name: current.getName(), Size: endOffset - current.offset})
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.rowFiles.getRange(snapshot.Floor, snapshot.End.LSN) {
+		snapshot.Files = append(snapshot.Files, SnapshotFile{Name: getRowFileName(file.RowFile), Size: file.size})
+	}
 	snapshot.Files = append(snapshot.Files, SnapshotFile{Name: manifestName, Size: int64(len(snapshot.manifest))})
 	return snapshot
 }
@@ -46,6 +51,9 @@ func (l *Log) OpenSnapshot() *Snapshot {
 // CopyFile writes one of s.Files to writer. It checks every block first, so it returns a
 // CorruptionError instead of spreading a defect.
 func (s *Snapshot) CopyFile(writer io.Writer, file SnapshotFile) error {
+	if id, isRowFile := parseRowFileName(file.Name); isRowFile {
+		return s.log.copyRowFile(writer, id, file.Size)
+	}
 	start, isSegment := parseSegmentName(file.Name)
 	if !isSegment {
 		_, err := writer.Write(s.manifest)

@@ -14,6 +14,7 @@ type messageSource struct {
 	block     *tailBlock // may have been evicted
 	readSize  int        // of block.messages
 	heartbeat *byte      // identifies the last Log.heartbeat that was returned
+	flags     blockFlags // include those of the messages that were last returned
 
 	onLargeBlock func(size int) error // may be nil
 }
@@ -85,6 +86,7 @@ func (s *messageSource) readBlock() ([]byte, error) {
 			return nil, err
 		}
 	}
+	s.flags = s.header.flags
 	return s.cursor.readMessages()
 }
 
@@ -110,6 +112,7 @@ func (s *messageSource) readTail() ([]byte, <-chan struct{}, error) {
 		case s.readSize < len(s.block.messages):
 			messages := s.block.messages[s.readSize:]
 			s.readSize = len(s.block.messages)
+			s.flags = s.block.flags
 			return messages, nil, nil
 		case s.block != l.tail.getOpenBlock():
 			next := l.tail.getBlock(s.block.sequence + 1)

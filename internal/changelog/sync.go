@@ -29,6 +29,9 @@ func (l *Log) Sync() error {
 		err = l.syncSegments(segments.getBelow(next.syncedOffset)[segments.findOffset(l.synced.syncedOffset-1):])
 	}
 	if err == nil {
+		err = l.syncRowFiles(next.end.LSN)
+	}
+	if err == nil {
 		err = l.commitManifest(&next)
 	}
 	if err != nil {

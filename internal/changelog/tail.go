@@ -15,7 +15,8 @@ type tailBlock struct {
 	startLSN    pg.LSN
 	definitions definitions
 
-	messages []byte // guarded by Log.mutex until the block is sealed
+	messages []byte     // guarded by Log.mutex until the block is sealed
+	flags    blockFlags // of messages, and guarded like them
 	// buffer is the allocation that holds messages, or nil if another block has a part of it.
 	buffer      []byte
 	readerCount int  // guarded by Log.mutex

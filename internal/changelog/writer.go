@@ -72,7 +72,7 @@ func (l *Log) waitForSealedBlock() *tailBlock {
 func (w *segmentWriter) writeBlock(block *tailBlock) error {
 	block.startOffset = w.offset
 	for _, part := range block.parts {
-		if w.offset-w.entriesOffset >= w.log.options.SegmentSize || w.blockCount >= maxSegmentBlockCount {
+		if w.getEntriesSize() >= w.log.options.SegmentSize || w.blockCount >= maxSegmentBlockCount {
 			if err := w.startSegment(); err != nil {
 				return err
 			}
@@ -91,6 +91,13 @@ func (w *segmentWriter) writeBlock(block *tailBlock) error {
 	block.endOffset = w.offset
 	block.parts = nil
 	return nil
+}
+
+// getEntriesSize includes the row files of the entries that begin in the segment, since they are deleted with it.
+func (w *segmentWriter) getEntriesSize() int64 {
+	w.log.mutex.Lock()
+	defer w.log.mutex.Unlock()
+	return w.offset - w.entriesOffset + w.log.rowFiles.getRange(w.segment.lsn, w.lastLSN).getPublishedSize()
 }
 
 func (w *segmentWriter) writeEncoding(encoding []byte) error {

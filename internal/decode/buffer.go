@@ -161,11 +161,9 @@ func (p *bufferPool) writeExtent(b *buffer) (err error) {
 	}
 	if b.file == nil {
 		if p.currentFile == nil {
-			p.currentFile, err = createSpillFile(p.directory.filesystem, p.directory.path, p.nextFileNumber)
-			if err != nil {
+			if p.currentFile, err = p.createFile(); err != nil {
 				return err
 			}
-			p.nextFileNumber++
 		}
 		b.file = p.currentFile
 	}
@@ -173,6 +171,11 @@ func (p *bufferPool) writeExtent(b *buffer) (err error) {
 	b.spilledSize += int64(len(p.writeScratch) - extentHeaderSize)
 	p.writeScratch = p.writeScratch[:0]
 	return err
+}
+
+func (p *bufferPool) createFile() (*spillFile, error) {
+	p.nextFileNumber++
+	return createSpillFile(p.directory.filesystem, p.directory.path, p.nextFileNumber-1)
 }
 
 // read passes the bytes of a buffer from start to end (exclusive) to consume, in pieces that are

@@ -14,7 +14,7 @@ import (
 
 const (
 	checkpointMagic   = "pgfanout-dckp"
-	checkpointVersion = 2
+	checkpointVersion = 3
 	// maxInlineSize limits the bytes of a buffer that a checkpoint contains. A larger buffer is spilled,
 	// so that it is written once and not for every checkpoint.
 	maxInlineSize = 4096
@@ -26,7 +26,7 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	if err := d.recordFailure(d.reclaimSpillSpace()); err != nil {
+	if err := d.recordFailure(errors.Join(d.reclaimSpillSpace(), d.compressor.writeBlocks(0))); err != nil {
 		return nil, err
 	}
 	for _, b := range d.transactions.listBuffers() {
@@ -38,7 +38,7 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 	}
 	contents := d.appendState(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), checkpointVersion))
 	contents = codec.AppendChecksum(contents, 0)
-	return d.directory.newCheckpoint(d.GetPosition(), contents, d.buffers.listFiles()), nil
+	return d.directory.newCheckpoint(d.GetPosition(), contents, d.listFiles()), nil
 }
 
 // Restore returns a decoder at the position of the checkpoint that was last committed in the directory.
@@ -64,7 +64,7 @@ func (d *Decoder) restoreFiles() error {
 	if err != nil {
 		return err
 	}
-	if err := d.readState(codec.NewReader(body)); err != nil {
+	if err := d.readState(codec.NewReader(body), binary.LittleEndian.Uint32(contents[len(checkpointMagic):])); err != nil {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	// A process that was killed may have renamed the checkpoint without making that durable.
@@ -72,13 +72,13 @@ func (d *Decoder) restoreFiles() error {
 		return err
 	}
 	usedNames := []string{checkpointFileName}
-	for _, file := range d.buffers.listFiles() {
+	for _, file := range d.listFiles() {
 		if err := file.reopenFile(filesystem, path); err != nil {
 			return err
 		}
 		usedNames = append(usedNames, getSpillFileName(file.number))
 	}
-	d.directory.committed = d.directory.newCheckpoint(d.GetPosition(), nil, d.buffers.listFiles())
+	d.directory.committed = d.directory.newCheckpoint(d.GetPosition(), nil, d.listFiles())
 	return d.directory.removeUnusedFiles(usedNames)
 }
 

@@ -30,7 +30,7 @@ var (
 	ErrStaleCatalog = fmt.Errorf("%w: the catalog mirror is out of date", ErrCorrupt)
 )
 
-// Options configures a Decoder. None of them affects the output.
+// Options configures a Decoder. None of them affects what readers of the change log receive.
 type Options struct {
 	FS        vfs.FS
 	Directory string
@@ -40,6 +40,8 @@ type Options struct {
 	// Output receives whole messages, which are valid only during the call: one message, or up to
 	// 256 KiB of them.
 	Output func(messages []byte) error
+	// RowFiles receives the files to which RowBlock messages refer. If it is nil, Output receives all rows.
+	RowFiles RowFileStore
 }
 
 // Decoder decodes the WAL of one database. It is not safe for concurrent use, except for
@@ -58,7 +60,8 @@ type Decoder struct {
 	gap            gapCause
 	logEndLSN      pg.LSN // see CompleteDefinitions
 	standbyRedoLSN pg.LSN
-	maxRowSize     int // entry.MaxRowSize, except in tests
+	maxRowSize     int    // entry.MaxRowSize, except in tests
+	limits         limits // defaultLimits, except in tests
 
 	reader       *wal.Reader // belongs to Parse, and may be ahead of cursor
 	cursor       wal.Cursor  // after the last decoded record
@@ -70,10 +73,16 @@ type Decoder struct {
 	omitter      omitter
 	err          error
 
+	rowFileStore  RowFileStore
+	compressor    blockCompressor
+	endedRowFiles []*spillFile // see retireRowFiles
+
 	// The remaining fields are reused for each record.
 	transactionEnd wal.TransactionEnd
 	multiInsert    wal.MultiInsert
+	rowSizeLimit   int
 	message        []byte
+	blockScratch   []byte
 	toastScratch   []byte
 	valueScratch   []byte
 	reservation    largerow.Reservation // covers these while they hold a large row
@@ -93,6 +102,8 @@ func newDecoder(options Options) *Decoder {
 	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64, maxRowSize: entry.MaxRowSize}
 	d.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
 	d.omitter = newOmitter()
+	d.limits = defaultLimits
+	d.rowFileStore = options.RowFiles
 	d.transactions.pages = map[uint32]*xidPage{}
 	d.output = output{write: options.Output, definedTables: map[schema.TableID]struct{}{}}
 	return d
@@ -124,7 +135,7 @@ func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) 
 // Close releases the decoder's files. A checkpoint that is not yet committed can no longer be.
 func (d *Decoder) Close() error {
 	d.err = errClosed
-	return d.directory.closeFiles(d.buffers.listFiles())
+	return d.directory.closeFiles(append(d.listFiles(), d.endedRowFiles...))
 }
 
 // GetPosition returns the end of the last decoded record.
@@ -141,7 +152,7 @@ func (d *Decoder) GetStatistics() Statistics {
 		}
 	}
 	statistics.OpenTransactionCount = len(d.transactions.list) - statistics.PreparedTransactionCount
-	for _, file := range d.buffers.listFiles() {
+	for _, file := range d.listFiles() {
 		statistics.SpilledBytes += file.liveSize
 		statistics.SpillFileBytes += file.size
 	}
@@ -230,8 +241,8 @@ func trimScratch[T any](scratch []T) []T {
 }
 
 func (d *Decoder) reclaimSpillSpace() error {
-	if !d.buffers.needsCompaction() {
-		return nil
+	if err := d.retireRowFiles(); err != nil || !d.buffers.needsCompaction() {
+		return err
 	}
 	return d.buffers.compactFiles(d.transactions.listBuffers())
 }

@@ -139,8 +139,22 @@ func (c *Checkpoint) Commit() error {
 
 func (c *Checkpoint) writeFiles() error {
 	d := c.directory
+	syncedSizes := map[int64]int64{} // by file number
+	if d.committed != nil {
+		for _, file := range d.committed.spillFiles {
+			syncedSizes[file.number] = file.size
+		}
+	}
 	for _, file := range c.spillFiles {
-		if err := errors.Join(file.file.Sync(), d.filesystem.SyncDirectory(d.path)); err != nil {
+		syncedSize, isNamed := syncedSizes[file.number]
+		var err error
+		if syncedSize < file.size {
+			err = file.file.Sync()
+		}
+		if err == nil && !isNamed {
+			err = d.filesystem.SyncDirectory(d.path)
+		}
+		if err != nil {
 			return err
 		}
 	}

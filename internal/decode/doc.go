@@ -1,5 +1,5 @@
 // Package decode turns physical WAL into the entries of the change log. A Decoder is a deterministic
-// state machine: it has no goroutine, clock or socket, and its output depends only on the bootstrap
+// state machine: it has no clock or socket, and its entries depend only on the bootstrap
 // and the WAL, not on buffer sizes or restarts.
 //
 // A row is converted to its log message when its record arrives, with the table descriptor of that
@@ -21,12 +21,19 @@
 // When most of the file belongs to ended transactions, the remaining buffers move to the next file,
 // a few at a time. A file is removed once no checkpoint that can be restored refers to it.
 //
+// # Row files
+//
+// From limits.largeTransactionSize on, a transaction's rows are compressed as they arrive, into a spill-N file
+// of its own in the format of package rowfile, and its buffer holds a RowBlock message for each block. The
+// change log links that file, so releasing the transaction reads none of those rows. Only the division of
+// rows into such files depends on restarts.
+//
 // # Checkpoint file
 //
 // The file named checkpoint is replaced atomically, after the spill files that it refers to are
 // synced. Its version covers the spill files too. The body, encoded with package codec, holds the
 // WAL position, the open and prepared transactions, the catalog mirror, and from version 2 the recent
-// commits whose changes were omitted.
+// commits whose changes were omitted. Version 3 adds the row files and discarded tables of each transaction.
 //
 //	+------------------+-------------+------+---------------------------------+
 //	| "pgfanout-dckp"  | version u32 | body | CRC-32C of all that precedes u32|

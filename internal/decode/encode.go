@@ -37,7 +37,7 @@ func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *
 			return err
 		}
 	}
-	if len(message) > d.maxRowSize {
+	if len(message) > d.rowSizeLimit {
 		return d.newRowSizeError(len(message))
 	}
 	d.message = entry.FinishMessage(message, 0)
@@ -45,7 +45,7 @@ func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *
 }
 
 func (d *Decoder) newRowSizeError(size int) error {
-	return failure.New(failure.CodeRowTooLarge, "the row change at %s has at least %d bytes: the limit is %d", d.cursor.PreviousLSN, size, d.maxRowSize)
+	return failure.New(failure.CodeRowTooLarge, "the row change at %s has at least %d bytes: the limit is %d", d.cursor.PreviousLSN, size, d.rowSizeLimit)
 }
 
 // appendTuple appends the entry.Tuple of a logged tuple. If allowsUnchanged, a TOAST pointer whose
@@ -112,7 +112,7 @@ func (d *Decoder) appendToasted(dst []byte, t *transaction, attribute *catalog.A
 		return entry.AppendUnchanged(dst), nil
 	case form == datum.FormExternal:
 		return nil, errors.New("WAL lacks the chunks of its TOAST value")
-	case len(dst)+datum.GetRawSize(data, form) > d.maxRowSize:
+	case len(dst)+datum.GetRawSize(data, form) > d.rowSizeLimit:
 		return nil, d.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
 	case form == datum.FormCompressed:
 		d.valueScratch, err = datum.Decompress(d.growRowBuffer(d.valueScratch[:0], datum.GetRawSize(data, form)), data)

@@ -74,8 +74,8 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(bytes.TrimSuffix(r.appendState(nil), encodedMirror))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		d := newDecoder(Options{})
-		if d.readState(codec.NewReader(append(bytes.Clone(body), encodedMirror...))) == nil {
-			requireNoError(t, newDecoder(Options{}).readState(codec.NewReader(d.appendState(nil))))
+		if d.readState(codec.NewReader(append(bytes.Clone(body), encodedMirror...)), checkpointVersion) == nil {
+			requireNoError(t, newDecoder(Options{}).readState(codec.NewReader(d.appendState(nil)), checkpointVersion))
 			d.discardOpenTransactions()
 		}
 	})

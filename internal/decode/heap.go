@@ -97,7 +97,7 @@ func (d *Decoder) decodeRow(t *transaction, record *wal.Record, change *rowChang
 	case err != nil:
 		err = d.bufferMessage(t, record.XID, d.encodeFailure(nil, err))
 	case relation.Kind == catalog.KindToast:
-		return d.bufferToastChunk(t, change.new)
+		return d.bufferToastChunk(t, relation, change.new)
 	case relation.Kind == catalog.KindTable:
 		err = d.bufferRow(t, record, relation, change)
 	}
@@ -111,15 +111,33 @@ func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalo
 	if err := d.bufferSchemaEffects(t, record.XID); err != nil {
 		return err
 	}
-	if err := d.encodeRow(t, relation, change); err != nil {
-		if errors.Is(err, errStorage) {
-			return err
-		}
-		d.message = d.encodeFailure(relation.Table, err)
-	}
 	t.tables.add(relation.Table)
 	if change.kind != entry.MessageInsert {
 		d.mirror.RecordOverwrite(t.xid, record.XID, relation.OID)
+	}
+	isPublished := d.mirror.IsPublishedFor(relation.OID, t.xid)
+	d.rowSizeLimit = d.maxRowSize
+	if !isPublished {
+		d.rowSizeLimit = maxUnpublishedRowSize
+		if t.unpublished.size >= d.limits.maxUnpublishedSize {
+			t.unpublished.discardTable(relation.OID)
+		}
+	}
+	if t.unpublished.isDiscarded(relation.OID) {
+		return nil
+	}
+	switch err := d.encodeRow(t, relation, change); {
+	case err == nil:
+	case errors.Is(err, errStorage):
+		return err
+	case !isPublished && failure.HasCode(err, failure.CodeRowTooLarge):
+		t.unpublished.discardTable(relation.OID)
+		return nil
+	default:
+		d.message = d.encodeFailure(relation.Table, err)
+	}
+	if !isPublished {
+		t.unpublished.size += int64(len(d.message))
 	}
 	if change.isSpeculative {
 		return d.writeBuffer(&t.speculative, d.message)
@@ -147,7 +165,7 @@ func (d *Decoder) failUnmatchedConfirmation(t *transaction, record *wal.Record) 
 		return err
 	}
 	relation, err := d.mirror.Resolve(block.File, t.xid)
-	if err != nil || relation.Kind != catalog.KindTable {
+	if err != nil || relation.Kind != catalog.KindTable || t.unpublished.isDiscarded(relation.OID) {
 		return nil // decodeRow has reported an unknown relation
 	}
 	t.tables.add(relation.Table)

@@ -87,6 +87,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	} else {
 		d.mirror.Discard(t.xid)
 	}
+	d.releaseUnpublishedRows(t, header.Kind == entry.CommitPrepared)
 	gid := t.gid
 	if t.prepareLSN == 0 {
 		gid = d.transactionEnd.GID
@@ -150,4 +151,9 @@ func (d *Decoder) resetBuffers(t *transaction) {
 	d.buffers.reset(&t.speculative)
 	d.resetToastValues(t)
 	t.tables.reset()
+	d.buffers.reset(&t.block)
+	if t.rowFiles != nil {
+		d.endedRowFiles = append(d.endedRowFiles, t.rowFiles...)
+		t.rowFiles = nil
+	}
 }

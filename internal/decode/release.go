@@ -31,6 +31,9 @@ func (d *Decoder) switchWriter(t *transaction, xid pg.XID) error {
 
 // bufferMessage adds a message of the (sub)transaction xid to t.
 func (d *Decoder) bufferMessage(t *transaction, xid pg.XID, message []byte) error {
+	if t.changes.getSize() >= d.limits.largeTransactionSize && d.rowFileStore != nil {
+		return d.bufferInLargeTransaction(t, xid, message)
+	}
 	if err := d.switchWriter(t, xid); err != nil {
 		return err
 	}
@@ -52,6 +55,13 @@ func (d *Decoder) newHeader(kind entry.Kind, record *wal.Record) entry.Header {
 // releaseTransaction outputs the entry of the Commit or Prepare record that is in d.transactionEnd.
 // A Commit entry without messages is omitted.
 func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, change *schema.Change) error {
+	err := d.finishBlock(t)
+	if err == nil && header.Kind == entry.Prepare && (t.unpublished.size > d.limits.maxInlineUnpublishedSize || len(t.unpublished.discardedOIDs) > 0) {
+		err = d.separateUnpublishedRows(t, header.EndLSN)
+	}
+	if err != nil {
+		return err
+	}
 	isBegun := false
 	beginOnce := func() error {
 		if isBegun {
@@ -61,13 +71,12 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 		return d.output.beginEntry(header, t.gid, change, t.tables.list)
 	}
 	size := t.changes.getSize()
-	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize && len(d.omitter.selected) == 0
+	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize && len(d.omitter.selected) == 0 && len(t.rowFiles) == 0
 	if header.Kind == entry.Prepare || change != nil || (isPlain && size > 0) {
 		if err := beginOnce(); err != nil {
 			return err
 		}
 	}
-	var err error
 	if header.Kind == entry.Prepare {
 		err = d.writePreparedSchema(t)
 	}
@@ -84,6 +93,9 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 			}
 			if err := beginOnce(); err != nil {
 				return err
+			}
+			if message.GetKind() == entry.MessageRowBlock {
+				return d.releaseRowBlock(t, message, header.EndLSN)
 			}
 			return d.output.writeMessages(message)
 		})
@@ -136,7 +148,7 @@ func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Messag
 // writePreparedSchema outputs the schema under which the rows of a Prepare entry are read. The Schema
 // message, which applies to all later entries, comes with the verdict.
 func (d *Decoder) writePreparedSchema(t *transaction) error {
-	change := d.mirror.Prepare(t.xid)
+	change := d.markDiscardedTables(t, d.mirror.Prepare(t.xid))
 	if change == nil {
 		return nil
 	}

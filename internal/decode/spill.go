@@ -19,7 +19,7 @@ const (
 	maxExtentLength  = 1 << 20
 )
 
-// spillFile is an append-only file of extents that many buffers share.
+// spillFile is an append-only file of extents that many buffers share, or a row file of one transaction.
 type spillFile struct {
 	file   vfs.File
 	path   string
@@ -29,6 +29,13 @@ type spillFile struct {
 	liveSize int64
 	// isCheckpointed is true once a checkpoint refers to the file.
 	isCheckpointed bool
+
+	// The remaining fields describe a row file.
+	blockCount int
+	// isSealed is true after Restore. The log may have linked the file, so it must keep the blocks that
+	// follow the checkpoint.
+	isSealed bool
+	isLinked bool
 }
 
 // extent locates one piece of a buffer in a spill file.
@@ -67,6 +74,9 @@ func (f *spillFile) reopenFile(filesystem vfs.FS, directory string) (err error) 
 	if size < f.size {
 		return fmt.Errorf("%w: %s has size %d: expected at least %d", ErrCorrupt, f.path, size, f.size)
 	}
+	if f.isSealed {
+		return nil
+	}
 	return file.Truncate(f.size)
 }
 
@@ -82,12 +92,16 @@ func (f *spillFile) appendExtent(encoded []byte, previousOffset int64) (int64, e
 	binary.LittleEndian.PutUint32(encoded[8:], uint32(len(data)))
 	binary.LittleEndian.PutUint64(encoded[12:], uint64(previousOffset))
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(encoded, offset))
-	if _, err := f.file.WriteAt(encoded, offset); err != nil {
-		return 0, fmt.Errorf("write %s: %w", f.path, err)
+	return offset, f.appendBytes(encoded, len(data))
+}
+
+func (f *spillFile) appendBytes(encoded []byte, liveSize int) error {
+	if _, err := f.file.WriteAt(encoded, f.size); err != nil {
+		return fmt.Errorf("write %s: %w", f.path, err)
 	}
 	f.size += int64(len(encoded))
-	f.liveSize += int64(len(data))
-	return offset, nil
+	f.liveSize += int64(liveSize)
+	return nil
 }
 
 // listExtents returns, in order, the fewest extents that end with the one at lastOffset and hold at

@@ -32,7 +32,7 @@ func (d *Decoder) appendState(dst []byte) []byte {
 	return d.omitter.appendState(codec.AppendBytes(d.appendSubtransactions(dst), d.mirror.AppendCheckpoint(nil)))
 }
 
-func (d *Decoder) readState(r *codec.Reader) (err error) {
+func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	d.cluster = wal.Cluster{SystemID: codec.ReadInteger[pg.SystemID](r), MajorVersion: codec.ReadInteger[int](r), SegmentSize: codec.ReadInteger[int64](r)}
 	cursor := wal.Cursor{Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r), PreviousLSN: codec.ReadInteger[pg.LSN](r)}
 	d.snapshot = pg.Snapshot{Xmin: codec.ReadInteger[pg.XID](r), Xmax: codec.ReadInteger[pg.XID](r), InProgress: codec.ReadList(r, codec.ReadInteger[pg.XID])}
@@ -50,12 +50,12 @@ func (d *Decoder) readState(r *codec.Reader) (err error) {
 	for _, table := range codec.ReadList(r, schema.ReadTable) {
 		tables[table.ID] = table
 	}
-	for count := r.ReadCount(); count > 0 && d.readTransaction(r, tables); {
+	for count := r.ReadCount(); count > 0 && d.readTransaction(r, version, tables); {
 		count--
 	}
 	d.readSubtransactions(r)
 	encodedMirror := r.ReadBytes()
-	if r.HasInput() { // version 1 ends here
+	if version >= 2 {
 		d.omitter.readState(r)
 	}
 	if err := r.Finish(); err != nil {
@@ -87,6 +87,17 @@ func readSpillFile(r *codec.Reader) *spillFile {
 	return &spillFile{number: codec.ReadInteger[int64](r), size: readSize(r)}
 }
 
+func readRowFile(r *codec.Reader) *spillFile {
+	file := readSpillFile(r)
+	if file == nil {
+		r.Fail()
+		return &spillFile{}
+	}
+	file.liveSize = file.size
+	file.isSealed = true
+	return file
+}
+
 func readSize(r *codec.Reader) int64 {
 	size := codec.ReadInteger[int64](r)
 	if size < 0 {
@@ -106,6 +117,9 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 		}
 		dst = b.appendMemoryTo(codec.AppendInteger(dst, b.memorySize))
 	}
+	dst = codec.AppendList(dst, t.rowFiles, appendSpillFile)
+	dst = codec.AppendList(codec.AppendInteger(dst, t.unpublished.size), t.unpublished.discardedOIDs, codec.AppendInteger)
+	dst = codec.AppendInteger(codec.AppendList(dst, t.unpublished.fileOIDs, codec.AppendInteger), t.unpublished.fileLSN)
 	return codec.AppendList(dst, t.toastValues, func(dst []byte, value toastValue) []byte {
 		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, value.oid), value.chunkCount), value.start), value.end)
 	})
@@ -113,7 +127,7 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 
 // readTransaction adds a transaction that appendTransaction wrote. It returns false for a duplicate,
 // which is also what a failed reader yields.
-func (d *Decoder) readTransaction(r *codec.Reader, tables map[schema.TableID]*schema.Table) bool {
+func (d *Decoder) readTransaction(r *codec.Reader, version uint32, tables map[schema.TableID]*schema.Table) bool {
 	xid := codec.ReadInteger[pg.XID](r)
 	if d.transactions.find(xid) != nil {
 		r.Fail()
@@ -133,7 +147,16 @@ func (d *Decoder) readTransaction(r *codec.Reader, tables map[schema.TableID]*sc
 		}
 	}
 	for _, b := range t.listBuffers() {
-		d.readBuffer(r, b)
+		if b != &t.block || version >= 3 {
+			d.readBuffer(r, b)
+		}
+	}
+	if version >= 3 {
+		t.rowFiles = codec.ReadList(r, readRowFile)
+		t.unpublished = unpublishedRows{
+			size: readSize(r), discardedOIDs: codec.ReadList(r, codec.ReadInteger[pg.OID]),
+			fileOIDs: codec.ReadList(r, codec.ReadInteger[pg.OID]), fileLSN: codec.ReadInteger[pg.LSN](r),
+		}
 	}
 	t.toastValues = codec.ReadList(r, func(r *codec.Reader) toastValue {
 		value := toastValue{oid: codec.ReadInteger[pg.OID](r), chunkCount: codec.ReadInteger[uint32](r), start: readSize(r), end: readSize(r)}

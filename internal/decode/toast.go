@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
@@ -24,7 +25,7 @@ type toastValue struct {
 }
 
 // bufferToastChunk buffers a tuple (chunk_id, chunk_seq, chunk_data) of a TOAST relation.
-func (d *Decoder) bufferToastChunk(t *transaction, tuple wal.Tuple) error {
+func (d *Decoder) bufferToastChunk(t *transaction, toast *catalog.Relation, tuple wal.Tuple) error {
 	oid, sequence, data, err := parseToastChunk(tuple)
 	if err != nil {
 		return err
@@ -34,8 +35,14 @@ func (d *Decoder) bufferToastChunk(t *transaction, tuple wal.Tuple) error {
 	}
 	value := &t.toastValues[len(t.toastValues)-1]
 	if sequence != value.chunkCount {
-		// The first chunks precede the start LSN. The value stays short, so its row is a Failure.
+		// An earlier chunk precedes the start LSN or was discarded. The value stays short, so its row cannot be encoded.
 		return nil
+	}
+	if value.end+int64(len(data)) > maxUnpublishedRowSize {
+		if owner := d.mirror.FindToastOwner(toast.OID, t.xid); owner != 0 && !d.mirror.IsPublishedFor(owner, t.xid) {
+			t.unpublished.discardTable(owner)
+			return nil
+		}
 	}
 	value.chunkCount++
 	value.end += int64(len(data))

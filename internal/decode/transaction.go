@@ -18,6 +18,10 @@ type transaction struct {
 	hasWriterMessages bool
 	tables            tableSet // the descriptors that messages refer to
 
+	block       buffer       // of a large transaction: the rows that follow changes, for its next RowBlock message
+	rowFiles    []*spillFile // entry.RowFile.Number is the index plus 1
+	unpublished unpublishedRows
+
 	toastData   buffer // the data of toastValues
 	toastValues []toastValue
 	speculative buffer // the message of an unconfirmed speculative insert
@@ -28,35 +32,41 @@ type transaction struct {
 	isIncomplete bool
 }
 
-func (t *transaction) listBuffers() [3]*buffer {
-	return [...]*buffer{&t.changes, &t.toastData, &t.speculative}
+func (t *transaction) listBuffers() [4]*buffer {
+	return [...]*buffer{&t.changes, &t.toastData, &t.speculative, &t.block}
 }
 
 // tableSet is a set of descriptors in the order of insertion.
 type tableSet struct {
 	list []*schema.Table
-	ids  map[schema.TableID]struct{} // nil while a linear search of list is faster
+	ids  map[schema.TableID]*schema.Table // nil while a linear search of list is faster
+}
+
+// find returns the member with the given ID, or nil.
+func (s *tableSet) find(id schema.TableID) *schema.Table {
+	if s.ids != nil {
+		return s.ids[id]
+	}
+	for _, member := range s.list {
+		if member.ID == id {
+			return member
+		}
+	}
+	return nil
 }
 
 func (s *tableSet) add(table *schema.Table) {
 	const maxLinearCount = 16
-	if s.ids != nil {
-		if _, exists := s.ids[table.ID]; !exists {
-			s.ids[table.ID] = struct{}{}
-			s.list = append(s.list, table)
-		}
+	if s.find(table.ID) != nil {
 		return
 	}
-	for _, member := range s.list {
-		if member.ID == table.ID {
-			return
-		}
-	}
 	s.list = append(s.list, table)
-	if len(s.list) > maxLinearCount {
-		s.ids = map[schema.TableID]struct{}{}
+	if s.ids != nil {
+		s.ids[table.ID] = table
+	} else if len(s.list) > maxLinearCount {
+		s.ids = map[schema.TableID]*schema.Table{}
 		for _, member := range s.list {
-			s.ids[member.ID] = struct{}{}
+			s.ids[member.ID] = member
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // omitter removes from a Commit entry the changes of tables that no publication contains, either before
-// or after the commit. A Prepare entry keeps all changes, since a table can be published before the verdict.
+// or after the commit. See unpublishedRows for open and prepared transactions.
 type omitter struct {
 	// recentXIDs holds, for each table, the commits with omitted changes that may not be visible on the
 	// publisher yet; see entry.Omitted.
@@ -34,8 +34,9 @@ func newOmitter() omitter {
 func (d *Decoder) commitCatalog(t *transaction) *schema.Change {
 	d.omitter.selectTables(d.mirror, t.tables.list)
 	previous := d.mirror.GetPublications()
-	change := d.mirror.Commit(t.xid, d.transactionEnd.SubXIDs)
+	change := d.markDiscardedTables(t, d.mirror.Commit(t.xid, d.transactionEnd.SubXIDs))
 	if change != nil {
+		d.retainPublishedRows()
 		d.output.omittedMessages = d.omitter.applySchemaChange(d.mirror, previous)
 	}
 	return change
@@ -83,6 +84,9 @@ func (o *omitter) isUnpublished(message entry.Message) bool {
 	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 		row, err := entry.ParseRow(message)
 		return err == nil && !isPublished(row.Table)
+	case entry.MessageRowBlock:
+		block, err := entry.ParseRowBlock(message)
+		return err == nil && !slices.ContainsFunc(block.Tables, func(table entry.BlockTable) bool { return isPublished(table.ID) })
 	case entry.MessageTruncate:
 		truncate, err := entry.ParseTruncate(message)
 		return err == nil && !slices.ContainsFunc(truncate.Tables, isPublished)

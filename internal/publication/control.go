@@ -27,6 +27,8 @@ func (f *Filter) processControl(dst []byte, message entry.Message) ([]byte, erro
 		return f.processCopyRequired(dst, message)
 	case entry.MessageFailure:
 		return f.processFailure(dst, message)
+	case entry.MessageRowBlock:
+		return f.processRowBlock(dst, message)
 	case entry.MessageOmitted:
 		return dst, nil
 	default:

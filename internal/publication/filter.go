@@ -35,6 +35,8 @@ type Filter struct {
 	isStarted    bool // the output has the Begin message of the open entry
 	details      entryDetails
 
+	handleRowBlock RowBlockHandler // may be nil
+
 	mergedTuple entry.Tuple // scratch space
 }
 

@@ -34,6 +34,7 @@ func (osFS) OpenReadWrite(path string) (File, error) { return openOSFile(path, o
 func (osFS) Remove(path string) error                { return os.Remove(path) }
 func (osFS) RemoveAll(path string) error             { return os.RemoveAll(path) }
 func (osFS) Rename(oldPath, newPath string) error    { return os.Rename(oldPath, newPath) }
+func (osFS) Link(oldPath, newPath string) error      { return os.Link(oldPath, newPath) }
 
 func (o osFS) MkdirAll(directory string) error {
 	directory = filepath.Clean(directory)

@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 )
 
 // FS is a filesystem. Its methods are safe for concurrent use.
@@ -27,6 +28,8 @@ type FS interface {
 	RemoveAll(path string) error
 	// Rename atomically moves a file or directory. It replaces a file at newPath.
 	Rename(oldPath, newPath string) error
+	// Link gives a file the additional name newPath, which must not exist.
+	Link(oldPath, newPath string) error
 	// MkdirAll durably creates a directory and its missing ancestors.
 	MkdirAll(directory string) error
 	// List returns the sorted names in a directory.
@@ -98,6 +101,25 @@ func RenameDurably(filesystem FS, oldPath, newPath string) error {
 		return err
 	}
 	return filesystem.SyncDirectory(filepath.Dir(oldPath))
+}
+
+// LinkPrefix truncates a file to size bytes and links it at newPath. On a filesystem without hard links it
+// writes a copy.
+func LinkPrefix(filesystem FS, oldPath, newPath string, size int64) error {
+	file, err := filesystem.OpenReadWrite(oldPath)
+	if err != nil {
+		return err
+	}
+	if err = file.Truncate(size); err == nil {
+		err = filesystem.Link(oldPath, newPath)
+	}
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.EXDEV) {
+		err = WriteFile(filesystem, newPath, func(writer io.Writer) error {
+			_, err := io.CopyN(writer, file, size)
+			return err
+		})
+	}
+	return errors.Join(err, file.Close())
 }
 
 // PathExists reports whether a file or directory exists.

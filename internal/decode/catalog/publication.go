@@ -3,6 +3,8 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
@@ -68,24 +70,55 @@ func (m *Mirror) IsPublished(oid pg.OID) bool {
 	}
 	isPublished, isCached := m.published.results[oid]
 	if !isCached {
-		isPublished = slices.ContainsFunc(m.publications, func(publication schema.Publication) bool { return m.containsTable(&publication, oid) })
+		isPublished = m.committed.isInAnyPublication(m.publications, oid)
 		m.published.results[oid] = isPublished
 	}
 	m.published.recent.put(oid, oid, isPublished)
 	return isPublished
 }
 
-func (m *Mirror) containsTable(publication *schema.Publication, oid pg.OID) bool {
-	if !isTable(m.committed.relations[oid]) {
+// IsPublishedFor is like IsPublished, and is also true if a committed publication contains the table as a
+// top-level transaction sees it, such as a partition that it has created.
+func (m *Mirror) IsPublishedFor(oid pg.OID, topLevelXID pg.XID) bool {
+	if isPublished := m.IsPublished(oid); isPublished || !m.HasChanges(topLevelXID) {
+		return isPublished
+	}
+	visible := m.getDescriptors(topLevelXID)
+	isPublished, isCached := visible.recentPublished.find(oid, oid)
+	if !isCached {
+		isPublished = visible.isInAnyPublication(m.publications, oid)
+		visible.recentPublished.put(oid, oid, isPublished)
+	}
+	return isPublished
+}
+
+// FindToastOwner returns the table that has a TOAST relation, as a top-level transaction sees it, or 0.
+// PostgreSQL names that relation after the OID of its owner.
+func (m *Mirror) FindToastOwner(toastOID pg.OID, topLevelXID pg.XID) pg.OID {
+	visible := m.getDescriptors(topLevelXID)
+	class, _ := visible.getObject(pgClass, toastOID)
+	oid, _ := strconv.ParseUint(strings.TrimPrefix(class.getString(className), "pg_toast_"), 10, 32)
+	if owner := visible.getRelation(pg.OID(oid)); isTable(owner) && (owner.ToastOID == toastOID || owner.OID != pg.OID(oid)) {
+		return owner.OID // differs from oid for a transient heap
+	}
+	return 0
+}
+
+func (d *descriptors) isInAnyPublication(publications []schema.Publication, oid pg.OID) bool {
+	return slices.ContainsFunc(publications, func(publication schema.Publication) bool { return d.containsTable(&publication, oid) })
+}
+
+func (d *descriptors) containsTable(publication *schema.Publication, oid pg.OID) bool {
+	if !isTable(d.getRelation(oid)) {
 		return publication.IsAllTables // it exists only inside a transaction
 	}
 	for range maxSkippedAncestors {
-		relation := m.committed.relations[oid]
+		relation := d.getRelation(oid)
 		_, isListed := slices.BinarySearchFunc(publication.Tables, oid, func(table schema.PublishedTable, oid pg.OID) int { return cmp.Compare(table.OID, oid) })
 		if isListed || slices.Contains(publication.Namespaces, relation.Namespace) {
 			return true
 		}
-		if !isTable(m.committed.relations[relation.Parent]) {
+		if !isTable(d.getRelation(relation.Parent)) {
 			break
 		}
 		oid = relation.Parent

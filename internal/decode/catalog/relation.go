@@ -79,11 +79,12 @@ func (v view) getNamespaceName(oid pg.OID) string {
 // descriptors builds and caches the descriptors of one view.
 type descriptors struct {
 	view
-	types       map[pg.OID]*typeEntry
-	relations   map[pg.OID]*Relation
-	files       map[fileKey]*Relation
-	recentFiles frontCache[fileKey, *Relation]
-	graph       *dependencyGraph // nil for an overlay, whose cache is discarded as a whole
+	types           map[pg.OID]*typeEntry
+	relations       map[pg.OID]*Relation
+	files           map[fileKey]*Relation
+	recentFiles     frontCache[fileKey, *Relation]
+	recentPublished frontCache[pg.OID, bool] // only of an overlay
+	graph           *dependencyGraph         // nil for an overlay, whose cache is discarded as a whole
 }
 
 // fileKey identifies a file within the mirrored database.

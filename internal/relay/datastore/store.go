@@ -79,7 +79,7 @@ func (s *Store) getLogOptions() changelog.Options {
 }
 
 func (s *Store) getDecoderOptions(log *changelog.Log) decode.Options {
-	return decode.Options{FS: s.options.FS, Directory: s.getPath(transfer.DecoderDirectory), BufferSize: s.options.BufferSize, Output: log.Append}
+	return decode.Options{FS: s.options.FS, Directory: s.getPath(transfer.DecoderDirectory), BufferSize: s.options.BufferSize, Output: log.Append, RowFiles: log}
 }
 
 // GetLog returns the change log, or nil if it is not open.

@@ -23,6 +23,7 @@ func scanHeaders(ctx context.Context, log *changelog.Log, after, limit pg.LSN, v
 		return err
 	}
 	defer reader.Close()
+	reader.KeepRowBlocks()
 	var header entry.Header
 	for isDone := false; !isDone; {
 		messages, err := reader.Next(ctx)

@@ -51,6 +51,9 @@ func openCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, erro
 	if err != nil {
 		return nil, wrapReadError(after, err)
 	}
+	if log.keepsRowBlocks {
+		reader.KeepRowBlocks()
+	}
 	opened := &cursor{reader: reader, position: after}
 	opened.setLargeRowHook(ctx, log.beginLargeRow)
 	return opened, nil

@@ -13,10 +13,13 @@ type LargeRowHook func(ctx context.Context, size int) (end func() error, err err
 // logSource is the change log as one stream reads it.
 type logSource struct {
 	*changelog.Log
-	beginLargeRow LargeRowHook // may be nil
+	beginLargeRow  LargeRowHook // may be nil
+	keepsRowBlocks bool         // see changelog.Reader.KeepRowBlocks
 }
 
-func (o *Options) getLogSource() logSource { return logSource{o.Log, o.BeginLargeRow} }
+func (o *Options) getLogSource() logSource {
+	return logSource{Log: o.Log, beginLargeRow: o.BeginLargeRow}
+}
 
 func (c *cursor) setLargeRowHook(ctx context.Context, begin LargeRowHook) {
 	if begin != nil {

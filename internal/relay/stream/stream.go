@@ -101,7 +101,9 @@ func (o *Options) reportCorruption(err error) {
 
 // sendEntries sends PreparesToResend, and then the entries after the position up to limit.
 func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
-	source, err := openCursor(ctx, o.getLogSource(), o.Position)
+	log := o.getLogSource()
+	log.keepsRowBlocks = true
+	source, err := openCursor(ctx, log, o.Position)
 	if err != nil {
 		return err
 	}
@@ -110,11 +112,11 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if err != nil {
 		return err
 	}
-	output := newFilterStage(filter, o.newTwoPhaseStage(o.Send))
+	output := newSkippingFilterStage(o.Log, filter, o.newTwoPhaseStage(o.Send))
 	if !o.IsTwoPhase {
-		output = newResolver(ctx, o.getLogSource(), newFilterStage(filter, o.Send))
+		output = newResolver(ctx, log, newSkippingFilterStage(o.Log, filter, o.Send))
 	}
-	if err := readPrepares(ctx, o.getLogSource(), o.PreparesToResend, output); err != nil {
+	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {
 		return err
 	}
 	return source.readUntil(ctx, limit, output)

@@ -253,6 +253,26 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 	})
 }
 
+// Link implements FS.
+func (m *Memory) Link(oldPath, newPath string) error {
+	return m.runOperation(OperationCreate, newPath, func() error {
+		source, err := m.findExistingLink(oldPath)
+		if err != nil {
+			return err
+		}
+		destination, err := m.findLink(newPath)
+		if err != nil {
+			return err
+		}
+		if destination.target != nil {
+			return syscall.EEXIST
+		}
+		destination.target = source.target
+		m.setLinks(destination)
+		return nil
+	})
+}
+
 // MkdirAll implements FS.
 func (m *Memory) MkdirAll(directory string) error {
 	return m.runOperation(OperationMkdir, directory, func() error {

@@ -1,4 +1,5 @@
-package changelog
+// Package compression compresses the blocks of the change log and of row files.
+package compression
 
 import (
 	"fmt"
@@ -8,24 +9,27 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// compressorCount is the number of blocks that are compressed at once.
-const compressorCount = 4
+// Concurrency is the number of blocks that are compressed at once.
+const Concurrency = 4
 
 // The constructors fail only for invalid options.
 var (
 	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(1<<20))
+		zstd.WithEncoderConcurrency(Concurrency), zstd.WithWindowSize(1<<20))
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 )
 
-// compressMessages appends a block's payload, which is one zstd frame.
-func compressMessages(dst, messages []byte) []byte { return encoder.EncodeAll(messages, dst) }
+// Compress appends a block's payload, which is one zstd frame.
+func Compress(dst, messages []byte) []byte { return encoder.EncodeAll(messages, dst) }
+
+// GetMaxSize returns the greatest size that Compress appends for size bytes.
+func GetMaxSize(size int) int { return encoder.MaxEncodedSize(size) }
 
 // decompressionSlack is spare capacity that lets the decoder copy in whole words.
 const decompressionSlack = 64
 
-// decompressMessages returns the size bytes of messages in payload, in buffer if that is large enough.
-func decompressMessages(buffer, payload []byte, size int) ([]byte, error) {
+// Decompress returns the size bytes of messages in payload, in buffer if that is large enough.
+func Decompress(buffer, payload []byte, size int) ([]byte, error) {
 	messages, err := decoder.DecodeAll(payload, largerow.GrowBuffer(buffer[:0], size+decompressionSlack))
 	if err == nil && len(messages) != size {
 		err = fmt.Errorf("the payload decodes to %d bytes, expected %d", len(messages), size)

@@ -1,0 +1,138 @@
+package changelog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/rowfile"
+)
+
+// payloadPool holds the buffers for compressed blocks, which a reader needs only until it has decompressed one.
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// RowReader reads the rows that RowBlock messages stand for. It holds no file between calls, and is not
+// safe for concurrent use.
+type RowReader struct {
+	log      *Log
+	file     entry.RowFile
+	position rowfile.Position // in file
+	messages []byte
+}
+
+// NewRowReader returns a RowReader of the log.
+func (l *Log) NewRowReader() *RowReader { return &RowReader{log: l} }
+
+// ReadRows returns the messages of a block, which are valid until the next call.
+func (r *RowReader) ReadRows(block entry.RowBlock) ([]byte, error) {
+	if r.file != block.File {
+		r.file = block.File
+		r.position = rowfile.Position{}
+	}
+	file, err := r.log.filesystem.Open(r.log.getRowFilePath(block.File))
+	if errors.Is(err, fs.ErrNotExist) && block.File.Number == entry.UnpublishedFileNumber {
+		return appendReleasedFailures(nil, block), nil
+	}
+	if err == nil {
+		err = errors.Join(r.decodeBlock(file, block.Index), file.Close())
+	}
+	if err != nil {
+		return nil, r.log.classifyRowFileError(block.File, r.position.Offset, err)
+	}
+	return r.messages, nil
+}
+
+// ReleaseBuffer frees the result of ReadRows.
+func (r *RowReader) ReleaseBuffer() { r.messages = nil }
+
+func (r *RowReader) decodeBlock(file io.ReaderAt, index int) (err error) {
+	payload := payloadPool.Get().(*[]byte)
+	defer payloadPool.Put(payload)
+	if *payload, err = r.position.ReadBlock(*payload, file, index); err == nil {
+		r.messages, err = rowfile.DecodeBlock(r.messages, *payload)
+	}
+	return err
+}
+
+// appendReleasedFailures stops the subscriptions that need released rows. That takes a failover that erases
+// the verdict, and then the publication of the table before the next verdict.
+func appendReleasedFailures(dst []byte, block entry.RowBlock) []byte {
+	cause := failure.New(failure.CodeUndecodableChange, "the change log no longer has the rows of unpublished tables that were prepared before %s", block.File.EndLSN)
+	for _, table := range block.Tables {
+		dst = entry.AppendFailure(dst, entry.Failure{Table: table.OID, Error: cause})
+	}
+	return dst
+}
+
+// copyRowFile checks the blocks in the first size bytes of a row file and writes them unchanged.
+func (l *Log) copyRowFile(writer io.Writer, id entry.RowFile, size int64) error {
+	file, err := l.filesystem.Open(l.getRowFilePath(id))
+	if err != nil {
+		return l.classifyRowFileError(id, 0, err)
+	}
+	defer file.Close()
+	var block []byte
+	for position := (rowfile.Position{}); position.Offset < size; {
+		if block, err = position.ReadBlock(block, file, position.Index); err != nil {
+			return l.classifyRowFileError(id, position.Offset, err)
+		}
+		if _, err := writer.Write(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) classifyRowFileError(file entry.RowFile, offset int64, cause error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := l.segments.findLSN(file.EndLSN - 1)
+	isMissing := errors.Is(cause, fs.ErrNotExist)
+	switch {
+	case l.isClosed:
+		return ErrClosed
+	case index < 0, isMissing && l.options.IsReadOnly:
+		return fmt.Errorf("%w: the relay deleted file %s", ErrBelowFloor, getRowFileName(file))
+	case !isMissing && !errors.Is(cause, codec.ErrMalformed):
+		return fmt.Errorf("read the change log: %w", cause)
+	}
+	corruption := &CorruptionError{Path: l.getRowFilePath(file), Offset: offset, Detail: cause.Error()}
+	if index+1 < len(l.segments) {
+		corruption.NextLSN = l.segments[index+1].lsn
+	}
+	return corruption
+}
+
+// KeepRowBlocks makes Next return RowBlock messages instead of their rows.
+func (r *Reader) KeepRowBlocks() { r.rows = nil }
+
+// expandRowBlock returns the messages before the first RowBlock message, or else the rows of that one,
+// and leaves the rest in r.unread.
+func (r *Reader) expandRowBlock(messages []byte) ([]byte, error) {
+	for rest := messages; len(rest) > 0; {
+		message, next, err := entry.CutMessage(rest)
+		switch {
+		case err != nil:
+			return nil, err
+		case message.GetKind() != entry.MessageRowBlock:
+			rest = next
+		case len(rest) < len(messages):
+			r.unread = rest
+			return messages[:len(messages)-len(rest)], nil
+		default:
+			r.unread = next
+			block, err := entry.ParseRowBlock(message)
+			if err != nil {
+				return nil, err
+			}
+			return r.rows.ReadRows(block)
+		}
+	}
+	r.rows.ReleaseBuffer()
+	return messages, nil
+}

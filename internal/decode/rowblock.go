@@ -1,0 +1,207 @@
+package decode
+
+import (
+	"slices"
+
+	"pgfanout/internal/base/largerow"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/rowfile"
+	"pgfanout/internal/format/schema"
+)
+
+// RowFileStore receives the row files of entries. changelog.Log implements it.
+type RowFileStore interface {
+	LinkRowFile(file entry.RowFile, path string, size int64) error
+	ReleaseUnpublishedRows(endLSN pg.LSN)
+}
+
+// limits holds the sizes that decide how an entry is encoded. All relays must use the same ones.
+type limits struct {
+	// largeTransactionSize is the size of a transaction's messages from which its rows go to a row file.
+	largeTransactionSize int64
+	// A block is complete at blockSize. A shorter run of rows becomes one only from minBlockSize.
+	blockSize, minBlockSize int64
+	// maxUnpublishedSize limits the rows of unpublished tables that one transaction retains.
+	maxUnpublishedSize int64
+	// maxInlineUnpublishedSize limits those that a Prepare entry has outside a row file.
+	maxInlineUnpublishedSize int64
+}
+
+var defaultLimits = limits{
+	largeTransactionSize: 8 << 20, blockSize: 256 << 10, minBlockSize: 4 << 10, maxUnpublishedSize: 16 << 20, maxInlineUnpublishedSize: 2 << 10,
+}
+
+// bufferInLargeTransaction is bufferMessage for a large transaction. It collects consecutive rows of one
+// writer in t.block. Large rows stay in t.changes, because readers need a memory reservation for each.
+func (d *Decoder) bufferInLargeTransaction(t *transaction, xid pg.XID, message entry.Message) error {
+	table := t.findRowTable(message)
+	isBlockRow := table != nil && len(message) < largerow.MinSize && d.mirror.IsPublishedFor(table.OID, t.xid)
+	if !isBlockRow || xid != t.writerXID || t.block.getSize() >= d.limits.blockSize {
+		if err := d.finishBlock(t); err != nil {
+			return err
+		}
+	}
+	if err := d.switchWriter(t, xid); err != nil {
+		return err
+	}
+	if isBlockRow {
+		return d.writeBuffer(&t.block, message)
+	}
+	return d.writeBuffer(&t.changes, message)
+}
+
+// findRowTable returns the descriptor of a row message, or nil for any other message.
+func (t *transaction) findRowTable(message entry.Message) *schema.Table {
+	if !message.GetKind().IsRow() {
+		return nil
+	}
+	row, _ := entry.ParseRow(message) // no descriptor has the ID of the zero Row
+	return t.tables.find(row.Table)
+}
+
+// finishBlock moves the rows of t.block to t.changes, as a RowBlock message unless they are few.
+func (d *Decoder) finishBlock(t *transaction) (err error) {
+	if t.block.getSize() == 0 {
+		return nil
+	}
+	if d.blockScratch, err = d.appendBufferRange(d.blockScratch[:0], &t.block, 0, t.block.getSize()); err != nil {
+		return err
+	}
+	d.buffers.reset(&t.block)
+	if int64(len(d.blockScratch)) < d.limits.minBlockSize {
+		return d.writeBuffer(&t.changes, d.blockScratch)
+	}
+	if len(t.rowFiles) == 0 || t.rowFiles[len(t.rowFiles)-1].isSealed {
+		if _, err := d.addRowFile(t); err != nil {
+			return err
+		}
+	}
+	block, err := d.writeBlock(t, t.rowFiles[len(t.rowFiles)-1], entry.RowFile{Number: len(t.rowFiles)})
+	if err != nil {
+		return err
+	}
+	return d.writeBuffer(&t.changes, block)
+}
+
+func (d *Decoder) addRowFile(t *transaction) (*spillFile, error) {
+	file, err := d.buffers.createFile()
+	if err == nil {
+		t.rowFiles = append(t.rowFiles, file)
+	}
+	return file, err
+}
+
+// writeBlock moves the rows in d.blockScratch to a file, and returns their RowBlock message.
+func (d *Decoder) writeBlock(t *transaction, file *spillFile, id entry.RowFile) ([]byte, error) {
+	block := entry.RowBlock{File: id, Index: file.blockCount}
+	var tables tableSet
+	err := entry.ForEachMessage(d.blockScratch, func(message entry.Message) error {
+		table := t.findRowTable(message)
+		if table == nil {
+			return ErrCorrupt
+		}
+		tables.add(table)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range tables.list {
+		block.Tables = append(block.Tables, entry.BlockTable{ID: table.ID, OID: table.OID})
+	}
+	d.blockScratch, err = d.compressor.startBlock(file, d.blockScratch)
+	return entry.AppendRowBlock(nil, block), err
+}
+
+// releaseRowBlock outputs a buffered RowBlock message as part of the entry that ends at endLSN.
+func (d *Decoder) releaseRowBlock(t *transaction, message entry.Message, endLSN pg.LSN) error {
+	block, err := entry.ParseRowBlock(message)
+	if err == nil && block.File.Number == entry.UnpublishedFileNumber {
+		return d.output.writeMessages(message)
+	}
+	if err != nil || block.File.Number < 1 || block.File.Number > len(t.rowFiles) {
+		return ErrCorrupt
+	}
+	block.File.EndLSN = endLSN
+	if err := d.linkRowFile(t.rowFiles[block.File.Number-1], block.File); err != nil {
+		return err
+	}
+	return d.output.writeMessages(entry.AppendRowBlock(nil, block))
+}
+
+// linkRowFile passes a complete file to the store, once.
+func (d *Decoder) linkRowFile(file *spillFile, id entry.RowFile) error {
+	if file.isLinked {
+		return nil
+	}
+	file.isLinked = true
+	if err := d.compressor.writeBlocks(0); err != nil {
+		return err
+	}
+	return d.rowFileStore.LinkRowFile(id, file.path, file.size)
+}
+
+// retireRowFiles gives up the row files of the transactions that have been released or aborted.
+func (d *Decoder) retireRowFiles() error {
+	if len(d.endedRowFiles) == 0 {
+		return nil
+	}
+	err := d.compressor.writeBlocks(0)
+	for ; len(d.endedRowFiles) > 0 && err == nil; d.endedRowFiles = d.endedRowFiles[1:] {
+		err = d.directory.retireFile(d.endedRowFiles[0])
+	}
+	return err
+}
+
+// listFiles returns the spill files and row files of the open transactions.
+func (d *Decoder) listFiles() []*spillFile {
+	files := d.buffers.listFiles()
+	for _, t := range d.transactions.list {
+		files = append(files, t.rowFiles...)
+	}
+	return files
+}
+
+// maxQueuedBlockCount limits the blocks that are being compressed.
+const maxQueuedBlockCount = 8
+
+// blockCompressor compresses blocks on other goroutines. Its caller writes them, in order.
+type blockCompressor struct {
+	queue, free []*queuedBlock
+}
+
+type queuedBlock struct {
+	file               *spillFile
+	messages, encoding []byte
+	encoded            chan struct{}
+}
+
+// startBlock queues the next block of a file. It keeps messages, and returns an empty buffer in exchange.
+func (c *blockCompressor) startBlock(file *spillFile, messages []byte) ([]byte, error) {
+	block := popOrAllocate(&c.free)
+	spare := block.messages[:0]
+	*block = queuedBlock{file: file, messages: messages, encoding: block.encoding[:0], encoded: make(chan struct{})}
+	c.queue = append(c.queue, block)
+	index := file.blockCount
+	file.blockCount++
+	go func() {
+		block.encoding = rowfile.AppendBlock(block.encoding, messages, index)
+		close(block.encoded)
+	}()
+	return spare, c.writeBlocks(maxQueuedBlockCount)
+}
+
+// writeBlocks writes the oldest blocks until at most remainingCount are queued.
+func (c *blockCompressor) writeBlocks(remainingCount int) error {
+	for len(c.queue) > remainingCount {
+		block := c.queue[0]
+		<-block.encoded
+		c.queue = slices.Delete(c.queue, 0, 1)
+		c.free = append(c.free, block)
+		if err := block.file.appendBytes(block.encoding, len(block.encoding)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

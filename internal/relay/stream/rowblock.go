@@ -1,0 +1,30 @@
+package stream
+
+import (
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/publication"
+)
+
+// newSkippingFilterStage is newFilterStage for a source that keeps RowBlock messages. It reads only the
+// blocks that have a table of the slice.
+func newSkippingFilterStage(log *changelog.Log, filter *publication.Filter, next stage) stage {
+	rows := log.NewRowReader()
+	filter.SetRowBlockHandler(func(dst []byte, block entry.RowBlock) ([]byte, error) {
+		if len(dst) > 0 {
+			if err := next(dst); err != nil {
+				return nil, err
+			}
+		}
+		messages, err := rows.ReadRows(block)
+		if err != nil {
+			return nil, wrapReadError(block.File.EndLSN-1, err)
+		}
+		return filter.Process(dst[:0], messages)
+	})
+	filterMessages := newFilterStage(filter, next)
+	return func(messages []byte) error {
+		defer rows.ReleaseBuffer()
+		return filterMessages(messages)
+	}
+}
