@@ -25,8 +25,8 @@ func newScaleCommand() *cobra.Command {
 		Example: "  testbed scale large\n  testbed scale backlog --size 2GiB\n  testbed scale prepared --duration 1m --commits 100000",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.OpenCount < 1 || options.SubscriberCount < 1 || options.RestartCount < 1 {
-				return errors.New("--open, --subscribers and --restarts must be positive")
+			if options.OpenCount < 1 || options.SubscriberCount < 1 || options.ClientCount < 1 || options.RestartCount < 1 {
+				return errors.New("--open, --subscribers, --clients and --restarts must be positive")
 			}
 			if size != "" {
 				if err := options.Size.UnmarshalText([]byte(size)); err != nil {
@@ -61,6 +61,7 @@ func newScaleCommand() *cobra.Command {
 	flags.StringVar(&size, "size", "", "`SIZE` of the rows (open, large, copy) or of the WAL (backlog); a quarter of it is measured first")
 	flags.IntVar(&options.OpenCount, "open", 5000, "open: number of transactions")
 	flags.IntVar(&options.SubscriberCount, "subscribers", 1, "open, large: number of subscribers")
+	flags.IntVar(&options.ClientCount, "clients", 500, "subscriptions: number of subscriptions")
 	flags.StringVar(&options.Workload, "workload", "freight", "prepared: name of the workload")
 	flags.Float64Var(&options.Rate, "rate", 10_000, "prepared: offered transactions a second; 0 is unlimited")
 	flags.DurationVar(&options.PreparedDuration, "duration", 5*time.Minute, "prepared: least age of the transactions at the second restarts")

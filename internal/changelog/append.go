@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 
-	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -151,7 +150,7 @@ func (l *Log) appendMessage(message entry.Message) error {
 		return l.beginEntry(message)
 	case kind == entry.MessageEnd:
 		l.endEntry(message)
-	case a.mode == modeStoring && len(message) >= largerow.MinSize && kind != entry.MessageSchema && kind != entry.MessageTable:
+	case a.mode == modeStoring && len(message) >= l.getMinLargeSize() && kind != entry.MessageSchema && kind != entry.MessageTable:
 		return l.storeLargeMessage(message)
 	case a.mode == modeStoring:
 		l.storeMessages(message)

@@ -104,7 +104,7 @@ func (c *cursor) readMessages() ([]byte, error) {
 	if err != nil {
 		return nil, c.newCorruptionError(err)
 	}
-	if len(messages) < largerow.MinSize {
+	if len(messages) < c.log.getMinLargeSize() {
 		c.messages = messages
 		return messages, nil
 	}

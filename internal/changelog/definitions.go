@@ -37,11 +37,11 @@ func newDefinitionTracker(start definitions) definitionTracker {
 func (t *definitionTracker) observeMessage(message entry.Message) error {
 	switch message.GetKind() {
 	case entry.MessageSchema:
-		change, err := entry.ParseSchema(message)
+		state, err := entry.ApplySchema(t.state, message)
 		if err != nil {
 			return err
 		}
-		*t = definitionTracker{definitions: definitions{state: t.state.Apply(change)}}
+		*t = definitionTracker{definitions: definitions{state: state}}
 	case entry.MessageTable:
 		if t.knownTables == nil {
 			t.knownTables = map[string]struct{}{}

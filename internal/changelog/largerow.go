@@ -31,6 +31,6 @@ func (l *Log) storeLargeMessage(message entry.Message) error {
 	return l.err
 }
 
-// SetLargeBlockHook makes Next call hook before it reads a block of at least largerow.MinSize bytes,
+// SetLargeBlockHook makes Next call hook before it reads the block of a large row, with the size to reserve,
 // and return its error.
 func (r *Reader) SetLargeBlockHook(hook func(size int) error) { r.source.onLargeBlock = hook }

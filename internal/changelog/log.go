@@ -41,6 +41,8 @@ type Log struct {
 
 	appender      appender
 	writerStopped chan struct{}
+	readerCount   atomic.Int64
+	seekSlots     chan struct{} // has an element for each running seek in a file
 	unresolved    atomic.Pointer[unresolvedPrepares]
 
 	syncMutex     sync.Mutex // serializes changes of the manifest

@@ -60,7 +60,7 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 	}
 	l := &Log{
 		filesystem: filesystem, directory: directory, options: options, writerStopped: make(chan struct{}),
-		synced: synced, writtenOffset: synced.syncedOffset,
+		synced: synced, writtenOffset: synced.syncedOffset, seekSlots: make(chan struct{}, maxSeekCount),
 	}
 	l.blocksChanged.L = &l.mutex
 	names, err := filesystem.List(directory)

@@ -36,6 +36,8 @@ func (s *messageSource) seekBlock(after pg.LSN) (definitionTracker, error) {
 	case block != nil:
 		return newDefinitionTracker(block.definitions), nil
 	}
+	l.seekSlots <- struct{}{}
+	defer func() { <-l.seekSlots }()
 	s.offset = segments[index].offset
 	tracker, _, err := s.skipToLSN(after, tailOffset)
 	return tracker, err
@@ -81,8 +83,8 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 
 // readBlock returns the messages of the block whose header was read.
 func (s *messageSource) readBlock() ([]byte, error) {
-	if s.header.size >= largerow.MinSize && s.onLargeBlock != nil {
-		if err := s.onLargeBlock(int(s.header.size)); err != nil {
+	if int(s.header.size) >= s.log.getMinLargeSize() && s.onLargeBlock != nil {
+		if err := s.onLargeBlock(max(int(s.header.size), largerow.MinSize)); err != nil {
 			return nil, err
 		}
 	}

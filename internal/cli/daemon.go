@@ -47,6 +47,7 @@ relay rereads the configuration file when it changes. SIGTERM stops it cleanly.`
 			if err := cfg.RequireRelayKeys(selected); err != nil {
 				return err
 			}
+			tuneRelayRuntime(int64(selected.BufferSize))
 			return a.runDaemon(ctx, cfg, daemon{
 				kind: "relay", name: selected.Name, metricsAddress: selected.MetricsAddress, run: relay.Run,
 				readiness: monitoring.Readiness{MetricName: "pgfanout_relay_state", ReadyStates: []string{string(protocol.RelayStreaming)}},

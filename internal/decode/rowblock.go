@@ -3,7 +3,6 @@ package decode
 import (
 	"slices"
 
-	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/rowfile"
@@ -32,11 +31,14 @@ var defaultLimits = limits{
 	largeTransactionSize: 8 << 20, blockSize: 256 << 10, minBlockSize: 4 << 10, maxUnpublishedSize: 16 << 20, maxInlineUnpublishedSize: 2 << 10,
 }
 
+// maxBlockRowSize is the size of the largest row of a published table that enters a block.
+const maxBlockRowSize = 1 << 20
+
 // bufferInLargeTransaction is bufferMessage for a large transaction. It collects consecutive rows of one
 // writer in t.block. Large rows stay in t.changes, because readers need a memory reservation for each.
 func (d *Decoder) bufferInLargeTransaction(t *transaction, xid pg.XID, message entry.Message) error {
 	table := t.findRowTable(message)
-	isBlockRow := table != nil && len(message) < largerow.MinSize && d.mirror.IsPublishedFor(table.OID, t.xid)
+	isBlockRow := table != nil && len(message) <= maxBlockRowSize && d.mirror.IsPublishedFor(table.OID, t.xid)
 	if !isBlockRow || xid != t.writerXID || t.block.getSize() >= d.limits.blockSize {
 		if err := d.finishBlock(t); err != nil {
 			return err

@@ -38,7 +38,7 @@ func TestStreamDeliversPayloadsAndRefusal(t *testing.T) {
 	for _, shouldCompress := range []bool{false, true} {
 		client := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
 			var streamRequest StreamRequest
-			readErr := ReadRequest(writer, request, MaxBodySize, &streamRequest)
+			readErr := ReadRequest(request, MaxBodySize, &streamRequest)
 			_ = ServeStream(request.Context(), writer, shouldCompress, func(_ context.Context, sender *Sender) error {
 				time.Sleep(ReadTimeout + KeepaliveInterval) // only keepalives sustain the stream
 				err := errors.Join(readErr, sender.SendInfo(StreamInfo{Generation: streamRequest.Generation}))

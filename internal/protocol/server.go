@@ -2,12 +2,15 @@ package protocol
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"pgfanout/internal/format/failure"
 )
@@ -17,7 +20,12 @@ const (
 	// maxRequestElementCount bounds the memory of a decoded request, in which an element of 3 bytes can
 	// occupy 48. A table of StreamRequest.CopyTables has two elements.
 	maxRequestElementCount = 250_000
+	// maxUnbudgetedBodySize is the size up to which a request does not wait for large ones.
+	maxUnbudgetedBodySize = 32 << 10
 )
+
+// bodyBudget limits the bytes of the request bodies that are being read and decoded.
+var bodyBudget = semaphore.NewWeighted(2 * MaxBodySize)
 
 // NewError returns a refusal with a formatted message.
 func NewError(code ErrorCode, format string, arguments ...any) *Error {
@@ -53,11 +61,24 @@ func toRefusal(err error) *Error {
 
 // ReadRequest decodes a JSON request body of at most maxSize bytes into value. It requires the JSON
 // content type, which a web page cannot send to a loopback address without the server's consent.
-func ReadRequest(writer http.ResponseWriter, request *http.Request, maxSize int64, value any) error {
+func ReadRequest(request *http.Request, maxSize int64, value any) error {
 	if actual := request.Header.Get("Content-Type"); actual != jsonContentType {
 		return NewError(CodeBlocked, "invalid request: expected Content-Type %s, actual %q", jsonContentType, actual)
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSize))
+	size := request.ContentLength
+	if size < 0 || size > maxSize {
+		return NewError(CodeBlocked, "invalid request body: expected a Content-Length of at most %d, actual %d", maxSize, size)
+	}
+	if size > maxUnbudgetedBodySize {
+		ctx, cancel := context.WithTimeout(request.Context(), ReadTimeout/2)
+		defer cancel()
+		if bodyBudget.Acquire(ctx, size) != nil {
+			return NewError(CodeUnavailable, "the relay is reading other large requests, and has no memory for one of %d bytes", size)
+		}
+		defer bodyBudget.Release(size)
+	}
+	body := make([]byte, size)
+	_, err := io.ReadFull(request.Body, body)
 	if elementCount := bytes.Count(body, []byte(",")); err == nil && elementCount > maxRequestElementCount {
 		err = fmt.Errorf("expected at most %d JSON elements, actual %d", maxRequestElementCount, elementCount)
 	}

@@ -12,7 +12,7 @@ func TestReadRequestLimitsElementCount(t *testing.T) {
 		request := httptest.NewRequest(http.MethodPost, PathStream, strings.NewReader(`{"copy_tables":[`+strings.Repeat("{},", tableCount-1)+"{}]}"))
 		request.Header.Set("Content-Type", jsonContentType)
 		var decoded StreamRequest
-		err := ReadRequest(httptest.NewRecorder(), request, MaxBodySize, &decoded)
+		err := ReadRequest(request, MaxBodySize, &decoded)
 		if len(decoded.CopyTables) != expectedCount || (err != nil) != (expectedCount == 0) {
 			t.Errorf("request with %d tables: expected %d decoded, actual %d, error %v", tableCount, expectedCount, len(decoded.CopyTables), err)
 		}

@@ -195,7 +195,7 @@ func (f *Filter) processEnd(dst []byte) []byte {
 func (f *Filter) defineTable(message entry.Message) error {
 	table, err := entry.ParseTable(message)
 	if err == nil {
-		f.tables[table.ID] = table
+		f.tables[table.ID] = table.Intern()
 	}
 	return err
 }

@@ -21,20 +21,25 @@ type transition struct {
 }
 
 func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effect transition, err error) {
-	if change, err = entry.ParseSchema(message); err != nil {
+	if change, err = entry.ParseSharedSchema(message); err != nil {
 		return nil, effect, err
 	}
 	clear(f.tables)
 	f.discardRoutes()
-	if !f.isFixed {
-		effect = f.applyChange(change)
+	if f.isFixed {
+		return change, effect, nil
 	}
-	return change, effect, nil
+	next, err := entry.ApplySchema(f.state, message)
+	if err != nil {
+		return nil, effect, err
+	}
+	return change, f.applyChange(change, next), nil
 }
 
-func (f *Filter) applyChange(change *schema.Change) transition {
+// applyChange puts next, the state after change, in force.
+func (f *Filter) applyChange(change *schema.Change, next *schema.State) transition {
 	previous := f.state
-	f.state = previous.Apply(change)
+	f.state = next
 	return f.slice.applyChange(previous, f.state, change, f.publications)
 }
 
@@ -61,7 +66,7 @@ func (f *Filter) processPreparedSchema(dst []byte, message entry.Message) ([]byt
 	f.details.committedSlice = f.slice
 	f.slice = f.slice.cloneIndexes()
 	f.discardRoutes()
-	return f.appendTransition(dst, change, f.applyChange(change)), nil
+	return f.appendTransition(dst, change, f.applyChange(change, f.state.Apply(change))), nil
 }
 
 // appendTransition appends the SchemaChange message of a transition, and requires the copies that remain.

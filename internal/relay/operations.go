@@ -31,7 +31,7 @@ type operation struct {
 func newOperationHandler[Request subscriptionRequest, Response any](r *relay, run func(operation, context.Context, Request) (Response, error)) handler {
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var body Request
-		if err := protocol.ReadRequest(writer, request, protocol.MaxBodySize, &body); err != nil {
+		if err := protocol.ReadRequest(request, protocol.MaxBodySize, &body); err != nil {
 			return err
 		}
 		if err := sender.requireSlot(body.GetSubscription()); err != nil {

@@ -106,7 +106,7 @@ func (r *relay) handleData(writer http.ResponseWriter, request *http.Request, se
 
 func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var report protocol.Report
-	if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &report); err != nil {
+	if err := protocol.ReadRequest(request, maxSmallRequestSize, &report); err != nil {
 		return err
 	}
 	if err := sender.requireSlot(report.Subscription); err != nil {
@@ -119,7 +119,7 @@ func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, 
 func (r *relay) newSlotHandler(operation func(ctx context.Context, name string) error) handler {
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var slotRequest protocol.SlotRequest
-		if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &slotRequest); err != nil {
+		if err := protocol.ReadRequest(request, maxSmallRequestSize, &slotRequest); err != nil {
 			return err
 		}
 		if err := sender.requireSlot(slotRequest.Subscription); err != nil {
@@ -132,7 +132,7 @@ func (r *relay) newSlotHandler(operation func(ctx context.Context, name string) 
 
 func (r *relay) handleStream(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var streamRequest protocol.StreamRequest
-	if err := protocol.ReadRequest(writer, request, protocol.MaxBodySize, &streamRequest); err != nil {
+	if err := protocol.ReadRequest(request, protocol.MaxBodySize, &streamRequest); err != nil {
 		return err
 	}
 	if err := sender.requireSlot(streamRequest.Subscription); err != nil {
@@ -149,7 +149,7 @@ func (r *relay) handleStream(writer http.ResponseWriter, request *http.Request, 
 
 func (r *relay) handleLog(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var logRequest protocol.LogRequest
-	if err := errors.Join(sender.requireRole(credential.RoleOperator), protocol.ReadRequest(writer, request, maxSmallRequestSize, &logRequest)); err != nil {
+	if err := errors.Join(sender.requireRole(credential.RoleOperator), protocol.ReadRequest(request, maxSmallRequestSize, &logRequest)); err != nil {
 		return err
 	}
 	log := r.store.GetLog()

@@ -26,7 +26,7 @@ func (r *streamRegistry) findStream(name string) *activeStream {
 
 func (r *relay) handleSnapshot(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var snapshotRequest protocol.SnapshotRequest
-	if err := protocol.ReadRequest(writer, request, protocol.MaxBodySize, &snapshotRequest); err != nil {
+	if err := protocol.ReadRequest(request, protocol.MaxBodySize, &snapshotRequest); err != nil {
 		return err
 	}
 	if err := sender.requireSlot(snapshotRequest.Subscription); err != nil {
@@ -72,7 +72,7 @@ func (a *activeStream) serveSnapshot(ctx context.Context, resources *stream.Copy
 
 func (r *relay) handleRange(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var rangeRequest protocol.RangeRequest
-	if err := protocol.ReadRequest(writer, request, maxSmallRequestSize, &rangeRequest); err != nil {
+	if err := protocol.ReadRequest(request, maxSmallRequestSize, &rangeRequest); err != nil {
 		return err
 	}
 	if err := sender.requireSlot(rangeRequest.Subscription); err != nil {

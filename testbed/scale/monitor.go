@@ -31,16 +31,17 @@ type peaks struct {
 // monitor samples the resources that a topology uses. It omits a sample that fails, because the
 // scenarios kill processes and the relay deletes files.
 type monitor struct {
-	top     *topology.Topology
-	cancel  context.CancelFunc
-	sampler sync.WaitGroup
+	top         *topology.Topology
+	subscribers []*topology.Subscriber // those of top at the start
+	cancel      context.CancelFunc
+	sampler     sync.WaitGroup
 
 	mutex sync.Mutex // guards peaks
 	peaks peaks
 }
 
 func startMonitor(ctx context.Context, top *topology.Topology) *monitor {
-	m := &monitor{top: top}
+	m := &monitor{top: top, subscribers: top.Subscribers}
 	ctx, m.cancel = context.WithCancel(ctx)
 	m.sampler.Go(func() {
 		for ctx.Err() == nil {
@@ -75,7 +76,7 @@ func (m *monitor) sampleProcesses() {
 	p.descriptorCount = max(p.descriptorCount, len(descriptors))
 	p.otherFileCount = max(p.otherFileCount, files.otherCount)
 	p.otherSize = max(p.otherSize, files.otherSize)
-	for _, subscriber := range m.top.Subscribers {
+	for _, subscriber := range m.subscribers {
 		p.applierRSS = max(p.applierRSS, readPeakRSS(subscriber.Applier))
 	}
 }

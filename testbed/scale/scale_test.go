@@ -26,6 +26,8 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 		{"large", 24 << 20, "size of those files, peak"},
 		{"prepared", 0, "commits since PREPARE"},
 		{"backlog", 16 << 20, "change log before and after the loss"},
+		{"beside", 12 << 20, "longest wait of a small commit, built-in"},
+		{"subscriptions", 4 << 20, "rows received"},
 		{"copy", 32 << 20, "interrupted copy"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -33,7 +35,7 @@ func TestScenariosAtSmallSizes(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 			defer cancel()
 			report, err := Run(ctx, test.name, Options{
-				Size: test.size, OpenCount: 50, SubscriberCount: 1, Workload: "freight", Rate: 200, PreparedDuration: time.Second, CommitCount: 500,
+				Size: test.size, OpenCount: 50, SubscriberCount: 1, ClientCount: 40, Workload: "freight", Rate: 200, PreparedDuration: time.Second, CommitCount: 500,
 				LagDuration: 200 * time.Millisecond, RestartCount: 1, Progress: t.Output(),
 				RelayKeys: topology.Keys{"buffer_size": "256KiB", "segment_size": "256KiB"},
 			})

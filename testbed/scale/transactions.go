@@ -45,7 +45,7 @@ func (r *runner) runLargeTransaction(ctx context.Context) error { return r.runTr
 func (r *runner) runTransactions(ctx context.Context, transactionCount int) error {
 	for _, size := range r.getSizes() {
 		options := topology.Options{
-			Schema:       "CREATE TABLE parcel (id bigint PRIMARY KEY, payload text NOT NULL)",
+			Schema:       parcelSchema,
 			PublisherSQL: "CREATE PUBLICATION parcels FOR TABLE parcel",
 		}
 		for index := range r.SubscriberCount {
@@ -118,12 +118,10 @@ func (t *transactionSet) writeAll(ctx context.Context) error {
 }
 
 func (t *transactionSet) insertRows(ctx context.Context) error {
-	// A set-returning function in the select list needs no temporary file.
-	sql := "INSERT INTO parcel SELECT id, " + getPayloadSQL("id") + " FROM (SELECT generate_series($1::bigint, $2) AS id) ids"
 	for statementIndex := range statementCount {
 		err := t.forEachTransaction(func(index int) error {
 			firstID := int64(statementIndex*len(t.conns)+index) * t.statementRowCount
-			_, err := t.conns[index].Exec(ctx, sql, firstID, firstID+t.statementRowCount-1)
+			_, err := t.conns[index].Exec(ctx, buildParcelInsertSQL(firstID, t.statementRowCount))
 			return err
 		})
 		if err != nil {

@@ -63,6 +63,9 @@ func (r *Reader) Fail() {
 // HasInput reports whether unread input remains.
 func (r *Reader) HasInput() bool { return len(r.src) > 0 }
 
+// GetInput returns the unread input.
+func (r *Reader) GetInput() []byte { return r.src }
+
 // Finish returns an error if a read failed or input remains.
 func (r *Reader) Finish() error {
 	if len(r.src) > 0 {

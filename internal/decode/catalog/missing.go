@@ -120,8 +120,8 @@ func convertOnDiskMissingValue(payload []byte, elementType *typeEntry) (_ []byte
 	return getSentElement(array)
 }
 
-// listMissingFields is the datum.MissingFieldLister of a view.
-func (d *descriptors) listMissingFields(rowType pg.OID) []datum.MissingField {
+// ListMissingFields is the datum.MissingFieldLister of a view.
+func (d *descriptors) ListMissingFields(rowType pg.OID) []datum.MissingField {
 	source, _ := d.getObject(pgType, rowType)
 	var missingFields []datum.MissingField
 	for _, attribute := range d.listRows(pgAttribute, source.getOID(typeClass)) {

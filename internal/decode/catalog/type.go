@@ -42,11 +42,16 @@ func (d *descriptors) getType(oid pg.OID) *typeEntry {
 	d.types[oid] = placeholder
 	if source, isFound := d.getObject(pgType, oid); isFound {
 		if built := d.buildType(oid, source); built.height < schema.MaxTypeDepth && built.nodeCount <= maxTypeNodeCount {
-			built.converter, _ = datum.NewConverter(built.descriptor, d.listMissingFields) // the filter reports an unsupported type
+			built.converter, _ = datum.NewConverter(built.descriptor, d) // the filter reports an unsupported type
 			d.types[oid] = built
 		}
 	}
 	return d.types[oid]
+}
+
+// FindConverter implements datum.Catalog.
+func (d *descriptors) FindConverter(contained pg.OID) datum.Converter {
+	return d.getType(contained).converter
 }
 
 func (d *descriptors) buildType(oid pg.OID, source *fields) *typeEntry {

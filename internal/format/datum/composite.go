@@ -14,8 +14,13 @@ type MissingField struct {
 	Err   error  // why the value is unknown
 }
 
-// MissingFieldLister returns a MissingField for each of the Fields of a composite type.
-type MissingFieldLister func(compositeType pg.OID) []MissingField
+// Catalog supplies what the conversion of a type needs beyond its descriptor.
+type Catalog interface {
+	// ListMissingFields returns a MissingField for each of the Fields of a composite type.
+	ListMissingFields(compositeType pg.OID) []MissingField
+	// FindConverter returns the converter of a contained type if that has been built, and otherwise nil.
+	FindConverter(contained pg.OID) Converter
+}
 
 func (f MissingField) appendPrefixed(dst []byte) ([]byte, error) {
 	if f.Value == nil {
@@ -26,7 +31,7 @@ func (f MissingField) appendPrefixed(dst []byte) ([]byte, error) {
 
 // newCompositeConverter returns a converter of a heap tuple whose first word is the varlena header.
 // Dropped fields are omitted.
-func newCompositeConverter(t *schema.Type, listMissing MissingFieldLister) (Converter, error) {
+func newCompositeConverter(t *schema.Type, catalog Catalog) (Converter, error) {
 	const loggedTupleOffset = tupleHeaderSize - loggedHeaderSize - varlenaHeaderSize
 	members := make([]member, len(t.Fields))
 	liveCount := 0
@@ -35,15 +40,15 @@ func newCompositeConverter(t *schema.Type, listMissing MissingFieldLister) (Conv
 			continue
 		}
 		var err error
-		members[index], err = newMember(field.Type, listMissing)
+		members[index], err = newMember(field.Type, catalog)
 		if err != nil {
 			return nil, fmt.Errorf("field %s of type %s.%s: %w", field.Name, t.Namespace, t.Name, err)
 		}
 		liveCount++
 	}
 	missingFields := make([]MissingField, len(t.Fields))
-	if listMissing != nil {
-		copy(missingFields, listMissing(t.OID))
+	if catalog != nil {
+		copy(missingFields, catalog.ListMissingFields(t.OID))
 	}
 	return func(dst, data []byte) ([]byte, error) {
 		var reader TupleReader

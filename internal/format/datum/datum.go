@@ -61,10 +61,13 @@ func IsReceivable(t *schema.Type) bool {
 	})
 }
 
-// NewConverter returns the converter for t, or nil and the error of CheckSupported. If listMissing is
+// NewConverter returns the converter for t, or nil and the error of CheckSupported. If catalog is
 // nil, the fields that a composite value lacks are NULL.
-func NewConverter(t *schema.Type, listMissing MissingFieldLister) (Converter, error) {
-	t = t.GetBaseType()
+func NewConverter(t *schema.Type, catalog Catalog) (Converter, error) {
+	if t.Kind == schema.KindDomain {
+		base, err := newMember(t.Element, catalog)
+		return base.convert, err
+	}
 	if base := findBaseType(t); base != nil {
 		return base.convert, nil
 	}
@@ -72,20 +75,20 @@ func NewConverter(t *schema.Type, listMissing MissingFieldLister) (Converter, er
 	case t.Kind == schema.KindEnum:
 		return newEnumConverter(t), nil
 	case t.Kind == schema.KindComposite:
-		return newCompositeConverter(t, listMissing)
+		return newCompositeConverter(t, catalog)
 	case t.Kind == schema.KindArray:
-		return newContainerConverter(t.Element, listMissing, member.convertArray)
+		return newContainerConverter(t.Element, catalog, member.convertArray)
 	case t.Kind == schema.KindRange:
-		return newContainerConverter(t.Element, listMissing, member.convertRange)
+		return newContainerConverter(t.Element, catalog, member.convertRange)
 	case t.Kind == schema.KindMultirange && t.Element.Kind == schema.KindRange:
-		return newContainerConverter(t.Element.Element, listMissing, member.convertMultirange)
+		return newContainerConverter(t.Element.Element, catalog, member.convertMultirange)
 	default:
 		return nil, newUnsupportedError(t)
 	}
 }
 
-func newContainerConverter(memberType *schema.Type, listMissing MissingFieldLister, convert func(m member, dst, data []byte) ([]byte, error)) (Converter, error) {
-	contained, err := newMember(memberType, listMissing)
+func newContainerConverter(memberType *schema.Type, catalog Catalog, convert func(m member, dst, data []byte) ([]byte, error)) (Converter, error) {
+	contained, err := newMember(memberType, catalog)
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,13 @@ type member struct {
 	convert Converter
 }
 
-func newMember(t *schema.Type, listMissing MissingFieldLister) (member, error) {
-	convert, err := NewConverter(t, listMissing)
+func newMember(t *schema.Type, catalog Catalog) (member, error) {
+	if catalog != nil {
+		if convert := catalog.FindConverter(t.OID); convert != nil {
+			return member{storage: t.Storage, convert: convert}, nil
+		}
+	}
+	convert, err := NewConverter(t, catalog)
 	return member{storage: t.Storage, convert: convert}, err
 }
 

@@ -5,62 +5,6 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// MaxTypeDepth limits the nesting of types in a descriptor.
-const MaxTypeDepth = 100
-
-func appendStorage(dst []byte, storage Storage) []byte {
-	return append(codec.AppendInteger(dst, uint16(storage.Length)), storage.Alignment)
-}
-
-func readStorage(r *codec.Reader) Storage {
-	return Storage{Length: int16(codec.ReadInteger[uint16](r)), Alignment: codec.ReadInteger[uint8](r)}
-}
-
-func readModifier(r *codec.Reader) int32 { return int32(codec.ReadInteger[uint32](r)) }
-
-func appendType(dst []byte, t *Type) []byte {
-	dst = codec.AppendBool(dst, t != nil)
-	if t == nil {
-		return dst
-	}
-	dst = codec.AppendInteger(dst, t.OID)
-	dst = codec.AppendBytes(codec.AppendBytes(dst, t.Namespace), t.Name)
-	dst = appendStorage(codec.AppendInteger(dst, t.Kind), t.Storage)
-	dst = codec.AppendInteger(appendType(dst, t.Element), uint32(t.BaseModifier))
-	dst = codec.AppendList(dst, t.Fields, func(dst []byte, field Field) []byte {
-		dst = appendType(codec.AppendBytes(dst, field.Name), field.Type)
-		return appendStorage(codec.AppendInteger(dst, uint32(field.TypeModifier)), field.Storage)
-	})
-	return codec.AppendList(dst, t.Labels, func(dst []byte, label EnumLabel) []byte {
-		return codec.AppendBytes(codec.AppendInteger(dst, label.OID), label.Name)
-	})
-}
-
-func readType(r *codec.Reader, depth int) *Type {
-	if depth > MaxTypeDepth {
-		r.Fail()
-	}
-	if !r.ReadBool() {
-		return nil
-	}
-	t := &Type{
-		OID: codec.ReadInteger[pg.OID](r), Namespace: r.ReadString(), Name: r.ReadString(),
-		Kind: codec.ReadInteger[TypeKind](r), Storage: readStorage(r), Element: readType(r, depth+1),
-		BaseModifier: readModifier(r),
-		Fields: codec.ReadList(r, func(r *codec.Reader) Field {
-			return Field{Name: r.ReadString(), Type: readType(r, depth+1), TypeModifier: readModifier(r), Storage: readStorage(r)}
-		}),
-		Labels: codec.ReadList(r, func(r *codec.Reader) EnumLabel {
-			return EnumLabel{OID: codec.ReadInteger[pg.OID](r), Name: r.ReadString()}
-		}),
-	}
-	needsElement := t.Kind == KindArray || t.Kind == KindDomain || t.Kind == KindRange || t.Kind == KindMultirange
-	if needsElement && t.Element == nil {
-		r.Fail()
-	}
-	return t
-}
-
 // AppendTableName appends the encoding of name.
 func AppendTableName(dst []byte, name TableName) []byte {
 	return codec.AppendBytes(codec.AppendBytes(dst, name.Namespace), name.Name)
@@ -76,6 +20,13 @@ const hasBoundFlag Identity = 0x80
 
 // AppendTable appends the encoding of t, which excludes ID.
 func AppendTable(dst []byte, t *Table) []byte {
+	if t.repeatsLargeTypes {
+		return newTypeEncoder(sharesNoTypes).appendTable(dst, t)
+	}
+	return newTypeEncoder(sharesLargeTypes).appendTable(dst, t)
+}
+
+func (e *typeEncoder) appendTable(dst []byte, t *Table) []byte {
 	dst = AppendTableName(codec.AppendInteger(dst, t.OID), t.Name)
 	if t.Bound == nil {
 		dst = codec.AppendInteger(dst, t.Identity)
@@ -84,13 +35,23 @@ func AppendTable(dst []byte, t *Table) []byte {
 	}
 	return codec.AppendList(dst, t.Columns, func(dst []byte, column Column) []byte {
 		dst = codec.AppendInteger(codec.AppendBytes(dst, column.Name), column.Number)
-		dst = codec.AppendInteger(appendType(dst, column.Type), uint32(column.TypeModifier))
+		dst = codec.AppendInteger(e.appendType(dst, column.Type), uint32(column.TypeModifier))
 		return codec.AppendInteger(codec.AppendBool(dst, column.IsKey), column.Generated)
 	})
 }
 
 // ReadTable reads a value written by AppendTable and seals it.
 func ReadTable(r *codec.Reader) *Table {
+	input := r.GetInput()
+	t := typeDecoder{}.readTable(r)
+	if storedID := computeTableID(input[:len(input)-len(r.GetInput())]); storedID != t.ID {
+		t.ID = storedID
+		t.repeatsLargeTypes = true
+	}
+	return t
+}
+
+func (d typeDecoder) readTable(r *codec.Reader) *Table {
 	t := &Table{OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), Identity: codec.ReadInteger[Identity](r)}
 	if t.Identity&hasBoundFlag != 0 {
 		t.Identity &^= hasBoundFlag
@@ -98,7 +59,7 @@ func ReadTable(r *codec.Reader) *Table {
 	}
 	t.Columns = codec.ReadList(r, func(r *codec.Reader) Column {
 		column := Column{
-			Name: r.ReadString(), Number: codec.ReadInteger[int16](r), Type: readType(r, 0),
+			Name: r.ReadString(), Number: codec.ReadInteger[int16](r), Type: d.readType(r, 0),
 			TypeModifier: readModifier(r), IsKey: r.ReadBool(), Generated: codec.ReadInteger[uint8](r),
 		}
 		if column.Type == nil {
@@ -151,8 +112,9 @@ func AppendChange(dst []byte, change *Change) []byte {
 	dst = codec.AppendInteger(codec.AppendBytes(dst, database.Encoding), database.LocaleProvider)
 	dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, database.Collate), database.CharacterType), database.Locale)
 	dst = codec.AppendList(dst, change.Publications, appendPublication)
+	types := newTypeEncoder(sharesAllTypes)
 	dst = codec.AppendList(dst, change.Relations, func(dst []byte, relation Relation) []byte {
-		dst = codec.AppendInteger(AppendTable(dst, relation.Table), relation.Namespace)
+		dst = codec.AppendInteger(types.appendTable(dst, relation.Table), relation.Namespace)
 		return codec.AppendBool(codec.AppendBool(codec.AppendInteger(dst, relation.Parent), relation.IsPartitioned), relation.IsNonHeap)
 	})
 	for _, oids := range [][]pg.OID{change.Dropped, change.Created, change.Rewritten} {
@@ -175,6 +137,7 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 // ReadChange reads a value written by AppendChange, of version 1 to 3.
 func ReadChange(r *codec.Reader) *Change {
 	flags := codec.ReadInteger[changeFlags](r)
+	types := typeDecoder{}
 	change := &Change{
 		IsComplete: flags&changeIsComplete != 0,
 		Database: Database{
@@ -184,7 +147,7 @@ func ReadChange(r *codec.Reader) *Change {
 		Publications: codec.ReadList(r, readPublication),
 		Relations: codec.ReadList(r, func(r *codec.Reader) Relation {
 			return Relation{
-				Table: ReadTable(r), Namespace: codec.ReadInteger[pg.OID](r),
+				Table: types.readTable(r).Intern(), Namespace: codec.ReadInteger[pg.OID](r),
 				Parent: codec.ReadInteger[pg.OID](r), IsPartitioned: r.ReadBool(), IsNonHeap: r.ReadBool(),
 			}
 		}),

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/weakcache"
 )
 
 // TypeKind is pg_type.typtype, with arrays distinguished from other base types.
@@ -126,6 +127,8 @@ type Table struct {
 	Columns  []Column // in attnum order
 	// Bound is set in a stream to an applier if the key is unique only among the rows of one partition.
 	Bound *Bound
+
+	repeatsLargeTypes bool // ID is the hash of an encoding of an earlier format; see sharesNoTypes
 }
 
 // ListTypes returns each type that the columns contain once, after the types that it contains.
@@ -192,7 +195,16 @@ func (t *Table) FindColumn(name string) int {
 
 // Seal computes ID and returns the table, which must not be modified afterwards.
 func (t *Table) Seal() *Table {
-	sum := sha256.Sum256(AppendTable(nil, t))
-	t.ID = TableID(binary.LittleEndian.Uint64(sum[:]))
+	t.ID = computeTableID(AppendTable(nil, t))
 	return t
+}
+
+var sharedTables weakcache.Cache[TableID, Table]
+
+// Intern returns the one copy of a sealed table that all callers share.
+func (t *Table) Intern() *Table { return sharedTables.Intern(t.ID, t) }
+
+func computeTableID(encoding []byte) TableID {
+	sum := sha256.Sum256(encoding)
+	return TableID(binary.LittleEndian.Uint64(sum[:]))
 }

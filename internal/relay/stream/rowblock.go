@@ -11,16 +11,21 @@ import (
 func newSkippingFilterStage(log *changelog.Log, filter *publication.Filter, next stage) stage {
 	rows := log.NewRowReader()
 	filter.SetRowBlockHandler(func(dst []byte, block entry.RowBlock) ([]byte, error) {
-		if len(dst) > 0 {
-			if err := next(dst); err != nil {
-				return nil, err
-			}
-		}
-		messages, err := rows.ReadRows(block)
+		rest, err := rows.ReadRows(block)
 		if err != nil {
 			return nil, wrapReadError(block.File.EndLSN-1, err)
 		}
-		return filter.Process(dst[:0], messages)
+		for len(rest) > 0 && err == nil {
+			if len(dst) > 0 {
+				if err := next(dst); err != nil {
+					return nil, err
+				}
+			}
+			var messages []byte
+			messages, rest = log.CutResult(rest)
+			dst, err = filter.Process(dst[:0], messages)
+		}
+		return dst, err
 	})
 	filterMessages := newFilterStage(filter, next)
 	return func(messages []byte) error {
