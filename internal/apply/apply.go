@@ -116,7 +116,7 @@ func (a *applier) runSessions(ctx context.Context) error {
 			}
 			continue
 		}
-		current := a.recordFailure(err, start, &retries)
+		current := a.recordFailure(explainLoss(ctx, a.subscription, err), start, &retries)
 		if current.state != protocol.StateLost {
 			loss = lossTimer{}
 		} else if loss.recordLoss(a.progress.getReport().Generation, time.Now()) > lostTimeout {

@@ -3,8 +3,12 @@ package apply
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/store"
@@ -45,6 +49,23 @@ func StartMaintenance(ctx context.Context, subscription *config.Subscription) (*
 	return m, nil
 }
 
+// Inspect returns a Maintenance only for reading, or nil if the subscriber has no state of the subscription. It
+// neither fences the applier nor upgrades the state.
+func Inspect(ctx context.Context, conn *pgx.Conn, name string) (*Maintenance, error) {
+	found, err := store.Inspect(ctx, conn, name)
+	if found == nil {
+		return nil, err
+	}
+	state, _, err := found.ReadState(ctx)
+	if err == nil {
+		err = sqlconn.SetEncoding(ctx, conn, state.Encoding)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Maintenance{Store: found, State: state}, nil
+}
+
 // Close lets the applier continue.
 func (m *Maintenance) Close() { sqlconn.Close(m.Store.Conn) }
 
@@ -70,7 +91,7 @@ func (m *Maintenance) ListPending(ctx context.Context) ([]PendingTransaction, er
 		return nil, err
 	}
 	adopted, err := m.Store.ListAdopted(ctx)
-	if err != nil {
+	if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) { // see Inspect
 		return nil, err
 	}
 	for lsn, transaction := range adopted {
@@ -106,4 +127,34 @@ func (m *Maintenance) ClearState(ctx context.Context, isDropped bool) error {
 		return err
 	}
 	return cycle.RecordOrigins(ctx, m.Store.Conn, m.Store.ID, nil)
+}
+
+// ErrPendingSkip reports that the applier has yet to pass a transaction that an operator has skipped.
+var ErrPendingSkip = errors.New("the applier has not yet passed the skipped transaction; start it")
+
+// RequireExactPosition returns an error unless the subscriber has exactly the commits up to its position, and
+// will apply all later ones.
+func (m *Maintenance) RequireExactPosition(ctx context.Context) error {
+	if m.State.Generation == 0 {
+		return cmp.Or(m.Store.RequireUnpromoted(ctx), errNotStarted)
+	}
+	skipLSN, skipErr := m.Store.ReadSkip(ctx)
+	committedLSNs, committedErr := m.Store.ListCommitted(ctx)
+	adopted, adoptedErr := m.Store.ListAdopted(ctx)
+	if err := errors.Join(skipErr, committedErr, adoptedErr); err != nil {
+		return err
+	}
+	if skipLSN >= m.State.Position.LSN || slices.Contains(m.State.ListUnprepared(), skipLSN) {
+		return ErrPendingSkip
+	}
+	for lsn, transaction := range adopted {
+		if transaction.GID == "" {
+			committedLSNs = append(committedLSNs, lsn)
+		}
+	}
+	if len(committedLSNs) > 0 {
+		return fmt.Errorf("the transaction that was prepared at %s was ended manually on the subscriber, whose rows therefore match no position "+
+			"until the applier has passed its verdict", committedLSNs[0])
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -55,7 +57,7 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 			return err
 		}
 		if state.Generation == 0 {
-			return errNotStarted
+			return cmp.Or(s.RequireUnpromoted(ctx), errNotStarted)
 		}
 		for _, name := range names {
 			for _, part := range []*string{&name.Namespace, &name.Name} {
@@ -79,16 +81,20 @@ type Progress struct {
 	Prepared   []protocol.PreparedTransaction // including those prepared ahead of AppliedLSN
 }
 
-// ReadProgress reads the subscription's state from its subscriber.
+// ReadProgress reads the subscription's state from its subscriber, and changes nothing. It fails with
+// failure.CodePromoted for a promoted subscriber.
 func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Progress, error) {
 	progress := &Progress{}
-	err := withStore(ctx, subscription, store.Find, func(s *store.Store) error {
+	err := withStore(ctx, subscription, store.Inspect, func(s *store.Store) error {
+		if err := s.RequireUnpromoted(ctx); err != nil {
+			return err
+		}
 		state, err := s.ReadVisibleState(ctx)
 		if err != nil {
 			return err
 		}
 		adopted, err := s.ListAdopted(ctx)
-		if err != nil {
+		if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) { // see store.Inspect
 			return err
 		}
 		state = includeAdopted(state, &adopted)
@@ -100,6 +106,17 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 		err = nil
 	}
 	return progress, err
+}
+
+// explainLoss replaces the error of a promoted subscriber's applier, whose usual remedy would erase the new writes.
+func explainLoss(ctx context.Context, subscription *config.Subscription, cause error) error {
+	if classifyError(cause) != protocol.StateLost {
+		return cause
+	}
+	if _, err := ReadProgress(ctx, subscription); failure.HasCode(err, failure.CodePromoted) {
+		return &stopError{state: protocol.StateLost, text: err.Error(), cause: err}
+	}
+	return cause
 }
 
 // CheckTable returns the reason why the subscriber cannot receive a table's rows, or nil. The

@@ -282,7 +282,7 @@ func TestPromoteAdvancesSequencesAndUninstallLeavesNothing(t *testing.T) {
 	top := topology.StartForTest(t, newOptions(moveSchema+`; CREATE SEQUENCE "Down" INCREMENT -1; CREATE TABLE "Ticket" ("Id" int PRIMARY KEY DEFAULT nextval('"Down"'))`))
 	subscriber := top.Subscribers[0]
 	const insert = `INSERT INTO item DEFAULT VALUES; INSERT INTO event DEFAULT VALUES; INSERT INTO "Ticket" DEFAULT VALUES;`
-	const sequencesQuery = "SELECT string_agg(last_value::text, ' ' ORDER BY last_value) FROM pg_sequences"
+	const sequencesQuery = "SELECT string_agg(last_value::text, ' ' ORDER BY last_value) FROM pg_sequences WHERE schemaname = 'public'"
 	top.Publisher.MustExec(t, insert+insert)
 	waitForValue(t, subscriber.Database, sequencesQuery, "-2 2 2")
 
@@ -296,7 +296,7 @@ func TestPromoteAdvancesSequencesAndUninstallLeavesNothing(t *testing.T) {
 	waitForValue(t, subscriber.Database, sequencesQuery, "-3 4 501")
 
 	requireCommand(t, top, "uninstall", 1, "relay relay1 is running")
-	requireCommand(t, top, "resync replica", 0)
+	requireCommand(t, top, "resync replica --force", 0)
 	subscriber.Applier.Kill()
 	topology.RequireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)

@@ -4,30 +4,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/apply/sequences"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
-	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/schemadiff"
 	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
-const promotePollInterval = 50 * time.Millisecond
+// maxListedDifferenceCount limits the differences that a refusal names.
+const maxListedDifferenceCount = 20
 
-// promotion is one run of `pgfanout promote`.
+// promotion is one run of `pgfanout promote`. cutover.go has its checks of the rows.
 type promotion struct {
 	*application
-	timeout      time.Duration
-	isForced     bool
-	subscription *config.Subscription
-	collector    *status.Collector
+	timeout                 time.Duration
+	isForced, ignoresSchema bool
+	subscription            *config.Subscription
+	collector               *status.Collector
+
+	isPublisherReachable bool
+	hasIgnoredProblem    bool
+	sequenceValues       map[pg.OID]*int64 // see schemadiff.Result
 }
 
 func (a *application) newPromoteCommand() *cobra.Command {
@@ -37,13 +44,15 @@ func (a *application) newPromoteCommand() *cobra.Command {
 		Short: "Make a subscriber ready to take writes, and end its subscription",
 		Long: `Make a subscriber ready to take writes. Stop the publisher's writers first, and leave the applier running.
 
-promote waits for the publisher's last commit, advances the sequences of the replicated columns, and
-ends the subscription as drop does. If the publisher is unreachable, it waits for the last commit that a
-relay has. It refuses while a prepared transaction is in doubt.`,
-		Example: "  pgfanout promote analytics",
+promote waits for the publisher's last commit, advances the sequences, and ends the subscription. If the
+publisher is unreachable, it waits for the last commit that a relay has. It refuses, and the subscription
+continues, while rows are missing, a prepared transaction is in doubt, or verify --schema finds a
+difference that affects writes.`,
+		Example: "  pgfanout verify analytics --schema\n  pgfanout promote analytics",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
 			p.subscription = subscription
+			p.ignoresSchema = p.ignoresSchema || p.isForced
 			p.collector, err = newCollector(cfg, []string{subscription.Name})
 			if err != nil {
 				return err
@@ -53,32 +62,69 @@ relay has. It refuses while a prepared transaction is in doubt.`,
 		}),
 	}
 	command.Flags().DurationVar(&p.timeout, "timeout", time.Minute, "the limit for the wait until the subscriber has the last commit")
-	command.Flags().BoolVar(&p.isForced, "force", false, "continue after the timeout without the missing commits, and roll back the transactions in doubt")
+	command.Flags().BoolVar(&p.ignoresSchema, "ignore-schema", false, "continue although the schema differs or a sequence cannot be advanced")
+	command.Flags().BoolVar(&p.isForced, "force", false, "as --ignore-schema; also continue without the missing rows, and roll back the transactions in doubt")
 	return command
 }
 
 func (p *promotion) promoteSubscriber(ctx context.Context) error {
-	isPublisherReachable, err := p.waitForLastCommit(ctx)
-	if err := p.tolerateIf(p.isForced, err); err != nil {
-		return err
+	_, err := apply.ReadProgress(ctx, p.subscription)
+	wasPromoted := failure.HasCode(err, failure.CodePromoted) // by a run that may have been interrupted
+	if !wasPromoted {
+		if err := p.tolerateIf(p.isForced, p.waitForLastCommit(ctx)); err != nil {
+			return err
+		}
 	}
 	released, err := startRelease(ctx, p.collector.Relays, p.subscription)
 	if err != nil {
 		return err
 	}
 	defer released.Close()
+	if !wasPromoted {
+		if err := p.prepareSubscriber(ctx, released); err != nil {
+			return err
+		}
+	}
+	if err := p.endSubscription(ctx, released); errors.Is(err, errSlotRemains) {
+		p.printf("warning: %v\n", err)
+	} else if err != nil {
+		return err
+	}
+	switch lsn := released.State.Position.LSN; {
+	case wasPromoted:
+		p.printf("%s was already promoted\n", p.subscription.Name)
+	case p.hasIgnoredProblem:
+		p.printf("promoted %s at %s despite the warnings above\n", p.subscription.Name, lsn)
+	case !p.isPublisherReachable:
+		p.printf("promoted %s at %s; its defaults, sequences and constraints could not be compared with the publisher's\n", p.subscription.Name, lsn)
+	default:
+		p.printf("promoted %s at %s; it is ready for writes\n", p.subscription.Name, lsn)
+	}
+	return nil
+}
+
+// prepareSubscriber records the promotion unless it refuses.
+func (p *promotion) prepareSubscriber(ctx context.Context, released *release) error {
+	if err := p.tolerateIf(p.isForced, p.checkRows(ctx, released)); err != nil {
+		return err
+	}
 	if err := released.requireVerdicts(); err != nil && !p.isForced {
 		return err
 	}
-	if err := p.advanceSequences(ctx, released, isPublisherReachable); err != nil {
-		return fmt.Errorf("advance the sequences: %w", err)
-	}
-	err = p.endSubscription(ctx, released)
-	if err := p.tolerateIf(errors.Is(err, errSlotRemains), err); err != nil {
+	conn := released.Store.Conn
+	if err := sqlconn.SetEncoding(ctx, conn, "UTF8"); err != nil {
 		return err
 	}
-	p.printf("promoted %s at %s; it is ready for writes\n", p.subscription.Name, released.State.Position.LSN)
-	return nil
+	if err := p.tolerateIf(p.ignoresSchema, p.checkSchema(ctx, released.Store)); err != nil {
+		return fmt.Errorf("%w\nthe subscription continues; pass --ignore-schema to promote it as it is", err)
+	}
+	if err := p.tolerateIf(p.ignoresSchema, p.advanceSequences(ctx, released.Store)); err != nil {
+		return fmt.Errorf("advance the sequences: %w", err)
+	}
+	if err := sqlconn.SetEncoding(ctx, conn, released.State.Encoding); err != nil {
+		return err
+	}
+	return released.Store.SetPromoted(ctx, released.State.Position.LSN)
 }
 
 // tolerateIf prints err as a warning instead of returning it, if isTolerated.
@@ -86,80 +132,62 @@ func (p *promotion) tolerateIf(isTolerated bool, err error) error {
 	if err == nil || !isTolerated {
 		return err
 	}
+	p.hasIgnoredProblem = true
 	p.printf("warning: %v\n", err)
 	return nil
 }
 
-func (p *promotion) waitForLastCommit(ctx context.Context) (isPublisherReachable bool, err error) {
-	cfg := p.collector.Config
-	if err := cfg.RequirePublisherDSN(); err != nil {
-		return false, err
-	}
-	conn, err := published.Connect(ctx, cfg)
-	if err != nil {
-		p.printf("warning: the publisher is unreachable, so the subscriber lacks any commit that no relay has received: %v\n", err)
-		return false, p.waitForChangeLog(ctx)
-	}
-	defer sqlconn.Close(conn)
-	lsn, err := published.ReadCurrentLSN(ctx, conn)
-	if err != nil {
-		return true, err
-	}
-	return true, waitForLSN(ctx, p.collector, lsn, p.timeout)
-}
-
-// waitForChangeLog waits until the subscriber has all entries of every relay.
-func (p *promotion) waitForChangeLog(ctx context.Context) (err error) {
-	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
-		err = p.checkChangeLogApplied(ctx)
-		return err == nil
-	})
-	return err
-}
-
-func (p *promotion) checkChangeLogApplied(ctx context.Context) error {
-	statuses, errs := p.collector.Relays.GetStatuses(ctx)
-	if err := errors.Join(errs...); err != nil {
-		return fmt.Errorf("a relay may have further commits: %w", err)
-	}
-	var endLSN pg.LSN
-	for _, current := range statuses {
-		if current.Relay.State == protocol.RelayStreaming || current.Relay.EndLSN == 0 {
-			return fmt.Errorf("relay %s is %s, so the end of its change log is not final", current.Relay.Name, current.Relay.State)
+func (p *promotion) checkSchema(ctx context.Context, subscriberStore *store.Store) error {
+	if !p.isPublisherReachable {
+		createdTables, err := subscriberStore.ListCreatedTables(ctx)
+		if err != nil {
+			return err
 		}
-		endLSN = max(endLSN, current.Relay.EndLSN)
+		descriptions, err := schemadiff.ListSuspectObjects(ctx, subscriberStore.Conn, createdTables)
+		return errors.Join(err, newListError("the schema cannot be compared with the publisher's, and writes may fail or reuse keys", descriptions,
+			"add the defaults and constraints that the application needs, and call setval for those sequences"))
 	}
-	progress, err := apply.ReadProgress(ctx, p.subscription)
+	result, err := compareSchema(ctx, p.collector.Config, p.subscription)
 	if err != nil {
 		return err
 	}
-	current := p.collector.Collect(ctx).GetSubscription(p.subscription.Name)
-	if progress.NeedsCopy || progress.AppliedLSN < endLSN || current.State == protocol.StateLost {
-		return fmt.Errorf("the subscriber lacks rows: its position is %s, and the change log ends at %s; %s", progress.AppliedLSN, endLSN, current.DescribeState())
+	p.sequenceValues = result.SequenceValues
+	var descriptions []string
+	for _, difference := range result.Differences {
+		if difference.AffectsWrites {
+			descriptions = append(descriptions, difference.Description)
+		}
 	}
-	return nil
+	remedy := fmt.Sprintf("`pgfanout verify %s --schema` prints the SQL", p.subscription.Name)
+	if len(descriptions) == 0 && len(result.Differences) > 0 {
+		p.printf("warning: %d schema differences, such as missing indexes, do not affect writes; %s\n", len(result.Differences), remedy)
+	}
+	return newListError("the subscriber's schema differs in ways that affect writes", descriptions, remedy)
 }
 
-func (p *promotion) advanceSequences(ctx context.Context, released *release, isPublisherReachable bool) error {
-	conn := released.Store.Conn
-	if err := sqlconn.SetEncoding(ctx, conn, "UTF8"); err != nil {
-		return err
+// newListError returns nil if there are no items.
+func newListError(cause string, items []string, remedy string) error {
+	if len(items) == 0 {
+		return nil
 	}
-	columns, err := sequences.ListColumns(ctx, conn, released.Store.ID)
+	if omittedCount := len(items) - maxListedDifferenceCount; omittedCount > 0 {
+		items = append(items[:maxListedDifferenceCount], fmt.Sprintf("and %d more", omittedCount))
+	}
+	return fmt.Errorf("%s:\n  %s\n%s", cause, strings.Join(items, "\n  "), remedy)
+}
+
+// advanceSequences advances as many as it can.
+func (p *promotion) advanceSequences(ctx context.Context, subscriberStore *store.Store) error {
+	conn := subscriberStore.Conn
+	columns, err := sequences.ListColumns(ctx, conn, subscriberStore.ID)
 	if err != nil {
 		return err
 	}
-	if isPublisherReachable && len(columns) > 0 {
-		err := p.collector.Relays.CallAny(func(client *protocol.Client) error {
+	if p.isPublisherReachable && len(columns) > 0 {
+		err = p.collector.Relays.CallAny(func(client *protocol.Client) error {
 			values, err := client.GetSequences(ctx, p.subscription.Name)
 			return errors.Join(err, sequences.FollowPublisher(ctx, conn, columns, values))
 		})
-		if err := p.tolerateIf(p.isForced, err); err != nil {
-			return err
-		}
 	}
-	if err := sequences.PassStoredValues(ctx, conn, columns); err != nil {
-		return err
-	}
-	return sqlconn.SetEncoding(ctx, conn, released.State.Encoding)
+	return errors.Join(err, sequences.FollowStandalone(ctx, conn, p.sequenceValues), sequences.PassStoredValues(ctx, conn, columns))
 }

@@ -23,15 +23,23 @@ type release struct {
 	isCopyNext bool
 }
 
-// startRelease changes nothing. The caller closes the result.
+// startRelease fences the applier. The caller closes the result.
 func startRelease(ctx context.Context, relays *relayset.Set, subscription *config.Subscription) (*release, error) {
 	maintenance, err := apply.StartMaintenance(ctx, subscription)
 	if err != nil {
 		return nil, err
 	}
-	pending, err := maintenance.ListPending(ctx)
+	released, err := planRelease(ctx, relays, subscription, maintenance)
 	if err != nil {
 		maintenance.Close()
+	}
+	return released, err
+}
+
+// planRelease reads the pending transactions and their verdicts.
+func planRelease(ctx context.Context, relays *relayset.Set, subscription *config.Subscription, maintenance *apply.Maintenance) (*release, error) {
+	pending, err := maintenance.ListPending(ctx)
+	if err != nil {
 		return nil, err
 	}
 	transactions := make([]protocol.PreparedTransaction, len(pending))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,8 @@ func (a *application) newRepairCommand() *cobra.Command {
 		Long: `Correct the rows that verify reports, in one transaction: delete the extra rows, update the different
 ones and insert the missing ones. A stopped subscription then continues, and loses no change.
 
-The rows are compared at the subscriber's position. A running applier waits meanwhile.`,
+The rows are compared at the subscriber's position. A running applier waits meanwhile. A table whose
+correct rows cannot be computed, as with a pending schema change, stays unchanged, and the exit code is 1.`,
 		Example: "  pgfanout verify warehouse_1\n  pgfanout repair warehouse_1 --table public.orders",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
@@ -43,10 +45,19 @@ func (a *application) repairRows(ctx context.Context, options verify.Options) er
 		return err
 	}
 	var repairedCount int64
+	var skippedTables []string
 	for _, result := range outcome.Results {
-		repairedCount += result.DifferenceCount
+		if !result.IsSkipped {
+			repairedCount += result.DifferenceCount
+		} else if result.IsBehind {
+			skippedTables = append(skippedTables, result.Table)
+		}
 		a.printf("%s", result.Format())
 	}
 	a.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
+	if len(skippedTables) > 0 {
+		return fmt.Errorf("the tables %q are unchanged and may differ; run the command again after the applier has passed their schema changes, "+
+			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)
+	}
 	return nil
 }

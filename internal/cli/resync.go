@@ -15,6 +15,7 @@ import (
 
 func (a *application) newResyncCommand() *cobra.Command {
 	var tables []string
+	var isForced bool
 	command := &cobra.Command{
 		Use:   "resync NAME",
 		Short: "Copy a subscription, or some of its tables, again",
@@ -31,14 +32,16 @@ pgfanout wait awaits it.`,
 			if len(tables) > 0 {
 				return a.resyncTables(ctx, cfg, subscription, tables)
 			}
-			return a.resyncSubscription(ctx, cfg, subscription)
+			return a.resyncSubscription(ctx, cfg, subscription, isForced)
 		}),
 	}
 	command.Flags().StringArrayVar(&tables, "table", nil, "copy only `SCHEMA.TABLE`; may be repeated")
+	command.Flags().BoolVar(&isForced, "force", false, "also overwrite a promoted subscriber, which erases the writes since its promotion")
+	command.MarkFlagsMutuallyExclusive("table", "force")
 	return command
 }
 
-func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config, subscription *config.Subscription, isForced bool) error {
 	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{subscription.Name}))
 	if err != nil {
 		return err
@@ -49,11 +52,17 @@ func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config
 		return err
 	}
 	defer released.Close()
+	if err := released.Store.RequireUnpromoted(ctx); err != nil && !isForced {
+		return fmt.Errorf("%w; a copy would erase them, so nothing was changed; pass --force to erase them", err)
+	}
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
 		return fmt.Errorf("reset the slot: %w", err)
 	}
 	released.isCopyNext = true
 	err = a.endPending(ctx, released)
+	if err == nil {
+		err = released.Store.ClearPromoted(ctx)
+	}
 	if err == nil {
 		err = released.ClearState(ctx, false)
 	}
@@ -70,6 +79,9 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 		return err
 	}
 	defer collector.Relays.Close()
+	if _, err := apply.ReadProgress(ctx, subscription); err != nil {
+		return err
+	}
 	current := collector.Collect(ctx).GetSubscription(subscription.Name)
 	if current.State == protocol.StateLost {
 		return &exitError{code: exitLost, cause: fmt.Errorf("%s; run resync without --table", current.DescribeState())}

@@ -69,7 +69,7 @@ func (a *application) showStatus(ctx context.Context, cfg *config.Config, names 
 			report = collector.Collect(ctx)
 			report.ComputeRates(previous)
 		}
-		collector.AddInDoubtTransactions(ctx, report)
+		collector.AddSubscriberStates(ctx, report)
 		collector.AddVerdicts(ctx, report)
 		if ctx.Err() != nil && options.shouldWatch {
 			return nil

@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
@@ -26,12 +26,13 @@ type uninstallation struct {
 	*application
 	isForced, isDryRun bool
 	removals           []removal
-	releases           []*release
+	installed          []*config.Subscription // those that have a state on their subscriber
+	releases           map[string]*release    // by name
 	connections        []*pgx.Conn
 }
 
 func (a *application) newUninstallCommand() *cobra.Command {
-	u := &uninstallation{application: a}
+	u := &uninstallation{application: a, releases: map[string]*release{}}
 	command := &cobra.Command{
 		Use:   "uninstall",
 		Short: "Remove pgfanout's slots and schemas from the servers",
@@ -83,11 +84,6 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 			return err
 		}
 	}
-	if !u.isDryRun {
-		if err := u.requireStoppedProcesses(ctx, relays); err != nil {
-			return err
-		}
-	}
 	hosts, err := publisher.ParseHosts(cfg.Publisher.DSN)
 	if err != nil {
 		return err
@@ -97,15 +93,29 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 			return fmt.Errorf("publisher %s: %w", host, err)
 		}
 	}
-	return nil
+	if u.isDryRun {
+		return nil
+	}
+	return u.fenceSubscriptions(ctx, relays)
 }
 
-func (u *uninstallation) requireStoppedProcesses(ctx context.Context, relays *relayset.Set) error {
+// fenceSubscriptions sets releases, and fails if a process is running.
+func (u *uninstallation) fenceSubscriptions(ctx context.Context, relays *relayset.Set) error {
 	const format = "%s %s is running, and would create its objects again; stop the relays and the appliers first"
 	statuses, _ := relays.GetStatuses(ctx)
 	for _, current := range statuses {
 		if current != nil {
 			return fmt.Errorf(format, "relay", current.Relay.Name)
+		}
+	}
+	for _, subscription := range u.installed {
+		released, err := startRelease(ctx, relays, subscription)
+		if err != nil {
+			return err
+		}
+		u.releases[subscription.Name] = released
+		if err := released.requireVerdicts(); err != nil && !u.isForced {
+			return err
 		}
 	}
 	for _, released := range u.releases {
@@ -130,22 +140,29 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 		u.addRemoval(func(ctx context.Context) error { return builtin.DropPlaceholders(ctx, conn) },
 			"the placeholder tables on the subscriber of %s", subscription.Name)
 	}
-	if existing, err := store.Find(ctx, conn, subscription.Name); existing == nil || err != nil {
+	inspected, err := apply.Inspect(ctx, conn, subscription.Name)
+	if inspected == nil {
 		return err
 	}
-	released, err := startRelease(ctx, relays, subscription)
+	planned, err := planRelease(ctx, relays, subscription, inspected)
 	if err != nil {
 		return err
 	}
-	u.releases = append(u.releases, released)
-	if err := released.requireVerdicts(); err != nil && !u.isForced {
+	if err := planned.requireVerdicts(); err != nil && !u.isForced {
 		return err
 	}
-	if len(released.pending) > 0 {
-		u.addRemoval(func(ctx context.Context) error { return u.endPending(ctx, released) },
-			"%d prepared transactions on the subscriber of %s", len(released.pending), subscription.Name)
+	u.installed = append(u.installed, subscription)
+	description := "the schema pgfanout"
+	if len(planned.pending) > 0 {
+		description = fmt.Sprintf("%d prepared transactions and %s", len(planned.pending), description)
 	}
-	u.addRemoval(released.Store.RemoveSubscription, "the schema pgfanout on the subscriber of %s", subscription.Name)
+	u.addRemoval(func(ctx context.Context) error {
+		released := u.releases[subscription.Name]
+		if err := u.endPending(ctx, released); err != nil {
+			return err
+		}
+		return released.Store.RemoveSubscription(ctx)
+	}, "%s on the subscriber of %s", description, subscription.Name)
 	return nil
 }
 
@@ -185,6 +202,6 @@ func (u *uninstallation) runRemovals(ctx context.Context) error {
 			return fmt.Errorf("remove %s: %w", next.description, err)
 		}
 	}
-	u.printf("the servers have no slot or schema of pgfanout; the relays' data directories can be deleted\n")
+	u.printf("the servers have no slot or schema of this configuration; the relays' data directories can be deleted\n")
 	return nil
 }

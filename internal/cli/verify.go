@@ -18,8 +18,8 @@ import (
 
 type verifyOptions struct {
 	verify.Options
-	timeout time.Duration
-	isJSON  bool
+	timeout          time.Duration
+	isJSON, isSchema bool
 }
 
 func (a *application) newVerifyCommand() *cobra.Command {
@@ -30,24 +30,34 @@ func (a *application) newVerifyCommand() *cobra.Command {
 		Long: `Compare each table of the named subscriptions, or of all, with its slice on the publisher.
 
 The load may continue: a row that is merely in flight is not reported. Both servers read and sort
-every row. A stopped subscriber is compared at its own position. The exit code is 7 if a row differs.`,
-		Example:           "  pgfanout verify\n  pgfanout verify warehouse_1 --table public.orders --limit 100",
+every row. A stopped subscriber is compared at its own position. The exit code is 7 if a row differs,
+and 1 if one changes too often to compare.
+
+With --schema, print the SQL for the defaults, sequences, constraints, indexes, parents and grants that
+the subscriber lacks. The exit code is 7 if there is any.`,
+		Example:           "  pgfanout verify\n  pgfanout verify warehouse_1 --table public.orders --limit 100\n  pgfanout verify warehouse_1 --schema",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
 			subscriptions, err := selectSubscriptions(cfg, names)
 			if err != nil {
 				return err
 			}
-			var differenceCount int64
+			if options.isSchema {
+				return a.verifySchemas(ctx, cfg, subscriptions, options)
+			}
+			var total verify.Result
 			for _, subscription := range subscriptions {
 				options.Config = cfg
 				options.Subscription = subscription
-				if err := a.verifySubscription(ctx, options, &differenceCount); err != nil {
+				if err := a.verifySubscription(ctx, options, &total); err != nil {
 					return fmt.Errorf("verify %s: %w", subscription.Name, err)
 				}
 			}
-			if differenceCount > 0 {
-				return &exitError{code: exitFindings, cause: fmt.Errorf("rows that differ: %d; `pgfanout repair NAME` corrects them", differenceCount)}
+			if total.DifferenceCount > 0 {
+				return &exitError{code: exitFindings, cause: fmt.Errorf("rows that differ: %d; `pgfanout repair NAME` corrects them", total.DifferenceCount)}
+			}
+			if total.UndecidedCount > 0 {
+				return fmt.Errorf("rows that changed too often to compare: %d; the others are equal", total.UndecidedCount)
 			}
 			return nil
 		}),
@@ -57,10 +67,12 @@ every row. A stopped subscriber is compared at its own position. The exit code i
 	flags.IntVar(&options.MaxDifferences, "limit", 20, "the number of differing rows to print for each table")
 	flags.DurationVar(&options.timeout, "timeout", time.Minute, "the limit for each wait until the subscriber catches up")
 	flags.BoolVar(&options.isJSON, "json", false, "print one line of JSON for each table")
+	flags.BoolVar(&options.isSchema, "schema", false, "compare the schema instead of the rows, and print the SQL for each difference")
+	command.MarkFlagsMutuallyExclusive("schema", "table")
 	return command
 }
 
-func (a *application) verifySubscription(ctx context.Context, options verifyOptions, differenceCount *int64) error {
+func (a *application) verifySubscription(ctx context.Context, options verifyOptions, total *verify.Result) error {
 	if err := options.Config.RequireSubscriberDSN(options.Subscription); err != nil {
 		return err
 	}
@@ -69,10 +81,14 @@ func (a *application) verifySubscription(ctx context.Context, options verifyOpti
 		return err
 	}
 	defer collector.Relays.Close()
+	if err := collector.CheckPublications(ctx, options.Subscription); err != nil {
+		return &exitError{code: exitStopped, cause: err}
+	}
 	options.Relays = collector.Relays
 	options.WaitForLSN = func(ctx context.Context, lsn pg.LSN) error { return waitForLSN(ctx, collector, lsn, options.timeout) }
 	report := func(result *verify.Result) error {
-		*differenceCount += result.DifferenceCount
+		total.DifferenceCount += result.DifferenceCount
+		total.UndecidedCount += result.UndecidedCount
 		if options.isJSON {
 			return json.NewEncoder(a.stdout).Encode(result)
 		}

@@ -1,13 +1,16 @@
 // Package sequences advances the sequences that supply a subscriber's replicated columns.
 //
-// A sequence is matched by its column, so its name may differ from the publisher's. It only moves in
-// the direction of its increment: it may also supply local rows, and a skipped value harms nobody.
+// A sequence is matched by its column, so its name may differ from the publisher's. It only moves by
+// multiples of its increment: it may also supply local rows, with keys that interleave with the publisher's, and a
+// skipped value harms nobody.
 package sequences
 
 import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -17,13 +20,19 @@ import (
 	"pgfanout/internal/protocol"
 )
 
+// Sequence is a sequence of the subscriber.
+type Sequence struct {
+	SQLName                       string
+	Increment, MinValue, MaxValue int64
+}
+
+const sequenceColumnsSQL = "s.seqrelid::regclass::text, s.seqincrement, s.seqmin, s.seqmax"
+
 // Column is a column of a replicated table with one of its sequences.
 type Column struct {
 	Namespace, Table, Name string
-	Sequence               string // as SQL
-	IsAscending            bool
 	IsInteger              bool
-	MinValue, MaxValue     int64
+	Sequence
 }
 
 func (c *Column) quoteTable() string { return pg.QuoteIdentifier(c.Namespace, c.Table) }
@@ -31,11 +40,10 @@ func (c *Column) quoteTable() string { return pg.QuoteIdentifier(c.Namespace, c.
 // ListColumns returns the columns of a subscription's tables that have a sequence.
 func ListColumns(ctx context.Context, conn *pgx.Conn, id store.ID) ([]Column, error) {
 	rows, _ := conn.Query(ctx, `
-		SELECT n.nspname, c.relname, a.attname, s.seqrelid::regclass::text, s.seqincrement > 0,
-			ARRAY[y.oid, y.typbasetype]::regtype[] && '{int2,int4,int8,numeric}', s.seqmin, s.seqmax
-		FROM pgfanout.replicated_tables r JOIN pg_class c ON c.oid = r.table_oid JOIN pg_namespace n ON n.oid = c.relnamespace
-		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 JOIN pg_type y ON y.oid = a.atttypid
-		`+sqlconn.SequenceJoinSQL+` WHERE r.subscription_id = $1`, id) // CollectRows returns the error
+		SELECT (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace), c.relname, a.attname,
+			(SELECT ARRAY[oid, typbasetype]::regtype[] && '{int2,int4,int8,numeric}' FROM pg_type WHERE oid = a.atttypid), `+sequenceColumnsSQL+`
+		FROM `+store.ReplicatedTablesSQL+` CROSS JOIN LATERAL (SELECT relnamespace, relname FROM pg_class WHERE oid = t.oid OFFSET 0) c
+		`+sqlconn.SequenceJoinSQL, id) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Column])
 }
 
@@ -63,39 +71,63 @@ func (c *Column) followValue(ctx context.Context, conn *pgx.Conn, value protocol
 	return c.advanceSequence(ctx, conn, value.Value)
 }
 
-// PassStoredValues advances each sequence past the values that its column holds. That covers the rows that
-// arrived after the last value from the publisher.
-func PassStoredValues(ctx context.Context, conn *pgx.Conn, columns []Column) error {
-	for _, column := range columns {
-		if !column.IsInteger {
-			continue
+// FollowStandalone advances sequences, given by OID, to the publisher's values. nil is a value that could not be read.
+func FollowStandalone(ctx context.Context, conn *pgx.Conn, values map[pg.OID]*int64) (firstErr error) {
+	for oid, value := range values {
+		rows, _ := conn.Query(ctx, "SELECT "+sequenceColumnsSQL+" FROM pg_sequence s WHERE seqrelid = $1", oid) // CollectOneRow returns the error
+		sequence, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[Sequence])
+		if err == nil && value == nil {
+			err = fmt.Errorf("the publisher's role lacks SELECT on sequence %s", sequence.SQLName)
+		} else if err == nil {
+			err = sequence.advanceSequence(ctx, conn, value)
 		}
-		aggregate := "min"
-		if column.IsAscending {
-			aggregate = "max"
-		}
-		query := fmt.Sprintf("SELECT %s(%s)::int8 FROM %s WHERE %[2]s BETWEEN $1::int8 AND $2::int8", aggregate, pg.QuoteIdentifier(column.Name), column.quoteTable())
-		var value *int64
-		if err := conn.QueryRow(ctx, query, column.MinValue, column.MaxValue).Scan(&value); err != nil {
-			return err
-		}
-		if err := column.advanceSequence(ctx, conn, value); err != nil {
-			return err
-		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return nil
+	return firstErr
 }
 
-// advanceSequence makes the sequence's next value follow value. It ignores nil, and a value outside the
-// sequence's range, which it cannot generate.
-func (c *Column) advanceSequence(ctx context.Context, conn *pgx.Conn, value *int64) error {
-	if value == nil || *value < c.MinValue || *value > c.MaxValue {
+// PassStoredValues advances each sequence past the values that its column holds. That covers the rows that
+// arrived after the last value from the publisher. It fails if they exceed the sequence's type.
+func PassStoredValues(ctx context.Context, conn *pgx.Conn, columns []Column) (firstErr error) {
+	for _, column := range columns {
+		if column.IsInteger {
+			firstErr = cmp.Or(firstErr, column.passStoredValues(ctx, conn))
+		}
+	}
+	return firstErr
+}
+
+func (c *Column) passStoredValues(ctx context.Context, conn *pgx.Conn) error {
+	aggregate, beyondEnd, end := "min", "< $1", c.MinValue
+	if c.Increment > 0 {
+		aggregate, beyondEnd, end = "max", "> $2", c.MaxValue
+	}
+	// Any other end of the range is an operator's choice, which keeps local keys apart from the publisher's.
+	isTypeLimit := slices.Contains([]int64{math.MinInt16, math.MaxInt16, math.MinInt32, math.MaxInt32}, end)
+	query := fmt.Sprintf("SELECT %s(%s)::int8, $3 AND EXISTS (SELECT FROM %s WHERE %[2]s %[4]s::int8) FROM %[3]s WHERE %[2]s BETWEEN $1::int8 AND $2::int8",
+		aggregate, pg.QuoteIdentifier(c.Name), c.quoteTable(), beyondEnd)
+	var value *int64
+	var isExceeded bool
+	if err := conn.QueryRow(ctx, query, pgx.QueryExecModeExec, c.MinValue, c.MaxValue, isTypeLimit).Scan(&value, &isExceeded); err != nil {
+		return err
+	}
+	if err := c.advanceSequence(ctx, conn, value); err != nil || !isExceeded {
+		return err
+	}
+	return fmt.Errorf("column %q of table %s has values beyond the range of its sequence; run ALTER SEQUENCE %s AS bigint", c.Name, c.quoteTable(), c.SQLName)
+}
+
+// advanceSequence moves the sequence to the first of its own values that reaches value. It ignores nil, and a value
+// outside the sequence's range, which it cannot generate.
+func (s *Sequence) advanceSequence(ctx context.Context, conn *pgx.Conn, value *int64) error {
+	if value == nil || *value < s.MinValue || *value > s.MaxValue {
 		return nil
 	}
-	_, err := conn.Exec(ctx, `SELECT setval(tableoid, $1::int8) FROM `+c.Sequence+`
-		WHERE CASE WHEN last_value = $1 THEN NOT is_called ELSE (last_value < $1) = $2 END`, pgx.QueryExecModeExec, *value, c.IsAscending)
+	_, err := conn.Exec(ctx, `SELECT setval(s.tableoid, least(greatest(last_value + step_count * $2::int8, $3::int8), $4::int8)::int8)
+		FROM `+s.SQLName+` s, CAST(($1::numeric - last_value) * sign($2::numeric) AS numeric) distance, div(distance + abs($2::numeric) - 1, abs($2::numeric)) step_count
+		WHERE distance > 0 OR distance = 0 AND NOT is_called`, pgx.QueryExecModeExec, *value, s.Increment, s.MinValue, s.MaxValue)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
-		return fmt.Errorf("%w; run GRANT SELECT, UPDATE ON SEQUENCE %s TO the subscriber's role", err, c.Sequence)
+		return fmt.Errorf("%w; run GRANT SELECT, UPDATE ON SEQUENCE %s TO the subscriber's role", err, s.SQLName)
 	}
 	return err
 }

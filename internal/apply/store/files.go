@@ -33,3 +33,10 @@ func (id ID) ForgetTableFiles(ctx context.Context, conn *pgx.Conn, table pg.OID)
 	_, err := conn.Exec(ctx, "DELETE FROM pgfanout.table_files WHERE subscription_id = $1 AND recorded_oid = $2", id, table)
 	return err
 }
+
+// AcceptTable makes the next CheckTableFiles take a replicated table as complete.
+func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.TableName) error {
+	_, err := conn.Exec(ctx, "SELECT pgfanout.accept_table(table_oid) FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::text::regclass",
+		id, table.Quote())
+	return err
+}

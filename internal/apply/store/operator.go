@@ -7,7 +7,11 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/migration"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -75,4 +79,55 @@ func (s *Store) RetainRows(ctx context.Context, table schema.TableName, conditio
 	_, err := s.Conn.Exec(ctx, `WITH protected AS (INSERT INTO pgfanout.partially_published_tables VALUES ($1, $2::text::regclass) ON CONFLICT DO NOTHING)
 		INSERT INTO pgfanout.retained_rows VALUES ($1, $2::text::regclass, $3)`, s.ID, table.Quote(), condition)
 	return err
+}
+
+// Writer is a subscription that writes a table of the subscriber.
+type Writer struct {
+	Name                 string
+	IsBuiltIn, IsEnabled bool
+}
+
+// ListOtherWriters returns the other subscriptions, built-in ones included, that write a table, one of its
+// partitions or one of its ancestors.
+func (id ID) ListOtherWriters(ctx context.Context, conn *pgx.Conn, table pg.OID) ([]Writer, error) {
+	rows, _ := conn.Query(ctx, `WITH RECURSIVE members (oid) AS (
+			SELECT $2::oid UNION ALL SELECT inhrelid FROM members JOIN pg_partitioned_table ON partrelid = oid JOIN pg_inherits ON inhparent = oid)
+		SELECT subname::text, true, subenabled FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid
+		WHERE srrelid = ANY (ARRAY(TABLE members UNION SELECT pg_partition_ancestors($2)::oid))
+		UNION SELECT name, false, true FROM pgfanout.find_other_writer($1, $2) name WHERE name IS NOT NULL`, id, table) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[Writer])
+}
+
+// ReadKeptCondition returns an SQL condition for the rows that a table may have although the publisher lacks them: those
+// of removed partitions, or all if it has missed deletes or has another writer. source is the table as a FROM item.
+// conn must not be in a transaction.
+func (id ID) ReadKeptCondition(ctx context.Context, conn *pgx.Conn, table pg.OID, source string) (condition string, err error) {
+	if writers, err := id.ListOtherWriters(ctx, conn, table); err != nil || len(writers) > 0 {
+		return "true", err
+	}
+	// RetainRows gets the condition "false" for rows that no condition describes.
+	err = conn.QueryRow(ctx, `SELECT coalesce(string_agg(CASE condition WHEN 'false' THEN 'true' ELSE '(' || condition || ')' END, ' OR '),
+			EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = $2::oid)::text)
+		FROM pgfanout.retained_rows WHERE subscription_id = $1 AND table_oid = $2::oid`, id, table).Scan(&condition)
+	if err != nil || condition == "false" {
+		return condition, err
+	}
+	// A condition is invalid after one of its columns or labels was renamed.
+	if _, err = conn.Exec(ctx, "SELECT FROM "+source+" WHERE "+condition+" LIMIT 0"); sqlconn.GetErrorCode(err) != "" {
+		return "true", nil
+	}
+	return condition, err
+}
+
+// BuildOwnerRepair returns the statements that give the store's objects to the connection's role, or "" if it can use them.
+func BuildOwnerRepair(ctx context.Context, conn *pgx.Conn) (script string, err error) {
+	tables, err := subscriberSchema.ListTables()
+	if err != nil {
+		return "", err
+	}
+	err = conn.QueryRow(ctx, `WITH own AS (SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pgfanout') AND 'pgfanout.' || relname = ANY ($1))
+		SELECT coalesce(string_agg(alter_sql || quote_ident(current_user) || ';', E'\n'), '') FROM (`+migration.ObjectsSQL+`) objects
+		WHERE NOT pg_has_role(owner, 'USAGE') AND (oid IN (TABLE own) OR alter_sql LIKE 'ALTER ROUTINE%')
+			AND EXISTS (SELECT FROM own WHERE NOT has_table_privilege(oid, 'INSERT'))`, tables).Scan(&script)
+	return script, err
 }

@@ -60,6 +60,15 @@ type Store struct {
 
 // Find returns the subscription's store, or nil if it has none. It upgrades an existing schema.
 func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
+	store, err := Inspect(ctx, conn, name)
+	if store == nil {
+		return nil, err
+	}
+	return store, subscriberSchema.Migrate(ctx, conn)
+}
+
+// Inspect is Find that changes nothing. The store may lack the tables and columns of later migrations.
+func Inspect(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	isInstalled, err := subscriberSchema.IsInstalled(ctx, conn)
 	if err != nil || !isInstalled {
 		return nil, err
@@ -74,7 +83,7 @@ func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 	case store.formatVersion > FormatVersion:
 		return nil, failure.New(failure.CodeFormatMismatch, "the subscriber's state has format version %d, expected at most %d", store.formatVersion, FormatVersion)
 	}
-	return store, subscriberSchema.Migrate(ctx, conn)
+	return store, nil
 }
 
 // Open returns the subscription's store in the current format, and creates it if necessary.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -9,23 +10,49 @@ import (
 // RemoveSubscription deletes the subscription from every table, or drops the schema if it is the last one.
 // The store must be fenced and have no prepared transaction.
 func (s *Store) RemoveSubscription(ctx context.Context) error {
+	if err := s.ID.DropAllStaging(ctx, s.Conn); err != nil {
+		return err
+	}
 	var isLast bool
-	var tables []string
-	err := s.Conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM pgfanout.subscriptions WHERE id <> $1), ARRAY(
-		SELECT c.oid::regclass::text FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
-		WHERE relnamespace = 'pgfanout'::regnamespace AND relkind = 'r' AND attname = 'subscription_id')`, s.ID).Scan(&isLast, &tables)
-	if err != nil {
+	if err := s.Conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pgfanout.subscriptions WHERE id <> $1)", s.ID).Scan(&isLast); err != nil {
 		return err
 	}
 	if isLast {
 		return subscriberSchema.Remove(ctx, s.Conn)
 	}
+	return pgx.BeginFunc(ctx, s.Conn, func(pgx.Tx) error {
+		if err := s.deleteRecords(ctx); err != nil {
+			return err
+		}
+		_, err := s.Conn.Exec(ctx, "DELETE FROM pgfanout.subscriptions WHERE id = $1", s.ID)
+		return err
+	})
+}
+
+// deleteRecords deletes the subscription's rows from the tables of the migrations, apart from pgfanout.subscriptions
+// and keptTables. Any other table of the schema holds a user's rows.
+func (s *Store) deleteRecords(ctx context.Context, keptTables ...string) error {
+	tables, err := subscriberSchema.ListTables()
+	if err != nil {
+		return err
+	}
+	tables = slices.DeleteFunc(tables, func(table string) bool { return slices.Contains(keptTables, table) })
+	err = s.Conn.QueryRow(ctx, `SELECT ARRAY(SELECT name FROM unnest($1::text[]) name
+		JOIN pg_attribute ON attrelid = to_regclass(name) AND attname = 'subscription_id')`, tables).Scan(&tables)
+	if err != nil {
+		return err
+	}
 	batch := &pgx.Batch{}
 	for _, table := range tables {
 		batch.Queue("DELETE FROM "+table+" WHERE subscription_id = $1", s.ID)
 	}
-	batch.Queue("DELETE FROM pgfanout.subscriptions WHERE id = $1", s.ID)
 	return s.Conn.SendBatch(ctx, batch).Close()
+}
+
+// ForgetTables deletes what an ended subscription has recorded about the subscriber, which anything may have changed
+// since. The logs for operators and the records that protect rows remain.
+func (s *Store) ForgetTables(ctx context.Context) error {
+	return s.deleteRecords(ctx, "pgfanout.skips", "pgfanout.copies", "pgfanout.retained_rows", "pgfanout.partially_published_tables")
 }
 
 // HasWaitingApplier reports whether an applier waits for the fence that the store holds.

@@ -67,6 +67,10 @@ func (s *Schema) applyPendingSteps(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil || len(steps) == 0 {
 		return err
 	}
+	var existingOIDs []uint32
+	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT oid FROM ("+ObjectsSQL+") objects)").Scan(&existingOIDs); err != nil {
+		return err
+	}
 	// CREATE SCHEMA IF NOT EXISTS would need the CREATE privilege on the database even if the schema exists.
 	_, err = conn.Exec(ctx, `SET LOCAL lock_timeout = '1s'; SET LOCAL default_table_access_method = heap;
 		DO $$ BEGIN
@@ -81,7 +85,26 @@ func (s *Schema) applyPendingSteps(ctx context.Context, conn *pgx.Conn) error {
 			return fmt.Errorf("%s: %w", next.name, err)
 		}
 	}
-	return nil
+	return transferNewObjects(ctx, conn, existingOIDs)
+}
+
+// ObjectsSQL selects the tables and functions of the schema, with the start of the statement that changes the owner.
+const ObjectsSQL = `SELECT oid, relowner AS owner, pg_catalog.format('ALTER TABLE pgfanout.%I OWNER TO ', relname) AS alter_sql
+	FROM pg_catalog.pg_class WHERE relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout') AND relkind = 'r'
+	UNION ALL SELECT oid, proowner, pg_catalog.format('ALTER ROUTINE pgfanout.%I(%s) OWNER TO ', proname, pg_catalog.pg_get_function_identity_arguments(oid))
+	FROM pg_catalog.pg_proc WHERE pronamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout')`
+
+// transferNewObjects gives what a superuser has created to the owner of the schema, so that one command with a
+// superuser's DSN does not lock out the usual role. An existing table may be locked by a prepared transaction.
+func transferNewObjects(ctx context.Context, conn *pgx.Conn, existingOIDs []uint32) error {
+	var script string
+	err := conn.QueryRow(ctx, `SELECT coalesce(pg_catalog.string_agg(alter_sql || nspowner::regrole, ';'), '')
+		FROM (`+ObjectsSQL+`) objects JOIN pg_catalog.pg_namespace ON nspname = 'pgfanout'
+		WHERE objects.oid <> ALL ($1) AND owner <> nspowner AND pg_catalog.current_setting('is_superuser')::bool`, existingOIDs).Scan(&script)
+	if err == nil && script != "" {
+		_, err = conn.Exec(ctx, script)
+	}
+	return err
 }
 
 func (s *Schema) applyStep(ctx context.Context, conn *pgx.Conn, next step) error {

@@ -20,11 +20,17 @@ func ReadTransactionStatuses(ctx context.Context, conn *pgx.Conn, xids []pg.XID)
 	return statuses, err
 }
 
-// SequenceJoinSQL joins the row "a" of pg_attribute with the row "s" of pg_sequence that the column owns,
-// or that its default uses.
-const SequenceJoinSQL = `JOIN LATERAL (
-		SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass
-			AND refobjid = a.attrelid AND refobjsubid = a.attnum
-		UNION SELECT d.refobjid FROM pg_attrdef f JOIN pg_depend d ON d.classid = 'pg_attrdef'::regclass AND d.objid = f.oid
-			WHERE f.adrelid = a.attrelid AND f.adnum = a.attnum AND d.refclassid = 'pg_class'::regclass
-	) dependency (oid) ON true JOIN pg_sequence s ON s.seqrelid = dependency.oid`
+// SequenceJoinSQL joins a table's OID "t.oid" with each row "a" of pg_attribute and "s" of pg_sequence such that the
+// column owns the sequence or its default uses it, in the table or in a partitioned table above it. Each subquery has
+// only the conditions of one index, so the plan is linear even without statistics.
+const SequenceJoinSQL = `CROSS JOIN LATERAL (
+		SELECT DISTINCT (SELECT attname FROM pg_attribute WHERE attrelid = member.oid AND attnum = d.refobjsubid), candidate.oid
+		FROM (SELECT t.oid UNION SELECT pg_partition_ancestors(t.oid)::oid) member (oid),
+			LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = member.oid AND refobjsubid > 0 OFFSET 0) d,
+			LATERAL (SELECT d.classid, d.objid
+				UNION ALL SELECT refclassid, refobjid FROM pg_depend WHERE classid = d.classid AND objid = d.objid AND d.classid = 'pg_attrdef'::regclass
+				OFFSET 0) candidate (class, oid)
+		WHERE candidate.class = 'pg_class'::regclass AND candidate.oid <> member.oid
+	) dependency (name, oid)
+	CROSS JOIN LATERAL (SELECT * FROM pg_sequence WHERE seqrelid = dependency.oid OFFSET 0) s
+	CROSS JOIN LATERAL (SELECT attname, attnum, atttypid FROM pg_attribute WHERE attrelid = t.oid AND attname = dependency.name OFFSET 0) a`

@@ -4,7 +4,8 @@
 //
 //  1. Create the slot, which retains the whole change log.
 //  2. Wait until the log covers the subscription's position. The subscription still runs.
-//  3. Disable it, wait for its workers to exit, and read its final position.
+//  3. Disable it, wait for its workers to exit, read its final position, and prove that the subscriber has
+//     the transactions up to there (ownership.go).
 //  4. Store that position and the pending prepared transactions, in one transaction.
 //  5. Drop the subscription.
 //
@@ -58,9 +59,11 @@ type Result struct {
 type adopter struct {
 	Options
 	*apply.Maintenance
-	publisher *published.Publisher
-	targets   []publication.Table
-	hasSlot   bool
+	publisher    *published.Publisher
+	targets      []publication.Table
+	hasSlot      bool
+	logStartLSN  pg.LSN
+	wasStreaming bool // the built-in subscription was using its slot when the command began
 }
 
 // Run adopts a subscriber.
@@ -180,7 +183,13 @@ func (a *adopter) storeHandover(ctx context.Context, h *handover) error {
 		names[index] = target.Table.Name
 	}
 	a.State = h.state
+	if err := a.Store.ID.DropAllStaging(ctx, a.Store.Conn); err != nil {
+		return err
+	}
 	return pgx.BeginFunc(ctx, a.Store.Conn, func(pgx.Tx) error {
+		if err := a.Store.ForgetTables(ctx); err != nil {
+			return err
+		}
 		for _, adopted := range h.adopted {
 			if err := a.Store.AddAdopted(ctx, adopted); err != nil {
 				return err

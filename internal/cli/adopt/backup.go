@@ -2,6 +2,7 @@ package adopt
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,6 +32,9 @@ func (a *adopter) adoptBackup(ctx context.Context) error {
 
 // planBackupHandover adopts the transactions that recovery left prepared. They have the publisher's XID and time.
 func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
+	if err := errors.Join(a.Store.RequireUnpromoted(ctx), a.requireOnlyWriter(ctx)); err != nil {
+		return nil, err
+	}
 	currentLSN, err := published.ReadCurrentLSN(ctx, a.publisher.Conn)
 	if err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func (a *adopter) adoptBuiltIn(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := source.DropWithSlot(ctx, a.Store.Conn); err != nil {
+	if err := a.dropSource(ctx, source); err != nil {
 		return fmt.Errorf("the subscriber is adopted, but its disabled built-in subscription remains; do not enable it, and run the command again: %w", err)
 	}
 	return builtin.DropPlaceholders(ctx, a.Store.Conn)
@@ -46,6 +46,14 @@ func (a *adopter) takeOver(ctx context.Context, source *builtin.Subscription) er
 	if err := a.checkSource(ctx, source); err != nil {
 		return err
 	}
+	if err := a.requireOnlyWriter(ctx); err != nil {
+		return err
+	}
+	position, err := a.waitForOwnSlot(ctx, source)
+	if err != nil {
+		return err
+	}
+	a.wasStreaming = position.IsStreaming
 	if err := a.waitForCoverage(ctx, source); err != nil {
 		return a.dropUnusedSlot(ctx, err)
 	}
@@ -69,6 +77,9 @@ func (a *adopter) checkSource(ctx context.Context, source *builtin.Subscription)
 	if !slices.Equal(slices.Sorted(slices.Values(source.Publications)), slices.Sorted(slices.Values(expected))) {
 		return fmt.Errorf("built-in subscription %q has the publications %q, but the configuration has %q", source.Name, source.Publications, expected)
 	}
+	if err := checkOptions(source); err != nil {
+		return err
+	}
 	tables, err := source.ListTables(ctx, a.Store.Conn)
 	if err != nil {
 		return err
@@ -89,50 +100,80 @@ func (a *adopter) checkSource(ctx context.Context, source *builtin.Subscription)
 	return nil
 }
 
+func checkOptions(source *builtin.Subscription) error {
+	alterSQL := "ALTER SUBSCRIPTION " + pg.QuoteIdentifier(source.Name)
+	switch {
+	case !source.IsOwned:
+		return fmt.Errorf("the subscriber's role does not own built-in subscription %q; run this command with the owner's or a superuser's dsn", source.Name)
+	case !source.CanReadPosition:
+		return errors.New("permission denied for function pg_replication_origin_progress; " +
+			"run GRANT EXECUTE ON FUNCTION pg_replication_origin_progress TO the subscriber's role, or run this command with a superuser's dsn")
+	case source.OmitsForeignChanges:
+		return fmt.Errorf("built-in subscription %q has origin = none, but pgfanout also delivers the changes that the publisher receives by replication; "+
+			"if that is intended, run %s SET (origin = any), adopt it, and add the omitted rows with `pgfanout repair`", source.Name, alterSQL)
+	case source.HasPendingSkip:
+		return fmt.Errorf("built-in subscription %q has yet to skip a transaction; let it pass that, or run %s SKIP (lsn = NONE)", source.Name, alterSQL)
+	}
+	return nil
+}
+
 // waitForCoverage returns when the slot retains all that a handover at the current position needs. The
 // position only grows, so that remains true.
 func (a *adopter) waitForCoverage(ctx context.Context, source *builtin.Subscription) error {
-	_, err := a.waitForSlot(ctx, 0)
+	adoption, err := a.waitForSlot(ctx, 0)
 	if err != nil {
 		return err
 	}
+	a.logStartLSN = adoption.Position.LSN
 	task.Poll(ctx, retryInterval, a.Timeout, func() bool {
-		var lsn pg.LSN
-		lsn, err = a.readPosition(ctx, source)
+		var position builtin.Position
+		position, err = a.readPosition(ctx, source)
 		if err != nil {
 			return true
 		}
-		_, err = a.waitForSlot(ctx, lsn)
+		_, err = a.waitForSlot(ctx, position.GetLSN())
 		return err == nil || !source.IsEnabled
 	})
 	return err
 }
 
 // readPosition also commits on the publisher, so that the change log of an idle one passes the position.
-func (a *adopter) readPosition(ctx context.Context, source *builtin.Subscription) (pg.LSN, error) {
-	lsn, err := source.ReadPosition(ctx, a.Store.Conn, a.publisher.Conn)
+func (a *adopter) readPosition(ctx context.Context, source *builtin.Subscription) (builtin.Position, error) {
+	position, err := source.ReadPosition(ctx, a.Store.Conn, a.publisher.Conn)
 	if err == nil {
 		_, err = published.ReadCurrentLSN(ctx, a.publisher.Conn)
 	}
-	return lsn, err
+	return position, err
 }
 
-func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) (*handover, error) {
+func (a *adopter) stopWorkers(ctx context.Context, source *builtin.Subscription) error {
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	if err := source.StopWorkers(ctx, a.Store.Conn); err != nil {
-		return nil, fmt.Errorf("stop built-in subscription %q: %w", source.Name, err)
+		return fmt.Errorf("stop built-in subscription %q: %w", source.Name, err)
+	}
+	return nil
+}
+
+func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) (*handover, error) {
+	if err := a.stopWorkers(ctx, source); err != nil {
+		return nil, err
 	}
 	if err := a.checkSource(ctx, source); err != nil {
 		return nil, err
 	}
-	lsn, err := a.readPosition(ctx, source)
+	position, err := a.waitForOwnSlot(ctx, source)
 	if err != nil {
 		return nil, err
 	}
-	adoption, err := a.waitForSlot(ctx, lsn)
+	adoption, err := a.waitForSlot(ctx, position.GetLSN())
 	if err != nil {
 		return nil, err
+	}
+	if !a.isPositionProven(ctx, position) {
+		if err := a.requireEqualRows(ctx, source, adoption); err != nil {
+			return nil, err
+		}
 	}
 	xidsBySuffix, err := a.readLocalXIDs(ctx, source.GetGIDPrefix())
 	if err != nil {

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/config"
 	"pgfanout/internal/publication"
 )
@@ -51,6 +54,9 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 		return "", errors.New("its dsn names the publisher's own database: set dsn to the subscriber")
 	}
 	c.checkSettings(s)
+	if isUsable, err := c.checkStoreOwner(ctx, conn, s); !isUsable {
+		return "", err
+	}
 	c.checkSharedCluster(s)
 	c.subscribers = append(c.subscribers, s)
 	if err := errors.Join(c.checkCycle(ctx, conn, s), c.checkSubscriberTables(ctx, conn, s)); err != nil {
@@ -58,6 +64,16 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	}
 	return fmt.Sprintf("PostgreSQL %d, database %s, tables: %d%s",
 		s.MajorVersion, c.publisher.DecodeText(s.Database), len(s.targets), c.describeFlushLimit(ctx, conn, s)), nil
+}
+
+// checkStoreOwner reports the objects of the schema pgfanout that another role has created.
+func (c *checker) checkStoreOwner(ctx context.Context, conn *pgx.Conn, s *subscriber) (isUsable bool, err error) {
+	script, err := store.BuildOwnerRepair(ctx, conn)
+	if script != "" {
+		c.addEncodedFinding(SeverityError, "role "+s.Role+" cannot use the tables of the subscriber's schema pgfanout",
+			"as a superuser on the subscriber, while no transaction is prepared:\n"+script)
+	}
+	return script == "" && err == nil, err
 }
 
 // receivesPrepares reports whether the subscriber can receive a prepared transaction.

@@ -3,12 +3,14 @@ package status
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -44,20 +46,40 @@ func (c *Collector) Collect(ctx context.Context) *Report {
 	return report
 }
 
-// AddInDoubtTransactions reads the prepared transactions of each lost subscription from its
-// subscriber, because its applier has exited. If that fails, the applier's last report remains.
-func (c *Collector) AddInDoubtTransactions(ctx context.Context, report *Report) {
+// AddSubscriberStates completes each subscription that is lost or has no slot from its subscriber, because its
+// applier has exited: the prepared transactions, and whether it was promoted. If that fails, the report remains.
+func (c *Collector) AddSubscriberStates(ctx context.Context, report *Report) {
+	var group sync.WaitGroup
+	for index := range report.Subscriptions {
+		group.Go(func() { c.addSubscriberState(ctx, &report.Subscriptions[index]) })
+	}
+	group.Wait()
+}
+
+func (c *Collector) addSubscriberState(ctx context.Context, subscription *Subscription) {
+	configured, err := c.Config.GetSubscription(subscription.Name)
+	hasEnded := subscription.State == protocol.StateLost || subscription.view.SlotStatus != nil && subscription.Generation == 0
+	if err != nil || !hasEnded || config.CheckDSN(configured.DSN) != nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, subscriberTimeout)
 	defer cancel()
-	for index := range c.Config.Subscriptions {
-		configured := &c.Config.Subscriptions[index]
-		subscription := report.GetSubscription(configured.Name)
-		if subscription == nil || subscription.State != protocol.StateLost || config.CheckDSN(configured.DSN) != nil {
-			continue
-		}
-		if progress, err := apply.ReadProgress(ctx, configured); err == nil {
-			subscription.PreparedCount = len(progress.Prepared)
-			subscription.Prepared = append(subscription.Prepared[:0], progress.Prepared...)
-		}
+	progress, err := apply.ReadProgress(ctx, configured)
+	if failure.HasCode(err, failure.CodePromoted) {
+		subscription.Failure = failure.FromError(err, failure.CodePromoted)
+		subscription.Error = subscription.Failure.Describe(subscription.Name)
+		subscription.NextSteps = subscription.listNextSteps()
+	} else if err != nil {
+		return
 	}
+	subscription.PreparedCount = len(progress.Prepared)
+	subscription.Prepared = append(subscription.Prepared[:0], progress.Prepared...)
+}
+
+// CheckPublications refuses a configuration that describes another slice than the one that the subscriber receives.
+func (c *Collector) CheckPublications(ctx context.Context, configured *config.Subscription) error {
+	if slot := c.Collect(ctx).GetSubscription(configured.Name).view.SlotStatus; slot != nil {
+		return slot.CheckPublications(configured.Publications)
+	}
+	return nil
 }

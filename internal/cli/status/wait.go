@@ -44,6 +44,7 @@ func (c *Collector) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
 			return nil
 		}
 		if pending.Subscription.State == protocol.StateLost || ctx.Err() != nil {
+			c.addSubscriberState(ctx, &pending.Subscription)
 			return pending
 		}
 		time.Sleep(pollInterval)

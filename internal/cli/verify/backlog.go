@@ -9,10 +9,11 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/format/schema"
-	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
 )
 
 const (
@@ -40,6 +41,18 @@ type restoration struct {
 	omission *store.Omission
 }
 
+// mergeValues returns the values of a row whose current ones are given, or nil if they are unknown. r may be nil.
+func (r *restoration) mergeValues(current []*string) []*string {
+	if r == nil || len(r.unchangedIndexes) > 0 && current == nil {
+		return current
+	}
+	values := slices.Clone(r.values)
+	for _, index := range r.unchangedIndexes {
+		values[index] = current[index]
+	}
+	return values
+}
+
 // loggedTuple is a row that a change has added (count 1) or removed (count -1).
 type loggedTuple struct {
 	values      []*string
@@ -57,7 +70,7 @@ type tableBacklog struct {
 // backlog is the set of commits that the publisher's snapshot has and the subscriber lacks.
 type backlog struct {
 	*session
-	snapshot pg.Snapshot
+	snapshot publisher.ExportedSnapshot
 	// startLSN <= positionLSN <= endLSN. The transactions that are prepared at positionLSN follow startLSN.
 	startLSN, positionLSN, endLSN pg.LSN
 
@@ -68,31 +81,11 @@ type backlog struct {
 
 // readChanges fills the tables. It reads the log twice, because a Prepare entry precedes its verdict.
 func (b *backlog) readChanges(ctx context.Context) error {
-	publications, err := publication.EncodeNames(b.publisher.State, b.Subscription.Publications)
-	if err != nil {
+	if err := b.readVerdicts(ctx); err != nil {
 		return err
 	}
-	if err := b.readVerdicts(ctx, publications); err != nil {
-		return err
-	}
-	stream, err := b.Relays.OpenLog(ctx, b.startLSN)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	start := logreader.New(stream.Receive)
-	if _, err := start.Next(); err != nil {
-		return err
-	}
-	filter := publication.NewFilter(publications, start.State, nil)
-	reader := logreader.New(func() ([]byte, error) {
-		messages, err := stream.Receive()
-		if err != nil {
-			return nil, err
-		}
-		return filter.Process(nil, messages)
-	})
-	err = readUntil(reader, b.endLSN, func(message entry.Message) error {
+	selected := relayset.LogRange{StartLSN: b.startLSN, EndLSN: b.endLSN}
+	_, err := b.Relays.ReadSlice(ctx, b.Subscription.Publications, selected, func(reader *logreader.Reader, message entry.Message) error {
 		if !b.includesEntry(&reader.Header) {
 			return nil
 		}
@@ -107,62 +100,16 @@ func (b *backlog) readChanges(ctx context.Context) error {
 	return b.computeKeys(ctx)
 }
 
-// readUntil visits the messages up to the end of the first entry that reaches endLSN.
-func readUntil(reader *logreader.Reader, endLSN pg.LSN, visit func(entry.Message) error) error {
-	for reader.Header.EndLSN < endLSN || reader.IsInEntry() {
-		message, err := reader.Next()
-		if err == nil {
-			err = visit(message)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readVerdicts sets committedPrepares, and skips the tables whose definitions have changed.
-func (b *backlog) readVerdicts(ctx context.Context, publications []string) error {
-	stream, err := b.Relays.OpenLog(ctx, b.positionLSN)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	reader := logreader.New(stream.Receive)
-	if _, err := reader.Next(); err != nil {
-		return err
-	}
-	before, beforeErr := describeTargets(reader.State, publications)
+// readVerdicts sets committedPrepares, and skips the tables that the backlog changes other than by rows.
+func (b *backlog) readVerdicts(ctx context.Context) error {
 	b.startLSN = b.positionLSN
 	b.committedPrepares = map[pg.LSN]bool{}
-	err = readUntil(reader, b.endLSN, func(entry.Message) error {
-		if reader.Header.Kind == entry.CommitPrepared {
-			b.committedPrepares[reader.Header.PrepareLSN] = true
-			b.startLSN = min(b.startLSN, reader.Header.PrepareLSN)
+	return b.findDDL(ctx, relayset.LogRange{StartLSN: b.positionLSN, EndLSN: b.endLSN}, b.skipTable, func(header *entry.Header) {
+		if header.Kind == entry.CommitPrepared && header.PrepareLSN != 0 {
+			b.committedPrepares[header.PrepareLSN] = true
+			b.startLSN = min(b.startLSN, header.PrepareLSN)
 		}
-		return nil
 	})
-	after, afterErr := describeTargets(reader.State, publications)
-	for name := range b.tables {
-		if before[name] != after[name] {
-			b.skipTable(name, "its definition has changed since the subscriber's position")
-		}
-	}
-	return errors.Join(err, beforeErr, afterErr)
-}
-
-// describeTargets returns for each table of a slice a text that changes with its columns, filters or partitions.
-func describeTargets(state *schema.State, publications []string) (map[schema.TableName]string, error) {
-	targets, err := publication.ResolveSlice(state, publications)
-	descriptions := map[schema.TableName]string{}
-	for _, target := range targets {
-		var sourceOIDs []pg.OID
-		for _, source := range target.Sources {
-			sourceOIDs = append(sourceOIDs, source.Table.OID)
-		}
-		descriptions[target.Table.Name] = fmt.Sprint(target.Table.ID, target.CopyFilters, sourceOIDs)
-	}
-	return descriptions, err
 }
 
 func (b *backlog) skipTable(name schema.TableName, reason string) {
@@ -176,9 +123,9 @@ func (b *backlog) skipTable(name schema.TableName, reason string) {
 
 func (b *backlog) includesEntry(header *entry.Header) bool {
 	if header.Kind == entry.Prepare {
-		return b.committedPrepares[header.LSN] && b.snapshot.HasEnded(header.XID)
+		return b.committedPrepares[header.LSN] && b.snapshot.XIDs.HasEnded(header.XID)
 	}
-	return header.EndLSN > b.positionLSN && b.snapshot.HasEnded(header.XID)
+	return header.EndLSN > b.positionLSN && b.snapshot.XIDs.HasEnded(header.XID)
 }
 
 func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) error {
@@ -192,28 +139,9 @@ func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) er
 		return b.tables[source.Name].addRow(source, message.GetKind(), row, func() *store.Omission {
 			return &store.Omission{XID: reader.Header.XID, Digest: sha256.Sum256(message)}
 		})
-	case entry.MessageTruncate:
-		_, sources, err := reader.ParseTruncate(message)
-		if err != nil {
-			return err
-		}
-		for _, source := range sources {
-			b.skipTable(source.Name, "it has been truncated since the subscriber's position")
-		}
-	case entry.MessageCopyRequired:
-		required, err := entry.ParseCopyRequired(message)
-		b.skipTable(required.Table, "it awaits a copy")
-		return err
-	case entry.MessageFailure:
-		failure, err := entry.ParseFailure(message)
-		for name, table := range b.tables {
-			if failure.Table == 0 || failure.Table == table.table.OID {
-				b.skipTable(name, "one of its pending changes cannot be replicated")
-			}
-		}
-		return err
+	default:
+		return b.reportDDL(reader, message, b.skipTable)
 	}
-	return nil
 }
 
 // addRow records an UPDATE as the removal of one row and the addition of another.
@@ -296,12 +224,17 @@ func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
 	isFirst := !isKnown || !table.publisherSide.hasKey() && changed.restoration == nil
 	if isFirst && tuple.restoration != nil && b.size < maxRetainedValueSize {
 		changed.restoration = tuple.restoration
-		for _, value := range tuple.values {
-			if value != nil {
-				b.size += len(*value) + valueOverhead
-			}
-		}
+		b.size += estimateSize(tuple.values)
 	}
 	changed.netCount += tuple.count
 	table.rows[key] = changed
+}
+
+func estimateSize(values []*string) (size int) {
+	for _, value := range values {
+		if value != nil {
+			size += len(*value) + valueOverhead
+		}
+	}
+	return size
 }

@@ -23,6 +23,9 @@ func (r *Result) Format() string {
 	if r.UndecidedCount > 0 {
 		fmt.Fprintf(&text, ", except %d that changed too often to compare", r.UndecidedCount)
 	}
+	if r.KeptCount > 0 {
+		fmt.Fprintf(&text, ", and %d that only the subscriber keeps", r.KeptCount)
+	}
 	if r.Note != "" {
 		fmt.Fprintf(&text, " (%s)", r.Note)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
@@ -31,6 +32,7 @@ const (
 type historyMatch struct {
 	*candidate
 	isMatched, hasPartialTuple bool
+	currentValues              []*string // on the publisher; read for the first partial tuple
 }
 
 // history converts the logged versions of a table's rows to keys and hashes, on the publisher.
@@ -40,9 +42,9 @@ type history struct {
 	batches [tupleKindCount]tupleBatch
 }
 
-// tupleBatch holds the text of tuples, by column.
+// tupleBatch holds tuples whose keys and hashes the publisher has yet to compute.
 type tupleBatch struct {
-	values [][]*string
+	tuples []restoration
 	size   int
 }
 
@@ -83,16 +85,13 @@ func (h *history) readLog(ctx context.Context, startLSN pg.LSN) error {
 	if err := h.WaitForLSN(ctx, endLSN); err != nil { // fails instead of blocking if the relays are stalled
 		return err
 	}
-	stream, err := h.Relays.OpenLog(ctx, startLSN)
+	err = h.Relays.ReadLog(ctx, relayset.LogRange{StartLSN: startLSN, EndLSN: endLSN}, func(reader *logreader.Reader, message entry.Message) error {
+		return h.addMessage(ctx, reader, message)
+	})
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
-	reader := logreader.New(stream.Receive)
-	if err := readUntil(reader, endLSN, func(message entry.Message) error { return h.addMessage(ctx, reader, message) }); err != nil {
-		return err
-	}
-	return errors.Join(h.flushBatch(ctx, completeTuple), h.flushBatch(ctx, partialTuple), h.flushBatch(ctx, oldTuple))
+	return errors.Join(h.flushBatch(ctx, partialTuple), h.flushBatch(ctx, completeTuple), h.flushBatch(ctx, oldTuple))
 }
 
 func (h *history) isSource(table *schema.Table) bool {
@@ -156,36 +155,62 @@ func (h *history) addTuple(ctx context.Context, table *schema.Table, tuple entry
 	if len(unchangedIndexes) > 0 {
 		kind = max(kind, partialTuple)
 	}
+	return h.queueTuple(ctx, restoration{values: texts, unchangedIndexes: unchangedIndexes}, kind)
+}
+
+func (h *history) queueTuple(ctx context.Context, tuple restoration, kind tupleKind) error {
 	batch := &h.batches[kind]
-	if batch.values == nil {
-		batch.values = make([][]*string, len(texts))
-	}
-	for index, text := range texts {
-		batch.values[index] = append(batch.values[index], text)
-	}
-	batch.size += len(tuple)
-	if batch.size < maxBatchSize && len(batch.values[0]) < maxHistoryBatchRowCount {
+	batch.tuples = append(batch.tuples, tuple)
+	batch.size += estimateSize(tuple.values)
+	if batch.size < maxBatchSize && len(batch.tuples) < maxHistoryBatchRowCount {
 		return nil
 	}
 	return h.flushBatch(ctx, kind)
 }
 
 func (h *history) flushBatch(ctx context.Context, kind tupleKind) error {
-	values := h.batches[kind].values
-	if values == nil {
+	tuples := h.batches[kind].tuples
+	if tuples == nil {
 		return nil
 	}
 	h.batches[kind] = tupleBatch{}
-	return h.publisherSide.hashValues(ctx, values, func(logged row) {
+	rows := make([][]*string, len(tuples))
+	for index, tuple := range tuples {
+		rows[index] = tuple.values
+	}
+	var matches []*historyMatch // for each tuple
+	err := h.publisherSide.hashValues(ctx, transposeRows(rows), func(logged row) {
 		found := h.rows[logged.key]
-		if found == nil {
+		if matches = append(matches, found); found == nil {
 			return
 		}
-		found.hasPartialTuple = found.hasPartialTuple || kind == partialTuple
 		// With a row filter, any version may be one that is outside the slice.
 		permitsAbsence := kind == oldTuple || h.hasRowFilter
 		if (permitsAbsence && found.actual.count == 0) || (kind == completeTuple && found.actual.content == logged.content) {
 			found.isMatched = true
 		}
 	})
+	for index, found := range matches {
+		if err == nil && kind == partialTuple && found != nil && !found.isMatched {
+			err = h.completePartialTuple(ctx, found, &tuples[index])
+		}
+	}
+	return err
+}
+
+// completePartialTuple takes the values that the log omits from the publisher's current row. They may have changed
+// since, so the result can prove a match but no difference.
+func (h *history) completePartialTuple(ctx context.Context, found *historyMatch, tuple *restoration) error {
+	if !found.hasPartialTuple {
+		found.hasPartialTuple = true
+		current, err := h.readCurrentValues(ctx, []string{found.key})
+		if err != nil {
+			return err
+		}
+		found.currentValues = current[found.key]
+	}
+	if found.currentValues == nil {
+		return nil
+	}
+	return h.queueTuple(ctx, restoration{values: tuple.mergeValues(found.currentValues)}, completeTuple)
 }

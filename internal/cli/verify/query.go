@@ -36,6 +36,8 @@ type side struct {
 	columns     []published.Column
 	expressions []string // for each column, the value that is compared
 	keyIndexes  []int    // into columns
+	// keptCondition selects the rows that the other server need not have.
+	keptCondition string
 	// canCompareKeyValues is false without a key, and if its types differ, since a conversion may not be reversible.
 	canCompareKeyValues bool
 }
@@ -43,7 +45,7 @@ type side struct {
 func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (c *comparison, err error) {
 	c = &comparison{
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, result: result,
-		publisherSide: side{conn: s.publisher.Conn}, subscriberSide: side{conn: s.subscriber},
+		publisherSide: side{conn: s.publisher.Conn, keptCondition: "false"}, subscriberSide: side{conn: s.subscriber},
 	}
 	c.publisherSide.source, err = target.BuildSource(ctx, c.publisherSide.conn)
 	if err != nil {
@@ -62,6 +64,9 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriberSide.conn, oid, c.table)
 	if err != nil {
 		return nil, fmt.Errorf("subscriber: %w", err)
+	}
+	if c.subscriberSide.keptCondition, err = s.storeID.ReadKeptCondition(ctx, s.subscriber, oid, source); err != nil {
+		return nil, err
 	}
 	keys, err := s.publisher.ReadKeys(ctx, c.table)
 	for index, column := range c.publisherSide.columns {
@@ -118,7 +123,8 @@ func (s *side) buildQuery(xmin, text, source string) string {
 }
 
 func (s *side) buildScan() string {
-	return "SELECT * FROM (" + s.buildQuery("xmin", "''", s.source) + ") AS scanned (key) ORDER BY key"
+	text := "CASE WHEN " + s.keptCondition + " THEN '" + keptText + "' ELSE '' END"
+	return "SELECT * FROM (" + s.buildQuery("xmin", text, s.source) + ") AS scanned (key) ORDER BY key"
 }
 
 // buildLookup returns the text after FROM that selects at least the rows that have one of the keys. It
@@ -210,4 +216,23 @@ func splitRecord(literal string) (fields []*string) {
 		}
 	}
 	return fields
+}
+
+// readCurrentValues returns the publisher's rows that have the keys as texts, by key.
+func (c *comparison) readCurrentValues(ctx context.Context, keys []string) (map[string][]*string, error) {
+	var texts []string
+	for _, column := range c.publisherSide.columns {
+		texts = append(texts, fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", pg.QuoteIdentifier(column.Name)))
+	}
+	source, arguments := c.publisherSide.buildLookup(keys)
+	rows, _ := c.publisher.Conn.Query(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", c.publisherSide.buildKey(), strings.Join(texts, ", "), source), arguments...)
+	byKey := map[string][]*string{}
+	var key []byte
+	var values []*string
+	_, err := pgx.ForEachRow(rows, []any{&key, &values}, func() error {
+		byKey[string(key)] = values
+		values = nil
+		return nil
+	})
+	return byKey, err
 }

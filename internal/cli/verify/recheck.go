@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -89,6 +90,11 @@ func (c *comparison) runRound(ctx context.Context, pending []*candidate) ([]*can
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(pending, func(row *candidate) bool { return row.stableRoundCount > 0 }) {
+		if err := c.excludeInvisibleCommits(ctx); err != nil {
+			return nil, err
+		}
+	}
 	expected, err := c.publisherSide.readVersions(ctx, keys)
 	if err != nil {
 		return nil, err
@@ -101,6 +107,19 @@ func (c *comparison) runRound(ctx context.Context, pending []*candidate) ([]*can
 		}
 		return isEqual
 	}), nil
+}
+
+// excludeInvisibleCommits keeps a commit that only the subscriber shows from counting as a difference. Without
+// access to the change log, the rounds alone decide.
+func (c *comparison) excludeInvisibleCommits(ctx context.Context) error {
+	lsn, status, err := c.waitForRelay(ctx)
+	if err == nil {
+		_, err = c.waitForVisibility(ctx, &status.Relay, lsn)
+	}
+	if errors.Is(err, errInvisibleCommit) {
+		return err
+	}
+	return nil
 }
 
 // recordRound records the reads of one round, and reports whether they show the row to be equal.

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/pg"
 )
 
 const (
@@ -29,17 +29,33 @@ type tableRepair struct {
 	omissions []store.Omission
 }
 
-func (b *backlog) repairTables(ctx context.Context, id store.ID) error {
+// errRefused leaves one table unchanged. The others are still repaired.
+var errRefused = errors.New("not repaired")
+
+func (b *backlog) repairTables(ctx context.Context) error {
+	for _, target := range b.targets {
+		if !target.IsFullyPublished {
+			b.skipTable(target.Table.Name, "its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
+		}
+	}
 	return pgx.BeginFunc(ctx, b.subscriber, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, repairSettings); err != nil {
 			return err
 		}
-		return b.forEachTable(func(table *tableBacklog) error {
-			r := &tableRepair{tableBacklog: table}
-			if err := r.repairRows(ctx); err != nil {
+		return b.forEachTable(ctx, func(table *tableBacklog) error {
+			err := pgx.BeginFunc(ctx, tx, func(pgx.Tx) error {
+				r := &tableRepair{tableBacklog: table}
+				if err := r.repairRows(ctx); err != nil {
+					return err
+				}
+				return b.storeID.AddOmissions(ctx, b.subscriber, r.omissions, b.endLSN)
+			})
+			if errors.Is(err, errRefused) {
+				b.skipTable(table.table.Name, err.Error())
+			} else if err != nil {
 				return fmt.Errorf("%w; nothing was changed, and `pgfanout resync --table` copies the table instead", err)
 			}
-			return id.AddOmissions(ctx, b.subscriber, r.omissions, b.endLSN)
+			return nil
 		})
 	})
 }
@@ -48,6 +64,13 @@ func (b *backlog) repairTables(ctx context.Context, id store.ID) error {
 func (r *tableRepair) repairRows(ctx context.Context) error {
 	var surplus, different, missing []mismatch
 	err := r.findMismatches(ctx, func(found mismatch) error {
+		if found.isKept {
+			return fmt.Errorf("%w: a pending change needs the key %s of a row that is kept on purpose or that another subscription wrote; move or delete that row",
+				errRefused, r.publisher.DecodeText(found.key))
+		}
+		if found.expectedCount < 0 || found.expectedCount > 1 && r.publisherSide.hasKey() {
+			return fmt.Errorf("%w: its pending changes do not lead to the publisher's rows; `pgfanout resync --table` copies it", errRefused)
+		}
 		if found.actualCount > found.expectedCount {
 			surplus = append(surplus, found)
 		}
@@ -71,7 +94,33 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 	runBatches(surplus, r.deleteRows)
 	runBatches(different, r.updateRows)
 	runBatches(missing, r.insertRows)
-	return err
+	runBatches(slices.Concat(surplus, different, missing), r.checkRows)
+	if err != nil {
+		return err
+	}
+	return r.storeID.AcceptTable(ctx, r.subscriber, r.table.Name)
+}
+
+// isOmitted reports whether a missing row stays absent, because the applier omits its DELETE instead.
+func (m *mismatch) isOmitted() bool {
+	return m.actualCount < m.expectedCount && m.restoration != nil && m.restoration.omission != nil
+}
+
+// checkRows reads the corrected rows again, because a trigger or a conversion may have changed, moved or suppressed a write.
+func (r *tableRepair) checkRows(ctx context.Context, mismatches []mismatch) error {
+	keys := listMismatchKeys(mismatches)
+	current, publisherErr := r.publisherSide.readVersions(ctx, keys)
+	actual, subscriberErr := r.subscriberSide.readVersions(ctx, keys)
+	if err := errors.Join(publisherErr, subscriberErr); err != nil {
+		return err
+	}
+	for _, found := range mismatches {
+		isEqual := actual[found.key].count == found.expectedCount && (found.isChanged || actual[found.key].content == current[found.key].content)
+		if !isEqual && !found.isOmitted() {
+			return fmt.Errorf("%w: its rows still differ after they are written, as when a trigger on the subscriber changes them", errRefused)
+		}
+	}
+	return nil
 }
 
 // rowLocation identifies a row of a table or of one of its partitions.
@@ -92,25 +141,6 @@ func (r *tableRepair) locateRows(ctx context.Context, mismatches []mismatch) (ma
 		return nil
 	})
 	return locations, err
-}
-
-// readCurrentValues returns the publisher's rows of the mismatches as texts, by key.
-func (r *tableRepair) readCurrentValues(ctx context.Context, mismatches []mismatch) (map[string][]*string, error) {
-	var texts []string
-	for _, column := range r.publisherSide.columns {
-		texts = append(texts, fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", pg.QuoteIdentifier(column.Name)))
-	}
-	source, arguments := r.publisherSide.buildLookup(listMismatchKeys(mismatches))
-	rows, _ := r.publisher.Conn.Query(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", r.publisherSide.buildKey(), strings.Join(texts, ", "), source), arguments...)
-	byKey := map[string][]*string{}
-	var key []byte
-	var values []*string
-	_, err := pgx.ForEachRow(rows, []any{&key, &values}, func() error {
-		byKey[string(key)] = values
-		values = nil
-		return nil
-	})
-	return byKey, err
 }
 
 const locationCondition = " WHERE tableoid = $1 AND ctid = $2::text::tid"
@@ -137,7 +167,7 @@ func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) err
 	if err != nil {
 		return err
 	}
-	current, err := r.readCurrentValues(ctx, mismatches)
+	current, err := r.readCurrentValues(ctx, listMismatchKeys(mismatches))
 	if err != nil {
 		return err
 	}
@@ -159,7 +189,7 @@ func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) err
 }
 
 func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) error {
-	current, err := r.readCurrentValues(ctx, mismatches)
+	current, err := r.readCurrentValues(ctx, listMismatchKeys(mismatches))
 	if err != nil {
 		return err
 	}
@@ -171,12 +201,13 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 		r.table.Name.Quote(), strings.Join(r.subscriberSide.expressions, ", "), strings.Join(parameters, ", "))
 	batch := &pgx.Batch{}
 	for _, found := range mismatches {
-		if found.restoration != nil && found.restoration.omission != nil {
+		if found.isOmitted() {
 			r.omissions = append(r.omissions, *found.restoration.omission)
 			continue
 		}
 		arguments := []any{found.expectedCount - found.actualCount}
-		for _, value := range r.selectValues(found, current[found.key]) {
+		// A change in the backlog overwrites any value that differs from the one at the position.
+		for _, value := range found.restoration.mergeValues(current[found.key]) {
 			arguments = append(arguments, value)
 		}
 		if len(arguments) == 1 {
@@ -185,19 +216,6 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 		batch.Queue(sql, arguments...)
 	}
 	return r.subscriber.SendBatch(ctx, batch).Close()
-}
-
-// selectValues returns the values of a missing row, or nil if they are unknown. Any value that differs from
-// the one at the position is overwritten by a change in the backlog.
-func (r *tableRepair) selectValues(found mismatch, current []*string) []*string {
-	if found.restoration == nil || len(found.restoration.unchangedIndexes) > 0 && current == nil {
-		return current
-	}
-	values := slices.Clone(found.restoration.values)
-	for _, index := range found.restoration.unchangedIndexes {
-		values[index] = current[index]
-	}
-	return values
 }
 
 // truncatingTypePattern matches the types to which an explicit cast truncates, where an assignment fails.

@@ -22,6 +22,14 @@ type version struct {
 	text    string // of one of the rows
 }
 
+// keptText is the text that a scan returns for a row that satisfies side.keptCondition.
+const keptText = "kept"
+
+// hasKeptRows reports whether a scanned version has rows beyond expectedCount that the subscriber may keep.
+func (v version) hasKeptRows(expectedCount int) bool {
+	return v.text == keptText && v.count > expectedCount
+}
+
 // row is a result row of side.buildQuery.
 type row struct {
 	key string

@@ -1,26 +1,19 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
-	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
-	"pgfanout/internal/protocol"
-)
-
-const (
-	relayPollInterval = 20 * time.Millisecond
-	relayTimeout      = 30 * time.Second
+	"pgfanout/internal/publisher"
 )
 
 // Outcome is the result of a comparison at the subscriber's position.
@@ -38,45 +31,82 @@ func (o *Outcome) IsConclusive() bool {
 // CompareStopped compares a subscriber with the state that the publisher had at the subscriber's position.
 // The applier is fenced meanwhile.
 func CompareStopped(ctx context.Context, options Options) (*Outcome, error) {
-	return compareAtPosition(ctx, options, false)
+	return runFenced(ctx, options, (*backlog).compareTables)
 }
 
 // Repair is CompareStopped that also corrects the rows that differ, in one transaction.
 func Repair(ctx context.Context, options Options) (*Outcome, error) {
-	return compareAtPosition(ctx, options, true)
+	return runFenced(ctx, options, (*backlog).repairTables)
 }
 
-func compareAtPosition(ctx context.Context, options Options, shouldRepair bool) (*Outcome, error) {
+// CompareAt is CompareStopped for a position that is not yet stored. Nothing may write the subscriber's tables meanwhile.
+func CompareAt(ctx context.Context, options Options, state *store.State) (outcome *Outcome, err error) {
+	err = retryOutdated(ctx, func() (err error) {
+		outcome, err = runAtPosition(ctx, options, state, (*backlog).compareTables)
+		return err
+	})
+	return outcome, err
+}
+
+// backlogOperation compares or repairs the tables.
+type backlogOperation func(*backlog, context.Context) error
+
+func runFenced(ctx context.Context, options Options, operation backlogOperation) (outcome *Outcome, err error) {
+	err = retryOutdated(ctx, func() error {
+		maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
+		if err != nil {
+			return err
+		}
+		defer maintenance.Close()
+		if err = maintenance.RequireExactPosition(ctx); errors.Is(err, apply.ErrPendingSkip) {
+			return outdatedError{err}
+		} else if err != nil {
+			return err
+		}
+		outcome, err = runAtPosition(ctx, options, maintenance.State, operation)
+		return err
+	})
+	return outcome, err
+}
+
+func runAtPosition(ctx context.Context, options Options, state *store.State, operation backlogOperation) (*Outcome, error) {
 	s, err := openSession(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	defer s.close()
-	maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
+	_, status, err := s.waitForRelay(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer maintenance.Close()
-	if maintenance.State.Generation == 0 {
-		return nil, errors.New("the subscription has not finished its initial copy")
+	if err := s.checkSlot(status, state); err != nil {
+		return nil, err
 	}
-	b := &backlog{session: s, positionLSN: maintenance.State.Position.LSN, tables: map[schema.TableName]*tableBacklog{}}
+	if hasWaited, err := s.waitForVisibility(ctx, &status.Relay, state.Position.LSN); err != nil {
+		return nil, err
+	} else if hasWaited { // the session's targets may lack that commit's DDL
+		return nil, outdatedError{errInvisibleCommit}
+	}
+	exporter, err := pgx.ConnectConfig(ctx, s.publisher.Conn.Config())
+	if err != nil {
+		return nil, err
+	}
+	defer sqlconn.Close(exporter)
+	b := &backlog{session: s, positionLSN: state.Position.LSN, tables: map[schema.TableName]*tableBacklog{}}
 	outcome := &Outcome{LSN: b.positionLSN, Results: b.addTables(ctx)}
-	for _, pending := range maintenance.State.CopyTables {
+	for _, pending := range state.CopyTables {
 		b.skipTable(pending.Table, "it awaits a copy")
 	}
-	if err := b.takeSnapshot(ctx); err != nil {
+	if b.snapshot, err = publisher.ExportSnapshot(ctx, exporter); err != nil {
 		return nil, err
+	}
+	if b.endLSN, _, err = s.waitForRelay(ctx); err != nil {
+		return nil, s.classifyError(err)
 	}
 	if err := b.readChanges(ctx); err != nil {
 		return nil, fmt.Errorf("read the subscriber's pending changes: %w", err)
 	}
-	if shouldRepair {
-		return outcome, b.repairTables(ctx, maintenance.Store.ID)
-	}
-	return outcome, b.forEachTable(func(table *tableBacklog) error {
-		return table.findMismatches(ctx, func(mismatch) error { return nil })
-	})
+	return outcome, s.classifyError(operation(b, ctx))
 }
 
 // addTables returns a result for each target. A table or column that the subscriber lacks may be the very
@@ -100,121 +130,44 @@ func (b *backlog) addTables(ctx context.Context) (results []*Result) {
 	return results
 }
 
-func (b *backlog) forEachTable(visit func(*tableBacklog) error) error {
+func (b *backlog) compareTables(ctx context.Context) error {
+	return b.forEachTable(ctx, func(table *tableBacklog) error {
+		return table.findMismatches(ctx, func(mismatch) error { return nil })
+	})
+}
+
+// forEachTable calls visit with the publisher's connection in the backlog's snapshot. It fails if DDL may have
+// changed what that snapshot shows.
+func (b *backlog) forEachTable(ctx context.Context, visit func(*tableBacklog) error) error {
 	for _, target := range b.targets {
-		if table := b.tables[target.Table.Name]; table != nil {
-			if err := visit(table); err != nil {
-				return fmt.Errorf("table %s: %w", table.result.Table, err)
-			}
+		table := b.tables[target.Table.Name]
+		if table == nil {
+			continue
+		}
+		scan := publisher.Scan{Table: target.Table, IsPartitioned: target.IsPartitioned, LeafOIDs: target.GetSourceOIDs()}
+		if err := b.visitTable(ctx, scan, table, visit); err != nil {
+			return fmt.Errorf("table %s: %w", table.result.Table, err)
 		}
 	}
-	return nil
+	return b.requireNoLaterDDL(ctx)
 }
 
-// takeSnapshot starts the publisher's transaction, and waits until a relay has all commits that it sees.
-func (b *backlog) takeSnapshot(ctx context.Context) error {
-	results, err := b.publisher.Conn.PgConn().Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_current_snapshot()").ReadAll()
-	if err != nil {
+// visitTable uses a transaction for each table, so that the publisher's tables are locked one at a time.
+func (b *backlog) visitTable(ctx context.Context, scan publisher.Scan, table *tableBacklog, visit func(*tableBacklog) error) error {
+	conn := b.publisher.Conn
+	if _, err := conn.Exec(ctx, "SET lock_timeout = '5s'"); err != nil { // the applier waits meanwhile
 		return err
 	}
-	b.snapshot, err = pg.ParseSnapshot(string(results[1].Rows[0][0]))
-	if err != nil {
+	err := publisher.ImportSnapshot(ctx, conn, b.snapshot.Name, scan)
+	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		b.skipTable(table.table.Name, "it is locked on the publisher")
+	} else if err != nil {
+		return outdatedError{err}
+	} else if err := publisher.RequireAttached(ctx, conn, scan.LeafOIDs); err != nil {
+		b.skipTable(table.table.Name, err.Error())
+	} else if err := visit(table); err != nil {
 		return err
 	}
-	conn, err := published.Connect(ctx, b.Config)
-	if err != nil {
-		return err
-	}
-	defer sqlconn.Close(conn)
-	b.endLSN, err = published.ReadCurrentLSN(ctx, conn)
-	if err != nil {
-		return err
-	}
-	return b.waitForRelay(ctx)
-}
-
-// waitForRelay refuses a lost slot, whose position may belong to another history.
-func (b *backlog) waitForRelay(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
-	defer cancel()
-	isLost := func(slot protocol.SlotStatus) bool {
-		return slot.Name == b.Subscription.Name && slot.State == protocol.StateLost
-	}
-	for {
-		statuses, errs := b.Relays.GetStatuses(ctx)
-		for _, status := range statuses {
-			if status != nil && slices.ContainsFunc(status.Slots, isLost) {
-				return fmt.Errorf("the slot is lost; run `pgfanout resync %s`", b.Subscription.Name)
-			} else if status != nil && status.Relay.EndLSN >= b.endLSN {
-				return nil
-			}
-		}
-		if !slices.Contains(errs, nil) || task.Sleep(ctx, relayPollInterval) != nil {
-			return errors.Join(fmt.Errorf("no relay has reached the publisher's position %s", b.endLSN), errors.Join(errs...))
-		}
-	}
-}
-
-// mismatch is a key whose rows differ at the subscriber's position.
-type mismatch struct {
-	key                        string
-	expectedCount, actualCount int
-	isChanged                  bool // by the backlog, so that the publisher's current values do not apply
-	restoration                *restoration
-}
-
-// findMismatches completes the table's result. If the backlog changes a row that has a key, its values at
-// the position are unknown, so only its existence is compared.
-func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) error) error {
-	t.result.IsBehind = len(t.rows) > 0
-	var printed []mismatch
-	compareRows := func(key string, current, actual version) error {
-		changed, isChanged := t.rows[key]
-		delete(t.rows, key)
-		found := mismatch{key, current.count - changed.netCount, actual.count, isChanged, changed.restoration}
-		if isChanged && found.expectedCount == actual.count || !isChanged && current.content == actual.content {
-			return nil
-		}
-		if len(printed) < t.MaxDifferences {
-			printed = append(printed, found)
-		} else {
-			t.result.DifferenceCount++
-		}
-		return visit(found)
-	}
-	if err := t.mergeRows(ctx, compareRows); err != nil {
-		return err
-	}
-	for _, key := range slices.Sorted(maps.Keys(t.rows)) {
-		if err := compareRows(key, version{}, version{}); err != nil {
-			return err
-		}
-	}
-	return t.addMismatches(ctx, printed)
-}
-
-func listMismatchKeys(mismatches []mismatch) []string {
-	keys := make([]string, len(mismatches))
-	for index, found := range mismatches {
-		keys[index] = found.key
-	}
-	return keys
-}
-
-func (t *tableBacklog) addMismatches(ctx context.Context, mismatches []mismatch) error {
-	if len(mismatches) == 0 {
-		return nil
-	}
-	keys := listMismatchKeys(mismatches)
-	current, publisherErr := t.publisherSide.readVersions(ctx, keys)
-	actual, subscriberErr := t.subscriberSide.readVersions(ctx, keys)
-	for _, found := range mismatches {
-		row := &candidate{key: found.key, actual: actual[found.key]}
-		row.expected.count = found.expectedCount
-		if found.expectedCount > 0 {
-			row.expected.text = cmp.Or(current[found.key].text, "(deleted later)")
-		}
-		t.addDifference(row)
-	}
-	return errors.Join(publisherErr, subscriberErr)
+	_, err = conn.Exec(ctx, "ROLLBACK")
+	return err
 }

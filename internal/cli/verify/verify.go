@@ -1,5 +1,5 @@
 // Package verify compares a subscriber's tables with their slice on the publisher, while both are
-// being written. It takes no row lock and stops nothing.
+// being written. It takes no row lock, and repeats a table instead of delaying DDL on the publisher (guard.go).
 //
 // No two snapshots of different servers correspond, so a comparison has three stages:
 //
@@ -16,20 +16,25 @@
 //
 // A stopped subscriber cannot catch up, so it is compared with one snapshot of the publisher minus the
 // commits that the subscriber lacks, which come from the change log (stopped.go, backlog.go). repair.go
-// corrects what that comparison finds.
+// corrects what that comparison finds. Only row changes can be subtracted, so a table with any other pending
+// change is skipped (ddl.go).
 package verify
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 )
 
@@ -69,10 +74,12 @@ type Result struct {
 	DifferenceCount int64        `json:"difference_count"`
 	Differences     []Difference `json:"differences"` // the first Options.MaxDifferences
 	// UndecidedCount counts the hot rows that no stage decided.
-	UndecidedCount int64  `json:"undecided_count"`
-	IsSkipped      bool   `json:"skipped"`
-	IsBehind       bool   `json:"behind"` // a stopped subscriber has pending changes for the table
-	Note           string `json:"note"`   // why the table was skipped, or rows are undecided
+	UndecidedCount int64 `json:"undecided_count"`
+	// KeptCount counts the rows that only the subscriber has by design, such as those of removed partitions.
+	KeptCount int64  `json:"kept_count"`
+	IsSkipped bool   `json:"skipped"`
+	IsBehind  bool   `json:"behind"` // a stopped subscriber has pending changes for the table
+	Note      string `json:"note"`   // why the table was skipped, or rows are undecided
 }
 
 // Options describes the comparison of one subscription.
@@ -92,6 +99,9 @@ type session struct {
 	publisher  *published.Publisher
 	subscriber *pgx.Conn
 	targets    []publication.Table
+	storeID    store.ID
+	stopGuard  func()
+	visibleLSN pg.LSN // the commits up to here are visible on the publisher
 }
 
 func openSession(ctx context.Context, options Options) (*session, error) {
@@ -105,26 +115,52 @@ func openSession(ctx context.Context, options Options) (*session, error) {
 		return nil, err
 	}
 	s := &session{Options: options, publisher: publisher, subscriber: subscriber}
-	s.targets, err = s.selectTargets()
-	for _, conn := range []*pgx.Conn{publisher.Conn, subscriber} {
-		if err == nil {
-			_, err = conn.Exec(ctx, sessionSettings)
-		}
-	}
-	if err != nil {
+	if err := s.initialize(ctx); err != nil {
 		s.close()
 		return nil, err
 	}
 	return s, nil
 }
 
+func (s *session) initialize(ctx context.Context) (err error) {
+	if s.targets, err = s.selectTargets(); err != nil {
+		return err
+	}
+	for _, conn := range []*pgx.Conn{s.publisher.Conn, s.subscriber} {
+		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
+			return err
+		}
+	}
+	if found, err := store.Inspect(ctx, s.subscriber, s.Subscription.Name); err != nil {
+		return err
+	} else if found != nil {
+		s.storeID = found.ID
+	}
+	s.stopGuard, err = guardLocks(ctx, s.publisher.Conn)
+	return err
+}
+
 func (s *session) close() {
+	if s.stopGuard != nil {
+		s.stopGuard()
+	}
 	sqlconn.Close(s.publisher.Conn)
 	sqlconn.Close(s.subscriber)
 }
 
 // Run compares the tables of a subscription whose applier runs, and calls report after each.
 func Run(ctx context.Context, options Options, report func(*Result) error) error {
+	reported := map[schema.TableName]bool{}
+	for {
+		reportedCount := len(reported)
+		err := retryOutdated(ctx, func() error { return compareRemainingTables(ctx, options, reported, report) })
+		if _, isOutdated := errors.AsType[outdatedError](err); !isOutdated || len(reported) == reportedCount {
+			return err
+		}
+	}
+}
+
+func compareRemainingTables(ctx context.Context, options Options, reported map[schema.TableName]bool, report func(*Result) error) error {
 	s, err := openSession(ctx, options)
 	if err != nil {
 		return err
@@ -134,18 +170,36 @@ func Run(ctx context.Context, options Options, report func(*Result) error) error
 	if err := s.waitForSubscriber(ctx); err != nil {
 		return err
 	}
-	for index := range s.targets {
-		result := s.newResult(&s.targets[index])
+	for _, target := range slices.DeleteFunc(s.targets, func(target publication.Table) bool { return reported[target.Table.Name] }) {
+		result := s.newResult(&target)
 		if !result.IsSkipped {
-			if err := s.compareTable(ctx, &s.targets[index], result); err != nil {
-				return fmt.Errorf("table %s: %w", result.Table, err)
+			err := s.compareTable(ctx, &target, result)
+			if (err != nil || result.DifferenceCount+result.UndecidedCount > 0) && s.isOutdated(ctx, &target) {
+				err = outdatedError{errors.New("it was altered during the comparison")}
+			}
+			if err != nil {
+				return s.classifyError(fmt.Errorf("table %s: %w", result.Table, err))
 			}
 		}
+		reported[target.Table.Name] = true
 		if err := report(result); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isOutdated reports whether the publisher is known to have altered target since the session began.
+func (s *session) isOutdated(ctx context.Context, target *publication.Table) bool {
+	current, err := published.OpenPublisher(ctx, s.Config)
+	if err != nil {
+		return false
+	}
+	defer current.Close(ctx)
+	targets, err := current.ResolveTargets(s.Subscription)
+	return err == nil && !slices.ContainsFunc(targets, func(other publication.Table) bool {
+		return describeTarget(&other) == describeTarget(target) && slices.Equal(other.CopyFilters, target.CopyFilters)
+	})
 }
 
 func (s *session) newResult(target *publication.Table) *Result {
@@ -186,6 +240,10 @@ func (s *session) compareTable(ctx context.Context, target *publication.Table, r
 	defer candidates.close()
 	err = c.mergeRows(ctx, func(key string, expected, actual version) error {
 		if expected.content == actual.content {
+			return nil
+		}
+		if actual.hasKeptRows(expected.count) {
+			result.KeptCount += int64(actual.count - expected.count)
 			return nil
 		}
 		return candidates.add(key)

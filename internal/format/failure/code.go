@@ -54,5 +54,6 @@ const (
 	CodeSubscriberSchema    Code = "subscriber_schema"
 	CodeSubscriberPrivilege Code = "subscriber_privilege"
 	CodeLockWait            Code = "lock_wait"
+	CodePromoted            Code = "promoted"
 	CodeConnectionPool      Code = "connection_pool"
 )

@@ -55,6 +55,7 @@ var remedies = map[Code]remedy{
 	CodeFormatMismatch:     {advice: "run the same release of pgfanout everywhere, and none older than one that ran before"},
 
 	CodeReplicationCycle:    {advice: "remove the table from one publication of the cycle, or drop one of its subscriptions"},
+	CodePromoted:            {advice: "stop its applier and remove its [[subscription]] table, after `pgfanout drop` if it still has a slot"},
 	CodeConflict:            {command: commandSkip},
 	CodeLockWait:            {advice: "end that transaction (see pg_stat_activity and pg_prepared_xacts)"},
 	CodeConnectionPool:      {advice: "use pool_mode = session with at least 6 free connections in the pool, or connect directly"},

@@ -65,8 +65,8 @@ func TestPositionIsTheLaterOfSlotAndOrigin(t *testing.T) {
 	slotLSN := pgserver.MustQueryValue[string](t, publisherConn, "SELECT confirmed_flush_lsn::text FROM pg_replication_slots")
 	for originLSN, expected := range map[string]string{"0/10": slotLSN, "5/10": "5/10"} {
 		pgserver.MustExec(t, subscriberConn, "SELECT pg_replication_origin_advance('pg_' || $1::oid, $2::text::pg_lsn)", subscription.OID, originLSN)
-		if actual, err := subscription.ReadPosition(ctx, subscriberConn, publisherConn); err != nil || actual.String() != expected {
-			t.Errorf("origin at %s: expected %s, actual %s, error %v", originLSN, expected, actual, err)
+		if actual, err := subscription.ReadPosition(ctx, subscriberConn, publisherConn); err != nil || actual.GetLSN().String() != expected {
+			t.Errorf("origin at %s: expected %s, actual %s, error %v", originLSN, expected, actual.GetLSN(), err)
 		}
 	}
 	if _, err := subscription.ReadPosition(ctx, subscriberConn, subscriberConn); err == nil || !strings.Contains(err.Error(), "has no slot") {

@@ -21,6 +21,9 @@ const workerPollInterval = 10 * time.Millisecond
 // ErrNoSubscription reports that a database has no built-in subscription of some name.
 var ErrNoSubscription = errors.New("the subscriber's database has no built-in subscription")
 
+// ErrNoSlot reports that the publisher lacks the slot of a subscription.
+var ErrNoSlot = errors.New("the publisher's database has no slot")
+
 // Subscription is a row of pg_subscription. Its methods take a connection to the subscriber.
 type Subscription struct {
 	OID          pg.OID
@@ -28,11 +31,20 @@ type Subscription struct {
 	SlotName     string // empty if it has none
 	Publications []string
 	IsEnabled    bool
+	// OmitsForeignChanges is true for origin = none, which omits the changes that the publisher received by replication.
+	OmitsForeignChanges bool
+	HasPendingSkip      bool
+	// IsOwned and CanReadPosition tell whether the connection's role may call StopWorkers and ReadPosition.
+	IsOwned, CanReadPosition bool
 }
 
 // ReadSubscription returns the subscription of the given name.
 func ReadSubscription(ctx context.Context, conn *pgx.Conn, name string) (*Subscription, error) {
-	rows, _ := conn.Query(ctx, "SELECT oid, subname, coalesce(subslotname, ''), subpublications, subenabled FROM "+subscriptionsSQL+" AND subname = $1", name)
+	// In version 15, which lacks the column, suborigin refers to the outer query.
+	rows, _ := conn.Query(ctx, `SELECT found.* FROM (SELECT 'any' AS suborigin) defaults, LATERAL (
+		SELECT oid, subname, coalesce(subslotname, ''), subpublications, subenabled, lower(suborigin) <> 'any', subskiplsn <> '0/0',
+			pg_has_role(subowner, 'USAGE'), has_function_privilege('pg_replication_origin_progress(text, bool)', 'EXECUTE')
+		FROM `+subscriptionsSQL+" AND subname = $1) found", name)
 	subscription, err := pgx.CollectOneRow(rows, pgx.RowToAddrOfStructByPos[Subscription])
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, fmt.Errorf("%w named %q", ErrNoSubscription, name)
@@ -54,25 +66,34 @@ func (s *Subscription) ListTables(ctx context.Context, conn *pgx.Conn) (map[sche
 	return tables, err
 }
 
-// ReadPosition returns the LSN after which the subscription would continue, and makes the transactions up
-// to it durable. As in the server, that is the later of the origin's progress and the slot's confirmed
-// position, which also passes the transactions outside the publications. Both can still precede the end of
-// a table's initial copy, which the worker has passed if the table is ready.
-func (s *Subscription) ReadPosition(ctx context.Context, conn, publisherConn *pgx.Conn) (pg.LSN, error) {
-	var text string
-	err := publisherConn.QueryRow(ctx, "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database()",
-		s.SlotName).Scan(&text)
+// Position is the state of a subscription and of the publisher's slot that has its slot name.
+type Position struct {
+	// AppliedLSN is what the subscriber itself has recorded: the later of the origin's progress and the ends of
+	// the tables' initial copies, which the worker has passed if the tables are ready.
+	AppliedLSN pg.LSN
+	// ConfirmedLSN is the slot's. It also passes the transactions outside the publications, but any subscriber
+	// that uses the slot advances it.
+	ConfirmedLSN pg.LSN
+	IsStreaming  bool // the subscription's worker has received a message
+	IsSlotActive bool
+}
+
+// GetLSN returns the LSN after which the subscription would continue.
+func (p Position) GetLSN() pg.LSN { return max(p.AppliedLSN, p.ConfirmedLSN) }
+
+// ReadPosition returns the subscription's position, and makes the transactions up to it durable.
+func (s *Subscription) ReadPosition(ctx context.Context, conn, publisherConn *pgx.Conn) (position Position, err error) {
+	err = publisherConn.QueryRow(ctx, "SELECT (confirmed_flush_lsn - '0/0')::int8, active FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database()",
+		s.SlotName).Scan(&position.ConfirmedLSN, &position.IsSlotActive)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return 0, fmt.Errorf("the publisher's database has no slot %q, so built-in subscription %q does not replicate it", s.SlotName, s.Name)
+		return position, fmt.Errorf("%w %q, so built-in subscription %q does not replicate it", ErrNoSlot, s.SlotName, s.Name)
 	} else if err != nil {
-		return 0, err
+		return position, err
 	}
-	err = conn.QueryRow(ctx, `SELECT greatest(pg_replication_origin_progress('pg_' || $1::oid, true), $2::text::pg_lsn, max(srsublsn))::text
-		FROM pg_subscription_rel WHERE srsubid = $1 AND srsubstate = 'r'`, s.OID, text).Scan(&text)
-	if err != nil {
-		return 0, err
-	}
-	return pg.ParseLSN(text)
+	err = conn.QueryRow(ctx, `SELECT (greatest(pg_replication_origin_progress('pg_' || $1::oid, true), max(srsublsn), '0/0') - '0/0')::int8,
+			EXISTS (SELECT FROM pg_stat_subscription WHERE subid = $1 AND relid IS NULL AND received_lsn IS NOT NULL)
+		FROM pg_subscription_rel WHERE srsubid = $1 AND srsubstate = 'r'`, s.OID).Scan(&position.AppliedLSN, &position.IsStreaming)
+	return position, err
 }
 
 // GetGIDPrefix returns what precedes the publisher's XID in the GIDs that the subscription prepares.
@@ -101,9 +122,14 @@ func (s *Subscription) RestoreWorkers(ctx context.Context, conn *pgx.Conn) error
 	return err
 }
 
-// DropWithSlot drops the subscription, and through it its slot on the publisher. Its prepared
-// transactions remain.
-func (s *Subscription) DropWithSlot(ctx context.Context, conn *pgx.Conn) error {
+// DetachSlot makes Drop keep the slot.
+func (s *Subscription) DetachSlot(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "ALTER SUBSCRIPTION "+pg.QuoteIdentifier(s.Name)+" SET (slot_name = NONE)")
+	return err
+}
+
+// Drop drops the subscription, and through it its slot on the publisher. Its prepared transactions remain.
+func (s *Subscription) Drop(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, "DROP SUBSCRIPTION "+pg.QuoteIdentifier(s.Name))
 	return err
 }

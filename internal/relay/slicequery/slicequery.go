@@ -66,8 +66,8 @@ func querySequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]prot
 			return err
 		}
 		rows, _ := tx.Query(ctx, `SELECT t.name, a.attname, CASE WHEN is_readable THEN pg_sequence_last_value(s.seqrelid) END, is_readable
-			FROM `+tablesSQL+` JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum = ANY (t.column_numbers)
-			`+sqlconn.SequenceJoinSQL+`, has_sequence_privilege(s.seqrelid, 'SELECT, USAGE') is_readable`, tables)
+			FROM `+tablesSQL+` `+sqlconn.SequenceJoinSQL+`, has_sequence_privilege(s.seqrelid, 'SELECT, USAGE') is_readable
+			WHERE a.attnum = ANY (t.column_numbers)`, tables)
 		values, err = pgx.CollectRows(rows, pgx.RowToStructByPos[protocol.SequenceValue])
 		return err
 	})

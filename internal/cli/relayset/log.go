@@ -1,0 +1,145 @@
+package relayset
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/logreader"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+)
+
+// LogRange selects the entries that end after StartLSN, up to the first that reaches EndLSN.
+type LogRange struct{ StartLSN, EndLSN pg.LSN }
+
+// Visitor receives a message with the reader that can interpret it.
+type Visitor func(*logreader.Reader, entry.Message) error
+
+// States holds the publisher's schema at both ends of a LogRange.
+type States struct{ Start, End *schema.State }
+
+var errEndOfRange = errors.New("end of the log range")
+
+// openRange uses a relay that has the whole range, because another one may never receive its end. The reader
+// has consumed the message with the state at the start.
+func (s *Set) openRange(ctx context.Context, selected LogRange) (stream *protocol.Stream, reader *logreader.Reader, err error) {
+	err = s.CallAny(func(client *protocol.Client) error {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if status.Relay.EndLSN < selected.EndLSN {
+			return fmt.Errorf("the change log of relay %s ends at %s, before %s", status.Relay.Name, status.Relay.EndLSN, selected.EndLSN)
+		}
+		stream, err = client.OpenLog(ctx, selected.StartLSN)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	reader = logreader.New(stream.Receive)
+	if _, err := reader.Next(); err != nil {
+		stream.Close()
+		return nil, nil, err
+	}
+	return stream, reader, nil
+}
+
+func (r LogRange) readMessage(reader *logreader.Reader) (entry.Message, error) {
+	if max(r.StartLSN, reader.Header.EndLSN) >= r.EndLSN && !reader.IsInEntry() {
+		return nil, errEndOfRange
+	}
+	return reader.Next()
+}
+
+// ReadLog visits every message of a range. It needs the operator's credential.
+func (s *Set) ReadLog(ctx context.Context, selected LogRange, visit Visitor) error {
+	stream, reader, err := s.openRange(ctx, selected)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return visitMessages(reader, selected.readMessage, visit)
+}
+
+// ReadSlice is ReadLog for the messages that an applier of the publications, named in UTF-8, would receive.
+func (s *Set) ReadSlice(ctx context.Context, publications []string, selected LogRange, visit Visitor) (States, error) {
+	stream, source, err := s.openRange(ctx, selected)
+	if err != nil {
+		return States{}, err
+	}
+	defer stream.Close()
+	states := States{Start: source.State}
+	names, err := publication.EncodeNames(source.State, publications)
+	if err != nil {
+		return states, err
+	}
+	filter := publication.NewFilter(names, source.State, nil)
+	var output []byte
+	reader := logreader.New(func() ([]byte, error) {
+		message, err := selected.readMessage(source)
+		if err == nil {
+			output, err = filter.Process(output[:0], message)
+		}
+		return output, err
+	})
+	err = visitMessages(reader, (*logreader.Reader).Next, visit)
+	states.End = source.State
+	return states, err
+}
+
+func visitMessages(reader *logreader.Reader, readMessage func(*logreader.Reader) (entry.Message, error), visit Visitor) error {
+	for {
+		message, err := readMessage(reader)
+		if errors.Is(err, errEndOfRange) {
+			return nil
+		}
+		if err == nil {
+			err = visit(reader, message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Activity summarizes the transactions of one slice in a LogRange.
+type Activity struct {
+	// LastCommitLSN is the end of the last commit, or 0.
+	LastCommitLSN pg.LSN
+	// HasUnknownCommit tells that a transaction commits that was prepared before the range, and so may be in the slice.
+	HasUnknownCommit bool
+	// InDoubtGIDs holds the transactions that are prepared without a verdict, by prepare LSN.
+	InDoubtGIDs map[pg.LSN]string
+}
+
+// ReadActivity returns the activity of the publications' slice.
+func (s *Set) ReadActivity(ctx context.Context, publications []string, selected LogRange) (Activity, error) {
+	activity := Activity{InDoubtGIDs: map[pg.LSN]string{}}
+	_, err := s.ReadSlice(ctx, publications, selected, func(reader *logreader.Reader, message entry.Message) error {
+		header := &reader.Header
+		if message.GetKind() != entry.MessageBegin || header.EndLSN > selected.EndLSN {
+			return nil
+		}
+		switch header.Kind {
+		case entry.Commit:
+			activity.LastCommitLSN = header.EndLSN
+		case entry.Prepare:
+			activity.InDoubtGIDs[header.LSN] = header.GID
+		case entry.CommitPrepared, entry.RollbackPrepared:
+			if _, isInSlice := activity.InDoubtGIDs[header.PrepareLSN]; isInSlice && header.Kind == entry.CommitPrepared {
+				activity.LastCommitLSN = header.EndLSN
+			}
+			if header.Kind == entry.CommitPrepared && header.PrepareLSN < selected.StartLSN {
+				activity.HasUnknownCommit = true
+			}
+			delete(activity.InDoubtGIDs, header.PrepareLSN)
+		}
+		return nil
+	})
+	return activity, err
+}

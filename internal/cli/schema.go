@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/schemadiff"
+	"pgfanout/internal/cli/status"
+	"pgfanout/internal/config"
+)
+
+func compareSchema(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (*schemadiff.Result, error) {
+	publisher, err := published.OpenPublisher(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer publisher.Close(ctx)
+	subscriber, err := publisher.ConnectSubscriber(ctx, subscription)
+	if err != nil {
+		return nil, err
+	}
+	defer sqlconn.Close(subscriber)
+	return schemadiff.Compare(ctx, publisher, subscriber, subscription)
+}
+
+// verifySchemas prints an SQL script for each subscription.
+func (a *application) verifySchemas(ctx context.Context, cfg *config.Config, subscriptions []*config.Subscription, options verifyOptions) error {
+	differenceCount := 0
+	for _, subscription := range subscriptions {
+		if err := cfg.RequireSubscriberDSN(subscription); err != nil {
+			return err
+		}
+		waitForPendingDDL(ctx, cfg, subscription, options)
+		result, err := compareSchema(ctx, cfg, subscription)
+		if err == nil {
+			err = a.printSchemaDifferences(subscription.Name, result.Differences, options.isJSON)
+		}
+		if err != nil {
+			return fmt.Errorf("verify %s: %w", subscription.Name, err)
+		}
+		differenceCount += len(result.Differences)
+	}
+	if differenceCount > 0 {
+		// As a comment, the message leaves the script valid even if standard error is part of it.
+		_, _ = fmt.Fprintf(a.stderr, "-- schema differences: %d; run the printed SQL on the subscriber\n", differenceCount)
+		return &exitError{code: exitFindings}
+	}
+	return nil
+}
+
+// waitForPendingDDL lets a healthy subscription catch up. Any other is compared as it is.
+func waitForPendingDDL(ctx context.Context, cfg *config.Config, subscription *config.Subscription, options verifyOptions) {
+	collector, err := newCollector(cfg, []string{subscription.Name})
+	if err != nil {
+		return
+	}
+	defer collector.Relays.Close()
+	if lsn, err := resolveLSN(ctx, cfg, lsnFlag{}); err == nil && collector.Collect(ctx).GetSubscription(subscription.Name).GetHealth() == status.Healthy {
+		_ = waitForLSN(ctx, collector, lsn, min(cmp.Or(options.timeout, stopConfirmationTime), stopConfirmationTime))
+	}
+}
+
+func (a *application) printSchemaDifferences(name string, differences []schemadiff.Difference, isJSON bool) error {
+	if isJSON {
+		return json.NewEncoder(a.stdout).Encode(map[string]any{"subscription": name, "differences": append([]schemadiff.Difference{}, differences...)})
+	}
+	if len(differences) == 0 {
+		a.printf("-- %s: the schema has no difference\n", name)
+		return nil
+	}
+	a.printf("-- %s: the schema differs\n", name)
+	for _, difference := range differences {
+		a.printf("%s", difference.Format())
+	}
+	return nil
+}

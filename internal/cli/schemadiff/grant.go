@@ -1,0 +1,89 @@
+package schemadiff
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// compareGrants includes the implicit privileges of an owner. It omits superusers, and what the relay's role needs to read.
+func (c *comparison) compareGrants() {
+	existing := map[grant]bool{}
+	for _, actual := range c.subscriber.grants {
+		existing[actual] = true
+	}
+	namespaces := map[string]bool{}
+	for _, expected := range c.tables {
+		namespaces[expected.Namespace] = true
+	}
+	for name := range c.sequenceNames {
+		namespaces[c.publisher.sequences[name].Namespace] = true
+	}
+	// An UPDATE also needs SELECT and USAGE, so every privilege of a role that writes affects writes.
+	isWriter := map[string]bool{}
+	var missing []grant // without Privilege
+	privileges := map[grant][]string{}
+	for _, expected := range c.publisher.grants {
+		if expected.Kind == "SEQUENCE" {
+			expected.Object = c.sequenceNames[expected.Object]
+		}
+		if !c.isGrantCompared(expected, namespaces) {
+			continue
+		}
+		isWriter[expected.Role] = isWriter[expected.Role] || expected.isWrite()
+		if expected.isImplied(existing) {
+			continue
+		}
+		existing[expected] = true
+		key := grant{Kind: expected.Kind, Object: expected.Object, Role: expected.Role}
+		if privileges[key] == nil {
+			missing = append(missing, key)
+		}
+		privileges[key] = append(privileges[key], expected.formatPrivilege())
+	}
+	for _, key := range missing {
+		if _, exists := c.subscriber.isSuperuser[key.Role]; !exists {
+			c.subscriber.isSuperuser[key.Role] = false
+			c.addDifference(isWriter[key.Role], "role "+key.Role+" is missing; its login, password and memberships are not compared", "CREATE ROLE "+key.Role)
+		}
+		c.addDifference(isWriter[key.Role] || key.Role == "PUBLIC" && key.Kind == "SCHEMA" && slices.Contains(slices.Collect(maps.Values(isWriter)), true),
+			fmt.Sprintf("role %s lacks privileges on %s %s", key.Role, strings.ToLower(key.Kind), key.Object),
+			fmt.Sprintf("GRANT %s ON %s %s TO %s", strings.Join(privileges[key], ", "), key.Kind, key.Object, key.Role))
+	}
+}
+
+func (c *comparison) isGrantCompared(expected grant, namespaces map[string]bool) bool {
+	_, isKnown := c.subscriber.isSuperuser[expected.Role]
+	switch {
+	case c.publisher.isSuperuser[expected.Role], c.subscriber.isSuperuser[expected.Role], expected.Role == c.publisher.role && !expected.isWrite(),
+		!isKnown && strings.HasPrefix(expected.Role, "pg_"), expected.Privilege == "MAINTAIN" && c.subscriber.version < 17:
+		return false
+	case expected.Kind == "SCHEMA":
+		return namespaces[expected.Object] && expected.Privilege == "USAGE"
+	case expected.Kind == "SEQUENCE":
+		return expected.Object != ""
+	default:
+		return c.isCompared(expected.Object) && (expected.Column == "" || c.publisher.tables[expected.Object].findColumn(expected.Column) != nil)
+	}
+}
+
+func (g grant) isWrite() bool {
+	return slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "TRUNCATE"}, g.Privilege) || g.Kind == "SEQUENCE" && g.Privilege == "USAGE"
+}
+
+func (g grant) isImplied(existing map[grant]bool) bool {
+	for _, role := range []string{g.Role, "PUBLIC"} {
+		if existing[grant{g.Kind, g.Object, g.Column, role, g.Privilege}] || existing[grant{g.Kind, g.Object, "", role, g.Privilege}] {
+			return true
+		}
+	}
+	return false
+}
+
+func (g grant) formatPrivilege() string {
+	if g.Column == "" {
+		return g.Privilege
+	}
+	return g.Privilege + " (" + g.Column + ")"
+}

@@ -1,0 +1,206 @@
+// Package schemadiff lists what a subscriber's schema lacks to take the publisher's writes, with the SQL that adds it.
+//
+// It compares the tables of a slice with their published columns, the partitioned tables above them, and the
+// sequences that they use. Constraints and indexes correspond by definition and sequences by column, so names may
+// differ. What only the subscriber has is no difference.
+//
+// catalog.go reads both servers. The other files have no I/O. They update the subscriber's catalog in memory for each
+// statement, so the statements work in the order in which they are listed.
+package schemadiff
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/provision"
+	"pgfanout/internal/cli/published"
+	"pgfanout/internal/config"
+	"pgfanout/internal/publication"
+)
+
+// Difference is something that the subscriber lacks. Its text is in UTF-8.
+type Difference struct {
+	Description string `json:"description"`
+	SQL         string `json:"sql"` // one or more statements for the subscriber
+	// AffectsWrites is true if a write that is valid on the publisher may fail or store other values, or an invalid one succeed.
+	AffectsWrites bool `json:"affects_writes"`
+	// IsAfterPromotion is true if the applier could not write the table after SQL.
+	IsAfterPromotion bool `json:"after_promotion"`
+}
+
+// Format returns the difference as part of an SQL script.
+func (d *Difference) Format() string {
+	formatComment := func(text string) string {
+		return "-- " + strings.NewReplacer("\n", "\n-- ", "\r", "\r-- ").Replace(text) + "\n"
+	}
+	if d.IsAfterPromotion {
+		return formatComment(d.Description + "; run this only after `pgfanout promote --ignore-schema`:\n" + d.SQL)
+	}
+	return formatComment(d.Description) + d.SQL + "\n"
+}
+
+// Result is the outcome of Compare.
+type Result struct {
+	Differences []Difference
+	// SequenceValues holds the publisher's last value of each sequence that no column owns and that the subscriber
+	// has under the same name. It is nil if the publisher's role may not read it. Unused sequences are absent.
+	SequenceValues map[pg.OID]*int64 // by the subscriber's OID
+}
+
+// comparison is the state of Compare.
+type comparison struct {
+	publisher, subscriber *catalog
+	tables                []*table // of the publisher, children before their parents
+	// isComplete has the compared tables. It is true for one of which the subscriber has every row.
+	isComplete map[string]bool
+	// sequenceNames has the subscriber's name for each compared sequence of the publisher.
+	sequenceNames map[string]string
+	lastValues    map[string]*int64 // like Result.SequenceValues, by the publisher's name
+	differences   []Difference
+}
+
+// Compare compares a subscriber, whose connection uses the publisher's encoding, with the subscription's slice.
+// It changes nothing.
+func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pgx.Conn, subscription *config.Subscription) (*Result, error) {
+	targets, err := publisher.ResolveTargets(subscription)
+	if err != nil {
+		return nil, err
+	}
+	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}}
+	if err := c.readCatalogs(ctx, publisher.Conn, subscriber, targets); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(c.tables, func(expected *table) bool { return c.subscriber.tables[expected.Name] == nil }) {
+		plan, err := provision.BuildPlan(ctx, publisher, subscriber, subscription.Publications, targets)
+		if err != nil {
+			return nil, err
+		}
+		c.createTypes(plan)
+	}
+	c.compareTables()
+	result := &Result{Differences: c.differences, SequenceValues: map[pg.OID]*int64{}}
+	for position := range result.Differences {
+		difference := &result.Differences[position]
+		difference.Description = publisher.DecodeText(difference.Description)
+		difference.SQL = publisher.DecodeText(difference.SQL)
+	}
+	for name, value := range c.lastValues {
+		if actual := c.subscriber.sequences[name]; actual != nil && actual.OwnerTableOID == 0 {
+			result.SequenceValues[actual.OID] = value
+		}
+	}
+	return result, nil
+}
+
+func (c *comparison) readCatalogs(ctx context.Context, publisher, subscriber *pgx.Conn, targets []publication.Table) (err error) {
+	const publisherFormat, subscriberFormat = "read the publisher's schema: %w", "read the subscriber's schema: %w"
+	if c.publisher, err = readCatalog(ctx, publisher); err != nil {
+		return fmt.Errorf(publisherFormat, err)
+	}
+	if c.subscriber, err = readCatalog(ctx, subscriber); err != nil {
+		return fmt.Errorf(subscriberFormat, err)
+	}
+	byOID := map[pg.OID]*publication.Table{}
+	for position := range targets {
+		byOID[targets[position].Table.OID] = &targets[position]
+	}
+	c.selectTables(byOID)
+	names := slices.Collect(maps.Keys(c.isComplete))
+	if err := c.subscriber.readParts(ctx, subscriber, names); err != nil {
+		return fmt.Errorf(subscriberFormat, err)
+	}
+	if err := cmp.Or(c.publisher.readParts(ctx, publisher, names), c.readLastValues(ctx, publisher)); err != nil {
+		return fmt.Errorf(publisherFormat, err)
+	}
+	c.removeUnpublishedColumns(byOID)
+	return nil
+}
+
+// selectTables sets tables to the targets, and to those of their partitioned ancestors that the subscriber has or
+// whose partitions are all in the slice.
+func (c *comparison) selectTables(targets map[pg.OID]*publication.Table) {
+	all := slices.SortedFunc(maps.Values(c.publisher.tables), func(left, right *table) int {
+		return cmp.Or(cmp.Compare(c.publisher.computeDepth(right), c.publisher.computeDepth(left)), cmp.Compare(left.Name, right.Name))
+	})
+	partitions := map[string][]*table{}
+	for _, candidate := range all {
+		if candidate.Bound != "" {
+			partitions[candidate.Parents[0]] = append(partitions[candidate.Parents[0]], candidate)
+		}
+		own := partitions[candidate.Name]
+		compared := slices.DeleteFunc(slices.Clone(own), func(partition *table) bool { return !c.isCompared(partition.Name) })
+		if target := targets[candidate.OID]; target != nil {
+			c.isComplete[candidate.Name] = target.IsFullyPublished && target.CopyFilters == nil
+		} else if len(compared) > 0 && (len(compared) == len(own) || c.subscriber.tables[candidate.Name] != nil) {
+			c.isComplete[candidate.Name] = !slices.ContainsFunc(own, func(partition *table) bool { return !c.isComplete[partition.Name] })
+		} else {
+			continue
+		}
+		candidate.partitions = compared
+		c.tables = append(c.tables, candidate)
+	}
+}
+
+func (c *comparison) isCompared(tableName string) bool {
+	_, isCompared := c.isComplete[tableName]
+	return isCompared
+}
+
+func (c *catalog) computeDepth(t *table) (depth int) {
+	for _, name := range t.Parents {
+		if parent := c.tables[name]; parent != nil {
+			depth = max(depth, 1+c.computeDepth(parent))
+		}
+	}
+	return depth
+}
+
+// removeUnpublishedColumns keeps the generated columns of a table whose other columns are all published.
+func (c *comparison) removeUnpublishedColumns(targets map[pg.OID]*publication.Table) {
+	for _, expected := range c.tables {
+		isUnpublished := func(candidate *column) bool {
+			if target := targets[expected.OID]; target != nil {
+				return target.Table.FindColumnByNumber(candidate.Number) < 0
+			}
+			return slices.ContainsFunc(expected.partitions, func(partition *table) bool { return partition.findColumn(candidate.Name) == nil })
+		}
+		if slices.ContainsFunc(expected.columns, func(candidate *column) bool { return candidate.Generation == "" && isUnpublished(candidate) }) {
+			expected.columns = slices.DeleteFunc(expected.columns, isUnpublished)
+		}
+	}
+}
+
+// compareTables completes each table before its parent, whose statements then adopt the table's constraints and indexes.
+func (c *comparison) compareTables() {
+	c.compareStandaloneSequences()
+	for _, expected := range c.tables {
+		actual := c.subscriber.tables[expected.Name]
+		if actual == nil {
+			actual = c.createTable(expected)
+		}
+		for _, partition := range expected.partitions {
+			c.comparePartition(partition, c.subscriber.tables[partition.Name])
+		}
+		for _, expectedColumn := range expected.columns {
+			c.compareColumn(expected, actual, expectedColumn)
+		}
+		c.compareIndexes(expected, actual)
+		c.compareConstraints(expected, actual, false)
+	}
+	for _, expected := range c.tables {
+		c.compareInheritance(expected, c.subscriber.tables[expected.Name])
+		c.compareConstraints(expected, c.subscriber.tables[expected.Name], true)
+	}
+	c.compareGrants()
+}
+
+func (c *comparison) addDifference(affectsWrites bool, description string, statements ...string) {
+	c.differences = append(c.differences, Difference{Description: description, SQL: strings.Join(statements, ";\n") + ";", AffectsWrites: affectsWrites})
+}

@@ -1,0 +1,247 @@
+package schemadiff
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/cli/provision"
+)
+
+// typeStatementPattern matches the statements of a provision.Plan on which a CREATE TABLE may depend.
+var typeStatementPattern = regexp.MustCompile(`^(CREATE|ALTER) (SCHEMA|EXTENSION|TYPE|DOMAIN) `)
+
+func (c *comparison) createTypes(plan *provision.Plan) {
+	var statements []string
+	for _, statement := range plan.Statements {
+		if typeStatementPattern.MatchString(statement.SQL) {
+			statements = append(statements, statement.SQL)
+		}
+	}
+	if len(statements) > 0 {
+		c.addDifference(true, "the schemas or types of missing tables are missing", statements...)
+	}
+}
+
+func (c *comparison) requireNamespace(name string) {
+	if !c.subscriber.namespaces[name] {
+		c.subscriber.namespaces[name] = true
+		c.addDifference(false, "schema "+name+" is missing", "CREATE SCHEMA IF NOT EXISTS "+name)
+	}
+}
+
+// addRequirements creates the functions and extensions that a part of a table uses.
+func (c *comparison) addRequirements(expected *table, partName string) {
+	for _, required := range expected.requirements {
+		if required.User == partName && !c.subscriber.requirements[required.Name] {
+			c.subscriber.requirements[required.Name] = true
+			c.requireNamespace(required.Namespace)
+			c.addDifference(false, required.Name+" is missing", "SET check_function_bodies = off", required.SQL)
+		}
+	}
+}
+
+// createTable creates only the columns. A parent gets those of its first partition, as ATTACH PARTITION requires.
+func (c *comparison) createTable(expected *table) *table {
+	actual := &table{Name: expected.Name, Namespace: expected.Namespace, Owner: "CURRENT_USER", IsPartitioned: len(expected.partitions) > 0}
+	model := expected
+	suffix := ""
+	if actual.IsPartitioned {
+		model = c.subscriber.tables[expected.partitions[0].Name]
+		suffix = " PARTITION BY " + expected.partitionKey
+	}
+	var definitions []string
+	for _, named := range slices.Concat(expected.columns, model.columns) {
+		if source := model.findColumn(named.Name); source != nil && actual.findColumn(named.Name) == nil {
+			definitions = append(definitions, c.defineColumn(expected, actual, source))
+		}
+	}
+	c.requireNamespace(expected.Namespace)
+	statements := []string{fmt.Sprintf("CREATE TABLE %s (%s)%s", expected.Name, strings.Join(definitions, ", "), suffix)}
+	if role := c.subscriber.role; !c.subscriber.isSuperuser[role] {
+		statements = append(statements, fmt.Sprintf("GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO %s", expected.Name, role))
+	}
+	c.addDifference(true, "table "+expected.Name+" is missing", statements...)
+	c.subscriber.tables[actual.Name] = actual
+	return actual
+}
+
+// defineColumn adds a column without its default and constraints to actual, and returns its definition.
+func (c *comparison) defineColumn(expected, actual *table, source *column) string {
+	added := &column{Name: source.Name, Type: source.Type, Generation: source.Generation}
+	actual.columns = append(actual.columns, added)
+	if source.Generation == "" {
+		return added.Name + " " + added.Type
+	}
+	if added.Expression = source.Expression; c.subscriber.version < 18 {
+		added.Generation = "STORED"
+	}
+	c.addRequirements(expected, source.Name)
+	return fmt.Sprintf("%s %s GENERATED ALWAYS AS (%s) %s", added.Name, added.Type, added.Expression, added.Generation)
+}
+
+func (c *comparison) comparePartition(expected, actual *table) {
+	parent := expected.Parents[0]
+	if actual.Bound == expected.Bound && slices.Equal(actual.Parents, expected.Parents) {
+		return
+	}
+	description := fmt.Sprintf("table %s is not the partition of %s %s", expected.Name, parent, expected.Bound)
+	if !c.subscriber.tables[parent].IsPartitioned {
+		c.addInheritance(actual, parent, description)
+		return
+	}
+	var statements []string
+	if actual.Bound != "" {
+		statements = append(statements, fmt.Sprintf("ALTER TABLE %s DETACH PARTITION %s", actual.Parents[0], actual.Name))
+	}
+	for _, own := range actual.columns {
+		if own.Identity != "" { // ATTACH PARTITION refuses it from version 17
+			statements = append(statements, fmt.Sprintf("ALTER TABLE %s ALTER %s DROP IDENTITY IF EXISTS", actual.Name, own.Name))
+		}
+	}
+	c.addDifference(true, description, append(statements, fmt.Sprintf("ALTER TABLE %s ATTACH PARTITION %s %s", parent, actual.Name, expected.Bound))...)
+}
+
+func (c *comparison) compareInheritance(expected, actual *table) {
+	for _, parent := range expected.Parents {
+		if expected.Bound == "" && c.isCompared(parent) {
+			c.addInheritance(actual, parent, fmt.Sprintf("table %s does not inherit from %s", actual.Name, parent))
+		}
+	}
+}
+
+func (c *comparison) addInheritance(actual *table, parent, description string) {
+	if !slices.Contains(actual.Parents, parent) {
+		c.addDifference(true, description, fmt.Sprintf("ALTER TABLE %s INHERIT %s", actual.Name, parent))
+	}
+}
+
+func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *column) {
+	subject := fmt.Sprintf("column %s of table %s", expected.Name, actualTable.Name)
+	alterSQL := "ALTER TABLE " + actualTable.Name
+	if actualTable.findColumn(expected.Name) == nil {
+		// Only the root of a partitioned table can get a column.
+		root := actualTable
+		for root.Bound != "" {
+			root = c.subscriber.tables[root.Parents[0]]
+		}
+		c.addDifference(true, subject+" is missing", "ALTER TABLE "+root.Name+" ADD IF NOT EXISTS "+c.defineColumn(expectedTable, actualTable, expected))
+	}
+	actual := actualTable.findColumn(expected.Name)
+	if expected.Generation != "" && (actual.Generation == "" || actual.Expression != expected.Expression) && actualTable.Bound == "" {
+		c.addDifference(true, subject+" is not generated as on the publisher",
+			fmt.Sprintf("%s DROP %s, ADD %s", alterSQL, actual.Name, c.defineColumn(expectedTable, &table{}, expected)))
+		c.differences[len(c.differences)-1].IsAfterPromotion = true
+	}
+	if expected.IsNotNull && !actual.IsNotNull {
+		c.addDifference(true, subject+" lacks NOT NULL", alterSQL+" ALTER "+actual.Name+" SET NOT NULL")
+	}
+	if expected.Generation == "" && actual.Generation == "" {
+		c.compareDefault(columnPair{expectedTable, actualTable, expected, actual}, subject)
+	}
+}
+
+// compareIndexes accepts a unique index for a constraint, since both reject the same rows and serve ON CONFLICT.
+func (c *comparison) compareIndexes(expectedTable, actualTable *table) {
+	for _, expected := range expectedTable.indexes {
+		isEquivalent := func(actual *index) bool {
+			return isSameExpression(actual.Definition, expected.Definition) && (actual.IsUnique || !expected.IsUnique) &&
+				(!expected.IsExclusion || isSameExpression(actual.Constraint, expected.Constraint))
+		}
+		isEqual := func(actual *index) bool {
+			return isEquivalent(actual) && (actual.Timing == expected.Timing || !expected.IsUnique)
+		}
+		if !expectedTable.hasColumns(expected.Columns) || slices.ContainsFunc(actualTable.indexes, isEqual) {
+			continue
+		}
+		var statements []string
+		for _, actual := range actualTable.indexes {
+			if isEquivalent(actual) && !slices.ContainsFunc(expectedTable.indexes, actual.hasSameEffect) && actualTable.Bound == "" {
+				statements = append(statements, actual.formatDrop(actualTable))
+				actual.IsPrimary = false
+				delete(c.subscriber.takenNames, actualTable.Namespace+"."+actual.Name)
+			}
+		}
+		c.addRequirements(expectedTable, expected.Name)
+		kind := "index"
+		if expected.Constraint != "" {
+			kind = "constraint"
+		}
+		c.addDifference(expected.IsUnique || expected.IsExclusion, fmt.Sprintf("table %s lacks the %s %s", actualTable.Name, kind, expected.Name),
+			append(statements, c.formatIndex(actualTable, expected))...)
+	}
+}
+
+func (i *index) hasSameEffect(other *index) bool {
+	return i.Definition == other.Definition && i.IsUnique == other.IsUnique && i.Timing == other.Timing
+}
+
+func (i *index) formatDrop(owner *table) string {
+	if i.Constraint == "" {
+		return "DROP INDEX " + owner.Namespace + "." + i.Name
+	}
+	return "ALTER TABLE " + owner.Name + " DROP CONSTRAINT " + i.Name
+}
+
+// formatIndex leaves the name to the server if it is taken.
+func (c *comparison) formatIndex(actualTable *table, expected *index) string {
+	name, constraintName := "", ""
+	if c.subscriber.takeName(actualTable.Namespace + "." + expected.Name) {
+		name = expected.Name + " "
+		constraintName = "CONSTRAINT " + name
+	}
+	definition := expected.Constraint
+	if expected.IsPrimary && slices.ContainsFunc(actualTable.indexes, func(actual *index) bool { return actual.IsPrimary }) {
+		definition = "UNIQUE" + strings.TrimPrefix(definition, "PRIMARY KEY")
+	}
+	switch {
+	case definition != "":
+		return fmt.Sprintf("ALTER TABLE %s ADD %s%s", actualTable.Name, constraintName, definition)
+	case expected.IsUnique:
+		return fmt.Sprintf("CREATE UNIQUE INDEX %sON %s %s", name, actualTable.Name, expected.Definition)
+	default:
+		return fmt.Sprintf("CREATE INDEX %sON %s %s", name, actualTable.Name, expected.Definition)
+	}
+}
+
+// takeName reserves the name of a relation, and reports whether it was free.
+func (c *catalog) takeName(name string) bool {
+	isFree := !c.takenNames[name]
+	c.takenNames[name] = true
+	return isFree
+}
+
+// compareConstraints compares either the foreign keys or the CHECK constraints.
+func (c *comparison) compareConstraints(expectedTable, actualTable *table, isForeignKey bool) {
+	for _, expected := range expectedTable.constraints {
+		isInSlice := expectedTable.hasColumns(expected.Columns) &&
+			(expected.Referenced == "" || c.isCompared(expected.Referenced) && c.publisher.tables[expected.Referenced].hasColumns(expected.ReferencedColumns))
+		isEqual := func(actual *constraint) bool { return isSameExpression(actual.Definition, expected.Definition) }
+		if (expected.Referenced != "") != isForeignKey || !isInSlice || slices.ContainsFunc(actualTable.constraints, isEqual) {
+			continue
+		}
+		statement := "ALTER TABLE " + actualTable.Name
+		if slices.ContainsFunc(actualTable.constraints, func(actual *constraint) bool { return actual.Name == expected.Name }) {
+			if c.inheritsConstraint(actualTable, expected.Name) {
+				continue
+			}
+			statement += " DROP CONSTRAINT " + expected.Name + ","
+		}
+		statement += " ADD CONSTRAINT " + expected.Name + " " + expected.Definition
+		// Before version 18, a foreign key of a partitioned table is always validated.
+		canSkipValidation := !isForeignKey || !actualTable.IsPartitioned || c.subscriber.version >= 18
+		if (!expected.IsValid || isForeignKey && !c.isComplete[expected.Referenced]) && canSkipValidation {
+			statement += " NOT VALID"
+		}
+		c.addRequirements(expectedTable, expected.Name)
+		c.addDifference(true, fmt.Sprintf("table %s lacks the constraint %s", actualTable.Name, expected.Name), statement)
+	}
+}
+
+// inheritsConstraint reports whether a table of the subscriber has a constraint from a compared parent, where it is replaced.
+func (c *comparison) inheritsConstraint(actual *table, name string) bool {
+	return slices.ContainsFunc(actual.Parents, func(parent string) bool {
+		return c.isCompared(parent) && slices.ContainsFunc(c.subscriber.tables[parent].constraints, func(other *constraint) bool { return other.Name == name })
+	})
+}

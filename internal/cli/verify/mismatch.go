@@ -1,0 +1,79 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// mismatch is a key whose rows differ at the subscriber's position.
+type mismatch struct {
+	key                        string
+	expectedCount, actualCount int
+	isChanged                  bool // by the backlog, so that the publisher's current values do not apply
+	isKept                     bool // the subscriber's row is not the subscription's to delete
+	restoration                *restoration
+}
+
+// findMismatches completes the table's result. If the backlog changes a row that has a key, its values at
+// the position are unknown, so only its existence is compared.
+func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) error) error {
+	t.result.IsBehind = len(t.rows) > 0
+	var printed []mismatch
+	compareRows := func(key string, current, actual version) error {
+		changed, isChanged := t.rows[key]
+		delete(t.rows, key)
+		found := mismatch{key, current.count - changed.netCount, actual.count, isChanged, actual.hasKeptRows(current.count - changed.netCount), changed.restoration}
+		if isChanged && found.expectedCount == actual.count || !isChanged && current.content == actual.content {
+			return nil
+		}
+		// A kept row is a difference only if a pending change needs its key.
+		if found.isKept && (!isChanged || !t.publisherSide.hasKey()) {
+			t.result.KeptCount += int64(actual.count - found.expectedCount)
+			return nil
+		}
+		if len(printed) < t.MaxDifferences {
+			printed = append(printed, found)
+		} else {
+			t.result.DifferenceCount++
+		}
+		return visit(found)
+	}
+	if err := t.mergeRows(ctx, compareRows); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(t.rows)) {
+		if err := compareRows(key, version{}, version{}); err != nil {
+			return err
+		}
+	}
+	return t.addMismatches(ctx, printed)
+}
+
+func listMismatchKeys(mismatches []mismatch) []string {
+	keys := make([]string, len(mismatches))
+	for index, found := range mismatches {
+		keys[index] = found.key
+	}
+	return keys
+}
+
+func (t *tableBacklog) addMismatches(ctx context.Context, mismatches []mismatch) error {
+	if len(mismatches) == 0 {
+		return nil
+	}
+	keys := listMismatchKeys(mismatches)
+	current, publisherErr := t.publisherSide.readVersions(ctx, keys)
+	actual, subscriberErr := t.subscriberSide.readVersions(ctx, keys)
+	for _, found := range mismatches {
+		row := &candidate{key: found.key, actual: actual[found.key]}
+		row.expected.count = found.expectedCount
+		if found.expectedCount > 0 {
+			row.expected.text = cmp.Or(current[found.key].text, "(deleted later)")
+		}
+		t.addDifference(row)
+	}
+	return errors.Join(publisherErr, subscriberErr)
+}
