@@ -128,6 +128,15 @@ func (s *Sequencer) deferContended() error {
 	return s.rollBackPrepares(s.resolvedLSNs, deferred)
 }
 
+// requestDuePrepare returns ErrRestart once the current verdict is at the position.
+func (s *Sequencer) requestDuePrepare() error {
+	if err := s.drainBatches(); err != nil {
+		return err
+	}
+	s.memory.dueVerdict = s.header
+	return ErrRestart
+}
+
 // requireLockedParents returns ErrRestart if the transaction of the current CommitPrepared entry must be prepared
 // again, with the locks that it did not take while it was in doubt.
 func (s *Sequencer) requireLockedParents() error {

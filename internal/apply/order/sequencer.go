@@ -248,8 +248,7 @@ func (s *Sequencer) startPrepare(t *transaction) error {
 func (s *Sequencer) startVerdict(t *transaction) error {
 	switch {
 	case t.recorded == deferred && t.buffered == nil && !t.isCoalesced:
-		s.memory.dueVerdict = s.header
-		return ErrRestart
+		return s.requestDuePrepare()
 	case t.actual != adopted:
 		return nil
 	case s.header.XID != t.adoption.PublisherXID:

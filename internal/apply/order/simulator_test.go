@@ -1,0 +1,308 @@
+package order
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"pgfanout/internal/apply/schedule"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+const maxSessionCount = 2000
+
+var (
+	// errFinished ends a simulation without a violation.
+	errFinished    = errors.New("the simulation is finished")
+	errEndOfStream = errors.New("the publisher has no further entry")
+	errInjected    = errors.New("injected failure")
+)
+
+// modelReplay is the rejection of a batch.
+type modelReplay struct{ LSNRange }
+
+func (r *modelReplay) Error() string { return fmt.Sprintf("replay %d", r.LSNRange) }
+
+// modelStop is the rejection of an entry that was applied alone.
+type modelStop struct {
+	lsn          pg.LSN
+	blockingLSNs []pg.LSN
+}
+
+func (s *modelStop) Error() string {
+	return fmt.Sprintf("stop at %d, blocked by %d", s.lsn, s.blockingLSNs)
+}
+
+// plantedBug changes the scheduler's input or output, as a defect in it would.
+type plantedBug struct {
+	extraPreparedCount int
+	changeRun          func(*schedule.Run)
+}
+
+// simulation runs the sessions of one Sequencer after another, with faults between any two of their actions.
+type simulation struct {
+	random *rand.Rand
+	bug    plantedBug
+	shape  streamShape
+	limits schedule.Limits
+	// submitShare is the probability that the stream is idle before a message, and deferralShare that the relay
+	// marks a resolved PREPARE.
+	submitShare, deferralShare float64
+	maxLag                     int // by which the relay's log advances at once
+	maxEventCount              int // of the backends for each message
+	compactionInterval         int
+	faultCount                 int // remaining
+	now                        schedule.Microseconds
+
+	log              *modelLog
+	subscriber       *modelSubscriber
+	skipLSN, stopLSN pg.LSN
+
+	// The applier's process has memory and replayed.
+	memory   Memory
+	replayed LSNRange
+
+	sequencer        *Sequencer
+	executor         *modelExecutor
+	sessionErr       error  // the first failure of the session's connections
+	sessionLogEndLSN pg.LSN // when the stream was opened
+	hasSentDuplicate bool
+}
+
+// runSimulation returns the first violation, or nil.
+func runSimulation(seed uint64, bug plantedBug) error {
+	s := newSimulation(rand.New(rand.NewPCG(seed, 0)), bug)
+	err := s.adoptSubscriber()
+	for sessionCount := 0; err == nil; sessionCount++ {
+		if sessionCount > maxSessionCount {
+			return newViolation("livelock", "the position is %d after %d sessions", s.subscriber.position, sessionCount)
+		}
+		err = s.handleSessionEnd(s.runSession())
+	}
+	if errors.Is(err, errFinished) {
+		return nil
+	}
+	return err
+}
+
+func newSimulation(random *rand.Rand, bug plantedBug) *simulation {
+	isChosen := func(inverseShare int) bool { return random.IntN(inverseShare) == 0 }
+	s := &simulation{
+		random: random, bug: bug, limits: schedule.Limits{MaxWorkerCount: 2 + random.IntN(9), IsPollingAllowed: isChosen(2)},
+		shape: streamShape{
+			maxPreparedCount: 1 << random.IntN(7), hasUntrackedRow: isChosen(5), hasDDL: isChosen(3), hasTrigger: isChosen(6),
+			hasCopies: isChosen(4), hasRejectedRow: isChosen(4),
+		},
+		submitShare: random.Float64() / 4, deferralShare: float64(random.IntN(3)) / 2, maxLag: 1 << random.IntN(8), maxEventCount: 1 << random.IntN(5),
+		compactionInterval: []int{3, 8, DefaultCompactionInterval}[random.IntN(3)], faultCount: random.IntN(16),
+	}
+	s.log = &modelLog{entries: generateStream(random, s.shape), endLSN: 1}
+	s.subscriber = &modelSubscriber{}
+	s.subscriber.subscriberSettings = &subscriberSettings{
+		log: s.log, maxPreparedCount: s.shape.maxPreparedCount, isCoalescing: isChosen(5), isSkipped: map[pg.LSN]bool{},
+	}
+	if isChosen(4) {
+		s.log.appendEntries(random.IntN(20))
+	}
+	return s
+}
+
+// adoptSubscriber starts the subscriber at the end of the log, with the transactions that are pending there.
+func (s *simulation) adoptSubscriber() error {
+	initial := &modelTransaction{isCopy: true, batch: &Batch{Sequence: 1, Record: Record{
+		Position: pg.Position{Timeline: 1, LSN: s.log.endLSN}, Settings: &Settings{Generation: 1, IsTwoPhase: true},
+	}}}
+	err := cmp.Or(s.subscriber.recoverWAL(0), s.subscriber.flushRecord(func(s *subscriberState) error { return s.commitBatch(initial) }))
+	for _, pending := range s.log.listPending(s.log.endLSN) {
+		t := &modelTransaction{entryLSNs: []pg.LSN{pending.LSN}, prepare: new(pending.Header), isAdopted: true}
+		t.prepare.GID = fmt.Sprint("pg_gid_", pending.XID)
+		for _, write := range pending.writes {
+			t.sharedLocks |= 1 << (write.row % tableCount)
+			if write.row != rejectedRow {
+				t.writes = append(t.writes, write)
+			}
+		}
+		err = cmp.Or(err, s.subscriber.flushRecord(func(s *subscriberState) error {
+			s.adoptions[pending.LSN] = Adopted{LSN: pending.LSN, PublisherXID: pending.XID, GID: t.prepare.GID}
+			return s.addPrepared(t)
+		}))
+	}
+	return err
+}
+
+func (s *simulation) runSession() (err error) {
+	s.subscriber.abortOpenTransactions()
+	s.subscriber.canAheadConflict = s.subscriber.isCoalescing && slices.Max(append(s.subscriber.listPreparedLSNs(), 0)) >= s.subscriber.position
+	s.sessionErr = nil
+	s.hasSentDuplicate = false
+	s.sequencer, err = Recover(context.Background(), Options{
+		Store: modelStore{s}, RunWithTimeout: func(run func(context.Context) error) error { return run(context.Background()) },
+		Memory: &s.memory, SkipLSN: s.skipLSN, StopLSN: s.stopLSN, Replayed: s.replayed, IsCoalescing: s.subscriber.isCoalescing,
+		CompactionInterval: s.compactionInterval, OnRollback: func(int) {}, OnAdoptedEnd: func(pg.LSN) {},
+	})
+	if err != nil {
+		return err
+	}
+	request := s.sequencer.GetRequest()
+	stream, err := s.openStream(s.sequencer.GetState(), request)
+	if err != nil {
+		return err
+	}
+	s.sessionLogEndLSN = s.log.endLSN
+	s.executor = newModelExecutor(s, s.sequencer.GetState())
+	writer := &modelWriter{modelExecutor: s.executor, stream: stream, open: &modelTransaction{}, writeIndexes: map[int]schedule.CommitIndex{}}
+	err = s.sequencer.Start(Session{
+		Stream: stream, Batcher: writer, Writer: writer,
+		ResolvedLSNs:     slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !s.log.hasVerdict(lsn) }),
+		MaxPreparedCount: s.shape.maxPreparedCount - len(s.subscriber.prepared) + s.sequencer.GetPreparedCount() + s.bug.extraPreparedCount,
+	})
+	if err != nil {
+		return err
+	}
+	return s.sequencer.Run()
+}
+
+func (s *simulation) endSession(cause error) { s.sessionErr = cmp.Or(s.sessionErr, cause) }
+
+// runConcurrently lets the backends proceed while the Sequencer reads.
+func (s *simulation) runConcurrently() error {
+	for count := s.random.IntN(s.maxEventCount); count > 0 && s.sessionErr == nil; count-- {
+		err := s.executor.runRandomEvent()
+		if errors.Is(err, errBlocked) {
+			break
+		}
+		s.endSession(err)
+	}
+	return s.sessionErr
+}
+
+// runAction performs one of the Sequencer's actions, unless the session ends before it. It can also end afterwards.
+func (s *simulation) runAction(action func() error) error {
+	if s.takeFault(20) {
+		s.endSession(errInjected)
+	}
+	if s.sessionErr == nil {
+		s.endSession(action())
+	}
+	if s.takeFault(20) {
+		s.endSession(errInjected)
+	}
+	return s.sessionErr
+}
+
+func (s *simulation) takeFault(inverseShare int) bool {
+	if s.faultCount == 0 || s.random.IntN(inverseShare) > 0 {
+		return false
+	}
+	s.faultCount--
+	return true
+}
+
+// handleSessionEnd returns nil if a further session follows.
+func (s *simulation) handleSessionEnd(cause error) error {
+	if rejected, isRejected := errors.AsType[*EntryError](cause); isRejected && errors.Is(cause, ErrExternallyCommitted) {
+		cause = &modelStop{lsn: rejected.Header.LSN}
+	}
+	_, isViolation := errors.AsType[*violation](cause)
+	replay, isReplay := errors.AsType[*modelReplay](cause)
+	switch stop, isStop := errors.AsType[*modelStop](cause); {
+	case isViolation:
+		return cause
+	case isReplay:
+		s.replayed = replay.LSNRange
+	case isStop && !s.sequencer.ShouldRetryStop():
+		return s.handleStop(stop)
+	case errors.Is(cause, errEndOfStream) && s.subscriber.position != s.log.getFinalLSN():
+		return newViolation("P1", "the stream has ended at position %d", s.subscriber.position)
+	case errors.Is(cause, errEndOfStream):
+		return cmp.Or(s.subscriber.checkPrepared(s.subscriber.position), errFinished)
+	case !isStop && !errors.Is(cause, ErrRestart) && !errors.Is(cause, errInjected) && !s.hasSentDuplicate:
+		return newViolation("false conflict", "the session failed: %v", cause)
+	}
+	if errors.Is(cause, errInjected) || s.takeFault(20) {
+		return s.injectCrash()
+	}
+	return nil
+}
+
+// handleStop checks that a stop has a cause, and does what an operator would.
+func (s *simulation) handleStop(stop *modelStop) error {
+	s.stopLSN = stop.lsn
+	stopped := s.log.getEntry(min(stop.lsn, s.log.getFinalLSN()-1))
+	isInDoubt := func(lsn pg.LSN) bool { return s.log.getEntry(lsn).verdictLSN >= s.sessionLogEndLSN }
+	switch manualLSN := s.subscriber.manuallyEndedLSN; {
+	case stop.lsn > s.subscriber.position, stop.lsn < s.subscriber.position && stopped.Kind != entry.Prepare:
+	case slices.ContainsFunc(stop.blockingLSNs, isInDoubt) && (stopped.Kind == entry.Prepare || stopped.ddlLocks == 0):
+		s.log.appendEntries(1 + s.random.IntN(20))
+		return nil
+	case manualLSN != 0 && (manualLSN == stop.lsn || manualLSN == stopped.PrepareLSN):
+		return errFinished
+	case len(stopped.writes) > 0 && stopped.writes[0].row == rejectedRow && stop.blockingLSNs == nil:
+		s.skipLSN = stop.lsn
+		s.subscriber.isSkipped[stop.lsn] = true
+		return s.subscriber.checkPrepared(stop.lsn)
+	}
+	return newViolation("P4", "%v at position %d", stop, s.subscriber.position)
+}
+
+// injectCrash does to the stopped applier what a crash, an operator or a failover of the publisher can.
+func (s *simulation) injectCrash() (err error) {
+	if s.random.IntN(2) == 0 {
+		s.memory = Memory{}
+		s.replayed = LSNRange{}
+	}
+	if subscriber := s.subscriber; s.random.IntN(2) == 0 {
+		err = subscriber.recoverWAL(subscriber.flushedCount + s.random.IntN(len(subscriber.wal)-subscriber.flushedCount+1))
+	}
+	switch s.random.IntN(12) {
+	case 0:
+		return cmp.Or(err, s.endManually())
+	case 1, 2:
+		s.replaceHistory()
+	}
+	return err
+}
+
+// endManually gives the wrong outcome to a transaction that ran ahead, or whose verdict is next.
+func (s *simulation) endManually() error {
+	subscriber := s.subscriber
+	for _, lsn := range subscriber.listPreparedLSNs() {
+		isDue := s.log.getEntry(lsn).verdictLSN == subscriber.position
+		if subscriber.manuallyEndedLSN != 0 || subscriber.prepared[lsn].isAdopted || lsn < subscriber.position && !isDue {
+			continue
+		}
+		isCommit := !isDue || s.log.getEntry(subscriber.position).Kind == entry.RollbackPrepared
+		subscriber.manuallyEndedLSN = lsn
+		return subscriber.flushRecord(func(s *subscriberState) error {
+			s.removePrepared(lsn)
+			s.markers[lsn] = isCommit
+			return nil
+		})
+	}
+	return nil
+}
+
+// replaceHistory replaces each transaction that ran ahead: by another at the same LSN, or by an ordinary one.
+func (s *simulation) replaceHistory() {
+	for _, lsn := range s.subscriber.listPreparedLSNs() {
+		switch prepare := s.log.getEntry(lsn); {
+		case lsn < s.subscriber.position:
+		case prepare.verdictLSN == 0 || s.random.IntN(2) == 0:
+			prepare.Time++
+		default:
+			verdict := s.log.getEntry(prepare.verdictLSN)
+			verdict.PrepareLSN = 0
+			if verdict.Kind == entry.CommitPrepared {
+				verdict.Kind = entry.Commit
+				verdict.writes = prepare.writes
+			} else {
+				verdict.Kind = entry.Heartbeat
+			}
+			*prepare = streamEntry{Header: entry.Header{Kind: entry.Heartbeat, LSN: lsn, EndLSN: lsn + 1}}
+		}
+	}
+}
