@@ -24,6 +24,7 @@ import (
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
@@ -57,6 +58,7 @@ type applier struct {
 	files              fileChecker
 	relayIndex         int
 	copy               copyAttempt
+	localWrites        target.LocalWriteDetector
 	poolLimit          poolLimit
 	replays            replayPolicy
 }

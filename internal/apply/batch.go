@@ -84,7 +84,7 @@ func (b *batcher) getMaxWorkerCount() int {
 	return count
 }
 
-func (b *batcher) NeedsOwnBatch() bool { return false }
+func (b *batcher) NeedsOwnBatch() bool { return b.open.size > 0 && b.staged.isIsolated() }
 
 func (b *batcher) IsFull() bool { return b.open.size >= b.fullSize || b.open.rows.IsFull() }
 

@@ -31,7 +31,7 @@ type connector struct {
 	encoding     string // of the publisher
 	activity     *activity
 	poolLimit    *poolLimit
-	localWrites  target.LocalWriteDetector
+	localWrites  *target.LocalWriteDetector
 }
 
 // openConnection restarts the session with fewer writers if a connection pooler has too few connections.
@@ -83,7 +83,7 @@ func (c *connector) openWriter() (*target.Writer, error) {
 	}
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
 	return &target.Writer{
-		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: &c.localWrites,
+		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: c.localWrites,
 	}, nil
 }
 

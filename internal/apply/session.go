@@ -162,7 +162,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	s.encoding = info.Encoding
 	connector := &connector{
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
-		activity: s.control.activity, poolLimit: &s.poolLimit,
+		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites,
 	}
 	follower, err := openFollower(connector, s.progress.getClient(), s.logger)
 	if err != nil {

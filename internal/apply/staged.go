@@ -27,24 +27,16 @@ type stagedTruncation struct {
 	message entry.Message
 }
 
-// stagedEntry is the header of the current entry and the changes that have been read of it.
+// stagedEntry is the changes that have been read of the current entry.
 type stagedEntry struct {
-	header  entry.Header
 	changes []change
 	size    int
-	// isReplayed reports that the entry is applied alone and one row at a time.
-	isReplayed bool
-	isSkipped  bool // on an operator's request
 }
 
 func (e *stagedEntry) clearChanges() {
 	clear(e.changes)
 	e.changes = e.changes[:0]
 	e.size = 0
-}
-
-func (e *stagedEntry) isVerdict() bool {
-	return e.header.Kind == entry.CommitPrepared || e.header.Kind == entry.RollbackPrepared
 }
 
 // isIsolated reports whether the entry must start a batch; see target.Table.IsolatedKinds.

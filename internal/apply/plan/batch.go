@@ -41,6 +41,7 @@ type Batch struct {
 	commitIndex schedule.CommitIndex
 	isRowByRow  bool
 	isFull      bool
+	isIsolated  bool // see target.Table.IsolatedKinds; such a batch tells nothing about the next
 
 	steps            []step
 	tables           map[pg.OID]*tableOrder
@@ -69,11 +70,11 @@ func (b *Batch) GetOperationCount() int { return len(b.steps) - b.canceledCount 
 // waits for the previous batch, and every open transaction keeps the row versions of the others from being pruned.
 func (b *Batch) IsSerial() bool {
 	count := b.GetOperationCount()
-	return b.isFull && count < minParallelOperationCount || b.barrierRound > 0 && b.firstBarrierIndex < count/10
+	return !b.isIsolated && (b.isFull && count < minParallelOperationCount || b.barrierRound > 0 && b.firstBarrierIndex < count/10)
 }
 
 // IsFull reports whether the batch must commit before the next transaction, whatever its size.
-func (b *Batch) IsFull() bool { return b.isFull }
+func (b *Batch) IsFull() bool { return b.isFull || b.isIsolated }
 
 // getPredecessorIndex returns the commit index at which all earlier batches and verdicts are done.
 func (b *Batch) getPredecessorIndex() schedule.CommitIndex { return b.commitIndex - 1 }

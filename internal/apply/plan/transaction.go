@@ -70,9 +70,10 @@ func (p *Planner) FinishTransaction(batch *Batch) {
 	if table := finished.triggerTable; table != nil {
 		batch.addBarrier(step{Operation: target.Operation{Kind: target.FireDeferredTriggers}, table: table})
 	}
-	batch.isFull = batch.isFull || finished.isIsolated
-	if finished.canQuery && p.Earlier == nil {
-		p.tracker.barrier = batch.commitIndex // a trigger may have written any row
+	batch.isIsolated = finished.isIsolated
+	// A trigger that writes a row of a later batch causes a lock wait or a false conflict, which raises UniqueOrder.
+	if finished.canQuery && p.Earlier == nil && p.UniqueOrder != UniqueOrderNone {
+		p.tracker.barrier = batch.commitIndex
 	}
 	for _, verification := range finished.verifications {
 		batch.addBarrier(verification)

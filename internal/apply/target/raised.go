@@ -42,8 +42,10 @@ const (
 )
 
 const (
-	codeInvalidText = "22P02"
-	codeConflict    = "23000" // of pgfanout.raise_conflict
+	codeInvalidText             = "22P02"
+	codeUntranslatableCharacter = "22P05"
+	codeUniqueViolation         = "23505"
+	codeConflict                = "23000" // of pgfanout.raise_conflict
 	// causePrefix marks a cause in the error of an invalid cast.
 	causePrefix = "pgfanout: "
 )
@@ -70,6 +72,8 @@ func TranslateError(serverError *pgconn.PgError) {
 	serverError.Where = ""
 	switch {
 	case serverError.Routine == "exec_stmt_raise": // the text is that of a function's author
+	case serverError.Code == codeUntranslatableCharacter: // quotes only the names of encodings
+	case serverError.Code == codeUniqueViolation && strings.HasPrefix(serverError.Routine, "comparetup_"): // an index build; only this key identifies the rows
 	case strings.HasPrefix(serverError.Code, "22"): // data exception
 		serverError.Detail = ""
 		serverError.Message = removeQuotedText(serverError.Message)
