@@ -75,6 +75,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
 	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
+	a.subscriberTimeline = subscriberTimeline{config: cfg, subscription: subscription}
 	a.files.progress = a.progress
 	if err := registerMetrics(registry, a.progress); err != nil {
 		return err

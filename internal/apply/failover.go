@@ -1,45 +1,107 @@
 package apply
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/protocol/credential"
 )
 
 // promotionCheckInterval is the interval at which the hosts of a subscriber's DSN are compared.
 const promotionCheckInterval = 3 * time.Second
 
-// subscriberTimeline is the highest timeline on which an applier has found its subscriber. It stays 0 if
-// the DSN has one host, which a restore may move to any timeline.
-type subscriberTimeline pg.TimelineID
+// primaryRequestTimeout limits the wait for each relay's record of the subscriber's primary.
+const primaryRequestTimeout = time.Second
 
-// checkConnection refuses a former primary, which is chosen only while its successor is unreachable.
-func (t *subscriberTimeline) checkConnection(conn *pgx.Conn) error {
-	actual := subscriberTimeline(sqlconn.GetTimeline(conn))
-	if actual < *t {
-		return fmt.Errorf("the subscriber's primary on timeline %d is unreachable, and host %s port %d is a former primary on timeline %d",
-			*t, conn.Config().Host, conn.Config().Port, actual)
+// subscriberTimeline keeps an applier from a former primary of its subscriber. It does nothing if the DSN has
+// one host, which a restore may move to any timeline.
+type subscriberTimeline struct {
+	config       *config.Config
+	subscription *config.Subscription
+	latest       protocol.SubscriberPrimary // the last one that was accepted
+}
+
+// checkConnection refuses a former primary, which is chosen only while its successor is unreachable. The relays
+// know the successors that earlier appliers have written.
+func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn) error {
+	actual := protocol.SubscriberPrimary{Address: formatHostAddress(conn.Config()), Timeline: sqlconn.GetTimeline(conn)}
+	expected := t.latest
+	if actual.Timeline > expected.Timeline {
+		var err error
+		if expected, err = t.recordPrimary(ctx, actual); err != nil {
+			return err
+		}
 	}
-	*t = actual
+	if actual.Timeline < expected.Timeline {
+		return fmt.Errorf("the subscriber's primary %s on timeline %d is unreachable, and %s is a former primary on timeline %d; "+
+			"start %[1]s, or if it is permanently gone, remove it from dsn and restart the applier", expected.Address, expected.Timeline, actual.Address, actual.Timeline)
+	}
+	t.latest = actual
 	return nil
+}
+
+func formatHostAddress(host *pgx.ConnConfig) string {
+	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
+}
+
+// recordPrimary sends primary to all relays, and returns the answer with the highest timeline. One must answer.
+func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary) (protocol.SubscriberPrimary, error) {
+	connConfig, err := pgx.ParseConfig(t.subscription.DSN)
+	if err != nil {
+		return primary, config.CheckDSN(t.subscription.DSN)
+	}
+	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: t.subscription.Name}, Primary: primary}
+	for _, host := range sqlconn.SplitHosts(connConfig) {
+		request.Addresses = append(request.Addresses, formatHostAddress(host))
+	}
+	cfg, err := config.Load(t.config.Path) // relays come and go
+	if err != nil {
+		cfg = t.config
+	}
+	ctx, cancel := context.WithTimeout(ctx, primaryRequestTimeout)
+	defer cancel()
+	answers := make([]protocol.SubscriberPrimary, len(cfg.Relays))
+	errs := make([]error, len(cfg.Relays))
+	var group sync.WaitGroup
+	for index := range cfg.Relays {
+		group.Go(func() {
+			client, err := protocol.NewClient(cfg, &cfg.Relays[index], credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
+			if errs[index] = err; err == nil {
+				defer client.Close()
+				answers[index], errs[index] = client.RecordPrimary(ctx, request)
+			}
+		})
+	}
+	group.Wait()
+	if !slices.Contains(errs, nil) {
+		return primary, errors.Join(errs...)
+	}
+	return slices.MaxFunc(answers, func(left, right protocol.SubscriberPrimary) int { return cmp.Compare(left.Timeline, right.Timeline) }), nil
 }
 
 // watchPromotions returns errRestart once another host of the subscriber has been promoted, or nil when
 // ctx is done. The former primary may still accept the session's writes.
-func (t subscriberTimeline) watchPromotions(ctx context.Context, subscription *config.Subscription) error {
-	for t != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
+func (t *subscriberTimeline) watchPromotions(ctx context.Context, subscription *config.Subscription) error {
+	for t.latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
+		_, _ = t.recordPrimary(ctx, t.latest) // for a relay that was down or has lost its disk; repeated if it fails
 		conn, err := connectSubscriber(ctx, subscription)
 		if err != nil {
 			continue // the session's own connections detect a failure of its host
 		}
-		isPromoted := subscriberTimeline(sqlconn.GetTimeline(conn)) > t
+		isPromoted := sqlconn.GetTimeline(conn) > t.latest.Timeline
 		sqlconn.Close(conn)
 		if isPromoted {
 			return errRestart

@@ -21,7 +21,7 @@ type recoveredState struct {
 // recoverState fences the earlier sessions and reads the state that they left.
 func (a *applier) recoverState(ctx context.Context, control *controlConnection) (*recoveredState, error) {
 	subscriberStore := control.store
-	if err := a.subscriberTimeline.checkConnection(subscriberStore.Conn); err != nil {
+	if err := a.subscriberTimeline.checkConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {

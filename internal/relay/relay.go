@@ -42,8 +42,9 @@ const pollInterval = 250 * time.Millisecond
 
 // The names in the data directory that package datastore does not own.
 const (
-	lockFile  = "lock"
-	slotsFile = "slots"
+	lockFile      = "lock"
+	slotsFile     = "slots"
+	primariesFile = "subscriber_primaries"
 )
 
 type relay struct {
@@ -61,6 +62,8 @@ type relay struct {
 	refusals refusalRegistry
 
 	copyResources *stream.CopyResources
+
+	primariesMutex sync.Mutex // guards primariesFile
 
 	health     health
 	statistics atomic.Pointer[decode.Statistics]

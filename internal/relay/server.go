@@ -45,6 +45,7 @@ func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error 
 		"POST " + protocol.PathVerdicts:     newOperationHandler(r, operation.findVerdicts),
 		"POST " + protocol.PathOrigins:      newOperationHandler(r, operation.readOrigins),
 		"POST " + protocol.PathSequences:    newOperationHandler(r, operation.readSequences),
+		"POST " + protocol.PathPrimary:      r.handlePrimary,
 		"GET " + protocol.PathStatus:        r.handleStatus,
 		"GET " + protocol.PathData:          r.handleData,
 	} {

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -46,16 +47,31 @@ func TestApplierLeavesFormerPrimaryOfSubscriber(t *testing.T) {
 
 	standby.Server.Kill()
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (-1)")
-	waitUntil(t, func(context.Context) error {
-		if !strings.Contains(subscriber.Applier.ReadLog(), "is a former primary") {
-			return fmt.Errorf("the applier has not refused port %d", former.Server.Port)
-		}
-		return nil
-	})
+	waitForRefusal := func() {
+		waitUntil(t, func(context.Context) error {
+			if !strings.Contains(subscriber.Applier.ReadLog(), "is a former primary") {
+				return fmt.Errorf("the applier has not refused port %d", former.Server.Port)
+			}
+			return nil
+		})
+	}
+	waitForRefusal()
+	subscriber.Applier.Kill()
+	top.Relays[0].Kill()
+	subscriber.Applier = top.AddCommand("restarted", "apply", subscriber.Name)
+	requireNoError(t, errors.Join(subscriber.Applier.Start(), top.Relays[0].Start()))
+	waitForRefusal()
 	waitForQuery(t, former, "0", "SELECT count(*) FROM item WHERE id = -1")
 	requireNoError(t, standby.Server.Start(t.Context()))
 	top.RequireConverged(t)
 	requireContains(t, top.MustRunCommand(t, "verify", subscriber.Name), "equal, 1001 rows")
+
+	subscriber.Applier.Kill()
+	standby.Server.Kill()
+	subscriber.Database = former
+	_, subscriber.Keys["dsn"] = startStandbys(t, former, 1)
+	requireNoError(t, top.WriteConfig())
+	resyncSubscriber(t, top, subscriber)
 }
 
 // The standby lacks the start of the first applier.
