@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"pgfanout/testbed/pgserver"
 )
 
 // Options describes a run.
@@ -32,6 +34,8 @@ type Options struct {
 	CaseIndexes []int
 	// HasHierarchies selects the cases of hierarchy.go, with partition trees and local objects, instead of those of script.go.
 	HasHierarchies bool
+	// HasPending selects the cases of pending.go, whose DDL meets pending prepared transactions.
+	HasPending bool
 	// ParallelRoundCount is the number of rounds that run at the same time.
 	ParallelRoundCount int
 	// Output receives one line for each round, and the details of each failure.
@@ -49,13 +53,21 @@ type Statistics struct {
 	CopyCount, ResyncCount atomic.Int64
 	// CollisionCount counts the stops at a local object that has the name of a published table.
 	CollisionCount atomic.Int64
+	// RollbackCount counts the times that an applier needed the locks of prepared transactions.
+	RollbackCount atomic.Int64
 }
 
 func (s *Statistics) String() string {
 	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
-		"(which failed in %d rounds), %d copies, %d resyncs, %d name collisions",
+		"(which failed in %d rounds), %d copies, %d resyncs, %d name collisions, %d rollbacks of prepared transactions",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
-		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load())
+		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RollbackCount.Load())
+}
+
+// chooseVersionPair returns the versions of a publisher and its subscribers.
+func chooseVersionPair(seed uint64) [2]int {
+	versionCount := uint64(len(pgserver.Versions))
+	return [2]int{pgserver.Versions[seed%versionCount], pgserver.Versions[(seed+seed/versionCount)%versionCount]}
 }
 
 // runner is one round.
@@ -65,6 +77,9 @@ type runner interface {
 }
 
 func newRunner(seed uint64, options *Options, statistics *Statistics) runner {
+	if options.HasPending {
+		return newPendingRound(seed, options, statistics)
+	}
 	if options.HasHierarchies {
 		return newHierarchyRound(seed, options, statistics)
 	}

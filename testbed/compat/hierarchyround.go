@@ -40,10 +40,9 @@ type hierarchyRound struct {
 }
 
 func newHierarchyRound(seed uint64, options *Options, statistics *Statistics) *hierarchyRound {
-	versionCount := uint64(len(pgserver.Versions))
 	r := &hierarchyRound{
 		seed: seed, random: rand.New(rand.NewPCG(seed, 0)), statistics: statistics, localOIDs: map[string][]uint32{}, localStates: map[string][]string{},
-		versions: [2]int{pgserver.Versions[seed%versionCount], pgserver.Versions[(seed+seed/versionCount)%versionCount]},
+		versions: chooseVersionPair(seed),
 	}
 	for index := range options.CasesPerRound {
 		if len(options.CaseIndexes) == 0 || slices.Contains(options.CaseIndexes, index) {

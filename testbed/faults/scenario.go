@@ -17,6 +17,8 @@ var scenarioInjections = []injection{
 	{"copy-table", 8, (*actor).copyTable},
 	{"widen-slice", 3, (*actor).widenSlice},
 	{"remove-partition", 1, (*actor).removePartition},
+	{"attach-beside-prepared", 3, (*actor).attachBesidePrepared},
+	{"lock-subscriber-table", 2, (*actor).lockSubscriberTable},
 	{"delay-verdict", 2, (*actor).delayVerdict},
 	{"exceed-slot-limit", 2, (*actor).exceedSlotLimit},
 	{"restore-subscriber", 2, (*actor).restoreSubscriber},
