@@ -84,6 +84,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	var change *schema.Change
 	if header.Kind == entry.CommitPrepared {
 		change = d.commitCatalog(t)
+		d.adaptToVersion1Prepare(t, change)
 	} else {
 		d.mirror.Discard(t.xid)
 	}

@@ -3,6 +3,7 @@ package decode
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"pgfanout/internal/base/codec"
@@ -19,6 +20,7 @@ func (d *Decoder) appendState(dst []byte) []byte {
 	dst = codec.AppendInteger(codec.AppendInteger(dst, d.snapshot.Xmin), d.snapshot.Xmax)
 	dst = codec.AppendList(dst, d.snapshot.InProgress, codec.AppendInteger)
 	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, d.database), d.consistentLSN), d.gap)
+	dst = codec.AppendInteger(dst, d.version1EndLSN)
 	dst = codec.AppendList(dst, slices.Sorted(maps.Keys(d.output.definedTables)), codec.AppendInteger)
 	dst = codec.AppendInteger(appendSpillFile(appendSpillFile(dst, d.buffers.previousFile), d.buffers.currentFile), d.buffers.nextFileNumber)
 
@@ -39,6 +41,11 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	d.database = codec.ReadInteger[pg.OID](r)
 	d.consistentLSN = codec.ReadInteger[pg.LSN](r)
 	d.gap = codec.ReadInteger[gapCause](r)
+	if version == 1 {
+		d.version1EndLSN = math.MaxUint64 // until CompleteDefinitions
+	} else if version >= 3 {
+		d.version1EndLSN = codec.ReadInteger[pg.LSN](r)
+	}
 	for _, id := range codec.ReadList(r, codec.ReadInteger[schema.TableID]) {
 		d.output.definedTables[id] = struct{}{}
 	}

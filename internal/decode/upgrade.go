@@ -11,11 +11,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// CompleteDefinitions lets a decoder that was restored from a version 1 checkpoint read the table definitions
+// CompleteDefinitions lets a decoder that was restored from a checkpoint of an earlier version read the table definitions
 // that it lacks; any other does not call connect. logEndLSN is the end of the change log, which ignores the
 // entries up to there.
 func (d *Decoder) CompleteDefinitions(ctx context.Context, logEndLSN pg.LSN, connect func() (*pgx.Conn, error)) error {
 	d.logEndLSN = logEndLSN
+	d.version1EndLSN = min(d.version1EndLSN, logEndLSN)
 	if !d.mirror.LacksDefinitions() {
 		return nil
 	}
@@ -33,4 +34,13 @@ func (d *Decoder) announceDefinitions(header *entry.Header, change *schema.Chang
 		return change
 	}
 	return d.mirror.AnnounceDefinitions(change)
+}
+
+// adaptToVersion1Prepare makes subscribers copy the tables that t created or refilled if version 1 wrote
+// its Prepare entry. That has no PreparedSchema message, so streams omitted the rows of those tables.
+func (d *Decoder) adaptToVersion1Prepare(t *transaction, change *schema.Change) {
+	if change != nil && t.prepareLSN < d.version1EndLSN {
+		change.Created = nil
+		change.Refills = nil
+	}
 }

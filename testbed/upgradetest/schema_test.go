@@ -29,3 +29,25 @@ func testSchemaChangesAcrossUpgrade(t *testing.T, c *cluster) {
 		t.Fatalf("expected no copy, actual log:\n%s", log)
 	}
 }
+
+// testPreparedDDLAcrossUpgrade commits transactions whose rows the previous release may have left to a copy at the verdict.
+func testPreparedDDLAcrossUpgrade(t *testing.T, c *cluster) {
+	c.subscriber.MustExec(t, "CREATE TABLE readings (day int, value int); CREATE TABLE created (id int PRIMARY KEY)")
+	c.Publisher.MustExec(t, "CREATE TABLE readings (day int, value int) PARTITION BY RANGE (day); ALTER PUBLICATION slice ADD TABLE readings")
+	c.Publisher.MustExec(t, c.buildChangeSQL())
+	c.RequireConverged(t)
+	statements := map[string]string{
+		"partition": "CREATE TABLE readings_1 PARTITION OF readings FOR VALUES FROM (1) TO (2); INSERT INTO readings VALUES (1, 1)",
+		"table":     "CREATE TABLE created (id int PRIMARY KEY); INSERT INTO created VALUES (1); ALTER PUBLICATION slice ADD TABLE created",
+		"rewrite":   "ALTER TABLE orders ALTER note TYPE text USING 'rewritten'",
+	}
+	for gid, statement := range statements {
+		c.Publisher.MustExec(t, "BEGIN; "+statement+"; PREPARE TRANSACTION '"+gid+"'")
+	}
+	c.waitUntilWALReleased(t)
+	c.upgradeDaemons(t)
+	for gid := range statements {
+		c.Publisher.MustExec(t, "COMMIT PREPARED '"+gid+"'")
+	}
+	c.RequireConverged(t)
+}

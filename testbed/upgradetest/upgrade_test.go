@@ -12,7 +12,8 @@ import (
 )
 
 const schemaSQL = `CREATE TYPE stage AS ENUM ('new', 'paid');
-	CREATE TABLE orders (id int PRIMARY KEY, stage stage, tags text[], note text);
+	DO $$ BEGIN EXECUTE (SELECT format('CREATE TYPE port AS ENUM (%s)', string_agg(quote_literal('port ' || n), ', ')) FROM generate_series(1, 100) n); END $$;
+	CREATE TABLE orders (id int PRIMARY KEY, stage stage, tags text[], note text, origin port DEFAULT 'port 1', destination port DEFAULT 'port 2');
 	CREATE TABLE events (id int, region int, PRIMARY KEY (id, region)) PARTITION BY LIST (region);
 	CREATE TABLE events_all PARTITION OF events DEFAULT`
 
@@ -22,16 +23,17 @@ const rowVersionSQL = "SELECT o.xmin::text || ' ' || e.xmin::text FROM orders o,
 // cluster is a publisher, two relays and one subscriber that started with the previous release.
 type cluster struct {
 	*topology.Topology
-	subscriber    *topology.Subscriber
-	currentBinary string
-	rowVersion    string
-	lastID        int
+	subscriber     *topology.Subscriber
+	currentBinary  string
+	rowVersion     string
+	initialLogSize int // of the applier, after the initial copy
+	lastID         int
 }
 
-func buildPreviousRelease(t *testing.T) string {
+func buildPreviousRelease(t *testing.T, commit string) string {
 	directory := t.TempDir()
 	for _, command := range []*exec.Cmd{
-		exec.Command("tar", "-xzf", "testdata/pgfanout-0.1.0.tar.gz", "-C", directory),
+		exec.Command("tar", "-xzf", "testdata/pgfanout-"+commit+".tar.gz", "-C", directory),
 		exec.Command("go", "build", "-C", directory, "-buildvcs=false", "./cmd/pgfanout"),
 	} {
 		if output, err := command.CombinedOutput(); err != nil {
@@ -53,6 +55,7 @@ func startCluster(t *testing.T, previousBinary string) *cluster {
 	subscriber := top.Subscribers[0]
 	c := &cluster{Topology: top, subscriber: subscriber, currentBinary: currentBinary, rowVersion: subscriber.MustQueryText(t, rowVersionSQL)}
 	c.requireHealthy(t)
+	c.initialLogSize = len(subscriber.Applier.ReadLog())
 	return c
 }
 
@@ -103,16 +106,24 @@ func (c *cluster) requireEqualWithoutCopy(t *testing.T) {
 		t.Fatalf("the tables were copied again: expected xmin %s, actual %s", c.rowVersion, actual)
 	}
 	// A copy of the new release leaves equal rows as they are.
-	if strings.Contains(c.subscriber.Applier.ReadLog(), "staging tables") {
+	if strings.Contains(c.subscriber.Applier.ReadLog()[c.initialLogSize:], "staging tables") {
 		t.Fatal("expected no copy, actual staged tables")
 	}
 }
 
 func TestUpgrade(t *testing.T) {
-	previousBinary := buildPreviousRelease(t)
+	for _, commit := range []string{"199f98b", "59b1c9e"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			testUpgradeFrom(t, buildPreviousRelease(t, commit))
+		})
+	}
+}
+
+func testUpgradeFrom(t *testing.T, previousBinary string) {
 	for name, run := range map[string]func(*testing.T, *cluster){
 		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
-		"pending copy": testUpgradeWithPendingCopy,
+		"pending copy": testUpgradeWithPendingCopy, "prepared DDL": testPreparedDDLAcrossUpgrade,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
