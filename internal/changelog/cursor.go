@@ -116,12 +116,19 @@ func (c *cursor) readMessages() ([]byte, error) {
 // skipToLSN moves from the start of a segment to the first block in which an entry above after
 // begins, or to endOffset. It returns the definitions there and the number of blocks that it passed.
 func (c *cursor) skipToLSN(after pg.LSN, endOffset int64) (tracker definitionTracker, blockCount int, err error) {
+	last, blockCount, err := c.skipFromPoint(seekPoint{offset: c.offset}, after, endOffset)
+	return newDefinitionTracker(last.definitions), blockCount, err
+}
+
+// skipFromPoint is skipToLSN for a cursor at last. It returns the point after the last block with definitions.
+func (c *cursor) skipFromPoint(last seekPoint, after pg.LSN, endOffset int64) (_ seekPoint, blockCount int, err error) {
+	tracker := newDefinitionTracker(last.definitions)
 	for ; c.offset < endOffset; blockCount++ {
 		if err := c.readHeader(); err != nil {
-			return tracker, 0, err
+			return last, 0, err
 		}
-		if blockCount == 0 && (c.header.flags&flagSegmentStart == 0 || c.header.lastLSN != c.segment.lsn) {
-			return tracker, 0, c.newCorruptionError(errors.New("the first block does not match the file name"))
+		if last.state == nil && (c.header.flags&flagSegmentStart == 0 || c.header.lastLSN != c.segment.lsn) {
+			return last, 0, c.newCorruptionError(errors.New("the first block does not match the file name"))
 		}
 		if c.header.lastLSN > after {
 			break
@@ -129,15 +136,18 @@ func (c *cursor) skipToLSN(after pg.LSN, endOffset int64) (tracker definitionTra
 		if c.header.flags&flagDefinitions != 0 {
 			messages, err := c.readMessages()
 			if err != nil {
-				return tracker, 0, err
+				return last, 0, err
 			}
 			if err := entry.ForEachMessage(messages, tracker.observeMessage); err != nil {
-				return tracker, 0, c.newCorruptionError(err)
+				return last, 0, c.newCorruptionError(err)
 			}
 		}
 		c.skipBlock()
+		if c.header.flags&flagDefinitions != 0 {
+			last = seekPoint{offset: c.offset, lsn: c.header.lastLSN, definitions: tracker.definitions}
+		}
 	}
-	return tracker, blockCount, nil
+	return last, blockCount, nil
 }
 
 func (c *cursor) classifyReadError(err error) error {

@@ -41,6 +41,7 @@ type Log struct {
 
 	appender      appender
 	writerStopped chan struct{}
+	seeks         seekCache
 	readerCount   atomic.Int64
 	seekSlots     chan struct{} // has an element for each running seek in a file
 	unresolved    atomic.Pointer[unresolvedPrepares]

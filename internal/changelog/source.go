@@ -38,9 +38,13 @@ func (s *messageSource) seekBlock(after pg.LSN) (definitionTracker, error) {
 	}
 	l.seekSlots <- struct{}{}
 	defer func() { <-l.seekSlots }()
-	s.offset = segments[index].offset
-	tracker, _, err := s.skipToLSN(after, tailOffset)
-	return tracker, err
+	start := l.seeks.findPoint(segments[index], after)
+	s.offset = start.offset
+	last, _, err := s.skipFromPoint(start, after, tailOffset)
+	if err == nil && last.offset != start.offset {
+		l.seeks.addPoint(last)
+	}
+	return newDefinitionTracker(last.definitions), err
 }
 
 // moveToBlock sets the position to the start of block, which may be nil. It requires Log.mutex. The

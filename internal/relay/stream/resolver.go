@@ -32,10 +32,13 @@ type resolver struct {
 	availableSize int
 	contents      []byte // of the open Prepare entry
 	isCacheable   bool   // contents is complete
+	// rereadTables holds the Table messages that rereads have passed on since the last Schema message.
+	rereadTables map[string]bool
 }
 
 func newResolver(ctx context.Context, log logSource, next stage) stage {
-	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, availableSize: resolverCacheSize}
+	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, availableSize: resolverCacheSize,
+		rereadTables: map[string]bool{}}
 	return func(messages []byte) error {
 		if err := entry.ForEachMessage(messages, r.processMessage); err != nil {
 			return err
@@ -51,6 +54,7 @@ func (r *resolver) processMessage(message entry.Message) error {
 		return r.output.write(message)
 	case entry.MessageSchema:
 		clear(r.cache)
+		clear(r.rereadTables)
 		r.availableSize = resolverCacheSize
 	case entry.MessageBegin:
 		if err := entry.ParseBegin(message, &r.header); err != nil {
@@ -109,5 +113,17 @@ func (r *resolver) writePreparedContents() error {
 	if r.header.PrepareLSN == 0 {
 		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.header.LSN)
 	}
-	return readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(r.output.write))
+	return readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, r.output.write)))
+}
+
+// isNewMessage spares the filter from parsing all descriptors in force after each reread.
+func (r *resolver) isNewMessage(message entry.Message) (bool, error) {
+	if message.GetKind() != entry.MessageTable {
+		return true, nil
+	}
+	if r.rereadTables[string(message)] {
+		return false, nil
+	}
+	r.rereadTables[string(message)] = true
+	return true, nil
 }
