@@ -48,7 +48,7 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 	if err = e.commitLabels(); err != nil {
 		return nil, err
 	}
-	if err = e.renameTypes(change); err != nil {
+	if err = e.renameTypes(); err != nil {
 		return nil, err
 	}
 	added := after.Columns[after.FindColumn(change.AddedValue.Column)]
@@ -61,7 +61,10 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 		text = new(string(formatted))
 	}
 	hasValue := true
-	if column := table.FindColumn(added.Name); column == nil || e.mode != config.SchemaChangesNone && !table.CanReuseColumn(change, added) {
+	isMissing := func(column schema.Column) bool {
+		return table.FindColumn(column.Name) == nil || e.mode != config.SchemaChangesNone && table.LacksColumn(change, column)
+	}
+	if isMissing(added) {
 		if text != nil && len(*text) > maxDefaultSize {
 			text = nil
 			hasValue = false
@@ -69,7 +72,15 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 		err = e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, added, text) })
 		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {
-		hasValue, err = e.checkExistingColumn(table, column, added, text)
+		var existing columnDefault
+		existing, err = e.checkExistingColumn(table, added, text != nil, text)
+		hasValue = existing.IsNew && (text == nil && len(existing.MissingValues) == 0 || text != nil && slices.Equal(existing.MissingValues, []string{*text}))
+		if err == nil && !hasValue && text != nil && table.FindColumn(added.Name).HasTypeOf(added) {
+			// An UPDATE would fire statement triggers even if it changed no row.
+			name := pg.QuoteIdentifier(added.Name)
+			hasValue, err = e.hasMatchingRows(table, "num_nulls("+name+") = 1 OR concat("+name+`) COLLATE "C" <> $1`, *text)
+			hasValue = !hasValue
+		}
 	}
 	// The default has passed through a type that may share only its name with the publisher's.
 	if err == nil && hasValue && text != nil && added.Type.OID >= pg.FirstNormalOID {
@@ -83,7 +94,7 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 	}
 	// The descriptor also has the columns that later messages add.
 	columns := slices.DeleteFunc(slices.Clone(after.Columns), func(column schema.Column) bool {
-		return column.Number > added.Number && (table.FindColumn(column.Name) == nil || !table.CanReuseColumn(change, column))
+		return column.Number > added.Number && isMissing(column)
 	})
 	return (&schema.Table{OID: after.OID, Name: after.Name, Identity: schema.IdentityNone, Columns: columns}).Seal(), nil
 }
@@ -92,51 +103,57 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 type columnDefault struct {
 	// MissingValues has the value of the rows that preceded the column, in text form, for each leaf with one.
 	MissingValues []string
-	LeafCount     int
 	Expression    string // the present default
 	IsConstant    bool
-	// IsOriginal reports that the transaction that set the default was the last to alter the column.
-	IsOriginal bool
+	// IsNew reports that the current transaction has added the column, for another table of the same hierarchy.
+	IsNew bool
 }
 
 // columnDefaultSQL accepts a constant inside casts to a domain or a type modifier, which are immutable.
 const columnDefaultSQL = `
 WITH leaves AS (SELECT attmissingval FROM pg_attribute WHERE attname = $2
 	AND attrelid = ANY (coalesce((SELECT array_agg(relid) FROM pg_partition_tree($1::oid) WHERE isleaf), ARRAY[$1::regclass])))
-SELECT ARRAY(SELECT array_to_string(attmissingval, '') FROM leaves WHERE attmissingval IS NOT NULL), (SELECT count(*) FROM leaves),
+SELECT ARRAY(SELECT array_to_string(attmissingval, '') FROM leaves WHERE attmissingval IS NOT NULL),
 	coalesce('(' || pg_get_expr(adbin, adrelid) || ')::' || format_type(atttypid, atttypmod), 'NULL'),
 	attidentity = '' AND (SELECT typdefaultbin IS NULL FROM pg_type WHERE oid = atttypid) AND NOT EXISTS (
 		SELECT FROM regexp_matches(adbin::text, '\{([A-Z]+) :[a-z]+ ([0-9]*)', 'g') node
 		WHERE CASE node[1] WHEN 'FUNCEXPR' THEN (SELECT provolatile <> 'i' OR oid >= 16384 FROM pg_proc WHERE oid = node[2]::oid)
 			ELSE node[1] NOT IN ('CONST', 'RELABELTYPE', 'COERCETODOMAIN') END),
-	(d.xmin = a.xmin) IS TRUE
+	a.xmin = pg_current_xact_id()::xid AND attinhcount > 0 AND a.xmin = (SELECT xmin FROM pg_attribute WHERE attrelid = $3 AND attname = $2)
 FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum WHERE attrelid = $1 AND attname = $2`
 
-// checkExistingColumn refuses a column with values of the subscriber's own, and reports whether the catalog
-// shows that all rows have the given value, which is nil for NULL.
-func (e *schemaEditor) checkExistingColumn(table *ddl.Table, column *ddl.Column, added schema.Column, value *string) (hasValue bool, err error) {
-	if table.IsColumnReplicated(column) {
-		return false, nil
+// checkExistingColumn refuses a column that has values of the subscriber's own, which are all that its default cannot have
+// given it. hasValues is false if the publisher's rows have NULL, so that its column has no default like the subscriber's.
+// value is the text that all of the publisher's rows have, or nil.
+func (e *schemaEditor) checkExistingColumn(table *ddl.Table, added schema.Column, hasValues bool, value *string) (existing columnDefault, err error) {
+	column := table.FindColumn(added.Name)
+	if table.IsColumnReplicated(column) || column.IsGenerated {
+		return existing, nil
 	}
-	rows, _ := e.store.Conn.Query(e.sessionContext, columnDefaultSQL, table.OID, column.Name)
-	existing, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[columnDefault])
-	if err != nil || !existing.IsConstant {
-		return false, err
+	rows, _ := e.store.Conn.Query(e.sessionContext, columnDefaultSQL, table.OID, column.Name, column.OwnerOID)
+	existing, err = pgx.CollectOneRow(rows, pgx.RowToStructByPos[columnDefault])
+	if err != nil || existing.IsNew {
+		return existing, err
 	}
-	var defaultValue string
-	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT concat("+existing.Expression+")", pgx.QueryExecModeExec).Scan(&defaultValue)
-	if err != nil {
-		return false, err
-	}
-	values := slices.Concat(existing.MissingValues, []string{defaultValue})
-	if value != nil {
-		values = slices.Compact(append(values, *value))
-		if len(values) == 1 && existing.IsOriginal && len(existing.MissingValues) == existing.LeafCount && column.HasTypeOf(added) {
-			return true, nil
+	values := existing.MissingValues
+	switch isTime := slices.Contains([]string{"date", "timestamp", "timestamptz"}, column.TypeName); {
+	case existing.IsConstant:
+		var defaultValue string
+		if err = e.store.Conn.QueryRow(e.sessionContext, "SELECT concat("+existing.Expression+")", pgx.QueryExecModeExec).Scan(&defaultValue); err != nil {
+			return existing, err
+		}
+		values = slices.Concat(values, []string{defaultValue})
+	case hasValues && e.mode == config.SchemaChangesNone:
+		return existing, nil // the operator had to add the column, with a default whose results nothing can recognize
+	case hasValues && isTime && len(values) > 0:
+		// A default like now() has produced the times since the column was added.
+		condition := pg.QuoteIdentifier(column.Name) + " NOT BETWEEN $1::text::" + column.TypeName + " AND clock_timestamp()"
+		if hasOtherTimes, err := e.hasMatchingRows(table, condition, values[0]); !hasOtherTimes {
+			return existing, err
 		}
 	}
-	if e.mode == config.SchemaChangesNone {
-		return false, nil
+	if value != nil {
+		values = slices.Concat(values, []string{*value})
 	}
-	return false, e.requireNoLocalValues(table, column.Name, values)
+	return existing, e.requireNoLocalValues(table, column.Name, values)
 }

@@ -6,50 +6,55 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
-// renameColumns retires the columns that have left the slice and gives the others their new names.
+// nameColumns retires the columns that have left the slice, gives the others their new names, and adds the new ones.
 // It precedes the removal of rows, whose bounds use those names.
-func (e *schemaEditor) renameColumns(change *schema.TableChange) error {
-	if err := e.runOptional(func(g *ddl.Generator) { g.RetireColumns(change) }); err != nil {
-		return err
-	}
-	return e.runRequired(func(g *ddl.Generator) { g.RenameColumns(change) })
-}
-
-// alterColumns adds and converts columns. It follows the removal of rows; isEmpty tells that none remain.
-func (e *schemaEditor) alterColumns(change *schema.TableChange, changed *changedTable, isEmpty bool) error {
-	if err := e.requireConvertibleKeys(change); err != nil {
-		return err
-	}
-	return e.runOptional(func(g *ddl.Generator) {
-		changed.relaxedColumns = append(changed.relaxedColumns, g.AlterColumns(change, isEmpty)...)
+func (e *schemaEditor) nameColumns(change *schema.TableChange, changed *changedTable) error {
+	err := e.runOptional(func(g *ddl.Generator) {
+		changed.needsIdentity = g.SuspendIdentity(change) || changed.needsIdentity
+		g.RetireColumns(change)
 	})
-}
-
-// requireConvertibleKeys refuses a key conversion that depends on TimeZone if rows must keep their subscriber-only
-// columns by that key. WAL does not record the TimeZone of the publisher's session.
-func (e *schemaEditor) requireConvertibleKeys(change *schema.TableChange) error {
-	if e.mode == config.SchemaChangesNone {
-		return nil
+	if err == nil {
+		err = e.runRequired(func(g *ddl.Generator) { g.RenameColumns(change) })
 	}
-	table, err := e.readTable(change)
+	if err == nil {
+		err = e.requireNoOverwrittenValues(change)
+	}
 	if err != nil {
 		return err
 	}
-	key := table.FindZoneDependentKey(change)
-	if key == nil || !table.HasLocalValues(change) {
-		return nil
+	return e.runOptional(func(g *ddl.Generator) { g.AddColumns(change) })
+}
+
+// requireNoOverwrittenValues checks the existing columns that a rewrite or a copy is about to fill for the first time.
+func (e *schemaEditor) requireNoOverwrittenValues(change *schema.TableChange) error {
+	table, err := e.readTable(change)
+	for _, after := range change.After.Table.Columns {
+		if err == nil && change.Before != nil && change.IsColumnNew(after.Number) && table.FindColumn(after.Name) != nil {
+			_, err = e.checkExistingColumn(table, after, true, nil)
+		}
 	}
-	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
-		return err
+	return err
+}
+
+// readColumnHistories completes the columns of catalog.
+func (e *schemaEditor) readColumnHistories(catalog *ddl.Catalog) error {
+	var oids []pg.OID
+	for _, table := range catalog.Tables {
+		oids = append(append(oids, table.OID), table.AncestorOIDs...)
 	}
-	return failure.New(failure.CodeSubscriberSchema, "its conversion to %s depends on the publisher's TimeZone, and rows keep their subscriber-only "+
-		"columns by this key; run the publisher's ALTER COLUMN TYPE on the subscriber, under the same TimeZone", ddl.FormatType(key.Type, key.TypeModifier)).
-		WithTable(table.Name).WithColumn(key.Name)
+	histories, err := e.store.ReadColumnHistories(e.sessionContext, oids)
+	for _, table := range catalog.Tables {
+		for index := range table.Columns {
+			column := &table.Columns[index]
+			column.ColumnHistory = histories[store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber}]
+			column.IsCreated = histories[store.ColumnID{Table: table.OID, Number: column.Number}].IsCreated
+		}
+	}
+	return err
 }
 
 // recordNewColumns records the columns that the change has added, and the table that it has created.
@@ -58,10 +63,9 @@ func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *dd
 	table, err := e.readTable(change)
 	// A partition has the columns of its parent.
 	if err == nil && !table.IsPartition && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
-		err = e.executeSQL("INSERT INTO pgfanout.created_columns SELECT $1, generate_series($2::int + 1, $3::int) ON CONFLICT DO NOTHING",
-			table.OID, previous.GetLastColumnNumber(), table.GetLastColumnNumber())
+		err = e.store.AddCreatedColumns(e.sessionContext, table.OID, previous.GetLastColumnNumber(), table.GetLastColumnNumber())
 	}
-	if err != nil || change.Rows == schema.RowsCopied {
+	if err != nil || change.Rows == schema.RowsCopied && change.Before == nil {
 		return err
 	}
 	numbers := store.ColumnNumbers{}
@@ -86,7 +90,13 @@ func (e *schemaEditor) requireNoLocalValues(table *ddl.Table, column string, exp
 	if !hasValues {
 		return err
 	}
-	return failure.New(failure.CodeSubscriberSchema, "the publisher now has a column of this name, and the subscriber's has values of its own").
+	local := table.FindColumn(column)
+	newName := "local_" + column
+	if table.FindColumn(newName) != nil {
+		newName = ddl.GetVacatedName(column, "local", local.Number)
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher now has a column of this name, and the subscriber's has values of its own; "+
+		"rename that, or set it to NULL if they may be lost").
 		WithTable(table.Name).WithColumn(column).
-		WithRepairSQL(fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s", table.Name.Quote(), name, pg.QuoteIdentifier("local_"+column)))
+		WithRepairSQL(fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s", local.Owner, name, pg.QuoteIdentifier(newName)))
 }

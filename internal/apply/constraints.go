@@ -23,7 +23,11 @@ type changedTable struct {
 	addedColumns []int16
 	// relaxedColumns lists the numbers of the columns that are nullable until the end of the entry.
 	relaxedColumns []int16
-	refill         *refill // nil unless inserts are being staged
+	// needsConversion reports that a column awaits finishConversions.
+	needsConversion bool
+	// needsIdentity reports that the replica identity follows the last After.
+	needsIdentity bool
+	refill        *refill // nil unless inserts are being staged
 }
 
 // setBaseline selects the constraints to add: all for a table that the entry creates, the keys for one that an
@@ -92,7 +96,11 @@ func (w *entryWriter) finishSchemaChanges() error {
 
 // addConstraints follows the last row of a table.
 func (e *schemaEditor) addConstraints(changed *changedTable) error {
-	return e.runOptional(func(g *ddl.Generator) { g.AddConstraints(&changed.change, changed.relaxedColumns) })
+	err := e.runOptional(func(g *ddl.Generator) { g.AddConstraints(&changed.change, changed.relaxedColumns) })
+	if err != nil || !changed.needsIdentity && changed.change.Before != nil {
+		return err
+	}
+	return e.runOptional(func(g *ddl.Generator) { g.SetIdentity(&changed.change) })
 }
 
 // addConstraintsToRepair completes the script with which an operator creates a table.
@@ -102,7 +110,8 @@ func (e *schemaEditor) addConstraintsToRepair(err error, change *schema.TableCha
 		return err
 	}
 	name := change.After.Table.Name
-	generator := &ddl.Generator{Catalog: &ddl.Catalog{Tables: map[schema.TableName]*ddl.Table{name: {Name: name}}}}
+	generator := &ddl.Generator{Catalog: ddl.NewCatalog()}
+	generator.Catalog.Tables[name] = &ddl.Table{Name: name}
 	generator.AddConstraints(&schema.TableChange{After: change.After}, nil)
 	ownership := ddl.Statement{SQL: fmt.Sprintf("ALTER TABLE %s OWNER TO %s", name.Quote(), pg.QuoteIdentifier(e.store.Conn.Config().User))}
 	return refusal.WithRepairSQL(refusal.RepairSQL + "; " + ddl.FormatScript(append(generator.Statements, ownership)))

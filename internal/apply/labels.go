@@ -3,6 +3,9 @@ package apply
 import (
 	"cmp"
 	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/sqlconn"
@@ -15,43 +18,54 @@ func (e *schemaEditor) commitLabels() error {
 	if e.mode == config.SchemaChangesNone {
 		return nil
 	}
-	generator, err := e.generateStatements(func(g *ddl.Generator) { g.AddLabels(e.changes...) })
-	if err != nil {
-		return err
+	var labels []ddl.MissingLabel
+	generator, err := e.generateStatements(func(g *ddl.Generator) { labels = g.ListMissingLabels(e.changes...) })
+	if err == nil {
+		err = e.requireOwnTypes(generator)
 	}
-	// An earlier transaction of a Copy entry may have created the type, or locked it by renaming a label.
-	followsDDL := e.header.Kind == entry.Copy && len(e.schema.changedTables) > 0
-	for _, statement := range generator.Statements {
-		sql := statement.SQL
-		if followsDDL {
-			sql = "SET LOCAL lock_timeout = '100ms'; " + sql
-		}
-		err = e.commitSQL(sql)
-		isUncommitted := sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedObject, sqlconn.CodeInvalidSchemaName)
-		switch {
-		case followsDDL && (isUncommitted || sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable)):
-			return e.restartWithLabel(statement, isUncommitted)
-		case err != nil && !isUncommitted:
-			return describeRefusal(err, generator.Statements)
+	for _, label := range labels {
+		if err == nil && !label.IsCommitted() {
+			e.catalog = nil
+			err = e.commitLabel(label)
 		}
 	}
-	return nil
+	return err
 }
 
-// restartWithLabel rolls back the entry, commits a label or its whole type, and returns errRestart.
-func (e *schemaEditor) restartWithLabel(addition ddl.Statement, isTypeUncommitted bool) error {
+// commitLabel rolls back the entry and returns errRestart if an earlier transaction of a Copy entry has created the
+// type, or has locked it by renaming a label.
+func (e *schemaEditor) commitLabel(label ddl.MissingLabel) error {
+	var addition ddl.Statement
+	err := e.outerConnection.runWithTimeout(func(ctx context.Context) (err error) {
+		addition, err = label.BuildAddition(ctx, e.outerConnection.store.Conn)
+		return err
+	})
+	statements := []ddl.Statement{addition}
+	followsDDL := e.header.Kind == entry.Copy && len(e.schema.changedTables) > 0
+	switch isUncommitted := errors.Is(err, pgx.ErrNoRows); {
+	case isUncommitted && !followsDDL:
+		return nil
+	case isUncommitted:
+		generator := &ddl.Generator{Catalog: ddl.NewCatalog()}
+		generator.CreateEnumAhead(e.store.ID, label)
+		statements = generator.Statements
+	case err != nil:
+		return err
+	case !followsDDL:
+		return describeRefusal(e.commitSQL(addition.SQL), statements)
+	default:
+		if err = e.commitSQL("SET LOCAL lock_timeout = '100ms'; " + addition.SQL); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+			return describeRefusal(err, statements)
+		}
+	}
 	if err := e.executeSQL("ROLLBACK"); err != nil {
 		return err
 	}
-	statements := []ddl.Statement{addition}
-	if isTypeUncommitted {
-		generator, err := e.generateStatements(func(g *ddl.Generator) { g.CreateEnums(e.changes...) })
-		if err != nil {
-			return err
-		}
-		statements = append(generator.Statements, addition)
+	var script string
+	for _, statement := range statements {
+		script += statement.SQL + ";"
 	}
-	return cmp.Or(describeRefusal(e.commitSQL(ddl.FormatScript(statements)), statements), errRestart)
+	return cmp.Or(describeRefusal(e.commitSQL(script), statements), errRestart)
 }
 
 // commitSQL runs statements in a transaction of their own.

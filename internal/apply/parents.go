@@ -126,10 +126,10 @@ func (e *schemaEditor) applyParentChange(parent *parentTable) error {
 	if slices.ContainsFunc(slices.Collect(maps.Values(descendants)), func(descendant ddl.Descendant) bool { return descendant.IsLeaf }) || len(table.Ancestors) > 0 {
 		return e.runOptional(func(g *ddl.Generator) { g.RetireParentConstraints(change) })
 	}
-	if err = e.renameColumns(change); err != nil {
+	if err = e.nameColumns(change, &changedTable{}); err != nil {
 		return err
 	}
-	if err = e.alterColumns(change, &changedTable{}, true); err != nil {
+	if err = e.convertRemainingColumns(change); err != nil {
 		return err
 	}
 	return e.recordParentColumns(change)

@@ -1,25 +1,73 @@
 package apply
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
-	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
-// refill collects the rows of a rewrite in a staging table, so that the rows that remain keep the values of
-// the subscriber's own columns. It ends at the first change of its table that is not such a row.
+// refill keeps the values of a table's unpublished columns through a rewrite. The previous rows move to one table, and
+// the new ones are collected in another, until the first change of the table that is not such a row.
 type refill struct {
 	condition string // selects the rows to replace
-	tableSQL  string
+
+	// startRefill sets these fields.
+	previousName, stagedName schema.TableName
+	pairing                  ddl.Pairing
+	unpairedError            *failure.Error
 
 	// table and staging are nil until the first row.
 	table, staging *target.Table
 	lastID         schema.TableID // the descriptor of the last row
+}
+
+// startRefill removes the rows to replace. It creates no temporary table, which a prepared transaction cannot
+// use; an unlogged one is in no publication either.
+func (e *schemaEditor) startRefill(change *schema.TableChange, changed *changedTable) error {
+	table, err := e.readTable(change)
+	if err != nil {
+		return err
+	}
+	staged := changed.refill
+	rowsSQL := " FROM " + table.GetSQLName() + " WHERE " + staged.condition
+	if !table.HasLocalValues(change) {
+		changed.refill = nil
+		return e.executeSQL("DELETE" + rowsSQL)
+	}
+	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
+	staged.pairing = table.PlanPairing(change)
+	staged.unpairedError = newUnpairedError(table, staged.pairing)
+	return e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS WITH removed AS (DELETE" + rowsSQL + " RETURNING *) TABLE removed")
+}
+
+func newUnpairedError(table *ddl.Table, pairing ddl.Pairing) *failure.Error {
+	if pairing.KeyState != ddl.KeyRewritten {
+		return failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns, "+
+			"or the transaction of its rewrite has also changed keys").WithTable(table.Name)
+	}
+	var names, drops []string
+	for _, column := range pairing.KeptColumns {
+		names = append(names, column.Name)
+		if table.IsColumnReplicated(column) {
+			drops = append(drops, "ALTER TABLE "+column.Owner+" DROP COLUMN "+pg.QuoteIdentifier(column.Name))
+		}
+	}
+	cause := failure.New(failure.CodeSubscriberSchema, "a rewrite has changed its key, so its rows cannot keep the values of the subscriber-only columns %s; "+
+		"drop those columns, or "+manualConversionRemedy, ddl.JoinIdentifiers(names)).WithTable(table.Name)
+	// The publisher has dropped these columns, whereas the values of the others exist nowhere else.
+	if len(drops) == len(names) {
+		return cause.WithRepairSQL(strings.Join(drops, "; "))
+	}
+	return cause
 }
 
 // getRowTable returns the table to which a row change is written.
@@ -32,7 +80,7 @@ func (w *entryWriter) getRowTable(kind entry.MessageKind, id schema.TableID) (*t
 	if staged.lastID == id {
 		return staged.staging, nil
 	}
-	source := copyIdentity(w.tables.getSource(id), changed.change.After.Table)
+	source := removeIdentity(w.tables.getSource(id))
 	if staged.table != nil && staged.table.Source.ID != source.ID {
 		return w.getTable(id)
 	}
@@ -44,54 +92,60 @@ func (w *entryWriter) getRowTable(kind entry.MessageKind, id schema.TableID) (*t
 	return staged.staging, err
 }
 
-// copyIdentity returns source with the replica identity of final. While ALTER TABLE rewrites a key, its index does not exist.
-func copyIdentity(source, final *schema.Table) *schema.Table {
-	result := &schema.Table{OID: source.OID, Name: source.Name, Identity: final.Identity, Columns: slices.Clone(source.Columns)}
-	for _, column := range final.Columns {
-		if index := source.FindColumnByNumber(column.Number); index >= 0 {
-			result.Columns[index].IsKey = column.IsKey
-		} else if column.IsKey && final.Identity == schema.IdentityKey {
-			result.Identity = schema.IdentityNone
-		}
+// removeIdentity returns source without a key. While ALTER TABLE rewrites a key, its index does not exist.
+func removeIdentity(source *schema.Table) *schema.Table {
+	result := &schema.Table{OID: source.OID, Name: source.Name, Identity: schema.IdentityNone, Columns: slices.Clone(source.Columns)}
+	for index := range result.Columns {
+		result.Columns[index].IsKey = false
 	}
 	return result.Seal()
 }
 
-// createStagingTable creates no temporary table, which a prepared transaction cannot use.
+func listColumnNames(source *schema.Table) (names []string) {
+	for _, column := range source.Columns {
+		names = append(names, column.Name)
+	}
+	return names
+}
+
 func (w *entryWriter) createStagingTable(staged *refill, source *schema.Table) (err error) {
 	ctx := w.sessionContext
 	staged.table, err = target.Load(ctx, w.store.Conn, source)
 	if err != nil {
 		return err
 	}
-	name := schema.TableName{Namespace: "pgfanout", Name: fmt.Sprintf("rewritten_%d", staged.table.OID)}
-	if _, err = w.store.Conn.Exec(ctx, staged.table.GetStagingSQL(name.Quote())); err != nil {
+	_, err = w.store.Conn.Exec(ctx, fmt.Sprintf("CREATE UNLOGGED TABLE %s AS SELECT %s FROM %s WITH NO DATA",
+		staged.stagedName.Quote(), ddl.JoinIdentifiers(listColumnNames(source)), source.Name.Quote()))
+	if err != nil {
 		return err
 	}
-	staged.staging, err = target.Load(ctx, w.store.Conn, (&schema.Table{Name: name, Identity: schema.IdentityNone, Columns: source.Columns}).Seal())
+	staged.staging, err = target.Load(ctx, w.store.Conn, (&schema.Table{Name: staged.stagedName, Identity: schema.IdentityNone, Columns: source.Columns}).Seal())
 	return err
 }
 
-// finishRefill replaces the rows of a table, which may be nil, by those that are staged.
+// finishRefill inserts the staged rows of a table, which may be nil.
 func (w *entryWriter) finishRefill(changed *changedTable) error {
 	if changed == nil || changed.refill == nil {
 		return nil
 	}
 	staged := changed.refill
 	changed.refill = nil
-	if err := w.sendPart(); err != nil {
+	return w.queryTransaction(func() error {
+		names := staged.previousName.Quote()
+		if staged.table != nil {
+			names += ", " + staged.stagedName.Quote()
+			source := staged.table.Source
+			sql := staged.pairing.FormatInsertion(source.Name.Quote(), staged.previousName.Quote(), staged.stagedName.Quote(),
+				listColumnNames(source), target.GetRaiseSQL(staged.unpairedError))
+			if _, err := w.store.Conn.Exec(w.sessionContext, "SELECT pgfanout.execute_bulk($1)", sql); !errors.Is(err, target.ConvertRaisedFailure(err)) {
+				return staged.unpairedError
+			} else if isRefusal(err) {
+				return newStopError(w.header, "rewrite of table "+source.Name.String()+": ", err)
+			} else if err != nil {
+				return err
+			}
+		}
+		_, err := w.store.Conn.Exec(w.sessionContext, "DROP TABLE "+names)
 		return err
-	}
-	if staged.table == nil {
-		w.writer.WriteBulk("DELETE FROM " + staged.tableSQL + " WHERE " + staged.condition)
-		return nil
-	}
-	name := staged.staging.Source.Name.Quote()
-	w.writer.WriteBulk("SELECT pgfanout.analyze_table(" + pg.QuoteLiteral(name) + ")")
-	for _, sql := range staged.table.GetMergeSQL(name, staged.condition) {
-		w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: staged.table}
-		w.writer.WriteBulk(sql)
-	}
-	w.writer.WriteBulk("DROP TABLE " + name)
-	return nil
+	})
 }

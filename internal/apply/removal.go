@@ -16,14 +16,14 @@ var removalVerbs = map[schema.RemovalKind]string{
 	schema.RemovalDropped: "dropped", schema.RemovalDetached: "detached", schema.RemovalTruncated: "truncated", schema.RemovalRewritten: "rewritten",
 }
 
-// removeRows applies the removals of a change, and reports whether it has emptied the table.
-func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTable) (isEmpty bool, err error) {
+// removeRows applies the removals of a change.
+func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTable) error {
 	table, err := e.readTable(change)
 	if err != nil {
-		return false, err
+		return err
 	}
 	if err = e.store.AcceptTable(e.sessionContext, table.OID); err != nil {
-		return false, err
+		return err
 	}
 	var mergedConditions []string
 	for _, removal := range change.Removals {
@@ -37,31 +37,30 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 				err = e.retireMember(table, removal)
 			}
 			if err != nil {
-				return false, err
+				return err
 			}
 			continue
 		}
 		if err = e.requireRemovable(change, table, removal, condition); err != nil {
-			return false, err
+			return err
 		}
 		// ALTER COLUMN TYPE validates the foreign keys to the table, so it must find the rows.
 		if removal.Kind == schema.RemovalRewritten && (table.HasLocalValues(change) || table.IsReferenced) {
 			mergedConditions = append(mergedConditions, condition)
 			continue
 		}
-		isEmpty = isEmpty || removal.Bound == nil || len(removal.Bound.Terms) == 0
 		err = e.executeSQL("DELETE FROM " + table.GetSQLName() + " WHERE " + condition)
 		if err == nil && isPartitionGone {
 			err = e.retireMember(table, removal)
 		}
 		if err != nil {
-			return false, err
+			return err
 		}
 	}
 	if len(mergedConditions) > 0 {
-		changed.refill = &refill{condition: strings.Join(mergedConditions, " OR "), tableSQL: table.GetSQLName()}
+		changed.refill = &refill{condition: strings.Join(mergedConditions, " OR ")}
 	}
-	return isEmpty, nil
+	return nil
 }
 
 // requireRemovable succeeds if condition selects no rows but those of the removal.

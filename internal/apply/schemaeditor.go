@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
@@ -34,6 +32,8 @@ type schemaEditor struct {
 
 	changes []*schema.TableChange
 	catalog *ddl.Catalog // of changes; nil after a statement
+	// typeStatements holds those of renameTypes, with which a script that repeats later statements must start.
+	typeStatements []ddl.Statement
 }
 
 func newSchemaEditor(w *entryWriter, changes ...*schema.TableChange) *schemaEditor {
@@ -85,10 +85,11 @@ func (e *schemaEditor) applyChanges() error {
 	if err := e.runRequired(func(g *ddl.Generator) { g.RenameNamespaces(e.changes...) }); err != nil {
 		return err
 	}
-	for _, change := range e.changes {
-		if err := e.selectChanges(change).renameTypes(change); err != nil {
-			return err
-		}
+	if err := e.renameTypes(); err != nil {
+		return err
+	}
+	if err := e.runOptional(func(g *ddl.Generator) { g.FollowConstraints(e.changes...) }); err != nil {
+		return err
 	}
 	e.catalog = nil
 	err := e.assignTableNames()
@@ -102,7 +103,10 @@ func (e *schemaEditor) applyChanges() error {
 			err = e.selectChanges(change).applyTableChange(change, remaining)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return e.finishConversions(remaining)
 }
 
 // getChangeRank orders the changes of a message. Parents release their former partitions before any column changes.
@@ -153,16 +157,15 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 		return err
 	}
 	changed.isEditable = true
-	isEmpty := change.Rows == schema.RowsCreated
-	if err = e.renameColumns(change); err != nil {
+	if err = e.nameColumns(change, changed); err != nil {
 		return err
 	}
 	if len(change.Removals) > 0 {
-		if isEmpty, err = e.removeRows(change, changed); err != nil {
+		if err = e.removeRows(change, changed); err != nil {
 			return err
 		}
 	}
-	if err = e.alterColumns(change, changed, isEmpty); err != nil {
+	if err = e.convertLosslessly(change, changed); err != nil {
 		return err
 	}
 	err = e.followMembers(change)
@@ -255,10 +258,8 @@ func (e *schemaEditor) readCatalog() error {
 	if err != nil {
 		return err
 	}
-	batch := &pgx.Batch{}
-	for _, table := range catalog.Tables {
-		batch.Queue("SELECT ARRAY(SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $1)", table.OID).
-			QueryRow(func(row pgx.Row) error { return row.Scan(&table.CreatedColumns) })
+	if err = e.readColumnHistories(catalog); err != nil {
+		return err
 	}
-	return e.store.Conn.SendBatch(e.sessionContext, batch).Close()
+	return e.bindTypes(catalog)
 }

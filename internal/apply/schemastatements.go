@@ -3,7 +3,6 @@ package apply
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -47,15 +46,13 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 	if err != nil {
 		return err
 	}
+	if err = e.requireOwnTypes(generator); err != nil {
+		return e.addTableToRefusal(err)
+	}
 	if len(generator.Obstacles) > 0 {
 		return e.reportObstacle(generator.Obstacles[0])
 	}
-	if len(generator.ConflictingDomains) > 0 {
-		name := generator.ConflictingDomains[0]
-		return failure.New(failure.CodeSubscriberSchema, "a column needs domain %s, which has another base type on the subscriber", name).
-			WithRepairSQL(fmt.Sprintf("ALTER DOMAIN %s RENAME TO %s", name.Quote(), pg.QuoteIdentifier("former_"+name.Name)))
-	}
-	if e.mode == config.SchemaChangesNone && len(generator.Statements) > 0 {
+	if e.mode == config.SchemaChangesNone && ddl.FormatScript(generator.Statements) != "" {
 		err = failure.New(failure.CodeSubscriberSchema, `the publisher changed the schema, and schema_changes is "none"`).
 			WithRepairSQL(ddl.FormatScript(generator.Statements))
 	}
@@ -64,7 +61,7 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 			err = e.requireWholeHierarchy(statement.HierarchyRoot)
 		}
 		if err == nil {
-			err = describeRefusal(e.executeStatement(statement), generator.Statements)
+			err = e.explainRefusal(e.executeStatement(statement), statement, generator.Statements)
 		}
 	}
 	if refusal, isFailure := errors.AsType[*failure.Error](err); isFailure && refusal.RepairSQL != "" {
@@ -108,7 +105,7 @@ func (e *schemaEditor) executeStatement(statement ddl.Statement) error {
 			e.store.ID, statement.ConcurrentIndex, statement.SQL)
 	}
 	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, statement)
-	if err == nil {
+	if err == nil && !statement.IsInternal {
 		e.logStatement(statement.SQL, ignoredErr)
 	}
 	return err

@@ -1,22 +1,81 @@
 package apply
 
 import (
+	"fmt"
+
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
+// bindTypes decides which types of catalog follow those of the publisher, and which of them the subscription owns.
+func (e *schemaEditor) bindTypes(catalog *ddl.Catalog) error {
+	var oids []pg.OID
+	for _, existing := range catalog.Types {
+		if existing.Kind != schema.KindPseudo {
+			oids = append(oids, existing.OID)
+		}
+	}
+	// Under schema_changes = "none" the operator replaces types, so only their names count.
+	if publisherOIDs := ddl.ListTypeOIDs(e.changes); e.mode != config.SchemaChangesNone && len(oids)+len(publisherOIDs) > 0 {
+		catalog.StoreID = e.store.ID
+		records, err := e.store.ReadTypeRecords(e.sessionContext, oids, publisherOIDs)
+		if err == nil {
+			err = catalog.AddTypeRecords(e.sessionContext, e.store.Conn, records)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	catalog.BindTypes(e.changes, func(change *schema.TableChange, table *ddl.Table) bool {
+		return table.Follows(change.GetTableOID()) || change.IsListed || e.isHandedOver(table.Name)
+	})
+	return nil
+}
+
 // renameTypes leaves the types as they are under schema_changes = "none", where a renamed label needs a copy.
-func (e *schemaEditor) renameTypes(change *schema.TableChange) error {
+func (e *schemaEditor) renameTypes() error {
 	if e.mode != config.SchemaChangesNone {
 		return e.runRequired(func(g *ddl.Generator) {
-			g.RenameTypes(change)
-			g.AddLabels(&schema.TableChange{After: change.After})
+			g.RenameTypes(e.changes...)
+			e.typeStatements = g.Statements
 		})
 	}
-	generator, err := e.generateStatements(func(g *ddl.Generator) { g.RenameTypes(change) })
-	if err == nil && change.Rows == schema.RowsKept && change.HasRenamedLabel() && len(generator.Statements)+len(generator.Obstacles) > 0 {
-		return e.requestCopy(change, "an enum label was renamed")
+	for _, change := range e.changes {
+		if change.Rows != schema.RowsKept || !change.HasRenamedLabel() {
+			continue
+		}
+		generator, err := e.selectChanges(change).generateStatements(func(g *ddl.Generator) { g.RenameTypes(change) })
+		if err != nil {
+			return err
+		}
+		if len(generator.Statements)+len(generator.Obstacles) > 0 {
+			return e.requestCopy(change, "an enum label was renamed")
+		}
 	}
-	return err
+	return nil
+}
+
+// requireOwnTypes refuses statements that depend on a type of the subscriber's own.
+func (e *schemaEditor) requireOwnTypes(generator *ddl.Generator) error {
+	if len(generator.ConflictingTypes) > 0 {
+		occupant := generator.ConflictingTypes[0]
+		kind := "TYPE"
+		if occupant.Kind == schema.KindPseudo {
+			kind = "TABLE"
+		}
+		return failure.New(failure.CodeSubscriberSchema, "a column needs type %s, and the subscriber has a different type of that name", occupant.Name).
+			WithRepairSQL(fmt.Sprintf("ALTER %s %s RENAME TO %s", kind, occupant.Name.Quote(), pg.QuoteIdentifier(ddl.GetVacatedName(occupant.Name.Name, "local", occupant.OID))))
+	}
+	if len(generator.LocalTypes) == 0 {
+		return nil
+	}
+	local := generator.LocalTypes[0]
+	handover := store.Ownership{State: store.ObjectProvided, PublisherOID: local.Ownership.PublisherOID}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher's type %s differs from the subscriber's own type of that name, which other tables use; "+
+		"make the same change on the subscriber, or hand the type to the subscription", local.Name).
+		WithRepairSQL(e.store.ID.GetOwnershipSQL(store.ClassType, local.Name.Quote(), handover))
 }

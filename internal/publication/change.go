@@ -19,7 +19,20 @@ func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 		return &schema.SliceTable{Table: table}
 	}
 	isUnpublished := func(number int16) bool { return table.FindColumnByNumber(number) < 0 }
+	var generatedColumns []schema.GeneratedColumn
+	for _, column := range t.relation.Columns {
+		if column.Generated != 0 && isUnpublished(column.Number) && !t.hasColumnList {
+			generatedColumns = append(generatedColumns, schema.GeneratedColumn{Number: column.Number, Name: column.Name})
+		}
+	}
 	return &schema.SliceTable{Table: table, Definition: &schema.Definition{
+		GeneratedColumns: generatedColumns, IsVersion2: definition.IsVersion2,
+		Constraints: slices.DeleteFunc(slices.Clone(definition.Constraints), func(constraint schema.Constraint) bool {
+			if constraint.Domain != 0 {
+				return table.IndexTypes()[constraint.Domain] == nil
+			}
+			return t.hasColumnList && (len(constraint.Columns) == 0 || slices.ContainsFunc(constraint.Columns, isUnpublished))
+		}),
 		NotNullColumns: slices.DeleteFunc(slices.Clone(definition.NotNullColumns), isUnpublished),
 		Indexes: slices.DeleteFunc(slices.Clone(definition.Indexes), func(index schema.Index) bool {
 			return slices.ContainsFunc(index.Columns, isUnpublished)
@@ -40,17 +53,23 @@ func newTableChange(previous, target *Table) schema.TableChange {
 	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished, IsListed: target.isListed}
 	if previous != nil {
 		change.Before = previous.Describe()
-		change.DroppedColumns = listDroppedColumns(previous.Table, target.relation)
+		change.DroppedColumns = listDroppedColumns(change.Before, target.relation)
 	}
 	return change
 }
 
 // listDroppedColumns returns the numbers of the columns of earlier that relation, which has all columns, lacks.
-func listDroppedColumns(earlier, relation *schema.Table) (numbers []int16) {
-	for _, column := range earlier.Columns {
-		if relation.FindColumnByNumber(column.Number) < 0 {
-			numbers = append(numbers, column.Number)
+func listDroppedColumns(earlier *schema.SliceTable, relation *schema.Table) (numbers []int16) {
+	addIfDropped := func(number int16) {
+		if relation.FindColumnByNumber(number) < 0 {
+			numbers = append(numbers, number)
 		}
+	}
+	for _, column := range earlier.Table.Columns {
+		addIfDropped(column.Number)
+	}
+	for _, column := range cmp.Or(earlier.Definition, &schema.Definition{}).GeneratedColumns {
+		addIfDropped(column.Number)
 	}
 	return numbers
 }

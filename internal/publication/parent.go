@@ -200,7 +200,7 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 			continue
 		}
 		change.Before = earlier.describe()
-		change.DroppedColumns = listDroppedColumns(change.Before.Table, later.relation.Table)
+		change.DroppedColumns = listDroppedColumns(change.Before, later.relation.Table)
 		for position, partition := range change.Partitions {
 			child, wasChild := earlier.children[partition.OID]
 			change.Partitions[position].HasNewBound = wasChild && !hasSameBound(child, later.children[partition.OID])

@@ -11,6 +11,7 @@ package ddl
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"pgfanout/internal/base/pg"
@@ -27,6 +28,9 @@ type Statement struct {
 	ConcurrentIndex string
 	// HierarchyRoot names, as SQL, a table in which the statement drops, renames or converts a column, as in all tables below it.
 	HierarchyRoot string
+	Subject       Subject
+	// IsInternal marks a statement on the subscription's own records, which no script or log shows.
+	IsInternal bool
 }
 
 // Obstacle is a reason why DDL cannot give a table the publisher's values.
@@ -52,8 +56,24 @@ type Generator struct {
 
 	Statements []Statement
 	Obstacles  []Obstacle
-	// ConflictingDomains lists the domains that Statements use, and that the subscriber defines on another type.
-	ConflictingDomains []schema.TableName
+	// LocalTypes lists the types that would have to change, and that the subscription does not own.
+	LocalTypes []*Type
+	// ConflictingTypes lists the local types that have the name of a different type of the publisher.
+	ConflictingTypes []*Type
+}
+
+func (g *Generator) addInternalStatement(sql string) *Statement {
+	statement := g.addStatement("%s", sql)
+	statement.IsInternal = true
+	return statement
+}
+
+// permitMissingPrivilege lets a role that does not own their objects omit the statements from firstIndex on.
+// A row that needs one of them is then a conflict.
+func (g *Generator) permitMissingPrivilege(firstIndex int) {
+	for index := firstIndex; index < len(g.Statements); index++ {
+		g.Statements[index].IgnoredStates = append(g.Statements[index].IgnoredStates, stateInsufficientPrivilege)
+	}
 }
 
 func (g *Generator) addStatement(format string, arguments ...any) *Statement {
@@ -76,6 +96,7 @@ func (g *Generator) createNamespace(name string) {
 
 // FormatScript returns statements as one script for an operator.
 func FormatScript(statements []Statement) string {
+	statements = slices.DeleteFunc(slices.Clone(statements), func(statement Statement) bool { return statement.IsInternal })
 	return joinFormatted(statements, "; ", func(statement Statement) string { return statement.SQL })
 }
 

@@ -32,6 +32,7 @@ func newGenerator(versions ...*schema.SliceTable) *Generator {
 			table.Records[source.OID][column.Number] = column.Number
 			table.Columns = append(table.Columns, Column{
 				Name: column.Name, Number: column.Number, TypeNamespace: "pg_catalog", TypeName: "int4", TypeModifier: -1, IsNotNull: true, Owner: source.Name.Quote(),
+				OwnerOID: source.OID,
 			})
 		}
 		catalog.Tables[source.Name] = table

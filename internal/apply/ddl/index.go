@@ -1,6 +1,9 @@
 package ddl
 
 import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 
@@ -45,11 +48,13 @@ func containsAll[T comparable](set, subset []T) bool {
 	return !slices.ContainsFunc(subset, func(element T) bool { return !slices.Contains(set, element) })
 }
 
-// hasEquivalent reports whether a version has a valid index that serves as the given one does.
-func hasEquivalent(version *schema.SliceTable, index schema.Index) bool {
-	return slices.ContainsFunc(listIndexes(version), func(other schema.Index) bool {
-		return slices.Equal(other.Columns, index.Columns) && isEnforceable(other) == isEnforceable(index)
+// findEquivalent returns a valid index of a version that serves as the given one does, or nil. It prefers the same index.
+func findEquivalent(version *schema.SliceTable, index schema.Index) *schema.Index {
+	candidates := slices.DeleteFunc(listIndexes(version), func(other schema.Index) bool {
+		return !slices.Equal(other.Columns, index.Columns) || isEnforceable(other) != isEnforceable(index)
 	})
+	return cmp.Or(findElement(candidates, func(other schema.Index) bool { return other.Name == index.Name }),
+		findElement(candidates, func(other schema.Index) bool { return other.OID == index.OID }), findElement(candidates, func(schema.Index) bool { return true }))
 }
 
 // isConcurrent reports whether the other version of a table shows that an index is built or dropped CONCURRENTLY.
@@ -59,30 +64,86 @@ func isConcurrent(other *schema.SliceTable, index schema.Index) bool {
 	})
 }
 
-// dropIndexes drops the subscriber's counterparts of the unique indexes that the publisher has dropped, which
-// would reject its rows, and with FollowsAll those of the others.
+// substitutePrefix starts the name of an index while another relation has the publisher's.
+const substitutePrefix = "pgfanout_index_"
+
+// reserveIndexName returns the name of an index on the subscriber.
+func (g *Generator) reserveIndexName(change *schema.TableChange, index schema.Index) string {
+	name := schema.TableName{Namespace: change.After.Table.Name.Namespace, Name: index.Name}
+	if g.Catalog.isNameTaken[name] {
+		return fmt.Sprintf("%s%d_%x", substitutePrefix, change.GetTableOID(), crc32.ChecksumIEEE(fmt.Append(nil, index)))
+	}
+	g.Catalog.isNameTaken[name] = true
+	return index.Name
+}
+
+// findOrigin returns the index of a version after which the subscriber's was created, or nil. ALTER COLUMN TYPE changes the
+// OID on either server, so the name identifies it. Earlier releases let the server name the keys that they created.
+func findOrigin(version *schema.SliceTable, table *Table, existing Index) *schema.Index {
+	candidates := slices.DeleteFunc(listIndexes(version), func(index schema.Index) bool {
+		return !slices.Equal(existing.Columns, listColumnNames(version.Table, index))
+	})
+	hasOwnName := strings.HasPrefix(existing.Name, substitutePrefix) ||
+		existing.Constraint != "" && table.Columns[0].IsCreated && strings.HasSuffix(strings.TrimRight(existing.Name, "0123456789"), "key")
+	return cmp.Or(findElement(candidates, func(index schema.Index) bool { return index.Name == existing.Name }),
+		findElement(candidates, func(index schema.Index) bool { return hasOwnName && isEnforceable(index) == existing.IsUnique }))
+}
+
+// isIndexObsolete reports whether the publisher has dropped the origin of an index, or the key that it enforces under another name.
+func isIndexObsolete(change *schema.TableChange, table *Table, existing Index) bool {
+	origin := cmp.Or(findOrigin(change.Before, table, existing), findElement(listIndexes(change.Before), func(index schema.Index) bool {
+		return index.IsKey() && existing.IsUnique && slices.Equal(existing.Columns, listColumnNames(change.Before.Table, index))
+	}))
+	return origin != nil && (findEquivalent(change.After, *origin) == nil ||
+		existing.IsPrimary && slices.ContainsFunc(origin.Columns, func(number int16) bool { return isRelaxed(change, number) }))
+}
+
+// dropIndexes drops the subscriber's counterparts of the unique indexes that the publisher has dropped, which would reject
+// its rows, and with FollowsAll those of the others. One that remains takes the name of the index that it now stands for.
 func (g *Generator) dropIndexes(change *schema.TableChange, table *Table) {
-	for _, existing := range table.Indexes {
-		dropped := findElement(listIndexes(change.Before), func(index schema.Index) bool {
-			isCounterpart := index.Name == existing.Name || index.IsKey() && existing.IsUnique
-			return isCounterpart && slices.Equal(existing.Columns, listColumnNames(change.Before.Table, index)) && !hasEquivalent(change.After, index)
-		})
-		switch {
-		case dropped == nil || change.After.Definition == nil || table.IsPartition || !existing.IsUnique && !g.FollowsAll:
-		case !existing.IsUnique && isConcurrent(change.After, *dropped):
+	followed := slices.DeleteFunc(slices.Clone(table.Indexes), func(existing Index) bool {
+		return change.After.Definition == nil || existing.IsInherited || !existing.IsUnique && !g.FollowsAll
+	})
+	for _, existing := range followed {
+		origin := findOrigin(change.Before, table, existing)
+		if !isIndexObsolete(change, table, existing) {
+			if origin == nil {
+				continue
+			}
+			successor := *findEquivalent(change.After, *origin)
+			if successor.Name == existing.Name || successor.Name == origin.Name && !strings.HasPrefix(existing.Name, substitutePrefix) {
+				continue
+			}
+			isDuplicate := slices.ContainsFunc(table.Indexes, func(other Index) bool {
+				return other.OID != existing.OID && other.Name == successor.Name && other.IsUnique == existing.IsUnique && slices.Equal(other.Columns, existing.Columns)
+			})
+			if !isDuplicate {
+				defer func() { g.renameIndex(table, existing.Name, g.reserveIndexName(change, successor)) }() // once all drops have freed their names
+				continue
+			}
+		}
+		if !existing.IsUnique && isConcurrent(change.After, *origin) {
 			name := pg.QuoteIdentifier(table.Name.Namespace, existing.Name)
 			g.addStatement("DROP INDEX CONCURRENTLY IF EXISTS %s", name).ConcurrentIndex = name
-		default:
+		} else {
 			g.dropIndex(table, existing)
 		}
 	}
 }
 
 func (g *Generator) dropIndex(table *Table, index Index) {
+	name := schema.TableName{Namespace: table.Name.Namespace, Name: index.Name}
+	delete(g.Catalog.isNameTaken, name)
 	if index.Constraint != "" {
-		g.addStatement("ALTER TABLE %s DROP CONSTRAINT %s", table.Name.Quote(), pg.QuoteIdentifier(index.Constraint))
+		g.addStatement("ALTER TABLE %s DROP CONSTRAINT %s", table.Name.Quote(), pg.QuoteIdentifier(index.Constraint)).Subject.Relation = index.OID
 	} else {
-		g.addStatement("DROP INDEX %s", pg.QuoteIdentifier(table.Name.Namespace, index.Name))
+		g.addStatement("DROP INDEX %s", name.Quote()).Subject.Relation = index.OID
+	}
+}
+
+func (g *Generator) renameIndex(table *Table, from, to string) {
+	if from != to {
+		g.addStatement("ALTER INDEX %s RENAME TO %s", pg.QuoteIdentifier(table.Name.Namespace, from), pg.QuoteIdentifier(to)).IgnoredStates = []string{classAccessRuleViolation}
 	}
 }
 
@@ -102,11 +163,13 @@ func (g *Generator) AddKeys(change *schema.TableChange) {
 		if !key.IsKey() || wasKey || names == nil || table.hasIndex(names, isUnique) {
 			continue
 		}
-		if !isUnique || key.Has(schema.IndexTemporal) {
-			g.addStatement("CREATE INDEX ON %s (%s)", table.Name.Quote(), JoinIdentifiers(names))
-		}
+		name := g.reserveIndexName(change, key)
 		if isUnique {
-			g.addKeyConstraint(table, key, names)
+			g.addKeyConstraint(table, key, name, names)
+			name = g.reserveIndexName(change, key)
+		}
+		if !isUnique || key.Has(schema.IndexTemporal) {
+			g.addStatement("CREATE INDEX %s ON %s (%s)", pg.QuoteIdentifier(name), table.Name.Quote(), JoinIdentifiers(names))
 		}
 	}
 }
@@ -116,16 +179,16 @@ func (t *Table) hasIndex(columns []string, isUnique bool) bool {
 }
 
 // addKeyConstraint omits a key that the subscriber's partitioning, version, extensions or rows do not allow.
-func (g *Generator) addKeyConstraint(table *Table, key schema.Index, names []string) {
+func (g *Generator) addKeyConstraint(table *Table, key schema.Index, name string, names []string) {
 	kind := "UNIQUE"
-	if key.Has(schema.IndexPrimary) && !slices.ContainsFunc(table.Indexes, func(index Index) bool { return index.IsPrimary }) {
+	if key.Has(schema.IndexPrimary) && table.findPrimaryKey() == nil {
 		kind = "PRIMARY KEY"
 	}
 	columns := JoinIdentifiers(names)
 	if key.Has(schema.IndexTemporal) {
 		columns += " WITHOUT OVERLAPS"
 	}
-	statement := g.addStatement("ALTER TABLE %s ADD %s (%s)", table.Name.Quote(), kind, columns)
+	statement := g.addStatement("ALTER TABLE %s ADD CONSTRAINT %s %s (%s)", table.Name.Quote(), pg.QuoteIdentifier(name), kind, columns)
 	statement.IgnoredStates = []string{stateNotSupported, stateSyntaxError, stateUndefinedObject, classIntegrityViolation}
 }
 
@@ -143,7 +206,8 @@ func (g *Generator) addNotNull(change *schema.TableChange, relaxedColumns []int1
 	version := change.After
 	var clauses []string
 	for _, column := range version.Table.Columns {
-		if isNotNull(version, column.Number) && (change.Before == nil || slices.Contains(relaxedColumns, column.Number)) {
+		existing := cmp.Or(g.Catalog.Tables[version.Table.Name].FindColumn(column.Name), &Column{})
+		if isNotNull(version, column.Number) && !existing.IsNotNull && (change.Before == nil || slices.Contains(relaxedColumns, column.Number)) {
 			clauses = append(clauses, "ALTER COLUMN "+pg.QuoteIdentifier(column.Name)+" SET NOT NULL")
 		}
 	}
@@ -152,7 +216,7 @@ func (g *Generator) addNotNull(change *schema.TableChange, relaxedColumns []int1
 	}
 }
 
-// addIndexes creates and renames the plain indexes of a table, if FollowsAll is set.
+// addIndexes creates the plain indexes of a table, if FollowsAll is set.
 func (g *Generator) addIndexes(change *schema.TableChange) {
 	table := g.Catalog.Tables[change.After.Table.Name]
 	if !g.FollowsAll || table.IsPartition || change.Before != nil && change.Before.Definition == nil {
@@ -161,33 +225,21 @@ func (g *Generator) addIndexes(change *schema.TableChange) {
 	for _, index := range listIndexes(change.After) {
 		names := listColumnNames(change.After.Table, index)
 		isUnique := isEnforceable(index) && change.IsFullyPublished && table.PartitionStrategy == 0
-		if index.IsKey() || names == nil || hasEquivalent(change.Before, index) || table.hasIndex(names, isUnique) {
-			g.renameIndex(change, table, index)
+		exists := slices.ContainsFunc(table.Indexes, func(existing Index) bool {
+			return slices.Equal(existing.Columns, names) && (existing.IsUnique == isUnique || existing.Name == index.Name)
+		})
+		if index.IsKey() || names == nil || findEquivalent(change.Before, index) != nil || exists {
 			continue
 		}
 		command := "CREATE INDEX"
 		if isUnique {
 			command = "CREATE UNIQUE INDEX"
 		}
-		definition := pg.QuoteIdentifier(index.Name) + " ON " + table.Name.Quote() + " (" + JoinIdentifiers(names) + ")"
+		definition := pg.QuoteIdentifier(g.reserveIndexName(change, index)) + " ON " + table.Name.Quote() + " (" + JoinIdentifiers(names) + ")"
 		if isConcurrent(change.Before, index) && table.PartitionStrategy == 0 {
 			g.addStatement("%s CONCURRENTLY IF NOT EXISTS %s", command, definition).ConcurrentIndex = pg.QuoteIdentifier(table.Name.Namespace, index.Name)
 		} else {
 			g.addStatement("%s %s", command, definition).IgnoredStates = []string{stateDuplicateRelation, stateUndefinedObject, classIntegrityViolation}
 		}
-	}
-}
-
-func (g *Generator) renameIndex(change *schema.TableChange, table *Table, index schema.Index) {
-	hasName := func(version *schema.SliceTable, name string) bool {
-		return version != nil && slices.ContainsFunc(version.Definition.Indexes, func(other schema.Index) bool { return other.Name == name })
-	}
-	earlier := findElement(listIndexes(change.Before), func(other schema.Index) bool {
-		return slices.Equal(other.Columns, index.Columns) && !hasName(change.After, other.Name) && !hasName(change.Before, index.Name) &&
-			slices.ContainsFunc(table.Indexes, func(existing Index) bool { return existing.Name == other.Name })
-	})
-	if earlier != nil {
-		statement := g.addStatement("ALTER INDEX %s RENAME TO %s", pg.QuoteIdentifier(table.Name.Namespace, earlier.Name), pg.QuoteIdentifier(index.Name))
-		statement.IgnoredStates = []string{stateDuplicateRelation}
 	}
 }

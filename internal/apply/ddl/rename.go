@@ -50,7 +50,7 @@ func (g *Generator) RenameNamespaces(changes ...*schema.TableChange) {
 			addMove(change.GetTableOID(), change.Before.Table.Name, change.After.Table.Name)
 		}
 		visitKeptTypes(change, func(before, after *schema.Type) {
-			if g.Catalog.Types[before.GetName()] != nil {
+			if owned := g.Catalog.FindOwnedType(before); owned != nil && owned.Name == before.GetName() {
 				addMove(before.OID, before.GetName(), after.GetName())
 			}
 		})
@@ -88,71 +88,4 @@ func performMoves[Name comparable](moves []move[Name], exists func(Name) bool) {
 			planned.rename(planned.temporary, planned.to)
 		}
 	}
-}
-
-// RenameColumns gives the columns of a table their new names. It follows RenameTables and RetireColumns.
-func (g *Generator) RenameColumns(change *schema.TableChange) {
-	table := g.Catalog.Tables[change.After.Table.Name]
-	if table == nil || change.Before == nil {
-		return
-	}
-	var moves []move[string]
-	for _, after := range change.After.Table.Columns {
-		index := change.Before.Table.FindColumnByNumber(after.Number)
-		if index < 0 || change.Before.Table.Columns[index].Name == after.Name {
-			continue
-		}
-		obstacle := Obstacle{Change: change, Reason: fmt.Sprintf("a column was renamed to %q, which may lack its values on the subscriber", after.Name)}
-		switch column := findRenamedColumn(table, change.Before.Table, index, after.Name); {
-		case column == nil:
-			g.addObstacle(obstacle)
-		case column.Name != after.Name:
-			switch occupant := table.FindColumn(after.Name); {
-			case occupant == nil:
-			case !table.IsColumnReplicated(occupant):
-				obstacle.LocalColumn = after.Name
-			case isLeftover(change, table, occupant):
-				g.vacateColumnName(occupant)
-			}
-			moves = append(moves, move[string]{
-				from: column.Name, to: after.Name, temporary: getTemporaryName(column.Number),
-				rename:         func(from, to string) { g.renameColumn(column, from, to) },
-				reportOccupied: func() { g.addObstacle(obstacle) },
-			})
-		}
-	}
-	performMoves(moves, func(name string) bool { return table.FindColumn(name) != nil })
-}
-
-// findRenamedColumn returns the subscriber's column with the values of a column of before, or nil if it is unknown.
-func findRenamedColumn(table *Table, before *schema.Table, index int, newName string) *Column {
-	if number, isRecorded := table.Records[before.OID][before.Columns[index].Number]; isRecorded {
-		return findElement(table.Columns, func(column Column) bool { return column.Number == number })
-	}
-	if table.FindColumn(newName) != nil {
-		return nil
-	}
-	return table.FindColumn(before.Columns[index].Name)
-}
-
-func (g *Generator) renameColumn(column *Column, from, to string) {
-	g.addStatement("ALTER TABLE %s RENAME COLUMN %s TO %s", column.Owner, pg.QuoteIdentifier(from), pg.QuoteIdentifier(to)).HierarchyRoot = column.Owner
-}
-
-// vacateColumnName renames a column that the subscriber has kept after the publisher dropped it.
-func (g *Generator) vacateColumnName(column *Column) {
-	const maxPrefixLength = 50 // leaves room for the suffix within NAMEDATALEN
-	name := column.Name
-	column.Name = fmt.Sprintf("%s_dropped_%d", name, column.Number)
-	if len(name) > maxPrefixLength {
-		column.Name = fmt.Sprintf("dropped_%d", column.Number)
-	}
-	g.renameColumn(column, name, column.Name)
-}
-
-// isLeftover reports whether a column has the values of one that is no longer published.
-func isLeftover(change *schema.TableChange, table *Table, column *Column) bool {
-	numbers := table.Records[change.After.Table.OID]
-	return table.IsColumnReplicated(column) &&
-		!slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool { return numbers[after.Number] == column.Number })
 }

@@ -10,15 +10,16 @@ import (
 
 // The SQLSTATEs and classes that some statements ignore.
 const (
-	classIntegrityViolation  = "23"
-	classAccessRuleViolation = "42"
-	stateSyntaxError         = "42601"
-	stateUndefinedObject     = "42704"
-	stateDuplicateRelation   = "42P07"
-	stateOverlappingBounds   = "42P17"
-	stateLockNotAvailable    = "55P03"
-	stateDependentObjects    = "2BP01"
-	stateNotSupported        = "0A000"
+	classIntegrityViolation    = "23"
+	classAccessRuleViolation   = "42"
+	stateInsufficientPrivilege = "42501"
+	stateSyntaxError           = "42601"
+	stateUndefinedObject       = "42704"
+	stateDuplicateRelation     = "42P07"
+	stateOverlappingBounds     = "42P17"
+	stateLockNotAvailable      = "55P03"
+	stateDependentObjects      = "2BP01"
+	stateNotSupported          = "0A000"
 )
 
 // IsReadyForCopy reports whether a change only announces the copy of a table that needs no statement.
@@ -26,21 +27,19 @@ func (c *Catalog) IsReadyForCopy(change *schema.TableChange) bool {
 	if change.Before != nil || change.Rows != schema.RowsCopied || c.Tables[change.After.Table.Name] == nil {
 		return false
 	}
-	// The generator modifies its catalog.
-	g := &Generator{Catalog: &Catalog{Namespaces: map[string]int{}, Types: map[schema.TableName]*Type{}, Tables: map[schema.TableName]*Table{}}}
-	for _, t := range listUserTypes(change.After.Table) {
-		if existing := c.Types[t.GetName()]; existing != nil {
-			g.Catalog.Types[t.GetName()] = new(*existing)
-		}
+	table := c.Tables[change.After.Table.Name]
+	isTypeOutdated := func(t *schema.Type) bool {
+		return c.bindings[t.OID] != c.Types[t.GetName()] || len(c.listMissingLabels(change.After, nil, t)) > 0
 	}
-	table := *c.Tables[change.After.Table.Name]
-	table.Columns = slices.Clone(table.Columns)
-	g.Catalog.Tables[table.Name] = &table
-	g.AddLabels(change)
-	g.AlterColumns(change, false)
+	if slices.ContainsFunc(listUserTypes(change.After.Table), isTypeOutdated) || len(c.ListConversions(change)) > 0 ||
+		slices.ContainsFunc(change.After.Table.Columns, func(column schema.Column) bool { return table.LacksColumn(change, column) }) {
+		return false
+	}
+	g := &Generator{Catalog: NewCatalog()}
+	g.retireLeftovers(change, table)
 	return len(g.Statements) == 0 && !slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool {
 		member := c.Tables[partition.Name]
-		return table.PartitionStrategy != 0 && (member == nil || !member.IsPartitionOf(&table))
+		return table.PartitionStrategy != 0 && (member == nil || !member.IsPartitionOf(table))
 	})
 }
 
@@ -51,7 +50,7 @@ func (g *Generator) CreateTable(change *schema.TableChange) {
 	if g.Catalog.Tables[after.Name] != nil || change.Rows == schema.RowsKept {
 		return
 	}
-	g.CreateTypes(change)
+	g.createTypes(change.After, after.Columns...)
 	g.createNamespace(after.Name.Namespace)
 	g.addStatement("CREATE TABLE %s (%s)", after.Name.Quote(), joinFormatted(after.Columns, ", ", formatColumn))
 	g.Catalog.Types[after.Name] = &Type{Kind: schema.KindPseudo}
@@ -145,36 +144,5 @@ func (g *Generator) newTableMove(table *Table, newName schema.TableName, reportO
 	return move[schema.TableName]{
 		from: table.Name, to: newName, temporary: schema.TableName{Namespace: table.Name.Namespace, Name: getTemporaryName(table.OID)},
 		rename: func(from, to schema.TableName) { g.renameObject("TABLE", from, to, table.OID) }, reportOccupied: reportOccupied,
-	}
-}
-
-// retireLeftovers removes the constraints that a table has from an earlier time in the slice, or from a dropped
-// table of the same name, unless the publisher's rows are known to satisfy them.
-func (g *Generator) retireLeftovers(change *schema.TableChange, table *Table) {
-	after := change.After
-	var keyColumns []string
-	for _, index := range table.Indexes {
-		isLocal := slices.ContainsFunc(index.Columns, func(name string) bool {
-			column := table.FindColumn(name)
-			return column != nil && !table.IsColumnReplicated(column)
-		})
-		// The subscriber's owner may have given the same table a key that the publisher lacks.
-		wasSatisfied := table.Follows(after.Table.OID) &&
-			!slices.ContainsFunc(index.Columns, func(name string) bool { return after.Table.FindColumn(name) < 0 })
-		switch {
-		case !index.IsPrimary:
-		case isLocal || wasSatisfied || table.IsPartition || after.Definition == nil || hasUniqueIndex(after, index.Columns):
-			keyColumns = index.Columns
-		default:
-			g.dropIndex(table, index)
-		}
-	}
-	for _, column := range table.Columns {
-		index := after.Table.FindColumn(column.Name)
-		mayBeNull := index < 0 && !column.HasDefault ||
-			index >= 0 && change.Rows == schema.RowsCreated && after.Definition != nil && !isNotNull(after, after.Table.Columns[index].Number)
-		if mayBeNull && table.IsColumnReplicated(&column) && !slices.Contains(keyColumns, column.Name) {
-			g.dropNotNull(&column)
-		}
 	}
 }

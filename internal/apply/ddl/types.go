@@ -4,28 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
-
-// listUserTypes returns the types of a table that need DDL, each after those that it contains. An array
-// type is created with its element type.
-func listUserTypes(table *schema.Table) []*schema.Type {
-	return slices.DeleteFunc(table.ListTypes(), func(t *schema.Type) bool { return t.OID < pg.FirstNormalOID || t.Kind == schema.KindArray })
-}
-
-// listLabels returns the labels of an enum type in sort order, or in order of creation if that is unknown.
-func listLabels(version *schema.SliceTable, t *schema.Type) (labels []string) {
-	if version.Definition != nil {
-		if enum := findElement(version.Definition.Enums, func(enum schema.Enum) bool { return enum.Type == t.OID }); enum != nil {
-			return enum.Labels
-		}
-	}
-	for _, label := range t.Labels {
-		labels = append(labels, label.Name)
-	}
-	return labels
-}
 
 // visitKeptTypes calls visit for each type that both versions of a table contain.
 func visitKeptTypes(change *schema.TableChange, visit func(before, after *schema.Type)) {
@@ -40,226 +22,156 @@ func visitKeptTypes(change *schema.TableChange, visit func(before, after *schema
 	}
 }
 
-// AddLabels adds the enum labels that the subscriber's types lack. It precedes RenameTypes.
-func (g *Generator) AddLabels(changes ...*schema.TableChange) {
+// visitFinalTypes calls visit for each type of each After. before equals after if no Before has the type.
+func visitFinalTypes(changes []*schema.TableChange, visit func(change *schema.TableChange, before, after *schema.Type)) {
 	earlierTypes := map[pg.OID]*schema.Type{}
-	for _, change := range changes {
-		visitKeptTypes(change, func(before, _ *schema.Type) { earlierTypes[before.OID] = before })
-	}
-	for _, change := range changes {
-		if change.After == nil {
-			continue
+	visitTypes(changes, func(change *schema.TableChange, version *schema.SliceTable, t *schema.Type) {
+		if version == change.After {
+			visit(change, cmp.Or(earlierTypes[t.OID], t), t)
+		} else {
+			earlierTypes[t.OID] = t
 		}
-		for _, t := range listUserTypes(change.After.Table) {
-			g.addTypeLabels(cmp.Or(earlierTypes[t.OID], t), t, listLabels(change.After, t))
-		}
-	}
+	})
 }
 
-func (g *Generator) addTypeLabels(before, after *schema.Type, labels []string) {
-	name := before.GetName()
-	if g.Catalog.Types[name] == nil {
-		name = after.GetName()
-	}
-	existing := g.Catalog.Types[name]
-	if existing == nil || existing.Kind != schema.KindEnum {
-		return
-	}
-	isPresent := func(label string) bool { return slices.Contains(existing.Labels, label) }
-	renamed := before.ListRenamedLabels(after)
-	for index, label := range labels {
-		if isPresent(label) || slices.ContainsFunc(renamed, func(names [2]string) bool { return names[1] == label && isPresent(names[0]) }) {
-			continue
+// RenameTypes gives the types of changes, their labels and their fields the publisher's names, and adds missing labels.
+func (g *Generator) RenameTypes(changes ...*schema.TableChange) {
+	hasNewLabels := map[pg.OID]bool{}
+	visitFinalTypes(changes, func(change *schema.TableChange, before, after *schema.Type) {
+		if _, isDone := hasNewLabels[after.OID]; !isDone || g.Catalog.FindOwnedType(after) == nil {
+			g.renameType(change, after)
+			g.renameFields(change, before, after)
+			hasNewLabels[after.OID] = g.followLabels(change, before.ListRenamedLabels(after), after)
 		}
-		position := ""
-		if successor := findElement(labels[index:], isPresent); successor != nil {
-			position = " BEFORE " + pg.QuoteLiteral(*successor)
+	})
+	for _, change := range changes {
+		if change.After != nil {
+			g.vacateTypeName(change.After.Table.Name)
 		}
-		g.addStatement("ALTER TYPE %s ADD VALUE IF NOT EXISTS %s%s", name.Quote(), pg.QuoteLiteral(label), position)
-		existing.Labels = append(existing.Labels, label)
-	}
-}
-
-// RenameTypes renames the types of a table, and their labels and fields.
-func (g *Generator) RenameTypes(change *schema.TableChange) {
-	hasRenamedLabel := false
-	visitKeptTypes(change, func(before, after *schema.Type) {
-		existing := g.renameType(before.GetName(), after.GetName())
-		if renames := before.ListRenamedLabels(after); len(renames) > 0 {
-			hasRenamedLabel = true
-			if existing == nil || !g.renameLabels(existing, after.GetName(), renames) {
+		visitKeptTypes(change, func(before, after *schema.Type) {
+			if len(before.ListRenamedLabels(after)) == 0 {
+				return
+			}
+			if _, otherTypeCount := g.Catalog.countColumnsOfType(change, after); otherTypeCount > 0 {
+				g.addObstacle(Obstacle{Change: change, Reason: "an enum label was renamed, and the subscriber stores it in another type"})
+			} else if !hasNewLabels[after.OID] {
 				g.addObstacle(Obstacle{Change: change, Reason: "an enum label was renamed, and the subscriber's type cannot follow"})
 			}
-		}
-		for index, field := range after.Fields[:min(len(before.Fields), len(after.Fields))] {
-			if existing != nil && existing.Kind == schema.KindComposite && field.Type != nil {
-				g.renameElement(existing.Fields, [2]string{before.Fields[index].Name, field.Name}, "ALTER TYPE "+after.GetName().Quote()+" RENAME ATTRIBUTE ",
-					func(name string) string { return pg.QuoteIdentifier(name) })
-			}
-		}
-	})
-	if hasRenamedLabel && !g.hasPublisherTypes(change) {
-		g.addObstacle(Obstacle{Change: change, Reason: "an enum label was renamed, and the subscriber stores it in another type"})
-	}
-}
-
-// renameLabels performs all renames or none, and reports whether the type has the new labels afterwards. Labels
-// that exchange their names are not renamed, because nothing shows whether the subscriber has done so already.
-func (g *Generator) renameLabels(existing *Type, name schema.TableName, renames [][2]string) bool {
-	ordered := orderRenames(renames)
-	if ordered == nil {
-		return false
-	}
-	trial := &Generator{}
-	labels := slices.Clone(existing.Labels)
-	isPending := false
-	for _, names := range ordered {
-		isReused := slices.ContainsFunc(renames, func(other [2]string) bool { return other[1] == names[0] })
-		isPending = isPending || slices.Contains(existing.Labels, names[0]) && (!isReused || !slices.Contains(existing.Labels, names[1]))
-	}
-	for _, names := range ordered {
-		if isPending && !trial.renameElement(labels, names, "ALTER TYPE "+name.Quote()+" RENAME VALUE ", pg.QuoteLiteral) {
-			return false
-		}
-	}
-	existing.Labels = labels
-	g.Statements = append(g.Statements, trial.Statements...)
-	return true
-}
-
-// orderRenames puts each pair of an old and a new name after the one that frees its new name. It returns nil for a cycle.
-func orderRenames(renames [][2]string) (ordered [][2]string) {
-	for remaining := slices.Clone(renames); len(remaining) > 0; {
-		index := slices.IndexFunc(remaining, func(names [2]string) bool {
-			return !slices.ContainsFunc(remaining, func(other [2]string) bool { return other[0] == names[1] })
 		})
-		if index < 0 {
-			return nil
-		}
-		ordered = append(ordered, remaining[index])
-		remaining = slices.Delete(remaining, index, index+1)
 	}
-	return ordered
-}
-
-// renameElement renames a label or a field, and reports whether only the new name remains in elements.
-func (g *Generator) renameElement(elements []string, names [2]string, command string, quote func(string) string) bool {
-	index := slices.Index(elements, names[0])
-	if index < 0 || slices.Contains(elements, names[1]) {
-		return index < 0
-	}
-	elements[index] = names[1]
-	g.addStatement("%s%s TO %s", command, quote(names[0]), quote(names[1]))
-	return true
-}
-
-// hasPublisherTypes reports whether each column of a user-defined type has that type on the subscriber.
-func (g *Generator) hasPublisherTypes(change *schema.TableChange) bool {
-	for _, t := range listUserTypes(change.After.Table) {
-		existing := g.Catalog.Types[t.GetName()]
-		if existing != nil && existing.Kind == schema.KindDomain && (t.Kind != schema.KindDomain || existing.BaseName != t.Element.Name) {
-			return false
+	visitTypes(changes, func(_ *schema.TableChange, _ *schema.SliceTable, t *schema.Type) {
+		if owned := g.Catalog.FindOwnedType(t); owned != nil {
+			g.recordType(owned)
 		}
-	}
-	table := cmp.Or(g.Catalog.Tables[change.Before.Table.Name], g.Catalog.Tables[change.After.Table.Name])
-	return table == nil || !slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
-		index := change.Before.Table.FindColumnByNumber(after.Number)
-		if index < 0 || after.Type.OID < pg.FirstNormalOID {
-			return false
-		}
-		before := change.Before.Table.Columns[index]
-		column := cmp.Or(table.FindColumn(before.Name), table.FindColumn(after.Name))
-		return column != nil && !column.HasTypeOf(before) && !column.HasTypeOf(after)
 	})
 }
 
-// renameType returns the subscriber's type, or nil.
-func (g *Generator) renameType(oldName, newName schema.TableName) *Type {
-	types := g.Catalog.Types
-	if existing := types[oldName]; types[newName] == nil && existing != nil && existing.Kind != schema.KindPseudo && existing.Kind != schema.KindBase {
-		g.renameObject("TYPE", oldName, newName, existing.OID)
-		types[newName] = existing
-		delete(types, oldName)
+func (g *Generator) renameType(change *schema.TableChange, t *schema.Type) {
+	existing := g.Catalog.bindings[t.OID]
+	if existing != nil && (existing.Name == t.GetName() || !existing.isAlterable() || !g.mayAlterType(change, t)) {
+		return
 	}
-	return types[newName]
+	g.vacateTypeName(t.GetName())
+	if occupant := g.Catalog.Types[t.GetName()]; occupant != nil {
+		g.ConflictingTypes = append(g.ConflictingTypes, occupant)
+	} else if existing != nil {
+		g.moveType(existing, t.GetName())
+	}
 }
 
-// CreateEnums creates the missing enum types of tables.
-func (g *Generator) CreateEnums(changes ...*schema.TableChange) {
-	for _, change := range changes {
-		if change.After == nil {
-			continue
+// vacateTypeName renames an owned type whose name the publisher has given to another object.
+func (g *Generator) vacateTypeName(name schema.TableName) {
+	occupant := g.Catalog.Types[name]
+	if occupant == nil || !occupant.canVacateName() {
+		return
+	}
+	// Only the record identifies the type afterwards, so an operator's script needs it too.
+	if record := g.recordType(occupant); record != nil {
+		record.IsInternal = false
+	}
+	g.moveType(occupant, schema.TableName{Namespace: name.Namespace, Name: GetVacatedName(name.Name, "dropped", occupant.OID)})
+}
+
+func (g *Generator) moveType(existing *Type, name schema.TableName) {
+	g.renameObject("TYPE", existing.Name, name, existing.OID)
+	delete(g.Catalog.Types, existing.Name)
+	existing.Name = name
+	g.Catalog.Types[name] = existing
+}
+
+func (g *Generator) renameFields(change *schema.TableChange, before, after *schema.Type) {
+	existing := g.Catalog.bindings[after.OID]
+	if existing == nil || existing.Kind != schema.KindComposite {
+		return
+	}
+	for index, field := range after.Fields[:min(len(before.Fields), len(after.Fields))] {
+		position := slices.Index(existing.Fields, before.Fields[index].Name)
+		if field.Type != nil && position >= 0 && !slices.Contains(existing.Fields, field.Name) && g.mayAlterType(change, after) {
+			g.addStatement("ALTER TYPE %s RENAME ATTRIBUTE %s TO %s", existing.Name.Quote(), pg.QuoteIdentifier(existing.Fields[position]), pg.QuoteIdentifier(field.Name))
+			existing.Fields[position] = field.Name
 		}
-		for _, t := range listUserTypes(change.After.Table) {
-			if t.Kind == schema.KindEnum && g.Catalog.Types[t.GetName()] == nil {
-				g.createType(change.After, t, nil)
-				g.Catalog.Types[t.GetName()] = &Type{Kind: schema.KindPseudo}
+	}
+}
+
+// alterFields adds the new fields of composite types, and with FollowsAll drops the dropped ones.
+func (g *Generator) alterFields(change *schema.TableChange) {
+	visitKeptTypes(change, func(before, after *schema.Type) {
+		existing := g.Catalog.bindings[after.OID]
+		if existing == nil || existing.Kind != schema.KindComposite {
+			return
+		}
+		for index, field := range after.Fields {
+			isAdded := index >= len(before.Fields) && field.Type != nil && !slices.Contains(existing.Fields, field.Name)
+			isDropped := index < len(before.Fields) && field.Type == nil && before.Fields[index].Type != nil
+			switch {
+			case isAdded && g.mayAlterType(change, after):
+				column := schema.Column{Name: field.Name, Type: field.Type, TypeModifier: field.TypeModifier}
+				g.createTypes(change.After, column)
+				g.addStatement("ALTER TYPE %s ADD ATTRIBUTE %s", existing.Name.Quote(), formatColumn(column))
+				existing.Fields = append(existing.Fields, field.Name)
+			case isDropped && g.FollowsAll && g.mayAlterType(change, after):
+				g.addStatement("ALTER TYPE %s DROP ATTRIBUTE IF EXISTS %s", existing.Name.Quote(), pg.QuoteIdentifier(before.Fields[index].Name))
 			}
 		}
-	}
-}
-
-// CreateTypes creates the types and the fields of composite types that a table needs.
-func (g *Generator) CreateTypes(change *schema.TableChange) {
-	types := listUserTypes(change.After.Table)
-	for _, t := range types {
-		if hasOtherBaseType(g.Catalog.Types[t.GetName()], t) && g.isTypeNeeded(change, t) {
-			g.ConflictingDomains = append(g.ConflictingDomains, t.GetName())
-		}
-		if g.Catalog.Types[t.GetName()] == nil && g.isTypeNeeded(change, t) {
-			g.createType(change.After, t, types)
-			g.Catalog.Types[t.GetName()] = &Type{Kind: schema.KindPseudo}
-		}
-	}
-	visitKeptTypes(change, func(before, after *schema.Type) {
-		if existing := g.Catalog.Types[after.GetName()]; existing != nil && existing.Kind == schema.KindComposite {
-			g.alterFields(existing, before, after)
-		}
 	})
 }
 
-// hasOtherBaseType reports whether existing, which may be nil, is a domain that could alter the values of the
-// publisher's. A domain stays on the subscriber when the publisher drops it and reuses its name.
+// createTypes precedes a statement that creates or converts columns. It follows RenameTypes.
+func (g *Generator) createTypes(version *schema.SliceTable, columns ...schema.Column) {
+	for _, t := range listColumnTypes(columns...) {
+		switch existing := g.Catalog.Types[t.GetName()]; {
+		case existing == nil:
+			g.createType(version, t)
+		case hasOtherBaseType(existing, t):
+			g.ConflictingTypes = append(g.ConflictingTypes, existing)
+		case existing.isAlterable():
+			// A local type stays local, although a replicated column uses it from now on.
+			g.recordType(existing)
+		}
+	}
+}
+
+// hasOtherBaseType reports whether existing is a domain that could alter the values of the publisher's.
 func hasOtherBaseType(existing *Type, t *schema.Type) bool {
-	return existing != nil && existing.Kind == schema.KindDomain && t.Kind == schema.KindDomain && existing.BaseName != "text" &&
+	return existing.Kind == schema.KindDomain && t.Kind == schema.KindDomain && existing.BaseName != "text" &&
 		(existing.BaseName != t.Element.Name || existing.BaseModifier >= 0 && existing.BaseModifier != t.BaseModifier)
 }
 
-// isTypeNeeded reports whether a column that contains a type may be created or converted.
-func (g *Generator) isTypeNeeded(change *schema.TableChange, t *schema.Type) bool {
-	table := g.Catalog.Tables[change.After.Table.Name]
-	return table == nil || slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
-		column := table.FindColumn(after.Name)
-		isContained := (&schema.Table{Columns: []schema.Column{after}}).IndexTypes()[t.OID] != nil
-		return isContained && (column == nil || shouldConvert(change, table, column, after))
-	})
-}
-
-func (g *Generator) alterFields(existing *Type, before, after *schema.Type) {
-	for index, field := range after.Fields {
-		switch {
-		case index >= len(before.Fields) && field.Type != nil && !slices.Contains(existing.Fields, field.Name):
-			g.addStatement("ALTER TYPE %s ADD ATTRIBUTE %s", after.GetName().Quote(), formatField(field))
-			existing.Fields = append(existing.Fields, field.Name)
-		case index < len(before.Fields) && field.Type == nil && before.Fields[index].Type != nil && g.FollowsAll:
-			g.addStatement("ALTER TYPE %s DROP ATTRIBUTE IF EXISTS %s", after.GetName().Quote(), pg.QuoteIdentifier(before.Fields[index].Name))
-		}
-	}
-}
-
-func formatField(field schema.Field) string {
-	return formatColumn(schema.Column{Name: field.Name, Type: field.Type, TypeModifier: field.TypeModifier})
-}
-
 // createType does nothing for a base type outside Extensions; the statement that uses it then fails.
-func (g *Generator) createType(version *schema.SliceTable, t *schema.Type, tableTypes []*schema.Type) {
-	if extension, isKnown := g.Extensions[t.OID]; isKnown {
+func (g *Generator) createType(version *schema.SliceTable, t *schema.Type) {
+	created := &Type{Name: t.GetName(), Kind: schema.KindPseudo, Ownership: store.Ownership{State: store.ObjectCreated, PublisherOID: t.OID}}
+	extension, hasExtension := g.Extensions[t.OID]
+	if t.Kind == schema.KindBase && !hasExtension {
+		return
+	}
+	g.Catalog.Types[created.Name] = created
+	if hasExtension {
 		g.createNamespace(extension.Namespace)
 		g.addStatement("CREATE EXTENSION IF NOT EXISTS %s SCHEMA %s CASCADE", pg.QuoteIdentifier(extension.Name), pg.QuoteIdentifier(extension.Namespace))
 		return
 	}
 	g.createNamespace(t.Namespace)
-	name := t.GetName().Quote()
+	name := created.Name.Quote()
 	switch t.Kind {
 	case schema.KindEnum:
 		g.addStatement("CREATE TYPE %s AS ENUM (%s)", name, joinFormatted(listLabels(version, t), ", ", pg.QuoteLiteral))
@@ -267,16 +179,18 @@ func (g *Generator) createType(version *schema.SliceTable, t *schema.Type, table
 		g.addStatement("CREATE DOMAIN %s AS %s", name, FormatType(t.Element, t.BaseModifier))
 	case schema.KindComposite:
 		fields := slices.DeleteFunc(slices.Clone(t.Fields), func(field schema.Field) bool { return field.Type == nil })
-		g.addStatement("CREATE TYPE %s AS (%s)", name, joinFormatted(fields, ", ", formatField))
+		g.addStatement("CREATE TYPE %s AS (%s)", name, joinFormatted(fields, ", ", func(field schema.Field) string {
+			return pg.QuoteIdentifier(field.Name) + " " + FormatType(field.Type, field.TypeModifier)
+		}))
 	case schema.KindRange:
 		options := "subtype = " + FormatType(t.Element, -1)
-		isMultirange := func(other *schema.Type) bool {
-			return other.Kind == schema.KindMultirange && other.Element.OID == t.OID
-		}
-		if index := slices.IndexFunc(tableTypes, isMultirange); index >= 0 {
-			g.createNamespace(tableTypes[index].Namespace)
-			options += ", multirange_type_name = " + tableTypes[index].GetName().Quote()
+		for _, other := range version.Table.ListTypes() {
+			if other.Kind == schema.KindMultirange && other.Element.OID == t.OID {
+				g.createNamespace(other.Namespace)
+				options += ", multirange_type_name = " + other.GetName().Quote()
+			}
 		}
 		g.addStatement("CREATE TYPE %s AS RANGE (%s)", name, options)
 	}
+	g.recordType(created)
 }

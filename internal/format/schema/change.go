@@ -86,8 +86,7 @@ func (c *TableChange) HasEffect() bool {
 // hasChangedDefinition is false if Before has no Definition to compare with, as in a version 1 change log.
 // The first Commit entry after an upgrade adds the definitions of all tables, without any DDL.
 func (c *TableChange) hasChangedDefinition() bool {
-	return c.Before.Definition != nil &&
-		!bytes.Equal(appendOptional(nil, c.Before.Definition, appendDefinition), appendOptional(nil, c.After.Definition, appendDefinition))
+	return c.Before.Definition != nil && !c.Before.Definition.IsEquivalent(c.After.Definition)
 }
 
 // GetTableOID returns the publisher's OID of the table.

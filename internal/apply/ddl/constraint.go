@@ -1,0 +1,94 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// FollowConstraints drops and renames constraints as the publisher has. It follows RenameTypes, and precedes
+// the changes of all tables, since a foreign key restricts two of them.
+func (g *Generator) FollowConstraints(changes ...*schema.TableChange) {
+	defer g.permitMissingPrivilege(len(g.Statements))
+	for _, change := range changes {
+		if change.Before == nil || change.Before.Definition == nil || change.StillExists || change.After != nil && change.After.Definition == nil {
+			continue
+		}
+		table := g.Catalog.Tables[change.Before.Table.Name]
+		if !table.Follows(change.GetTableOID()) {
+			continue
+		}
+		// The constraints that go free their names first.
+		for _, isRenamePass := range []bool{false, true} {
+			for _, before := range change.Before.Definition.Constraints {
+				if after := findSuccessor(change, before); isRenamePass == (after != nil) {
+					g.followConstraint(change, table, before, after)
+				}
+			}
+		}
+	}
+}
+
+// findSuccessor returns the version of a constraint in After, or nil if it was dropped or replaced. A dropped table
+// loses only its foreign keys, which would restrict other tables.
+func findSuccessor(change *schema.TableChange, before schema.Constraint) *schema.Constraint {
+	switch {
+	case change.After == nil && before.Kind == schema.ConstraintForeignKey:
+		return nil
+	case change.After == nil, before.Domain != 0 && change.After.Table.IndexTypes()[before.Domain] == nil:
+		return &before
+	}
+	constraints := change.After.Definition.Constraints
+	if same := findElement(constraints, func(after schema.Constraint) bool { return after.OID == before.OID && after.Kind == before.Kind }); same != nil {
+		return same
+	}
+	// ALTER COLUMN TYPE creates the constraint again, with other casts and operators.
+	isConverted := slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
+		return slices.Contains(before.Columns, after.Number) && hasChangedType(change, after)
+	})
+	return findElement(constraints, func(after schema.Constraint) bool {
+		hasSameExpression := before.Kind != schema.ConstraintCheck || before.ExpressionDigest != 0 && after.ExpressionDigest == before.ExpressionDigest
+		return after.Name == before.Name && after.Kind == before.Kind && after.Domain == before.Domain && slices.Equal(after.Columns, before.Columns) &&
+			(hasSameExpression || isConverted && after.ConstantsDigest == before.ConstantsDigest)
+	})
+}
+
+// followConstraint drops the counterpart of before if after is nil, and otherwise gives it the name of after.
+func (g *Generator) followConstraint(change *schema.TableChange, table *Table, before schema.Constraint, after *schema.Constraint) {
+	if after != nil && after.Name == before.Name {
+		return
+	}
+	constraints := table.Constraints
+	if before.Domain != 0 {
+		constraints = cmp.Or(g.Catalog.FindOwnedType(&schema.Type{OID: before.Domain}), &Type{}).Constraints
+	}
+	switch existing := findElement(constraints, func(existing Constraint) bool { return existing.Name == before.Name && existing.Kind == before.Kind }); {
+	case existing == nil:
+	case after == nil:
+		g.dropConstraint(table, existing)
+	case existing.IsInherited: // the change of the parent renames it
+	case existing.Kind == schema.ConstraintUniqueIndex:
+		g.renameIndex(table, existing.Name, after.Name)
+	default:
+		g.addStatement("ALTER %s RENAME CONSTRAINT %s TO %s", existing.Owner, pg.QuoteIdentifier(existing.Name), pg.QuoteIdentifier(after.Name)).
+			IgnoredStates = []string{classAccessRuleViolation}
+		existing.Name = after.Name
+	}
+}
+
+// dropConstraint drops a constraint from the highest table that has it.
+func (g *Generator) dropConstraint(table *Table, constraint *Constraint) {
+	var statement *Statement
+	switch {
+	case constraint.IsInherited && constraint.IndexOID != 0: // it has another name in the parent, whose change drops it
+		return
+	case constraint.Kind == schema.ConstraintUniqueIndex:
+		statement = g.addStatement("DROP INDEX IF EXISTS %s", pg.QuoteIdentifier(table.Name.Namespace, constraint.Name))
+	default:
+		statement = g.addStatement("ALTER %s DROP CONSTRAINT IF EXISTS %s", constraint.Owner, pg.QuoteIdentifier(constraint.Name))
+	}
+	statement.Subject.Relation = constraint.IndexOID
+	*constraint = Constraint{}
+}

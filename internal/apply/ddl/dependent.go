@@ -1,0 +1,143 @@
+package ddl
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+)
+
+// Subject names the columns, or the index, that a statement cannot change while other objects depend on them.
+type Subject struct {
+	Relation pg.OID
+	Columns  []int16 // nil for an index
+	// FormerNames lists the names under which views may have read a retired column.
+	FormerNames []string
+}
+
+func (c *Column) getSubject() Subject {
+	return Subject{Relation: c.OwnerOID, Columns: []int16{c.OwnerNumber}}
+}
+
+// Dependent is an object of the subscriber's own that prevents a statement.
+type Dependent struct{ Description, DropSQL, CreateSQL string }
+
+// dependentsSQL selects the objects that depend on the columns $2 of $1 and of its descendants, or on $1 itself if $2 is
+// NULL, each after those that it needs. With $3 it includes constraints and indexes, which ALTER COLUMN TYPE rebuilds,
+// and with $4 the foreign keys that reference the columns.
+const dependentsSQL = `
+WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member),
+objects (class, id, number, depth) AS (
+	SELECT 'pg_class'::regclass::oid, attrelid, attnum::int, 0 FROM tree JOIN pg_attribute ON attrelid = member
+	WHERE attname IN (SELECT attname FROM pg_attribute WHERE attrelid = $1 AND attnum = ANY ($2::int2[]))
+	UNION SELECT 'pg_class'::regclass, member, 0, 0 FROM tree WHERE $2 IS NULL
+	UNION SELECT dependent.*, depth + 1 FROM objects
+	JOIN pg_depend d ON (refclassid, refobjid) = (class, id) AND number IN (0, refobjsubid)
+	LEFT JOIN pg_rewrite r ON (classid, objid) = (r.tableoid, r.oid) AND rulename = '_RETURN'
+	LEFT JOIN pg_attrdef a ON (classid, objid) = (a.tableoid, a.oid),
+	LATERAL (SELECT CASE WHEN coalesce(ev_class, adrelid) IS NULL THEN classid ELSE 'pg_class'::regclass::oid END,
+		coalesce(ev_class, adrelid, objid), coalesce(adnum, objsubid)) dependent (new_class, new_id, new_number)
+	WHERE (new_class, new_id, new_number) <> (class, id, number) AND depth < 100 AND CASE
+		WHEN classid = 'pg_constraint'::regclass THEN deptype = 'n' AND (number = 0 OR $4 AND (SELECT contype = 'f' FROM pg_constraint WHERE oid = objid))
+				AND (SELECT conparentid = 0 FROM pg_constraint WHERE oid = objid)
+			OR $3 AND number > 0 AND (SELECT contype IN ('c', 'f', 'x') AND conislocal AND conparentid = 0 FROM pg_constraint WHERE oid = objid)
+		WHEN classid = 'pg_class'::regclass AND objsubid = 0 THEN ($3 OR depth > 0)
+			AND (SELECT relkind IN ('i', 'I') AND NOT relispartition FROM pg_class WHERE oid = objid)
+		ELSE deptype = 'n' OR deptype = 'a' AND depth > 0 AND a.oid IS NULL END)
+SELECT pg_describe_object(class, id, number), drop_sql, create_sql
+FROM (SELECT class, id, number, max(depth) AS depth FROM objects WHERE depth > 0 GROUP BY 1, 2, 3) o, pg_identify_object(class, id, 0) n, LATERAL (
+	SELECT format('DROP %s %s', upper(n.type), identity),
+		format('CREATE %s %s%s AS %s ALTER %1$s %2$s OWNER TO %5$s', upper(n.type), identity, ' WITH (' || array_to_string(reloptions, ', ') || ')',
+			trim(pg_get_viewdef(id)), relowner::regrole)
+		|| coalesce(format('; COMMENT ON %s %s IS ', upper(n.type), identity) || quote_literal(obj_description(id, 'pg_class')), '')
+		|| array_to_string(ARRAY(SELECT format('; GRANT %s%s ON %s TO %s%s', privilege_type, ' (' || quote_ident(attname) || ')', identity,
+				coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+			FROM (SELECT attname, attacl FROM pg_attribute WHERE attrelid = id UNION ALL SELECT NULL, relacl) acls, aclexplode(attacl) WHERE grantee <> relowner), '')
+	FROM pg_class WHERE (tableoid, oid, 0) = (class, id, number) AND relkind IN ('v', 'm')
+	UNION ALL SELECT 'DROP INDEX ' || identity, regexp_replace(pg_get_indexdef(id), ' ON ONLY ', ' ON ')
+	FROM pg_class WHERE (tableoid, oid) = (class, id) AND relkind IN ('i', 'I')
+	UNION ALL SELECT format('ALTER TABLE %s DROP COLUMN %I', identity, attname), format('ALTER TABLE %s ADD COLUMN %I %s GENERATED ALWAYS AS (%s)%s',
+		identity, attname, format_type(atttypid, atttypmod), pg_get_expr(adbin, adrelid), CASE attgenerated WHEN 's' THEN ' STORED' END)
+	FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE (attrelid, attnum) = (id, number) AND attgenerated <> '' AND attinhcount = 0
+	UNION ALL SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname),
+		format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname, pg_get_constraintdef(id))
+	FROM pg_constraint WHERE (tableoid, oid) = (class, id)
+	UNION ALL SELECT 'DROP RULE ' || identity, rtrim(pg_get_ruledef(id), ';') FROM pg_rewrite WHERE (tableoid, oid) = (class, id)
+	UNION ALL SELECT 'DROP ROUTINE ' || identity, format('%s; ALTER ROUTINE %s OWNER TO %s', pg_get_functiondef(id), identity, proowner::regrole)
+		|| CASE WHEN proacl IS NULL THEN '' ELSE format('; REVOKE ALL ON ROUTINE %s FROM PUBLIC', identity) END
+		|| array_to_string(ARRAY(SELECT format('; GRANT ALL ON ROUTINE %s TO %s', identity, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')) FROM aclexplode(proacl)), '')
+	FROM pg_proc WHERE (tableoid, oid) = (class, id)
+	UNION ALL SELECT 'DROP TRIGGER ' || identity, format('%s; ALTER TABLE %s %s TRIGGER %I', pg_get_triggerdef(id), tgrelid::regclass,
+		CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname)
+	FROM pg_trigger WHERE (tableoid, oid) = (class, id) AND tgparentid = 0 AND tgenabled <> 'O'
+	UNION ALL SELECT 'DROP TRIGGER ' || identity, pg_get_triggerdef(id) FROM pg_trigger WHERE (tableoid, oid) = (class, id) AND tgparentid = 0 AND tgenabled = 'O'
+	-- A policy denies every row until it has its conditions again.
+	UNION ALL SELECT concat('ALTER POLICY ', identity, CASE WHEN polqual IS NOT NULL THEN ' USING (false)' END, CASE WHEN polwithcheck IS NOT NULL THEN ' WITH CHECK (false)' END),
+		concat('ALTER POLICY ', identity, ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+	FROM pg_policy WHERE (tableoid, oid) = (class, id)
+	UNION ALL SELECT format('ALTER PUBLICATION %I DROP TABLE ONLY %s', pubname, prrelid::regclass), format('ALTER PUBLICATION %I ADD TABLE ONLY %s%s%s', pubname, prrelid::regclass,
+		(SELECT ' (' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute WHERE attrelid = prrelid AND attnum = ANY (prattrs)), ' WHERE (' || pg_get_expr(prqual, prrelid) || ')')
+	FROM pg_publication_rel m JOIN pg_publication p ON p.oid = prpubid WHERE (m.tableoid, m.oid) = (class, id)
+) statements (drop_sql, create_sql) ORDER BY depth, class, id`
+
+// formerNameSQL selects the statements after which the retired column $2 of $1 has one of the names $3 again.
+const formerNameSQL = `
+SELECT coalesce((SELECT format('ALTER TABLE %s RENAME COLUMN %I TO pgfanout_renamed; ', $1::oid::regclass, attname)
+		FROM pg_attribute WHERE attrelid = $1 AND attname = name), '') || format('ALTER TABLE %s RENAME COLUMN %I TO %I', $1::regclass, attname, name)
+FROM pg_attribute, unnest($3::text[]) name WHERE attrelid = $1 AND attnum = ANY ($2::int2[]) AND attname <> ALL ($3) LIMIT 1`
+
+// ReadDependents returns the objects that have made a change of subject fail with sqlState, in the order of their creation. The
+// definitions read a retired column by the name that it has lost. conn must not be in a transaction.
+func ReadDependents(ctx context.Context, conn *pgx.Conn, subject Subject, sqlState string) (dependents []Dependent, err error) {
+	includesRebuilt := sqlState != stateNotSupported && sqlState != stateDependentObjects
+	err = sqlconn.RunInTransaction(ctx, conn, "SET TRANSACTION READ WRITE; SET LOCAL search_path = pg_catalog, pg_temp", func() error {
+		var renames string
+		if err := conn.QueryRow(ctx, "SELECT coalesce(("+formerNameSQL+"), '')", subject.Relation, subject.Columns, subject.FormerNames).Scan(&renames); err != nil {
+			return err
+		}
+		if _, err := conn.Exec(ctx, renames); err != nil {
+			return err
+		}
+		rows, _ := conn.Query(ctx, dependentsSQL, subject.Relation, subject.Columns, includesRebuilt, sqlState == stateDependentObjects) // CollectRows returns the error
+		dependents, err = pgx.CollectRows(rows, pgx.RowToStructByPos[Dependent])
+		return err
+	})
+	return dependents, err
+}
+
+// FormatRebuildScript returns a script that drops dependents, runs statements, and creates dependents again. Only the
+// drops are needed for the applier to continue, so the script reports a later error as a warning with the SQL that remains.
+func FormatRebuildScript(dependents []Dependent, statements []Statement) string {
+	const handler = "EXCEPTION WHEN OTHERS THEN RAISE WARNING '%%; once the subscription has continued, adapt and run: %%', SQLERRM, %s; END;"
+	var steps, creations []string
+	for _, dependent := range slices.Backward(dependents) {
+		steps = append(steps, dependent.DropSQL+";")
+	}
+	steps = append(steps, "BEGIN")
+	for _, statement := range statements {
+		if !statement.IsInternal {
+			steps = append(steps, statement.SQL+";")
+		}
+	}
+	for _, dependent := range dependents {
+		creation := pg.QuoteLiteral(dependent.CreateSQL)
+		steps = append(steps, fmt.Sprintf("BEGIN EXECUTE %s; "+handler, creation, creation))
+		creations = append(creations, dependent.CreateSQL)
+	}
+	steps = append(steps, fmt.Sprintf(handler, pg.QuoteLiteral(strings.Join(creations, "; "))))
+	return formatBlock("BEGIN " + strings.Join(steps, " ") + " END")
+}
+
+// formatBlock returns the DO statement for a PL/pgSQL block, which ends with END.
+func formatBlock(block string) string {
+	delimiter := "$$"
+	for number := 1; strings.Contains(block, delimiter); number++ {
+		delimiter = fmt.Sprintf("$block%d$", number)
+	}
+	return "DO " + delimiter + block + delimiter
+}

@@ -1,0 +1,172 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// listLabels returns the labels of an enum type in sort order, or in order of creation if that is unknown.
+func listLabels(version *schema.SliceTable, t *schema.Type) (labels []string) {
+	if version.Definition != nil {
+		if enum := findElement(version.Definition.Enums, func(enum schema.Enum) bool { return enum.Type == t.OID }); enum != nil {
+			return enum.Labels
+		}
+	}
+	for _, label := range t.Labels {
+		labels = append(labels, label.Name)
+	}
+	return labels
+}
+
+// MissingLabel is a label that an enum type of the subscriber lacks. A transaction can use only a committed label.
+type MissingLabel struct {
+	existing     *Type
+	source       *schema.Type
+	version      *schema.SliceTable
+	label        string
+	successor    string
+	successorOID pg.OID // 0 for the last label
+}
+
+// getPlaceholder returns the name under which a label is committed while an uncommitted rename frees its own.
+func (m MissingLabel) getPlaceholder() string {
+	label := cmp.Or(findElement(m.source.Labels, func(label schema.EnumLabel) bool { return label.Name == m.label }), &schema.EnumLabel{})
+	return fmt.Sprintf("pgfanout_label_%d", label.OID)
+}
+
+// IsCommitted reports whether the type has the label's placeholder, which RenameTypes renames.
+func (m MissingLabel) IsCommitted() bool {
+	return slices.Contains(m.existing.Labels, m.getPlaceholder())
+}
+
+// BuildAddition returns the statement that adds the label, with the names that conn sees. It returns
+// pgx.ErrNoRows if conn does not see the type.
+func (m MissingLabel) BuildAddition(ctx context.Context, conn *pgx.Conn) (statement Statement, err error) {
+	err = conn.QueryRow(ctx, `SELECT format('ALTER TYPE %s.%I ADD VALUE IF NOT EXISTS %L', typnamespace::regnamespace, typname,
+			CASE WHEN EXISTS (SELECT FROM pg_enum WHERE enumtypid = $1 AND enumlabel = $2::text) THEN $3::text ELSE $2 END)
+		|| coalesce((SELECT format(' BEFORE %L', enumlabel) FROM pg_enum WHERE oid = $4), '') FROM pg_type WHERE oid = $1`,
+		m.existing.OID, m.label, m.getPlaceholder(), m.successorOID).Scan(&statement.SQL)
+	return statement, err
+}
+
+// CreateEnumAhead creates the type of a label under a private name. RenameTypes later gives it the publisher's.
+func (g *Generator) CreateEnumAhead(id store.ID, missing MissingLabel) {
+	private := *missing.source
+	private.Namespace, private.Name = "pgfanout", fmt.Sprintf("type_%d_%d", id, private.OID)
+	g.Catalog.StoreID, g.Catalog.Namespaces[private.Namespace] = id, 0
+	g.createType(missing.version, &private)
+}
+
+// ListMissingLabels returns the labels that no rename supplies. It precedes RenameTypes.
+func (g *Generator) ListMissingLabels(changes ...*schema.TableChange) (missing []MissingLabel) {
+	visitFinalTypes(changes, func(change *schema.TableChange, before, after *schema.Type) {
+		labels := g.Catalog.listMissingLabels(change.After, before.ListRenamedLabels(after), after)
+		isListed := slices.ContainsFunc(missing, func(other MissingLabel) bool { return other.source.OID == after.OID })
+		if len(labels) > 0 && !isListed && g.mayAlterType(change, after) {
+			missing = append(missing, labels...)
+		}
+	})
+	return missing
+}
+
+// listMissingLabels returns the labels that the counterpart of t lacks after renames.
+func (c *Catalog) listMissingLabels(version *schema.SliceTable, renames [][2]string, t *schema.Type) (missing []MissingLabel) {
+	existing := c.bindings[t.OID]
+	if existing == nil || existing.Kind != schema.KindEnum {
+		return nil
+	}
+	present := slices.Clone(existing.Labels)
+	pending, _ := planLabelRenames(existing.Labels, renames)
+	for _, names := range pending {
+		present[slices.Index(present, names[0])] = names[1]
+	}
+	labels := listLabels(version, t)
+	for index, label := range labels {
+		if slices.Contains(present, label) {
+			continue
+		}
+		addition := MissingLabel{existing: existing, source: t, version: version, label: label}
+		if successor := findElement(labels[index:], func(later string) bool { return slices.Contains(present, later) }); successor != nil {
+			addition.successor, addition.successorOID = *successor, existing.LabelOIDs[slices.Index(present, *successor)]
+		}
+		missing = append(missing, addition)
+	}
+	return missing
+}
+
+// followLabels renames and adds the labels of a type, and reports whether the stored values have their new labels.
+func (g *Generator) followLabels(change *schema.TableChange, renames [][2]string, t *schema.Type) bool {
+	existing := g.Catalog.bindings[t.OID]
+	if existing == nil || existing.Kind != schema.KindEnum {
+		return false
+	}
+	pending, isPossible := planLabelRenames(existing.Labels, renames)
+	if len(pending)+len(g.Catalog.listMissingLabels(change.After, renames, t)) > 0 && !g.mayAlterType(change, t) {
+		return false
+	}
+	renameLabel := func(from, to string) {
+		g.addStatement("ALTER TYPE %s RENAME VALUE %s TO %s", existing.Name.Quote(), pg.QuoteLiteral(from), pg.QuoteLiteral(to))
+		existing.Labels[slices.Index(existing.Labels, from)] = to
+	}
+	for _, names := range pending {
+		renameLabel(names[0], names[1])
+	}
+	for _, missing := range g.Catalog.listMissingLabels(change.After, nil, t) {
+		if missing.IsCommitted() {
+			renameLabel(missing.getPlaceholder(), missing.label)
+			continue
+		}
+		statement := g.addStatement("ALTER TYPE %s ADD VALUE IF NOT EXISTS %s", existing.Name.Quote(), pg.QuoteLiteral(missing.label))
+		if missing.successorOID != 0 {
+			statement.SQL += " BEFORE " + pg.QuoteLiteral(missing.successor)
+		}
+		existing.Labels, existing.LabelOIDs = append(existing.Labels, missing.label), append(existing.LabelOIDs, 0)
+	}
+	return isPossible
+}
+
+// planLabelRenames returns those of renames that labels still needs, in order, or none if one is impossible. Labels
+// that exchange their names are not renamed, because nothing shows whether the subscriber has done so already.
+func planLabelRenames(labels []string, renames [][2]string) (pending [][2]string, isPossible bool) {
+	ordered := orderRenames(renames)
+	if !slices.ContainsFunc(ordered, func(names [2]string) bool {
+		isReused := slices.ContainsFunc(renames, func(other [2]string) bool { return other[1] == names[0] })
+		return slices.Contains(labels, names[0]) && (!isReused || !slices.Contains(labels, names[1]))
+	}) {
+		return nil, len(ordered) == len(renames)
+	}
+	labels = slices.Clone(labels)
+	for _, names := range ordered {
+		if index := slices.Index(labels, names[0]); index >= 0 {
+			if slices.Contains(labels, names[1]) {
+				return nil, false
+			}
+			labels[index] = names[1]
+			pending = append(pending, names)
+		}
+	}
+	return pending, true
+}
+
+// orderRenames puts each pair of an old and a new name after the one that frees its new name. It returns nil for a cycle.
+func orderRenames(renames [][2]string) (ordered [][2]string) {
+	for remaining := slices.Clone(renames); len(remaining) > 0; {
+		index := slices.IndexFunc(remaining, func(names [2]string) bool {
+			return !slices.ContainsFunc(remaining, func(other [2]string) bool { return other[0] == names[1] })
+		})
+		if index < 0 {
+			return nil
+		}
+		ordered = append(ordered, remaining[index])
+		remaining = slices.Delete(remaining, index, index+1)
+	}
+	return ordered
+}

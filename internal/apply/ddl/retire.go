@@ -1,0 +1,185 @@
+package ddl
+
+import (
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// A retired column is one that the subscriber keeps after the publisher has dropped it. It keeps its values, and
+// its name until another column needs that. It loses everything that computes or restricts a value.
+
+// GetVacatedName returns a name for an object that gives up its own, such as note_dropped_3.
+func GetVacatedName[T pg.OID | int16](name, cause string, id T) string {
+	const maxNameLength = 63
+	if vacated := fmt.Sprintf("%s_%s_%d", name, cause, id); len(vacated) <= maxNameLength {
+		return vacated
+	}
+	return fmt.Sprintf("%s_%d", cause, id)
+}
+
+// RetireColumns removes the keys and NOT NULL constraints that the publisher's rows no longer satisfy, and retires
+// the dropped columns, or with FollowsAll drops them. It follows RenameTables.
+func (g *Generator) RetireColumns(change *schema.TableChange) {
+	table := g.Catalog.Tables[change.After.Table.Name]
+	if table == nil || change.Before == nil {
+		return
+	}
+	g.dropIndexes(change, table)
+	g.followGeneratedColumns(change, table)
+	for _, before := range change.Before.Table.Columns {
+		isPublished := change.After.Table.FindColumnByNumber(before.Number) >= 0
+		switch column := table.findCounterpart(change.GetTableOID(), before.Number, before.Name); {
+		case column == nil:
+		case slices.Contains(change.DroppedColumns, before.Number):
+			g.followDrop(table, column)
+		case isPublished && isRelaxed(change, before.Number):
+			g.dropIdentity(column)
+			g.dropNotNull(table, column)
+		case !isPublished && !column.HasDefault:
+			g.dropNotNull(table, column)
+		}
+	}
+}
+
+func isRelaxed(change *schema.TableChange, number int16) bool {
+	return change.After.Definition != nil && isNotNull(change.Before, number) && !isNotNull(change.After, number)
+}
+
+// followGeneratedColumns changes the columns that the subscriber computes in place of the publisher's.
+func (g *Generator) followGeneratedColumns(change *schema.TableChange, table *Table) {
+	if change.Before.Definition == nil || change.After.Definition == nil {
+		return
+	}
+	defer g.permitMissingPrivilege(len(g.Statements))
+	for _, before := range change.Before.Definition.GeneratedColumns {
+		after := findElement(change.After.Definition.GeneratedColumns, func(after schema.GeneratedColumn) bool { return after.Number == before.Number })
+		switch column := table.FindColumn(before.Name); {
+		case column == nil || !column.IsGenerated:
+		case slices.Contains(change.DroppedColumns, before.Number):
+			g.followDrop(table, column)
+		case change.After.Table.FindColumnByNumber(before.Number) >= 0:
+			g.alterColumn(column, "DROP EXPRESSION")
+		case after != nil && table.FindColumn(after.Name) == nil:
+			g.renameColumn(column, before.Name, after.Name)
+		}
+	}
+}
+
+func (g *Generator) followDrop(table *Table, column *Column) {
+	if g.FollowsAll || column.IsVirtual {
+		statement := g.addStatement("ALTER TABLE %s DROP COLUMN %s", column.Owner, column.quoteName())
+		statement.HierarchyRoot, statement.Subject = column.Owner, column.getSubject()
+	} else {
+		g.retireColumn(table, column)
+	}
+}
+
+func (g *Generator) retireColumn(table *Table, column *Column) {
+	if column.IsDropped {
+		return
+	}
+	firstIndex := len(g.Statements)
+	for index := range table.Constraints {
+		if constraint := &table.Constraints[index]; slices.Contains(constraint.Columns, column.Name) {
+			g.dropConstraint(table, constraint)
+		}
+	}
+	switch {
+	case column.IsGenerated:
+		g.alterColumn(column, "DROP EXPRESSION")
+	case column.IsIdentity:
+		g.dropIdentity(column)
+	case column.HasDefault:
+		g.alterColumn(column, "DROP DEFAULT")
+	}
+	g.permitMissingPrivilege(firstIndex)
+	if column.UnconstrainedType != "" {
+		g.alterColumn(column, "TYPE "+column.UnconstrainedType).IgnoredStates = []string{stateInsufficientPrivilege, stateNotSupported}
+	}
+	firstIndex = len(g.Statements)
+	if g.dropNotNull(table, column); column.HasDefault {
+		g.permitMissingPrivilege(firstIndex)
+	}
+	g.recordFormerName(column, true)
+}
+
+func (g *Generator) dropIdentity(column *Column) {
+	if column.IsIdentity {
+		g.alterColumn(column, "DROP IDENTITY IF EXISTS")
+	}
+}
+
+// vacateColumnName retires and renames a column that is no longer published.
+func (g *Generator) vacateColumnName(table *Table, column *Column) {
+	wasDropped := column.IsDropped
+	g.retireColumn(table, column)
+	g.requireNoReaders(column)
+	name := column.Name
+	column.Name = GetVacatedName(name, "dropped", column.Number)
+	// A column that another table of the hierarchy still receives must keep its name.
+	if statement := g.renameColumn(column, name, column.Name); wasDropped && table.IsPartition {
+		statement.HierarchyRoot = ""
+	}
+}
+
+// recordFormerName precedes the rename or the retirement of a column.
+func (g *Generator) recordFormerName(column *Column, isDropped bool) {
+	column.IsDropped = isDropped
+	g.addInternalStatement(store.GetFormerColumnSQL(column.OwnerOID, column.OwnerNumber, column.Name, isDropped))
+}
+
+// requireNoStaleReaders fails if a view reads a retired column that has had the name of one of published.
+// The view was written for that name, and would silently return outdated values.
+func (g *Generator) requireNoStaleReaders(table *Table, published ...schema.Column) {
+	for index := range table.Columns {
+		column := &table.Columns[index]
+		reusedNames := slices.DeleteFunc(slices.Clone(column.FormerNames), func(name string) bool {
+			return name == column.Name || !slices.ContainsFunc(published, func(other schema.Column) bool { return other.Name == name })
+		})
+		if column.IsDropped && len(reusedNames) > 0 {
+			g.requireNoReaders(column).Subject.FormerNames = reusedNames
+		}
+	}
+}
+
+func (g *Generator) requireNoReaders(column *Column) *Statement {
+	statement := g.addInternalStatement(store.GetColumnReleaseSQL(column.OwnerOID, column.OwnerNumber))
+	statement.Subject = column.getSubject()
+	column.FormerNames = nil
+	return statement
+}
+
+// retireLeftovers removes the constraints that a table has from an earlier time in the slice, or from a dropped
+// table of the same name, unless the publisher's rows are known to satisfy them.
+func (g *Generator) retireLeftovers(change *schema.TableChange, table *Table) {
+	after := change.After
+	var keyColumns []string
+	for _, index := range table.Indexes {
+		isLocal := slices.ContainsFunc(index.Columns, func(name string) bool {
+			column := table.FindColumn(name)
+			return column != nil && !table.IsColumnReplicated(column)
+		})
+		// The subscriber's owner may have given the same table a key that the publisher lacks.
+		wasSatisfied := table.Follows(after.Table.OID) &&
+			!slices.ContainsFunc(index.Columns, func(name string) bool { return after.Table.FindColumn(name) < 0 })
+		switch {
+		case !index.IsPrimary:
+		case isLocal || wasSatisfied || table.IsPartition || after.Definition == nil || hasUniqueIndex(after, index.Columns):
+			keyColumns = index.Columns
+		default:
+			g.dropIndex(table, index)
+		}
+	}
+	for _, column := range table.Columns {
+		index := after.Table.FindColumn(column.Name)
+		mayBeNull := index < 0 && !column.HasDefault ||
+			index >= 0 && change.Rows == schema.RowsCreated && after.Definition != nil && !isNotNull(after, after.Table.Columns[index].Number)
+		if mayBeNull && table.IsColumnReplicated(&column) && !slices.Contains(keyColumns, column.Name) {
+			g.dropNotNull(table, &column)
+		}
+	}
+}

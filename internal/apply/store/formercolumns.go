@@ -1,0 +1,67 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// ColumnID identifies a column of the subscriber.
+type ColumnID struct {
+	Table  pg.OID
+	Number int16
+}
+
+// ColumnHistory is what appliers have done to a column.
+type ColumnHistory struct {
+	IsCreated   bool
+	IsDropped   bool     // on the publisher; the subscriber keeps its values
+	FormerNames []string // those under which a view may have read it
+}
+
+// ReadColumnHistories returns the histories of those columns of tables that have one.
+func (s *Store) ReadColumnHistories(ctx context.Context, tables []pg.OID) (map[ColumnID]ColumnHistory, error) {
+	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, NULL FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
+		UNION ALL SELECT table_oid, attnum, false, is_dropped, name FROM pgfanout.former_columns WHERE table_oid = ANY ($1)`, tables) // ForEachRow returns the error
+	histories := map[ColumnID]ColumnHistory{}
+	var id ColumnID
+	var isCreated, isDropped bool
+	var name *string
+	_, err := pgx.ForEachRow(rows, []any{&id.Table, &id.Number, &isCreated, &isDropped, &name}, func() error {
+		history := histories[id]
+		history.IsCreated = history.IsCreated || isCreated
+		history.IsDropped = history.IsDropped || isDropped
+		if name != nil {
+			history.FormerNames = append(history.FormerNames, *name)
+		}
+		histories[id] = history
+		return nil
+	})
+	return histories, err
+}
+
+// AddCreatedColumns records that an applier has created the columns of table after previousNumber, up to lastNumber.
+func (s *Store) AddCreatedColumns(ctx context.Context, table pg.OID, previousNumber, lastNumber int16) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.created_columns SELECT $1, generate_series($2::int + 1, $3::int) ON CONFLICT DO NOTHING",
+		table, previousNumber, lastNumber)
+	return err
+}
+
+// GetFormerColumnSQL returns the statement that records the name of a column which the publisher renames or drops.
+func GetFormerColumnSQL(table pg.OID, number int16, name string, isDropped bool) string {
+	return fmt.Sprintf("INSERT INTO pgfanout.former_columns VALUES (%d, %d, %s, %t)", table, number, pg.QuoteLiteral(name), isDropped)
+}
+
+// GetColumnReleaseSQL returns the statement that forgets the former names of a retired column. It fails while an object reads the column.
+func GetColumnReleaseSQL(table pg.OID, number int16) string {
+	return fmt.Sprintf("SELECT pgfanout.release_column_names(%d, %d)", table, number)
+}
+
+// GetRefillTableNames returns the names of the tables that hold the previous and the new rows of a table during its rewrite.
+func GetRefillTableNames(table pg.OID) (previous, staged schema.TableName) {
+	return schema.TableName{Namespace: "pgfanout", Name: fmt.Sprintf("previous_%d", table)}, schema.TableName{Namespace: "pgfanout", Name: fmt.Sprintf("rewritten_%d", table)}
+}

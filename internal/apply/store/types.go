@@ -1,0 +1,44 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// TypeRecord is what a subscription knows about a type of its subscriber.
+type TypeRecord struct {
+	Ownership
+	Sequence int64 // larger for a later record; 0 without one
+	// HasOnlyLocalUses reports that the type has no record, and that columns contain it of which the subscription writes none.
+	HasOnlyLocalUses bool
+}
+
+const typeRecordsSQL = `
+SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typname::text, coalesce(state, ''), coalesce(publisher_oid, 0), coalesce(id, 0),
+	CASE WHEN id IS NULL THEN (
+		WITH RECURSIVE containers (container) AS (SELECT t.oid UNION SELECT unnest(ARRAY(
+				SELECT CASE classid WHEN 'pg_type'::regclass THEN objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = objid AND relkind = 'c') END
+				FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = container)) FROM containers),
+			uses AS (SELECT objid, objsubid FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers))
+				AND classid = 'pg_class'::regclass AND (SELECT relkind <> 'c' FROM pg_class WHERE oid = objid))
+		SELECT EXISTS (TABLE uses) AND NOT EXISTS (SELECT FROM uses WHERE EXISTS (SELECT FROM pgfanout.replicated_columns
+			WHERE subscription_id = $1 AND table_oid = objid AND recorded_oid = objid AND attnum = objsubid OFFSET 0))) ELSE false END
+FROM pg_type t LEFT JOIN LATERAL (SELECT * FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid = t.oid ORDER BY id + 0 DESC LIMIT 1) latest ON true
+WHERE t.oid = ANY ($2::oid[] || ARRAY(SELECT type_oid::oid FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid IS NOT NULL AND publisher_oid = ANY ($3)))`
+
+// ReadTypeRecords returns the records of the given types of the subscriber, and of those that have followed publisherOIDs.
+func (s *Store) ReadTypeRecords(ctx context.Context, oids, publisherOIDs []pg.OID) (map[schema.TableName]TypeRecord, error) {
+	rows, _ := s.Conn.Query(ctx, typeRecordsSQL, s.ID, oids, publisherOIDs) // ForEachRow returns the error
+	records := map[schema.TableName]TypeRecord{}
+	var name schema.TableName
+	var record TypeRecord
+	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &record.State, &record.PublisherOID, &record.Sequence, &record.HasOnlyLocalUses}, func() error {
+		records[name] = record
+		return nil
+	})
+	return records, err
+}
