@@ -96,8 +96,34 @@ func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exclude
 			isSkipped[header.LSN] = true
 		}
 		return true
-	}, newResolver(ctx, o.getLogSource(), newFilterStage(filter, unskipped))))
+	}, o.newForeignVerdictStage(newResolver(ctx, o.getLogSource(), newFilterStage(filter, unskipped)))))
 	return filter.ListAwaitingCopy(), err
+}
+
+// newForeignVerdictStage converts a CommitPrepared entry to a Commit entry without rows if the log no longer has its
+// Prepare entry, and the subscriber has passed that entry without preparing it. It then had no row of the slice.
+func (o *Options) newForeignVerdictStage(next stage) stage {
+	output := outputBuffer{next: next}
+	var header entry.Header
+	convertMessage := func(message entry.Message) error {
+		if message.GetKind() != entry.MessageBegin || !o.IsTwoPhase {
+			return output.write(message)
+		}
+		if err := entry.ParseBegin(message, &header); err != nil {
+			return err
+		}
+		if lsn := header.PrepareLSN; header.Kind == entry.CommitPrepared && lsn != 0 && lsn < min(o.Position, o.Log.GetFloor()) && !slices.Contains(o.PreparedLSNs, lsn) {
+			header.Kind = entry.Commit
+			message = entry.AppendBegin(nil, &header)
+		}
+		return output.write(message)
+	}
+	return func(messages []byte) error {
+		if err := entry.ForEachMessage(messages, convertMessage); err != nil {
+			return err
+		}
+		return output.flush()
+	}
 }
 
 // lacksEntry reports whether the transaction of an entry had not ended when the snapshot was taken.

@@ -1,0 +1,33 @@
+package relay_test
+
+import (
+	"testing"
+
+	"pgfanout/internal/protocol"
+	"pgfanout/testbed/topology"
+)
+
+// No slot retains the Prepare entry of a transaction outside its slice.
+func TestVerdictOutsideSliceDoesNotExtendHeldCopy(t *testing.T) {
+	t.Parallel()
+	options := newItemOptions("copy")
+	options.PublisherSQL += "; CREATE TABLE event (day int) PARTITION BY LIST (day); CREATE TABLE day_1 PARTITION OF event FOR VALUES IN (1); " +
+		"INSERT INTO event VALUES (1); ALTER PUBLICATION items SET (publish_via_partition_root); ALTER PUBLICATION items ADD TABLE event, extra WHERE (id > 0)"
+	options.Subscriptions[0].Keys = topology.Keys{"removed_partitions": "keep"}
+	top := topology.StartForTest(t, options)
+	subscriber := top.Subscribers[0]
+	top.Publisher.MustExec(t, "DROP TABLE day_1")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra VALUES (-1); PREPARE TRANSACTION 'outside'")
+	prepareLSN := markPosition(t, top)
+	waitForStatus(t, top.Relays[0], "a floor above the PREPARE", func(status *protocol.Status) bool {
+		insertItems(t, top.Publisher, 1)
+		return status.Relay.FloorLSN > prepareLSN
+	})
+
+	subscriber.Applier.Kill()
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item, event, extra WHERE (id > 5)")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'outside'")
+	top.Publisher.MustExec(t, "INSERT INTO extra VALUES (6)")
+	requireNoError(t, subscriber.Applier.Start())
+	waitForQuery(t, subscriber.Database, "(6,1)", "SELECT (id, day) FROM extra, event")
+}
