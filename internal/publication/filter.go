@@ -16,6 +16,10 @@ import (
 // Filter converts the messages of the change log into the messages of one subscription. It is not
 // safe for concurrent use, and must be discarded after an error.
 type Filter struct {
+	// ReadEarlierState returns the state before the entry at an LSN. It must be set while, and only while, the
+	// input is Prepare entries that precede the filter's state.
+	ReadEarlierState func(pg.LSN) (*schema.State, error)
+
 	publications []string
 	state        *schema.State
 	slice        *slice

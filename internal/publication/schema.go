@@ -61,12 +61,28 @@ func (f *Filter) processPreparedSchema(dst []byte, message entry.Message) ([]byt
 	if f.isFixed {
 		return f.startEntry(dst), nil
 	}
+	if err = f.rebaseChange(change); err != nil {
+		return dst, err
+	}
 	change.Publications = f.state.Publications
 	f.details.committedState = f.state
 	f.details.committedSlice = f.slice
 	f.slice = f.slice.cloneIndexes()
 	f.discardRoutes()
 	return f.appendTransition(dst, change, f.applyChange(change, f.state.Apply(change))), nil
+}
+
+// rebaseChange adapts the change of a Prepare entry that is sent again to the DDL that has committed since.
+func (f *Filter) rebaseChange(change *schema.Change) error {
+	var header entry.Header
+	if err := entry.ParseBegin(f.begin, &header); err != nil || f.ReadEarlierState == nil {
+		return err
+	}
+	base, err := f.ReadEarlierState(header.LSN)
+	if err == nil {
+		change.Rebase(base, f.state)
+	}
+	return err
 }
 
 // appendTransition appends the SchemaChange message of a transition, and requires the copies that remain.

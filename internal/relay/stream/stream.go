@@ -116,9 +116,11 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if !o.IsTwoPhase {
 		output = newResolver(ctx, log, newSkippingFilterStage(o.Log, filter, o.Send))
 	}
+	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return readState(ctx, o.Log, lsn) }
 	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {
 		return err
 	}
+	filter.ReadEarlierState = nil
 	return source.readUntil(ctx, limit, output)
 }
 
