@@ -2,6 +2,7 @@ package apply
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"pgfanout/internal/apply/copier"
@@ -21,22 +22,45 @@ type copySwitch struct {
 
 	preparesToResend []pg.LSN
 	shouldSwap       bool
+	isInstalled      bool
+	claimedTables    map[schema.TableName]*target.Table
 	// stagingIDs is not nil while the changes of the entry go to the staging tables.
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
 }
 
+var errStreamHeld = fmt.Errorf("an entry requires a copy, so %w", errRestart)
+
 // recordPendingCopy records that the current entry requires a copy. If the stream must be held, it stores
-// that with the position before the entry, and returns errRestart.
+// that with the position before the entry, and returns errStreamHeld.
 func (w *entryWriter) recordPendingCopy(required entry.CopyRequired) error {
 	w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
-	w.recorder.addPendingCopy(entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN})
+	w.sequencer.AddPendingCopy(entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN})
 	if required.Mode != entry.CopyModeHold {
 		return nil
 	}
-	if err := w.runWithTimeout(w.recorder.storeState); err != nil {
+	if err := w.sequencer.StoreState(); err != nil {
 		return err
 	}
-	return errRestart
+	return errStreamHeld
+}
+
+// applyCopyMessage applies a message that only a Copy entry can have.
+func (w *entryWriter) applyCopyMessage(message entry.Message) error {
+	switch kind := message.GetKind(); {
+	case w.header.Kind != entry.Copy:
+	case w.copy.phase != copySwitching:
+		return newSequenceError("a copy of tables that are not staged")
+	case kind == entry.MessageCopyStart:
+		return w.startCopy(message)
+	case w.copy.claimedTables == nil:
+	case kind == entry.MessageCopyChanges:
+		return w.startCopyChanges()
+	case kind == entry.MessageKeyChange:
+		return w.applyKeyChange(message)
+	case kind == entry.MessageCopyInstall:
+		return w.finishCopyChanges()
+	}
+	return newSequenceError("a message of kind %q in entry %s", message.GetKind(), w.header.LSN)
 }
 
 // startCopy leaves prepared only the transactions whose rows the copy does not change, and adds those that
@@ -46,16 +70,14 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	if w.copy.staged == nil {
-		return newSequenceError("a copy of tables that are not staged")
-	}
 	// An entry just before this one can have required another copy, which this one must not settle.
-	if settings := w.recorder.getSettings(); !hasSamePendingCopies(&settings, &w.copy.settings) {
+	if settings := w.sequencer.GetSettings(); !hasSamePendingCopies(&settings, &w.copy.settings) {
 		return errRestart
 	}
 	if err = w.runWithTimeout(func(ctx context.Context) error { return w.copy.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err
 	}
+	w.copy.claimedTables = map[schema.TableName]*target.Table{}
 	var ids []schema.TableID
 	for _, source := range w.copy.staged.ListSources() {
 		w.tables.putSource(source)
@@ -65,7 +87,7 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 		return err
 	}
 	w.logger.Info("copying tables", "table_count", len(ids), "lsn", w.header.EndLSN)
-	w.copy.preparesToResend, err = w.recorder.settlePrepares(start.Prepares, w.copy.wasBlockedByLock)
+	w.copy.preparesToResend, err = w.sequencer.RollBackPreparesForCopy(start.Prepares)
 	if err != nil {
 		return err
 	}
@@ -79,7 +101,7 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 func (w *entryWriter) prepareEarly(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
 	var writer *target.Writer
 	for _, prepare := range prepares {
-		if _, needsResend := slices.BinarySearch(w.copy.preparesToResend, prepare.LSN); !needsResend || len(prepare.Messages) == 0 || w.copy.wasBlockedByLock {
+		if _, needsResend := slices.BinarySearch(w.copy.preparesToResend, prepare.LSN); !needsResend || len(prepare.Messages) == 0 || w.sequencer.WasCopyBlocked() {
 			continue
 		}
 		if writer == nil {
@@ -135,9 +157,6 @@ func (w *entryWriter) queueTableSQL(table *target.Table, sql string) {
 // never undoes a change that the stream has applied. A copy without a position has no such change, and installs the
 // rows first unless it swaps, which spares the staging tables an index.
 func (w *entryWriter) startCopyChanges() error {
-	if w.copy.staged == nil {
-		return newSequenceError("a copy of tables that are not staged")
-	}
 	if !w.copy.shouldSwap {
 		if err := w.reconcileTables(); err != nil {
 			return err
@@ -152,11 +171,66 @@ func (w *entryWriter) startCopyChanges() error {
 
 // finishCopyChanges installs the staged rows, unless startCopyChanges has.
 func (w *entryWriter) finishCopyChanges() error {
-	if w.copy.stagingIDs == nil {
+	w.copy.stagingIDs = nil
+	if w.copy.isInstalled {
 		return nil
 	}
-	w.copy.stagingIDs = nil
 	return w.installTables()
+}
+
+// maxQueuedKeyChangeCount is the number of statements of applyKeyChange that are sent together.
+const maxQueuedKeyChangeCount = 500
+
+// applyKeyChange follows the last change of the staging tables.
+func (w *entryWriter) applyKeyChange(message entry.Message) error {
+	change, err := entry.ParseKeyChange(message)
+	if err != nil {
+		return err
+	}
+	w.copy.stagingIDs = nil
+	table := w.copy.claimedTables[change.Table]
+	if table == nil {
+		sources := w.copy.staged.ListSources()
+		index := slices.IndexFunc(sources, func(source *schema.Table) bool { return source.Name == change.Table })
+		if index < 0 {
+			return newSequenceError("a key change of a table that is not copied")
+		}
+		if table, err = w.claimTable(index, sources[index]); err != nil {
+			return err
+		}
+	}
+	if sql := w.copy.staged.GetKeyChangeSQL(change, table); sql != "" {
+		w.queueTableSQL(table, sql)
+	}
+	if len(w.queued) < maxQueuedKeyChangeCount {
+		return nil
+	}
+	w.writer.Conn.QueueMark()
+	return w.sendAndAwait(w.writer.Conn.Send)
+}
+
+// claimTable returns the subscriber's table for an element of copier.Result.ListSources. The first call queues the
+// statement that fails unless the copy may replace its rows.
+func (w *entryWriter) claimTable(index int, source *schema.Table) (*target.Table, error) {
+	if table := w.copy.claimedTables[source.Name]; table != nil {
+		return table, nil
+	}
+	table, err := w.getTable(source.ID)
+	if err != nil {
+		return nil, err
+	}
+	var claimSQL string
+	err = w.runWithTimeout(func(ctx context.Context) (err error) {
+		claimSQL, err = w.copy.staged.GetClaimSQL(ctx, w.store.Conn, index, table)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.queueTableSQL(table, claimSQL)
+	w.queueTableSQL(table, w.getColumnNumbersSQL(table))
+	w.copy.claimedTables[source.Name] = table
+	return table, nil
 }
 
 // redirectTable returns the descriptor under which the changes of a published one are written.
@@ -175,6 +249,7 @@ func (w *entryWriter) redirectTable(id schema.TableID) schema.TableID {
 // installTables makes the subscriber's tables equal to the staging tables.
 func (w *entryWriter) installTables() error {
 	staged := w.copy.staged
+	w.copy.isInstalled = true
 	if err := w.sendPart(); err != nil {
 		return err
 	}
@@ -183,20 +258,10 @@ func (w *entryWriter) installTables() error {
 	}
 	var tables []*target.Table
 	for index, source := range staged.ListSources() {
-		table, err := w.getTable(source.ID)
+		table, err := w.claimTable(index, source)
 		if err != nil {
 			return err
 		}
-		var claimSQL string
-		err = w.runWithTimeout(func(ctx context.Context) (err error) {
-			claimSQL, err = staged.GetClaimSQL(ctx, w.store.Conn, index, table)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		w.queueTableSQL(table, claimSQL)
-		w.queueTableSQL(table, w.getColumnNumbersSQL(table))
 		tables = append(tables, table)
 	}
 	if w.copy.shouldSwap {
@@ -217,14 +282,14 @@ func (w *entryWriter) installTables() error {
 
 // finishCopy sets the state that commits with the copied rows.
 func (w *entryWriter) finishCopy() error {
-	if w.copy.staged == nil {
+	if w.copy.phase != copySwitching {
 		return newSequenceError("a copy of tables that are not staged")
 	}
 	if err := w.finishParents(); err != nil {
 		return err
 	}
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
-	w.recorder.setSettings(store.Settings{
+	w.sequencer.SetSettings(store.Settings{
 		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, PreparesToResend: w.copy.preparesToResend,
 	})
 	return nil

@@ -16,8 +16,8 @@ import (
 //	copyStarting ---> copySwitching ---> committed; the next session drops the staging tables
 //	                    |      ^
 //	                    +--> copyRepairing    DDL has outdated a table, or the subscriber has lost its rows
-//	                    +--> copyRefreshing   readers prevent the swap, or a connection has failed
-//	                    +--> copyReloading    the Copy entry has failed
+//	                    +--> copyRefreshing   readers prevent the swap, a connection has failed, or a fallback remains
+//	                    +--> copyReloading    the Copy entry has failed without one
 //
 // A change of the pending copies leads to copyStarting from every phase.
 type copyPhase uint8
@@ -43,29 +43,17 @@ const maxSwapTimeoutCount = 10
 type copyAttempt struct {
 	settings store.Settings // has the pending copies to which the other fields refer
 	phase    copyPhase
-	staged   *copier.Result // only in copySwitching
-	outdated *copier.Result // only in copyRepairing
+	staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
 	swapTimeoutCount int
 }
 
 // copyFallbacks select slower ways to apply the Copy entry, after it has failed.
 type copyFallbacks struct {
-	// shouldHold reports that the stream has stopped, which a requested copy may repair.
-	shouldHold bool
 	// wasRejected reports any failure, which its merged changes can have caused.
 	wasRejected bool
-	// wasBlockedByLock reports that it waited for a lock, which a transaction that stayed prepared can hold.
-	wasBlockedByLock bool
 	// mayLackPartition reports that it failed with the SQLSTATE of a row without a partition.
 	mayLackPartition bool
-}
-
-// startSwitch follows a successful copier.Load.
-func (a *copyAttempt) startSwitch(staged *copier.Result) {
-	a.phase = copySwitching
-	a.staged = staged
-	a.outdated = staged
 }
 
 // finishSession leaves copySwitching with the error of its session, and returns the error to report. A failure
@@ -80,13 +68,13 @@ func (a *copyAttempt) finishSession(err error) error {
 		a.phase = copyRefreshing
 		a.swapTimeoutCount++
 		return errRestart
-	case !isRejection(err) && !errors.Is(err, errRestart):
+	case isStop && stop.isCopy && a.addFallbacks(err):
 		a.phase = copyRefreshing
-		return err
-	}
-	a.phase = copyReloading
-	if isStop && stop.isCopy && a.addFallbacks(err) {
 		return errRestart
+	case isRejection(err) || errors.Is(err, errStreamHeld):
+		a.phase = copyReloading
+	default:
+		a.phase = copyRefreshing
 	}
 	return err
 }
@@ -96,7 +84,6 @@ func (f *copyFallbacks) addFallbacks(rejection error) bool {
 	const codeCheckViolation = "23514"
 	previous := *f
 	f.wasRejected = true
-	f.wasBlockedByLock = sqlconn.HasErrorCode(rejection, sqlconn.CodeLockNotAvailable)
 	f.mayLackPartition = f.mayLackPartition || sqlconn.HasErrorCode(rejection, codeCheckViolation)
-	return !previous.wasRejected || f.mayLackPartition != previous.mayLackPartition || f.wasBlockedByLock && !previous.wasBlockedByLock
+	return *f != previous
 }

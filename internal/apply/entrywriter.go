@@ -1,15 +1,12 @@
 package apply
 
 import (
-	"context"
 	"log/slog"
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
-	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -22,31 +19,16 @@ const (
 	maxPartSize = 2 << 20
 )
 
-// stateRecorder changes the subscription's stored state. Unless noted, a change commits with the current entry.
-type stateRecorder struct{ *order.Sequencer }
-
-func (r stateRecorder) getSettings() store.Settings { return r.GetSettings() }
-
-func (r stateRecorder) setSettings(settings store.Settings) { r.SetSettings(settings) }
-
-func (r stateRecorder) addPendingCopy(pending entry.PendingCopy) { r.AddPendingCopy(pending) }
-
-func (r stateRecorder) storeState(context.Context) error { return r.StoreState() }
-
-func (r stateRecorder) settlePrepares(unresolved []entry.UnresolvedPrepare, _ bool) ([]pg.LSN, error) {
-	return r.RollBackPreparesForCopy(unresolved)
-}
-
 // entryWriter applies one entry of any size while no batch runs. It sends the entry in parts, and
 // plans one part while the server executes the previous one.
 type entryWriter struct {
 	*controlConnection
-	tables   *tableCache
-	recorder stateRecorder
-	logger   *slog.Logger
-	progress *progress
-	info     *protocol.StreamInfo
-	header   *entry.Header
+	tables    *tableCache
+	sequencer *order.Sequencer
+	logger    *slog.Logger
+	progress  *progress
+	info      *protocol.StreamInfo
+	header    *entry.Header
 
 	writer     *target.Writer // nil if the entry's changes are not to be written
 	isRowByRow bool
@@ -87,14 +69,8 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 		return w.applyRow(message)
 	case kind == entry.MessageTruncate:
 		return w.applyTruncate(message)
-	case kind == entry.MessageCopyStart && w.header.Kind == entry.Copy:
-		return w.startCopy(message)
-	case kind == entry.MessageCopyChanges && w.header.Kind == entry.Copy:
-		return w.startCopyChanges()
-	case kind == entry.MessageCopyInstall && w.header.Kind == entry.Copy:
-		return w.finishCopyChanges()
 	default:
-		return newSequenceError("a message of kind %q in entry %s", kind, w.header.LSN)
+		return w.applyCopyMessage(message)
 	}
 }
 

@@ -73,12 +73,20 @@ func (p *progress) describeCopy(report *protocol.Report) {
 		report.CopyRowsPerSecond = status.RowsPerSecond
 		report.CopyRemainingSeconds = status.RemainingTime.Seconds()
 	}
-	if status.WaitDuration >= maxCopyWaitDuration {
-		report.State = protocol.StateBlocked
-		report.ErrorLSN = getCopyLSN(p.applied)
-		report.Failure = failure.New(failure.CodeCopyWaiting, "the copy waits: %s", status.WaitReason)
-		report.Error = report.Failure.Describe(p.subscription)
+	if status.LastRestart.Count > 0 {
+		report.CopyRestart = status.LastRestart.Describe(func(name string) string { return toUTF8(p.info.Encoding, name) })
 	}
+	switch {
+	case status.WaitDuration >= maxCopyWaitDuration:
+		report.Failure = failure.New(failure.CodeCopyWaiting, "the copy waits: %s", status.WaitReason)
+	case status.LastRestart.IsPeriodic(time.Now()):
+		report.Failure = failure.New(failure.CodeCopyWaiting, "the copy waits for a longer interval between restarts: %s", report.CopyRestart)
+	default:
+		return
+	}
+	report.State = protocol.StateBlocked
+	report.ErrorLSN = getCopyLSN(p.applied)
+	report.Error = report.Failure.Describe(p.subscription)
 }
 
 // includeAdopted returns a state for display whose Prepared also has the adopted transactions.

@@ -40,7 +40,7 @@ func newSchemaEditor(w *entryWriter, changes ...*schema.TableChange) *schemaEdit
 	return &schemaEditor{
 		controlConnection: w.controlConnection, outerConnection: w.tables.controlConnection,
 		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
-		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.recorder.getSettings,
+		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings,
 		listSliceTables: func() ([]protocol.TableOrigins, error) {
 			return w.progress.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
 		},

@@ -48,7 +48,6 @@ func (a *applier) runSession(ctx context.Context) error {
 		(&stallWatcher{subscription: a.subscription, progress: a.progress, activity: control.activity}).watchProgress(group.ctx)
 	})
 	s := &session{applier: a, group: group, control: control, attempt: a.copy}
-	a.copy.staged = nil
 	// The first error is the cause; the others result from the cancellation.
 	group.cancel(s.recoverAndApply(conn))
 	group.tasks.Wait()
@@ -56,7 +55,7 @@ func (a *applier) runSession(ctx context.Context) error {
 		a.switchRelay()
 	}
 	err = s.recordStop(context.Cause(group.ctx))
-	if s.attempt.staged != nil {
+	if s.attempt.phase == copySwitching {
 		a.files.nextCheckTime = time.Time{}
 		return a.copy.finishSession(err)
 	}
@@ -139,7 +138,7 @@ func (s *session) openStream(state *store.State) (*protocol.Stream, error) {
 		s.attempt = copyAttempt{settings: state.Settings}
 		s.copy = s.attempt
 	}
-	if s.attempt.staged != nil {
+	if s.attempt.phase == copySwitching {
 		request.Staged = s.attempt.staged.Staged
 	}
 	// The stream closes with the session. Closing it earlier would count as a failure of the relay.
@@ -189,7 +188,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	direct := &directApplier{entryBuffer: buffer, borrowWriter: executor.borrowWriter, lockWatcher: lockWatcher}
 	direct.newWriter = func(current order.Entry) *entryWriter {
 		return &entryWriter{
-			controlConnection: s.control, tables: tables, recorder: stateRecorder{s.sequencer}, logger: s.logger, progress: s.progress, info: info,
+			controlConnection: s.control, tables: tables, sequencer: s.sequencer, logger: s.logger, progress: s.progress, info: info,
 			header: current.Header, isRowByRow: current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.wasRejected,
 			copy:   copySwitch{copyAttempt: s.attempt, openWriter: connector.openWriter},
 			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription},
@@ -210,9 +209,9 @@ func (s *session) startStager(stager *stager) error {
 	s.group.startTask(stager.awaitPendingChange)
 	return s.control.runWithTimeout(func(ctx context.Context) error {
 		switch {
-		case s.attempt.staged != nil:
+		case s.attempt.phase == copySwitching:
 			return nil
-		case isHeld(&stager.settings):
+		case stager.settings.IsHeld():
 			// Such a transaction has ended by the time of the snapshot, or else it is prepared again.
 			lsns, err := s.control.store.ListExclusivePrepares(ctx)
 			if err = cmp.Or(err, s.sequencer.ReleasePrepares(lsns)); err != nil {

@@ -29,11 +29,6 @@ func hasSamePendingCopies(left, right *store.Settings) bool {
 	return left.Generation == right.Generation && slices.Equal(left.CopyTables, right.CopyTables)
 }
 
-// isHeld reports whether no entry is applied until a copy commits.
-func isHeld(settings *store.Settings) bool {
-	return settings.Generation == 0 || slices.ContainsFunc(settings.CopyTables, entry.PendingCopy.IsHeld)
-}
-
 // getCopyLSN returns the LSN that a failed copy reports: that of the first entry which awaits it.
 func getCopyLSN(state *store.State) pg.LSN {
 	for _, pending := range state.CopyTables {
@@ -77,7 +72,7 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 	}
 	var previous *copier.Result
 	if attempt.phase == copyRepairing {
-		previous = attempt.outdated
+		previous = attempt.staged
 	}
 	if attempt.phase == copyStarting {
 		s.progress.copy.ForgetRestarts()
@@ -85,7 +80,7 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 	}
 	staged, err := copier.Load(s.ctx, copier.Options{
 		Subscription: s.subscription.Name, Client: s.progress.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
-		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: isHeld(&s.settings),
+		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: s.settings.IsHeld(),
 		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
 		FollowsSchema:      s.subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {
@@ -107,7 +102,8 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 	if err != nil {
 		return err
 	}
-	attempt.startSwitch(staged)
+	attempt.phase = copySwitching
+	attempt.staged = staged
 	s.progress.hasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
 	return errRestart
 }

@@ -82,6 +82,8 @@ type StagedTable struct {
 	TableName
 	PlanLSN pg.LSN `json:"plan_lsn"` // the end of the last snapshot whose TablePlan was carried out
 	ReadLSN pg.LSN `json:"read_lsn"` // the highest RangeResult.EndLSN under that plan
+	// TrackedColumns names the key whose changes the Copy entry must report, or is empty.
+	TrackedColumns [][]byte `json:"tracked_columns,omitzero"`
 }
 
 // SnapshotRequest takes a snapshot for the pending copies of a subscription's open stream.

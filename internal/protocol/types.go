@@ -155,6 +155,8 @@ type CopyRate struct {
 	CopyTable            string  `json:"copy_table,omitzero"`
 	CopyRowsPerSecond    float64 `json:"copy_rows_per_second,omitzero"`
 	CopyRemainingSeconds float64 `json:"copy_remaining_seconds,omitzero"`
+	// CopyRestart tells why the copy last discarded staged rows, or is empty.
+	CopyRestart string `json:"copy_restart,omitzero"`
 }
 
 // ErrorCode classifies a relay's refusal.

@@ -64,7 +64,8 @@ func omitRemovedSources(previous, target *Table) *Table {
 // DescribeRemovals returns a change with the partitions that the target has lost since an earlier version, and the bounds
 // that they had in that version.
 func (t *Table) DescribeRemovals(earlier *Table) schema.TableChange {
-	change := schema.TableChange{After: &schema.SliceTable{Table: t.Table}}
+	table := &schema.SliceTable{Table: t.Table}
+	change := schema.TableChange{Before: table, After: table}
 	for _, oid := range earlier.GetSourceOIDs() {
 		if t.members[oid].Table == nil && !earlier.isOutsideSlice(oid) {
 			change.Removals = append(change.Removals, schema.Removal{Bound: earlier.findBound(oid)})

@@ -15,6 +15,8 @@ var scenarioInjections = []injection{
 	{"conflict", 6, func(a *actor) error { return a.injectStop(a.random.IntN(len(a.Subscribers)), choose(a, conflictKinds)) }},
 	{"resync", 4, (*actor).resyncSubscriber},
 	{"copy-table", 8, (*actor).copyTable},
+	{"correct-publications", 2, (*actor).correctPublications},
+	{"exceed-narrow-key", 2, (*actor).exceedNarrowKey},
 	{"widen-slice", 3, (*actor).widenSlice},
 	{"remove-partition", 1, (*actor).removePartition},
 	{"attach-beside-prepared", 3, (*actor).attachBesidePrepared},

@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -95,6 +96,7 @@ func Load(ctx context.Context, options Options) (*Result, error) {
 		l.limiter.SetLimit(rate.Limit(options.MaxBytesPerSecond))
 	}
 	if l.Previous != nil {
+		l.Progress.recordRestart(time.Now(), schema.TableName{}, "tables or partitions changed on the publisher before it could commit")
 		for _, table := range l.Previous.tables {
 			l.finished[table.source.Name] = table
 		}
@@ -165,13 +167,14 @@ func (l *loader) runRound(ctx context.Context) (*Result, error) {
 	}
 	l.NeedsNewSnapshot = false
 	l.OnAccepted()
-	if err = l.fillTables(ctx, unfinished, &plan.Snapshot, stream.Close); err != nil {
-		return nil, err
+	var outdatedErr error
+	if index := slices.IndexFunc(plan.Tables, func(table protocol.TablePlan) bool { return table.OutdatedReason != "" }); index >= 0 {
+		outdatedErr = protocol.NewError(protocol.CodeCopyOutdated, "%s", plan.Tables[index].OutdatedReason)
+	} else {
+		l.Progress.recordWait(time.Now(), "")
 	}
-	for _, table := range plan.Tables {
-		if table.OutdatedReason != "" {
-			return nil, protocol.NewError(protocol.CodeCopyOutdated, "%s", table.OutdatedReason)
-		}
+	if err = cmp.Or(l.fillTables(ctx, unfinished, &plan.Snapshot, stream.Close), outdatedErr); err != nil {
+		return nil, err
 	}
 	clear(stored)
 	for _, table := range result.tables {
@@ -242,6 +245,7 @@ func (l *loader) groupBySnapshot(snapshots []protocol.CopySnapshot, stored map[s
 			if table := l.finished[name]; table != nil {
 				staged.PlanLSN = table.planLSN
 				staged.ReadLSN = table.readLSN
+				staged.TrackedColumns = table.trackedColumns
 			}
 			groups[index].Tables = append(groups[index].Tables, staged)
 		}

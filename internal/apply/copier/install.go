@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -143,6 +144,20 @@ func (r *Result) GetSwapSQL(canRetry bool) string {
 		strings.Join(names, ", "), strings.Join(stagingNames, ", "), timeout.Milliseconds(), canRetry && !r.policy.IsInitial)
 }
 
+// parseDefinition returns the publisher's definition of a table, or nil if the plan has none.
+func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
+	changes, err := entry.ParseSchemaChange(plan.Definition)
+	if err != nil || len(changes) != 1 || changes[0].After == nil {
+		return nil
+	}
+	return changes[0].After.Definition
+}
+
+// GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL.
+func (r *Result) GetKeyChangeSQL(change entry.KeyChange, destination *target.Table) string {
+	return destination.GetKeyChangeSQL(change.Columns, r.policy.IsRequested(change.Table))
+}
+
 // GetInstallSQL returns the statement that makes a table equal to its staging table.
 func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
@@ -150,12 +165,8 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	if table.destination == nil {
 		rows = destination.GetConversionSQL(rows)
 	}
-	mergeStatements := destination.GetMergeSQL(rows, "")
-	if r.policy.IsRequested(table.source.Name) {
-		mergeStatements = destination.GetForcedMergeSQL(rows)
-	}
 	var merge strings.Builder
-	for _, sql := range mergeStatements {
+	for _, sql := range destination.ListMergeStatements(rows, parseDefinition(table.plan), r.policy.IsRequested(table.source.Name)) {
 		merge.WriteString("PERFORM pgfanout.execute_bulk(" + pg.QuoteLiteral(sql) + ");")
 	}
 	insert := pg.QuoteLiteral(destination.GetInsertSQL(rows))

@@ -2,6 +2,7 @@ package copier
 
 import (
 	"cmp"
+	"fmt"
 	"sync"
 	"time"
 
@@ -27,11 +28,20 @@ type Status struct {
 
 // Restart describes the times that the copy of one table has restarted.
 type Restart struct {
-	Table  schema.TableName
+	Table  schema.TableName // zero for a restart of the switch alone
 	Reason string // of the last
 	Count  int
 
 	firstTime, lastTime time.Time
+}
+
+// Describe takes a function that converts a table's name to UTF-8.
+func (r *Restart) Describe(convertName func(string) string) string {
+	subject := "the copy"
+	if r.Table != (schema.TableName{}) {
+		subject += " of table " + convertName(r.Table.String())
+	}
+	return fmt.Sprintf("restart %d of %s: %s", r.Count, subject, r.Reason)
 }
 
 // A table's copy restarts periodically once it has done so minRestartCount times, over minRestartDuration.
@@ -107,7 +117,8 @@ func (p *Progress) GetStatus(now time.Time) Status {
 func (p *Progress) startRound(now time.Time, rowCount, estimatedRowCount int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status = Status{Table: p.status.Table, LastRestart: p.status.LastRestart, RowCount: rowCount, EstimatedRowCount: estimatedRowCount}
+	p.status.RowCount = rowCount
+	p.status.EstimatedRowCount = estimatedRowCount
 	p.earlier = rateSample{time: now, rowCount: rowCount}
 	p.later = p.earlier
 }

@@ -34,3 +34,15 @@ func TestRangesCoverEachBlockOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartsArePeriodicUntilTheyCease(t *testing.T) {
+	var progress Progress
+	now := time.Unix(1, 0)
+	for count := 1; count <= minRestartCount; count++ {
+		now = now.Add(time.Minute)
+		progress.recordRestart(now, schema.TableName{Name: "item"}, "cause")
+		if restart := progress.GetStatus(now).LastRestart; restart.IsPeriodic(now) != (count == minRestartCount) || restart.IsPeriodic(now.Add(2*time.Minute)) {
+			t.Fatalf("restart %d: expected only restart %d to be periodic, for two minutes", count, minRestartCount)
+		}
+	}
+}

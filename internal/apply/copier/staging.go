@@ -45,8 +45,10 @@ type stagedTable struct {
 	indexStatements []string
 	needsStatistics bool
 	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
-	isReplacement    bool
-	planLSN, readLSN pg.LSN // see protocol.StagedTable
+	isReplacement bool
+	// See protocol.StagedTable.
+	planLSN, readLSN pg.LSN
+	trackedColumns   [][]byte
 }
 
 // isStoredAs reports whether stored, which may be nil, has all that a finished table has committed.
@@ -204,6 +206,9 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	plan := table.plan
 	source := table.source
 	destination, err := destinations.loadModel(ctx, source)
+	for _, index := range target.ListTrackedColumns(source, parseDefinition(plan), destination) {
+		table.trackedColumns = append(table.trackedColumns, []byte(source.Columns[index].Name))
+	}
 	if failure.HasCode(err, failure.CodeSubscriberSchema) && l.mayBecomeMappable(ctx, source) {
 		return nil
 	} else if err != nil {
@@ -255,6 +260,7 @@ func (l *loader) findDiscardReason(table *stagedTable, staging *store.Staging) s
 		isRemovedPartition := !exists && len(table.plan.Removals) > 0 && id.GetRelation() != table.source.OID && scanIDs[table.source.OID] == 0
 		return current != id && !isRemovedPartition
 	})
+	isIncomplete := slices.ContainsFunc(staging.Ranges, func(blocks protocol.BlockRange) bool { return scanIDs[blocks.ScanID.GetRelation()] != 0 })
 	switch {
 	case table.plan.DiscardReason != "":
 		return table.plan.DiscardReason
@@ -264,7 +270,7 @@ func (l *loader) findDiscardReason(table *stagedTable, staging *store.Staging) s
 		return "it was truncated, rewritten or altered on the publisher"
 	case staging.Fingerprint != table.getFingerprint():
 		return "its key or its definition on the subscriber changed"
-	case table.keyColumns == nil && table.plan.HasChanges && (len(staging.Ranges) > 0 || l.NeedsNewSnapshot):
+	case table.keyColumns == nil && table.plan.HasChanges && (isIncomplete || l.NeedsNewSnapshot):
 		return "the copy was interrupted, and the table has no key by which the rows that changed since could be read again"
 	}
 	return ""

@@ -102,6 +102,9 @@ func (s *Sequencer) RollBackPreparesForCopy(unresolved []entry.UnresolvedPrepare
 	return s.resentAfterCopy, s.ReleasePrepares(s.table.listLSNs(func(t *transaction) bool { return t.isPending() && !isKept[t.LSN] }))
 }
 
+// WasCopyBlocked reports whether an attempt at the pending copies has waited for a prepared transaction.
+func (s *Sequencer) WasCopyBlocked() bool { return s.memory.wasCopyBlocked }
+
 // recordCopy leaves unprepared only the transactions whose outcome the current Copy entry lacks.
 func (s *Sequencer) recordCopy() {
 	for _, lsn := range s.table.listLSNs(func(t *transaction) bool { return t.recorded != tracked }) {

@@ -60,9 +60,23 @@ func (t *Table) GetMergeSQL(rows, condition string) []string {
 	return newMerge(t, rows, cmp.Or(condition, "true"), false).listStatements()
 }
 
-// GetForcedMergeSQL is GetMergeSQL for all rows, but treats a changed row that no key identifies as a new one.
-func (t *Table) GetForcedMergeSQL(rows string) []string {
-	return newMerge(t, rows, "true", true).listStatements()
+// ListMergeStatements is GetMergeSQL for all rows. definition is the publisher's, or nil. With isForced, a changed row
+// that no key identifies counts as a new one.
+func (t *Table) ListMergeStatements(rows string, definition *schema.Definition, isForced bool) []string {
+	m := newMerge(t, rows, "true", isForced)
+	if definition != nil && slices.ContainsFunc(definition.Indexes, t.impliesKey) {
+		m.extraColumns = nil
+	}
+	return m.listStatements()
+}
+
+// impliesKey reports whether an index of the publisher makes Key unique there.
+func (t *Table) impliesKey(index schema.Index) bool {
+	return isPlainUniqueIndex(index) && !slices.ContainsFunc(index.Columns, func(number int16) bool { return !slices.Contains(t.Key, t.Source.FindColumnByNumber(number)) })
+}
+
+func isPlainUniqueIndex(index schema.Index) bool {
+	return index.Has(schema.IndexPrimary|schema.IndexIdentity|schema.IndexUnique) && !index.Has(schema.IndexTemporal|schema.IndexInvalid)
 }
 
 // merge builds the statements of GetMergeSQL. They call the table t, and the new rows s.

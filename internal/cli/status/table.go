@@ -91,6 +91,9 @@ func (s *Subscription) formatRow(now time.Time) []string {
 }
 
 func (s *Subscription) writeProblem(text *strings.Builder, now time.Time) {
+	if s.State == protocol.StateCopying && s.CopyRestart != "" {
+		fmt.Fprintf(text, "\n%s: %s\n", s.Name, s.CopyRestart)
+	}
 	if s.GetHealth() == Healthy || (s.Relay == "" && s.Error == noRelayError) {
 		return
 	}

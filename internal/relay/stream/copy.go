@@ -71,7 +71,7 @@ func (o *Options) readPresentPosition(ctx context.Context) (present pg.Position,
 }
 
 // sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyChanges,
-// the changes that the staged rows lack, and CopyInstall.
+// the changes that the staged rows lack, the key changes that a held stream has skipped, and CopyInstall.
 func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldestActiveLSN pg.LSN, end pg.Position) error {
 	anchor, err := o.Log.FindAnchor(ctx, end)
 	if err != nil {
@@ -110,6 +110,11 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 	}
 	for _, staged := range o.Staged {
 		if err = o.sendMissingChanges(ctx, &staged, end.LSN, selected.state, output.write); err != nil {
+			return err
+		}
+	}
+	if o.IsHeld() && selected.excluded != nil {
+		if err = o.sendKeyChanges(ctx, selected, end.LSN, output.write); err != nil {
 			return err
 		}
 	}

@@ -114,6 +114,14 @@ BEGIN
     END IF;
 END $$;
 
+-- Runs refusal in place of a change that the table rejects.
+CREATE OR REPLACE FUNCTION pgfanout.change_key(change text, refusal text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE change;
+EXCEPTION WHEN integrity_constraint_violation OR data_exception OR generated_always OR undefined_function THEN
+    EXECUTE refusal;
+END $$;
+
 -- Creates a table that only its owner can use: row security without a policy also applies to pg_read_all_data. A
 -- publication can exclude only an unlogged table, which a crash empties, so the table is logged unless one would contain it.
 CREATE OR REPLACE FUNCTION pgfanout.create_staging_table(table_name text, definition text) RETURNS void LANGUAGE plpgsql AS $$
