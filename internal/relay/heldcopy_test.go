@@ -19,15 +19,17 @@ func TestVerdictOutsideSliceDoesNotExtendHeldCopy(t *testing.T) {
 	top.Publisher.MustExec(t, "DROP TABLE day_1")
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra VALUES (-1); PREPARE TRANSACTION 'outside'")
 	prepareLSN := markPosition(t, top)
-	waitForStatus(t, top.Relays[0], "a floor above the PREPARE", func(status *protocol.Status) bool {
-		insertItems(t, top.Publisher, 1)
-		return status.Relay.FloorLSN > prepareLSN
-	})
+	for range 3 {
+		insertItems(t, top.Publisher, 5)
+		waitForCheckpoint(t, top, top.Relays...)
+	}
+	waitForQuery(t, top.Publisher, "true", "SELECT restart_lsn >= '"+markPosition(t, top).String()+"' FROM pgfanout.slots")
 
 	subscriber.Applier.Kill()
 	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item, event, extra WHERE (id > 5)")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'outside'")
 	top.Publisher.MustExec(t, "INSERT INTO extra VALUES (6)")
+	waitForStatus(t, top.Relays[0], "a floor above the PREPARE", func(status *protocol.Status) bool { return status.Relay.FloorLSN > prepareLSN })
 	requireNoError(t, subscriber.Applier.Start())
 	waitForQuery(t, subscriber.Database, "(6,1)", "SELECT (id, day) FROM extra, event")
 }
