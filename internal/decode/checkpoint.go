@@ -36,8 +36,9 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 			}
 		}
 	}
-	contents := d.appendState(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), checkpointVersion))
-	contents = codec.AppendChecksum(contents, 0)
+	contents := append(make([]byte, 0, d.checkpointSize+d.checkpointSize/8), checkpointMagic...)
+	contents = codec.AppendChecksum(d.appendState(binary.LittleEndian.AppendUint32(contents, checkpointVersion)), 0)
+	d.checkpointSize = len(contents)
 	return d.directory.newCheckpoint(d.GetPosition(), contents, d.listFiles()), nil
 }
 

@@ -31,7 +31,14 @@ func (d *Decoder) appendState(dst []byte) []byte {
 		}
 	}
 	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
-	return d.omitter.appendState(codec.AppendBytes(d.appendSubtransactions(dst), d.mirror.AppendCheckpoint(nil)))
+	return d.omitter.appendState(d.appendMirror(d.appendSubtransactions(dst)))
+}
+
+// appendMirror is codec.AppendBytes of the mirror's checkpoint, without a second copy of it.
+func (d *Decoder) appendMirror(dst []byte) []byte {
+	start := len(dst)
+	dst = d.mirror.AppendCheckpoint(dst)
+	return slices.Insert(dst, start, codec.AppendInteger(nil, len(dst)-start)...)
 }
 
 func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {

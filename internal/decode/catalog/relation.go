@@ -150,7 +150,9 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		OID: relation.OID, Identity: identity,
 		Name: schema.TableName{Namespace: d.getNamespaceName(namespace), Name: class.getString(className)},
 	}
-	for _, source := range d.listRows(pgAttribute, relation.OID) {
+	sources := d.listRows(pgAttribute, relation.OID)
+	relation.Attributes = slices.Grow(relation.Attributes, len(sources))
+	for _, source := range sources {
 		attribute := Attribute{Storage: source.getStorage(attributeLength, attributeAlignment), ColumnIndex: -1}
 		if !source.getBool(attributeIsDropped) {
 			columnType := d.useType(groupKey{pgClass, relation.OID}, source.getOID(attributeType))
@@ -166,10 +168,11 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		}
 		relation.Attributes = append(relation.Attributes, attribute)
 	}
+	table.Columns = slices.Clone(table.Columns) // frees the spare capacity
 	relation.Kind = KindTable
 	relation.ToastOID = class.getOID(classToast)
 	relation.Relation = schema.Relation{
-		Table: table.Seal(), Namespace: namespace, Parent: d.findParent(class),
+		Table: table.Seal().Intern(), Namespace: namespace, Parent: d.findParent(class),
 		IsPartitioned: class.getByte(classKind) == classKindPartitioned,
 		// The access method of a partitioned table is only a default for new partitions.
 		IsNonHeap: class.getByte(classKind) == classKindTable && class.getOID(classAccessMethod) != heapAccessMethodOID,

@@ -10,16 +10,19 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// stateKey identifies the result of a Schema message.
-type stateKey struct {
-	previous weak.Pointer[schema.State]
-	digest   [sha256.Size]byte
+type digest = [sha256.Size]byte
+
+// sharedState is a result of ApplySchema.
+type sharedState struct {
+	schema.State
+	history digest // of the Schema messages that produced it
 }
 
 var (
-	sharedStates  weakcache.Cache[stateKey, schema.State]
-	sharedChanges weakcache.Cache[[sha256.Size]byte, schema.Change]
-	changeParsers singleflight.Group
+	statesByHistory weakcache.Cache[digest, sharedState]
+	statesByAddress weakcache.Cache[weak.Pointer[schema.State], sharedState]
+	sharedChanges   weakcache.Cache[digest, schema.Change]
+	changeParsers   singleflight.Group
 )
 
 // ParseSharedSchema is ParseSchema for callers that do not modify the result, which they share.
@@ -38,16 +41,28 @@ func ParseSharedSchema(message Message) (*schema.Change, error) {
 	return result.(*schema.Change), err
 }
 
-// ApplySchema returns the state after a Schema message. All readers that apply it to the same previous
-// state, which may be nil for a complete change, share the result.
+// ApplySchema returns the state after a Schema message. previous may be nil for a complete change. All readers
+// that apply the same messages from such a start share the result.
 func ApplySchema(previous *schema.State, message Message) (*schema.State, error) {
-	key := stateKey{previous: weak.Make(previous), digest: sha256.Sum256(message)}
-	if state := sharedStates.Find(key); state != nil {
-		return state, nil
+	hash := sha256.New()
+	predecessor := statesByAddress.Find(weak.Make(previous))
+	if predecessor != nil {
+		hash.Write(predecessor.history[:])
+	}
+	hash.Write(message)
+	history := digest(hash.Sum(nil))
+	isShared := predecessor != nil || previous == nil
+	if next := statesByHistory.Find(history); next != nil && isShared {
+		return &next.State, nil
 	}
 	change, err := ParseSharedSchema(message)
 	if err != nil {
 		return nil, err
 	}
-	return sharedStates.Intern(key, previous.Apply(change)), nil
+	if !isShared {
+		return previous.Apply(change), nil
+	}
+	next := &sharedState{State: *previous.Apply(change), history: history}
+	statesByAddress.Put(weak.Make(&next.State), next)
+	return &statesByHistory.Intern(history, next).State, nil
 }

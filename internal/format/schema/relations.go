@@ -1,8 +1,9 @@
 package schema
 
 import (
+	"cmp"
 	"iter"
-	"maps"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 )
@@ -13,7 +14,7 @@ const shardCount = 251
 // RelationMap is an immutable map of relations by OID. Every reader of the change log derives a new one
 // at each schema change, so versions share the shards that a change does not affect. The zero value is empty.
 type RelationMap struct {
-	shards [shardCount]map[pg.OID]Relation // nil if empty
+	shards [shardCount][]*Relation // each sorted by OID, or nil if empty
 	count  int
 }
 
@@ -24,12 +25,22 @@ func NewRelationMap(relations ...Relation) RelationMap {
 
 // Find returns a relation, and whether it exists.
 func (m *RelationMap) Find(oid pg.OID) (Relation, bool) {
-	relation, exists := m.shards[oid%shardCount][oid]
-	return relation, exists
+	shard := m.shards[oid%shardCount]
+	if index, exists := searchShard(shard, oid); exists {
+		return *shard[index], true
+	}
+	return Relation{}, false
+}
+
+func searchShard(shard []*Relation, oid pg.OID) (int, bool) {
+	return slices.BinarySearchFunc(shard, oid, func(relation *Relation, oid pg.OID) int { return cmp.Compare(relation.Table.OID, oid) })
 }
 
 // Get returns a relation, or the zero value.
-func (m *RelationMap) Get(oid pg.OID) Relation { return m.shards[oid%shardCount][oid] }
+func (m *RelationMap) Get(oid pg.OID) Relation {
+	relation, _ := m.Find(oid)
+	return relation
+}
 
 // Len returns the number of relations.
 func (m *RelationMap) Len() int { return m.count }
@@ -38,8 +49,8 @@ func (m *RelationMap) Len() int { return m.count }
 func (m *RelationMap) All() iter.Seq2[pg.OID, Relation] {
 	return func(yield func(pg.OID, Relation) bool) {
 		for _, shard := range &m.shards {
-			for oid, relation := range shard {
-				if !yield(oid, relation) {
+			for _, relation := range shard {
+				if !yield(relation.Table.OID, *relation) {
 					return
 				}
 			}
@@ -49,28 +60,30 @@ func (m *RelationMap) All() iter.Seq2[pg.OID, Relation] {
 
 // applyChange returns a map without the dropped relations and with the written ones.
 func (m *RelationMap) applyChange(dropped []pg.OID, written []Relation) RelationMap {
-	copies := map[pg.OID]map[pg.OID]Relation{} // by shard index
-	getCopy := func(oid pg.OID) map[pg.OID]Relation {
-		index := oid % shardCount
-		if copies[index] == nil {
-			copies[index] = make(map[pg.OID]Relation, len(m.shards[index]))
-			maps.Copy(copies[index], m.shards[index])
-		}
-		return copies[index]
-	}
-	for _, oid := range dropped {
-		delete(getCopy(oid), oid)
-	}
-	for _, relation := range written {
-		getCopy(relation.Table.OID)[relation.Table.OID] = relation
-	}
 	next := *m
-	for index, shard := range copies {
-		next.count += len(shard) - len(m.shards[index])
-		if len(shard) == 0 {
+	var isCopied [shardCount]bool
+	replaceRelation := func(oid pg.OID, replacement ...*Relation) {
+		shard := next.shards[oid%shardCount]
+		if !isCopied[oid%shardCount] {
+			isCopied[oid%shardCount] = true
+			shard = append(make([]*Relation, 0, len(shard)+1), shard...)
+		}
+		start, exists := searchShard(shard, oid)
+		end := start
+		if exists {
+			end++
+		}
+		next.count += len(replacement) - (end - start)
+		if shard = slices.Replace(shard, start, end, replacement...); len(shard) == 0 {
 			shard = nil
 		}
-		next.shards[index] = shard
+		next.shards[oid%shardCount] = shard
+	}
+	for _, oid := range dropped {
+		replaceRelation(oid)
+	}
+	for _, relation := range written {
+		replaceRelation(relation.Table.OID, &relation)
 	}
 	return next
 }

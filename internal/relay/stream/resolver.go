@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 
 	"pgfanout/internal/base/pg"
@@ -11,6 +12,8 @@ import (
 const (
 	// resolverCacheSize limits the bytes of the Prepare entries that a resolver keeps in memory.
 	resolverCacheSize = 4 << 20
+	// totalCacheSize limits those of all resolvers.
+	totalCacheSize = 64 << 20
 	// cacheEntryOverhead estimates the memory of a cached entry apart from its messages.
 	cacheEntryOverhead = 100
 )
@@ -28,17 +31,16 @@ type resolver struct {
 
 	// cache maps the LSN of a Prepare entry to its contents without Table messages. A Schema message
 	// empties it, because it discards the descriptors to which those contents refer.
-	cache         map[pg.LSN][]byte
-	availableSize int
-	contents      []byte // of the open Prepare entry
-	isCacheable   bool   // contents is complete
-	// rereadTables holds the Table messages that rereads have passed on since the last Schema message.
-	rereadTables map[string]bool
+	cache       map[pg.LSN][]byte
+	cachedSize  int
+	contents    []byte // of the open Prepare entry
+	isCacheable bool   // contents is complete
+	// rereadTables holds the digests of the Table messages that rereads have passed on since the last Schema message.
+	rereadTables map[[sha256.Size]byte]bool
 }
 
 func newResolver(ctx context.Context, log logSource, next stage) stage {
-	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, availableSize: resolverCacheSize,
-		rereadTables: map[string]bool{}}
+	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, rereadTables: map[[sha256.Size]byte]bool{}}
 	return func(messages []byte) error {
 		if err := entry.ForEachMessage(messages, r.processMessage); err != nil {
 			return err
@@ -55,7 +57,7 @@ func (r *resolver) processMessage(message entry.Message) error {
 	case entry.MessageSchema:
 		clear(r.cache)
 		clear(r.rereadTables)
-		r.availableSize = resolverCacheSize
+		r.cachedSize = 0
 	case entry.MessageBegin:
 		if err := entry.ParseBegin(message, &r.header); err != nil {
 			return err
@@ -87,12 +89,12 @@ func (r *resolver) cacheMessage(message entry.Message) {
 	case kind == entry.MessageBegin:
 		r.contents = nil
 		r.isCacheable = true
-	case !r.isCacheable || len(r.contents)+len(message)+cacheEntryOverhead > r.availableSize:
+	case !r.isCacheable || r.cachedSize+len(r.contents)+len(message)+cacheEntryOverhead > min(resolverCacheSize, r.log.GetReaderShare(totalCacheSize)):
 		r.contents = nil
 		r.isCacheable = false
 	case kind == entry.MessageEnd:
 		r.cache[r.header.LSN] = r.contents
-		r.availableSize -= len(r.contents) + cacheEntryOverhead
+		r.cachedSize += len(r.contents) + cacheEntryOverhead
 	default:
 		r.contents = append(r.contents, message...)
 	}
@@ -101,7 +103,7 @@ func (r *resolver) cacheMessage(message entry.Message) {
 func (r *resolver) takeContents(prepareLSN pg.LSN) (contents []byte, isCached bool) {
 	if contents, isCached = r.cache[prepareLSN]; isCached {
 		delete(r.cache, prepareLSN)
-		r.availableSize += len(contents) + cacheEntryOverhead
+		r.cachedSize -= len(contents) + cacheEntryOverhead
 	}
 	return contents, isCached
 }
@@ -121,9 +123,10 @@ func (r *resolver) isNewMessage(message entry.Message) (bool, error) {
 	if message.GetKind() != entry.MessageTable {
 		return true, nil
 	}
-	if r.rereadTables[string(message)] {
+	digest := sha256.Sum256(message)
+	if r.rereadTables[digest] {
 		return false, nil
 	}
-	r.rereadTables[string(message)] = true
+	r.rereadTables[digest] = true
 	return true, nil
 }
