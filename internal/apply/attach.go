@@ -18,7 +18,7 @@ import (
 // finishParents follows the entry's rows and constraints. Afterwards, each published parent that the subscriber has
 // contains the rows of all its partitions.
 func (w *entryWriter) finishParents() error {
-	if len(w.schema.parents) == 0 {
+	if len(w.schema.parents)+len(w.schema.detachedNames) == 0 {
 		return nil
 	}
 	return w.queryTransaction(func() error {
@@ -58,7 +58,8 @@ func (e *schemaEditor) completeTree(parent *parentTable, ancestor *ddl.Table) er
 	if err == nil && table != nil {
 		err = e.visitMissingPartitions(parent, table, func(partition schema.Partition, child *ddl.Table) error {
 			// The owner of an unpublished parent decides which of the existing tables belong to it.
-			isOptional := !parent.change.Parent.IsPublished && !partition.HasNewBound && (child.Ownership.State != store.ObjectCreated || !table.HasKeyOf(partition))
+			isOptional := !parent.change.Parent.IsPublished && (!table.HasKeyOf(partition) ||
+				child.Ownership.State != store.ObjectCreated && !slices.Contains(e.schema.detachedNames, child.Name))
 			if isOptional || !table.CanAttach(partition) {
 				return nil
 			}

@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -118,6 +119,9 @@ func (e *schemaEditor) applyParentChange(parent *parentTable) error {
 	if isOwned, err := e.claimParent(change, table); !isOwned {
 		return err
 	}
+	if table, err = e.leaveFormerParent(change, table, isHistoryUnknown); err != nil {
+		return err
+	}
 	descendants, err := e.detachFormerPartitions(parent, table, isHistoryUnknown)
 	if err != nil || !change.Parent.IsPublished {
 		return err
@@ -207,7 +211,7 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 		ownership, isOwned := ownerships[descendant.OID]
 		if partition, isListed := listed[name]; isListed {
 			// An operator who has detached and attached the table must not be asked to detach it again.
-			mayHaveNewBound := partition.HasNewBound || ownership.State == store.ObjectRetired && isHistoryUnknown
+			mayHaveNewBound := partition.HasNewBound || ownership.State == store.ObjectRetired
 			return !isOwned || !mayHaveNewBound || !descendant.IsDirect || !table.HasKeyOf(partition) || e.mode == config.SchemaChangesNone
 		}
 		isFormer := slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool {
@@ -221,8 +225,12 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 	slices.SortFunc(names, func(a, b schema.TableName) int { return cmp.Compare(descendants[a].OID, descendants[b].OID) })
 	children, err := e.readTables(names...)
 	for index := 0; err == nil && index < len(names); index++ {
-		_, isListed := listed[names[index]]
-		err = e.detachFormerPartition(table, children[names[index]], !isListed && !parent.change.Parent.IsNew)
+		partition, isListed := listed[names[index]]
+		if child := children[names[index]]; isListed && !partition.HasNewBound { // it returns to the slice, most often with the same bound
+			err = e.runSQL(child.GetDetachSQL(), sqlconn.CodeInsufficientPrivilege)
+		} else {
+			err = e.detachFormerPartition(child, !isListed && !parent.change.Parent.IsNew)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -230,15 +238,38 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 	return e.readDescendants(table.OID)
 }
 
+// leaveFormerParent detaches a table from a parent that it no longer has on the publisher, and returns its new state.
+// That parent may have left the slice, and then has no change that lists its former partitions.
+func (e *schemaEditor) leaveFormerParent(change *schema.TableChange, table *ddl.Table, isHistoryUnknown bool) (*ddl.Table, error) {
+	if !table.Follows(change.GetTableOID()) || len(table.Ancestors) == 0 || !change.HasNewParent && !isHistoryUnknown || change.Rows == schema.RowsDetached {
+		return table, nil
+	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs[0])
+	actualOID := ownerships[table.AncestorOIDs[0]].PublisherOID
+	expected, _ := e.schema.findParent(change.GetTableOID())
+	for ancestor := expected; ancestor != nil; ancestor, _ = e.schema.findParent(ancestor.change.GetTableOID()) {
+		if ancestor.change.GetTableOID() == actualOID {
+			return table, err
+		}
+	}
+	if actualOID == 0 {
+		return table, err
+	}
+	if err = e.detachFormerPartition(table, expected == nil); err != nil {
+		return nil, err
+	}
+	return e.readTable(change)
+}
+
 // detachFormerPartition leaves child attached if mayBeKept is set and the subscription does not follow its deletes.
-func (e *schemaEditor) detachFormerPartition(parent, child *ddl.Table, mayBeKept bool) error {
+func (e *schemaEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool) error {
 	guard, err := e.findTableGuard(child)
 	if err != nil {
 		return err
 	}
 	isLeftToOperator := e.mode == config.SchemaChangesNone && child.Ownership.State == store.ObjectRetired
 	if mayBeKept && (e.keepsPartitions() || guard != nil || isLeftToOperator) {
-		return e.store.MarkPartiallyPublished(e.sessionContext, parent.OID)
+		return e.store.MarkPartiallyPublished(e.sessionContext, child.AncestorOIDs[len(child.AncestorOIDs)-1])
 	}
 	e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
 	return e.runSQL(child.GetDetachSQL())

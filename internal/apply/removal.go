@@ -99,22 +99,6 @@ func (e *schemaEditor) retainRows(table *ddl.Table, condition string) error {
 	return e.store.RetainRows(e.sessionContext, table.Name, condition)
 }
 
-// avoidBlockedDetach frees the name of a partition whose parent a prepared transaction has locked, so that a new
-// table takes its rows. DETACH would wait for that transaction, unlike the publisher's DETACH CONCURRENTLY.
-// It returns the table that has the name afterwards, or nil.
-func (e *schemaEditor) avoidBlockedDetach(change *schema.TableChange, partition *ddl.Table) (*ddl.Table, error) {
-	var isLocked bool
-	err := e.store.Conn.QueryRow(e.sessionContext, `SELECT EXISTS (SELECT FROM pg_locks WHERE pid IS NULL AND relation = ANY ($1)
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))`, partition.AncestorOIDs).Scan(&isLocked)
-	if isLocked {
-		err = e.vacateName(partition)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return e.readTable(change)
-}
-
 // moveDetachedRows fills a table that was a partition of another published one.
 func (e *schemaEditor) moveDetachedRows(change *schema.TableChange, allChanges []*schema.TableChange) error {
 	name := change.After.Table.Name

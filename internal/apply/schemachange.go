@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -86,20 +85,7 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 		// The message starts a transaction. In a Copy entry, the deferred checks of earlier ones use the old names.
 		w.partPlanner.FinishTransaction(w.part)
 	}
-	err = w.queryTransaction(func() error { return newSchemaEditor(w, changes...).applyChanges() })
-	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
-		return err
-	}
-	// Renaming a schema on the publisher does not wait for a prepared transaction, but moving its tables does.
-	for _, change := range changes {
-		if change.Before != nil && change.After != nil && change.Rows == schema.RowsKept && change.Before.Table.Name.Namespace != change.After.Table.Name.Namespace {
-			return newSchemaEditor(w).requestCopy(change, "its schema was renamed while a prepared transaction had locked it")
-		}
-		if change.HasRemoval(schema.RemovalDetached) {
-			return newSchemaEditor(w).requestCopy(change, "a partition was detached while a prepared transaction had locked it on the subscriber")
-		}
-	}
-	return err
+	return w.queryTransaction(func() error { return newSchemaEditor(w, changes...).applyChanges() })
 }
 
 // discardModels forgets the tables of changes, and those whose names they take.

@@ -135,8 +135,8 @@ func (e *schemaEditor) omitReadyTables() {
 func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges []*schema.TableChange) error {
 	changed := e.schema.trackChange(change)
 	existing, err := e.readTable(change)
-	if err == nil && change.Rows == schema.RowsDetached && existing != nil && existing.IsPartition {
-		existing, err = e.avoidBlockedDetach(change, existing)
+	if err == nil && existing != nil {
+		existing, err = e.leaveFormerParent(change, existing, existing.Ownership.State == store.ObjectRetired)
 	}
 	if err != nil {
 		return err

@@ -71,8 +71,8 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 }
 
 // runSQL is runRequired for one statement.
-func (e *schemaEditor) runSQL(sql string) error {
-	return e.runRequired(func(g *ddl.Generator) { g.Statements = append(g.Statements, ddl.Statement{SQL: sql}) })
+func (e *schemaEditor) runSQL(sql string, ignoredStates ...string) error {
+	return e.runRequired(func(g *ddl.Generator) { g.Statements = []ddl.Statement{{SQL: sql, IgnoredStates: ignoredStates}} })
 }
 
 // typeExtensions names the extensions of the supported types that are not named after theirs.

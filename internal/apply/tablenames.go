@@ -74,7 +74,7 @@ func (e *schemaEditor) retireTables() error {
 			return err
 		}
 		switch {
-		case e.mode != config.SchemaChangesAll || change.StillExists || e.isKeptByParent(table):
+		case e.mode != config.SchemaChangesAll || change.StillExists || change.Parent != nil && !change.Parent.IsPublished || e.isKeptByParent(table):
 		case change.Parent != nil:
 			droppedParents = append(droppedParents, table)
 		case change.IsFullyPublished:
@@ -127,6 +127,10 @@ func (e *schemaEditor) acquireName(change *schema.TableChange, occupant *ddl.Tab
 	}
 	if err := e.requireNoLaterRows(occupant); err != nil || occupant.Follows(oid) && !isNew || e.mode == config.SchemaChangesNone {
 		return err
+	}
+	// The rows of an archive leave its name only on an operator's command.
+	if !change.IsFullyPublished && change.Parent == nil && len(occupant.Ancestors) == 0 {
+		return nil
 	}
 	usage, err := e.readUsage(occupant)
 	if err != nil || (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) {
@@ -185,10 +189,8 @@ func (e *schemaEditor) vacateName(table *ddl.Table) error {
 		return err
 	}
 	if usage.Dependent != "" {
-		generator := &ddl.Generator{}
-		generator.VacateName(table)
 		return failure.New(failure.CodeSubscriberSchema, "another table of the publisher has taken its name, and %s would follow the former table to a new name; "+
-			"define it again afterwards", usage.Dependent).WithTable(table.Name).WithRepairSQL(ddl.FormatScript(generator.Statements))
+			"define it again afterwards", usage.Dependent).WithTable(table.Name).WithRepairSQL(getVacateSQL(table))
 	}
 	if err = e.recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
 		return err
@@ -197,6 +199,12 @@ func (e *schemaEditor) vacateName(table *ddl.Table) error {
 		return err
 	}
 	return e.runRequired(func(g *ddl.Generator) { g.VacateName(table) })
+}
+
+func getVacateSQL(table *ddl.Table) string {
+	generator := &ddl.Generator{}
+	generator.VacateName(table)
+	return ddl.FormatScript(generator.Statements)
 }
 
 // findNameOccupant returns TABLE or TYPE, the kind by which ALTER addresses an object that prevents a new table, or "".

@@ -53,6 +53,7 @@ func newTableChange(previous, target *Table) schema.TableChange {
 	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished, IsListed: target.isListed}
 	if previous != nil {
 		change.Before = previous.Describe()
+		change.HasNewParent = previous.members[target.Table.OID].Parent != target.members[target.Table.OID].Parent
 		change.DroppedColumns = listDroppedColumns(change.Before, target.relation)
 	}
 	return change

@@ -69,7 +69,7 @@ func (s *slice) applyChange(previous, next *schema.State, change *schema.Change,
 	replaced := newSlice()
 	addTargets := func(state *schema.State) transition {
 		effect := s.addTargets(state, publications)
-		effect.replaced = replaced
+		effect.replaced, effect.previousState = replaced, previous
 		return effect
 	}
 	before, _ := selectPublications(previous, publications)

@@ -71,7 +71,7 @@ func (p *parentTable) describe() *schema.SliceTable {
 
 // hasSameState reports whether earlier, which may be nil, has the same definition, partitions and bounds.
 func (p *parentTable) hasSameState(earlier *parentTable) bool {
-	return earlier != nil && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
+	return earlier != nil && earlier.relation.Parent == p.relation.Parent && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
 		!(&schema.TableChange{Before: earlier.describe(), After: p.describe()}).HasEffect()
 }
 
@@ -194,24 +194,27 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 	for index := range changes {
 		change := &changes[index]
 		oid := change.GetTableOID()
-		change.Parent.IsNew = slices.Contains(f.details.change.Created, oid)
+		change.Parent.IsNew = effect.previousState.Relations.Get(oid).Table == nil
 		earlier, later := effect.replaced.parents[oid], effect.parents[oid]
-		if earlier == nil || earlier.isPublished != later.isPublished {
+		if earlier == nil {
 			continue
 		}
 		change.Before = earlier.describe()
+		change.HasNewParent = earlier.relation.Parent != later.relation.Parent
 		change.DroppedColumns = listDroppedColumns(change.Before, later.relation.Table)
 		for position, partition := range change.Partitions {
 			child, wasChild := earlier.children[partition.OID]
 			change.Partitions[position].HasNewBound = wasChild && !hasSameBound(child, later.children[partition.OID])
 		}
+		hasDefault := slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return partition.Values.IsDefault })
 		for _, childOID := range slices.Sorted(maps.Keys(earlier.children)) {
 			child := f.state.Relations.Get(childOID)
-			if child.Parent == oid {
+			isInSlice := f.slice.byOID[childOID] != nil || f.slice.parents[childOID] != nil
+			// A subscriber does not learn when the default partition gets the range of one outside the slice.
+			if child.Parent == oid && (isInSlice || !hasDefault) {
 				continue
 			}
-			// A subscriber does not learn the new name of a table that leaves the slice.
-			if f.slice.byOID[childOID] == nil && f.slice.parents[childOID] == nil {
+			if !isInSlice { // its new name is outside the slice too
 				child.Table = nil
 			}
 			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions,

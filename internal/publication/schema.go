@@ -15,9 +15,10 @@ const firstUnvalidatedNotNullVersion = 18
 
 // transition is the effect of a Schema message on the slice.
 type transition struct {
-	replaced *slice                  // the earlier versions of targets, and the targets that left the slice
-	targets  []Table                 // those that the message may affect, sorted by name
-	parents  map[pg.OID]*parentTable // those of the partition trees of targets
+	previousState *schema.State
+	replaced      *slice                  // the earlier versions of targets, and the targets that left the slice
+	targets       []Table                 // those that the message may affect, sorted by name
+	parents       map[pg.OID]*parentTable // those of the partition trees of targets
 }
 
 func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effect transition, err error) {
@@ -156,8 +157,8 @@ func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (cha
 		}
 	}
 	for _, oid := range slices.Sorted(maps.Keys(replaced.parents)) {
-		if parent := replaced.parents[oid]; parent.isPublished && !isPresent(oid) {
-			addChange(schema.TableChange{Before: parent.describe(), Rows: schema.RowsInPartitions, Parent: &schema.Parent{IsPublished: true}})
+		if parent := replaced.parents[oid]; !isPresent(oid) {
+			addChange(schema.TableChange{Before: parent.describe(), Rows: schema.RowsInPartitions, Parent: &schema.Parent{IsPublished: parent.isPublished}})
 		}
 	}
 	return changes

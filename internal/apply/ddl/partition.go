@@ -188,8 +188,7 @@ func formatPartitionValues(values schema.PartitionValues) string {
 	return fmt.Sprintf("FOR VALUES FROM (%s) TO (%s)", formatList(values.Lower), formatList(values.Upper))
 }
 
-// DropPartition drops an empty partition, unless that has to wait: DETACH CONCURRENTLY on the publisher does not.
+// DropPartition drops an empty partition, unless an object of the subscriber depends on it.
 func (g *Generator) DropPartition(partition *Table) {
-	statement := g.addStatement("LOCK ONLY %s, %s NOWAIT; DROP TABLE %[2]s", partition.Ancestors[0], partition.Name.Quote())
-	statement.IgnoredStates = []string{stateLockNotAvailable, stateDependentObjects}
+	g.addStatement("DROP TABLE %s", partition.Name.Quote()).IgnoredStates = []string{stateDependentObjects}
 }

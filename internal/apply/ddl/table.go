@@ -17,7 +17,6 @@ const (
 	stateUndefinedObject       = "42704"
 	stateDuplicateRelation     = "42P07"
 	stateOverlappingBounds     = "42P17"
-	stateLockNotAvailable      = "55P03"
 	stateDependentObjects      = "2BP01"
 	stateNotSupported          = "0A000"
 )

@@ -67,6 +67,8 @@ type TableChange struct {
 	Removals         []Removal
 	// IsListed reports that a publication names the table or an ancestor, instead of only its schema or all tables.
 	IsListed bool
+	// HasNewParent reports that the table was attached, detached or both.
+	HasNewParent bool
 	// Partitions has all direct partitions of a parent that are in the slice. For another table it has the
 	// partitions at any level that are new, renamed or have a new bound.
 	Partitions []Partition
@@ -79,7 +81,7 @@ type TableChange struct {
 
 // HasEffect reports whether a subscriber may have to do anything.
 func (c *TableChange) HasEffect() bool {
-	return len(c.Removals)+len(c.Partitions) > 0 || c.Before == nil || c.After == nil ||
+	return len(c.Removals)+len(c.Partitions) > 0 || c.HasNewParent || c.Before == nil || c.After == nil ||
 		c.Before.Table.ID != c.After.Table.ID || c.hasChangedDefinition()
 }
 
@@ -145,7 +147,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
 		return codec.AppendBool(appendOptional(dst, removal.Bound, appendBound), removal.IsUnpublished)
 	})
-	dst = codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
 	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
@@ -164,7 +166,8 @@ func ReadTableChange(r *codec.Reader) TableChange {
 				Bound: readOptional(r, readBound), IsUnpublished: r.ReadBool(),
 			}
 		}),
-		StillExists: r.ReadBool(), IsListed: r.ReadBool(), Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent),
+		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(),
+		Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
 		}),
