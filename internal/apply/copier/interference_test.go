@@ -189,6 +189,8 @@ func TestMergeHitsConcurrentlyUpdatedRows(t *testing.T) {
 				topology.Options{Schema: itemSchema, PublisherSQL: "INSERT INTO item SELECT g, g, 'x' FROM generate_series(1, 3) g; CREATE PUBLICATION items FOR TABLE item (id, quantity)"},
 				topology.Subscription{Schema: "CREATE TABLE item (note text, id int, quantity int, label text" + constraints + ")"})
 			startAndConverge(t, top)
+			subscriber.MustExec(t, `CREATE FUNCTION reject() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''a remaining row was deleted''; END';
+				CREATE TRIGGER reject AFTER DELETE ON item FOR EACH ROW WHEN (OLD.id > 1) EXECUTE FUNCTION reject(); ALTER TABLE item ENABLE ALWAYS TRIGGER reject`)
 			writer := subscriber.ConnectForTest(t)
 			pgserver.MustExec(t, writer, "BEGIN; UPDATE item SET note = 'n' WHERE id < 3")
 			top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item WHERE (id > 1)")

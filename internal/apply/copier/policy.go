@@ -2,6 +2,7 @@ package copier
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -75,7 +76,12 @@ func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Ta
 	case history.IsRetired:
 		return NewRetirementGuard(p.StoreID, table.OID, name), nil
 	default:
-		return nil, nil
+		writers, err := p.StoreID.ListOtherWriters(ctx, conn, table.OID)
+		index := slices.IndexFunc(writers, func(writer store.Writer) bool { return writer.IsEnabled })
+		if index < 0 {
+			return nil, err
+		}
+		guard.Failure = failure.New(failure.CodeForeignRows, "it may have rows of the built-in subscription %q", writers[index].Name)
 	}
 	guard.Failure = guard.Failure.WithTable(name)
 	return guard, nil

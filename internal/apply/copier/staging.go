@@ -265,7 +265,7 @@ func (l *loader) findDiscardReason(table *stagedTable, staging *store.Staging) s
 	case table.plan.DiscardReason != "":
 		return table.plan.DiscardReason
 	case staging.SnapshotID == 0:
-		return "the subscriber no longer has its staged rows"
+		return "its staging table was emptied by a crash, used by an earlier copy, or included in a publication of the subscriber"
 	case hasOtherFiles || !slices.Equal(staging.Descriptor, table.plan.Descriptor):
 		return "it was truncated, rewritten or altered on the publisher"
 	case staging.Fingerprint != table.getFingerprint():

@@ -102,23 +102,52 @@ func newMerge(table *Table, rows, condition string, isForced bool) *merge {
 	return m
 }
 
-func (m *merge) listStatements() []string {
-	if m.Key == nil {
-		return []string{m.buildReinsertion()}
+func (m *merge) listStatements() (statements []string) {
+	var isSameKey string
+	if m.Key != nil {
+		statements = append(statements, m.buildKeyCheck())
+		isSameKey = m.formatColumns(m.Key, "t.%[1]s %[3]s s.pgfanout_%[2]d", " AND ") + m.formatExtraCondition("t.%[1]s")
+	} else if len(m.keyColumns) > 0 {
+		isSameKey = m.formatUnenforcedKeyCondition()
 	}
-	// UPDATE can neither exchange two unique values nor assign to an identity column.
-	if m.HasOtherUniqueIndex || slices.ContainsFunc(m.Columns, func(column Column) bool { return column.isIdentityAlways }) {
-		return []string{m.buildKeyCheck(), m.buildReinsertion()}
+	switch {
+	case m.Key != nil && !m.HasOtherUniqueIndex && !slices.ContainsFunc(m.Columns, func(column Column) bool { return column.isIdentityAlways }):
+		return append(statements,
+			fmt.Sprintf("DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.condition, m.source, isSameKey), m.buildUpdate(isSameKey),
+			fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s AND %s)", m.getInsertPrefix(), m.source, m.name, m.condition, isSameKey))
+	// A concurrent UPDATE of unpublished columns finds no row that is deleted and inserted again.
+	case isSameKey != "" && (len(m.unpublishedColumns) > 0 || m.definition.relation.HasTriggers):
+		statements = append(statements, m.buildUpdate(isSameKey))
 	}
-	isSameKey := m.formatColumns(m.Key, "t.%[1]s %[3]s s.pgfanout_%[2]d", " AND ") + m.formatExtraCondition("t.%[1]s")
-	return []string{
-		m.buildKeyCheck(),
-		fmt.Sprintf("DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.condition, m.source, isSameKey),
-		fmt.Sprintf(`UPDATE %s t SET %s FROM %s WHERE %s AND %s AND NOT record_image_eq(ROW(%s), ROW(%s))`, m.name,
-			m.formatAllColumns("%[1]s = s.pgfanout_%[2]d"), m.source, m.condition, isSameKey,
-			m.formatAllColumns("t.%[1]s::%[4]s"), m.formatAllColumns("s.pgfanout_%[2]d::%[4]s")),
-		fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s AND %s)", m.getInsertPrefix(), m.source, m.name, m.condition, isSameKey),
+	return append(statements, m.buildReinsertion())
+}
+
+// formatUnenforcedKeyCondition compares keyColumns, for the values that occur once on each side.
+func (m *merge) formatUnenforcedKeyCondition() string {
+	return fmt.Sprintf(`%[1]s = %[2]s AND NOT EXISTS (SELECT FROM (SELECT %[1]s FROM %[3]s t GROUP BY 1 HAVING count(*) > 1
+		UNION ALL SELECT %[2]s FROM %[4]s GROUP BY 1 HAVING count(*) > 1) duplicates(pgfanout_key) WHERE pgfanout_key = %[2]s)`,
+		formatDigest(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")), formatDigest(m.formatColumns(m.keyColumns, "s.pgfanout_%[2]d::%[5]s", ", ")), m.name, m.source)
+}
+
+// buildUpdate returns the statement that updates the rows that differ. UPDATE can neither exchange two unique values
+// nor assign to an identity column, so it omits the rows that differ in such a column.
+func (m *merge) buildUpdate(isSameKey string) string {
+	var assigned, fixed []int
+	for index, column := range m.Columns {
+		if column.isIdentityAlways || column.IsUnique && m.HasOtherUniqueIndex {
+			fixed = append(fixed, index)
+		} else {
+			assigned = append(assigned, index)
+		}
 	}
+	if len(assigned) == 0 {
+		return "SELECT"
+	}
+	formatEquality := func(indexes []int) string {
+		return "record_image_eq(ROW(" + m.formatColumns(indexes, "t.%[1]s::%[4]s", ", ") + "), ROW(" + m.formatColumns(indexes, "s.pgfanout_%[2]d::%[4]s", ", ") + "))"
+	}
+	return fmt.Sprintf("UPDATE %s t SET %s FROM %s WHERE %s AND %s AND NOT %s AND %s", m.name,
+		m.formatColumns(assigned, "%[1]s = s.pgfanout_%[2]d", ", "), m.source, m.condition, isSameKey, formatEquality(assigned), formatEquality(fixed))
 }
 
 // formatExtraCondition compares extraColumns, and starts with AND. storedFormat gives a stored value for formatColumns.

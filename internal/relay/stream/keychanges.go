@@ -30,14 +30,15 @@ func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLS
 	if len(names) == 0 {
 		return nil
 	}
-	isRewritten := map[pg.OID]bool{}
+	isRefilled := map[pg.OID]bool{} // has a key for each rewritten relation
 	observeRewrites := func(message entry.Message) (bool, error) {
 		if message.GetKind() != entry.MessageSchema {
 			return true, nil
 		}
 		change, err := entry.ParseSchema(message)
 		for index := 0; err == nil && index < len(change.Rewritten); index++ {
-			isRewritten[change.Rewritten[index]] = true
+			oid := change.Rewritten[index]
+			isRefilled[oid] = isRefilled[oid] || slices.ContainsFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
 		}
 		return true, err
 	}
@@ -49,7 +50,9 @@ func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLS
 	earlier, err := readState(ctx, o.Log, o.Position)
 	for _, target := range selected.targets {
 		if err == nil && tracker.columnNames[target.Table.Name] != nil && slices.ContainsFunc(target.GetSourceOIDs(), func(oid pg.OID) bool {
-			return isRewritten[oid] && !hasSameKeyIndex(earlier.Relations.Get(oid), selected.state.Relations.Get(oid))
+			before, after := earlier.Relations.Get(oid), selected.state.Relations.Get(oid)
+			hasNewRows, isRewritten := isRefilled[oid]
+			return isRewritten && !hasSameKeyIndex(before, after) && (hasNewRows || !hasZoneConversion(before.Table, after.Table))
 		}) {
 			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: target.Table.Name}))
 		}
@@ -68,6 +71,19 @@ func hasSameKeyIndex(earlier, later schema.Relation) bool {
 	}
 	return slices.ContainsFunc(later.Definition.Indexes, func(key schema.Index) bool {
 		return key.Has(property) && key.OID != 0 && slices.ContainsFunc(earlier.Definition.Indexes, func(index schema.Index) bool { return index.OID == key.OID })
+	})
+}
+
+// hasZoneConversion reports whether a key column has changed between timestamp and timestamptz. Under UTC that keeps
+// the stored values, and the applier has the subscriber's converted before it keeps any row by them.
+func hasZoneConversion(earlier, later *schema.Table) bool {
+	return slices.ContainsFunc(later.Columns, func(column schema.Column) bool {
+		index := earlier.FindColumnByNumber(column.Number)
+		if !column.IsKey || index < 0 {
+			return false
+		}
+		before, after := earlier.Columns[index].Type.GetBaseType().OID, column.Type.GetBaseType().OID
+		return min(before, after) == datum.TimestampOID && max(before, after) == datum.TimestamptzOID
 	})
 }
 
