@@ -24,6 +24,7 @@ func newCompatCommand() *cobra.Command {
 	flags.IntSliceVar(&options.CaseIndexes, "case", nil, "run only the cases with these `indexes`")
 	flags.BoolVar(&options.HasHierarchies, "hierarchies", false, "change partition trees and table names, and compare parents and local objects")
 	flags.BoolVar(&options.HasPending, "pending", false, "change schemas and publications while transactions are prepared on their tables")
+	flags.BoolVar(&options.HasCommands, "commands", false, "check the claims of repair, adopt and promote, one in each round")
 	flags.IntVar(&options.ParallelRoundCount, "parallel", 4, "number of rounds that run at the same time")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		start := time.Now()

@@ -139,9 +139,10 @@ func (m *Maintenance) RequireExactPosition(ctx context.Context) error {
 		return cmp.Or(m.Store.RequireUnpromoted(ctx), errNotStarted)
 	}
 	skipLSN, skipErr := m.Store.ReadSkip(ctx)
-	committedLSNs, committedErr := m.Store.ListCommitted(ctx)
+	endedLSNs, committedErr := m.Store.ListCommitted(ctx)
 	adopted, adoptedErr := m.Store.ListAdopted(ctx)
-	if err := errors.Join(skipErr, committedErr, adoptedErr); err != nil {
+	preparedGIDs, preparedErr := m.Store.ListPrepared(ctx)
+	if err := errors.Join(skipErr, committedErr, adoptedErr, preparedErr); err != nil {
 		return err
 	}
 	if skipLSN >= m.State.Position.LSN || slices.Contains(m.State.ListUnprepared(), skipLSN) {
@@ -149,12 +150,17 @@ func (m *Maintenance) RequireExactPosition(ctx context.Context) error {
 	}
 	for lsn, transaction := range adopted {
 		if transaction.GID == "" {
-			committedLSNs = append(committedLSNs, lsn)
+			endedLSNs = append(endedLSNs, lsn)
 		}
 	}
-	if len(committedLSNs) > 0 {
+	for lsn := range m.State.Prepared {
+		if _, isPrepared := preparedGIDs[lsn]; !isPrepared && adopted[lsn].GID == "" {
+			endedLSNs = append(endedLSNs, lsn)
+		}
+	}
+	if len(endedLSNs) > 0 {
 		return fmt.Errorf("the transaction that was prepared at %s was ended manually on the subscriber, whose rows therefore match no position "+
-			"until the applier has passed its verdict", committedLSNs[0])
+			"until the applier has passed its verdict; run `pgfanout skip` when it stops there, and then this command", endedLSNs[0])
 	}
 	return nil
 }

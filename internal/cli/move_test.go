@@ -3,6 +3,7 @@ package cli_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -294,6 +295,13 @@ func TestPromoteAdvancesSequencesAndUninstallLeavesNothing(t *testing.T) {
 	requireCommand(t, top, "promote replica", 0, "promoted replica")
 	subscriber.MustExec(t, insert)
 	waitForValue(t, subscriber.Database, sequencesQuery, "-3 4 501")
+	if exitCode, err := subscriber.Applier.Wait(t.Context()); exitCode != 3 {
+		t.Fatalf("exit code of the applier: expected 3, actual %d, error %v", exitCode, err)
+	}
+	status, err := top.RunCommand(t.Context(), "status", "--json")
+	if output := status.Stdout + subscriber.Applier.ReadLog(); err != nil || strings.Contains(output, "resync") {
+		t.Fatalf("expected no advice to resync, actual %s, error %v", output, err)
+	}
 
 	requireCommand(t, top, "uninstall", 1, "relay relay1 is running")
 	requireCommand(t, top, "resync replica --force", 0)
@@ -430,4 +438,21 @@ func TestACopyReplacesAnAdoptedTransactionThatLocksADifferingRow(t *testing.T) {
 	subscriber.RequirePreparedGIDs(t, "payment")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
 	top.RequireConverged(t)
+}
+
+func TestAdoptLeavesTheSlotOfTheSubscriberThatWasCloned(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	createBuiltInSubscription(t, top, false)
+	startRelay(t, top)
+	subscriber := top.Subscribers[0]
+	original := subscriber.Database
+	clone, err := original.Server.Clone(t.Context(), pgserver.Options{})
+	topology.RequireNoError(t, err)
+	clone.CloseAfterTest(t)
+	subscriber.Server = clone
+	topology.RequireNoError(t, top.WriteConfig())
+	requireCommand(t, top, "adopt replica --from-subscription builtin --timeout 1s", 1, "belongs to another subscriber")
+	top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+	waitForValue(t, original, "SELECT count(*) FROM item", "1")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
 
@@ -74,4 +75,27 @@ func TestVerifyCountsManyDifferencesWithoutAKey(t *testing.T) {
 	top.Subscribers[0].MustExec(t, "UPDATE keyless SET id = -id WHERE id <= 30000")
 	startLoad(t, top.Publisher, "INSERT INTO keyless VALUES (100000 + txid_current()); SELECT pg_sleep(0.005)")
 	requireCommand(t, top, "verify --limit 3", 7, "60000 differ", "and 59997 more")
+}
+
+func TestRepairKeepsACommitThatThePublisherStillHides(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(itemSchema))
+	server, err := top.Publisher.Server.StartStandby(t.Context(), "standby", pgserver.Options{})
+	topology.RequireNoError(t, err)
+	server.CloseAfterTest(t)
+	standby := topology.Database{Server: server, DatabaseName: top.Publisher.DatabaseName}
+	top.Publisher.MustExec(t, "ALTER SYSTEM SET synchronous_standby_names = 'standby'")
+	top.Publisher.MustExec(t, "SELECT pg_reload_conf()")
+	topology.RequireNoError(t, top.StartDaemons(t.Context()))
+	standby.MustExec(t, "SELECT pg_wal_replay_pause()")
+	waitForValue(t, standby, "SELECT pg_get_wal_replay_pause_state()", "paused")
+	commitErr := make(chan error, 1)
+	go func() {
+		commitErr <- top.Publisher.Exec(t.Context(), "SET synchronous_commit = remote_apply; INSERT INTO item VALUES (1)")
+	}()
+	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM item", "1")
+	requireCommand(t, top, "repair replica", 1, "not yet visible on the publisher")
+	standby.MustExec(t, "SELECT pg_wal_replay_resume()")
+	topology.RequireNoError(t, <-commitErr)
+	requireCommand(t, top, "repair replica", 0, "equal, 1 rows")
 }

@@ -127,3 +127,44 @@ func TestVerifyWaitsOnceForEqualTables(t *testing.T) {
 		t.Errorf("expected 1 wait for 3 tables, actual %d for %d", waitCount, tableCount)
 	}
 }
+
+// The subscriber's lock keeps the comparison, and so its lock on the publisher, from ending.
+func TestComparisonsYieldToDDLOnThePublisher(t *testing.T) {
+	t.Parallel()
+	options := newOptions("CREATE TABLE first (id int PRIMARY KEY); CREATE TABLE second (id int PRIMARY KEY, secret int)")
+	options.PublisherSQL = `CREATE PUBLICATION everything FOR TABLE first, second (id);
+		INSERT INTO first SELECT generate_series(1, 300000); INSERT INTO second SELECT generate_series(1, 10)`
+	top := topology.StartForTest(t, options)
+	subscriber := top.Subscribers[0]
+	subscriber.MustExec(t, "UPDATE second SET secret = id")
+	for _, test := range [][2]string{
+		{"verify", "LOCK first"}, {"repair", "LOCK first"}, {"repair", "ALTER TABLE second ALTER secret TYPE bigint"},
+	} {
+		blocker := subscriber.ConnectForTest(t)
+		pgserver.MustExec(t, blocker, "BEGIN; LOCK first")
+		command := top.AddCommand(test[0], test[0], "replica")
+		topology.RequireNoError(t, command.Start())
+		waitForValue(t, subscriber.Database, "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'first'::regclass AND pid IN "+
+			"(SELECT pid FROM pg_stat_activity WHERE query LIKE '%sha256%')", "1")
+		top.Publisher.MustExec(t, "SET lock_timeout = '1min'; "+test[1])
+		pgserver.MustExec(t, blocker, "COMMIT")
+		if exitCode, err := command.Wait(t.Context()); exitCode != 0 {
+			t.Fatalf("%s beside %s: exit code %d, error %v", test[0], test[1], exitCode, err)
+		}
+		top.RequireConverged(t)
+		waitForValue(t, subscriber.Database, "SELECT count(secret) FROM second", "10")
+	}
+}
+
+func TestVerifySucceedsOnlyIfEveryHotRowIsDecided(t *testing.T) {
+	t.Parallel()
+	options := newOptions("CREATE TABLE hot (id int PRIMARY KEY, counter bigint, large text); ALTER TABLE hot ALTER large SET STORAGE EXTERNAL")
+	options.PublisherSQL += "; INSERT INTO hot VALUES (1, 0, repeat('x', 9000))"
+	top := topology.StartForTest(t, options)
+	startLoad(t, top.Publisher, "UPDATE hot SET counter = counter + 1; SELECT pg_sleep(0.001)")
+	requireDifferences(t, top)
+	top.Subscribers[0].MustExec(t, "UPDATE hot SET large = 'wrong'")
+	if result, err := top.RunCommand(t.Context(), "verify"); err != nil || result.ExitCode == 0 {
+		t.Fatalf("expected a nonzero exit code, actual %+v, error %v", result, err)
+	}
+}

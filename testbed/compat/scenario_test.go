@@ -38,6 +38,8 @@ const stepTimeout = time.Minute
 //	stop FRAGMENT                                    waits for a stop whose error contains the fragment
 //	absent FRAGMENT                                  checks that the applier has not logged the fragment
 //	expect SQL => TEXT                               waits for the result of a query on the subscriber
+//
+// runCommandStep has the steps that check commands and remedies.
 func TestScenarios(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
@@ -61,6 +63,7 @@ type scenario struct {
 	t     *testing.T
 	top   *topology.Topology
 	conns map[string]*pgx.Conn
+	stop  reportedStop
 }
 
 // createScenario consumes the server steps, and returns the others.
@@ -151,7 +154,7 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 			return nil
 		})
 	default:
-		return fmt.Errorf("unknown step %q", verb)
+		return s.runCommandStep(ctx, verb, argument)
 	}
 	return nil
 }

@@ -50,4 +50,10 @@ func TestSequencesOnlyAdvance(t *testing.T) {
 	requireNextRow("after an unreadable sequence", nil, "(14,-31)")
 	pgserver.MustExec(t, conn, "INSERT INTO items VALUES (100, -200), (-1, 1)")
 	requireNextRow("stored values", PassStoredValues(ctx, conn, columns), "(101,-201)")
+	pgserver.MustExec(t, conn, `ALTER TABLE items ALTER ascending SET INCREMENT 2; ALTER SEQUENCE "Other name" INCREMENT -10`)
+	if columns, err = ListColumns(ctx, conn, subscriberStore.ID); err != nil {
+		t.Fatal(err)
+	}
+	requireNextRow("interleaved values", followValues(200, -300, true), "(203,-311)")
+	requireNextRow("own values", followValues(301, -401, true), "(303,-411)")
 }

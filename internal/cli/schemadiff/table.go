@@ -217,18 +217,21 @@ func (c *comparison) compareConstraints(expectedTable, actualTable *table, isFor
 	for _, expected := range expectedTable.constraints {
 		isInSlice := expectedTable.hasColumns(expected.Columns) &&
 			(expected.Referenced == "" || c.isCompared(expected.Referenced) && c.publisher.tables[expected.Referenced].hasColumns(expected.ReferencedColumns))
-		isEqual := func(actual *constraint) bool { return isSameExpression(actual.Definition, expected.Definition) }
-		if (expected.Referenced != "") != isForeignKey || !isInSlice || slices.ContainsFunc(actualTable.constraints, isEqual) {
+		if (expected.Referenced != "") != isForeignKey || !isInSlice || slices.ContainsFunc(actualTable.constraints, expected.isEqual) {
 			continue
 		}
-		statement := "ALTER TABLE " + actualTable.Name
-		if slices.ContainsFunc(actualTable.constraints, func(actual *constraint) bool { return actual.Name == expected.Name }) {
-			if c.inheritsConstraint(actualTable, expected.Name) {
+		action := " ADD CONSTRAINT " + expected.Name
+		if position := slices.IndexFunc(actualTable.constraints, func(actual *constraint) bool { return actual.Name == expected.Name }); position >= 0 {
+			switch {
+			case slices.ContainsFunc(expectedTable.constraints, actualTable.constraints[position].isEqual):
+				action = " ADD"
+			case c.inheritsConstraint(actualTable, expected.Name):
 				continue
+			default:
+				action = " DROP CONSTRAINT " + expected.Name + "," + action
 			}
-			statement += " DROP CONSTRAINT " + expected.Name + ","
 		}
-		statement += " ADD CONSTRAINT " + expected.Name + " " + expected.Definition
+		statement := "ALTER TABLE " + actualTable.Name + action + " " + expected.Definition
 		// Before version 18, a foreign key of a partitioned table is always validated.
 		canSkipValidation := !isForeignKey || !actualTable.IsPartitioned || c.subscriber.version >= 18
 		if (!expected.IsValid || isForeignKey && !c.isComplete[expected.Referenced]) && canSkipValidation {
@@ -237,6 +240,10 @@ func (c *comparison) compareConstraints(expectedTable, actualTable *table, isFor
 		c.addRequirements(expectedTable, expected.Name)
 		c.addDifference(true, fmt.Sprintf("table %s lacks the constraint %s", actualTable.Name, expected.Name), statement)
 	}
+}
+
+func (k *constraint) isEqual(other *constraint) bool {
+	return isSameExpression(k.Definition, other.Definition)
 }
 
 // inheritsConstraint reports whether a table of the subscriber has a constraint from a compared parent, where it is replaced.

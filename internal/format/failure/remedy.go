@@ -18,6 +18,8 @@ const (
 	commandNone command = iota
 	// commandResync copies the failure's table, or the whole slice if it names none.
 	commandResync
+	// commandResyncInstead is commandResync as an alternative to the advice.
+	commandResyncInstead
 	// commandSkip discards the transaction. It is never the remedy for a schema, since the next change would fail too.
 	commandSkip
 	commandCheck
@@ -33,7 +35,7 @@ var remedies = map[Code]remedy{
 	CodeRowTooLarge:       {"delete the row or make it smaller on the publisher", commandResync},
 
 	CodeMissingPublication: {"create it on the publisher or remove it from the subscription", commandResync},
-	CodeUnsupportedType:    {command: commandResync},
+	CodeUnsupportedType:    {"set the column to NULL or omit it from the publication", commandResync},
 	CodeOutdatedExtension:  {"update the extension on the publisher", commandCheck},
 	CodeRowFilter:          {"correct the filter or the row on the publisher", commandResync},
 	CodeReplicaIdentity:    {"correct the table's replica identity on the publisher", commandResync},
@@ -59,7 +61,7 @@ var remedies = map[Code]remedy{
 	CodeConflict:            {command: commandSkip},
 	CodeLockWait:            {advice: "end that transaction (see pg_stat_activity and pg_prepared_xacts)"},
 	CodeConnectionPool:      {advice: "use pool_mode = session with at least 6 free connections in the pool, or connect directly"},
-	CodeReplacedColumn:      {advice: "resync the table, or, if the column has the values, run on the subscriber"},
+	CodeReplacedColumn:      {"if the column has the values, run on the subscriber", commandResyncInstead},
 	CodeRetainedRows:        {advice: "move the kept rows to another table, then run on the subscriber"},
 	CodeSubscriberSchema:    {"correct the subscriber's schema", commandCheck},
 	CodeSubscriberPrivilege: {"grant the privilege on the subscriber", commandCheck},
@@ -79,6 +81,8 @@ func (e *Error) formatRemedy(subscription string) string {
 		text += ": " + e.RepairSQL
 	}
 	switch {
+	case selected.command == commandResyncInstead:
+		return text + "; otherwise run `" + e.formatResync(subscription) + "`"
 	case selected.command != commandResync:
 		return text
 	case selected.advice == "":
@@ -91,7 +95,7 @@ func (e *Error) formatRemedy(subscription string) string {
 // ListCommands returns the shell commands that an operator should consider, each with a comment.
 func (e *Error) ListCommands(subscription string) []string {
 	switch remedies[e.Code].command {
-	case commandResync:
+	case commandResync, commandResyncInstead:
 		return []string{e.formatResync(subscription) + "  # replaces the subscriber's rows with a new copy"}
 	case commandSkip:
 		if e.LSN == 0 {

@@ -1,0 +1,153 @@
+package compat_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+	"pgfanout/testbed/compat"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+// reportedStop is the part of `pgfanout status --json` that describes a stop.
+type reportedStop struct {
+	Error     string        `json:"error"`
+	Failure   failure.Error `json:"failure"`
+	NextSteps []string      `json:"next_steps"`
+}
+
+// runCommandStep runs these steps of a scenario:
+//
+//	exit CODE ARGUMENT... [=> FRAGMENT]  runs a command, and checks its exit code and output
+//	fix_schema                           runs the SQL of `verify --schema`, which must then find no difference
+//	subscribe NAME OPTIONS               creates a built-in subscription of "p", and waits for its copy
+//	start_relay                          starts only the relay, and waits for its change log
+//	restart_publisher [NAME VALUE]       restarts the server with a setting; stop_publisher stops it
+//	failure CODE                         waits until status reports the code
+//	remedy_sql p>|s>                     runs the repair_sql of that failure on the publisher or the subscriber
+//	remedy COMMAND                       runs those of its next steps that use the command, in a shell
+func (s *scenario) runCommandStep(ctx context.Context, verb, argument string) error {
+	switch verb {
+	case "exit":
+		return s.checkExit(ctx, argument)
+	case "fix_schema":
+		result, err := s.top.RunCommand(ctx, "verify", "copy", "--schema")
+		if err != nil || result.ExitCode != 7 {
+			return fmt.Errorf("expected exit code 7, actual %+v: %w", result, err)
+		}
+		s.t.Log(result.Stdout)
+		if err := s.runStep(ctx, "s> "+result.Stdout); err != nil {
+			return err
+		}
+		return s.checkExit(ctx, "0 verify copy --schema")
+	case "subscribe":
+		name, options, _ := strings.Cut(argument, " ")
+		s.runSteps("s> ALTER SYSTEM SET wal_retrieve_retry_interval = '50ms'", "s> SELECT pg_reload_conf()",
+			fmt.Sprintf("s> CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION p %s", name, pg.QuoteLiteral(s.top.Publisher.GetDSN()), options),
+			"expect SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel => true")
+		return nil
+	case "start_relay":
+		topology.RequireNoError(s.t, s.top.Relays[0].Start())
+		return topology.WaitUntil(ctx, func(ctx context.Context) error { return s.checkExit(ctx, "0 dump") })
+	case "restart_publisher":
+		if name, value, hasSetting := strings.Cut(argument, " "); hasSetting {
+			s.top.Publisher.Server.SetSetting(name, value)
+		}
+		delete(s.conns, "p>")
+		return s.top.Publisher.Server.Restart(ctx)
+	case "stop_publisher":
+		return s.top.Publisher.Server.Stop(ctx)
+	case "failure":
+		return topology.WaitUntil(ctx, func(ctx context.Context) error { return s.readStop(ctx, failure.Code(argument)) })
+	case "remedy_sql":
+		if sql := s.stop.Failure.RepairSQL; sql != "" && strings.Contains(s.stop.Error, sql) {
+			return s.runStep(ctx, argument+" "+sql)
+		}
+		return fmt.Errorf("expected repair_sql, also in the error, actual %+v", s.stop)
+	case "remedy":
+		return s.runNextStep(ctx, argument)
+	default:
+		return fmt.Errorf("unknown step %q", verb)
+	}
+}
+
+func (s *scenario) checkExit(ctx context.Context, argument string) error {
+	commandLine, fragment, _ := strings.Cut(argument, " => ")
+	fields := strings.Fields(commandLine)
+	result, err := s.top.RunCommand(ctx, fields[1:]...)
+	if err == nil && (strconv.Itoa(result.ExitCode) != fields[0] || !strings.Contains(result.Stdout+result.Stderr, fragment)) {
+		err = fmt.Errorf("actual exit code %d:\n%s%s", result.ExitCode, result.Stdout, result.Stderr)
+	}
+	return err
+}
+
+func (s *scenario) readStop(ctx context.Context, expected failure.Code) error {
+	result, err := s.top.RunCommand(ctx, "status", "copy", "--json")
+	if err != nil {
+		return err
+	}
+	var report struct{ Subscriptions []reportedStop }
+	if err := json.Unmarshal([]byte(result.Stdout), &report); err != nil {
+		return err
+	}
+	if s.stop = report.Subscriptions[0]; s.stop.Failure.Code != expected {
+		return fmt.Errorf("expected code %s, actual %+v", expected, s.stop)
+	}
+	return nil
+}
+
+var quotedResyncPattern = regexp.MustCompile("`(pgfanout resync [^`]*)`")
+
+func (s *scenario) runNextStep(ctx context.Context, command string) error {
+	index := slices.IndexFunc(s.stop.NextSteps, func(step string) bool { return strings.HasPrefix(step, "pgfanout "+command) })
+	if index < 0 {
+		return fmt.Errorf("expected the command among the next steps, actual %+v", s.stop)
+	}
+	step := s.stop.NextSteps[index]
+	if match := quotedResyncPattern.FindStringSubmatch(s.stop.Error); match != nil && !strings.HasPrefix(step, match[1]+"  #") {
+		return fmt.Errorf("the error names the command %q, but the next step is %q", match[1], step)
+	}
+	shell := exec.CommandContext(ctx, "sh", "-c", step)
+	shell.Env = append(os.Environ(), "PATH="+filepath.Dir(s.top.Binary), "PGFANOUT_CONFIG="+s.top.ConfigPath)
+	if output, err := shell.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", step, err, output)
+	}
+	return nil
+}
+
+// TestEveryFailureCodeHasAScenario keeps a new code from having a remedy that nothing runs.
+func TestEveryFailureCodeHasAScenario(t *testing.T) {
+	// These need what a scenario lacks: a fault in WAL or in the program, a row of a gigabyte, further servers or releases.
+	exemptCodes := []failure.Code{
+		failure.CodeUnclassified, failure.CodeRepeatedError, failure.CodeUndecodableChange, failure.CodeUnknownDefault, failure.CodeRowTooLarge,
+		failure.CodeFormatMismatch, failure.CodeConnectionPool, failure.CodeReplicationCycle,
+		failure.CodeIncompleteRow, failure.CodeOutdatedValue, // they need DDL at one instant of a copy
+		failure.CodeLowWALLevel, // status reports it as slot_lost
+	}
+	source, err := os.ReadFile("../../internal/format/failure/code.go")
+	topology.RequireNoError(t, err)
+	scenarios, err := os.ReadFile("testdata/remedies.txt")
+	topology.RequireNoError(t, err)
+	for _, match := range regexp.MustCompile(`Code += "(\w+)"`).FindAllStringSubmatch(string(source), -1) {
+		if isExempt := slices.Contains(exemptCodes, failure.Code(match[1])); strings.Contains(string(scenarios), "\nfailure "+match[1]+"\n") == isExempt {
+			t.Errorf("code %s: expected either a scenario in testdata/remedies.txt or an exemption", match[1])
+		}
+	}
+}
+
+func TestClaimsOfCommands(t *testing.T) {
+	pgserver.SkipIfShort(t)
+	_, err := compat.Run(t.Context(), compat.Options{HasCommands: true, RoundCount: 9, ParallelRoundCount: 3, Output: t.Output()})
+	topology.RequireNoError(t, err)
+}
