@@ -76,7 +76,7 @@ func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *l
 // backend has locked or requested.
 func (g *waitGraph) delaysOthers(sessionPIDs []int64, minDuration time.Duration) bool {
 	for pid, wait := range g.waits {
-		if wait.IsForTable() && wait.Duration >= minDuration && !slices.Contains(sessionPIDs, pid) && slices.ContainsFunc(wait.BlockingPIDs, g.isOwn) {
+		if wait.IsForTable && wait.Duration >= minDuration && !slices.Contains(sessionPIDs, pid) && slices.ContainsFunc(wait.BlockingPIDs, g.isOwn) {
 			return true
 		}
 	}

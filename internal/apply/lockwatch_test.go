@@ -2,6 +2,7 @@ package apply_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"pgfanout/testbed/pgserver"
@@ -23,6 +24,13 @@ func TestTruncateKeepsItsPositionInTheLockQueue(t *testing.T) {
 	requireNoReplay(t, subscriber)
 }
 
+func waitForLockRequest(t *testing.T, subscriber *topology.Subscriber) {
+	t.Helper()
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		return subscriber.Exec(ctx, "SELECT 1 / count(*) FROM pg_locks WHERE NOT granted")
+	}))
+}
+
 // The verdict that would release the DDL is later in the stream than the change that waits behind it.
 func TestPreparedTransactionYieldsToDDL(t *testing.T) {
 	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY)", "")
@@ -30,9 +38,7 @@ func TestPreparedTransactionYieldsToDDL(t *testing.T) {
 	subscriber.RequirePreparedGIDs(t, "pending")
 	locker := subscriber.Server.ConnectForTest(t, subscriber.MustQueryText(t, "SELECT current_database()::text"))
 	result := locker.PgConn().Exec(t.Context(), "BEGIN; LOCK item")
-	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
-		return subscriber.Exec(ctx, "SELECT 1 / count(*) FROM pg_locks WHERE NOT granted")
-	}))
+	waitForLockRequest(t, subscriber)
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2)")
 	topology.RequireNoError(t, result.Close())
 	topology.RequireNoError(t, locker.Close(t.Context()))
@@ -40,4 +46,64 @@ func TestPreparedTransactionYieldsToDDL(t *testing.T) {
 	subscriber.RequirePreparedGIDs(t, "pending")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
 	top.RequireConverged(t)
+}
+
+func TestWaitingDDLLetsReadersPass(t *testing.T) {
+	for name, sql := range map[string]string{
+		"requested lock": "ALTER TABLE item ADD note text",
+		"truncation":     "TRUNCATE item",
+		"granted lock":   "ALTER TABLE another ADD note text; ALTER TABLE item ADD note text",
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := start(t, "CREATE TABLE another (id int); CREATE TABLE item (id int)", "")
+			report := openSession(t, subscriber.Database, "BEGIN; TABLE item")
+			top.Publisher.MustExec(t, sql)
+			// Each query would wait until the report ends.
+			for range 2 {
+				waitForLockRequest(t, subscriber)
+				subscriber.MustExec(t, "SET lock_timeout = '60s'; TABLE another; TABLE item")
+			}
+			requireStop(t, top, "blocked", "waits for a lock of process")
+			pgserver.MustExec(t, report, "COMMIT")
+			top.RequireConverged(t)
+		})
+	}
+}
+
+func TestLockWaitsNeedNoTrackedActivity(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema: "CREATE SCHEMA shop; CREATE TABLE shop.item (id int, note text)", PublisherSQL: "CREATE PUBLICATION p FOR TABLE shop.item (id)",
+		SubscriberOptions: pgserver.Options{Settings: map[string]string{"track_activities": "off"}},
+		Subscriptions:     []topology.Subscription{{Name: "copy", Publications: []string{"p"}, Schema: "SELECT"}},
+	})
+	subscriber := top.Subscribers[0]
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO shop.item VALUES (1); PREPARE TRANSACTION 'pending'")
+	top.RequireConverged(t)
+	report := openSession(t, subscriber.Database, "BEGIN; TABLE shop.item")
+	top.Publisher.MustExec(t, "ALTER PUBLICATION p SET TABLE shop.item")
+	requireStop(t, top, "blocked", "waits for a lock of")
+	pgserver.MustExec(t, report, "COMMIT")
+	top.RequireConverged(t)
+	subscriber.RequirePreparedGIDs(t, "pending")
+}
+
+func TestLocalPreparedTransactionsLimitPreparesAhead(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema: "CREATE TABLE payment (id int PRIMARY KEY)", PublisherSQL: "CREATE PUBLICATION p FOR ALL TABLES",
+		SubscriberOptions: pgserver.Options{Settings: map[string]string{"max_prepared_transactions": "4"}},
+		Subscriptions:     []topology.Subscription{{Name: "copy", Publications: []string{"p"}}},
+	})
+	top.RequireConverged(t)
+	for id := range 3 {
+		top.Subscribers[0].MustExec(t, fmt.Sprintf("BEGIN; PREPARE TRANSACTION 'local %d'", id))
+	}
+	var statements []string
+	for id := range 50 {
+		statements = append(statements, getPaymentSQL(id), fmt.Sprintf("COMMIT PREPARED '%d'", id))
+	}
+	commitBacklog(t, top, statements...)
+	top.RequireConverged(t)
+	requireNoReplay(t, top.Subscribers[0])
 }

@@ -59,6 +59,8 @@ type LockWait struct {
 	Holders []string
 	// Table is the table whose lock or row is awaited, if that is known.
 	Table schema.TableName
+	// IsForTable reports that the lock is that of a table or an index.
+	IsForTable bool
 	// AutovacuumDelay is the time after which the server cancels the only holder, or 0 unless that is autovacuum.
 	AutovacuumDelay time.Duration
 
@@ -68,12 +70,8 @@ type LockWait struct {
 	IsOrdering bool
 
 	lock
-	lockType    string
 	advisoryKey int64
 }
-
-// IsForTable reports whether the lock is that of a table or an index.
-func (w *LockWait) IsForTable() bool { return w.lockType == "relation" }
 
 const lockWaitsSQL = `
 	WITH locks AS MATERIALIZED (SELECT *, ` + lockTagExpression + ` AS tag FROM pg_catalog.pg_locks l
@@ -85,7 +83,7 @@ const lockWaitsSQL = `
 			WHERE c.oid = coalesce(l.relation, (SELECT relation FROM locks WHERE pid = l.pid AND locktype = 'tuple' LIMIT 1))), '{}'),
 		CASE WHEN blocking_pids <@ ARRAY(SELECT pid FROM pg_catalog.pg_stat_activity WHERE usesysid IS NULL)
 			THEN pg_catalog.current_setting('deadlock_timeout') ELSE '0' END::interval,
-		tag, mode, locktype, CASE WHEN ` + advisoryLockCondition + ` THEN ` + lockKeyExpression + ` ELSE 0 END
+		tag, mode, locktype = 'relation', CASE WHEN ` + advisoryLockCondition + ` THEN ` + lockKeyExpression + ` ELSE 0 END
 	FROM locks l, pg_catalog.pg_blocking_pids(pid) blocking_pids WHERE NOT granted`
 
 // ListLockWaits returns the waits of all backends by PID, without their BlockingLSNs and IsOrdering.
@@ -93,7 +91,7 @@ func ListLockWaits(ctx context.Context, conn *pgx.Conn) (map[int64]*LockWait, er
 	waits := map[int64]*LockWait{}
 	var w LockWait
 	rows, _ := conn.Query(ctx, lockWaitsSQL)
-	_, err := pgx.ForEachRow(rows, []any{&w.PID, &w.Duration, &w.BlockingPIDs, &w.Holders, &w.Table, &w.AutovacuumDelay, &w.tag, &w.mode, &w.lockType, &w.advisoryKey}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&w.PID, &w.Duration, &w.BlockingPIDs, &w.Holders, &w.Table, &w.AutovacuumDelay, &w.tag, &w.mode, &w.IsForTable, &w.advisoryKey}, func() error {
 		if len(w.BlockingPIDs) > 0 {
 			waits[w.PID] = new(w)
 		}
@@ -150,7 +148,7 @@ func (s *Store) ListBlockingDDL(ctx context.Context) (lsns []pg.LSN, err error) 
 	}
 	waits, err := s.ID.ListLockWaits(ctx, s.Conn)
 	for _, wait := range waits {
-		if wait.IsForTable() && wait.mode.conflictsWith("RowExclusiveLock") {
+		if wait.IsForTable && wait.mode.conflictsWith("RowExclusiveLock") {
 			lsns = append(lsns, wait.BlockingLSNs...)
 		}
 	}
