@@ -16,8 +16,8 @@ import (
 //	copyStarting ---> copySwitching ---> committed; the next session drops the staging tables
 //	                    |      ^
 //	                    +--> copyRepairing    DDL has outdated a table, or the subscriber has lost its rows
-//	                    +--> copyRefreshing   readers prevent the swap, a connection has failed, or a fallback remains
-//	                    +--> copyReloading    the Copy entry has failed without one
+//	                    +--> copyRefreshing   readers prevent the swap, or a connection has failed
+//	                    +--> copyReloading    the Copy entry has failed with all fallbacks
 //
 // A change of the pending copies leads to copyStarting from every phase.
 type copyPhase uint8
@@ -46,6 +46,7 @@ type copyAttempt struct {
 	staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
 	swapTimeoutCount int
+	wasReloaded      bool // after a failure that was not reported
 }
 
 // copyFallbacks select slower ways to apply the Copy entry, after it has failed.
@@ -56,8 +57,8 @@ type copyFallbacks struct {
 	mayLackPartition bool
 }
 
-// finishSession leaves copySwitching with the error of its session, and returns the error to report. A failure
-// is not reported if it selects another fallback.
+// finishSession takes the error of a session in copySwitching, and returns the error to report. A failure
+// is reported only after the fallbacks, which need no new snapshot, and one copyReloading.
 func (a *copyAttempt) finishSession(err error) error {
 	stop, isStop := errors.AsType[*stopError](err)
 	switch {
@@ -69,7 +70,10 @@ func (a *copyAttempt) finishSession(err error) error {
 		a.swapTimeoutCount++
 		return errRestart
 	case isStop && stop.isCopy && a.addFallbacks(err):
-		a.phase = copyRefreshing
+		return errRestart
+	case isStop && stop.isCopy && !a.wasReloaded:
+		a.phase = copyReloading
+		a.wasReloaded = true
 		return errRestart
 	case isRejection(err) || errors.Is(err, errStreamHeld):
 		a.phase = copyReloading

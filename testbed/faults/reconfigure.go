@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"pgfanout/testbed/history"
@@ -14,6 +15,11 @@ import (
 // every row, so a copy stages those accounts but never commits.
 const mistakenPublicationSQL = `DROP PUBLICATION IF EXISTS mistaken;
 	CREATE PUBLICATION mistaken FOR TABLE history.account WHERE (region = 1 AND id % 3 = 0), history.counter WHERE (1 / (region - region) = 0)`
+
+var (
+	mistakenStopPattern = regexp.MustCompile("division by zero")
+	duplicateKeyPattern = regexp.MustCompile("several published rows have the same")
+)
 
 // configureSubscription changes a subscription in every daemon's configuration.
 func (c *cluster) configureSubscription(index int, publications []string, maxCopyConnections int) error {
@@ -29,13 +35,14 @@ func (a *actor) correctPublications() error {
 	index := choose(a, []int{everythingIndex, region1Index})
 	subscriber := a.Subscribers[index]
 	a.mayBeLost[index] = true // as in resyncSubscriber
+	a.permittedStops[index] = mistakenStopPattern
 	err := a.restartDaemon(subscriber.Applier, func() error {
 		err := a.waitUntil(a.ctx, func(ctx context.Context) error { return a.execOnPublisher(ctx, mistakenPublicationSQL) })
 		return errors.Join(err, a.configureSubscription(index, []string{"mistaken"}, 1), a.runCommand(a.ctx, "resync", subscriber.Name))
 	})
 	if err == nil {
 		err = a.waitUntil(a.ctx, func(ctx context.Context) error {
-			if status, err := a.requireState(ctx, subscriber.Name, "blocked"); err != nil || !strings.Contains(status.Error, "division by zero") {
+			if status, err := a.requireState(ctx, subscriber.Name, "blocked"); err != nil || !mistakenStopPattern.MatchString(status.Error) {
 				return errors.Join(err, fmt.Errorf("expected a failure of the row filter, actual %q", status.Error))
 			}
 			return nil
@@ -62,6 +69,7 @@ func (a *actor) correctPublications() error {
 func (a *actor) exceedNarrowKey() error {
 	subscriber := a.Subscribers[columnsIndex]
 	a.logf("  %s: %s", a.name, subscriber.Name)
+	a.permittedStops[columnsIndex] = duplicateKeyPattern
 	table := fmt.Sprintf("public.narrow_%d", a.random.Int32())
 	execDurably := func(sql string) error {
 		return a.waitUntil(a.ctx, func(ctx context.Context) error { return subscriber.Exec(ctx, "SET synchronous_commit = on; "+sql) })

@@ -52,18 +52,12 @@ func (t *Table) GetInsertSQL(rows string) string {
 	return t.getInsertPrefix() + " SELECT " + t.formatAllColumns("%[1]s") + " FROM " + rows + " s"
 }
 
-// GetMergeSQL returns statements for WriteBulk after which the table's rows that satisfy condition, or all
-// if that is empty, equal rows. They write only the rows that differ, and keep the unpublished columns of
-// those that remain. They fail if two of rows have the same Key, or if the table has unpublished values and no
-// key tells which row remains.
-func (t *Table) GetMergeSQL(rows, condition string) []string {
-	return newMerge(t, rows, cmp.Or(condition, "true"), false).listStatements()
-}
-
-// ListMergeStatements is GetMergeSQL for all rows. definition is the publisher's, or nil. With isForced, a changed row
-// that no key identifies counts as a new one.
+// ListMergeStatements returns statements for pgfanout.execute_bulk after which the table's rows equal rows. They write
+// only the rows that differ, and keep the unpublished columns of those that remain. They fail if two of rows have the
+// same Key. If no key tells which row keeps an unpublished value, they also fail, or with isForced count the row as
+// new. definition is the publisher's, or nil.
 func (t *Table) ListMergeStatements(rows string, definition *schema.Definition, isForced bool) []string {
-	m := newMerge(t, rows, "true", isForced)
+	m := newMerge(t, rows, isForced)
 	if definition != nil && slices.ContainsFunc(definition.Indexes, t.impliesKey) {
 		m.extraColumns = nil
 	}
@@ -79,19 +73,18 @@ func isPlainUniqueIndex(index schema.Index) bool {
 	return index.Has(schema.IndexPrimary|schema.IndexIdentity|schema.IndexUnique) && !index.Has(schema.IndexTemporal|schema.IndexInvalid)
 }
 
-// merge builds the statements of GetMergeSQL. They call the table t, and the new rows s.
+// merge builds the statements of ListMergeStatements. They call the table t, and the new rows s.
 type merge struct {
 	*Table
-	source    string // the FROM item s. Its column names keep those in condition unambiguous.
-	condition string
-	isForced  bool
+	source   string // the FROM item s, whose column names differ from any of t
+	isForced bool
 	// A stored and a new row are versions of one row if they agree in keyColumns and in extraColumns. The latter are
 	// the rest of the publisher's key. A stored NULL agrees with any value there, because the key has gained that column.
 	keyColumns, extraColumns []int
 }
 
-func newMerge(table *Table, rows, condition string, isForced bool) *merge {
-	m := &merge{Table: table, condition: "(" + condition + ")", isForced: isForced, keyColumns: table.Key}
+func newMerge(table *Table, rows string, isForced bool) *merge {
+	m := &merge{Table: table, isForced: isForced, keyColumns: table.Key}
 	m.source = "(SELECT " + table.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s) s"
 	if table.Source.Identity == schema.IdentityKey {
 		if table.Key == nil {
@@ -113,8 +106,8 @@ func (m *merge) listStatements() (statements []string) {
 	switch {
 	case m.Key != nil && !m.HasOtherUniqueIndex && !slices.ContainsFunc(m.Columns, func(column Column) bool { return column.isIdentityAlways }):
 		return append(statements,
-			fmt.Sprintf("DELETE FROM %s t WHERE %s AND NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.condition, m.source, isSameKey), m.buildUpdate(isSameKey),
-			fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s AND %s)", m.getInsertPrefix(), m.source, m.name, m.condition, isSameKey))
+			fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.source, isSameKey), m.buildUpdate(isSameKey),
+			fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", m.getInsertPrefix(), m.source, m.name, isSameKey))
 	// A concurrent UPDATE of unpublished columns finds no row that is deleted and inserted again.
 	case isSameKey != "" && (len(m.unpublishedColumns) > 0 || m.definition.relation.HasTriggers):
 		statements = append(statements, m.buildUpdate(isSameKey))
@@ -146,8 +139,8 @@ func (m *merge) buildUpdate(isSameKey string) string {
 	formatEquality := func(indexes []int) string {
 		return "record_image_eq(ROW(" + m.formatColumns(indexes, "t.%[1]s::%[4]s", ", ") + "), ROW(" + m.formatColumns(indexes, "s.pgfanout_%[2]d::%[4]s", ", ") + "))"
 	}
-	return fmt.Sprintf("UPDATE %s t SET %s FROM %s WHERE %s AND %s AND NOT %s AND %s", m.name,
-		m.formatColumns(assigned, "%[1]s = s.pgfanout_%[2]d", ", "), m.source, m.condition, isSameKey, formatEquality(assigned), formatEquality(fixed))
+	return fmt.Sprintf("UPDATE %s t SET %s FROM %s WHERE %s AND NOT %s AND %s", m.name,
+		m.formatColumns(assigned, "%[1]s = s.pgfanout_%[2]d", ", "), m.source, isSameKey, formatEquality(assigned), formatEquality(fixed))
 }
 
 // formatExtraCondition compares extraColumns, and starts with AND. storedFormat gives a stored value for formatColumns.
@@ -179,7 +172,7 @@ func (m *merge) buildReinsertion() string {
 	const isSameRow = "stored.digest = staged.digest AND stored.ordinal = staged.ordinal"
 	values := m.formatAllColumns("pgfanout_%[2]d")
 	comparison := fmt.Sprintf("WITH stored AS "+numberedFormat+", staged AS "+numberedFormat,
-		"tableoid AS member, ctid AS location, "+formatDigest(m.formatAllColumns("t.%[1]s")), m.name+" t WHERE "+m.condition,
+		"tableoid AS member, ctid AS location, "+formatDigest(m.formatAllColumns("t.%[1]s")), m.name+" t",
 		joinList(values, formatDigest(m.formatAllColumns("pgfanout_%[2]d::%[5]s"))), m.source) +
 		", surplus AS MATERIALIZED (SELECT * FROM stored WHERE NOT EXISTS (SELECT FROM staged WHERE " + isSameRow + "))"
 	returned := []string{
@@ -199,7 +192,7 @@ func (m *merge) buildReinsertion() string {
 		" WHERE (SELECT count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE " + isSameRow + "))" +
 		m.buildInsertions(values, localValues) + " SELECT (SELECT count(*) FROM surplus) - (SELECT count(*) FROM removed)"
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
-	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " + m.condition + " AND " +
+	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " +
 		formatDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
 	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)", pg.QuoteLiteral(replacement), pg.QuoteLiteral(lock), m.definition.relation.HasTriggers)
 }
