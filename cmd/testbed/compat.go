@@ -23,6 +23,7 @@ func newCompatCommand() *cobra.Command {
 	flags.IntVar(&options.CasesPerRound, "cases-per-round", 100, "number of cases in each round")
 	flags.IntSliceVar(&options.CaseIndexes, "case", nil, "run only the cases with these `indexes`")
 	flags.BoolVar(&options.HasHierarchies, "hierarchies", false, "change partition trees and table names, and compare parents and local objects")
+	flags.BoolVar(&options.HasCopies, "copies", false, "copy into tables with narrower keys and local columns, and edit the configuration inside copies")
 	flags.BoolVar(&options.HasPending, "pending", false, "change schemas and publications while transactions are prepared on their tables")
 	flags.BoolVar(&options.HasCommands, "commands", false, "check the claims of repair, adopt and promote, one in each round")
 	flags.IntVar(&options.ParallelRoundCount, "parallel", 4, "number of rounds that run at the same time")

@@ -36,6 +36,8 @@ type Options struct {
 	HasHierarchies bool
 	// HasPending selects the cases of pending.go, whose DDL meets pending prepared transactions.
 	HasPending bool
+	// HasCopies selects the cases of copyround.go, with narrower keys and configuration edits inside copies.
+	HasCopies bool
 	// HasCommands selects the rounds of commands.go, each of which checks one run of repair, adopt or promote.
 	HasCommands bool
 	// ParallelRoundCount is the number of rounds that run at the same time.
@@ -81,6 +83,9 @@ type runner interface {
 func newRunner(seed uint64, options *Options, statistics *Statistics) runner {
 	if options.HasCommands {
 		return &commandRound{seed: seed, statistics: statistics}
+	}
+	if options.HasCopies {
+		return newCopyRound(seed, options, statistics)
 	}
 	if options.HasPending {
 		return newPendingRound(seed, options, statistics)

@@ -1,0 +1,200 @@
+package compat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/format/failure"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+const (
+	copyStepCount = 5
+	// copyRowCount gives the table of a case several ranges.
+	copyRowCount = 3000
+)
+
+// copyRound causes copies of a table whose key and columns differ on the subscriber, and edits the configuration
+// inside the first. The immutable column token identifies a row, and the subscriber's column note repeats it.
+type copyRound struct {
+	seed       uint64
+	versions   [2]int // of the publisher and the subscriber
+	options    *Options
+	statistics *Statistics
+
+	top        *topology.Topology
+	subscriber *topology.Subscriber
+
+	// The other fields describe the current case.
+	random   *rand.Rand
+	replacer *strings.Replacer
+	log      []string
+	err      error // the first; later steps do nothing
+}
+
+func newCopyRound(seed uint64, options *Options, statistics *Statistics) *copyRound {
+	return &copyRound{seed: seed, versions: chooseVersionPair(seed), options: options, statistics: statistics}
+}
+
+func (r *copyRound) String() string {
+	return fmt.Sprintf("seed %d, PostgreSQL %d to %d", r.seed, r.versions[0], r.versions[1])
+}
+
+func (r *copyRound) run(ctx context.Context) (err error) {
+	r.top, err = topology.Create(ctx, topology.Options{
+		PublisherSQL: fmt.Sprint("CREATE SEQUENCE unused_id START ", copyRowCount+1), Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"none"}}},
+		PublisherOptions: pgserver.Options{Version: r.versions[0]}, SubscriberOptions: pgserver.Options{Version: r.versions[1]},
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.top.Close()) }()
+	r.subscriber = r.top.Subscribers[0]
+	for index := range r.options.CasesPerRound {
+		if len(r.options.CaseIndexes) > 0 && !slices.Contains(r.options.CaseIndexes, index) {
+			continue
+		}
+		if r.runCase(ctx, index); r.err != nil {
+			return fmt.Errorf("%w\n-- to run this case alone: testbed compat --copies --seed %d --rounds 1 --case %d\n%s\n%s",
+				r.err, r.seed, index, strings.Join(r.log, "\n"), r.subscriber.Applier.ReadLogTail())
+		}
+		r.statistics.CaseCount.Add(1)
+	}
+	r.statistics.CopyCount.Add(int64(strings.Count(r.subscriber.Applier.ReadLog(), "copying tables")))
+	return nil
+}
+
+func (r *copyRound) runStep(description string, run func() error) {
+	if r.err == nil {
+		r.log = append(r.log, description)
+		r.err = run()
+	}
+}
+
+func (r *copyRound) executeSQL(ctx context.Context, database topology.Database, sql string) {
+	sql = r.replacer.Replace(sql)
+	r.statistics.StatementCount.Add(1)
+	r.runStep(database.DatabaseName+"> "+sql, func() error { return database.Exec(ctx, sql) })
+}
+
+func (r *copyRound) runCase(ctx context.Context, index int) {
+	name := fmt.Sprintf("case_%d", index)
+	r.random = rand.New(rand.NewPCG(r.seed, uint64(index)+1))
+	r.replacer = strings.NewReplacer("$name", name)
+	r.log = nil
+	r.createTables(ctx)
+	r.runFirstCopy(ctx, name)
+	for range copyStepCount {
+		r.executeSQL(ctx, r.subscriber.Database, "UPDATE $name SET note = token; DROP TABLE IF EXISTS noted; CREATE TABLE noted AS SELECT token FROM $name")
+		if drawPercent(r.random, 50) {
+			r.runStep("-- kill the applier", func() error { r.subscriber.Applier.Kill(); return nil })
+		}
+		r.changeRows(ctx)
+		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+
+			chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)"))
+		r.changeRows(ctx)
+		r.runStep("-- comparison", func() error { return r.compareSubscriber(ctx) })
+		r.executeSQL(ctx, r.subscriber.Database, `DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM $name t LEFT JOIN noted USING (token)
+			WHERE note IS DISTINCT FROM noted.token), 'a row has lost its note, or has that of another'; END $$`)
+	}
+}
+
+// createTables can give the subscriber a narrower key than the publisher's, which the rows of several regions may violate.
+func (r *copyRound) createTables(ctx context.Context) {
+	const createSQL = "CREATE TABLE $name (region int NOT NULL, id int NOT NULL, token int, amount int, label text, "
+	r.executeSQL(ctx, r.top.Publisher, createSQL+"PRIMARY KEY (region, id)); ALTER TABLE $name REPLICA IDENTITY "+chooseItem(r.random, "DEFAULT", "DEFAULT", "FULL"))
+	r.executeSQL(ctx, r.top.Publisher, fmt.Sprintf(`INSERT INTO $name SELECT g %% 3, %s, g, 0, repeat('x', 900) FROM generate_series(1, %d) g;
+		CREATE PUBLICATION $name FOR TABLE $name WHERE (region = 1); CREATE PUBLICATION $name_mistaken FOR TABLE $name %s`,
+		chooseItem(r.random, "g", "g / 3"), copyRowCount, chooseItem(r.random, "WHERE (region = 2)", "WHERE (region = 1 AND id % 4 <> 0)")))
+	r.executeSQL(ctx, r.subscriber.Database, createSQL+"note int, "+
+		chooseItem(r.random, "PRIMARY KEY (region, id)", "PRIMARY KEY (id)", "PRIMARY KEY (id)", "UNIQUE (id)")+chooseItem(r.random, "", "", ", UNIQUE (token)")+")")
+}
+
+// runFirstCopy starts a slow copy, and changes the configuration once it has staged rows.
+func (r *copyRound) runFirstCopy(ctx context.Context, name string) {
+	configure := func(publication string, keys topology.Keys, killed ...*topology.Daemon) {
+		r.runStep(fmt.Sprintf("-- configure %s and %v, and kill %d daemons", publication, keys, len(killed)), func() error {
+			for _, daemon := range killed {
+				daemon.Kill()
+			}
+			r.subscriber.Publications = []string{publication}
+			r.subscriber.Keys = keys
+			return errors.Join(r.top.WriteConfig(), r.top.Relays[0].Start())
+		})
+	}
+	daemons := []*topology.Daemon{r.subscriber.Applier, r.top.Relays[0].Daemon}
+	configure(name+chooseItem(r.random, "", "_mistaken", "_mistaken"),
+		topology.Keys{"max_copy_rate": "256KiB", "max_copy_connections": 2, "two_phase": drawPercent(r.random, 70)}, daemons...)
+	r.runStep("-- resync, and wait for staged rows", func() error {
+		err := errors.Join(r.requestResync(ctx), r.subscriber.Applier.Start())
+		return errors.Join(err, topology.WaitUntil(ctx, func(ctx context.Context) error {
+			_, err := topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`SELECT 1 FROM pgfanout.copy_ranges JOIN pgfanout.copy_tables USING (name)
+				WHERE row_count > 0 AND snapshot_id <> 0 UNION ALL SELECT 1 FROM $name LIMIT 1`))
+			return err
+		}))
+	})
+	configure(name, topology.Keys{"two_phase": drawPercent(r.random, 70)}, daemons[:r.random.IntN(len(daemons)+1)]...)
+	r.runStep("-- comparison", func() error {
+		// A running relay needs a moment to read the file.
+		return topology.WaitUntil(ctx, func(ctx context.Context) error { return r.compareSubscriber(ctx) })
+	})
+}
+
+func (r *copyRound) requestResync(ctx context.Context) error {
+	return topology.WaitUntil(ctx, func(ctx context.Context) error {
+		result, err := r.top.RunCommand(ctx, "resync", "copy")
+		if err == nil && result.ExitCode != 0 {
+			err = fmt.Errorf("resync: exit code %d: %s", result.ExitCode, result.Stderr)
+		}
+		return err
+	})
+}
+
+// changeRows uses no key twice, so that the stream cannot violate the narrower one.
+func (r *copyRound) changeRows(ctx context.Context) {
+	for range r.random.IntN(4) {
+		condition := fmt.Sprintf(" WHERE token %% 101 = %d", r.random.IntN(101))
+		r.executeSQL(ctx, r.top.Publisher, chooseItem(r.random,
+			"UPDATE $name SET amount = amount + 1"+condition, "UPDATE $name SET id = nextval('unused_id')"+condition, "DELETE FROM $name"+condition,
+			"INSERT INTO $name SELECT g % 3, nextval('unused_id'), nextval('unused_id') FROM generate_series(1, 9) g"))
+	}
+}
+
+// compareSubscriber follows the remedies for a duplicate key, and for a copy that committed before the configuration changed.
+func (r *copyRound) compareSubscriber(ctx context.Context) error {
+	lsn, err := r.top.MarkPosition(ctx)
+	if err = errors.Join(err, r.subscriber.Applier.Start()); err != nil {
+		return err
+	}
+	isRepaired := map[failure.Code]bool{}
+	var repairErr error
+	err = topology.WaitUntil(ctx, func(ctx context.Context) error {
+		status, err := r.top.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		actual := status.GetSubscription("copy")
+		switch code := actual.Failure.Code; {
+		case actual.State == "streaming" && actual.AppliedLSN >= lsn, repairErr != nil:
+			return nil
+		case isRepaired[code]:
+		case code == failure.CodeSubscriberSchema:
+			r.log = append(r.log, "copy> "+actual.Failure.RepairSQL)
+			repairErr = r.subscriber.Exec(ctx, actual.Failure.RepairSQL)
+		case code == failure.CodeSlotDefinition:
+			r.statistics.ResyncCount.Add(1)
+			repairErr = r.requestResync(ctx)
+		}
+		isRepaired[actual.Failure.Code] = true
+		return errors.Join(r.subscriber.Applier.Start(), fmt.Errorf("expected state streaming and applied_lsn >= %s, actual %+v", lsn, actual))
+	})
+	if err = errors.Join(err, repairErr); err != nil {
+		return err
+	}
+	return r.top.CompareSlices(ctx)
+}

@@ -1,0 +1,18 @@
+package compat_test
+
+import (
+	"testing"
+
+	"pgfanout/testbed/compat"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+func TestRandomCopies(t *testing.T) {
+	pgserver.SkipIfShort(t)
+	statistics, err := compat.Run(t.Context(), compat.Options{Seed: 1, RoundCount: 1, CasesPerRound: 3, HasCopies: true, Output: t.Output()})
+	topology.RequireNoError(t, err)
+	if statistics.CopyCount.Load() <= statistics.CaseCount.Load() {
+		t.Fatalf("expected copies besides the first of each case: %s", statistics)
+	}
+}
