@@ -49,7 +49,8 @@ type applier struct {
 	config       *config.Config
 	subscription *config.Subscription
 	logger       *slog.Logger
-	progress     *progress
+	progress     *statusTracker
+	relay        *relayClient
 
 	epoch              store.Epoch
 	memory             order.Memory
@@ -71,12 +72,14 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 		return err
 	}
 	a := &applier{
-		config: cfg, subscription: subscription, logger: logger, progress: newProgress(name),
+		config: cfg, subscription: subscription, logger: logger, progress: newStatusTracker(name),
 		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
 	}
 	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
 	a.subscriberTimeline = subscriberTimeline{config: cfg, subscription: subscription}
+	a.relay = &relayClient{status: a.progress}
 	a.files.progress = a.progress
+	a.files.relay = a.relay
 	if err := registerMetrics(registry, a.progress); err != nil {
 		return err
 	}
@@ -85,7 +88,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go a.progress.sendReports(ctx)
+	go a.relay.sendReports(ctx)
 	return a.runSessions(ctx)
 }
 
@@ -172,7 +175,7 @@ func (a *applier) connectRelay() error {
 	relay := &a.config.Relays[a.relayIndex%len(a.config.Relays)]
 	client, err := protocol.NewClient(a.config, relay, credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name})
 	if err == nil {
-		a.progress.setClient(client)
+		a.relay.setClient(client)
 	}
 	return err
 }

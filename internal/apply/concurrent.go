@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 )
@@ -37,28 +38,24 @@ func (b *indexBuilder) runStatements() error {
 }
 
 func (b *indexBuilder) runNextStatement(ctx context.Context, conn *pgx.Conn) error {
-	var id int64
-	var indexName, statement string
-	err := conn.QueryRow(ctx, "SELECT id, index_name, statement FROM pgfanout.pending_statements WHERE subscription_id = $1 ORDER BY id LIMIT 1",
-		b.connector.store.ID).Scan(&id, &indexName, &statement)
+	pending, err := b.connector.store.ID.ReadPendingStatement(ctx, conn)
 	if err != nil {
 		return err
 	}
 	// An interrupted attempt leaves an invalid index.
 	var isInvalid bool
-	err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass($1) AND NOT indisvalid)", indexName).Scan(&isInvalid)
+	err = conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass($1) AND NOT indisvalid)", pending.IndexName).Scan(&isInvalid)
 	if isInvalid {
-		_, err = conn.Exec(ctx, "DROP INDEX CONCURRENTLY "+indexName)
+		_, err = conn.Exec(ctx, "DROP INDEX CONCURRENTLY "+pending.IndexName)
 	}
 	if err == nil {
-		_, err = conn.Exec(ctx, statement)
+		_, err = conn.Exec(ctx, pending.SQL)
 	}
 	if err != nil && !isRejection(err) {
 		return err
 	}
 	if err != nil {
-		b.logger.Warn("omitted a schema change", "statement", toUTF8(b.connector.encoding, statement), "cause", toUTF8(b.connector.encoding, describeCause(err)))
+		b.logger.Warn("omitted a schema change", "statement", toUTF8(b.connector.encoding, pending.SQL), "cause", toUTF8(b.connector.encoding, describeCause(err)))
 	}
-	_, err = conn.Exec(ctx, "DELETE FROM pgfanout.pending_statements WHERE id = $1", id)
-	return err
+	return store.DeletePendingStatement(ctx, conn, pending)
 }

@@ -2,22 +2,38 @@ package apply
 
 import (
 	"context"
-	"fmt"
+	"log/slog"
 	"slices"
 
 	"pgfanout/internal/apply/copier"
-	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
 )
 
-// copySwitch is what the entryWriter of a Copy entry needs.
-type copySwitch struct {
+// entryTables is the subscriber's tables as the current entry sees them.
+type entryTables interface {
+	getTable(schema.TableID) (*target.Table, error)
+	getColumnNumbersSQL(*target.Table) string
+	reconcileTables() error
+	finishParents() error
+}
+
+// copyWriter applies the messages that only a Copy entry has.
+type copyWriter struct {
+	*controlConnection
+	*partWriter
 	copyAttempt
+	entry      entryTables
+	tables     *tableCache
+	sequencer  *order.Sequencer
+	logger     *slog.Logger
+	info       *protocol.StreamInfo
 	openWriter func() (*target.Writer, error)
 
 	preparesToResend []pg.LSN
@@ -28,31 +44,14 @@ type copySwitch struct {
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
 }
 
-var errStreamHeld = fmt.Errorf("an entry requires a copy, so %w", errRestart)
-
-// recordPendingCopy records that the current entry requires a copy. If the stream must be held, it stores
-// that with the position before the entry, and returns errStreamHeld.
-func (w *entryWriter) recordPendingCopy(required entry.CopyRequired) error {
-	w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
-	w.sequencer.AddPendingCopy(entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN})
-	if required.Mode != entry.CopyModeHold {
-		return nil
-	}
-	if err := w.sequencer.StoreState(); err != nil {
-		return err
-	}
-	return errStreamHeld
-}
-
-// applyCopyMessage applies a message that only a Copy entry can have.
-func (w *entryWriter) applyCopyMessage(message entry.Message) error {
+func (w *copyWriter) applyMessage(message entry.Message) error {
 	switch kind := message.GetKind(); {
 	case w.header.Kind != entry.Copy:
-	case w.copy.phase != copySwitching:
+	case w.phase != copySwitching:
 		return newSequenceError("a copy of tables that are not staged")
 	case kind == entry.MessageCopyStart:
 		return w.startCopy(message)
-	case w.copy.claimedTables == nil:
+	case w.claimedTables == nil:
 	case kind == entry.MessageCopyChanges:
 		return w.startCopyChanges()
 	case kind == entry.MessageKeyChange:
@@ -65,21 +64,21 @@ func (w *entryWriter) applyCopyMessage(message entry.Message) error {
 
 // startCopy leaves prepared only the transactions whose rows the copy does not change, and adds those that
 // need no copied row. A reader of the copied rows then finds their GIDs.
-func (w *entryWriter) startCopy(message entry.Message) error {
+func (w *copyWriter) startCopy(message entry.Message) error {
 	start, err := entry.ParseCopyStart(message)
 	if err != nil {
 		return err
 	}
 	// An entry just before this one can have required another copy, which this one must not settle.
-	if settings := w.sequencer.GetSettings(); !hasSamePendingCopies(&settings, &w.copy.settings) {
+	if settings := w.sequencer.GetSettings(); !hasSamePendingCopies(&settings, &w.settings) {
 		return errRestart
 	}
-	if err = w.runWithTimeout(func(ctx context.Context) error { return w.copy.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
+	if err = w.runWithTimeout(func(ctx context.Context) error { return w.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err
 	}
-	w.copy.claimedTables = map[schema.TableName]*target.Table{}
+	w.claimedTables = map[schema.TableName]*target.Table{}
 	var ids []schema.TableID
-	for _, source := range w.copy.staged.ListSources() {
+	for _, source := range w.staged.ListSources() {
 		w.tables.putSource(source)
 		ids = append(ids, source.ID)
 	}
@@ -87,30 +86,29 @@ func (w *entryWriter) startCopy(message entry.Message) error {
 		return err
 	}
 	w.logger.Info("copying tables", "table_count", len(ids), "lsn", w.header.EndLSN)
-	w.copy.preparesToResend, err = w.sequencer.RollBackPreparesForCopy(start.Prepares)
+	w.preparesToResend, err = w.sequencer.RollBackPreparesForCopy(start.Prepares)
 	if err != nil {
 		return err
 	}
 	preparedCount, err := w.prepareEarly(start.Prepares)
-	w.copy.shouldSwap = w.copy.staged.ShouldSwap && preparedCount == 0
+	w.shouldSwap = w.staged.ShouldSwap && preparedCount == 0
 	return err
 }
 
 // prepareEarly prepares transactions ahead of the position, on another connection. The next session adopts
 // them. One that fails here is tried again then.
-func (w *entryWriter) prepareEarly(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
+func (w *copyWriter) prepareEarly(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
 	var writer *target.Writer
 	for _, prepare := range prepares {
-		if _, needsResend := slices.BinarySearch(w.copy.preparesToResend, prepare.LSN); !needsResend || len(prepare.Messages) == 0 || w.sequencer.WasCopyBlocked() {
+		if _, needsResend := slices.BinarySearch(w.preparesToResend, prepare.LSN); !needsResend || len(prepare.Messages) == 0 || w.sequencer.WasCopyBlocked() {
 			continue
 		}
 		if writer == nil {
-			if writer, err = w.copy.openWriter(); err != nil {
+			if writer, err = w.openWriter(); err != nil {
 				return 0, err
 			}
 		}
-		early := &entryWriter{controlConnection: w.controlConnection, header: &entry.Header{}, writer: writer, queued: map[int]plan.Statement{}}
-		if err = early.prepareInserts(prepare.Messages, w.copy.staged); isRejection(err) {
+		if err = newPartWriter(&entry.Header{}, w.activity).prepareInserts(writer, w.store.ID, prepare.Messages, w.staged); isRejection(err) {
 			break
 		} else if err != nil {
 			return 0, err
@@ -120,18 +118,15 @@ func (w *entryWriter) prepareEarly(prepares []entry.UnresolvedPrepare) (prepared
 	return preparedCount, nil
 }
 
-func (w *entryWriter) prepareInserts(messages []byte, staged *copier.Result) error {
-	w.writer.Conn.Begin()
-	w.openPart()
+func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages []byte, staged *copier.Result) error {
 	return entry.ForEachMessage(messages, func(message entry.Message) error {
 		switch message.GetKind() {
 		case entry.MessageBegin:
-			return entry.ParseBegin(message, w.header)
+			err := entry.ParseBegin(message, w.header)
+			w.beginWrites(writer)
+			return err
 		case entry.MessageEnd:
-			return w.finishWrites(func(conn *pipeline.Conn) {
-				(&prepareTransaction{header: *w.header}).queueStart(conn, w.store.ID, 0)
-				conn.QueueUnnamed()
-			})
+			return w.prepareWrites(id)
 		default:
 			row, err := entry.ParseRow(message)
 			if err != nil {
@@ -146,33 +141,26 @@ func (w *entryWriter) prepareInserts(messages []byte, staged *copier.Result) err
 	})
 }
 
-// queueTableSQL queues a statement whose error names the table.
-func (w *entryWriter) queueTableSQL(table *target.Table, sql string) {
-	w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
-	w.writer.Conn.ParseUnnamed(sql)
-	w.writer.Conn.QueueUnnamed()
-}
-
 // startCopyChanges decides where the changes go that the staged rows lack. They go to the staging tables, so that a merge
 // never undoes a change that the stream has applied. A copy without a position has no such change, and installs the
 // rows first unless it swaps, which spares the staging tables an index.
-func (w *entryWriter) startCopyChanges() error {
-	if !w.copy.shouldSwap {
-		if err := w.reconcileTables(); err != nil {
+func (w *copyWriter) startCopyChanges() error {
+	if !w.shouldSwap {
+		if err := w.entry.reconcileTables(); err != nil {
 			return err
 		}
-		if w.copy.settings.Generation == 0 {
+		if w.settings.Generation == 0 {
 			return w.installTables()
 		}
 	}
-	w.copy.stagingIDs = map[schema.TableID]schema.TableID{}
+	w.stagingIDs = map[schema.TableID]schema.TableID{}
 	return nil
 }
 
 // finishCopyChanges installs the staged rows, unless startCopyChanges has.
-func (w *entryWriter) finishCopyChanges() error {
-	w.copy.stagingIDs = nil
-	if w.copy.isInstalled {
+func (w *copyWriter) finishCopyChanges() error {
+	w.stagingIDs = nil
+	if w.isInstalled {
 		return nil
 	}
 	return w.installTables()
@@ -182,15 +170,15 @@ func (w *entryWriter) finishCopyChanges() error {
 const maxQueuedKeyChangeCount = 500
 
 // applyKeyChange follows the last change of the staging tables.
-func (w *entryWriter) applyKeyChange(message entry.Message) error {
+func (w *copyWriter) applyKeyChange(message entry.Message) error {
 	change, err := entry.ParseKeyChange(message)
 	if err != nil {
 		return err
 	}
-	w.copy.stagingIDs = nil
-	table := w.copy.claimedTables[change.Table]
+	w.stagingIDs = nil
+	table := w.claimedTables[change.Table]
 	if table == nil {
-		sources := w.copy.staged.ListSources()
+		sources := w.staged.ListSources()
 		index := slices.IndexFunc(sources, func(source *schema.Table) bool { return source.Name == change.Table })
 		if index < 0 {
 			return newSequenceError("a key change of a table that is not copied")
@@ -199,7 +187,7 @@ func (w *entryWriter) applyKeyChange(message entry.Message) error {
 			return err
 		}
 	}
-	if sql := w.copy.staged.GetKeyChangeSQL(change, table); sql != "" {
+	if sql := w.staged.GetKeyChangeSQL(change, table); sql != "" {
 		w.queueTableSQL(table, sql)
 	}
 	if len(w.queued) < maxQueuedKeyChangeCount {
@@ -211,49 +199,49 @@ func (w *entryWriter) applyKeyChange(message entry.Message) error {
 
 // claimTable returns the subscriber's table for an element of copier.Result.ListSources. The first call queues the
 // statement that fails unless the copy may replace its rows.
-func (w *entryWriter) claimTable(index int, source *schema.Table) (*target.Table, error) {
-	if table := w.copy.claimedTables[source.Name]; table != nil {
+func (w *copyWriter) claimTable(index int, source *schema.Table) (*target.Table, error) {
+	if table := w.claimedTables[source.Name]; table != nil {
 		return table, nil
 	}
-	table, err := w.getTable(source.ID)
+	table, err := w.entry.getTable(source.ID)
 	if err != nil {
 		return nil, err
 	}
 	var claimSQL string
 	err = w.runWithTimeout(func(ctx context.Context) (err error) {
-		claimSQL, err = w.copy.staged.GetClaimSQL(ctx, w.store.Conn, index, table)
+		claimSQL, err = w.staged.GetClaimSQL(ctx, w.store.Conn, index, table)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	w.queueTableSQL(table, claimSQL)
-	w.queueTableSQL(table, w.getColumnNumbersSQL(table))
-	w.copy.claimedTables[source.Name] = table
+	w.queueTableSQL(table, w.entry.getColumnNumbersSQL(table))
+	w.claimedTables[source.Name] = table
 	return table, nil
 }
 
 // redirectTable returns the descriptor under which the changes of a published one are written.
-func (w *entryWriter) redirectTable(id schema.TableID) schema.TableID {
-	if w.copy.stagingIDs == nil || w.tables.getSource(id) == nil {
+func (w *copyWriter) redirectTable(id schema.TableID) schema.TableID {
+	if w.stagingIDs == nil || w.tables.getSource(id) == nil {
 		return id
 	}
-	if _, isKnown := w.copy.stagingIDs[id]; !isKnown {
-		descriptor := w.copy.staged.GetStagingDescriptor(w.tables.getSource(id))
+	if _, isKnown := w.stagingIDs[id]; !isKnown {
+		descriptor := w.staged.GetStagingDescriptor(w.tables.getSource(id))
 		w.tables.putSource(descriptor)
-		w.copy.stagingIDs[id] = descriptor.ID
+		w.stagingIDs[id] = descriptor.ID
 	}
-	return w.copy.stagingIDs[id]
+	return w.stagingIDs[id]
 }
 
 // installTables makes the subscriber's tables equal to the staging tables.
-func (w *entryWriter) installTables() error {
-	staged := w.copy.staged
-	w.copy.isInstalled = true
+func (w *copyWriter) installTables() error {
+	staged := w.staged
+	w.isInstalled = true
 	if err := w.sendPart(); err != nil {
 		return err
 	}
-	if w.copy.shouldSwap {
+	if w.shouldSwap {
 		w.writer.Conn.Queue("COMMIT AND CHAIN")
 	}
 	var tables []*target.Table
@@ -264,8 +252,8 @@ func (w *entryWriter) installTables() error {
 		}
 		tables = append(tables, table)
 	}
-	if w.copy.shouldSwap {
-		w.writer.Conn.Queue(staged.GetSwapSQL(w.copy.swapTimeoutCount < maxSwapTimeoutCount))
+	if w.shouldSwap {
+		w.writer.Conn.Queue(staged.GetSwapSQL(w.swapTimeoutCount < maxSwapTimeoutCount))
 	}
 	for index, table := range tables {
 		w.queueTableSQL(table, staged.GetInstallSQL(index, table))
@@ -281,16 +269,14 @@ func (w *entryWriter) installTables() error {
 }
 
 // finishCopy sets the state that commits with the copied rows.
-func (w *entryWriter) finishCopy() error {
-	if w.copy.phase != copySwitching {
+func (w *copyWriter) finishCopy() error {
+	if w.phase != copySwitching {
 		return newSequenceError("a copy of tables that are not staged")
 	}
-	if err := w.finishParents(); err != nil {
+	if err := w.entry.finishParents(); err != nil {
 		return err
 	}
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
-	w.sequencer.SetSettings(store.Settings{
-		Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase, PreparesToResend: w.copy.preparesToResend,
-	})
+	w.sequencer.SetSettings(store.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase})
 	return nil
 }

@@ -35,27 +35,26 @@ func (d *directApplier) WriteChanges(next order.Entry) error {
 		if err := w.finishSchemaChanges(); err != nil || next.Header.Kind != entry.Copy {
 			return err
 		}
-		return w.finishCopy()
+		return w.copy.finishCopy()
 	})
 }
 
 func (d *directApplier) CommitChanges(batch *order.Batch) error {
-	return d.finishEntry(func(conn *pipeline.Conn) {
-		d.current.store.ID.QueueRecord(conn, batch.Sequence, &batch.Record, 0)
-		conn.Queue("COMMIT")
+	return d.finishEntry(func(w *entryWriter) error {
+		return w.finishWrites(func(conn *pipeline.Conn) {
+			w.store.ID.QueueRecord(conn, batch.Sequence, &batch.Record, 0)
+			conn.Queue("COMMIT")
+		})
 	})
 }
 
 func (d *directApplier) PrepareChanges() error {
-	return d.finishEntry(func(conn *pipeline.Conn) {
-		(&prepareTransaction{header: *d.current.header}).queueStart(conn, d.current.store.ID, 0)
-		conn.QueueUnnamed()
-	})
+	return d.finishEntry(func(w *entryWriter) error { return w.prepareWrites(w.store.ID) })
 }
 
-func (d *directApplier) finishEntry(queueEnd func(*pipeline.Conn)) error {
+func (d *directApplier) finishEntry(step func(*entryWriter) error) error {
 	defer func() { d.current = nil }()
-	return d.runStep(func(w *entryWriter) error { return w.finishWrites(queueEnd) })
+	return d.runStep(step)
 }
 
 // runStep runs a part of the current entry, and returns the error with which the session ends.
@@ -125,12 +124,10 @@ func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
 	if err != nil {
 		return err
 	}
-	w.writer = writer
-	w.writer.Conn.Begin()
+	w.beginWrites(writer)
 	if isInDoubt {
 		w.writer.Conn.Queue(store.MarkInDoubtSQL)
 	}
-	w.openPart()
 	for _, staged := range d.staged.changes {
 		if staged.truncation != nil {
 			d.hasDDL = true

@@ -1,49 +1,30 @@
 package apply
 
 import (
+	"fmt"
 	"log/slog"
 
 	"pgfanout/internal/apply/order"
-	"pgfanout/internal/apply/plan"
-	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
-const (
-	// maxCommitIndex is a commit index after all others.
-	maxCommitIndex = ^schedule.CommitIndex(0)
-	// maxPartSize is the size of the parts in which a directly applied entry is sent.
-	maxPartSize = 2 << 20
-)
-
-// entryWriter applies one entry of any size while no batch runs. It sends the entry in parts, and
-// plans one part while the server executes the previous one.
+// entryWriter applies one entry of any size while no batch runs. It resolves the tables of its
+// messages, and passes rows to a partWriter, DDL to a schemaEditor and copies to a copyWriter.
 type entryWriter struct {
 	*controlConnection
+	*partWriter
 	tables    *tableCache
 	sequencer *order.Sequencer
 	logger    *slog.Logger
-	progress  *progress
+	relay     *relayClient
 	info      *protocol.StreamInfo
-	header    *entry.Header
 
-	writer     *target.Writer // nil if the entry's changes are not to be written
-	isRowByRow bool
-	copy       copySwitch
-	locked     map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
-	schema     schemaState
-
-	leadingInserts plan.Statement // of the current part; they precede the operations of part
-	partPlanner    plan.Planner
-	part           *plan.Batch
-	partSequence   int64
-	partSize       int
-	isPartSent     bool
-	// queued and sent describe the statements of the last two parts, by their index in the sequence.
-	queued, sent map[int]plan.Statement
+	copy   *copyWriter
+	locked map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
+	schema schemaState
 }
 
 func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error {
@@ -70,7 +51,7 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 	case kind == entry.MessageTruncate:
 		return w.applyTruncate(message)
 	default:
-		return w.applyCopyMessage(message)
+		return w.copy.applyMessage(message)
 	}
 }
 
@@ -111,4 +92,24 @@ func (w *entryWriter) applyTruncate(message entry.Message) error {
 		w.writer.WriteTruncation(truncation)
 	}
 	return err
+}
+
+var errStreamHeld = fmt.Errorf("an entry requires a copy, so %w", errRestart)
+
+// recordPendingCopy records that the current entry requires a copy. If the stream must be held, it stores
+// that with the position before the entry, and returns errStreamHeld.
+func (w *entryWriter) recordPendingCopy(required entry.CopyRequired) error {
+	w.logger.Info("a table must be copied", "table", toUTF8(w.info.Encoding, required.Table.String()), "reason", toUTF8(w.info.Encoding, required.Reason))
+	w.sequencer.AddPendingCopy(entry.PendingCopy{Table: required.Table, Mode: required.Mode, LSN: w.header.LSN})
+	if required.Mode != entry.CopyModeHold {
+		return nil
+	}
+	if err := w.sequencer.StoreState(); err != nil {
+		return err
+	}
+	return errStreamHeld
+}
+
+func (w *entryWriter) redirectTable(id schema.TableID) schema.TableID {
+	return w.copy.redirectTable(id)
 }

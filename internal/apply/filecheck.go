@@ -20,7 +20,8 @@ const (
 // fileChecker reports the tables of the slice that were dropped, replaced or truncated on the subscriber. The
 // stream continues, because the same command may be about to arrive from the publisher. It outlasts sessions.
 type fileChecker struct {
-	progress      *progress
+	progress      *statusTracker
+	relay         *relayClient
 	nextCheckTime time.Time
 }
 
@@ -51,7 +52,7 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable) (*failure.Error, error) {
 	relayCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	slice, relayErr := c.progress.getClient().GetOrigins(relayCtx, c.progress.subscription)
+	slice, relayErr := c.relay.getClient().GetOrigins(relayCtx, c.progress.subscription)
 	for _, table := range tables {
 		if relayErr != nil || containsTable(slice, table.Name.Quote()) {
 			return failure.New(failure.CodeCopyRequired, "%s on the subscriber, which therefore lacks rows that were replicated", table.Cause).WithTable(table.Name), nil
@@ -78,7 +79,7 @@ func (e *schemaEditor) acceptVacatedNames() error {
 }
 
 // setMissingRows records the result of a fileChecker, which is nil if all tables are complete.
-func (p *progress) setMissingRows(cause *failure.Error) {
+func (p *statusTracker) setMissingRows(cause *failure.Error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.missingRows = nil

@@ -8,7 +8,7 @@ import (
 
 // observeBuffer looks for a heartbeat at the applied position, which a relay repeats while the publisher
 // writes nothing. It shows that the subscriber is current without a write to it.
-func (p *progress) observeBuffer(buffer []byte) {
+func (p *statusTracker) observeBuffer(buffer []byte) {
 	var header entry.Header
 	message, _, err := entry.CutMessage(buffer)
 	if err != nil || message.GetKind() != entry.MessageBegin || entry.ParseBegin(message, &header) != nil || header.Kind != entry.Heartbeat {
@@ -26,8 +26,8 @@ func (p *progress) observeBuffer(buffer []byte) {
 }
 
 // isIdle reports whether the applier has had nothing to apply or to confirm within maxAge.
-func (p *progress) isIdle(maxAge time.Duration) bool {
+func (p *statusTracker) isIdle(maxAge time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Since(p.idleAt) < maxAge && !p.needsCopy()
+	return time.Since(p.idleAt) < maxAge && !p.applied.NeedsCopy()
 }

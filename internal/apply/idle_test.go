@@ -11,7 +11,7 @@ import (
 
 func TestOnlyHeartbeatAtPositionRenewsAppliedTime(t *testing.T) {
 	for lsn, expected := range map[pg.LSN]bool{100: true, 200: false} {
-		p := newProgress("copy")
+		p := newStatusTracker("copy")
 		p.startSession(&store.State{Settings: store.Settings{Generation: 1}, Position: pg.Position{LSN: 100}}, nil)
 		p.observeBuffer(entry.AppendEnd(entry.AppendBegin(nil, &entry.Header{Kind: entry.Heartbeat, LSN: lsn, EndLSN: lsn, Time: 5})))
 		hasTime := !p.getReport().AppliedTime.IsZero()

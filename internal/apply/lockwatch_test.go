@@ -3,6 +3,7 @@ package apply_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"pgfanout/testbed/pgserver"
@@ -106,4 +107,29 @@ func TestLocalPreparedTransactionsLimitPreparesAhead(t *testing.T) {
 	commitBacklog(t, top, statements...)
 	top.RequireConverged(t)
 	requireNoReplay(t, top.Subscribers[0])
+}
+
+// The trigger makes any two transactions conflict on the subscriber.
+func TestContendedBacklogIsApplied(t *testing.T) {
+	const schema = "CREATE TABLE payment (id int PRIMARY KEY);"
+	top, subscriber := start(t, schema, schema+`CREATE TABLE total AS SELECT 0 AS count;
+		CREATE FUNCTION count_payment() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE public.total SET count = count + 1; RETURN NULL; END';
+		CREATE TRIGGER count_payment AFTER INSERT ON payment FOR EACH ROW EXECUTE FUNCTION count_payment();
+		ALTER TABLE payment ENABLE ALWAYS TRIGGER count_payment`)
+	const paymentCount, pendingCount = 100, 3
+	var statements []string
+	for id := range paymentCount + pendingCount {
+		if id < paymentCount {
+			statements = append(statements, getPaymentSQL(id), fmt.Sprintf("INSERT INTO payment VALUES (%d)", -1-id))
+		}
+		if id >= pendingCount {
+			statements = append(statements, fmt.Sprintf("COMMIT PREPARED '%d'", id-pendingCount))
+		}
+	}
+	commitBacklog(t, top, statements...)
+	top.RequireConverged(t)
+	requireText(t, subscriber.Database, "TABLE total", fmt.Sprint(2*paymentCount))
+	if count := strings.Count(subscriber.Applier.ReadLog(), "rolling back"); count > paymentCount/10 {
+		t.Errorf("rollbacks: expected only those of the first conflicts, actual %d", count)
+	}
 }

@@ -99,7 +99,7 @@ func (m *Maintenance) ListPending(ctx context.Context) ([]PendingTransaction, er
 			gids[lsn] = transaction.GID
 		}
 	}
-	tracked := includeAdopted(m.State, &adopted)
+	tracked := includeAdopted(m.State, adopted)
 	var pending []PendingTransaction
 	for lsn, gid := range gids {
 		transaction := protocol.PreparedTransaction{LSN: lsn, GID: toUTF8(m.State.Encoding, gid), Verdict: protocol.VerdictUnknown}

@@ -9,7 +9,7 @@ import (
 )
 
 // registerMetrics registers metrics that are computed from the progress at each scrape.
-func registerMetrics(registry prometheus.Registerer, p *progress) error {
+func registerMetrics(registry prometheus.Registerer, p *statusTracker) error {
 	labels := prometheus.Labels{"subscription": p.subscription}
 	return registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		report := p.getReport()

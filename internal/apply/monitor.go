@@ -55,7 +55,7 @@ func (m *monitor) runChecks() error {
 
 type monitor struct {
 	*connector
-	progress *progress
+	progress *statusTracker
 	files    *fileChecker
 	tables   *tableCache
 	cleanups <-chan order.Cleanup

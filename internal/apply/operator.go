@@ -97,7 +97,7 @@ func ReadProgress(ctx context.Context, subscription *config.Subscription) (*Prog
 		if err != nil && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) { // see store.Inspect
 			return err
 		}
-		state = includeAdopted(state, &adopted)
+		state = includeAdopted(state, adopted)
 		*progress = Progress{Generation: state.Generation, AppliedLSN: state.Position.LSN, Prepared: listPrepared(state, math.MaxInt)}
 		progress.NeedsCopy = len(state.CopyTables)+len(state.ListUnprepared()) > 0
 		return nil

@@ -8,12 +8,48 @@ import (
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
 )
 
+const (
+	// maxCommitIndex is a commit index after all others.
+	maxCommitIndex = ^schedule.CommitIndex(0)
+	// maxPartSize is the size of the parts in which a directly applied entry is sent.
+	maxPartSize = 2 << 20
+)
+
+// partWriter writes one transaction of any size. It sends it in parts, and plans one part while the server
+// executes the previous one.
+type partWriter struct {
+	header          *entry.Header
+	sessionActivity *activity
+	writer          *target.Writer // nil until beginWrites
+	isRowByRow      bool
+
+	leadingInserts plan.Statement // of the current part; they precede the operations of part
+	partPlanner    plan.Planner
+	part           *plan.Batch
+	partSequence   int64
+	partSize       int
+	isPartSent     bool
+	// queued and sent describe the statements of the last two parts, by their index in the sequence.
+	queued, sent map[int]plan.Statement
+}
+
+func newPartWriter(header *entry.Header, sessionActivity *activity) *partWriter {
+	return &partWriter{header: header, sessionActivity: sessionActivity, queued: map[int]plan.Statement{}}
+}
+
+func (w *partWriter) beginWrites(writer *target.Writer) {
+	w.writer = writer
+	w.writer.Conn.Begin()
+	w.openPart()
+}
+
 // addOperation adds a change to the part. INSERTs into one table at its start need no planning.
-func (w *entryWriter) addOperation(table *target.Table, operation target.Operation) error {
+func (w *partWriter) addOperation(table *target.Table, operation target.Operation) error {
 	inserts := &w.leadingInserts
 	if operation.Kind != target.Insert || w.isRowByRow || table.IsSequential || w.part.GetOperationCount() > 0 ||
 		len(inserts.Operations) > 0 && inserts.Table != table {
@@ -24,11 +60,11 @@ func (w *entryWriter) addOperation(table *target.Table, operation target.Operati
 	return nil
 }
 
-func (w *entryWriter) getPartRowCount() int {
+func (w *partWriter) getPartRowCount() int {
 	return len(w.leadingInserts.Operations) + w.part.GetOperationCount()
 }
 
-func (w *entryWriter) openPart() {
+func (w *partWriter) openPart() {
 	w.partPlanner.UniqueOrder = plan.UniqueOrderByStream // one connection gains nothing from assumptions
 	w.partPlanner.IsPrepared = w.header.Kind == entry.Prepare
 	w.partPlanner.Forget(maxCommitIndex)
@@ -44,7 +80,7 @@ func (w *entryWriter) openPart() {
 }
 
 // queuePart queues the planned rows.
-func (w *entryWriter) queuePart() error {
+func (w *partWriter) queuePart() error {
 	w.partPlanner.SplitTransaction(w.part)
 	statements := w.part.GetStatements([]schedule.CommitIndex{maxCommitIndex})
 	if len(w.leadingInserts.Operations) > 0 {
@@ -63,7 +99,7 @@ func (w *entryWriter) queuePart() error {
 	return nil
 }
 
-func (w *entryWriter) sendPart() error {
+func (w *partWriter) sendPart() error {
 	if w.getPartRowCount() == 0 {
 		return nil
 	}
@@ -75,16 +111,16 @@ func (w *entryWriter) sendPart() error {
 }
 
 // sendAndAwait calls send, then waits for the result of what the previous call sent.
-func (w *entryWriter) sendAndAwait(send func()) error {
-	w.activity.awaitCount.Add(1)
-	defer w.activity.awaitCount.Add(-1)
+func (w *partWriter) sendAndAwait(send func()) error {
+	w.sessionActivity.awaitCount.Add(1)
+	defer w.sessionActivity.awaitCount.Add(-1)
 	send()
 	if w.isPartSent {
 		if err := w.writer.Conn.Await(); err != nil {
 			return err
 		}
 	}
-	w.activity.responseCount.Add(1)
+	w.sessionActivity.responseCount.Add(1)
 	w.isPartSent = true
 	w.sent = w.queued
 	w.queued = map[int]plan.Statement{}
@@ -92,7 +128,7 @@ func (w *entryWriter) sendAndAwait(send func()) error {
 }
 
 // finishWrites sends the end of the transaction, which queueEnd queues, and waits for it.
-func (w *entryWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
+func (w *partWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 	w.partPlanner.FinishTransaction(w.part)
 	if err := w.queuePart(); err != nil {
 		return err
@@ -105,12 +141,27 @@ func (w *entryWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 	return w.sendAndAwait(func() {})
 }
 
+// prepareWrites ends the transaction of a Prepare entry.
+func (w *partWriter) prepareWrites(id store.ID) error {
+	return w.finishWrites(func(conn *pipeline.Conn) {
+		(&prepareTransaction{header: *w.header}).queueStart(conn, id, 0)
+		conn.QueueUnnamed()
+	})
+}
+
+// queueTableSQL queues a statement whose error names the table.
+func (w *partWriter) queueTableSQL(table *target.Table, sql string) {
+	w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
+	w.writer.Conn.ParseUnnamed(sql)
+	w.writer.Conn.QueueUnnamed()
+}
+
 var operationNames = map[target.OperationKind]string{
 	target.Insert: "INSERT", target.Update: "UPDATE", target.Delete: "DELETE", target.VerifyUnique: "uniqueness check",
 }
 
 // findStatement returns the statement that caused err.
-func (w *entryWriter) findStatement(err error) (statement plan.Statement, isKnown bool) {
+func (w *partWriter) findStatement(err error) (statement plan.Statement, isKnown bool) {
 	statementError, isServerError := errors.AsType[*pipeline.StatementError](err)
 	if !isServerError {
 		return statement, false
@@ -122,7 +173,7 @@ func (w *entryWriter) findStatement(err error) (statement plan.Statement, isKnow
 }
 
 // describeStatement names the change that caused err, if it is known.
-func (w *entryWriter) describeStatement(err error) string {
+func (w *partWriter) describeStatement(err error) string {
 	statement, isKnown := w.findStatement(err)
 	switch {
 	case !isKnown:

@@ -81,7 +81,7 @@ func newStreamRequest(subscription *config.Subscription, state *store.State, pre
 	request := protocol.StreamRequest{
 		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, SessionID: sessionID,
 		PreparesToResend: prepares.ResentLSNs, PreparedLSNs: prepares.AwaitedLSNs, SkippedLSNs: prepares.SkippedLSNs, ContendedLSNs: prepares.ContendedLSNs,
-		IsCoalescing: subscription.IsCoalescing(),
+		MarksAllResolved: prepares.MarksAllResolved,
 	}
 	for _, pending := range state.CopyTables {
 		request.CopyTables = append(request.CopyTables, protocol.PendingCopy{TableName: protocol.NewTableName(pending.Table), Mode: pending.Mode, LSN: pending.LSN})

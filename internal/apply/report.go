@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"context"
 	"time"
 
 	"pgfanout/internal/apply/store"
@@ -11,15 +10,12 @@ import (
 )
 
 const (
-	// reportInterval applies while no check succeeds, since each check triggers a report.
-	reportInterval      = confirmInterval + 50*time.Millisecond
 	maxCopyWaitDuration = 2 * time.Second
-	reportTimeout       = 2 * time.Second
 	// maxReportedPreparedCount bounds protocol.Report.OldestPrepared.
 	maxReportedPreparedCount = 100
 )
 
-func (p *progress) takeLossReport() error {
+func (p *statusTracker) takeLossReport() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	err := p.lossReport
@@ -27,10 +23,10 @@ func (p *progress) takeLossReport() error {
 	return err
 }
 
-func (p *progress) getReport() protocol.Report {
+func (p *statusTracker) getReport() protocol.Report {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	visible := includeAdopted(p.applied, &p.adopted)
+	visible := includeAdopted(p.applied, p.adopted)
 	report := protocol.Report{
 		Subscription: p.subscription, Generation: p.info.Generation, State: protocol.StateStreaming,
 		AppliedLSN: p.applied.Position.LSN, ConfirmedLSN: p.confirmed.lsn, RestartLSN: p.confirmed.restartLSN,
@@ -41,7 +37,7 @@ func (p *progress) getReport() protocol.Report {
 	if p.total.Time != 0 {
 		report.AppliedTime = p.total.Time.ToTime()
 	}
-	report.Check = &protocol.StateCheck{After: p.freshness.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load()}
+	report.Check = &protocol.StateCheck{After: p.checkTimes.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load()}
 	switch current := p.getProblem(); {
 	case current != nil:
 		report.State = current.state
@@ -50,20 +46,20 @@ func (p *progress) getReport() protocol.Report {
 		report.Failure = current.cause
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected
-	case p.needsCopy(), report.Check.HasPendingCopy:
+	case p.applied.NeedsCopy(), report.Check.HasPendingCopy:
 		p.describeCopy(&report)
 	}
 	if p.missingRows != nil {
 		report.Check.HasPendingCopy = true
 	}
-	if p.needsCopy() {
+	if p.applied.NeedsCopy() {
 		report.RestartLSN = 0 // the confirmed mark may precede the pending copy
 	}
 	return report
 }
 
 // describeCopy reports a copy as blocked once it has waited for maxCopyWaitDuration.
-func (p *progress) describeCopy(report *protocol.Report) {
+func (p *statusTracker) describeCopy(report *protocol.Report) {
 	status := p.copy.GetStatus(time.Now())
 	report.State = protocol.StateCopying
 	report.CopiedRowCount = status.RowCount
@@ -90,12 +86,12 @@ func (p *progress) describeCopy(report *protocol.Report) {
 }
 
 // includeAdopted returns a state for display whose Prepared also has the adopted transactions.
-func includeAdopted(state *store.State, adopted *map[pg.LSN]store.Adopted) *store.State {
-	if adopted == nil || len(*adopted) == 0 {
+func includeAdopted(state *store.State, adopted map[pg.LSN]store.Adopted) *store.State {
+	if len(adopted) == 0 {
 		return state
 	}
 	state = state.Clone()
-	for lsn, transaction := range *adopted {
+	for lsn, transaction := range adopted {
 		if transaction.GID != "" {
 			state.Prepared[lsn] = store.Prepared{LSN: lsn, GID: transaction.GID, Time: transaction.Time}
 		}
@@ -110,34 +106,4 @@ func listPrepared(state *store.State, maxCount int) []protocol.PreparedTransacti
 		list[index] = protocol.PreparedTransaction{GID: toUTF8(state.Encoding, all[index].GID), LSN: all[index].LSN, PreparedAt: all[index].Time.ToTime()}
 	}
 	return list
-}
-
-// sendReports reports to the current relay until ctx ends. A failure is left to the stream to detect.
-func (p *progress) sendReports(ctx context.Context) {
-	for {
-		select {
-		case <-p.checked:
-		case <-time.After(reportInterval):
-		case <-ctx.Done():
-			return
-		}
-		p.sendReport(ctx)
-	}
-}
-
-func (p *progress) sendReport(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	client := p.getClient()
-	report := p.getReport()
-	receipt, err := client.SendReport(ctx, report)
-
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err == nil && client == p.client {
-		p.freshness.lastReceipt = receipt.Time
-	}
-	if classifyError(err) == protocol.StateLost && report.Generation != 0 && report.Generation == p.info.Generation {
-		p.lossReport = err
-	}
 }

@@ -42,7 +42,7 @@ func newSchemaEditor(w *entryWriter, changes ...*schema.TableChange) *schemaEdit
 		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
 		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings,
 		listSliceTables: func() ([]protocol.TableOrigins, error) {
-			return w.progress.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
+			return w.relay.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
 		},
 		changes: changes,
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/order"
-	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
@@ -142,7 +141,7 @@ func (s *session) openStream(state *store.State) (*protocol.Stream, error) {
 		request.Staged = s.attempt.staged.Staged
 	}
 	// The stream closes with the session. Closing it earlier would count as a failure of the relay.
-	stream, err := s.progress.getClient().OpenStream(s.group.ctx, request)
+	stream, err := s.relay.getClient().OpenStream(s.group.ctx, request)
 	if err != nil {
 		if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && refusal.Code == protocol.CodeRewind {
 			err = s.sequencer.RewindPosition(refusal.LSN)
@@ -163,7 +162,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
 		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites,
 	}
-	follower, err := openFollower(connector, s.progress.getClient(), s.logger)
+	follower, err := openFollower(connector, s.relay.getClient(), s.logger)
 	if err != nil {
 		return err
 	}
@@ -186,22 +185,29 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
 	direct := &directApplier{entryBuffer: buffer, borrowWriter: executor.borrowWriter, lockWatcher: lockWatcher}
-	direct.newWriter = func(current order.Entry) *entryWriter {
-		return &entryWriter{
-			controlConnection: s.control, tables: tables, sequencer: s.sequencer, logger: s.logger, progress: s.progress, info: info,
-			header: current.Header, isRowByRow: current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.wasRejected,
-			copy:   copySwitch{copyAttempt: s.attempt, openWriter: connector.openWriter},
-			queued: map[int]plan.Statement{}, locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription},
-		}
-	}
+	direct.newWriter = func(current order.Entry) *entryWriter { return s.newEntryWriter(current, tables, connector, info) }
 	err = s.sequencer.Start(order.Session{
 		Stream: messages, Batcher: batcher, Writer: direct, SystemID: info.SystemID, ResolvedLSNs: info.ResolvedLSNs, MaxPreparedCount: limits.maxPreparedCount,
 	})
 	if err != nil {
 		return err
 	}
-	stager := &stager{connector: connector, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}
+	stager := &stager{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}
 	return s.startStager(stager)
+}
+
+func (s *session) newEntryWriter(current order.Entry, tables *tableCache, connector *connector, info *protocol.StreamInfo) *entryWriter {
+	parts := newPartWriter(current.Header, s.control.activity)
+	parts.isRowByRow = current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.wasRejected
+	w := &entryWriter{
+		controlConnection: s.control, partWriter: parts, tables: tables, sequencer: s.sequencer, logger: s.logger, relay: s.relay, info: info,
+		locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription},
+	}
+	w.copy = &copyWriter{
+		controlConnection: s.control, partWriter: parts, copyAttempt: s.attempt, entry: w, tables: tables, sequencer: s.sequencer, logger: s.logger,
+		info: info, openWriter: connector.openWriter,
+	}
+	return w
 }
 
 // startStager starts the step of a copy that is due, unless that is the Copy entry.

@@ -42,7 +42,8 @@ func getCopyLSN(state *store.State) pg.LSN {
 // stager does a session's work on staging tables. It implements copier.Subscriber.
 type stager struct {
 	*connector
-	progress           *progress
+	relay              *relayClient
+	progress           *statusTracker
 	logger             *slog.Logger
 	settings           store.Settings // at the start of the session
 	maxConnectionCount int
@@ -79,7 +80,7 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		attempt.phase = copyRefreshing
 	}
 	staged, err := copier.Load(s.ctx, copier.Options{
-		Subscription: s.subscription.Name, Client: s.progress.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
+		Subscription: s.subscription.Name, Client: s.relay.getClient(), Subscriber: s, Conn: conn, Logger: s.logger, Progress: &s.progress.copy,
 		Policy: copier.Policy{StoreID: s.store.ID, IsInitial: isInitial, IsRequested: isRequested}, IsHeld: s.settings.IsHeld(),
 		MaxConnectionCount: min(s.maxConnectionCount, cmp.Or(s.subscription.MaxCopyConnections, DefaultMaxCopyConnections)),
 		FollowsSchema:      s.subscription.GetSchemaChanges() != config.SchemaChangesNone,

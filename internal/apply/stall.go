@@ -32,7 +32,7 @@ const standbyWaitSQL = `SELECT pg_catalog.current_setting('synchronous_standby_n
 // during a stall, because all others of the session can be part of it.
 type stallWatcher struct {
 	subscription *config.Subscription
-	progress     *progress
+	progress     *statusTracker
 	activity     *activity
 
 	conn *pgx.Conn

@@ -59,8 +59,8 @@ type StreamRequest struct {
 	PreparedLSNs []pg.LSN `json:"prepared_lsns"`
 	// ContendedLSNs lists the Prepare entries from which StreamInfo.ResolvedLSNs is selected.
 	ContendedLSNs []pg.LSN `json:"contended_lsns,omitzero"`
-	// IsCoalescing requests entry.Header.IsResolved even if the verdict follows closely.
-	IsCoalescing bool `json:"coalescing,omitzero"`
+	// MarksAllResolved requests entry.Header.IsResolved even if the verdict follows closely.
+	MarksAllResolved bool `json:"marks_all_resolved,omitzero"`
 	// CopyTables lists the pending copies. A stream that is held for one has no entries, unless Staged is set.
 	CopyTables []PendingCopy `json:"copy_tables"`
 	// Staged requests the Copy entry for staged tables. Its last element has the latest snapshot.

@@ -132,7 +132,7 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 		options.PendingCopies = append(options.PendingCopies, entry.PendingCopy{Table: table.ToSchema(), Mode: table.Mode, LSN: table.LSN})
 	}
 	options.PreparedLSNs = slices.Concat(s.request.PreparedLSNs, options.PreparesToResend)
-	options.IsCoalescing = s.request.IsCoalescing
+	options.MarksAllResolved = s.request.MarksAllResolved
 	options.SkippedLSNs = s.request.SkippedLSNs
 	return options, nil
 }
@@ -175,6 +175,12 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 	}
 	if oldestLSN < s.log.GetFloor() {
 		return &stream.ReadError{LSN: oldestLSN, Cause: changelog.ErrBelowFloor}
+	}
+	// DDL can make the applier request a pending PREPARE again.
+	for _, lsn := range s.request.PreparedLSNs {
+		if lsn >= s.log.GetFloor() {
+			oldestLSN = min(oldestLSN, lsn)
+		}
 	}
 	if s.slots.GetReport(name).RestartLSN > oldestLSN {
 		s.slots.DiscardReport(name) // the subscriber was restored from a backup

@@ -38,6 +38,9 @@ type Memory struct {
 	wasCopyBlocked bool
 }
 
+// hasSeenContention reports that any two transactions may conflict, so each is prepared as late as possible.
+func (m *Memory) hasSeenContention() bool { return m.isContended != nil }
+
 // pruneMemory removes what the recovered state has outdated.
 func (s *Sequencer) pruneMemory() {
 	m := s.memory

@@ -160,7 +160,7 @@ func (s *Sequencer) isBatchable(lsn pg.LSN) bool {
 // that those verdicts can share its batch.
 func (s *Sequencer) appendAdjacentPrepares(lsns []pg.LSN) []pg.LSN {
 	var header entry.Header
-	for rest := s.session.Stream.PeekMessages(); len(lsns) < maxVerdictCount; {
+	for rest := s.session.Stream.PeekMessages(); len(lsns) < maxVerdictCount && !s.memory.hasSeenContention(); {
 		message, next, err := entry.CutMessage(rest)
 		rest = next
 		switch {

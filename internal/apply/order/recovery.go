@@ -124,6 +124,8 @@ type Request struct {
 	SkippedLSNs []pg.LSN
 	// ContendedLSNs has the entries from which Session.ResolvedLSNs is selected.
 	ContendedLSNs []pg.LSN
+	// MarksAllResolved requests entry.Header.IsResolved even if the verdict follows closely.
+	MarksAllResolved bool
 }
 
 // GetRequest must precede Start.
@@ -132,7 +134,7 @@ func (s *Sequencer) GetRequest() Request {
 		ResentLSNs:    s.table.listLSNs(func(t *transaction) bool { return t.isRequested }),
 		AwaitedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.isPending() || s.isWithheld(t) }),
 		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted }),
-		ContendedLSNs: slices.Sorted(maps.Keys(s.memory.isContended)),
+		ContendedLSNs: slices.Sorted(maps.Keys(s.memory.isContended)), MarksAllResolved: s.options.IsCoalescing || s.memory.hasSeenContention(),
 	}
 	if s.options.SkipLSN != 0 {
 		request.SkippedLSNs = append(request.SkippedLSNs, s.options.SkipLSN)

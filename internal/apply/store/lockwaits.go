@@ -165,3 +165,14 @@ func (s *Store) HasUnlockedParent(ctx context.Context, prepareLSN pg.LSN) (bool,
 		return !slices.Contains(holder.selectedLocks, lock{tag: held.tag, mode: "AccessExclusiveLock"})
 	}), err
 }
+
+// ListExclusivePrepares returns the prepare LSNs of the subscription's transactions that keep a table from being read.
+func (s *Store) ListExclusivePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
+	holders, err := s.ID.listLockHolders(ctx, s.Conn, nil, "locktype = 'relation' AND mode = 'AccessExclusiveLock'")
+	for lsn, holder := range holders {
+		if len(holder.selectedLocks) > 0 {
+			lsns = append(lsns, lsn)
+		}
+	}
+	return lsns, err
+}

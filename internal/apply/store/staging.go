@@ -149,24 +149,6 @@ func (id ID) DropAllStaging(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// ListExclusivePrepares returns the prepare LSNs of the subscription's transactions that keep a table from being read.
-func (s *Store) ListExclusivePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
-	prepared, err := s.ListPrepared(ctx)
-	if err != nil || len(prepared) == 0 {
-		return nil, err
-	}
-	var gids []string
-	err = s.Conn.QueryRow(ctx, `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid IS NULL)
-		SELECT ARRAY(SELECT gid FROM pg_prepared_xacts JOIN locks ON transactionid = transaction
-			WHERE virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'))`).Scan(&gids)
-	for lsn, gid := range prepared {
-		if slices.Contains(gids, gid) {
-			lsns = append(lsns, lsn)
-		}
-	}
-	return lsns, err
-}
-
 // HasStaging reports whether the subscription has a staging table.
 func (s *Store) HasStaging(ctx context.Context) (hasStaging bool, err error) {
 	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pgfanout.copy_tables WHERE subscription_id = $1)", s.ID).Scan(&hasStaging)

@@ -46,13 +46,13 @@ type Relay interface {
 
 // Options describes a stream.
 type Options struct {
-	Log          *changelog.Log
-	Relay        Relay
-	Logger       *slog.Logger
-	Publications []string // in the server encoding
-	IsTwoPhase   bool
-	IsCoalescing bool // see protocol.StreamRequest
-	Generation   protocol.Generation
+	Log              *changelog.Log
+	Relay            Relay
+	Logger           *slog.Logger
+	Publications     []string // in the server encoding
+	IsTwoPhase       bool
+	MarksAllResolved bool // see protocol.StreamRequest
+	Generation       protocol.Generation
 	// Send transmits whole messages, which are valid only during the call.
 	Send func(messages []byte) error
 	// BeginLargeRow may be nil.

@@ -21,7 +21,7 @@ type twoPhaseEditor struct {
 
 func (o *Options) newTwoPhaseStage(next stage) stage {
 	editor := &twoPhaseEditor{
-		isResolved: o.Log.HasVerdict, marksAllResolved: o.IsCoalescing, isAwaited: map[pg.LSN]bool{}, unmarkedBegins: map[pg.LSN]entry.Message{},
+		isResolved: o.Log.HasVerdict, marksAllResolved: o.MarksAllResolved, isAwaited: map[pg.LSN]bool{}, unmarkedBegins: map[pg.LSN]entry.Message{},
 	}
 	for _, lsn := range o.PreparedLSNs {
 		editor.isAwaited[lsn] = true

@@ -25,16 +25,16 @@ type progressMark struct {
 	hasPendingCopy  bool // see protocol.StateCheck
 }
 
-// freshness holds the times, by the current relay's clock, from which protocol.StateCheck.After follows.
+// checkTimes holds the times, by the current relay's clock, from which protocol.StateCheck.After follows.
 // checkedAfter <= checkStartedAfter <= lastReceipt.
-type freshness struct {
+type checkTimes struct {
 	lastReceipt       protocol.RelayTime
 	checkStartedAfter protocol.RelayTime
 	checkedAfter      protocol.RelayTime
 }
 
-// progress is the applier's state as the relay and the metrics see it.
-type progress struct {
+// statusTracker is the applier's state as the relay and the metrics see it.
+type statusTracker struct {
 	flushShare   flushShare
 	subscription string
 	replayCount  atomic.Int64
@@ -45,7 +45,6 @@ type progress struct {
 	checked              chan struct{} // signals finishCheck to sendReports
 
 	mutex       sync.Mutex
-	client      *protocol.Client
 	info        protocol.StreamInfo
 	isStreaming bool         // the session has a stream
 	applied     *store.State // visible on the subscriber
@@ -63,32 +62,34 @@ type progress struct {
 	recurring   *problem
 	stall       *problem // set by stallWatcher
 	missingRows *problem // set by fileChecker
-	freshness   freshness
+	checkTimes  checkTimes
 	lossReport  error // a relay's answer that the slot is lost
 }
 
-func newProgress(subscription string) *progress {
-	return &progress{subscription: subscription, applied: &store.State{}, checked: make(chan struct{}, 1), settingsApplied: make(chan struct{}, 1)}
+func newStatusTracker(subscription string) *statusTracker {
+	return &statusTracker{subscription: subscription, applied: &store.State{}, checked: make(chan struct{}, 1), settingsApplied: make(chan struct{}, 1)}
 }
 
-func (p *progress) setClient(client *protocol.Client) {
+// resetCheckTimes must accompany a change of the relay.
+func (p *statusTracker) resetCheckTimes() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.client != nil {
-		p.client.Close()
+	p.checkTimes = checkTimes{}
+}
+
+// recordReceipt takes the current relay's answer to a report of the given generation.
+func (p *statusTracker) recordReceipt(generation protocol.Generation, receiptTime protocol.RelayTime, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil {
+		p.checkTimes.lastReceipt = receiptTime
+	} else if classifyError(err) == protocol.StateLost && generation != 0 && generation == p.info.Generation {
+		p.lossReport = err
 	}
-	p.client = client
-	p.freshness = freshness{}
-}
-
-func (p *progress) getClient() *protocol.Client {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.client
 }
 
 // startSession takes the recovered state, which is durable.
-func (p *progress) startSession(state *store.State, adopted map[pg.LSN]store.Adopted) {
+func (p *statusTracker) startSession(state *store.State, adopted map[pg.LSN]store.Adopted) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !hasSamePendingCopies(&state.Settings, &p.applied.Settings) {
@@ -103,17 +104,17 @@ func (p *progress) startSession(state *store.State, adopted map[pg.LSN]store.Ado
 	p.info = protocol.StreamInfo{Generation: state.Generation, Encoding: state.Encoding}
 	p.confirmed = p.getMark()
 	p.stall = nil
-	p.freshness.checkedAfter = p.freshness.checkStartedAfter
+	p.checkTimes.checkedAfter = p.checkTimes.checkStartedAfter
 	p.sessionID = protocol.SessionID(rand.Uint64())
 }
 
-func (p *progress) getSessionID() protocol.SessionID {
+func (p *statusTracker) getSessionID() protocol.SessionID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.sessionID
 }
 
-func (p *progress) startStream(info protocol.StreamInfo) {
+func (p *statusTracker) startStream(info protocol.StreamInfo) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.info = info
@@ -124,7 +125,7 @@ func (p *progress) startStream(info protocol.StreamInfo) {
 	}
 }
 
-func (p *progress) clearCopyProblem() {
+func (p *statusTracker) clearCopyProblem() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.problem != nil && (p.problem.isCopy || p.problem.lsn == 0) {
@@ -132,27 +133,27 @@ func (p *progress) clearCopyProblem() {
 	}
 }
 
-func (p *progress) getCopyLSN() pg.LSN {
+func (p *statusTracker) getCopyLSN() pg.LSN {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return getCopyLSN(p.applied)
 }
 
-func (p *progress) getSettings() store.Settings {
+func (p *statusTracker) getSettings() store.Settings {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.applied.Settings
 }
 
-func (p *progress) applyBatch(batch *order.Batch) {
+func (p *statusTracker) applyBatch(batch *order.Batch) {
 	record := &batch.Record
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.applied.Sequence = batch.Sequence
 	p.recurring = nil
-	wasCopying := p.needsCopy()
+	wasCopying := p.applied.NeedsCopy()
 	p.applied.Apply(record)
-	if wasCopying && !p.needsCopy() {
+	if wasCopying && !p.applied.NeedsCopy() {
 		p.problem = nil
 	}
 	if record.Settings != nil {
@@ -170,7 +171,7 @@ func (p *progress) applyBatch(batch *order.Batch) {
 
 // setError records why the session ended. It returns that as displayed, and whether the previous
 // session ended differently.
-func (p *progress) setError(err error, recurrenceDeadline time.Time) (current *problem, isNew bool) {
+func (p *statusTracker) setError(err error, recurrenceDeadline time.Time) (current *problem, isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current = newProblem(err, p.subscription, p.info.Encoding)
@@ -179,7 +180,7 @@ func (p *progress) setError(err error, recurrenceDeadline time.Time) (current *p
 		p.stall = nil
 	}
 	// A relay refuses a copy only after the stream has opened.
-	current.isAtEntry = current.isAtEntry || current.state == protocol.StateBlocked && p.isStreaming && p.needsCopy()
+	current.isAtEntry = current.isAtEntry || current.state == protocol.StateBlocked && p.isStreaming && p.applied.NeedsCopy()
 	current.recurrenceDeadline = recurrenceDeadline
 	isNew = p.recurring == nil || p.recurring.text != current.text
 	p.problem = current
@@ -190,7 +191,7 @@ func (p *progress) setError(err error, recurrenceDeadline time.Time) (current *p
 }
 
 // setStall records why the session makes no progress, or with nil that it does.
-func (p *progress) setStall(cause *failure.Error) {
+func (p *statusTracker) setStall(cause *failure.Error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.stall = nil
@@ -200,88 +201,84 @@ func (p *progress) setStall(cause *failure.Error) {
 }
 
 // getProblem returns what a report shows, or nil.
-func (p *progress) getProblem() *problem {
+func (p *statusTracker) getProblem() *problem {
 	if p.recurring != nil && time.Now().Before(p.recurring.recurrenceDeadline) {
 		return cmp.Or(p.stall, p.recurring)
 	}
-	if p.needsCopy() {
+	if p.applied.NeedsCopy() {
 		return cmp.Or(p.stall, p.problem)
 	}
 	return cmp.Or(p.stall, p.problem, p.missingRows)
 }
 
-func (p *progress) getSessionOutcome() failedSession {
+func (p *statusTracker) getSessionOutcome() failedSession {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return failedSession{hadStream: p.isStreaming, hasAdvanced: p.applied.Sequence != p.sessionSequence}
 }
 
 // startCheck precedes a recovery, or a query on a connection that Fence would have terminated.
-func (p *progress) startCheck() {
+func (p *statusTracker) startCheck() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.freshness.checkStartedAfter = p.freshness.lastReceipt
+	p.checkTimes.checkStartedAfter = p.checkTimes.lastReceipt
 }
 
 // finishCheck records that the query after startCheck has succeeded and that mark is durable.
-func (p *progress) finishCheck(mark progressMark) {
+func (p *statusTracker) finishCheck(mark progressMark) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if mark != p.confirmed {
 		p.stall = nil
 	}
 	p.confirmed = mark
-	p.freshness.checkedAfter = p.freshness.checkStartedAfter
+	p.checkTimes.checkedAfter = p.checkTimes.checkStartedAfter
 	select {
 	case p.checked <- struct{}{}:
 	default:
 	}
 }
 
-func (p *progress) isCopying() bool {
+func (p *statusTracker) isCopying() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.needsCopy()
+	return p.applied.NeedsCopy()
 }
 
-func (p *progress) needsCopy() bool {
-	return p.applied.Generation == 0 || len(p.applied.CopyTables) > 0
-}
-
-func (p *progress) getMark() progressMark {
+func (p *statusTracker) getMark() progressMark {
 	mark := progressMark{sequence: p.applied.Sequence, lsn: p.applied.Position.LSN, anchor: p.applied.Position.Anchor}
-	mark.hasPendingCopy = p.needsCopy() || len(p.applied.PreparesToResend) > 0
+	mark.hasPendingCopy = p.applied.NeedsCopy() || len(p.applied.PreparesToResend) > 0
 	mark.restartLSN = p.applied.GetRestartLSN(p.adopted)
 	if !p.applied.IsTwoPhase {
 		mark.restartLSN = min(mark.restartLSN, p.total.ResumeLSN)
 	}
 	// The relay moves restart_lsn back for a copy.
-	if p.needsCopy() {
+	if p.applied.NeedsCopy() {
 		mark.restartLSN = 0
 	}
 	return mark
 }
 
-func (p *progress) getApplied() (mark progressMark, isConfirmed bool) {
+func (p *statusTracker) getApplied() (mark progressMark, isConfirmed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	mark = p.getMark()
 	return mark, mark == p.confirmed
 }
 
-func (p *progress) getConfirmed() progressMark {
+func (p *statusTracker) getConfirmed() progressMark {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.confirmed
 }
 
-func (p *progress) getAppliedLSN() pg.LSN {
+func (p *statusTracker) getAppliedLSN() pg.LSN {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.applied.Position.LSN
 }
 
-func (p *progress) removeAdopted(prepareLSN pg.LSN) {
+func (p *statusTracker) removeAdopted(prepareLSN pg.LSN) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.adopted, prepareLSN)

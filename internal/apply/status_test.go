@@ -10,7 +10,7 @@ import (
 )
 
 func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
-	p := newProgress("copy")
+	p := newStatusTracker("copy")
 	for attempt := range 2 {
 		p.startSession(&store.State{}, nil)
 		p.startStream(protocol.StreamInfo{Generation: 1})
@@ -29,7 +29,7 @@ func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 }
 
 func TestRestartLSNRetainsPendingPrepares(t *testing.T) {
-	p := newProgress("copy")
+	p := newStatusTracker("copy")
 	state := &store.State{Settings: store.Settings{Generation: 1, IsTwoPhase: true}, Prepared: map[pg.LSN]store.Prepared{160: {}, 240: {}}}
 	state.Position.LSN = 800
 	for expected, adopted := range map[pg.LSN]map[pg.LSN]store.Adopted{160: nil, 80: {80: {}}} {

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// PendingStatement is a row of pgfanout.pending_statements.
+type PendingStatement struct {
+	id        int64
+	IndexName string // as SQL
+	SQL       string
+}
+
+// ReadPendingStatement returns the subscription's oldest one, or pgx.ErrNoRows.
+func (id ID) ReadPendingStatement(ctx context.Context, conn *pgx.Conn) (pending PendingStatement, err error) {
+	err = conn.QueryRow(ctx, "SELECT id, index_name, statement FROM pgfanout.pending_statements WHERE subscription_id = $1 ORDER BY id LIMIT 1",
+		id).Scan(&pending.id, &pending.IndexName, &pending.SQL)
+	return pending, err
+}
+
+// DeletePendingStatement records that a statement has run.
+func DeletePendingStatement(ctx context.Context, conn *pgx.Conn, pending PendingStatement) error {
+	_, err := conn.Exec(ctx, "DELETE FROM pgfanout.pending_statements WHERE id = $1", pending.id)
+	return err
+}
