@@ -101,11 +101,14 @@ func (e *schemaEditor) visitMissingPartitions(parent *parentTable, table *ddl.Ta
 // createParent returns nil if the subscriber's owner has arranged the partitions without this parent.
 func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*ddl.Table, error) {
 	change := parent.change
-	if occupant, err := e.findNameOccupant(change.After.Table.Name); err != nil || occupant != "" || e.mode == config.SchemaChangesNone {
-		return nil, err
+	if e.mode == config.SchemaChangesNone {
+		return nil, nil
 	}
 	hasCreatedTable, isUniform, err := e.surveyPartitions(parent)
 	if err != nil || !isUniform || !hasCreatedTable && !parent.isNew && ancestor == nil {
+		return nil, err
+	}
+	if err = e.requireFreeName(change.After.Table.Name); err != nil {
 		return nil, err
 	}
 	isPartitioned, err := ddl.CanReproduceKey(e.sessionContext, e.store.Conn, change.Parent)

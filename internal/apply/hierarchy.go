@@ -3,24 +3,22 @@ package apply
 import (
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
-// hierarchySQL selects the replicated tables among $2 and its partitions or inheritance children.
-const hierarchySQL = `
-WITH RECURSIVE tree (member) AS (SELECT $2::text::regclass::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
-SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname FROM pg_class WHERE oid = ANY (ARRAY(
-	SELECT table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(TABLE tree))))`
-
 // requireWholeHierarchy refuses to drop, rename or convert a column of rootSQL if that would also change a table of
-// the slice that the publisher has left as it was, as after DETACH PARTITION on the publisher alone.
+// the slice that the publisher has left as it was, such as a partition that the subscriber keeps after DETACH PARTITION.
 func (e *schemaEditor) requireWholeHierarchy(rootSQL string) error {
-	rows, _ := e.store.Conn.Query(e.sessionContext, hierarchySQL, e.store.ID, rootSQL) // CollectRows returns the error
-	members, err := pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
+	// The partitions of a table that receives rows are not tables of the slice, though they may have been.
+	if len(e.changes) == 1 && e.changes[0].Parent == nil && e.changes[0].After != nil {
+		table, err := e.selectChanges(e.changes...).readTable(e.changes[0])
+		if err != nil || table != nil && table.PartitionStrategy != 0 && !table.IsPartition {
+			return err
+		}
+	}
+	members, err := e.store.ListWrittenTables(e.sessionContext, rootSQL)
 	unchanged := slices.DeleteFunc(members, func(name schema.TableName) bool { return e.schema.messageTables[name] })
 	if len(unchanged) == 0 {
 		return err

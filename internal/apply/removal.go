@@ -41,6 +41,12 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 			}
 			continue
 		}
+		if change.Rows == schema.RowsCopied && removal.Bound == nil { // the copy removes the rows
+			if err = e.retireMember(table, removal); err != nil {
+				return err
+			}
+			continue
+		}
 		if err = e.requireRemovable(change, table, removal, condition); err != nil {
 			return err
 		}

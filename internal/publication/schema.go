@@ -174,6 +174,10 @@ func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool)
 		result.Rows = schema.RowsDetached
 	case needsCopy || f.excluded[target.Table.Name]:
 		result.Rows = schema.RowsCopied
+		// The copy neither frees the range of a removed partition, nor tells which rows a subscriber must keep.
+		if previous != nil {
+			result.Removals = f.listRemovedPartitions(previous, target)
+		}
 		if previous == nil && result.After.Definition != nil && f.state.Database.MajorVersion >= firstUnvalidatedNotNullVersion {
 			result.After.Definition.NotNullColumns = nil
 		}

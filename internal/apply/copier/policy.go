@@ -41,7 +41,7 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),
 	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
 	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), '')
-FROM coalesce((SELECT state FROM pgfanout.owned_objects WHERE subscription_id = $1 AND table_oid = $2 ORDER BY id DESC LIMIT 1), '') state`
+FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
 
 // Guard is a condition under which a table's rows must not be replaced.
 type Guard struct {

@@ -81,6 +81,6 @@ func (id ID) GetOwnershipSQL(class ObjectClass, sqlName string, ownership Owners
 // GetTableClaimSQL returns the statement that makes a table the counterpart of a table of the publisher, unless it already is.
 func (id ID) GetTableClaimSQL(name schema.TableName, publisherOID pg.OID) string {
 	return id.GetOwnershipSQL(ClassRelation, name.Quote(), Ownership{State: ObjectProvided, PublisherOID: publisherOID}) + fmt.Sprintf(
-		" AND (SELECT state <> 'retired' AND publisher_oid = %d FROM pgfanout.owned_objects WHERE subscription_id = %d AND table_oid = object ORDER BY id DESC LIMIT 1) IS NOT TRUE",
+		" AND (SELECT state <> 'retired' AND publisher_oid = %d FROM pgfanout.get_ownership(%d, object)) IS NOT TRUE",
 		publisherOID, id)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // AcceptTable makes the next CheckTableFiles take the present files of a table as complete.
@@ -51,4 +52,15 @@ func (s *Store) IsOwnerTrusted(ctx context.Context, table pg.OID) (isTrusted boo
 // GetLaterRowsSQL returns the condition that a table is retired, and that the subscriber has written rows of it since.
 func (id ID) GetLaterRowsSQL(table pg.OID) string {
 	return fmt.Sprintf("pgfanout.has_later_rows(%d, %d::oid)", id, table)
+}
+
+// ListWrittenTables returns the replicated tables among rootSQL and its partitions or inheritance children,
+// without those that are retired.
+func (s *Store) ListWrittenTables(ctx context.Context, rootSQL string) ([]schema.TableName, error) {
+	rows, _ := s.Conn.Query(ctx, `
+		WITH RECURSIVE tree (member) AS (SELECT $2::text::regclass::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+		SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname FROM pg_class WHERE oid = ANY (ARRAY(
+			SELECT table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(TABLE tree))
+				AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'))`, s.ID, rootSQL) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
 }

@@ -1,10 +1,14 @@
+-- The record of a table that counts, or NULL.
+CREATE OR REPLACE FUNCTION pgfanout.get_ownership(own_id bigint, checked regclass) RETURNS pgfanout.owned_objects LANGUAGE sql STABLE AS $$
+    SELECT * FROM (SELECT * FROM pgfanout.owned_objects WHERE subscription_id = own_id AND table_oid = checked OFFSET 0) records ORDER BY id DESC LIMIT 1
+$$;
+
 -- Whether a retired table has a row version of a transaction after the one that retired it. A frozen row of an earlier
 -- XID epoch can count as one.
 CREATE OR REPLACE FUNCTION pgfanout.has_later_rows(own_id bigint, checked regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     has_rows boolean;
-    retired_xid constant bigint := (SELECT CASE state WHEN 'retired' THEN xid::text END FROM pgfanout.owned_objects
-        WHERE subscription_id = own_id AND table_oid = checked ORDER BY id DESC LIMIT 1);
+    retired_xid constant bigint := (SELECT xid::text FROM pgfanout.get_ownership(own_id, checked) WHERE state = 'retired');
 BEGIN
     IF retired_xid IS NULL OR retired_xid = pg_current_xact_id_if_assigned()::text::bigint THEN
         RETURN false;
