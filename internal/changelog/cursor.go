@@ -89,26 +89,37 @@ func (c *cursor) readPayload() error {
 	return nil
 }
 
-// readMessages returns the block's messages after readHeader. They are valid until the next call.
-func (c *cursor) readMessages() ([]byte, error) {
+// decodeBlock returns the block's messages after readHeader, in buffer if that is large enough.
+func (c *cursor) decodeBlock(buffer []byte) ([]byte, error) {
 	pooled := payloadPool.Get().(*[]byte)
 	c.payload = *pooled
 	defer func() {
-		*pooled, c.payload = c.payload, nil
+		if cap(c.payload) <= maxRetainedBufferSize {
+			*pooled = c.payload
+		}
+		c.payload = nil
 		payloadPool.Put(pooled)
 	}()
 	if err := c.readPayload(); err != nil {
 		return nil, err
 	}
-	messages, err := compression.Decompress(c.messages, c.payload, int(c.header.size))
+	messages, err := compression.Decompress(buffer, c.payload, int(c.header.size))
 	if err != nil {
 		return nil, c.newCorruptionError(err)
+	}
+	return messages, nil
+}
+
+// readMessages returns the block's messages after readHeader. They are valid until the next call.
+func (c *cursor) readMessages() ([]byte, error) {
+	messages, err := c.decodeBlock(c.messages)
+	if err != nil {
+		return nil, err
 	}
 	if len(messages) < c.log.getMinLargeSize() {
 		c.messages = messages
 		return messages, nil
 	}
-	c.payload = nil
 	largerow.PrepareAllocation(len(messages)) // of the caller's output
 	return messages, nil
 }

@@ -42,6 +42,7 @@ type Log struct {
 	appender      appender
 	writerStopped chan struct{}
 	seeks         seekCache
+	blockCache    blockCache
 	readerCount   atomic.Int64
 	seekSlots     chan struct{} // has an element for each running seek in a file
 	unresolved    atomic.Pointer[unresolvedPrepares]

@@ -21,11 +21,10 @@ type Reader struct {
 	source messageSource
 	state  *schema.State
 	// tables holds the Table messages in force at the start, until they are returned or discarded.
-	tables    []byte
-	unread    []byte
-	remainder []byte // of the last result of readMessages
-	isClosed  bool
-	rows      *RowReader // nil after KeepRowBlocks
+	tables   []byte
+	unread   []byte
+	isClosed bool
+	rows     *RowReader // nil after KeepRowBlocks
 }
 
 // NewReader returns a reader of the entries with an EndLSN above after. It waits until the log's
@@ -98,17 +97,10 @@ func (r *Reader) GetState() *schema.State { return r.state }
 // next call. The first entry that has a body also gets the Table messages from before the start.
 func (r *Reader) Next(ctx context.Context) ([]byte, error) {
 	for ctx.Err() == nil {
-		var messages []byte
-		if messages, r.remainder = r.source.log.CutResult(r.remainder); len(messages) > 0 {
-			return messages, nil
-		}
 		messages, appended, err := r.readMessages()
 		switch {
-		case err != nil:
-			return nil, err
-		case len(messages) > 0:
-			r.remainder = messages
-			continue
+		case err != nil || len(messages) > 0:
+			return messages, err
 		case r.source.log.options.IsReadOnly:
 			return nil, io.EOF
 		}
@@ -168,7 +160,6 @@ func (r *Reader) Close() {
 		r.isClosed = true
 		r.source.log.readerCount.Add(-1)
 	}
-	r.remainder = nil
 	r.source.release()
 	r.source.block = nil
 	r.unread = nil

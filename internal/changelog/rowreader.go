@@ -22,41 +22,54 @@ type RowReader struct {
 	log      *Log
 	file     entry.RowFile
 	position rowfile.Position // in file
+	readSize int              // of the messages that were returned from the current block
 	messages []byte
 }
 
 // NewRowReader returns a RowReader of the log.
 func (l *Log) NewRowReader() *RowReader { return &RowReader{log: l} }
 
-// ReadRows returns the messages of a block, which are valid until the next call.
-func (r *RowReader) ReadRows(block entry.RowBlock) ([]byte, error) {
-	if r.file != block.File {
-		r.file = block.File
-		r.position = rowfile.Position{}
+// ReadRows returns the next messages of a block, which are valid until the next call. Unless isLast, the next
+// call must name the same block.
+func (r *RowReader) ReadRows(block entry.RowBlock) (_ []byte, isLast bool, err error) {
+	decode := func(buffer []byte) ([]byte, error) { return r.decodeBlock(buffer, block) }
+	if r.readSize == 0 && !r.log.hasManyReaders() {
+		r.messages, err = decode(r.messages)
+	} else {
+		var size int
+		r.messages, size, err = r.log.blockCache.readPart(r.messages, blockKey{block.File, int64(block.Index)}, r.readSize, decode)
+		if r.readSize += len(r.messages); r.readSize >= size {
+			r.readSize = 0
+		}
 	}
-	file, err := r.log.filesystem.Open(r.log.getRowFilePath(block.File))
-	if errors.Is(err, fs.ErrNotExist) && block.File.Number == entry.UnpublishedFileNumber {
-		return appendReleasedFailures(nil, block), nil
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && block.File.Number == entry.UnpublishedFileNumber:
+		return appendReleasedFailures(nil, block), true, nil
+	case err != nil:
+		return nil, true, r.log.classifyRowFileError(block.File, r.position.Offset, err)
 	}
-	if err == nil {
-		err = errors.Join(r.decodeBlock(file, block.Index), file.Close())
-	}
-	if err != nil {
-		return nil, r.log.classifyRowFileError(block.File, r.position.Offset, err)
-	}
-	return r.messages, nil
+	return r.messages, r.readSize == 0, nil
 }
 
 // ReleaseBuffer frees the result of ReadRows.
 func (r *RowReader) ReleaseBuffer() { r.messages = nil }
 
-func (r *RowReader) decodeBlock(file io.ReaderAt, index int) (err error) {
+func (r *RowReader) decodeBlock(buffer []byte, block entry.RowBlock) ([]byte, error) {
+	if r.file != block.File {
+		r.file = block.File
+		r.position = rowfile.Position{}
+	}
+	file, err := r.log.filesystem.Open(r.log.getRowFilePath(block.File))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	payload := payloadPool.Get().(*[]byte)
 	defer payloadPool.Put(payload)
-	if *payload, err = r.position.ReadBlock(*payload, file, index); err == nil {
-		r.messages, err = rowfile.DecodeBlock(r.messages, *payload)
+	if *payload, err = r.position.ReadBlock(*payload, file, block.Index); err != nil {
+		return nil, err
 	}
-	return err
+	return rowfile.DecodeBlock(buffer, *payload)
 }
 
 // appendReleasedFailures stops the subscriptions that need released rows. That takes a failover that erases
@@ -77,8 +90,9 @@ func (l *Log) copyRowFile(writer io.Writer, id entry.RowFile, size int64) error 
 	}
 	defer file.Close()
 	var block []byte
-	for position := (rowfile.Position{}); position.Offset < size; {
-		if block, err = position.ReadBlock(block, file, position.Index); err != nil {
+	var position rowfile.Position
+	for index := 0; position.Offset+int64(len(block)) < size; index++ {
+		if block, err = position.ReadBlock(block, file, index); err != nil {
 			return l.classifyRowFileError(id, position.Offset, err)
 		}
 		if _, err := writer.Write(block); err != nil {
@@ -125,12 +139,15 @@ func (r *Reader) expandRowBlock(messages []byte) ([]byte, error) {
 			r.unread = rest
 			return messages[:len(messages)-len(rest)], nil
 		default:
-			r.unread = next
 			block, err := entry.ParseRowBlock(message)
 			if err != nil {
 				return nil, err
 			}
-			return r.rows.ReadRows(block)
+			rows, isLast, err := r.rows.ReadRows(block)
+			if r.unread = rest; isLast {
+				r.unread = next
+			}
+			return rows, err
 		}
 	}
 	r.rows.ReleaseBuffer()

@@ -12,7 +12,7 @@ import (
 type messageSource struct {
 	cursor               // the position if block is nil; offset <= tail.offset
 	block     *tailBlock // may have been evicted
-	readSize  int        // of block.messages
+	readSize  int        // of the messages that were returned from block, or from offset on
 	heartbeat *byte      // identifies the last Log.heartbeat that was returned
 	flags     blockFlags // include those of the messages that were last returned
 
@@ -69,30 +69,45 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 			if s.file != nil {
 				s.release()
 			}
+			if len(messages) > 0 && s.log.hasManyReaders() {
+				s.messages = copyResult(s.messages, getLimitedPrefix(messages))
+				s.readSize -= len(messages) - len(s.messages)
+				messages = s.messages
+			}
 			return messages, appended, err
 		}
 		if err := s.readHeader(); err != nil {
 			return nil, nil, err
 		}
-		if s.header.flags&flagSegmentStart == 0 {
-			if messages, err = s.readBlock(); err != nil {
-				return nil, nil, err
+		switch size := int(s.header.size); {
+		case s.header.flags&flagSegmentStart != 0:
+		case s.readSize >= size:
+			s.readSize -= size
+		default:
+			messages, err = s.readBlock(size)
+			if s.readSize += len(messages); s.readSize == size {
+				s.readSize = 0
+				s.skipBlock()
 			}
+			return messages, nil, err
 		}
-		if s.skipBlock(); len(messages) > 0 {
-			return messages, nil, nil
-		}
+		s.skipBlock()
 	}
 }
 
-// readBlock returns the messages of the block whose header was read.
-func (s *messageSource) readBlock() ([]byte, error) {
-	if int(s.header.size) >= s.log.getMinLargeSize() && s.onLargeBlock != nil {
-		if err := s.onLargeBlock(max(int(s.header.size), largerow.MinSize)); err != nil {
+// readBlock returns the next messages of the block whose header was read.
+func (s *messageSource) readBlock(size int) (_ []byte, err error) {
+	s.flags = s.header.flags
+	isLarge := size >= s.log.getMinLargeSize()
+	if s.readSize > 0 || !isLarge && s.log.hasManyReaders() {
+		s.messages, _, err = s.log.blockCache.readPart(s.messages, blockKey{position: s.offset}, s.readSize, s.decodeBlock)
+		return s.messages, err
+	}
+	if isLarge && s.onLargeBlock != nil {
+		if err := s.onLargeBlock(max(size, largerow.MinSize)); err != nil {
 			return nil, err
 		}
 	}
-	s.flags = s.header.flags
 	return s.cursor.readMessages()
 }
 
@@ -110,27 +125,34 @@ func (s *messageSource) readTail() ([]byte, <-chan struct{}, error) {
 			return nil, nil, nil
 		case s.block == nil:
 			s.moveToBlock(l.tail.blocks[0])
-		case s.block.isLarge && l.tail.getBlock(s.block.sequence) != nil:
-			return nil, l.getAppendSignal(), nil
+		case l.tail.getBlock(s.block.sequence) == nil:
+			s.leaveEvictedBlock()
 		case s.block.isLarge:
-			s.offset = s.block.startOffset
-			s.moveToBlock(nil)
+			return nil, l.getAppendSignal(), nil
 		case s.readSize < len(s.block.messages):
 			messages := s.block.messages[s.readSize:]
 			s.readSize = len(s.block.messages)
 			s.flags = s.block.flags
 			return messages, nil, nil
 		case s.block != l.tail.getOpenBlock():
-			next := l.tail.getBlock(s.block.sequence + 1)
-			if next == nil {
-				s.offset = s.block.endOffset
-			}
-			s.moveToBlock(next)
+			s.moveToBlock(l.tail.getBlock(s.block.sequence + 1))
 		case l.heartbeat != nil && &l.heartbeat[0] != s.heartbeat:
 			s.heartbeat = &l.heartbeat[0]
 			return l.heartbeat, nil, nil
 		default:
 			return nil, l.getAppendSignal(), nil
 		}
+	}
+}
+
+// leaveEvictedBlock moves to the same position in the files. It requires Log.mutex.
+func (s *messageSource) leaveEvictedBlock() {
+	evicted, readSize := s.block, s.readSize
+	s.moveToBlock(nil)
+	if readSize == evicted.evictedSize {
+		s.offset = evicted.endOffset
+	} else {
+		s.offset = evicted.startOffset
+		s.readSize = readSize
 	}
 }

@@ -22,6 +22,8 @@ type tailBlock struct {
 	readerCount int  // guarded by Log.mutex
 	isLarge     bool // guarded by Log.mutex; messages belongs to the caller of Append, and readers use the file
 
+	evictedSize int // guarded by Log.mutex; the length that messages had
+
 	// The writer sets these before it counts the block as written.
 	startOffset    int64
 	entryEndOffset int64 // the log offset after the last End message
@@ -46,6 +48,13 @@ type blockPart struct {
 const tailBlockOverhead = 512
 
 func (b *tailBlock) getSize() int64 { return int64(len(b.messages)) + tailBlockOverhead }
+
+// releaseMessages keeps the readers that wait on an evicted block from retaining its memory.
+func (b *tailBlock) releaseMessages() {
+	b.evictedSize = len(b.messages)
+	b.messages = nil
+	b.buffer = nil
+}
 
 // tail is the end of the log in memory. Its last block is open, and all others are sealed.
 type tail struct {
@@ -92,6 +101,7 @@ func (t *tail) markWritten(maxSize int64) {
 		if evicted := t.blocks[0]; evicted.buffer != nil && evicted.readerCount == 0 && len(t.freeBuffers) < maxUnwrittenBlockCount {
 			t.freeBuffers = append(t.freeBuffers, evicted.buffer)
 		}
+		t.blocks[0].releaseMessages()
 		t.blocks[0] = nil
 		t.blocks = t.blocks[1:]
 	}

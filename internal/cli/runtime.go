@@ -27,13 +27,13 @@ func tuneApplierRuntime() {
 // the budget of the decoder's buffers, adds. If the live heap is larger, as with a very large row, the limit
 // follows it, because the collector would otherwise run continuously.
 func tuneRelayRuntime(bufferSize int64) {
-	const baseMemoryLimit = 352 << 20
+	const baseMemoryLimit = 320 << 20
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	liveSize := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	debug.SetMemoryLimit(max(baseMemoryLimit+bufferSize, liveSize+liveSize/3))
+	debug.SetMemoryLimit(max(baseMemoryLimit+bufferSize, liveSize+liveSize/8))
 	runtime.AddCleanup(new([64]byte), tuneRelayRuntime, bufferSize) // runs after the next collection
 }

@@ -29,7 +29,7 @@ type Status struct {
 // Restart describes the times that the copy of one table has restarted.
 type Restart struct {
 	Table  schema.TableName // zero for a restart of the switch alone
-	Reason string // of the last
+	Reason string           // of the last
 	Count  int
 
 	firstTime, lastTime time.Time

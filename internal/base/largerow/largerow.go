@@ -19,7 +19,7 @@ const (
 	// MinSize is the size from which a row is large.
 	MinSize = 4 << 20
 
-	budgetSize = 256 << 20
+	budgetSize = 64 << 20
 	// collectionInterval is the size of the large allocations between two collections.
 	collectionInterval = 64 << 20
 )

@@ -24,11 +24,11 @@ func (r row) split() (values fields) {
 }
 
 func (f *fields) join(id catalogID) row {
-	var joined row
+	joined := make([]byte, 0, 256)
 	for _, value := range f[:len(definitions[id].columns)] {
 		joined = codec.AppendBytes(joined, value)
 	}
-	return joined
+	return append(row(nil), joined...) // without spare capacity
 }
 
 func (f *fields) getInteger(index int) uint32 {

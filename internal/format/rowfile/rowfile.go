@@ -50,13 +50,13 @@ type Position struct {
 }
 
 // ReadBlock returns the checked block with the given index, in buffer if that is large enough, and moves
-// to the next. An error that reports a defect of the file matches codec.ErrMalformed.
+// to it. An error that reports a defect of the file matches codec.ErrMalformed.
 func (p *Position) ReadBlock(buffer []byte, file io.ReaderAt, index int) ([]byte, error) {
 	if index < p.Index {
 		*p = Position{}
 	}
 	block := slices.Grow(buffer[:0], headerSize)[:headerSize]
-	for p.Index <= index {
+	for {
 		if err := readFully(file, block, p.Offset); err != nil {
 			return nil, err
 		}
@@ -69,14 +69,11 @@ func (p *Position) ReadBlock(buffer []byte, file io.ReaderAt, index int) ([]byte
 			if err := readFully(file, block, p.Offset); err != nil {
 				return nil, err
 			}
-			if err := codec.CompareChecksums(binary.LittleEndian.Uint32(block[4:]), codec.ComputeChecksum(block[headerSize:])); err != nil {
-				return nil, wrapDefect(err)
-			}
+			return block, wrapDefect(codec.CompareChecksums(binary.LittleEndian.Uint32(block[4:]), codec.ComputeChecksum(block[headerSize:])))
 		}
 		p.Index++
 		p.Offset += int64(size)
 	}
-	return block, nil
 }
 
 func readFully(file io.ReaderAt, dst []byte, offset int64) error {

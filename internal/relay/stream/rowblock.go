@@ -11,21 +11,20 @@ import (
 func newSkippingFilterStage(log *changelog.Log, filter *publication.Filter, next stage) stage {
 	rows := log.NewRowReader()
 	filter.SetRowBlockHandler(func(dst []byte, block entry.RowBlock) ([]byte, error) {
-		rest, err := rows.ReadRows(block)
-		if err != nil {
-			return nil, wrapReadError(block.File.EndLSN-1, err)
-		}
-		for len(rest) > 0 && err == nil {
+		for {
 			if len(dst) > 0 {
 				if err := next(dst); err != nil {
 					return nil, err
 				}
 			}
-			var messages []byte
-			messages, rest = log.CutResult(rest)
-			dst, err = filter.Process(dst[:0], messages)
+			messages, isLast, err := rows.ReadRows(block)
+			if err != nil {
+				return nil, wrapReadError(block.File.EndLSN-1, err)
+			}
+			if dst, err = filter.Process(dst[:0], messages); err != nil || isLast {
+				return dst, err
+			}
 		}
-		return dst, err
 	})
 	filterMessages := newFilterStage(filter, next)
 	return func(messages []byte) error {
