@@ -62,6 +62,8 @@ func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table,
 		}
 	} else if e.isCopyRequested(table.Name) {
 		return true, nil
+	} else if isMember, err := e.isMember(table); isMember || err != nil {
+		return isMember, err
 	} else if hasRows, err := e.hasMatchingRows(table, "true"); hasRows || err != nil {
 		return false, err
 	}

@@ -80,6 +80,7 @@ func (g *Generator) followDrop(table *Table, column *Column) {
 
 func (g *Generator) retireColumn(table *Table, column *Column) {
 	if column.IsDropped {
+		g.dropNotNull(table, column) // the change of another partition has retired it
 		return
 	}
 	firstIndex := len(g.Statements)
