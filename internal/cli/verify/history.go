@@ -203,7 +203,7 @@ func (h *history) flushBatch(ctx context.Context, kind tupleKind) error {
 func (h *history) completePartialTuple(ctx context.Context, found *historyMatch, tuple *restoration) error {
 	if !found.hasPartialTuple {
 		found.hasPartialTuple = true
-		current, err := h.readCurrentValues(ctx, []string{found.key})
+		current, err := h.publisherSide.readValues(ctx, []string{found.key})
 		if err != nil {
 			return err
 		}

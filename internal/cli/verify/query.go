@@ -218,14 +218,14 @@ func splitRecord(literal string) (fields []*string) {
 	return fields
 }
 
-// readCurrentValues returns the publisher's rows that have the keys as texts, by key.
-func (c *comparison) readCurrentValues(ctx context.Context, keys []string) (map[string][]*string, error) {
+// readValues returns the rows that have the keys as texts, by key.
+func (s *side) readValues(ctx context.Context, keys []string) (map[string][]*string, error) {
 	var texts []string
-	for _, column := range c.publisherSide.columns {
+	for _, column := range s.columns {
 		texts = append(texts, fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", pg.QuoteIdentifier(column.Name)))
 	}
-	source, arguments := c.publisherSide.buildLookup(keys)
-	rows, _ := c.publisher.Conn.Query(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", c.publisherSide.buildKey(), strings.Join(texts, ", "), source), arguments...)
+	source, arguments := s.buildLookup(keys)
+	rows, _ := s.conn.Query(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", s.buildKey(), strings.Join(texts, ", "), source), arguments...)
 	byKey := map[string][]*string{}
 	var key []byte
 	var values []*string

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/failure"
 )
 
 const (
@@ -33,9 +36,9 @@ type tableRepair struct {
 var errRefused = errors.New("not repaired")
 
 func (b *backlog) repairTables(ctx context.Context) error {
-	for _, target := range b.targets {
-		if !target.IsFullyPublished {
-			b.skipTable(target.Table.Name, "its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
+	for _, published := range b.targets {
+		if !published.IsFullyPublished {
+			b.skipTable(published.Table.Name, "its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
 		}
 	}
 	return pgx.BeginFunc(ctx, b.subscriber, func(tx pgx.Tx) error {
@@ -143,6 +146,29 @@ func (r *tableRepair) locateRows(ctx context.Context, mismatches []mismatch) (ma
 	return locations, err
 }
 
+// sendWrites lets the subscriber's triggers and defaults run with the role and the settings that the applier gives them.
+func (r *tableRepair) sendWrites(ctx context.Context, writes *pgx.Batch) error {
+	model, err := target.Load(ctx, r.subscriber, r.table)
+	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
+		return fmt.Errorf("%w: %s", errRefused, r.publisher.DecodeText(cause.Describe(r.Subscription.Name)))
+	} else if err != nil {
+		return err
+	}
+	batch := &pgx.Batch{}
+	// The names of types in the statements depend on the session's search_path.
+	batch.Queue("SELECT set_config('TimeZone', $1, true), set_config('search_path', $2 || ', ' || current_setting('search_path'), true)", r.timeZone, r.searchPath)
+	if role := model.GetChangeRole(); role != "" {
+		batch.Queue("SET LOCAL ROLE " + role)
+	}
+	batch.QueuedQueries = append(batch.QueuedQueries, writes.QueuedQueries...)
+	batch.Queue("SET CONSTRAINTS ALL IMMEDIATE") // fires the deferred triggers
+	if err := r.subscriber.SendBatch(ctx, batch).Close(); err != nil {
+		return err
+	}
+	_, err = r.subscriber.Exec(ctx, "RESET ROLE; "+sessionSettings)
+	return err
+}
+
 const locationCondition = " WHERE tableoid = $1 AND ctid = $2::text::tid"
 
 func (r *tableRepair) deleteRows(ctx context.Context, mismatches []mismatch) error {
@@ -158,16 +184,20 @@ func (r *tableRepair) deleteRows(ctx context.Context, mismatches []mismatch) err
 			}
 		}
 	}
-	return r.subscriber.SendBatch(ctx, batch).Close()
+	return r.sendWrites(ctx, batch)
 }
 
-// updateRows keeps the subscriber's own columns.
+// updateRows assigns only the published columns that differ. An identity column may refuse any assignment.
 func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) error {
 	locations, err := r.locateRows(ctx, mismatches)
 	if err != nil {
 		return err
 	}
-	current, err := r.readCurrentValues(ctx, listMismatchKeys(mismatches))
+	current, err := r.publisherSide.readValues(ctx, listMismatchKeys(mismatches))
+	if err != nil {
+		return err
+	}
+	actual, err := r.subscriberSide.readValues(ctx, listMismatchKeys(mismatches))
 	if err != nil {
 		return err
 	}
@@ -177,19 +207,21 @@ func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) err
 			arguments := []any{location.tableOID, location.ctid}
 			var assignments []string
 			for index, value := range current[found.key] {
-				if !slices.Contains(r.subscriberSide.keyIndexes, index) {
+				if !slices.Contains(r.subscriberSide.keyIndexes, index) && !reflect.DeepEqual(value, actual[found.key][index]) {
 					arguments = append(arguments, value)
 					assignments = append(assignments, r.subscriberSide.expressions[index]+" = "+r.buildParameter(len(arguments), index))
 				}
 			}
-			batch.Queue("UPDATE "+r.subscriberTable+" SET "+strings.Join(assignments, ", ")+locationCondition, arguments...)
+			if len(assignments) > 0 {
+				batch.Queue("UPDATE "+r.subscriberTable+" SET "+strings.Join(assignments, ", ")+locationCondition, arguments...)
+			}
 		}
 	}
-	return r.subscriber.SendBatch(ctx, batch).Close()
+	return r.sendWrites(ctx, batch)
 }
 
 func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) error {
-	current, err := r.readCurrentValues(ctx, listMismatchKeys(mismatches))
+	current, err := r.publisherSide.readValues(ctx, listMismatchKeys(mismatches))
 	if err != nil {
 		return err
 	}
@@ -215,7 +247,7 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 		}
 		batch.Queue(sql, arguments...)
 	}
-	return r.subscriber.SendBatch(ctx, batch).Close()
+	return r.sendWrites(ctx, batch)
 }
 
 // truncatingTypePattern matches the types to which an explicit cast truncates, where an assignment fails.

@@ -100,8 +100,10 @@ type session struct {
 	subscriber *pgx.Conn
 	targets    []publication.Table
 	storeID    store.ID
-	stopGuard  func()
-	visibleLSN pg.LSN // the commits up to here are visible on the publisher
+	// timeZone and searchPath are the subscriber's before sessionSettings.
+	timeZone, searchPath string
+	stopGuard            func()
+	visibleLSN           pg.LSN // the commits up to here are visible on the publisher
 }
 
 func openSession(ctx context.Context, options Options) (*session, error) {
@@ -124,6 +126,9 @@ func openSession(ctx context.Context, options Options) (*session, error) {
 
 func (s *session) initialize(ctx context.Context) (err error) {
 	if s.targets, err = s.selectTargets(); err != nil {
+		return err
+	}
+	if err := s.subscriber.QueryRow(ctx, "SELECT current_setting('TimeZone'), current_setting('search_path')").Scan(&s.timeZone, &s.searchPath); err != nil {
 		return err
 	}
 	for _, conn := range []*pgx.Conn{s.publisher.Conn, s.subscriber} {
