@@ -28,6 +28,8 @@ type partition struct {
 	column           int                   // the partition key, or -1 if the writer does not route by it
 	lists            map[string]*partition // by routing key
 	ranges           []partitionRange      // ascending
+	hashes           map[hashBound]*partition
+	moduli           []uint64 // of hashes
 	nullPartition    *partition
 	defaultPartition *partition
 }
@@ -37,6 +39,8 @@ type partitionRange struct {
 	lower, upper string
 	partition    *partition
 }
+
+type hashBound struct{ modulus, remainder uint64 }
 
 type partitionRow struct {
 	OID, ParentOID pg.OID
@@ -50,11 +54,13 @@ type partitionRow struct {
 	IsWritableByOwner bool
 }
 
+const isLittleEndianSQL = `pg_catalog.hashtextextended('abcd' COLLATE pg_catalog."C", 0) = -1038429303365892052`
+
 // partitionsSQL takes relationRow.MemberOIDs, and keeps their order, in which parents come first.
 const partitionsSQL = `
 SELECT member, coalesce((SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = member), 0), c.name, c.is_leaf, c.is_writable, c.bound,
   coalesce((SELECT (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = partattrs[0] AND attcollation = partcollation[0])
-    FROM pg_catalog.pg_partitioned_table WHERE partrelid = member AND partnatts = 1
+    FROM pg_catalog.pg_partitioned_table WHERE partrelid = member AND partnatts = 1 AND (partstrat <> 'h' OR ` + isLittleEndianSQL + `)
       AND (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = partclass[0])), ''),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE NOT c.is_leaf AND attrelid = member
     AND attnum = ANY ((SELECT partattrs FROM pg_catalog.pg_partitioned_table WHERE partrelid = member)::int2[])), c.is_writable_by_owner
@@ -66,7 +72,7 @@ FROM unnest($1::oid[]) member, LATERAL (
     relowner = (SELECT relowner FROM pg_catalog.pg_class WHERE oid = ($1::oid[])[1]) AND ` + isWritableByOwnerSQL + ` AND NOT relforcerowsecurity
   FROM pg_catalog.pg_class c WHERE oid = member OFFSET 0) c(name, is_leaf, is_writable, bound, is_writable_by_owner)`
 
-// boundPattern matches the constants of a FOR VALUES clause for a list or a range.
+// boundPattern matches the constants of a FOR VALUES clause.
 var boundPattern = regexp.MustCompile(`'(?:[^']|'')*'|[0-9]+|NULL|MINVALUE|MAXVALUE|true|false`)
 
 // orderedTextTypes lists the types whose text sorts as their values do, for years of four digits.
@@ -145,6 +151,16 @@ func (p *partition) addChild(child *partition, column *Column, bound string) boo
 		p.defaultPartition = child
 	case strings.HasPrefix(bound, "FOR VALUES FROM") && len(constants) == 2 && (isInteger(oid) || slices.Contains(orderedTextTypes, oid)):
 		p.ranges = append(p.ranges, partitionRange{lower: column.parseConstant(constants[0]), upper: column.parseConstant(constants[1]), partition: child})
+	case strings.HasPrefix(bound, "FOR VALUES WITH") && len(constants) == 2:
+		modulus, _ := strconv.ParseUint(constants[0], 10, 64)
+		remainder, _ := strconv.ParseUint(constants[1], 10, 64)
+		if p.hashes == nil {
+			p.hashes = map[hashBound]*partition{}
+		}
+		p.hashes[hashBound{modulus, remainder}] = child
+		if !slices.Contains(p.moduli, modulus) {
+			p.moduli = append(p.moduli, modulus)
+		}
 	case strings.HasPrefix(bound, "FOR VALUES IN"):
 		if p.lists == nil {
 			p.lists = map[string]*partition{}
@@ -162,8 +178,24 @@ func (p *partition) addChild(child *partition, column *Column, bound string) boo
 	return true
 }
 
+func (p *partition) findHashChild(typeOID pg.OID, value entry.Value) *partition {
+	if value.IsNull() || value.IsUnchanged() {
+		return nil
+	}
+	hash, isKnown := hashPartitionKey(typeOID, value.GetData())
+	for _, modulus := range p.moduli {
+		if child := p.hashes[hashBound{modulus, hash % modulus}]; child != nil && isKnown {
+			return child
+		}
+	}
+	return nil
+}
+
 // findChild returns the partition directly below p that stores a value of its key, or nil.
 func (t *Table) findChild(p *partition, value entry.Value) *partition {
+	if p.hashes != nil {
+		return p.findHashChild(t.Source.Columns[p.column].Type.GetBaseType().OID, value)
+	}
 	if value.IsNull() {
 		return cmp.Or(p.nullPartition, p.defaultPartition)
 	}
