@@ -49,7 +49,7 @@ func (t *Table) getInsertPrefix(otherColumns ...string) string {
 
 // GetInsertSQL returns the statement that inserts all of rows.
 func (t *Table) GetInsertSQL(rows string) string {
-	return t.getInsertPrefix() + " SELECT " + t.formatAllColumns("%[1]s") + " FROM " + rows + " s"
+	return t.getInsertPrefix() + " SELECT " + t.formatAllColumns("%[1]s") + " FROM " + rows + " s" + t.formatContextClause()
 }
 
 // ListMergeStatements returns statements for pgfanout.execute_bulk after which the table's rows equal rows. They write
@@ -85,7 +85,7 @@ type merge struct {
 
 func newMerge(table *Table, rows string, isForced bool) *merge {
 	m := &merge{Table: table, isForced: isForced, keyColumns: table.Key}
-	m.source = "(SELECT " + table.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s) s"
+	m.source = "(SELECT " + table.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s" + table.formatContextClause() + ") s"
 	if table.Source.Identity == schema.IdentityKey {
 		if table.Key == nil {
 			m.keyColumns = table.matchColumns
@@ -194,7 +194,7 @@ func (m *merge) buildReinsertion() string {
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
 	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " +
 		formatDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
-	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)", pg.QuoteLiteral(replacement), pg.QuoteLiteral(lock), m.definition.relation.HasTriggers)
+	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)", pg.QuoteLiteral(replacement), pg.QuoteLiteral(lock), m.hasBeforeRowTriggers)
 }
 
 // buildInsertions returns the WITH queries that insert the missing rows, each with the localValues of its removed version.

@@ -2,6 +2,8 @@ package target
 
 import (
 	"strings"
+
+	"pgfanout/internal/base/pg"
 )
 
 // plannerMode is a set of values of the planner's settings.
@@ -84,4 +86,18 @@ func (t *Table) getRole(kinds OperationKind) string {
 		return ""
 	}
 	return t.ownerRole
+}
+
+// formatContextClause returns a WHERE clause for the rows that pgfanout.execute_bulk writes to the table, or nothing. It
+// sets the planner mode and the role for triggers and defaults. By then the statement itself has its plan, and has
+// passed the privilege checks for a staging table, which the owner cannot read.
+func (t *Table) formatContextClause() string {
+	if !t.IsolatedKinds.IsChange() {
+		return ""
+	}
+	calls := strings.TrimPrefix(formatTransition(plannerLookup, plannerDefault, "true"), "SELECT ") + ", pg_catalog.set_config('enable_nestloop', NULL, true)"
+	if t.ownerRole != "" {
+		calls += ", pg_catalog.set_config('role', " + pg.QuoteLiteral(t.definition.relation.AssumableOwner) + ", true)"
+	}
+	return " WHERE (SELECT pg_catalog.concat(" + calls + ") <> '')"
 }

@@ -1,9 +1,12 @@
--- A writer's settings permit only index lookups, whereas these statements join whole tables.
+-- A writer's settings permit only index lookups, whereas these statements join whole tables. It also undoes what
+-- a statement sets for the table's triggers: the role and every planner setting of a writer.
 CREATE OR REPLACE FUNCTION pgfanout.execute_bulk(statement text) RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on SET enable_sort = on SET enable_mergejoin = on SET enable_material = on SET enable_nestloop = off
-SET work_mem = '32MB' AS $$
+SET enable_bitmapscan = off SET enable_memoize = off SET enable_incremental_sort = off SET max_parallel_workers_per_gather = 0 SET jit = off
+SET plan_cache_mode = force_generic_plan SET work_mem = '32MB' AS $$
 BEGIN
     EXECUTE statement;
+    RESET ROLE;
 END $$;
 
 -- The indexes of a table that can be created again exactly. definition is the text after the table's name.
@@ -73,9 +76,10 @@ END $$;
 
 -- The name of another subscription that writes the table, a partition of it, or a table of which it is a partition.
 CREATE OR REPLACE FUNCTION pgfanout.find_other_writer(own_id bigint, checked_oid oid) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT min(s.name) FROM pgfanout.subscriptions s JOIN pgfanout.replicated_tables r ON r.subscription_id = s.id
-    WHERE s.id <> own_id AND NOT s.is_dropped AND (r.table_oid = checked_oid
-        OR r.table_oid IN (SELECT pg_partition_ancestors(checked_oid)) OR checked_oid IN (SELECT pg_partition_ancestors(r.table_oid)))
+    SELECT min(s.name) FROM (SELECT id, name FROM pgfanout.subscriptions WHERE id <> own_id AND NOT is_dropped OFFSET 0) s
+    WHERE EXISTS (SELECT FROM (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = s.id OFFSET 0) r
+        WHERE r.table_oid = checked_oid OR r.table_oid IN (SELECT pg_partition_ancestors(checked_oid))
+            OR checked_oid IN (SELECT pg_partition_ancestors(r.table_oid)))
 $$;
 
 -- Statistics are optional, and a type's comparison can refuse stored values, as that of vectors of two sizes does.
@@ -107,6 +111,7 @@ BEGIN
         RAISE serialization_failure;
     EXCEPTION WHEN serialization_failure OR unique_violation OR exclusion_violation THEN
         EXECUTE lock_statement;
+        RESET ROLE;
     END;
     EXECUTE statement INTO missed_count;
     IF missed_count > 0 AND NOT has_triggers THEN
