@@ -5,7 +5,6 @@ import (
 
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 )
 
 // maxVersionCount is the number of unmerged versions of one row at which a batch is full. The server cannot
@@ -27,13 +26,14 @@ type step struct {
 	canSkipValues               bool // see allowSkipping
 }
 
-// tableOrder holds the lower bounds that keep the unique values of one table in stream order.
-type tableOrder struct {
-	minDependency schedule.CommitIndex
-	minRound      int32
+// bound is the latest position of a set of steps that acquire or release unique values.
+type bound struct {
+	dependency schedule.CommitIndex
+	round      int32
 	// roundCount estimates the versions of a unique value that passes from row to row.
-	roundCount int
-	lastTable  *target.Table
+	roundCount int32
+	// table is the descriptor of all steps of round, or nil.
+	table *target.Table
 }
 
 // Batch is the operations of one subscriber transaction, or of a part of one.
@@ -44,7 +44,7 @@ type Batch struct {
 	isIsolated  bool // see target.Table.IsolatedKinds; such a batch tells nothing about the next
 
 	steps            []step
-	tables           map[pg.OID]*tableOrder
+	bounds           map[Key]bound
 	truncations      map[int32]*target.Truncation // by round
 	canceledCount    int
 	transactionCount int32                      // of the finished transactions
@@ -148,44 +148,48 @@ func (b *Batch) addBarrier(next step) {
 	b.steps = append(b.steps, next)
 }
 
-// addStep appends a step. isNeutral tells that it neither acquires nor releases a value of a unique
-// index other than the table's key.
-func (b *Batch) addStep(next step, isNeutral bool) {
+// orderAfterBarrier must precede the other orderings of a step.
+func (b *Batch) orderAfterBarrier(next *step) {
+	if b.barrierRound > 0 {
+		next.dependency = b.getPredecessorIndex()
+		next.round = b.barrierRound + 1
+	}
+}
+
+func (b *Batch) addStep(next step) {
 	if b.needsBarrier(&next) {
 		b.addBarrier(next)
 		return
-	}
-	if b.barrierRound > 0 {
-		next.dependency = b.getPredecessorIndex()
-		next.round = max(next.round, b.barrierRound+1)
-	}
-	if !isNeutral {
-		b.orderInTable(&next)
 	}
 	b.maxRound = max(b.maxRound, next.round)
 	b.steps = append(b.steps, next)
 }
 
-func (b *Batch) orderInTable(next *step) {
-	order := b.tables[next.table.OID]
-	if order == nil {
-		if b.tables == nil {
-			b.tables = map[pg.OID]*tableOrder{}
-		}
-		order = &tableOrder{lastTable: next.table}
-		b.tables[next.table.OID] = order
+// orderAfterBound orders next after the steps for which raiseBound had the key. A statement keeps the order of its
+// operations, but each descriptor has its own statements, which only rounds order.
+func (b *Batch) orderAfterBound(next *step, key Key) {
+	last, exists := b.bounds[key]
+	if exists && last.table != next.table {
+		last.round++
 	}
-	if next.table != order.lastTable {
-		// Each descriptor has its own statements, which only rounds order.
-		order.lastTable = next.table
-		order.minRound++
+	next.dependency = max(next.dependency, last.dependency)
+	next.round = max(next.round, last.round)
+}
+
+func (b *Batch) raiseBound(key Key, next *step) {
+	if b.bounds == nil {
+		b.bounds = map[Key]bound{}
 	}
-	next.dependency = max(next.dependency, order.minDependency)
-	next.round = max(next.round, order.minRound)
-	order.minDependency = next.dependency
-	if next.round > order.minRound {
-		order.roundCount++
-		b.isFull = b.isFull || order.roundCount >= maxVersionCount
+	last, exists := b.bounds[key]
+	last.dependency = max(last.dependency, next.dependency)
+	switch {
+	case !exists || next.round > last.round:
+		last.round = next.round
+		last.table = next.table
+		last.roundCount++
+		b.isFull = b.isFull || last.roundCount > maxVersionCount
+	case next.round == last.round && next.table != last.table:
+		last.table = nil
 	}
-	order.minRound = next.round
+	b.bounds[key] = last
 }

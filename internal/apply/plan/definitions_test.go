@@ -68,8 +68,13 @@ var tableDefinitions = []tableDefinition{
 	{"unique_columns", idKey, idKey, false, alterItem + "ADD UNIQUE NULLS NOT DISTINCT (region, code), ADD UNIQUE (code, quantity)"},
 	{"unique_citext", idKey, idKey, false, alterItem + "ALTER code TYPE citext, ADD UNIQUE (code)"},
 	{"unique_expression", idKey, idKey, false, indexItem + "UNIQUE INDEX ON item (lower(code))"},
+	{"unique_whole_row", idKey, idKey, false, indexItem + `FUNCTION get_code(item) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1.code; END';
+		CREATE UNIQUE INDEX ON item (get_code(item)); ALTER TABLE item ADD UNIQUE (code, quantity)`},
 	{"unique_partial", idKey, idKey, false, indexItem + "UNIQUE INDEX ON item (region) WHERE quantity > 3"},
 	{"exclusion", idKey, idKey, false, alterItem + "ADD EXCLUDE USING gist (code WITH =, region WITH <>)"},
+	{"scoped_unique", regionKey, regionKey, false, alterKeyless + "ADD PRIMARY KEY (region, id), ADD UNIQUE NULLS NOT DISTINCT (region, code)"},
+	{"scoped_exclusion", regionKey, nil, false, alterKeyless + "ADD PRIMARY KEY (region, id), ADD EXCLUDE USING gist (region WITH =, code WITH <>)"},
+	{"unscoped_exclusion", regionKey, nil, false, alterKeyless + "ADD PRIMARY KEY (region, id), ADD EXCLUDE USING gist (region WITH <>, code WITH =)"},
 	{"deferrable", idKey, idKey, false, alterItem + "ADD UNIQUE (code) DEFERRABLE"},
 	{"deferrable_columns", idKey, nil, false, alterItem + "ALTER code TYPE citext, ADD UNIQUE NULLS NOT DISTINCT (region, code) DEFERRABLE"},
 	{"deferrable_toast", idKey, idKey, false, alterItem + "ADD UNIQUE (quantity, body) DEFERRABLE, ADD UNIQUE (region, code) DEFERRABLE"},

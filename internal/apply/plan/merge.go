@@ -18,12 +18,14 @@ func (p *Planner) mergeStep(batch *Batch, last write, next *step, oldKey, newKey
 	table := next.table
 	previous := batch.findMergeableStep(last, table)
 	switch {
-	case previous == nil || table.QueryKinds&next.Kind != 0 || !table.AcceptsMerge():
+	case previous == nil || !previous.Kind.IsChange() || table.QueryKinds&next.Kind != 0 || !table.AcceptsMerge():
 		return 0, false
 	case next.Kind == target.Insert:
 		return p.mergeReinsert(batch, last.index, next)
-	case next.Kind == target.Delete || previous.Kind == target.Delete:
+	case previous.Kind == target.Delete:
 		return 0, false
+	case next.Kind == target.Delete:
+		return last.index, p.mergeDelete(batch, previous, next)
 	case table.Key != nil && len(next.Old) > 0:
 		return last.index, newKey != oldKey && p.isWrittenBefore(newKey, previous) && p.mergeKeyChange(batch, previous, next)
 	case table.Key != nil:
@@ -59,19 +61,43 @@ func (p *Planner) mergeKeyChange(batch *Batch, previous, next *step) bool {
 	return true
 }
 
+// mergeDelete leaves the row version of previous unwritten. An UPDATE becomes the DELETE, and an INSERT a probe.
+func (p *Planner) mergeDelete(batch *Batch, previous, next *step) bool {
+	table := next.table
+	if !table.CanReplaceRow() || len(table.Key) != len(table.GetMatchColumns()) || table.Source.Bound != nil || len(previous.Old) > 0 ||
+		!p.loadVersion(previous, previous.New, p.oldValues) || mayExceedSizeLimit(previous, p.mergedValues) {
+		return false
+	}
+	for index, value := range p.mergedValues {
+		column := &table.Columns[index]
+		if column.IsRestricted || column.IsNotNull && value.IsNull() || column.IsChecked && value.IsUnchanged() {
+			return false
+		}
+	}
+	replaced := previous.Operation
+	previous.Operation = next.Operation
+	if replaced.Kind == target.Insert {
+		previous.Kind = target.ProbeKey
+	}
+	if table.HasChecks() {
+		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.Validate, New: replaced.New}, table: table})
+	}
+	return true
+}
+
 // mergeReinsert turns a DELETE and the INSERT next into an UPDATE, and merges that in turn.
 func (p *Planner) mergeReinsert(batch *Batch, deleteIndex int32, next *step) (index int32, isMerged bool) {
 	deletion := &batch.steps[deleteIndex]
 	if deletion.Kind != target.Delete || !next.table.CanReplaceRow() || !p.loadVersion(deletion, deletion.Old, p.newValues) {
 		return 0, false
 	}
-	deletion.Operation = target.Operation{Kind: target.Update, New: next.New}
+	deletion.Operation = target.Operation{Kind: target.Update, New: next.New, IsPrepared: next.IsPrepared}
 	if deletion.versionCount == 0 {
 		return deleteIndex, true
 	}
 	index = deletion.previousIndex
 	previous := batch.findMergeableStep(write{commitIndex: batch.commitIndex, index: index}, next.table)
-	if previous == nil || previous.Kind == target.Delete || !p.loadVersion(previous, previous.New, p.newValues) || !p.replaceVersion(batch, previous, next) {
+	if previous == nil || previous.Kind&(target.Insert|target.Update) == 0 || !p.loadVersion(previous, previous.New, p.newValues) || !p.replaceVersion(batch, previous, next) {
 		return deleteIndex, true
 	}
 	batch.cancelStep(deleteIndex)

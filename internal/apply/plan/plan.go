@@ -11,7 +11,7 @@
 //     and only if the replaced version cannot violate a constraint or is validated separately.
 //   - Deferrable keys are counted for the end of each transaction before the first of them is written.
 //   - In a table with a second unique index, WAL does not tell which values an operation releases,
-//     so operations that can acquire or release one stay in stream order.
+//     so one that can release a value follows all earlier ones that can acquire it.
 //   - Keys that the subscriber can equate have the same hash, so their operations stay in stream order.
 //   - A change that fires a trigger is a barrier, so the trigger reads every table as the stream has left it. Its
 //     transaction fills the batch, which the caller must have started with that transaction.
@@ -53,6 +53,7 @@ type Planner struct {
 	transaction       openTransaction
 
 	oldValues, newValues, mergedValues []entry.Value
+	valueKeys                          []Key
 	keyBuffer                          []byte
 }
 
@@ -63,6 +64,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	}
 	operation.IsPrepared = p.IsPrepared || p.Earlier != nil
 	next := step{Operation: operation, table: table, dependency: max(p.tracker.barrier, p.getTruncationDependency(batch, table))}
+	batch.orderAfterBarrier(&next)
 	p.addTable(table)
 	isBarrier := batch.needsBarrier(&next)
 	if isBarrier {
@@ -87,7 +89,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	if table.HasOtherUniqueIndex {
 		p.orderUniqueValues(batch, &next, 0, 0)
 	}
-	batch.addStep(next, !table.HasOtherUniqueIndex)
+	batch.addStep(next)
 	return nil
 }
 
@@ -131,11 +133,11 @@ func (p *Planner) addIdentifiedStep(batch *Batch, next step) {
 		next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{oldKey, newKey}))
 	}
 	if !isNeutral {
-		p.orderUniqueValues(batch, &next, oldKey, newKey)
 		p.allowSkipping(batch, &next)
+		p.orderUniqueValues(batch, &next, oldKey, newKey)
 	}
 	written.index = int32(len(batch.steps))
-	batch.addStep(next, isNeutral)
+	batch.addStep(next)
 	p.tracker.set(newKey, written)
 	if newKey != oldKey {
 		written.uniqueHash = 0
@@ -205,10 +207,13 @@ func areEqual(left, right []entry.Value, columns []int) bool {
 }
 
 func (p *Planner) getKeys(table *target.Table, operation *target.Operation) (oldKey, newKey Key) {
-	columns := table.Key
-	if columns == nil {
-		columns = table.GetMatchColumns()
+	if table.Key == nil {
+		return p.getColumnKeys(table, table.GetMatchColumns(), operation)
 	}
+	return p.getColumnKeys(table, table.Key, operation)
+}
+
+func (p *Planner) getColumnKeys(table *target.Table, columns []int, operation *target.Operation) (oldKey, newKey Key) {
 	if operation.Kind == target.Delete {
 		oldKey = p.getKey(table, columns, p.oldValues)
 		return oldKey, oldKey

@@ -13,7 +13,7 @@ import (
 type UniqueOrder uint8
 
 const (
-	// UniqueOrderNone waits only for a DELETE in a table with an expression, partial or exclusion index.
+	// UniqueOrderNone waits only for the operations that have probably released the same value.
 	// A value that moves between rows can cause a false conflict, and so does an UPDATE of a deferrable key.
 	UniqueOrderNone UniqueOrder = iota
 	// UniqueOrderByValue waits for the operations that may have acquired or released the same value.
@@ -36,34 +36,34 @@ type rowValues map[Key][]Key
 
 func getUnknownValueKey(table *target.Table) Key { return Key(maphash.Comparable(seed, table.OID)) }
 
-// orderUniqueValues raises the dependency of a step that can acquire or release a unique value, as UniqueOrder requires.
+// orderUniqueValues orders a step that can acquire or release a unique value, as UniqueOrder requires. Above
+// UniqueOrderNone, the batch keeps all such steps of a table in stream order.
 func (p *Planner) orderUniqueValues(batch *Batch, next *step, oldKey, newKey Key) {
+	if p.UniqueOrder == UniqueOrderNone {
+		p.orderOptimistically(batch, next, oldKey, newKey)
+		return
+	}
+	tableKey := getUnknownValueKey(next.table)
 	switch {
 	case p.UniqueOrder == UniqueOrderByStream:
 		next.dependency = batch.getPredecessorIndex()
-	case next.table.Key == nil || next.table.HasOpaqueUniqueIndex:
-		p.orderByTable(batch, next)
-	case p.UniqueOrder == UniqueOrderByValue:
+	case next.table.Key == nil || next.table.HasOpaqueUniqueIndex: // the planner cannot compare the values
+		p.orderAfterEarlierBatches(batch, next, tableKey)
+		p.tracker.set(tableKey, write{commitIndex: batch.commitIndex, index: int32(len(batch.steps))})
+	default:
 		p.orderByValue(batch, next, oldKey, newKey)
 	}
+	batch.orderAfterBound(next, tableKey)
+	batch.raiseBound(tableKey, next)
 }
 
-// orderByTable is for values that the planner cannot compare. It orders an acquisition after the table's last
-// release. UniqueOrderNone assumes that an UPDATE is neither.
-func (p *Planner) orderByTable(batch *Batch, next *step) {
-	if next.Kind == target.Update && p.UniqueOrder == UniqueOrderNone {
-		return
-	}
-	key := getUnknownValueKey(next.table)
-	// A release waits too, because it replaces the last one in the tracker.
+// orderAfterEarlierBatches makes next depend on the last write of key, unless that is in batch.
+func (p *Planner) orderAfterEarlierBatches(batch *Batch, next *step, key Key) {
 	if last, _ := p.tracker.get(key); last.commitIndex != batch.commitIndex {
 		next.dependency = max(next.dependency, last.commitIndex)
 	}
 	if p.Earlier != nil {
 		next.dependency = max(next.dependency, p.Earlier.GetDependency([]Key{key}))
-	}
-	if next.Kind != target.Insert || p.UniqueOrder != UniqueOrderNone {
-		p.tracker.set(key, write{commitIndex: batch.commitIndex, index: int32(len(batch.steps))})
 	}
 }
 
@@ -97,7 +97,7 @@ func (p *Planner) orderByValue(batch *Batch, next *step, oldKey, newKey Key) {
 		awaited = append(slices.Clip(written), unknownKey)
 	}
 	for _, key := range awaited {
-		// Within the batch, orderInTable keeps the order, and passes on the dependency of the last write.
+		// Within the batch, the table's bound keeps the order, and passes on the dependency of the last write.
 		if last, _ := p.tracker.get(key); last.commitIndex != batch.commitIndex {
 			next.dependency = max(next.dependency, last.commitIndex)
 		}

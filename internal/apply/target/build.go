@@ -205,6 +205,7 @@ func (t *Table) addIndexes(d *definition) error {
 		switch {
 		case !row.IsUnique && !row.IsExclusion, isImpliedByKey:
 		case row.IsImmediate:
+			t.addProbableUniqueKey(&row)
 			t.HasOtherUniqueIndex = true
 			t.HasOpaqueUniqueIndex = t.HasOpaqueUniqueIndex || isOpaque
 			if !isOpaque {
@@ -225,4 +226,20 @@ func (t *Table) addIndexes(d *definition) error {
 		}
 	}
 	return nil
+}
+
+func (t *Table) addProbableUniqueKey(row *indexRow) {
+	equalColumns, _ := t.findColumns(row.EqualityColumns)
+	if t.ProbableUniqueKeys == nil {
+		t.UniqueScope = slices.Clone(t.matchColumns)
+	}
+	t.UniqueScope = slices.DeleteFunc(t.UniqueScope, func(index int) bool {
+		return !slices.Contains(equalColumns, index) || !t.Columns[index].isBytewise || t.Columns[index].isText
+	})
+	key := UniqueKey{Name: row.Name, Columns: equalColumns, AreNullsDistinct: row.AreNullsDistinct}
+	if !row.IsExclusion && row.HasExpressions {
+		key = UniqueKey{Name: row.Name, hasExpressions: true}
+		key.Columns, _ = t.findColumns(row.ReadColumns)
+	}
+	t.ProbableUniqueKeys = append(t.ProbableUniqueKeys, key)
 }

@@ -153,10 +153,13 @@ type indexRow struct {
 	// SearchColumns has a name for each key column, which is empty unless the index can search the column by equality.
 	SearchColumns []string
 	Options       []int16
+	// EqualityColumns lists the key columns in which any two conflicting rows are equal.
+	EqualityColumns []string
+	HasExpressions  bool
 }
 
 // indexesSQL has the parameters of columnsSQL. It omits the indexes of partitions that are attached to an index of their parent.
-const indexesSQL = `
+var indexesSQL = `
 SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.indnullsnotdistinct,
   i.indrelid = $1 AND i.indisvalid AND i.indexprs IS NULL AND i.indpred IS NULL
     AND c.relam = (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'btree')
@@ -168,12 +171,17 @@ SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.i
     ORDER BY pg_catalog.array_position(i.indkey::int2[], attnum)),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum > 0
     AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL)
-      AND (SELECT bool_or(refobjid = i.indrelid AND refobjsubid IN (0, attnum)) FROM pg_catalog.pg_depend
-        WHERE classid = 'pg_catalog.pg_class'::regclass AND objid = i.indexrelid))),
+      AND ARRAY[0, attnum]::int2[] && ` + formatReadNumbers("concat(i.indexprs, i.indpred)") + `)),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey)),
   ARRAY(SELECT coalesce((SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[k] AND attcollation = i.indcollation[k]), '')
     FROM generate_series(0, i.indnkeyatts - 1) k WHERE i.indisvalid AND i.indpred IS NULL AND c.relam IN (` + btreeOID + `, ` + hashOID + `)),
-  ARRAY(SELECT unnest(i.indoption))
+  ARRAY(SELECT unnest(i.indoption)),
+  pg_catalog.array_remove(ARRAY(SELECT (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[k] AND attcollation = i.indcollation[k])
+    FROM generate_series(0, i.indnkeyatts - 1) k WHERE CASE WHEN i.indisexclusion
+      THEN (SELECT (SELECT oid < 16384 AND oprname = '=' AND oprcanmerge FROM pg_catalog.pg_operator WHERE oid = conexclop[k + 1])
+        FROM pg_catalog.pg_constraint WHERE conrelid = i.indrelid AND conindid = i.indexrelid AND contype <> 'f')
+      ELSE i.indisunique AND (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = i.indclass[k]) END), NULL),
+  i.indexprs IS NOT NULL
 FROM pg_catalog.pg_index i, LATERAL (SELECT relname, relam, relispartition FROM pg_catalog.pg_class WHERE oid = i.indexrelid OFFSET 0) c
 WHERE i.indrelid = ANY ($2::oid[]) AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`

@@ -114,6 +114,14 @@ func (c *Column) AppendHashInput(dst []byte, value entry.Value) []byte {
 	return c.normalize(dst, value.GetData())
 }
 
+// AppendHashInput is that of the column, except that it ignores case for an index on expressions such as lower.
+func (k *UniqueKey) AppendHashInput(dst []byte, column *Column, value entry.Value) []byte {
+	if oid := column.columnType.OID; k.hasExpressions && (oid == datum.TextOID || oid == datum.VarcharOID) {
+		return appendCaseless(dst, value.GetData())
+	}
+	return column.AppendHashInput(dst, value)
+}
+
 // compareEqual returns a condition that the column of row t equals value.
 func (c *Column) compareEqual(value string) string { return c.compareWith("=", value) }
 

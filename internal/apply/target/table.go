@@ -31,6 +31,10 @@ type Table struct {
 	// HasOpaqueUniqueIndex reports that there are more.
 	OtherUniqueKeys      []UniqueKey
 	HasOpaqueUniqueIndex bool
+	// ProbableUniqueKeys has, for each of them, the columns in which conflicting rows are usually equal.
+	ProbableUniqueKeys []UniqueKey
+	// UniqueScope lists the match columns in which two rows are always identical if they conflict in any of them.
+	UniqueScope []int
 	// IsSequential reports QueryKinds, a rule or a deferrable constraint. Even INSERTs then need the planner.
 	IsSequential bool
 	// IsolatedKinds has the kinds of operation that run a trigger or a default which can observe its transaction. A
@@ -71,6 +75,8 @@ type UniqueKey struct {
 	Name             string
 	Columns          []int
 	AreNullsDistinct bool
+
+	hasExpressions bool
 }
 
 // Column is the subscriber's column for one published column.

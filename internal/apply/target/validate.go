@@ -62,6 +62,9 @@ func (t *Table) addChecks(d *definition) {
 	}
 }
 
+// HasChecks reports whether Validate evaluates anything. A constraint such as CHECK (false) reads no column.
+func (t *Table) HasChecks() bool { return len(t.checks) > 0 }
+
 // buildValidate evaluates the CHECK constraints on values with the scale and collation of their columns.
 func (b *builder) buildValidate() string {
 	values := make([]string, len(b.Columns))

@@ -1,0 +1,112 @@
+package plan
+
+import (
+	"hash/maphash"
+
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/entry"
+)
+
+// This file implements UniqueOrderNone. An INSERT acquires unique values, a DELETE releases them, and an UPDATE does both.
+//
+// Two rows conflict if both acquire a value before either releases it. So no conflict is hidden if every release follows
+// all earlier acquisitions in its scope: the rows that agree in target.Table.UniqueScope. An acquisition that precedes an
+// earlier release can only invent a conflict. It therefore follows only the releases that probably have its value.
+
+// Each of these is added to another key to derive a key with its own meaning.
+const (
+	// Added to the key of a scope.
+	acquisitionsOffset Key = iota + 1
+	releasesOffset
+	unknownReleasesOffset
+	// firstRowValueOffset, plus the position of an index, is added to the key of a row. The tracker's uniqueHash
+	// under that key is the row's value key.
+	firstRowValueOffset
+)
+
+// The value keys that stand for no particular value.
+const (
+	unknownValue Key = iota
+	absentValue
+)
+
+// orderOptimistically orders a step that is not neutral, and will be the batch's next.
+func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey Key) {
+	table := next.table
+	oldScope, newScope := p.getColumnKeys(table, table.UniqueScope, &next.Operation)
+	acquired := p.valueKeys[:0]
+	if next.Kind != target.Delete {
+		for index := range table.ProbableUniqueKeys {
+			acquired = append(acquired, p.getProbableValueKey(table, index, p.newValues))
+		}
+		p.valueKeys = acquired
+		p.awaitReleases(batch, next, newScope, acquired)
+	}
+	if next.Kind != target.Insert {
+		batch.orderAfterBound(next, oldScope+acquisitionsOffset)
+		p.addReleases(batch, next, oldScope, oldKey)
+	}
+	if next.Kind != target.Delete {
+		batch.raiseBound(newScope+acquisitionsOffset, next)
+	}
+	for position := 0; table.Key != nil && position < len(acquired); position++ {
+		p.tracker.set(newKey+firstRowValueOffset+Key(position), write{commitIndex: batch.commitIndex, uniqueHash: uint64(acquired[position])})
+	}
+}
+
+func (p *Planner) awaitReleases(batch *Batch, next *step, scope Key, acquired []Key) {
+	for _, key := range acquired {
+		switch key {
+		case absentValue:
+			continue
+		case unknownValue:
+			key = scope + releasesOffset
+		}
+		for _, awaited := range [...]Key{key, scope + unknownReleasesOffset} {
+			p.orderAfterEarlierBatches(batch, next, awaited)
+			batch.orderAfterBound(next, awaited)
+		}
+	}
+}
+
+// addReleases makes the later batches await the values that are known. Of the others, they await only those
+// of a DELETE that no plain index compares.
+func (p *Planner) addReleases(batch *Batch, next *step, scope, rowKey Key) {
+	table := next.table
+	var buffer [4]Key
+	released := append(buffer[:0], scope+releasesOffset)
+	for position := range table.ProbableUniqueKeys {
+		last, _ := p.tracker.get(rowKey + firstRowValueOffset + Key(position))
+		key := Key(last.uniqueHash)
+		isKnown := key != unknownValue && last.commitIndex > p.tracker.barrier
+		if !isKnown {
+			key = scope + unknownReleasesOffset
+		} else if key == absentValue {
+			continue
+		}
+		released = append(released, key)
+		if isKnown || next.Kind == target.Delete && (table.Key == nil || table.HasOpaqueUniqueIndex) {
+			p.orderAfterEarlierBatches(batch, next, key) // the release replaces the last one in the tracker
+			p.tracker.set(key, write{commitIndex: batch.commitIndex, index: int32(len(batch.steps))})
+		}
+	}
+	for _, key := range released {
+		batch.raiseBound(key, next)
+	}
+}
+
+func (p *Planner) getProbableValueKey(table *target.Table, position int, values []entry.Value) Key {
+	unique := &table.ProbableUniqueKeys[position]
+	p.keyBuffer = append(p.keyBuffer[:0], byte(position))
+	for _, index := range unique.Columns {
+		switch value := values[index]; {
+		case value.IsUnchanged():
+			return unknownValue
+		case value.IsNull() && unique.AreNullsDistinct:
+			return absentValue
+		default:
+			p.keyBuffer = unique.AppendHashInput(p.keyBuffer, &table.Columns[index], value)
+		}
+	}
+	return Key(maphash.Bytes(seed, p.keyBuffer)) ^ getUnknownValueKey(table)
+}
