@@ -1,0 +1,136 @@
+package compat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+// auditSQL defines a trigger function that records what it can observe, and suppresses some changes.
+const auditSQL = `CREATE TABLE audit (number serial, transaction_id xid8 DEFAULT pg_current_xact_id(), event text);
+CREATE FUNCTION describe_context() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+	RETURN concat_ws(' ', (SELECT count(*) + sum(quantity) FROM public.table_0), (SELECT count(*) + sum(quantity) FROM public.table_1),
+		current_setting('enable_hashjoin'), current_setting('enable_nestloop'), current_setting('plan_cache_mode'));
+END $$;
+CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	INSERT INTO public.audit (event) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_NAME, TG_OP, OLD.id, OLD.line, OLD.quantity, NEW.id, NEW.line, NEW.quantity,
+		public.describe_context(), CASE WHEN TG_ARGV[0]::bool THEN current_user END));
+	RETURN CASE WHEN TG_OP <> 'DELETE' OR OLD.quantity <> 1 THEN coalesce(NEW, OLD) END;
+END $$;
+CREATE ROLE owner_0; CREATE ROLE owner_1;
+`
+
+// generateSubscriberCode returns triggers and defaults for a table. Built-in replication runs them as the table's
+// owner from PostgreSQL 16. It then refuses a deferred trigger unless the subscription has the same owner.
+func (g *rowGenerator) generateSubscriberCode(table string) (sql string, hasDeferredTrigger bool) {
+	owner := chooseItem(g.random, "owner_0", "owner_1", "CURRENT_USER")
+	sql = fmt.Sprintf("ALTER TABLE %s ADD transaction_value text, ADD origin text", table)
+	// With a full identity, built-in replication finds no row whose unpublished columns have values.
+	hasKey := !strings.Contains(g.publisherSQL, "ALTER TABLE "+table+" REPLICA IDENTITY FULL")
+	if hasKey && drawPercent(g.random, 50) {
+		sql += ", ALTER transaction_value SET DEFAULT " + chooseItem(g.random, "pg_current_xact_id()", "txid_current()", "now()", "CURRENT_TIMESTAMP")
+	}
+	if origin := chooseItem(g.random, "public.describe_context()", "current_user", "'constant'", "NULL", "NULL"); hasKey && (origin != "current_user" || g.version >= 16) {
+		sql += ", ALTER origin SET DEFAULT " + origin
+	}
+	sql += ";\n"
+	for index := range chooseItem(g.random, 0, 0, 1, 1, 2, 3) {
+		events := chooseItem(g.random, "INSERT", "UPDATE", "DELETE", "INSERT OR UPDATE OR DELETE", "UPDATE OF body", "UPDATE OF line")
+		kind := chooseItem(g.random, "BEFORE", "BEFORE", "AFTER", "AFTER", "DEFERRED", "TRUNCATE")
+		definition := fmt.Sprintf("TRIGGER trigger_%d %s %s ON %s FOR EACH ROW", index, kind, events, table)
+		switch kind {
+		case "DEFERRED":
+			definition = fmt.Sprintf("CONSTRAINT TRIGGER trigger_%d AFTER %s ON %s INITIALLY DEFERRED FOR EACH ROW", index, events, table)
+			owner = "CURRENT_USER"
+			hasDeferredTrigger = true
+		case "TRUNCATE":
+			definition = fmt.Sprintf("TRIGGER trigger_%d BEFORE TRUNCATE ON %s", index, table)
+		}
+		sql += fmt.Sprintf("CREATE %s EXECUTE FUNCTION record_event(%t); ALTER TABLE %s ENABLE %s TRIGGER trigger_%d;\n",
+			definition, g.version >= 16, table, chooseItem(g.random, "ALWAYS", "REPLICA"), index)
+	}
+	for _, suffix := range []string{"", "_0", "_1"} {
+		sql += fmt.Sprintf("ALTER TABLE IF EXISTS %s OWNER TO %s;", table+suffix, owner)
+	}
+	return sql + "\n", hasDeferredTrigger
+}
+
+func (g *rowGenerator) generateTransaction(canTruncate map[string]bool) (sql string) {
+	for range chooseItem(g.random, 1, 1, 2, 4) {
+		table := chooseItem(g.random, g.tableNames...)
+		if canTruncate[table] && drawPercent(g.random, 5) {
+			sql += "TRUNCATE " + table + ";" + formatRowInsert(table, 1, initialRowIDCount)
+		} else {
+			sql += g.generateChange(table, g.generateCondition(table))
+		}
+	}
+	return sql
+}
+
+// TestRandomTriggers compares what triggers and defaults observe with built-in replication, behind a backlog.
+func TestRandomTriggers(t *testing.T) {
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		g := newRowGenerator(version, len(rowLayouts)-1, 18)
+		g.publisherSQL += "CREATE TABLE finished ();"
+		g.subscriberSQL += "CREATE TABLE finished ();" + auditSQL
+		canTruncate := map[string]bool{}
+		for _, table := range g.tableNames {
+			sql, hasDeferredTrigger := g.generateSubscriberCode(table)
+			g.subscriberSQL += sql
+			canTruncate[table] = !hasDeferredTrigger
+		}
+		g.subscriberSQL += "GRANT ALL ON audit, audit_number_seq TO PUBLIC; GRANT SELECT ON table_0, table_1 TO PUBLIC"
+		top := g.startTopology(t)
+		subscriber := top.Subscribers[0]
+		builtIn, err := topology.CreateDatabase(t.Context(), pgserver.StartForTest(t, pgserver.Options{Version: version}), "built_in", g.subscriberSQL)
+		topology.RequireNoError(t, err)
+		builtIn.MustExec(t, "CREATE SUBSCRIPTION built_in CONNECTION $$"+top.Publisher.GetDSN()+"$$ PUBLICATION p WITH (copy_data = false)")
+
+		conn := top.Publisher.ConnectForTest(t)
+		pgserver.MustExec(t, conn, g.formatInitialRows())
+		subscriber.Applier.Kill()
+		for range 200 {
+			if sql := g.generateTransaction(canTruncate); drawPercent(g.random, 10) {
+				pgserver.MustExec(t, conn, "BEGIN;"+sql+"PREPARE TRANSACTION 'g'")
+				pgserver.MustExec(t, conn, "COMMIT PREPARED 'g'")
+			} else {
+				pgserver.MustExec(t, conn, sql)
+			}
+		}
+		pgserver.MustExec(t, conn, "INSERT INTO finished DEFAULT VALUES")
+		topology.RequireNoError(t, errors.Join(top.WaitUntilDecoded(t.Context()), subscriber.Applier.Start(), top.WaitUntilApplied(t.Context())))
+		topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+			_, err := topology.QueryValue[int](ctx, builtIn.GetDSN(), "SELECT 1 FROM finished")
+			return err
+		}))
+
+		requireEqualResults(t, builtIn, subscriber.Database, `SELECT concat(dense_rank() OVER (ORDER BY first_number), ' ', event)
+			FROM (SELECT *, min(number) OVER (PARTITION BY transaction_id) AS first_number FROM audit) audit ORDER BY number`)
+		for _, table := range g.tableNames {
+			requireEqualResults(t, builtIn, subscriber.Database, `SELECT concat_ws(' ', id, line, quantity, length(body), origin,
+				count(*) OVER (PARTITION BY transaction_value)) FROM `+table+" ORDER BY 1")
+		}
+		requireNoFailedBatch(t, subscriber)
+	})
+}
+
+func requireEqualResults(t *testing.T, reference, subscriber topology.Database, query string) {
+	t.Helper()
+	expected, referenceErr := topology.QueryValue[[]string](t.Context(), reference.GetDSN(), "SELECT ARRAY("+query+") || '{(end)}'")
+	actual, err := topology.QueryValue[[]string](t.Context(), subscriber.GetDSN(), "SELECT ARRAY("+query+") || '{(end)}'")
+	topology.RequireNoError(t, errors.Join(referenceErr, err))
+	if slices.Equal(expected, []string{"(end)"}) {
+		t.Fatalf("%s: expected rows from built-in replication, actual none", query)
+	}
+	for index := range min(len(expected), len(actual)) {
+		if expected[index] != actual[index] {
+			t.Fatalf("%s: rows from %d: expected %q, actual %q", query, index, expected[index:min(index+3, len(expected))], actual[index:min(index+3, len(actual))])
+		}
+	}
+}
