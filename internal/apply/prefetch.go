@@ -61,7 +61,7 @@ func (t *tableCache) addBufferedSources(buffer []byte) (ids []schema.TableID, er
 func (t *tableCache) prefetchTables(ids []schema.TableID) error {
 	var sources []*schema.Table
 	for _, id := range ids {
-		if descriptor := t.descriptors[id]; descriptor.needsPrefetch() {
+		if descriptor := t.descriptors[id]; descriptor.needsPrefetch() && !t.alteredSources[descriptor.source.OID] {
 			descriptor.skipsPrefetch = true
 			sources = append(sources, descriptor.source)
 		}

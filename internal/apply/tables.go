@@ -24,6 +24,9 @@ type tableCache struct {
 	descriptors       map[schema.TableID]*cachedDescriptor
 	descriptorsByOID  map[pg.OID][]*cachedDescriptor // of the publisher's table
 	descriptorsByName map[schema.TableName][]*cachedDescriptor
+	// alteredSources has the publisher's tables whose schema change may still await its COMMIT PREPARED. Their models
+	// are loaded only after all earlier entries, never by prefetchTables.
+	alteredSources    map[pg.OID]bool
 	hasOutdatedTables atomic.Bool
 
 	mutex  sync.Mutex // guards tables against the monitor, which reads the fingerprints
@@ -56,6 +59,7 @@ func newTableCache(control *controlConnection) *tableCache {
 	return &tableCache{
 		controlConnection: control, descriptors: map[schema.TableID]*cachedDescriptor{}, tables: map[pg.OID]*cachedTable{},
 		descriptorsByOID: map[pg.OID][]*cachedDescriptor{}, descriptorsByName: map[schema.TableName][]*cachedDescriptor{},
+		alteredSources: map[pg.OID]bool{},
 	}
 }
 
@@ -104,6 +108,9 @@ func (t *tableCache) addModel(model *target.Table, isUncommitted bool) {
 	}
 	descriptor := t.descriptors[model.Source.ID]
 	descriptor.model = model
+	if !isUncommitted {
+		delete(t.alteredSources, model.Source.OID)
+	}
 	t.tables[model.OID].descriptors = append(t.tables[model.OID].descriptors, descriptor)
 }
 
@@ -122,6 +129,7 @@ func (t *tableCache) discardModels(isOutdated func(source *schema.Table) bool) {
 func (t *tableCache) discardSourceModels(sourceOID pg.OID, name schema.TableName) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.alteredSources[sourceOID] = true
 	for _, descriptor := range slices.Concat(t.descriptorsByOID[sourceOID], t.descriptorsByName[name]) {
 		if descriptor.model != nil {
 			t.discardTable(descriptor.model.OID, false)
