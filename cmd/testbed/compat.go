@@ -26,6 +26,7 @@ func newCompatCommand() *cobra.Command {
 	flags.BoolVar(&options.HasCopies, "copies", false, "copy into tables with narrower keys and local columns, and edit the configuration inside copies")
 	flags.BoolVar(&options.HasPending, "pending", false, "change schemas and publications while transactions are prepared on their tables")
 	flags.BoolVar(&options.HasCommands, "commands", false, "check the claims of repair, adopt and promote, one in each round")
+	flags.BoolVar(&options.HasColumns, "columns", false, "migrate columns, types and constraints, and check local columns, views and types")
 	flags.IntVar(&options.ParallelRoundCount, "parallel", 4, "number of rounds that run at the same time")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		start := time.Now()

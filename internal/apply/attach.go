@@ -127,6 +127,13 @@ func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*
 	if err = e.recordOwnership(table, store.ObjectCreated, change.GetTableOID()); err != nil {
 		return nil, err
 	}
+	children, err := e.readPartitions(parent.partitions)
+	if err == nil && isPartitioned {
+		err = e.runRequired(func(g *ddl.Generator) { g.AddParentNotNull(change, parent.partitions, children) })
+	}
+	if err != nil {
+		return nil, err
+	}
 	return table, e.recordParentColumns(change)
 }
 

@@ -70,7 +70,7 @@ func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *dd
 	}
 	numbers := store.ColumnNumbers{}
 	for _, after := range change.After.Table.Columns {
-		if column := table.FindColumn(after.Name); column != nil && change.IsColumnNew(after.Number) {
+		if column := table.FindColumn(after.Name); column != nil && (change.IsColumnNew(after.Number) || change.Rows == schema.RowsCopied) {
 			numbers[after.Number] = column.Number
 		}
 	}

@@ -1,15 +1,11 @@
 package apply
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
-	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -75,7 +71,10 @@ func (e *schemaEditor) convertRemainingColumns(change *schema.TableChange) error
 			return e.addTableToRefusal(err)
 		}
 	}
-	return nil
+	if change.Rows != schema.RowsCopied {
+		return nil
+	}
+	return e.recordNewColumns(change, table)
 }
 
 // ownerRepairSQL selects the statements that give the current role the table $1 and its descendants.
@@ -91,6 +90,8 @@ func (e *schemaEditor) convertColumn(change *schema.TableChange, table *ddl.Tabl
 	var hasRows bool
 	err := e.store.Conn.QueryRow(e.sessionContext, "SELECT ("+ownerRepairSQL+"), EXISTS (SELECT FROM "+column.Owner+")", pgx.QueryExecModeDescribeExec, column.OwnerOID).
 		Scan(&ownerRepair, &hasRows)
+	// The other tables of an inheritance tree need not be copied together with this one.
+	isInheritanceMember := !table.IsPartition && table.PartitionStrategy == 0 && (table.HasChildren || len(table.Ancestors) > 0)
 	switch {
 	case err != nil:
 		return err
@@ -99,48 +100,15 @@ func (e *schemaEditor) convertColumn(change *schema.TableChange, table *ddl.Tabl
 			"hand the table over, or "+manualConversionRemedy, conversion.FormatType()).WithColumn(column.Name).WithRepairSQL(ownerRepair)
 	case !hasRows:
 		return e.runRequired(func(g *ddl.Generator) { g.ConvertEmptyColumn(change, conversion) })
-	case change.Rows == schema.RowsCopied && len(table.Ancestors) == 0 && (table.PartitionStrategy != 0 || !table.HasChildren) && !table.IsKeyColumn(change, conversion.After):
-		return e.replaceColumn(change, table, conversion.After)
+	case change.Rows == schema.RowsCopied && !isInheritanceMember && !table.IsKeyColumn(change, conversion.After):
+		// The rows must stay, so the column is retired, and the copy fills a new one.
+		return e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, conversion.After, nil) })
+	case change.Rows == schema.RowsCopied && change.IsFullyPublished && table.HasLocalValues(change):
+		return newLostValuesError(change, table, "its type changed to "+conversion.FormatType()).WithColumn(column.Name)
 	}
 	if err = e.requireWholeHierarchy(column.Owner); err != nil {
 		return err
 	}
 	return failure.New(failure.CodeSubscriberSchema, "its type changed to %s, and %s has rows whose new values are unknown; "+
 		manualConversionRemedy, conversion.FormatType(), column.Owner).WithColumn(column.Name)
-}
-
-// replaceColumn retires a column and adds another for a copy to fill, in a table whose rows must stay.
-func (e *schemaEditor) replaceColumn(change *schema.TableChange, previous *ddl.Table, after schema.Column) error {
-	if err := e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, after, nil) }); err != nil {
-		return err
-	}
-	table, err := e.readTable(change)
-	if err == nil {
-		err = e.store.AddCreatedColumns(e.sessionContext, table.OID, previous.GetLastColumnNumber(), table.GetLastColumnNumber())
-	}
-	if err != nil {
-		return err
-	}
-	return e.executeSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), store.ColumnNumbers{after.Number: table.GetLastColumnNumber()}))
-}
-
-// explainRefusal is describeRefusal for the failure of one statement. If objects of the subscriber's own prevent that,
-// it rolls back the entry, and returns a failure whose repair SQL creates them anew.
-func (e *schemaEditor) explainRefusal(err error, refused ddl.Statement, statements []ddl.Statement) error {
-	if !isRefusal(err) || refused.Subject.Relation == 0 || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
-		return describeRefusal(err, statements)
-	}
-	if err := e.executeSQL("ROLLBACK"); err != nil {
-		return err
-	}
-	dependents, readErr := ddl.ReadDependents(e.sessionContext, e.store.Conn, refused.Subject, sqlconn.GetErrorCode(err))
-	if len(dependents) == 0 {
-		return cmp.Or(readErr, describeRefusal(err, statements))
-	}
-	descriptions := make([]string, len(dependents))
-	for index, dependent := range dependents {
-		descriptions[index] = dependent.Description
-	}
-	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; drop and create again: %s", describeCause(err), strings.Join(descriptions, ", ")).
-		WithRepairSQL(ddl.FormatRebuildScript(dependents, slices.Concat(e.typeStatements, statements)))
 }

@@ -9,7 +9,6 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -45,29 +44,33 @@ func (e *schemaEditor) startRefill(change *schema.TableChange, changed *changedT
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
 	staged.pairing = table.PlanPairing(change)
-	staged.unpairedError = newUnpairedError(table, staged.pairing)
+	staged.unpairedError = newUnpairedError(change, table, staged.pairing)
 	return e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS WITH removed AS (DELETE" + rowsSQL + " RETURNING *) TABLE removed")
 }
 
-func newUnpairedError(table *ddl.Table, pairing ddl.Pairing) *failure.Error {
+func newUnpairedError(change *schema.TableChange, table *ddl.Table, pairing ddl.Pairing) *failure.Error {
 	if pairing.KeyState != ddl.KeyRewritten {
 		return failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns, "+
 			"or the transaction of its rewrite has also changed keys").WithTable(table.Name)
 	}
-	var names, drops []string
-	for _, column := range pairing.KeptColumns {
+	return newLostValuesError(change, table, "a rewrite has changed its key")
+}
+
+// newLostValuesError has repair SQL only if the publisher has had all unpublished columns. The values of any other
+// have never existed anywhere else.
+func newLostValuesError(change *schema.TableChange, table *ddl.Table, reason string) *failure.Error {
+	columns := table.ListKeptColumns(change)
+	var names, statements []string
+	for _, column := range columns {
 		names = append(names, column.Name)
-		if table.IsColumnReplicated(column) {
-			drops = append(drops, "ALTER TABLE "+column.Owner+" DROP COLUMN "+pg.QuoteIdentifier(column.Name))
-		}
+		statements = append(statements, store.GetColumnDiscardSQL(column.OwnerOID, column.OwnerNumber))
 	}
-	cause := failure.New(failure.CodeSubscriberSchema, "a rewrite has changed its key, so its rows cannot keep the values of the subscriber-only columns %s; "+
-		"drop those columns, or "+manualConversionRemedy, ddl.JoinIdentifiers(names)).WithTable(table.Name)
-	// The publisher has dropped these columns, whereas the values of the others exist nowhere else.
-	if len(drops) == len(names) {
-		return cause.WithRepairSQL(strings.Join(drops, "; "))
+	remedy := "let these dropped columns become NULL"
+	if slices.ContainsFunc(columns, func(column *ddl.Column) bool { return !table.IsColumnReplicated(column) }) {
+		remedy, statements = "drop those columns", nil
 	}
-	return cause
+	return failure.New(failure.CodeSubscriberSchema, "%s, so its rows cannot keep the values of the subscriber-only columns %s; %s, or %s",
+		reason, ddl.JoinIdentifiers(names), manualConversionRemedy, remedy).WithTable(table.Name).WithRepairSQL(strings.Join(statements, "; "))
 }
 
 // getRowTable returns the table to which a row change is written.

@@ -40,6 +40,8 @@ type Options struct {
 	HasCopies bool
 	// HasCommands selects the rounds of commands.go, each of which checks one run of repair, adopt or promote.
 	HasCommands bool
+	// HasColumns selects the cases of columns.go, with migrations of columns and types beside local columns, views and types.
+	HasColumns bool
 	// ParallelRoundCount is the number of rounds that run at the same time.
 	ParallelRoundCount int
 	// Output receives one line for each round, and the details of each failure.
@@ -57,15 +59,17 @@ type Statistics struct {
 	CopyCount, ResyncCount atomic.Int64
 	// CollisionCount counts the stops at a local object that has the name of a published table.
 	CollisionCount atomic.Int64
+	// RepairCount counts the stops at a schema change that their remedy has ended.
+	RepairCount atomic.Int64
 	// RollbackCount counts the times that an applier needed the locks of prepared transactions.
 	RollbackCount atomic.Int64
 }
 
 func (s *Statistics) String() string {
 	return fmt.Sprintf("%d cases, %d statements (%d failed on the publisher), %d transactions with %d changes equal to pgoutput "+
-		"(which failed in %d rounds), %d copies, %d resyncs, %d name collisions, %d rollbacks of prepared transactions",
+		"(which failed in %d rounds), %d copies, %d resyncs, %d name collisions, %d repairs, %d rollbacks of prepared transactions",
 		s.CaseCount.Load(), s.StatementCount.Load(), s.FailedStatementCount.Load(), s.TransactionCount.Load(), s.ChangeCount.Load(),
-		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RollbackCount.Load())
+		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
 }
 
 // chooseVersionPair returns the versions of a publisher and its subscribers.
@@ -89,6 +93,9 @@ func newRunner(seed uint64, options *Options, statistics *Statistics) runner {
 	}
 	if options.HasPending {
 		return newPendingRound(seed, options, statistics)
+	}
+	if options.HasColumns {
+		return newColumnRound(seed, options, statistics)
 	}
 	if options.HasHierarchies {
 		return newHierarchyRound(seed, options, statistics)

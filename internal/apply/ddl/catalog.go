@@ -62,6 +62,8 @@ type Table struct {
 	Constraints         []Constraint
 	Identity            identityKind
 	MayBePublished      bool // the subscriber has publications
+	// RefusesFullIdentity reports that a publication could omit a column, which REPLICA IDENTITY FULL does not allow.
+	RefusesFullIdentity bool
 
 	// IsReplicated reports that the subscription has written the table.
 	IsReplicated bool

@@ -40,10 +40,22 @@ func (g *Generator) SuspendIdentity(change *schema.TableChange) bool {
 	if table == nil || table.PartitionStrategy != 0 || !needsNewIdentity(change, table) {
 		return false
 	}
-	if table.MayBePublished && table.Identity != identityFull {
-		g.addStatement("ALTER TABLE %s REPLICA IDENTITY FULL", table.Name.Quote())
+	if action := table.selectKeylessIdentity(); table.MayBePublished && action != "" {
+		g.addStatement("ALTER TABLE %s %s", table.Name.Quote(), action)
 	}
 	return true
+}
+
+// selectKeylessIdentity returns the action that selects FULL, or DEFAULT if that would prevent updates. It returns "" if the table has it.
+func (t *Table) selectKeylessIdentity() string {
+	kind, action := identityFull, "REPLICA IDENTITY FULL"
+	if t.MayBePublished && t.RefusesFullIdentity {
+		kind, action = identityDefault, "REPLICA IDENTITY DEFAULT"
+	}
+	if t.Identity == kind {
+		return ""
+	}
+	return action
 }
 
 // needsNewIdentity is true if the table has had no identity or the publisher's changed one, or if its own loses its index.
@@ -56,7 +68,7 @@ func needsNewIdentity(change *schema.TableChange, table *Table) bool {
 	own := findElement(table.Indexes, func(index Index) bool {
 		return index.IsIdentity || index.IsPrimary && table.Identity == identityDefault
 	})
-	hasFollowed := own == nil && table.Identity == identityDefault ||
+	hasFollowed := (own == nil || beforeKind == identityFull && table.selectKeylessIdentity() == "") && table.Identity == identityDefault ||
 		table.Identity == beforeKind && (own == nil || slices.Equal(own.Columns, listColumnNames(change.Before.Table, beforeIndex)))
 	isChanged := beforeKind != afterKind || !slices.Equal(beforeIndex.Columns, afterIndex.Columns)
 	return hasFollowed && isChanged || own != nil && isIndexObsolete(change, table, *own)
@@ -74,8 +86,8 @@ func (g *Generator) SetIdentity(change *schema.TableChange) {
 	own := findElement(table.Indexes, func(own Index) bool { return own.IsUnique && slices.Equal(own.Columns, names) })
 	var actions string
 	switch primary := table.findPrimaryKey(); {
-	case kind == identityFull && table.Identity != identityFull:
-		actions = "REPLICA IDENTITY FULL"
+	case kind == identityFull:
+		actions = table.selectKeylessIdentity()
 	case kind == identityDefault && (names == nil || primary != nil && slices.Equal(primary.Columns, names)):
 		if table.Identity != identityDefault {
 			actions = "REPLICA IDENTITY DEFAULT"

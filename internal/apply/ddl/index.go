@@ -216,6 +216,21 @@ func (g *Generator) addNotNull(change *schema.TableChange, relaxedColumns []int1
 	}
 }
 
+// AddParentNotNull gives a new parent the NOT NULL constraints that its partitions have, before they are attached. In
+// PostgreSQL 18 they would otherwise keep constraints of their own, which make ALTER COLUMN TYPE of the parent fail.
+func (g *Generator) AddParentNotNull(change *schema.TableChange, partitions []schema.Partition, children map[schema.TableName]*Table) {
+	var numbers []int16
+	for _, column := range change.After.Table.Columns {
+		if !slices.ContainsFunc(partitions, func(partition schema.Partition) bool {
+			child := children[partition.Name]
+			return child != nil && !cmp.Or(child.FindColumn(column.Name), &Column{}).IsNotNull
+		}) {
+			numbers = append(numbers, column.Number)
+		}
+	}
+	g.addNotNull(&schema.TableChange{Before: change.After, After: change.After}, numbers)
+}
+
 // addIndexes creates the plain indexes of a table, if FollowsAll is set.
 func (g *Generator) addIndexes(change *schema.TableChange) {
 	table := g.Catalog.Tables[change.After.Table.Name]

@@ -37,7 +37,9 @@ const (
 		(SELECT partdefid <> 0 FROM pg_partitioned_table WHERE partrelid = c.oid) IS TRUE,
 		relhassubclass, relispartition, relhastriggers AND EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid),
 		ARRAY(SELECT ` + ancestorNameSQL + ` FROM ancestors WHERE depth > 0 ORDER BY depth),
-		ARRAY(SELECT ancestor FROM ancestors WHERE depth > 0), ascii(relreplident::text), EXISTS (SELECT FROM pg_publication WHERE oid > 0) FROM c`
+		ARRAY(SELECT ancestor FROM ancestors WHERE depth > 0), ascii(relreplident::text), EXISTS (SELECT FROM pg_publication WHERE oid > 0),
+		(SELECT count(prattrs) > 0 FROM pg_publication_rel WHERE prrelid = ANY (ARRAY(SELECT ancestor FROM ancestors)))
+			OR current_setting('server_version_num')::int >= 180000 AND (SELECT count(*) > 0 FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '') FROM c`
 
 	columnsSQL = ancestorsSQL + `SELECT attname::text, attnum, atttypid, (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typname::text, atttypmod,
 		CASE WHEN atttypid >= 16384 THEN ARRAY(WITH RECURSIVE contained (part) AS (SELECT atttypid UNION SELECT unnest((
@@ -196,7 +198,7 @@ func (r *catalogReader) queueTable(name schema.TableName) {
 		r.catalog.Tables[name] = table
 		return rows.Scan(&table.OID, &table.PartitionStrategy, &table.PartitionColumns,
 			&table.HasDefaultPartition, &table.HasChildren, &table.IsPartition, &table.IsReferenced, &table.Ancestors, &table.AncestorOIDs,
-			&table.Identity, &table.MayBePublished)
+			&table.Identity, &table.MayBePublished, &table.RefusesFullIdentity)
 	})
 	r.queueQuery(columnsSQL, name, func(rows pgx.Rows) error {
 		table.Columns = append(table.Columns, Column{})

@@ -52,9 +52,10 @@ func (t *Table) IsKeyColumn(change *schema.TableChange, after schema.Column) boo
 	return slices.ContainsFunc(t.listKeyColumns(change), func(key schema.Column) bool { return key.Number == after.Number })
 }
 
-func (t *Table) listUnpublishedColumns(change *schema.TableChange) (columns []*Column) {
+// ListKeptColumns returns the unpublished columns whose values replaced rows keep.
+func (t *Table) ListKeptColumns(change *schema.TableChange) (columns []*Column) {
 	for index, column := range t.Columns {
-		if change.After.Table.FindColumn(column.Name) < 0 && !column.IsGenerated {
+		if change.After.Table.FindColumn(column.Name) < 0 && !column.IsGenerated && !column.IsDiscardable {
 			columns = append(columns, &t.Columns[index])
 		}
 	}
@@ -65,14 +66,14 @@ func (t *Table) listUnpublishedColumns(change *schema.TableChange) (columns []*C
 // the publisher has dropped are kept only by a key.
 func (t *Table) HasLocalValues(change *schema.TableChange) bool {
 	hasKey := t.listKeyColumns(change) != nil
-	return slices.ContainsFunc(t.listUnpublishedColumns(change), func(column *Column) bool { return hasKey || !t.IsColumnReplicated(column) })
+	return slices.ContainsFunc(t.ListKeptColumns(change), func(column *Column) bool { return hasKey || !t.IsColumnReplicated(column) })
 }
 
 // PlanPairing matches rows by their key if that is unchanged. Otherwise a rewrite may have permuted the keys, so
 // the columns that have kept their types must be equal too, or else those whose conversion keeps their text.
 func (t *Table) PlanPairing(change *schema.TableChange) Pairing {
 	key := t.listKeyColumns(change)
-	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.listUnpublishedColumns(change)}
+	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.ListKeptColumns(change)}
 	var unconverted, converted []string
 	for _, after := range change.After.Table.Columns {
 		switch {

@@ -18,23 +18,25 @@ type ColumnID struct {
 
 // ColumnHistory is what appliers have done to a column.
 type ColumnHistory struct {
-	IsCreated   bool
-	IsDropped   bool     // on the publisher; the subscriber keeps its values
-	FormerNames []string // those under which a view may have read it
+	IsCreated     bool
+	IsDropped     bool     // on the publisher; the subscriber keeps its values
+	IsDiscardable bool     // an operator has accepted the loss of its values
+	FormerNames   []string // those under which a view may have read it
 }
 
 // ReadColumnHistories returns the histories of those columns of tables that have one.
 func (s *Store) ReadColumnHistories(ctx context.Context, tables []pg.OID) (map[ColumnID]ColumnHistory, error) {
-	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, NULL FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
-		UNION ALL SELECT table_oid, attnum, false, is_dropped, name FROM pgfanout.former_columns WHERE table_oid = ANY ($1)`, tables) // ForEachRow returns the error
+	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, false, NULL FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
+		UNION ALL SELECT table_oid, attnum, false, is_dropped, is_discardable, name FROM pgfanout.former_columns WHERE table_oid = ANY ($1)`, tables) // ForEachRow returns the error
 	histories := map[ColumnID]ColumnHistory{}
 	var id ColumnID
-	var isCreated, isDropped bool
+	var isCreated, isDropped, isDiscardable bool
 	var name *string
-	_, err := pgx.ForEachRow(rows, []any{&id.Table, &id.Number, &isCreated, &isDropped, &name}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&id.Table, &id.Number, &isCreated, &isDropped, &isDiscardable, &name}, func() error {
 		history := histories[id]
 		history.IsCreated = history.IsCreated || isCreated
 		history.IsDropped = history.IsDropped || isDropped
+		history.IsDiscardable = history.IsDiscardable || isDiscardable
 		if name != nil {
 			history.FormerNames = append(history.FormerNames, *name)
 		}
@@ -54,6 +56,11 @@ func (s *Store) AddCreatedColumns(ctx context.Context, table pg.OID, previousNum
 // GetFormerColumnSQL returns the statement that records the name of a column which the publisher renames or drops.
 func GetFormerColumnSQL(table pg.OID, number int16, name string, isDropped bool) string {
 	return fmt.Sprintf("INSERT INTO pgfanout.former_columns VALUES (%d, %d, %s, %t)", table, number, pg.QuoteLiteral(name), isDropped)
+}
+
+// GetColumnDiscardSQL returns the statement with which an operator accepts that a retired column loses its values.
+func GetColumnDiscardSQL(table pg.OID, number int16) string {
+	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, is_discardable) VALUES (%d, %d, true)", table, number)
 }
 
 // GetColumnReleaseSQL returns the statement that forgets the former names of a retired column. It fails while an object reads the column.

@@ -1,10 +1,11 @@
 -- The columns that the publisher has renamed or dropped. table_oid is the highest table that has the column. name is
 -- the one that the column had until then; it is NULL once no object reads the column by that name.
 CREATE TABLE pgfanout.former_columns (
-    table_oid  oid NOT NULL,
-    attnum     smallint NOT NULL,
-    name       text,
-    is_dropped boolean NOT NULL
+    table_oid      oid NOT NULL,
+    attnum         smallint NOT NULL,
+    name           text,
+    is_dropped     boolean NOT NULL DEFAULT false,
+    is_discardable boolean NOT NULL DEFAULT false -- an operator has accepted the loss of its values
 );
 CREATE INDEX ON pgfanout.former_columns (table_oid);
 ALTER TABLE pgfanout.former_columns REPLICA IDENTITY FULL;
