@@ -52,7 +52,7 @@ func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config
 		return err
 	}
 	defer released.Close()
-	if err := released.Store.RequireUnpromoted(ctx); err != nil && !isForced {
+	if err := released.Store.RequireUnpromotedTables(ctx); err != nil && !isForced {
 		return fmt.Errorf("%w; a copy would erase them, so nothing was changed; pass --force to erase them", err)
 	}
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {

@@ -32,6 +32,7 @@ var optionalFeatures = []string{
 	"ALTER TABLE @ ADD UNIQUE (code, day)",
 	"CREATE UNIQUE INDEX ON @ (lower(code), day) WHERE amount > 0",
 	"CREATE INDEX ON @ (note DESC)",
+	"ALTER TABLE @ REPLICA IDENTITY FULL; ALTER TABLE IF EXISTS @_new REPLICA IDENTITY FULL",
 	"ALTER TABLE @ ADD FOREIGN KEY (carrier) REFERENCES carriers",
 }
 

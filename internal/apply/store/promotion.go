@@ -27,7 +27,18 @@ func (s *Store) ClearPromoted(ctx context.Context) error {
 
 // RequireUnpromoted returns a failure with failure.CodePromoted after SetPromoted.
 func (s *Store) RequireUnpromoted(ctx context.Context) error {
-	lsn, err := s.queryLSN(ctx, "SELECT lsn::text FROM pgfanout.promotions WHERE subscription_id = $1")
+	return s.requireNoPromotion(ctx, "subscription_id = $1")
+}
+
+// RequireUnpromotedTables is RequireUnpromoted that also covers a promoted subscription of another name, if it had one
+// of this subscription's tables or those are not yet known.
+func (s *Store) RequireUnpromotedTables(ctx context.Context) error {
+	return s.requireNoPromotion(ctx, `subscription_id = $1 OR coalesce((SELECT bool_or(oid IN (
+		SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = p.subscription_id)) FROM `+ReplicatedTablesSQL+"), true)")
+}
+
+func (s *Store) requireNoPromotion(ctx context.Context, condition string) error {
+	lsn, err := s.queryLSN(ctx, "SELECT lsn::text FROM pgfanout.promotions p WHERE "+condition)
 	if errors.Is(err, pgx.ErrNoRows) || sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedTable) {
 		return nil
 	} else if err != nil {

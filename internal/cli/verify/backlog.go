@@ -35,6 +35,9 @@ type changedRow struct {
 // restoration lets the first change of a row succeed on a subscriber that lacks the row.
 type restoration struct {
 	values []*string // by column
+	// isExact tells that values are those at the position, as with REPLICA IDENTITY FULL. content is then their hash.
+	isExact bool
+	content content
 	// unchangedIndexes are the columns that the log omits. The publisher's current row supplies them.
 	unchangedIndexes []int
 	// omission replaces values for a DELETE that has only the key.
@@ -164,7 +167,7 @@ func (t *tableBacklog) addRow(source *schema.Table, kind entry.MessageKind, row 
 	switch {
 	case kind == entry.MessageInsert:
 	case isOldComplete:
-		t.unkeyed = append(t.unkeyed, loggedTuple{oldValues, -1, &restoration{values: oldValues}})
+		t.unkeyed = append(t.unkeyed, loggedTuple{oldValues, -1, &restoration{values: oldValues, isExact: t.publisherSide.hasKey()}})
 	case newValues == nil:
 		t.unkeyed = append(t.unkeyed, loggedTuple{oldValues, -1, &restoration{omission: getOmission()}})
 	default:
@@ -201,6 +204,9 @@ func (b *backlog) computeKeys(ctx context.Context) error {
 			rows[index] = tuple.values
 		}
 		err := table.publisherSide.hashValues(ctx, transposeRows(rows), func(hashed row) {
+			if restored := table.unkeyed[0].restoration; restored != nil {
+				restored.content = hashed.content
+			}
 			b.addTuple(table, hashed.key, table.unkeyed[0])
 			table.unkeyed = table.unkeyed[1:]
 		})

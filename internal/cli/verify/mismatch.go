@@ -17,8 +17,25 @@ type mismatch struct {
 	restoration                *restoration
 }
 
+// isExact reports whether the backlog has the values that a row with a key had at the position.
+func (m *mismatch) isExact() bool {
+	return m.restoration != nil && m.restoration.isExact && m.expectedCount == 1
+}
+
+// isSatisfiedBy reports whether the subscriber's version of the key is correct, given the publisher's current one.
+func (m *mismatch) isSatisfiedBy(current, actual version) bool {
+	switch {
+	case !m.isChanged:
+		return actual.content == current.content
+	case m.isExact():
+		return actual.content == m.restoration.content
+	default:
+		return actual.count == m.expectedCount
+	}
+}
+
 // findMismatches completes the table's result. If the backlog changes a row that has a key, its values at
-// the position are unknown, so only its existence is compared.
+// the position are known only with REPLICA IDENTITY FULL. Otherwise only its existence is compared.
 func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) error) error {
 	t.result.IsBehind = len(t.rows) > 0
 	var printed []mismatch
@@ -26,7 +43,7 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 		changed, isChanged := t.rows[key]
 		delete(t.rows, key)
 		found := mismatch{key, current.count - changed.netCount, actual.count, isChanged, actual.hasKeptRows(current.count - changed.netCount), changed.restoration}
-		if isChanged && found.expectedCount == actual.count || !isChanged && current.content == actual.content {
+		if found.isSatisfiedBy(current, actual) {
 			return nil
 		}
 		// A kept row is a difference only if a pending change needs its key.

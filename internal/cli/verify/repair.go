@@ -79,7 +79,7 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 		}
 		if found.actualCount < found.expectedCount {
 			missing = append(missing, found)
-		} else if found.expectedCount > 0 && !found.isChanged && r.publisherSide.hasKey() {
+		} else if found.expectedCount > 0 && (!found.isChanged || found.isExact()) && r.publisherSide.hasKey() {
 			different = append(different, found)
 		}
 		if len(surplus)+len(different)+len(missing) > maxRepairedKeyCount {
@@ -118,8 +118,7 @@ func (r *tableRepair) checkRows(ctx context.Context, mismatches []mismatch) erro
 		return err
 	}
 	for _, found := range mismatches {
-		isEqual := actual[found.key].count == found.expectedCount && (found.isChanged || actual[found.key].content == current[found.key].content)
-		if !isEqual && !found.isOmitted() {
+		if !found.isSatisfiedBy(current[found.key], actual[found.key]) && !found.isOmitted() {
 			return fmt.Errorf("%w: its rows still differ after they are written, as when a trigger on the subscriber changes them", errRefused)
 		}
 	}
@@ -206,7 +205,7 @@ func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) err
 		for _, location := range locations[found.key] {
 			arguments := []any{location.tableOID, location.ctid}
 			var assignments []string
-			for index, value := range current[found.key] {
+			for index, value := range found.restoration.mergeValues(current[found.key]) {
 				if !slices.Contains(r.subscriberSide.keyIndexes, index) && !reflect.DeepEqual(value, actual[found.key][index]) {
 					arguments = append(arguments, value)
 					assignments = append(assignments, r.subscriberSide.expressions[index]+" = "+r.buildParameter(len(arguments), index))
