@@ -13,22 +13,14 @@ import (
 // ListTrackedColumns returns the key by which a merge keeps the unpublished columns of destination, or nil if it has no
 // such columns or no key. definition is the publisher's. It and destination are nil if they are unknown.
 func ListTrackedColumns(source *schema.Table, definition *schema.Definition, destination *Table) (indexes []int) {
-	var numbers []int16
+	indexes = listPublisherKey(source, definition)
 	switch {
-	case destination != nil && len(destination.unpublishedColumns) == 0:
-	case source.Identity == schema.IdentityKey:
-		numbers = source.ListKeyNumbers()
-	case destination != nil:
+	case destination == nil:
+		return indexes
+	case len(destination.unpublishedColumns) == 0:
+		return nil
+	case indexes == nil:
 		return destination.Key
-	case definition != nil:
-		for _, index := range definition.Indexes {
-			if index.Has(schema.IndexPrimary) && isPlainUniqueIndex(index) {
-				numbers = index.Columns
-			}
-		}
-	}
-	for _, number := range numbers {
-		indexes = append(indexes, source.FindColumnByNumber(number))
 	}
 	return indexes
 }

@@ -57,11 +57,26 @@ func (t *Table) GetInsertSQL(rows string) string {
 // same Key. If no key tells which row keeps an unpublished value, they also fail, or with isForced count the row as
 // new. definition is the publisher's, or nil.
 func (t *Table) ListMergeStatements(rows string, definition *schema.Definition, isForced bool) []string {
-	m := newMerge(t, rows, isForced)
-	if definition != nil && slices.ContainsFunc(definition.Indexes, t.impliesKey) {
-		m.extraColumns = nil
+	return newMerge(t, rows, definition, isForced).listStatements()
+}
+
+// listPublisherKey returns the columns of the index that is the replica identity of source, or else of its primary key,
+// or nil. definition may be nil.
+func listPublisherKey(source *schema.Table, definition *schema.Definition) (indexes []int) {
+	var numbers []int16
+	if source.Identity == schema.IdentityKey {
+		numbers = source.ListKeyNumbers()
+	} else if definition != nil {
+		for _, index := range definition.Indexes {
+			if index.Has(schema.IndexPrimary) && isPlainUniqueIndex(index) {
+				numbers = index.Columns
+			}
+		}
 	}
-	return m.listStatements()
+	for _, number := range numbers {
+		indexes = append(indexes, source.FindColumnByNumber(number))
+	}
+	return indexes
 }
 
 // impliesKey reports whether an index of the publisher makes Key unique there.
@@ -83,14 +98,14 @@ type merge struct {
 	keyColumns, extraColumns []int
 }
 
-func newMerge(table *Table, rows string, isForced bool) *merge {
+func newMerge(table *Table, rows string, definition *schema.Definition, isForced bool) *merge {
 	m := &merge{Table: table, isForced: isForced, keyColumns: table.Key}
 	m.source = "(SELECT " + table.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s" + table.formatContextClause() + ") s"
-	if table.Source.Identity == schema.IdentityKey {
-		if table.Key == nil {
-			m.keyColumns = table.matchColumns
-		}
-		m.extraColumns = slices.DeleteFunc(slices.Clone(table.matchColumns), func(index int) bool { return slices.Contains(m.keyColumns, index) })
+	switch publisherKey := listPublisherKey(table.Source, definition); {
+	case table.Key == nil:
+		m.keyColumns = publisherKey
+	case definition == nil || !slices.ContainsFunc(definition.Indexes, table.impliesKey):
+		m.extraColumns = slices.DeleteFunc(publisherKey, func(index int) bool { return slices.Contains(table.Key, index) })
 	}
 	return m
 }

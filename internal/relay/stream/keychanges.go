@@ -17,7 +17,7 @@ import (
 // change in a table with protocol.StagedTable.TrackedColumns. A merge pairs rows by key, so without them it would
 // lose the values of subscriber-only columns, or give them to other rows.
 func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next stage) error {
-	tracker := &keyTracker{columnNames: map[schema.TableName][][]byte{}, tables: map[schema.TableID]*schema.Table{}, next: next}
+	tracker := &keyTracker{state: selected.state, columnNames: map[schema.TableName][][]byte{}, tables: map[schema.TableID]*schema.Table{}, next: next}
 	var names []schema.TableName
 	for _, staged := range o.Staged {
 		for _, table := range staged.Tables {
@@ -89,6 +89,7 @@ func hasZoneConversion(earlier, later *schema.Table) bool {
 
 // keyTracker converts the updates of a filtered stream to KeyChange messages.
 type keyTracker struct {
+	state       *schema.State
 	columnNames map[schema.TableName][][]byte
 	tables      map[schema.TableID]*schema.Table
 	next        stage
@@ -120,7 +121,12 @@ func (t *keyTracker) observeUpdate(table *schema.Table, row entry.Row) error {
 	}
 	change := entry.KeyChange{Table: table.Name}
 	hasChanged := false
-	isKnown := table.Bound == nil // otherwise the key is unique only in its partition
+	// A key that is unique only in its partition, or only at the commit, does not identify the row.
+	definition := t.state.Relations.Get(table.OID).Definition
+	isKnown := table.Bound == nil && (definition == nil || table.Identity == schema.IdentityKey ||
+		!slices.ContainsFunc(definition.Indexes, func(index schema.Index) bool {
+			return index.Has(schema.IndexPrimary) && index.Has(schema.IndexDeferrable)
+		}))
 	for _, name := range t.columnNames[table.Name] {
 		index := table.FindColumn(string(name))
 		if index < 0 || oldValues[index].IsNull() || oldValues[index].IsUnchanged() || newValues[index].IsNull() {
