@@ -28,11 +28,16 @@ type Pairing struct {
 	matchColumns []string
 }
 
+// lacksPreviousValues reports whether a column is new. SET LOGGED returns a table to the slice without a Before.
+func (t *Table) lacksPreviousValues(change *schema.TableChange, after schema.Column) bool {
+	return change.Before != nil && change.IsColumnNew(after.Number) || t.FindColumn(after.Name) == nil
+}
+
 // listKeyColumns returns the publisher's key, or else the subscriber's primary key, if the previous rows have it.
 func (t *Table) listKeyColumns(change *schema.TableChange) []schema.Column {
 	published := change.After.Table
 	identity := slices.DeleteFunc(slices.Clone(published.Columns), func(column schema.Column) bool { return !column.IsKey || published.Identity != schema.IdentityKey })
-	isNew := func(column schema.Column) bool { return change.Before != nil && change.IsColumnNew(column.Number) }
+	isNew := func(column schema.Column) bool { return t.lacksPreviousValues(change, column) }
 	if len(identity) > 0 && !slices.ContainsFunc(identity, isNew) {
 		return identity
 	}
@@ -77,7 +82,7 @@ func (t *Table) PlanPairing(change *schema.TableChange) Pairing {
 	var unconverted, converted []string
 	for _, after := range change.After.Table.Columns {
 		switch {
-		case change.IsColumnNew(after.Number):
+		case t.lacksPreviousValues(change, after):
 		case slices.Contains(key, after):
 			pairing.matchColumns = append(pairing.matchColumns, after.Name)
 		case !hasChangedType(change, after):
@@ -86,7 +91,7 @@ func (t *Table) PlanPairing(change *schema.TableChange) Pairing {
 			converted = append(converted, after.Name)
 		}
 	}
-	if pairing.KeyState != KeyUnchanged {
+	if pairing.KeyState != KeyUnchanged && (change.Before != nil || key == nil) {
 		pairing.matchColumns = append(pairing.matchColumns, unconverted...)
 		if key == nil || unconverted == nil {
 			pairing.matchColumns = append(pairing.matchColumns, converted...)
@@ -130,6 +135,9 @@ func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 func (p Pairing) FormatInsertion(table, previous, staged string, columns []string, raiseSQL string) string {
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
 		items := []string{"sha256(textsend(ROW(" + JoinIdentifiers(p.matchColumns) + ")::text)) AS digest", "true AS is_" + prefix}
+		if len(p.matchColumns) == 0 {
+			items[0] = "NULL::bytea AS digest" // matches no row
+		}
 		for index, name := range names {
 			aliases = append(aliases, fmt.Sprintf("%s_%d", prefix, index))
 			items = append(items, pg.QuoteIdentifier(name)+" AS "+aliases[index])
