@@ -133,3 +133,18 @@ func TestContendedBacklogIsApplied(t *testing.T) {
 		t.Errorf("rollbacks: expected only those of the first conflicts, actual %d", count)
 	}
 }
+
+func TestConcurrentIndexDropPassesPreparedTransaction(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, code int); CREATE UNIQUE INDEX item_code ON item (code)", "")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1, 1); PREPARE TRANSACTION 'pending'")
+	result := top.Publisher.ConnectForTest(t).PgConn().Exec(t.Context(), "DROP INDEX CONCURRENTLY item_code")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		return top.Publisher.Exec(ctx, "SELECT 1 / count(*) FROM pg_index WHERE NOT indisvalid")
+	}))
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	subscriber.RequirePreparedGIDs(t, "pending")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'pending'")
+	topology.RequireNoError(t, result.Close())
+	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2, 1)")
+	top.RequireConverged(t)
+}
