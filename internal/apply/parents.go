@@ -211,7 +211,7 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 		ownership, isOwned := ownerships[descendant.OID]
 		if partition, isListed := listed[name]; isListed {
 			// An operator who has detached and attached the table must not be asked to detach it again.
-			mayHaveNewBound := partition.HasNewBound || ownership.State == store.ObjectRetired
+			mayHaveNewBound := partition.HasNewBound || ownership.State == store.ObjectRetired || ownership.PublisherOID != 0 && ownership.PublisherOID != partition.OID
 			return !isOwned || !mayHaveNewBound || !descendant.IsDirect || !table.HasKeyOf(partition) || e.mode == config.SchemaChangesNone
 		}
 		isFormer := slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool {

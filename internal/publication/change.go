@@ -133,20 +133,31 @@ func listChangedPartitions(previous, target *Table) (partitions []schema.Partiti
 	return partitions
 }
 
-// listRemovedPartitions returns a removal for each source of previous that target lacks.
+// listRemovedPartitions returns a removal for each member of previous that target lacks, the sources first.
 func (f *Filter) listRemovedPartitions(previous, target *Table) (removals []schema.Removal) {
+	candidates := slices.Clone(previous.Sources)
+	commonActions := previous.Actions
 	for _, source := range previous.Sources {
-		if target.members[source.Table.OID].Table != nil || previous.isOutsideSlice(source.Table.OID) {
+		commonActions &= source.Actions
+	}
+	for _, member := range previous.listMembers() {
+		if member.IsPartitioned {
+			candidates = append(candidates, Source{Table: member.Table, Actions: commonActions})
+		}
+	}
+	for _, source := range candidates {
+		oid := source.Table.OID
+		if target.members[oid].Table != nil || previous.isOutsideSlice(oid) {
 			continue
 		}
 		removal := schema.Removal{
-			OID: source.Table.OID, Partition: source.Table.Name, Bound: renameBound(previous.findBound(source.Table.OID), previous.Table, target.Table),
+			OID: oid, Partition: source.Table.Name, Bound: renameBound(previous.findBound(oid), previous.Table, target.Table),
 			IsUnpublished: source.Actions&schema.ActionDelete == 0,
 		}
-		if _, exists := f.state.Relations.Find(removal.OID); exists {
+		if _, exists := f.state.Relations.Find(oid); exists {
 			removal.Kind = schema.RemovalDetached
 		}
-		if detached := f.slice.byOID[removal.OID]; detached != nil {
+		if detached := f.slice.byOID[oid]; detached != nil {
 			removal.Partition = detached.Table.Name
 		}
 		removals = append(removals, removal)

@@ -165,7 +165,8 @@ func (r *hierarchyRound) runTransaction(ctx context.Context, conn *pgx.Conn, c *
 	return err
 }
 
-// waitUntilApplied waits for the running appliers. It follows the remedy of a stop at a local object, and fails at any other stop.
+// waitUntilApplied waits for the running appliers. It follows the remedy of a stop at a local object or at a
+// changed key, and fails at any other stop.
 func (r *hierarchyRound) waitUntilApplied(ctx context.Context) error {
 	lsn, err := r.top.MarkPosition(ctx)
 	if err != nil {
@@ -187,6 +188,9 @@ func (r *hierarchyRound) waitUntilApplied(ctx context.Context) error {
 			table := actual.Failure.Table
 			switch key := [2]string{subscriber.Name, table.String()}; {
 			case !slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State), transientStopPattern.MatchString(actual.Error), isRepaired[key]:
+			case strings.Contains(actual.Error, "has no key by which"):
+				isRepaired[key] = true
+				stopErr = (&round{top: r.top, statistics: r.statistics}).resyncTable(ctx, subscriber.Name, table.String())
 			case localObjects[table.Name] == "":
 				stopErr = pendingErr
 			default:
