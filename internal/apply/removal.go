@@ -33,7 +33,7 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 		}
 		isPartitionGone := removal.Kind == schema.RemovalDropped || removal.Kind == schema.RemovalDetached
 		if removal.IsUnpublished || isPartitionGone && e.keepsPartitions() {
-			if err = e.retainRows(table, condition); err == nil {
+			if err = e.retainRows(change, table, condition); err == nil {
 				err = e.retireMember(table, removal)
 			}
 			if err != nil {
@@ -98,9 +98,12 @@ func (e *schemaEditor) requireRemovable(change *schema.TableChange, table *ddl.T
 }
 
 // retainRows protects the rows that satisfy condition from automatic copies and later removals.
-func (e *schemaEditor) retainRows(table *ddl.Table, condition string) error {
+func (e *schemaEditor) retainRows(change *schema.TableChange, table *ddl.Table, condition string) error {
 	if hasRows, err := e.hasMatchingRows(table, condition); !hasRows {
 		return err
+	}
+	if change.Rows == schema.RowsCopied && !e.isCopyRequested(table.Name) {
+		return failure.NewUnsafeCopy("it awaits a copy, and keeps the rows of a partition that was removed meanwhile").WithTable(table.Name)
 	}
 	return e.store.RetainRows(e.sessionContext, table.Name, condition)
 }
