@@ -33,7 +33,7 @@ func newProblem(err error, subscription, encoding string) *problem {
 	if errors.Is(err, codec.ErrMalformed) {
 		err = failure.New(failure.CodeFormatMismatch, "%v", err)
 	}
-	_, isRefusal := errors.AsType[*protocol.Error](err)
+	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	convertText := func(text string) string {
 		if !isRefusal {
 			text = toUTF8(encoding, text)
@@ -41,6 +41,9 @@ func newProblem(err error, subscription, encoding string) *problem {
 		return shortenText(text)
 	}
 	described := &problem{state: classifyError(err), text: convertText(failure.DescribeError(err, subscription))}
+	if isRefusal && refusal.Failure != nil { // a stream does not know the subscription's name for the remedy
+		described.text = convertText(refusal.Failure.Describe(subscription))
+	}
 	described.cause = toFailure(err, described.state).ConvertText(convertText)
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
 		described.lsn = stop.lsn

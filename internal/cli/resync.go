@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -79,7 +80,8 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 		return err
 	}
 	defer collector.Relays.Close()
-	if _, err := apply.ReadProgress(ctx, subscription); err != nil {
+	progress, err := apply.ReadProgress(ctx, subscription)
+	if err != nil {
 		return err
 	}
 	current := collector.Collect(ctx).GetSubscription(subscription.Name)
@@ -89,6 +91,11 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 	names, err := published.ResolveTableNames(ctx, cfg, subscription, tables, current.Failure)
 	if err != nil {
 		return err
+	}
+	// Only a resync of all tables permits the first copy to replace rows.
+	if progress.Generation == 0 && current.Generation != 0 && (current.Failure == nil || current.Failure.Code != failure.CodeForeignRows) {
+		a.printf("a copy of all tables is already outstanding; `pgfanout wait %s` awaits it\n", subscription.Name)
+		return nil
 	}
 	if err := apply.RequestCopy(ctx, subscription, names); err != nil {
 		return err

@@ -22,10 +22,11 @@ type catalog struct {
 	role         string
 	tables       map[string]*table    // all; only the compared ones have their parts
 	sequences    map[string]*sequence // all
-	isSuperuser  map[string]bool      // has every role
-	takenNames   map[string]bool      // of all relations
+	domains      map[string]*domain
+	isSuperuser  map[string]bool // has every role
+	takenNames   map[string]bool // of all relations
 	namespaces   map[string]bool
-	requirements map[string]bool // the functions and extensions
+	requirements map[string]bool // the functions, extensions and collations
 	grants       []grant
 }
 
@@ -50,7 +51,8 @@ type column struct {
 	TableOID   pg.OID
 	Number     int16
 	Name       string
-	Type       string // with its collation
+	Type       string
+	Collation  string // empty if it is that of the type
 	IsNotNull  bool
 	Expression string // the default, or that of a generated column
 	Identity   string // "ALWAYS", "BY DEFAULT" or ""
@@ -125,8 +127,8 @@ const (
 		WHERE namespace` + userNamespaceCondition
 
 	// From version 18, attnotnull is also set for a constraint that is NOT VALID.
-	columnsSQL = `SELECT attrelid, attnum, quote_ident(attname), format_type(atttypid, atttypmod)
-				|| CASE attcollation WHEN (SELECT typcollation FROM pg_type WHERE oid = atttypid) THEN '' ELSE ' COLLATE ' || attcollation::regcollation END,
+	columnsSQL = `SELECT attrelid, attnum, quote_ident(attname), format_type(atttypid, atttypmod),
+			CASE attcollation WHEN (SELECT typcollation FROM pg_type WHERE oid = atttypid) THEN '' ELSE attcollation::regcollation::text END,
 			attnotnull AND (attrelid, attnum) NOT IN (SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND conrelid <> 0 AND NOT convalidated),
 			coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum), ''),
 			CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' ELSE '' END,
@@ -204,7 +206,7 @@ func queryFlags(ctx context.Context, reader *catalogReader, sql string) map[stri
 
 // readCatalog returns a catalog whose tables have no parts.
 func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
-	c := &catalog{tables: map[string]*table{}, sequences: map[string]*sequence{}}
+	c := &catalog{tables: map[string]*table{}, sequences: map[string]*sequence{}, domains: map[string]*domain{}}
 	reader := &catalogReader{conn: conn}
 	reader.err = conn.QueryRow(ctx, "SELECT current_setting('server_version_num')::int / 10000, quote_ident(current_user)").Scan(&c.version, &c.role)
 	for _, found := range queryRows[table](ctx, reader, tablesSQL) {
@@ -213,10 +215,14 @@ func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
 	for _, found := range queryRows[sequence](ctx, reader, sequencesSQL) {
 		c.sequences[found.Name] = found
 	}
+	for _, found := range queryRows[domain](ctx, reader, domainsSQL) {
+		c.domains[found.Name] = found
+	}
 	c.isSuperuser = queryFlags(ctx, reader, "SELECT quote_ident(rolname), rolsuper FROM pg_roles UNION SELECT 'PUBLIC', false")
 	c.takenNames = queryFlags(ctx, reader, "SELECT oid::regclass::text, true FROM pg_class WHERE relnamespace"+userNamespaceCondition)
 	c.namespaces = queryFlags(ctx, reader, "SELECT quote_ident(nspname), true FROM pg_namespace")
 	c.requirements = queryFlags(ctx, reader, fmt.Sprintf(`SELECT 'extension ' || quote_ident(extname), true FROM pg_extension
+		UNION ALL SELECT 'collation ' || oid::regcollation, true FROM pg_collation
 		UNION ALL SELECT 'function ' || oid::regprocedure, true FROM pg_proc WHERE oid >= %d`, pg.FirstNormalOID))
 	return c, reader.err
 }

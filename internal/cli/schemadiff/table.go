@@ -69,16 +69,23 @@ func (c *comparison) createTable(expected *table) *table {
 
 // defineColumn adds a column without its default and constraints to actual, and returns its definition.
 func (c *comparison) defineColumn(expected, actual *table, source *column) string {
-	added := &column{Name: source.Name, Type: source.Type, Generation: source.Generation}
+	added := &column{Name: source.Name, Type: source.Type, Collation: source.Collation, Generation: source.Generation}
 	actual.columns = append(actual.columns, added)
+	if rowType := strings.TrimSuffix(added.Type, "[]"); c.isCompared(rowType) && c.subscriber.tables[rowType] == nil && len(c.publisher.tables[rowType].partitions) == 0 {
+		c.createTable(c.publisher.tables[rowType])
+	}
+	definition := added.Name + " " + added.Type
+	if c.subscriber.requirements["collation "+added.Collation] {
+		definition += " COLLATE " + added.Collation
+	}
 	if source.Generation == "" {
-		return added.Name + " " + added.Type
+		return definition
 	}
 	if added.Expression = source.Expression; c.subscriber.version < 18 {
 		added.Generation = "STORED"
 	}
 	c.addRequirements(expected, source.Name)
-	return fmt.Sprintf("%s %s GENERATED ALWAYS AS (%s) %s", added.Name, added.Type, added.Expression, added.Generation)
+	return fmt.Sprintf("%s GENERATED ALWAYS AS (%s) %s", definition, added.Expression, added.Generation)
 }
 
 func (c *comparison) comparePartition(expected, actual *table) {
@@ -134,6 +141,9 @@ func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *
 			fmt.Sprintf("%s DROP %s, ADD %s", alterSQL, actual.Name, c.defineColumn(expectedTable, &table{}, expected)))
 		c.differences[len(c.differences)-1].IsAfterPromotion = true
 	}
+	if actual.Type == expected.Type {
+		c.compareDomain(expected.Type)
+	}
 	if expected.IsNotNull && !actual.IsNotNull {
 		c.addDifference(true, subject+" lacks NOT NULL", alterSQL+" ALTER "+actual.Name+" SET NOT NULL")
 	}
@@ -146,7 +156,7 @@ func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *
 func (c *comparison) compareIndexes(expectedTable, actualTable *table) {
 	for _, expected := range expectedTable.indexes {
 		isEquivalent := func(actual *index) bool {
-			return isSameExpression(actual.Definition, expected.Definition) && (actual.IsUnique || !expected.IsUnique) &&
+			return actual.hasSameKey(expected) && (actual.IsUnique || !expected.IsUnique) &&
 				(!expected.IsExclusion || isSameExpression(actual.Constraint, expected.Constraint))
 		}
 		isEqual := func(actual *index) bool {
@@ -173,8 +183,14 @@ func (c *comparison) compareIndexes(expectedTable, actualTable *table) {
 	}
 }
 
+var storageOptionsPattern = regexp.MustCompile(` WITH \(\w+=[^()]*\)`)
+
+func (i *index) hasSameKey(other *index) bool {
+	return isSameExpression(storageOptionsPattern.ReplaceAllString(i.Definition, ""), storageOptionsPattern.ReplaceAllString(other.Definition, ""))
+}
+
 func (i *index) hasSameEffect(other *index) bool {
-	return i.Definition == other.Definition && i.IsUnique == other.IsUnique && i.Timing == other.Timing
+	return i.hasSameKey(other) && i.IsUnique == other.IsUnique && i.Timing == other.Timing
 }
 
 func (i *index) formatDrop(owner *table) string {
