@@ -14,8 +14,10 @@ import (
 	"pgfanout/internal/format/failure"
 )
 
-// writerSettings leaves durability to store.Flush, and lock waits to the lockWatcher.
-var writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off;` + target.LookupSettings
+// writerSettings leaves durability to store.Flush, and lock waits to the lockWatcher. Without the connection
+// check, which some operating systems lack, a lock request would outlast the applier and keep blocking readers.
+var writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off;
+	DO $$ BEGIN SET client_connection_check_interval = '1s'; EXCEPTION WHEN invalid_parameter_value THEN END $$;` + target.LookupSettings
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
 	conn, err := sqlconn.ConnectSubscriber(ctx, subscription, "pgfanout apply "+subscription.Name, nil)

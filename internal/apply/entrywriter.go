@@ -109,7 +109,3 @@ func (w *entryWriter) recordPendingCopy(required entry.CopyRequired) error {
 	}
 	return errStreamHeld
 }
-
-func (w *entryWriter) redirectTable(id schema.TableID) schema.TableID {
-	return w.copy.redirectTable(id)
-}

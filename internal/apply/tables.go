@@ -210,7 +210,7 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 	if err := w.finishRefill(changed); err != nil {
 		return nil, err
 	}
-	descriptor := w.tables.descriptors[w.redirectTable(id)]
+	descriptor := w.tables.descriptors[w.copy.redirectTable(id)]
 	if descriptor == nil {
 		return nil, newSequenceError("a change of table %x without its descriptor", id)
 	}

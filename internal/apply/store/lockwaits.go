@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -104,27 +105,36 @@ func ListLockWaits(ctx context.Context, conn *pgx.Conn) (map[int64]*LockWait, er
 // ListLockWaits returns the waits of all backends by PID, as they concern the subscription.
 func (id ID) ListLockWaits(ctx context.Context, conn *pgx.Conn) (map[int64]*LockWait, error) {
 	waits, err := ListLockWaits(ctx, conn)
-	var tags []string
-	waitsByTag := map[string][]*LockWait{}
+	var blocked []*LockWait
 	for _, wait := range waits {
 		wait.IsOrdering = wait.advisoryKey != 0 && wait.advisoryKey&^(1<<(lockValueBits+lockKindBits)-1) == id.getLockKey(0, 0)
 		if !wait.IsOrdering && slices.Contains(wait.BlockingPIDs, 0) {
-			tags = append(tags, wait.tag)
-			waitsByTag[wait.tag] = append(waitsByTag[wait.tag], wait)
+			blocked = append(blocked, wait)
 		}
 	}
-	if err != nil || len(tags) == 0 {
-		return waits, err
-	}
-	adoptions, err := (&Store{Conn: conn, ID: id}).ListAdopted(ctx)
 	if err != nil {
 		return nil, err
+	}
+	return waits, (&Store{Conn: conn, ID: id}).setBlockingLSNs(ctx, blocked)
+}
+
+func (s *Store) setBlockingLSNs(ctx context.Context, waits []*LockWait) error {
+	if len(waits) == 0 {
+		return nil
+	}
+	adoptions, err := s.ListAdopted(ctx)
+	if err != nil {
+		return err
 	}
 	adoptedLSNs := map[pg.XID]pg.LSN{}
 	for lsn, adoption := range adoptions {
 		adoptedLSNs[adoption.LocalXID] = lsn
 	}
-	holders, err := id.listLockHolders(ctx, conn, adoptedLSNs, lockTagExpression+" = ANY ($1)", tags)
+	waitsByTag := map[string][]*LockWait{}
+	for _, wait := range waits {
+		waitsByTag[wait.tag] = append(waitsByTag[wait.tag], wait)
+	}
+	holders, err := s.ID.listLockHolders(ctx, s.Conn, adoptedLSNs, lockTagExpression+" = ANY ($1)", slices.Collect(maps.Keys(waitsByTag)))
 	for lsn, holder := range holders {
 		for _, held := range holder.selectedLocks {
 			for _, wait := range waitsByTag[held.tag] {
@@ -134,23 +144,28 @@ func (id ID) ListLockWaits(ctx context.Context, conn *pgx.Conn) (map[int64]*Lock
 			}
 		}
 	}
-	return waits, err
+	return err
 }
 
-// ListBlockingDDL returns the subscription's prepared transactions for which a lock request waits, if changes
-// of the table's rows would wait behind that request.
+// blockedDDLSQL selects the table locks that DDL needs while it waits for a prepared transaction. A CONCURRENTLY
+// command holds a weak lock, and waits for each user of its table in turn.
+const blockedDDLSQL = `WITH blocked AS MATERIALIZED (SELECT pid FROM pg_catalog.pg_stat_activity WHERE 0 = ANY (pg_catalog.pg_blocking_pids(pid)))
+	SELECT ` + lockTagExpression + `, CASE WHEN granted THEN 'AccessExclusiveLock' ELSE mode END FROM pg_catalog.pg_locks l
+	WHERE EXISTS (TABLE blocked) AND pid = ANY (ARRAY(TABLE blocked)) AND locktype = 'relation' AND CASE WHEN granted
+		THEN mode = 'ShareUpdateExclusiveLock' ELSE mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock') END`
+
+// ListBlockingDDL returns the subscription's prepared transactions for which another process's DDL waits.
 func (s *Store) ListBlockingDDL(ctx context.Context) (lsns []pg.LSN, err error) {
-	var hasWaiter bool
-	// Unlike pg_locks, pg_blocking_pids does not take longer with many prepared transactions.
-	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE 0 = ANY (pg_catalog.pg_blocking_pids(pid)))").Scan(&hasWaiter)
-	if !hasWaiter {
-		return nil, err
+	rows, _ := s.Conn.Query(ctx, blockedDDLSQL)
+	waits, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*LockWait, error) {
+		wait := &LockWait{}
+		return wait, row.Scan(&wait.tag, &wait.mode)
+	})
+	if err == nil {
+		err = s.setBlockingLSNs(ctx, waits)
 	}
-	waits, err := s.ID.ListLockWaits(ctx, s.Conn)
 	for _, wait := range waits {
-		if wait.IsForTable && wait.mode.conflictsWith("RowExclusiveLock") {
-			lsns = append(lsns, wait.BlockingLSNs...)
-		}
+		lsns = append(lsns, wait.BlockingLSNs...)
 	}
 	return lsns, err
 }
