@@ -200,24 +200,6 @@ type definition struct {
 	hasDeferrableTriggers bool
 }
 
-// queueRows adds a query to batch, whose result is stored in destination.
-func queueRows[T any](batch *pgx.Batch, destination *[]T, sql string, arguments ...any) {
-	batch.Queue(sql, arguments...).Query(func(rows pgx.Rows) (err error) {
-		*destination, err = pgx.CollectRows(rows, pgx.RowToStructByPos[T])
-		return err
-	})
-}
-
-// queueRelation adds a query to batch that sets destination if the table exists.
-func queueRelation(batch *pgx.Batch, destination *relationRow, name schema.TableName) {
-	batch.Queue(relationSQL, name.Namespace, name.Name).Query(func(rows pgx.Rows) (err error) {
-		if rows.Next() {
-			*destination, err = pgx.RowToStructByPos[relationRow](rows)
-		}
-		return err
-	})
-}
-
 // readDefinitions returns a definition for each name, whose OID is 0 if the table does not exist. The
 // number of round trips does not depend on the number of tables.
 func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableName, lockTimeout time.Duration) ([]*definition, error) {
@@ -225,32 +207,24 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 	return definitions, readCatalog(ctx, conn, func() error {
 		batch := &pgx.Batch{}
 		batch.Queue("SELECT pg_catalog.set_config('lock_timeout', $1, true)", strconv.FormatInt(lockTimeout.Milliseconds(), 10))
-		for index, name := range names {
+		for index := range names {
 			definitions[index] = &definition{}
-			queueRelation(batch, &definitions[index].relation, name)
 		}
+		queueRelations(batch, names, func(index int, row relationRow) { definitions[index].relation = row })
 		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
 		batch = &pgx.Batch{}
 		var oids []pg.OID
 		for _, d := range definitions {
-			if oid := d.relation.OID; oid != 0 {
-				oids = append(oids, oid)
-				queueRows(batch, &d.columns, columnsSQL, oid, d.relation.MemberOIDs)
-				queueRows(batch, &d.indexes, indexesSQL, oid, d.relation.MemberOIDs)
-				queueRows(batch, &d.checks, checksSQL, oid)
-			}
-			if d.relation.IsPartitioned {
-				queueRows(batch, &d.partitions, partitionsSQL, d.relation.MemberOIDs)
-			}
-			if d.relation.HasDefaults {
-				queueRows(batch, &d.defaults, defaultsSQL, d.relation.OID)
-			}
-			if d.relation.HasTriggers {
-				queueRows(batch, &d.triggers, triggersSQL, d.relation.MemberOIDs)
-			}
+			oids = append(oids, d.relation.OID)
 		}
+		queueTableRows(batch, columnsSQL, definitions, func(d *definition) *[]columnRow { return &d.columns })
+		queueTableRows(batch, indexesSQL, definitions, func(d *definition) *[]indexRow { return &d.indexes })
+		queueTableRows(batch, checksSQL, definitions, func(d *definition) *[]checkRow { return &d.checks })
+		queueTableRows(batch, partitionsSQL, definitions, func(d *definition) *[]partitionRow { return selectIf(d.relation.IsPartitioned, &d.partitions) })
+		queueTableRows(batch, defaultsSQL, definitions, func(d *definition) *[]defaultRow { return selectIf(d.relation.HasDefaults, &d.defaults) })
+		queueTableRows(batch, triggersSQL, definitions, func(d *definition) *[]triggerRow { return selectIf(d.relation.HasTriggers, &d.triggers) })
 		fingerprints := queueFingerprints(batch, oids)
 		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err

@@ -22,7 +22,7 @@ func (t *Table) HasRows(ctx context.Context, conn *pgx.Conn) (hasRows bool, err 
 func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
 	var relation relationRow
 	var batch pgx.Batch
-	queueRelation(&batch, &relation, name)
+	queueRelations(&batch, []schema.TableName{name}, func(_ int, row relationRow) { relation = row })
 	if err := readCatalog(ctx, conn, func() error { return conn.SendBatch(ctx, &batch).Close() }); err != nil || relation.OID == 0 {
 		return nil, err
 	}

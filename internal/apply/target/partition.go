@@ -56,7 +56,7 @@ type partitionRow struct {
 
 const isLittleEndianSQL = `pg_catalog.hashtextextended('abcd' COLLATE pg_catalog."C", 0) = -1038429303365892052`
 
-// partitionsSQL takes relationRow.MemberOIDs, and keeps their order, in which parents come first.
+// partitionsSQL keeps the order of relationRow.MemberOIDs, in which parents come first.
 const partitionsSQL = `
 SELECT member, coalesce((SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = member), 0), c.name, c.is_leaf, c.is_writable, c.bound,
   coalesce((SELECT (SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = partattrs[0] AND attcollation = partcollation[0])
@@ -64,12 +64,12 @@ SELECT member, coalesce((SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhr
       AND (SELECT opcdefault FROM pg_catalog.pg_opclass WHERE oid = partclass[0])), ''),
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE NOT c.is_leaf AND attrelid = member
     AND attnum = ANY ((SELECT partattrs FROM pg_catalog.pg_partitioned_table WHERE partrelid = member)::int2[])), c.is_writable_by_owner
-FROM unnest($1::oid[]) member, LATERAL (
+FROM unnest($2) member, LATERAL (
   SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relkind <> 'p',
     relkind <> 'f' AND NOT relhasrules AND ` + isWritableSQL + ` AND NOT pg_catalog.row_security_active(c.oid)
       AND pg_catalog.has_schema_privilege(relnamespace, 'USAGE'),
     coalesce(pg_catalog.pg_get_expr(relpartbound, 0), ''),
-    relowner = (SELECT relowner FROM pg_catalog.pg_class WHERE oid = ($1::oid[])[1]) AND ` + isWritableByOwnerSQL + ` AND NOT relforcerowsecurity
+    relowner = (SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1) AND ` + isWritableByOwnerSQL + ` AND NOT relforcerowsecurity
   FROM pg_catalog.pg_class c WHERE oid = member OFFSET 0) c(name, is_leaf, is_writable, bound, is_writable_by_owner)`
 
 // boundPattern matches the constants of a FOR VALUES clause.

@@ -20,8 +20,8 @@ const (
 	triggerOnTruncate
 )
 
-// triggersSQL takes relationRow.MemberOIDs, and selects the triggers that fire on replicated rows.
-const triggersSQL = `SELECT DISTINCT tgtype, tgattr::text <> '', tgdeferrable FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ($1::oid[]) AND tgenabled IN ('R', 'A')`
+// triggersSQL selects the triggers that fire on replicated rows.
+const triggersSQL = `SELECT DISTINCT tgtype, tgattr::text <> '', tgdeferrable FROM pg_catalog.pg_trigger WHERE tgrelid = ANY ($2) AND tgenabled IN ('R', 'A')`
 
 // hasDeferrableTriggersSQL covers the whole database, because a trigger can write any table.
 const hasDeferrableTriggersSQL = `EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A'))`
