@@ -14,6 +14,14 @@ const maxVersionCount = 32
 // minParallelOperationCount is the size from which the other rows of a batch outweigh a hot one.
 const minParallelOperationCount = 1000
 
+// The next batch need not keep the order of this one's unique values, because their index entries stay locked. So a batch
+// of minDelayingOperationCount is full once that order delays one operation in maxDelayedShare until a recent batch has committed.
+const (
+	minDelayingOperationCount = 256
+	maxDelayedShare           = 8
+	recentBatchCount          = 2
+)
+
 // step is an operation with its position in the execution order.
 type step struct {
 	target.Operation
@@ -46,6 +54,7 @@ type Batch struct {
 	steps            []step
 	bounds           map[Key]bound
 	truncations      map[int32]*target.Truncation // by round
+	delayedCount     int                          // of the steps that wait for a recent batch only to keep the order of unique values
 	canceledCount    int
 	transactionCount int32                      // of the finished transactions
 	keyVersions      map[rowIdentity]keyVersion // of the rows that changed since the last barrier
@@ -74,7 +83,13 @@ func (b *Batch) IsSerial() bool {
 }
 
 // IsFull reports whether the batch must commit before the next transaction, whatever its size.
-func (b *Batch) IsFull() bool { return b.isFull || b.isIsolated }
+func (b *Batch) IsFull() bool {
+	return b.isFull || b.isIsolated || len(b.steps) >= minDelayingOperationCount && maxDelayedShare*b.delayedCount > len(b.steps)
+}
+
+func (b *Batch) isRecent(index schedule.CommitIndex) bool {
+	return index > 0 && index.GetSequence()+recentBatchCount >= b.commitIndex.GetSequence()
+}
 
 // getPredecessorIndex returns the commit index at which all earlier batches and verdicts are done.
 func (b *Batch) getPredecessorIndex() schedule.CommitIndex { return b.commitIndex - 1 }

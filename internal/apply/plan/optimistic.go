@@ -34,6 +34,7 @@ const (
 func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey Key) {
 	table := next.table
 	oldScope, newScope := p.getColumnKeys(table, table.UniqueScope, &next.Operation)
+	rowDependency := next.dependency
 	acquired := p.valueKeys[:0]
 	if next.Kind != target.Delete {
 		for index := range table.ProbableUniqueKeys {
@@ -48,6 +49,9 @@ func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey K
 	}
 	if next.Kind != target.Delete {
 		batch.raiseBound(newScope+acquisitionsOffset, next)
+	}
+	if batch.isRecent(next.dependency) && !batch.isRecent(rowDependency) {
+		batch.delayedCount++
 	}
 	for position := 0; table.Key != nil && position < len(acquired); position++ {
 		p.tracker.set(newKey+firstRowValueOffset+Key(position), write{commitIndex: batch.commitIndex, uniqueHash: uint64(acquired[position])})

@@ -23,6 +23,8 @@ const (
 	// Above largePlanSize, a statement with arrays is worth its plan only from minRareArrayLength rows.
 	largePlanSize      = 32 << 20
 	minRareArrayLength = 32
+	// Below smallPlanSize, it is worth its plan from two rows.
+	smallPlanSize = 4 << 20
 	// preparedRowsPerPartition is the size from which a statement of a prepared transaction may lock all partitions.
 	preparedRowsPerPartition = 4
 )
@@ -102,8 +104,10 @@ func (w *Writer) findNullMatches(t *Table, old entry.Tuple) (columns string, err
 // writeRows queues one statement, or one for each of a few changes.
 func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
 	minArrayLength := s.partition.getMinArrayLength()
-	if w.PlanSize.Load() > largePlanSize && !t.needsScan() {
+	if planSize := w.PlanSize.Load(); planSize > largePlanSize && !t.needsScan() {
 		minArrayLength = minRareArrayLength
+	} else if planSize < smallPlanSize && s.partition.isLeaf && len(t.Columns) < minSubscriptColumnCount {
+		minArrayLength = 2
 	}
 	if operations[0].IsPrepared && !s.partition.isLeaf && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind != Insert }) {
 		minArrayLength = max(minCopyRowCount, preparedRowsPerPartition*s.partition.memberCount)
