@@ -63,6 +63,8 @@ var tableDefinitions = []tableDefinition{
 		"ADD doubled numeric(1) NOT NULL GENERATED ALWAYS AS (2 * quantity) STORED"},
 	{"index_predicate", idKey, idKey, false, indexItem + "INDEX ON item (id) WHERE 1 / quantity > 0"},
 	{"index_expression", idKey, idKey, false, indexItem + "INDEX ON item (quantity, (1 / quantity))"},
+	{"index_expression_size", idKey, idKey, false, indexItem + `FUNCTION expand(int) RETURNS text IMMUTABLE
+		RETURN (SELECT string_agg(md5(number::text), '') FROM generate_series(1, $1 * 11) number); CREATE INDEX ON item (code, expand(quantity))`},
 
 	{"unique_column", idKey, idKey, false, alterItem + "ADD UNIQUE (code)"},
 	{"unique_columns", idKey, idKey, false, alterItem + "ADD UNIQUE NULLS NOT DISTINCT (region, code), ADD UNIQUE (code, quantity)"},

@@ -70,7 +70,7 @@ func (p *Planner) mergeDelete(batch *Batch, previous, next *step) bool {
 	}
 	for index, value := range p.mergedValues {
 		column := &table.Columns[index]
-		if column.IsRestricted || column.IsNotNull && value.IsNull() || column.IsChecked && value.IsUnchanged() {
+		if column.IsRestricted || column.Validations&target.ValidateIndexRow != 0 || column.IsNotNull && value.IsNull() || column.Validations != 0 && value.IsUnchanged() {
 			return false
 		}
 	}
@@ -127,15 +127,19 @@ func (p *Planner) loadVersion(s *step, tuple entry.Tuple, identity []entry.Value
 func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
 	table := next.table
 	values := p.mergedValues
-	canValidate := true
+	var needed, impossible target.OperationKind // of the validations
+	if p.UniqueOrder != UniqueOrderNone {
+		impossible = target.ValidateIndexRow // it may have caused the false conflict
+	}
 	canProbe := p.canSkipValues(batch, last)
 	needsProbe := false
-	needsValidation := false
 	hasUnchanged := false
 	mayExceedLimit := mayExceedSizeLimit(last, values)
 	for index, value := range p.newValues {
 		column := &table.Columns[index]
-		canValidate = canValidate && (!column.IsChecked || !values[index].IsUnchanged())
+		if values[index].IsUnchanged() {
+			impossible |= column.Validations
+		}
 		if value.IsUnchanged() || bytes.Equal(value, values[index]) {
 			hasUnchanged = hasUnchanged || values[index].IsUnchanged()
 			continue
@@ -144,11 +148,11 @@ func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
 			column.IsNotNull && values[index].IsNull() || column.HasSizeLimit && mayExceedLimit {
 			return false
 		}
-		needsValidation = needsValidation || column.IsChecked
+		needed |= column.Validations
 		needsProbe = needsProbe || column.IsUnique && table.HasOtherUniqueIndex
 		values[index] = value
 	}
-	if needsValidation && !canValidate || needsProbe && !canProbe {
+	if needed&impossible != 0 || needsProbe && !canProbe {
 		return false
 	}
 	replaced := last.New
@@ -157,8 +161,10 @@ func (p *Planner) replaceVersion(batch *Batch, last, next *step) bool {
 	if next.HasUnchanged {
 		last.New = joinValues(values)
 	}
-	if needsValidation {
-		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.Validate, New: replaced}, table: table})
+	for _, kind := range [...]target.OperationKind{target.Validate, target.ValidateIndexRow} {
+		if needed&kind != 0 {
+			batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: kind, New: replaced}, table: table})
+		}
 	}
 	if needsProbe {
 		batch.steps = append(batch.steps, step{Operation: target.Operation{Kind: target.ProbeUnique, New: replaced}, table: table, dependency: last.dependency})

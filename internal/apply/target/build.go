@@ -186,7 +186,7 @@ func (t *Table) describeKeyIndex(key *indexRow, indexes []indexRow) keyIndex {
 
 func (t *Table) addIndexes(d *definition) error {
 	for _, row := range d.indexes {
-		storedColumns, _ := t.findColumns(slices.Concat(row.StoredColumns, row.ReadColumns))
+		storedColumns, _ := t.findColumns(row.StoredColumns)
 		for _, index := range storedColumns {
 			t.Columns[index].HasSizeLimit = true
 		}

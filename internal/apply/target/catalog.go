@@ -26,6 +26,7 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, runQueries func() error) e
 const (
 	btreeOID = "403"
 	hashOID  = "405"
+	ginOID   = "2742"
 )
 
 // membersSQL selects the table c and its partitions. pg_partition_tree would lock the partitions, and
@@ -149,7 +150,7 @@ type indexRow struct {
 	AreNullsDistinct        bool
 	IsPlain                 bool // a valid B-tree on columns of the whole table, with default operators and collations
 	KeyColumns, ReadColumns []string
-	StoredColumns           []string // the key columns and those of INCLUDE
+	StoredColumns           []string // the key columns and those of INCLUDE, unless the index stores only hashes of long values
 	// SearchColumns has a name for each key column, which is empty unless the index can search the column by equality.
 	SearchColumns []string
 	Options       []int16
@@ -172,7 +173,8 @@ SELECT c.relname::text, i.indisunique, i.indisexclusion, i.indimmediate, NOT i.i
   ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum > 0
     AND (attnum = ANY (i.indkey[0:i.indnkeyatts - 1]) OR (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL)
       AND ARRAY[0, attnum]::int2[] && ` + formatReadNumbers("concat(i.indexprs, i.indpred)") + `)),
-  ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey)),
+  ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = ANY (i.indkey) AND c.relam <> ` + hashOID + `
+    AND NOT (c.relam = ` + ginOID + ` AND (SELECT bool_and(opcname IN ('jsonb_ops', 'jsonb_path_ops', 'gin_trgm_ops')) FROM pg_catalog.pg_opclass WHERE oid = ANY (i.indclass)))),
   ARRAY(SELECT coalesce((SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = i.indrelid AND attnum = i.indkey[k] AND attcollation = i.indcollation[k]), '')
     FROM generate_series(0, i.indnkeyatts - 1) k WHERE i.indisvalid AND i.indpred IS NULL AND c.relam IN (` + btreeOID + `, ` + hashOID + `)),
   ARRAY(SELECT unnest(i.indoption)),

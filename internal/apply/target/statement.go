@@ -86,7 +86,7 @@ func (b *builder) build() string {
 	case b.shape.kinds == Insert:
 		return fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s",
 			b.Source.Name.Quote(), b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
-	case b.shape.kinds == Validate:
+	case b.shape.kinds == Validate || b.shape.kinds == ValidateIndexRow:
 		return b.buildValidate()
 	case b.shape.kinds == ProbeUnique:
 		return b.buildUniqueProbe()

@@ -52,10 +52,10 @@ type Table struct {
 	DeferrableKeys []UniqueKey
 
 	definition         *definition
-	name               string   // as SQL, with ONLY unless the table is partitioned
-	matchColumns       []int    // identify the row of an UPDATE or DELETE
-	checks             []string // CHECK expressions on published columns only
-	unpublishedColumns []string // as SQL, without generated columns
+	name               string                     // as SQL, with ONLY unless the table is partitioned
+	matchColumns       []int                      // identify the row of an UPDATE or DELETE
+	checks             map[OperationKind][]string // for each kind of validation, on published columns only
+	unpublishedColumns []string                   // as SQL, without generated columns
 	canCopy            bool
 	root               *partition
 	keyIndex           keyIndex
@@ -85,9 +85,9 @@ type Column struct {
 	IsNotNull bool
 	// IsUnique reports that a unique index or exclusion constraint other than Key reads the column.
 	IsUnique bool
-	// IsChecked reports that a CHECK constraint which Validate evaluates reads the column.
-	IsChecked bool
-	// HasSizeLimit reports that an index stores or reads the column, or that it has a variable length and STORAGE PLAIN.
+	// Validations has Validate and ValidateIndexRow if they read the column.
+	Validations OperationKind
+	// HasSizeLimit reports that an index stores the column or its elements, or that it has a variable length and STORAGE PLAIN.
 	HasSizeLimit bool
 	// IsRestricted reports that only writing a value shows whether the subscriber accepts it.
 	IsRestricted bool
@@ -123,6 +123,9 @@ const (
 	Delete
 	// Validate evaluates the CHECK constraints on a row version that merging left unwritten.
 	Validate
+	// ValidateIndexRow evaluates the expressions of the B-trees on such a version. It also fails for an index
+	// row that compression would make small enough.
+	ValidateIndexRow
 	// VerifyUnique looks for duplicates of New in DeferrableKeys, or in the whole table if New is nil.
 	VerifyUnique
 	// ProbeUnique fails if another row has one of the OtherUniqueKeys of New, a version that merging left unwritten.
