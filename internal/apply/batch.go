@@ -55,7 +55,7 @@ func newBatcher(buffer *entryBuffer, executor *executor, replays *replayPolicy, 
 func (b *batcher) openBatch(capacity int) {
 	b.openSequence++
 	b.open = &batchTransaction{}
-	b.open.rows = plan.NewBatch(b.openSequence, false, capacity)
+	b.open.rows = plan.NewBatch(b.openSequence, b.replays.isRowByRow(time.Now()), capacity)
 	var completedIndex schedule.CommitIndex
 	b.executor.callScheduler(func(scheduler *schedule.Scheduler) {
 		completedIndex = scheduler.GetCompletedIndex()
@@ -102,7 +102,7 @@ func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitInde
 	b.hasPrepares = true
 	changeCount := len(b.staged.changes)
 	prepare := &prepareTransaction{header: *header}
-	prepare.rows = plan.NewBatch(b.openSequence+1, false, changeCount)
+	prepare.rows = plan.NewBatch(b.openSequence+1, b.replays.isRowByRow(time.Now()), changeCount)
 	if err := b.planBuffered(&b.preparePlanner, prepare.rows); err != nil {
 		return schedule.Changes{}, nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"pgfanout/testbed/topology"
@@ -76,4 +77,14 @@ func TestWideRowsAreBatched(t *testing.T) {
 		"UPDATE item SET id = -id WHERE id % 3 = 0", "DELETE FROM item WHERE id % 4 = 0")
 	top.RequireConverged(t)
 	requireNoReplay(t, subscriber)
+}
+
+// MERGE cannot change an identity column, so each of these transactions fails a merged batch.
+func TestFailuresDoNotRecur(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE item (id int PRIMARY KEY, version int GENERATED ALWAYS AS IDENTITY)", "")
+	commitBacklog(t, top, "INSERT INTO item VALUES (1)", "DO 'BEGIN FOR i IN 1..1000 LOOP UPDATE item SET version = DEFAULT; COMMIT; END LOOP; END'")
+	top.RequireConverged(t)
+	if failureCount := strings.Count(subscriber.Applier.ReadLog(), "a batch failed"); failureCount > 12 {
+		t.Fatalf("failed batches: expected at most 12, actual %d", failureCount)
+	}
 }

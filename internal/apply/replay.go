@@ -8,8 +8,15 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// uniqueOrderDuration is how long a failed batch raises the plan.UniqueOrder.
-const uniqueOrderDuration = 5 * time.Minute
+const (
+	// uniqueOrderDuration is how long a failed batch raises the plan.UniqueOrder.
+	uniqueOrderDuration = 5 * time.Minute
+	// After maxRecurrenceCount failures of different batches, each within recurrenceInterval of the
+	// last, batches neither merge nor reorder rows for rowByRowDuration.
+	maxRecurrenceCount = 3
+	recurrenceInterval = 5 * time.Second
+	rowByRowDuration   = 30 * time.Second
+)
 
 // replayPolicy is what the applier has learned from failed batches.
 type replayPolicy struct {
@@ -17,6 +24,10 @@ type replayPolicy struct {
 	lastFailedLSN  pg.LSN         // the end of the last failed batch
 	uniqueOrder    plan.UniqueOrder
 	expirationTime time.Time // of uniqueOrder
+
+	recurrenceCount    int
+	recurrenceDeadline time.Time
+	rowByRowEndTime    time.Time
 }
 
 func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
@@ -24,10 +35,28 @@ func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
 	if p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.startLSN <= p.lastFailedLSN {
 		p.replayed = order.LSNRange{StartLSN: failure.startLSN, EndLSN: failure.endLSN}
 	}
+	if failure.startLSN >= p.lastFailedLSN {
+		p.recordRecurrence(now)
+	}
 	p.lastFailedLSN = failure.endLSN
 	p.uniqueOrder = min(p.getUniqueOrder(now)+1, plan.UniqueOrderByStream)
 	p.expirationTime = now.Add(uniqueOrderDuration)
 }
+
+// recordRecurrence bounds the cost of any false conflict that no plan.UniqueOrder prevents.
+func (p *replayPolicy) recordRecurrence(now time.Time) {
+	if now.After(p.recurrenceDeadline) {
+		p.recurrenceCount = 0
+	}
+	p.recurrenceCount++
+	p.recurrenceDeadline = now.Add(recurrenceInterval)
+	if p.recurrenceCount >= maxRecurrenceCount {
+		p.rowByRowEndTime = now.Add(rowByRowDuration)
+		p.recurrenceDeadline = p.rowByRowEndTime.Add(recurrenceInterval)
+	}
+}
+
+func (p *replayPolicy) isRowByRow(now time.Time) bool { return now.Before(p.rowByRowEndTime) }
 
 func (p *replayPolicy) getUniqueOrder(now time.Time) plan.UniqueOrder {
 	if now.After(p.expirationTime) {

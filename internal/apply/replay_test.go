@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/base/pg"
 )
 
 func TestUniqueOrderRisesWithEachFailureAndExpires(t *testing.T) {
@@ -19,5 +20,23 @@ func TestUniqueOrderRisesWithEachFailureAndExpires(t *testing.T) {
 	}
 	if actual := policy.getUniqueOrder(now.Add(2 * uniqueOrderDuration)); actual != plan.UniqueOrderNone {
 		t.Fatalf("order after its duration: expected %d, actual %d", plan.UniqueOrderNone, actual)
+	}
+}
+
+func TestOnlyRecurringFailuresEndMerging(t *testing.T) {
+	for _, test := range []struct {
+		lsnDistance pg.LSN
+		interval    time.Duration
+		expected    bool
+	}{{10, time.Second, true}, {0, time.Second, false}, {10, 2 * recurrenceInterval, false}} {
+		var policy replayPolicy
+		now := time.Unix(1, 0)
+		for index := range pg.LSN(maxRecurrenceCount) {
+			now = now.Add(test.interval)
+			policy.recordFailure(&replayError{startLSN: index * test.lsnDistance, endLSN: index*test.lsnDistance + 10}, now)
+		}
+		if actual := policy.isRowByRow(now); actual != test.expected || policy.isRowByRow(now.Add(rowByRowDuration)) {
+			t.Errorf("%+v: actual isRowByRow %t, until %s", test, actual, policy.rowByRowEndTime)
+		}
 	}
 }

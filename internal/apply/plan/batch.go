@@ -16,9 +16,11 @@ const minParallelOperationCount = 1000
 
 // The next batch need not keep the order of this one's unique values, because their index entries stay locked. So a batch
 // of minDelayingOperationCount is full once that order delays one operation in maxDelayedShare until a recent batch has committed.
+// That gains nothing if more than one in maxDelayingShare causes such a delay.
 const (
 	minDelayingOperationCount = 256
 	maxDelayedShare           = 8
+	maxDelayingShare          = 32
 	recentBatchCount          = 2
 )
 
@@ -51,15 +53,16 @@ type Batch struct {
 	isFull      bool
 	isIsolated  bool // see target.Table.IsolatedKinds; such a batch tells nothing about the next
 
-	steps            []step
-	bounds           map[Key]bound
-	truncations      map[int32]*target.Truncation // by round
-	delayedCount     int                          // of the steps that wait for a recent batch only to keep the order of unique values
-	canceledCount    int
-	transactionCount int32                      // of the finished transactions
-	keyVersions      map[rowIdentity]keyVersion // of the rows that changed since the last barrier
-	valueHolders     map[*target.Table]valueHolders
-	maxRound         int32
+	steps       []step
+	bounds      map[Key]bound
+	truncations map[int32]*target.Truncation // by round
+	// Of the steps that are not neutral and wait for a recent batch, delayedCount do so only because of a bound.
+	delayedCount, delayingCount int
+	canceledCount               int
+	transactionCount            int32                      // of the finished transactions
+	keyVersions                 map[rowIdentity]keyVersion // of the rows that changed since the last barrier
+	valueHolders                map[*target.Table]valueHolders
+	maxRound                    int32
 	// barrierRound is the round of the last barrier, or 0. All earlier steps have a lower round, and all
 	// later steps a higher one.
 	barrierRound      int32
@@ -84,7 +87,8 @@ func (b *Batch) IsSerial() bool {
 
 // IsFull reports whether the batch must commit before the next transaction, whatever its size.
 func (b *Batch) IsFull() bool {
-	return b.isFull || b.isIsolated || len(b.steps) >= minDelayingOperationCount && maxDelayedShare*b.delayedCount > len(b.steps)
+	count := len(b.steps)
+	return b.isFull || b.isIsolated || count >= minDelayingOperationCount && maxDelayedShare*b.delayedCount > count && maxDelayingShare*b.delayingCount < count
 }
 
 func (b *Batch) isRecent(index schedule.CommitIndex) bool {
@@ -189,6 +193,18 @@ func (b *Batch) orderAfterBound(next *step, key Key) {
 	}
 	next.dependency = max(next.dependency, last.dependency)
 	next.round = max(next.round, last.round)
+}
+
+func (b *Batch) orderAfterBounds(next *step, keys []Key) {
+	ownDependency := next.dependency
+	for _, key := range keys {
+		b.orderAfterBound(next, key)
+	}
+	if b.isRecent(ownDependency) {
+		b.delayingCount++
+	} else if b.isRecent(next.dependency) {
+		b.delayedCount++
+	}
 }
 
 func (b *Batch) raiseBound(key Key, next *step) {

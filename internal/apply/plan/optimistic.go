@@ -34,7 +34,7 @@ const (
 func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey Key) {
 	table := next.table
 	oldScope, newScope := p.getColumnKeys(table, table.UniqueScope, &next.Operation)
-	rowDependency := next.dependency
+	p.awaitedBounds = p.awaitedBounds[:0]
 	acquired := p.valueKeys[:0]
 	if next.Kind != target.Delete {
 		for index := range table.ProbableUniqueKeys {
@@ -43,15 +43,18 @@ func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey K
 		p.valueKeys = acquired
 		p.awaitReleases(batch, next, newScope, acquired)
 	}
+	var buffer [4]Key
+	var released []Key
 	if next.Kind != target.Insert {
-		batch.orderAfterBound(next, oldScope+acquisitionsOffset)
-		p.addReleases(batch, next, oldScope, oldKey)
+		p.awaitedBounds = append(p.awaitedBounds, oldScope+acquisitionsOffset)
+		released = p.addReleases(buffer[:0], batch, next, oldScope, oldKey)
+	}
+	batch.orderAfterBounds(next, p.awaitedBounds)
+	for _, key := range released {
+		batch.raiseBound(key, next)
 	}
 	if next.Kind != target.Delete {
 		batch.raiseBound(newScope+acquisitionsOffset, next)
-	}
-	if batch.isRecent(next.dependency) && !batch.isRecent(rowDependency) {
-		batch.delayedCount++
 	}
 	for position := 0; table.Key != nil && position < len(acquired); position++ {
 		p.tracker.set(newKey+firstRowValueOffset+Key(position), write{commitIndex: batch.commitIndex, uniqueHash: uint64(acquired[position])})
@@ -68,17 +71,16 @@ func (p *Planner) awaitReleases(batch *Batch, next *step, scope Key, acquired []
 		}
 		for _, awaited := range [...]Key{key, scope + unknownReleasesOffset} {
 			p.orderAfterEarlierBatches(batch, next, awaited)
-			batch.orderAfterBound(next, awaited)
+			p.awaitedBounds = append(p.awaitedBounds, awaited)
 		}
 	}
 }
 
-// addReleases makes the later batches await the values that are known. Of the others, they await only those
-// of a DELETE that no plain index compares.
-func (p *Planner) addReleases(batch *Batch, next *step, scope, rowKey Key) {
+// addReleases appends the keys of the released values. Later batches await those that are known, and of the
+// others only those of a DELETE that no plain index compares.
+func (p *Planner) addReleases(released []Key, batch *Batch, next *step, scope, rowKey Key) []Key {
 	table := next.table
-	var buffer [4]Key
-	released := append(buffer[:0], scope+releasesOffset)
+	released = append(released, scope+releasesOffset)
 	for position := range table.ProbableUniqueKeys {
 		last, _ := p.tracker.get(rowKey + firstRowValueOffset + Key(position))
 		key := Key(last.uniqueHash)
@@ -94,9 +96,7 @@ func (p *Planner) addReleases(batch *Batch, next *step, scope, rowKey Key) {
 			p.tracker.set(key, write{commitIndex: batch.commitIndex, index: int32(len(batch.steps))})
 		}
 	}
-	for _, key := range released {
-		batch.raiseBound(key, next)
-	}
+	return released
 }
 
 func (p *Planner) getProbableValueKey(table *target.Table, position int, values []entry.Value) Key {

@@ -53,7 +53,7 @@ type Planner struct {
 	transaction       openTransaction
 
 	oldValues, newValues, mergedValues []entry.Value
-	valueKeys                          []Key
+	valueKeys, awaitedBounds           []Key
 	keyBuffer                          []byte
 }
 
@@ -75,7 +75,7 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	case len(table.DeferrableKeys) == 0:
 	case !isBarrier && p.UniqueOrder == UniqueOrderNone && next.Kind == target.Update && len(next.Old) == 0:
 		next.KeepsDeferrableKeys = true
-	case !isBarrier:
+	case !isBarrier && (!operation.IsPrepared || !table.IsPartitioned()): // a count locks all partitions
 		if err := p.countKeys(batch, &next); err != nil {
 			return err
 		}

@@ -79,8 +79,8 @@ func (b *builder) getIdenticalCondition() string {
 	if b.shape.kinds&Insert != 0 {
 		conditions[0] = fmt.Sprintf("%s <> %d", b.tag, Insert)
 	}
-	if bound := b.Source.Bound; bound != nil {
-		conditions = append(conditions, bound.FormatCondition("t."))
+	if b.Source.Bound != nil {
+		conditions = append(conditions, b.getBoundCondition())
 	}
 	var textConditions []string
 	for _, index := range b.matchColumns {
@@ -128,8 +128,24 @@ func (b *builder) buildKeylessLookup() string {
 	return "SELECT * FROM ((" + strings.Join(queries, ") UNION ALL (") + ")) candidate LIMIT 1"
 }
 
+// getBoundCondition returns the bound of the publisher's partition. That compares text in the collation "C", which
+// selects no partition of the subscriber, so a list is repeated in the column's own collation.
+func (b *builder) getBoundCondition() string {
+	condition := b.Source.Bound.FormatCondition("t.")
+	for _, term := range b.Source.Bound.Terms {
+		if term.Values.Strategy == schema.PartitionByList && !term.IsNegated && term.Columns[0].Encoding != "" {
+			term.Columns = []schema.BoundColumn{{Name: term.Columns[0].Name, TypeName: term.Columns[0].TypeName}}
+			condition += " AND " + (&schema.Bound{Terms: []schema.BoundTerm{term}}).FormatCondition("t.")
+		}
+	}
+	return condition
+}
+
 // getPruningConditions returns the further conjuncts that select the partition of a row which is found by its ctid.
 func (b *builder) getPruningConditions() (conditions string) {
+	if b.Source.Bound != nil && !b.shape.partition.isLeaf {
+		conditions = " AND " + b.getBoundCondition()
+	}
 	for _, index := range b.matchColumns {
 		switch column := &b.Columns[index]; {
 		case !column.isPartitionKey || b.shape.partition.isLeaf:

@@ -196,3 +196,6 @@ func (t *Table) GetMatchColumns() []int { return t.matchColumns }
 
 // GetSQLName returns the table's name for TRUNCATE, DELETE and SELECT.
 func (t *Table) GetSQLName() string { return t.name }
+
+// IsPartitioned refers to the subscriber's table.
+func (t *Table) IsPartitioned() bool { return t.definition.relation.IsPartitioned }

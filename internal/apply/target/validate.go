@@ -12,9 +12,9 @@ type checkRow struct {
 	IsIndexRow bool     // belongs to ValidateIndexRow
 }
 
-// isValidatedDefaultSQL is the condition that checksSQL covers the row d of pg_attrdef: that it generates a column
+// isValidatedDefaultSQL is the condition that checksSQL covers the row d of pg_attrdef: that it generates a stored column
 // of the table $1 which no index reads, and whose type rejects in a cast what it rejects in an assignment.
-var isValidatedDefaultSQL = `d.adrelid = $1 AND (SELECT attgenerated <> '' AND atttypid < 16384 AND (atttypmod < 0 OR atttypid = 'pg_catalog.numeric'::regtype)
+var isValidatedDefaultSQL = `d.adrelid = $1 AND (SELECT attgenerated = 's' AND atttypid < 16384 AND (atttypmod < 0 OR atttypid = 'pg_catalog.numeric'::regtype)
     FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = d.adnum)
   AND (SELECT bool_or(d.adnum = ANY (indkey) OR ARRAY[0, d.adnum]::int2[] && ` + formatReadNumbers("concat(indexprs, indpred)") + `)
     FROM pg_catalog.pg_index WHERE indrelid = $1) IS NOT TRUE`

@@ -9,7 +9,6 @@ import (
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 )
 
@@ -253,27 +252,4 @@ func (w *Writer) AppendCopyRows(t *Table, operations []Operation) (err error) {
 		}
 	}
 	return nil
-}
-
-// DescribeKey returns the replica identity of the row that an operation affects, such as (id)=(7).
-func (t *Table) DescribeKey(operation *Operation) string {
-	const maxValueLength = 64
-	values := make([]entry.Value, len(t.Columns))
-	if len(t.matchColumns) == 0 || operation.GetIdentity().Split(values) != nil {
-		return "(none)"
-	}
-	var names, texts []string
-	for _, index := range t.matchColumns {
-		column := &t.Source.Columns[index]
-		text := []byte("null")
-		if !values[index].IsNull() {
-			text, _ = datum.AppendText(nil, column.Type, values[index].GetData())
-		}
-		if len(text) > maxValueLength {
-			text = append(text[:maxValueLength], "..."...)
-		}
-		names = append(names, column.Name)
-		texts = append(texts, string(text))
-	}
-	return "(" + strings.Join(names, ", ") + ")=(" + strings.Join(texts, ", ") + ")"
 }
