@@ -78,7 +78,7 @@ func (m *Maintenance) IsApplierRunning(ctx context.Context) (bool, error) {
 }
 
 // PendingTransaction is a transaction of the subscription that is prepared on the subscriber.
-// PreparedAt is zero if it ran ahead of the position.
+// PreparedAt is zero if it was prepared before its position.
 type PendingTransaction struct {
 	protocol.PreparedTransaction
 	encodedGID string

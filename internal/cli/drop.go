@@ -51,7 +51,7 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 		a.printf(unchangedFormat, err)
 		return a.dropSlot(ctx, relays, name)
 	} else if err != nil {
-		return fmt.Errorf("%w; if the subscriber is gone for good, pass --force", err)
+		return fmt.Errorf("%w; if the subscriber is permanently gone, pass --force", err)
 	}
 	defer released.Close()
 	if err := released.requireVerdicts(); err != nil && !isForced {

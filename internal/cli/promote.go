@@ -189,5 +189,10 @@ func (p *promotion) advanceSequences(ctx context.Context, subscriberStore *store
 			return errors.Join(err, sequences.FollowPublisher(ctx, conn, columns, values))
 		})
 	}
+	for _, column := range columns {
+		if !p.isPublisherReachable && !column.IsInteger {
+			err = errors.Join(err, fmt.Errorf("sequence %s may lack the publisher's last values, which column %q does not show; call setval and pass --ignore-schema", column.SQLName, column.Name))
+		}
+	}
 	return errors.Join(err, sequences.FollowStandalone(ctx, conn, p.sequenceValues), sequences.PassStoredValues(ctx, conn, columns))
 }

@@ -65,7 +65,7 @@ func (r *release) requireVerdicts() error {
 		return nil
 	}
 	return errors.New("subscription " + r.name + " is unchanged, because the publisher may commit its prepared transactions:" + text.String() +
-		"\nrepeat the command after their verdicts, end them on the subscriber by hand, or pass --force to roll them back")
+		"\nrepeat the command after their verdicts, end them manually on the subscriber, or pass --force to roll them back")
 }
 
 // endPending applies the known verdicts unless a copy is next, and rolls back the other transactions.

@@ -23,6 +23,7 @@ func TestRepairCorrectsExactlyTheDifferencesOfAStoppedSubscriber(t *testing.T) {
 			top := topology.StartForTest(t, options)
 			subscriber := top.Subscribers[0]
 			subscriber.MustExec(t, `ALTER TABLE item ADD local text; UPDATE item SET note = 'wrong', local = 'own' WHERE id = 1;
+				UPDATE item SET large = 'wrong' WHERE id = 6;
 				DELETE FROM item WHERE id BETWEEN 2 AND 5; INSERT INTO item VALUES (30, 'new'), (31, 'extra');
 				DELETE FROM keyless WHERE note IN ('twice', 'updated'); INSERT INTO keyless VALUES ('kept')`)
 			top.Publisher.MustExec(t, "BEGIN; UPDATE item SET note = 'paid' WHERE id = 10; PREPARE TRANSACTION 'payment'")
@@ -37,10 +38,10 @@ func TestRepairCorrectsExactlyTheDifferencesOfAStoppedSubscriber(t *testing.T) {
 			t.Run("under load", func(t *testing.T) {
 				startLoad(t, top.Publisher, "UPDATE item SET note = left(random()::text, 9) WHERE id = 20; INSERT INTO keyless VALUES ('load'); SELECT pg_sleep(0.005)")
 				requireDifferences(t, top,
-					"public.item different (id)=(1)", "public.item extra (id)=(30)", "public.item extra (id)=(31)",
+					"public.item different (id)=(1)", "public.item different (id)=(6)", "public.item extra (id)=(30)", "public.item extra (id)=(31)",
 					"public.item missing (id)=(2)", "public.item missing (id)=(3)", "public.item missing (id)=(4)", "public.item missing (id)=(5)",
 					"public.keyless different ", "public.keyless missing ", "public.keyless missing ")
-				requireCommand(t, top, "repair replica", 0, "7 differ", "3 differ")
+				requireCommand(t, top, "repair replica", 0, "8 differ", "3 differ")
 			})
 			top.RequireConverged(t)
 			waitForValue(t, subscriber.Database, "SELECT local FROM item WHERE id = 1", "own")

@@ -17,9 +17,9 @@ func ListSuspectObjects(ctx context.Context, subscriber *pgx.Conn, createdTables
 		SELECT 'table ' || oid::regclass || ' was created by pgfanout, without defaults, sequences or grants' FROM pg_class c
 		WHERE oid = ANY ($1) AND NOT EXISTS (SELECT FROM pg_attribute
 			WHERE attrelid IN (c.oid, pg_partition_root(c.oid)) AND (atthasdef OR attidentity <> ''))
-		UNION ALL SELECT 'sequence ' || name || ' belongs to no column and is at its start'
+		UNION ALL SELECT 'sequence ' || name || ' belongs to no column, so it has not followed the publisher'
 		FROM (`+sequencesSQL+`) s (oid, name, namespace, type, size, start, increment, min, max, cache, is_cyclic, is_identity, is_used, owner_oid)
-		WHERE CASE WHEN is_used OR owner_oid <> 0 THEN false WHEN has_sequence_privilege(oid, 'SELECT, USAGE') THEN pg_sequence_last_value(oid) IS NULL ELSE true END`,
+		WHERE NOT is_used AND owner_oid = 0`,
 		createdTables) {
 		descriptions = append(descriptions, row.Description)
 	}

@@ -19,8 +19,8 @@ var (
 	errStaleReport  = errors.New("the applier has not checked the subscriber since the wait began")
 )
 
-// target is a position to wait for.
-type target struct {
+// waitPosition is a position to wait for.
+type waitPosition struct {
 	lsn pg.LSN
 	// incarnation is that of the publisher's primary. If it is zero, the relay's last observation counts.
 	incarnation pg.Incarnation
@@ -29,8 +29,8 @@ type target struct {
 }
 
 // checkApplied is the definition of "has applied". It returns nil if the subscriber durably holds
-// its whole slice as of the target, and otherwise the condition that is not met.
-func (s *Subscription) checkApplied(expected target) error {
+// its whole slice as of expected, and otherwise the condition that is not met.
+func (s *Subscription) checkApplied(expected waitPosition) error {
 	switch {
 	case s.State == protocol.StateLost:
 		return apply.ErrLost

@@ -39,7 +39,7 @@ func (c *Collector) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
 		c.refreshIncarnation(ctx)
 		// A request that ctx cancelled would misreport its relay as unreachable.
 		report := c.Collect(context.WithoutCancel(ctx))
-		pending := c.findPending(report, target{lsn: lsn, incarnation: c.incarnation, since: c.firstWaitTime})
+		pending := c.findPending(report, waitPosition{lsn: lsn, incarnation: c.incarnation, since: c.firstWaitTime})
 		if pending == nil {
 			return nil
 		}
@@ -52,7 +52,7 @@ func (c *Collector) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
 }
 
 // findPending returns the least healthy subscription that has not applied expected, or nil.
-func (c *Collector) findPending(report *Report, expected target) (worst *WaitError) {
+func (c *Collector) findPending(report *Report, expected waitPosition) (worst *WaitError) {
 	for _, subscription := range report.Subscriptions {
 		if _, err := c.Config.GetSubscription(subscription.Name); err != nil {
 			continue

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"pgfanout/internal/apply/store"
@@ -28,6 +29,10 @@ const (
 // changedRow is what the backlog shows about one key at the subscriber's position.
 type changedRow struct {
 	netCount int // inserted rows minus deleted rows
+	// hasMovedValues tells that an UPDATE of the key has taken TOAST values, which the log omits, to another key.
+	hasMovedValues bool
+	// lastingIndexes are the TOAST columns that every change leaves as they are at the position.
+	lastingIndexes []int
 	// restoration is nil if the backlog does not start by updating or deleting the row, or has no room for it.
 	restoration *restoration
 }
@@ -58,9 +63,10 @@ func (r *restoration) mergeValues(current []*string) []*string {
 
 // loggedTuple is a row that a change has added (count 1) or removed (count -1).
 type loggedTuple struct {
-	values      []*string
-	count       int
-	restoration *restoration
+	values         []*string
+	count          int
+	restoration    *restoration
+	lastingIndexes []int // the unchanged TOAST columns, for the removal by an UPDATE that keeps the key
 }
 
 // tableBacklog holds the changes of one table.
@@ -167,12 +173,16 @@ func (t *tableBacklog) addRow(source *schema.Table, kind entry.MessageKind, row 
 	switch {
 	case kind == entry.MessageInsert:
 	case isOldComplete:
-		t.unkeyed = append(t.unkeyed, loggedTuple{oldValues, -1, &restoration{values: oldValues, isExact: t.publisherSide.hasKey()}})
+		t.unkeyed = append(t.unkeyed, loggedTuple{values: oldValues, count: -1, restoration: &restoration{values: oldValues, isExact: t.publisherSide.hasKey()}})
 	case newValues == nil:
-		t.unkeyed = append(t.unkeyed, loggedTuple{oldValues, -1, &restoration{omission: getOmission()}})
+		t.unkeyed = append(t.unkeyed, loggedTuple{values: oldValues, count: -1, restoration: &restoration{omission: getOmission()}})
 	default:
 		previous := t.replaceKey(newValues, oldValues)
-		t.unkeyed = append(t.unkeyed, loggedTuple{previous, -1, &restoration{values: previous, unchangedIndexes: unchangedIndexes}})
+		removed := loggedTuple{values: previous, count: -1, restoration: &restoration{values: previous, unchangedIndexes: unchangedIndexes}}
+		if reflect.DeepEqual(previous, newValues) {
+			removed.lastingIndexes = unchangedIndexes
+		}
+		t.unkeyed = append(t.unkeyed, removed)
 	}
 	if newValues != nil {
 		t.unkeyed = append(t.unkeyed, loggedTuple{values: newValues, count: 1})
@@ -232,6 +242,12 @@ func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
 		changed.restoration = tuple.restoration
 		b.size += estimateSize(tuple.values)
 	}
+	if !isKnown {
+		changed.lastingIndexes = slices.Clone(tuple.lastingIndexes)
+	} else if tuple.count < 0 {
+		changed.lastingIndexes = slices.DeleteFunc(changed.lastingIndexes, func(index int) bool { return !slices.Contains(tuple.lastingIndexes, index) })
+	}
+	changed.hasMovedValues = changed.hasMovedValues || tuple.restoration != nil && len(tuple.restoration.unchangedIndexes) > len(tuple.lastingIndexes)
 	changed.netCount += tuple.count
 	table.rows[key] = changed
 }

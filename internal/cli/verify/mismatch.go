@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 )
 
@@ -14,7 +15,7 @@ type mismatch struct {
 	expectedCount, actualCount int
 	isChanged                  bool // by the backlog, so that the publisher's current values do not apply
 	isKept                     bool // the subscriber's row is not the subscription's to delete
-	restoration                *restoration
+	changedRow
 }
 
 // isExact reports whether the backlog has the values that a row with a key had at the position.
@@ -35,15 +36,28 @@ func (m *mismatch) isSatisfiedBy(current, actual version) bool {
 }
 
 // findMismatches completes the table's result. If the backlog changes a row that has a key, its values at
-// the position are known only with REPLICA IDENTITY FULL. Otherwise only its existence is compared.
+// the position are known only with REPLICA IDENTITY FULL. Otherwise only its existence and the values that
+// the backlog does not overwrite are compared.
 func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) error) error {
 	t.result.IsBehind = len(t.rows) > 0
-	var printed []mismatch
+	var printed, unchecked []mismatch
+	addMismatch := func(found mismatch) error {
+		if len(printed) < t.MaxDifferences {
+			printed = append(printed, found)
+		} else {
+			t.result.DifferenceCount++
+		}
+		return visit(found)
+	}
 	compareRows := func(key string, current, actual version) error {
 		changed, isChanged := t.rows[key]
 		delete(t.rows, key)
-		found := mismatch{key, current.count - changed.netCount, actual.count, isChanged, actual.hasKeptRows(current.count - changed.netCount), changed.restoration}
+		found := mismatch{key: key, expectedCount: current.count - changed.netCount, actualCount: actual.count, isChanged: isChanged, changedRow: changed}
+		found.isKept = actual.hasKeptRows(found.expectedCount)
 		if found.isSatisfiedBy(current, actual) {
+			if len(changed.lastingIndexes) > 0 {
+				unchecked = append(unchecked, found)
+			}
 			return nil
 		}
 		// A kept row is a difference only if a pending change needs its key.
@@ -51,12 +65,7 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 			t.result.KeptCount += int64(actual.count - found.expectedCount)
 			return nil
 		}
-		if len(printed) < t.MaxDifferences {
-			printed = append(printed, found)
-		} else {
-			t.result.DifferenceCount++
-		}
-		return visit(found)
+		return addMismatch(found)
 	}
 	if err := t.mergeRows(ctx, compareRows); err != nil {
 		return err
@@ -66,7 +75,30 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 			return err
 		}
 	}
+	for batch := range slices.Chunk(unchecked, repairBatchKeyCount) {
+		if err := t.compareLastingValues(ctx, batch, addMismatch); err != nil {
+			return err
+		}
+	}
 	return t.addMismatches(ctx, printed)
+}
+
+// compareLastingValues visits the changed rows that differ in a value which no pending change overwrites.
+func (t *tableBacklog) compareLastingValues(ctx context.Context, rows []mismatch, visit func(mismatch) error) error {
+	const hashFormat = "sha256(textsend(%s))::text"
+	current, publisherErr := t.publisherSide.readColumns(ctx, listMismatchKeys(rows), hashFormat)
+	actual, subscriberErr := t.subscriberSide.readColumns(ctx, listMismatchKeys(rows), hashFormat)
+	err := errors.Join(publisherErr, subscriberErr)
+	for _, found := range rows {
+		isDifferent := func(index int) bool {
+			return t.publisherSide.columns[index].BaseType == t.subscriberSide.columns[index].BaseType &&
+				!reflect.DeepEqual(current[found.key][index], actual[found.key][index])
+		}
+		if err == nil && current[found.key] != nil && actual[found.key] != nil && slices.ContainsFunc(found.lastingIndexes, isDifferent) {
+			err = visit(found)
+		}
+	}
+	return err
 }
 
 func listMismatchKeys(mismatches []mismatch) []string {

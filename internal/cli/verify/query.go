@@ -220,9 +220,15 @@ func splitRecord(literal string) (fields []*string) {
 
 // readValues returns the rows that have the keys as texts, by key.
 func (s *side) readValues(ctx context.Context, keys []string) (map[string][]*string, error) {
+	return s.readColumns(ctx, keys, "%s")
+}
+
+// readColumns is readValues for an SQL expression of each text, which replaces the %s of format.
+func (s *side) readColumns(ctx context.Context, keys []string, format string) (map[string][]*string, error) {
 	var texts []string
 	for _, column := range s.columns {
-		texts = append(texts, fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", pg.QuoteIdentifier(column.Name)))
+		text := fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", pg.QuoteIdentifier(column.Name))
+		texts = append(texts, fmt.Sprintf(format, text))
 	}
 	source, arguments := s.buildLookup(keys)
 	rows, _ := s.conn.Query(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", s.buildKey(), strings.Join(texts, ", "), source), arguments...)

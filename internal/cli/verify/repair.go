@@ -79,7 +79,7 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 		}
 		if found.actualCount < found.expectedCount {
 			missing = append(missing, found)
-		} else if found.expectedCount > 0 && (!found.isChanged || found.isExact()) && r.publisherSide.hasKey() {
+		} else if found.expectedCount > 0 && (!found.isChanged || found.isExact() || len(found.lastingIndexes) > 0) && r.publisherSide.hasKey() {
 			different = append(different, found)
 		}
 		if len(surplus)+len(different)+len(missing) > maxRepairedKeyCount {
@@ -206,7 +206,8 @@ func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) err
 			arguments := []any{location.tableOID, location.ctid}
 			var assignments []string
 			for index, value := range found.restoration.mergeValues(current[found.key]) {
-				if !slices.Contains(r.subscriberSide.keyIndexes, index) && !reflect.DeepEqual(value, actual[found.key][index]) {
+				isKnown := !found.isChanged || found.isExact() || slices.Contains(found.lastingIndexes, index)
+				if isKnown && !slices.Contains(r.subscriberSide.keyIndexes, index) && !reflect.DeepEqual(value, actual[found.key][index]) {
 					arguments = append(arguments, value)
 					assignments = append(assignments, r.subscriberSide.expressions[index]+" = "+r.buildParameter(len(arguments), index))
 				}
@@ -241,7 +242,7 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 		for _, value := range found.restoration.mergeValues(current[found.key]) {
 			arguments = append(arguments, value)
 		}
-		if len(arguments) == 1 {
+		if len(arguments) == 1 || found.hasMovedValues {
 			return fmt.Errorf("the publisher no longer has the values of the missing row %s", r.publisher.DecodeText(found.key))
 		}
 		batch.Queue(sql, arguments...)
