@@ -106,7 +106,8 @@ func (e *schemaEditor) findClaimRefusal(change *schema.TableChange, table *ddl.T
 	}
 	after := change.After.Table
 	hasOwnColumn := slices.ContainsFunc(table.Columns, func(column ddl.Column) bool { return after.FindColumn(column.Name) < 0 })
-	if hasOwnColumn && !table.HasAllColumns(after) && e.mode != config.SchemaChangesNone {
+	missing := slices.DeleteFunc(slices.Clone(after.Columns), func(column schema.Column) bool { return table.FindColumn(column.Name) != nil })
+	if hasOwnColumn && len(missing) > 0 && 2*len(missing) >= len(after.Columns) && e.mode != config.SchemaChangesNone {
 		return refuse("which has other columns"), nil
 	}
 	if isTrusted, err := e.store.IsOwnerTrusted(e.sessionContext, table.OID); isTrusted || err != nil {

@@ -10,7 +10,6 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
-	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -116,7 +115,7 @@ func (e *schemaEditor) applyParentChange(parent *parentTable) error {
 	}
 	// No stream has named the former partitions of a parent that is new, returns to the slice, or is copied anew.
 	isHistoryUnknown := change.Parent.IsNew || table.Ownership.State == store.ObjectRetired || e.getSettings().Generation == 0
-	if isOwned, err := e.claimParent(change, table); !isOwned {
+	if isOwned, err := e.claimParent(parent, table); !isOwned {
 		return err
 	}
 	if table, err = e.leaveFormerParent(change, table, isHistoryUnknown); err != nil {
@@ -158,25 +157,44 @@ func (e *schemaEditor) recordParentColumns(change *schema.TableChange) error {
 }
 
 // claimParent takes a local table only if it has tables of the subscription below it, or could be claimed as a leaf.
-func (e *schemaEditor) claimParent(change *schema.TableChange, table *ddl.Table) (isOwned bool, err error) {
+// If it is empty but cannot take the partitions, it gives way to a new parent.
+func (e *schemaEditor) claimParent(parent *parentTable, table *ddl.Table) (isOwned bool, err error) {
+	change := parent.change
 	if !change.Parent.IsPublished && table.PartitionStrategy == 0 {
 		return false, nil
 	}
 	if isOwned = table.Ownership.State != store.ObjectLocal; !isOwned {
-		isOwned, err = e.hasOwnedDescendant(table.OID)
+		if isOwned, err = e.hasOwnedDescendant(table.OID); err != nil {
+			return false, err
+		}
 	}
-	var refusal *failure.Error
-	if !isOwned && err == nil {
-		refusal, err = e.findClaimRefusal(change, table)
-	}
-	switch {
-	case err != nil, refusal != nil && !change.Parent.IsPublished:
-		return false, err
-	case refusal != nil:
-		return false, refusal
+	if !isOwned {
+		refusal, err := e.findClaimRefusal(change, table)
+		if refusal != nil && change.Parent.IsPublished {
+			return false, refusal
+		} else if refusal != nil || err != nil {
+			return false, err
+		}
+		if isSuitable, err := e.canTakePartitions(parent, table); err != nil {
+			return false, err
+		} else if !isSuitable && change.Parent.IsPublished && len(parent.partitions) > 0 {
+			return false, e.vacateName(table)
+		} else if !isSuitable {
+			return false, nil
+		}
 	}
 	err = e.recordClaim(table, change.GetTableOID())
 	return err == nil, err
+}
+
+// canTakePartitions reports whether a table has the key of parent, and either one of its partitions or no range of its own.
+func (e *schemaEditor) canTakePartitions(parent *parentTable, table *ddl.Table) (bool, error) {
+	descendants, err := e.readDescendants(table.OID)
+	if slices.ContainsFunc(slices.Collect(maps.Keys(descendants)), e.schema.isListedPartition) {
+		return true, nil
+	}
+	hasNoRange := len(descendants) == 0 || len(descendants) == 1 && table.HasDefaultPartition
+	return hasNoRange && table.PartitionStrategy != 0 && (len(parent.partitions) == 0 || table.HasKeyOf(parent.partitions[0])), err
 }
 
 func (e *schemaEditor) keepsPartitions() bool {
