@@ -101,3 +101,6 @@ func (t *Table) formatContextClause() string {
 	}
 	return " WHERE (SELECT pg_catalog.concat(" + calls + ") <> '')"
 }
+
+// PermitsSequentialScans reports whether the connection has the default planner settings after the queued statements.
+func (w *Writer) PermitsSequentialScans() bool { return w.plannerMode == plannerDefault }

@@ -1,0 +1,2 @@
+INSERT INTO profiles SELECT generate_series(1, :size);
+ANALYZE;
