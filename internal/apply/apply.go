@@ -25,6 +25,7 @@ import (
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
@@ -77,7 +78,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	}
 	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
 	a.subscriberTimeline = subscriberTimeline{config: cfg, subscription: subscription}
-	a.relay = &relayClient{status: a.progress}
+	a.relay = &relayClient{status: a.progress, previewXIDs: make(chan []pg.XID)}
 	a.files.progress = a.progress
 	a.files.relay = a.relay
 	if err := registerMetrics(registry, a.progress); err != nil {

@@ -30,6 +30,8 @@ type entryWriter struct {
 func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error {
 	kind := message.GetKind()
 	switch {
+	case w.speculation.isPending() && !kind.IsRow():
+		return errWrongSpeculation
 	case kind == entry.MessageCopyRequired:
 		required, err := entry.ParseCopyRequired(message)
 		if err != nil {
@@ -67,11 +69,7 @@ func (w *entryWriter) applyRow(message entry.Message) error {
 	if err = w.addOperation(table, newOperation(message, row)); err != nil {
 		return err
 	}
-	w.partSize += getChangeSize(message)
-	if w.partSize >= maxPartSize {
-		return w.sendPart()
-	}
-	return nil
+	return w.countChange(message)
 }
 
 func (w *entryWriter) applyTruncate(message entry.Message) error {

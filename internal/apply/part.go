@@ -27,6 +27,7 @@ type partWriter struct {
 	sessionActivity *activity
 	writer          *target.Writer // nil until beginWrites
 	isRowByRow      bool
+	speculation     *speculation // may be nil
 
 	leadingInserts plan.Statement // of the current part; they precede the operations of part
 	partPlanner    plan.Planner
@@ -42,14 +43,22 @@ func newPartWriter(header *entry.Header, sessionActivity *activity) *partWriter 
 	return &partWriter{header: header, sessionActivity: sessionActivity, queued: map[int]plan.Statement{}}
 }
 
+// beginWrites starts a transaction on writer, unless it continues that of the speculation.
 func (w *partWriter) beginWrites(writer *target.Writer) {
+	if w.speculation != nil {
+		writer = w.speculation.writer
+	} else {
+		writer.Conn.Begin()
+	}
 	w.writer = writer
-	w.writer.Conn.Begin()
 	w.openPart()
 }
 
 // addOperation adds a change to the part. INSERTs into one table at its start need no planning.
 func (w *partWriter) addOperation(table *target.Table, operation target.Operation) error {
+	if w.speculation.isPending() {
+		return w.speculation.omitOperation(getModelID(table), &operation)
+	}
 	inserts := &w.leadingInserts
 	if operation.Kind != target.Insert || w.isRowByRow || table.IsSequential || w.part.GetOperationCount() > 0 ||
 		len(inserts.Operations) > 0 && inserts.Table != table {
@@ -57,6 +66,14 @@ func (w *partWriter) addOperation(table *target.Table, operation target.Operatio
 	}
 	inserts.Table = table
 	inserts.Operations = append(inserts.Operations, operation)
+	return nil
+}
+
+// countChange follows addOperation, and sends the part if it is full.
+func (w *partWriter) countChange(message entry.Message) error {
+	if w.partSize += getChangeSize(message); w.partSize >= maxPartSize {
+		return w.sendPart()
+	}
 	return nil
 }
 
@@ -129,6 +146,12 @@ func (w *partWriter) sendAndAwait(send func()) error {
 
 // finishWrites sends the end of the transaction, which queueEnd queues, and waits for it.
 func (w *partWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
+	if w.speculation != nil {
+		defer w.speculation.disconnect(nil)
+	}
+	if w.speculation.isPending() {
+		return errWrongSpeculation
+	}
 	w.partPlanner.FinishTransaction(w.part)
 	if err := w.queuePart(); err != nil {
 		return err

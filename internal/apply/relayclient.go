@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 
@@ -17,6 +18,8 @@ const (
 // relayClient holds the client of the current relay, and sends it the reports. It is safe for concurrent use.
 type relayClient struct {
 	status *statusTracker
+	// previewXIDs passes protocol.ReportReceipt.PreviewXIDs to a speculator that waits for them.
+	previewXIDs chan []pg.XID
 
 	mutex  sync.Mutex // precedes that of status
 	client *protocol.Client
@@ -57,6 +60,12 @@ func (r *relayClient) sendReport(ctx context.Context) {
 	client := r.getClient()
 	report := r.status.getReport()
 	receipt, err := client.SendReport(ctx, report)
+	if len(receipt.PreviewXIDs) > 0 && report.State == protocol.StateStreaming {
+		select {
+		case r.previewXIDs <- receipt.PreviewXIDs:
+		default:
+		}
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

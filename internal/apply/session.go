@@ -185,7 +185,15 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
 	direct := &directApplier{entryBuffer: buffer, borrowWriter: executor.borrowWriter, lockWatcher: lockWatcher}
-	direct.newWriter = func(current order.Entry) *entryWriter { return s.newEntryWriter(current, tables, connector, info) }
+	speculator := &speculator{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger}
+	if !sqlconn.IsPooled(s.control.store.Conn.PgConn()) && limits.MaxWorkerCount > minWriterCount {
+		s.group.tasks.Go(speculator.followPreviews)
+	}
+	direct.newWriter = func(current order.Entry) *entryWriter {
+		w := s.newEntryWriter(current, tables, connector, info)
+		w.speculation = speculator.takeSpeculation(current)
+		return w
+	}
 	err = s.sequencer.Start(order.Session{
 		Stream: messages, Batcher: batcher, Writer: direct, SystemID: info.SystemID, ResolvedLSNs: info.ResolvedLSNs, MaxPreparedCount: limits.maxPreparedCount,
 	})

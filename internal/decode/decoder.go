@@ -77,6 +77,7 @@ type Decoder struct {
 
 	rowFileStore  RowFileStore
 	compressor    blockCompressor
+	previews      previewList
 	endedRowFiles []*spillFile // see retireRowFiles
 
 	// The remaining fields are reused for each record.

@@ -111,6 +111,9 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 func (d *Decoder) abortTransaction() {
 	end := &d.transactionEnd
 	t := d.findAbortedOwner()
+	if t != nil {
+		d.endPreview(t, true)
+	}
 	isSubtransaction := t != nil && t.xid != end.XID
 	if isSubtransaction {
 		// Its messages stay in the buffer, and are omitted on release. t.speculative may belong to its parent.
@@ -153,7 +156,9 @@ func (d *Decoder) resetBuffers(t *transaction) {
 	d.resetToastValues(t)
 	t.tables.reset()
 	d.buffers.reset(&t.block)
+	t.isLarge = false
 	if t.rowFiles != nil {
+		d.endPreview(t, false)
 		d.endedRowFiles = append(d.endedRowFiles, t.rowFiles...)
 		t.rowFiles = nil
 	}

@@ -31,7 +31,12 @@ func (d *Decoder) switchWriter(t *transaction, xid pg.XID) error {
 
 // bufferMessage adds a message of the (sub)transaction xid to t.
 func (d *Decoder) bufferMessage(t *transaction, xid pg.XID, message []byte) error {
-	if t.changes.getSize() >= d.limits.largeTransactionSize && d.rowFileStore != nil {
+	if t.changes.getSize() >= d.limits.largeTransactionSize && !t.isLarge && d.rowFileStore != nil {
+		if err := d.convertToLarge(t); err != nil {
+			return err
+		}
+	}
+	if t.isLarge {
 		return d.bufferInLargeTransaction(t, xid, message)
 	}
 	if err := d.switchWriter(t, xid); err != nil {
@@ -110,8 +115,21 @@ func (d *Decoder) releaseTransaction(t *transaction, header *entry.Header, chang
 // subtransactions that d.transactionEnd lists.
 func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Message) error) error {
 	isCommitted := true
+	return d.visitMessages(&t.changes, func(writerXID pg.XID) {
+		_, isListed := slices.BinarySearchFunc(d.transactionEnd.SubXIDs, writerXID, func(a, b pg.XID) int { return int(int32(a - b)) })
+		isCommitted = isListed || writerXID == t.xid
+	}, func(message entry.Message) error {
+		if !isCommitted {
+			return nil
+		}
+		return visit(message)
+	})
+}
+
+// visitMessages calls setWriter for each writer message of a buffer, and visit for each other message.
+func (d *Decoder) visitMessages(b *buffer, setWriter func(pg.XID), visit func(entry.Message) error) error {
 	assembly := d.output.assembly
-	err := d.buffers.read(&t.changes, 0, t.changes.getSize(), func(piece []byte) error {
+	err := d.buffers.read(b, 0, b.getSize(), func(piece []byte) error {
 		assembly = append(assembly, piece...)
 		rest := assembly
 		for {
@@ -121,13 +139,9 @@ func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Messag
 			}
 			rest = next
 			if message.GetKind() == messageWriter && len(message) == writerMessageSize {
-				writerXID := pg.XID(binary.LittleEndian.Uint32(message.GetBody()))
-				_, isListed := slices.BinarySearchFunc(d.transactionEnd.SubXIDs, writerXID, func(a, b pg.XID) int { return int(int32(a - b)) })
-				isCommitted = isListed || writerXID == t.xid
-			} else if isCommitted {
-				if err := visit(message); err != nil {
-					return err
-				}
+				setWriter(pg.XID(binary.LittleEndian.Uint32(message.GetBody())))
+			} else if err := visit(message); err != nil {
+				return err
 			}
 		}
 		if len(rest) < len(assembly) {
@@ -140,7 +154,7 @@ func (d *Decoder) visitCommittedMessages(t *transaction, visit func(entry.Messag
 	})
 	d.output.assembly = trimScratch(assembly)
 	if err == nil && len(assembly) > 0 {
-		return fmt.Errorf("%w: the buffer of transaction %d ends inside a message", ErrCorrupt, t.xid)
+		return fmt.Errorf("%w: the buffer of a transaction ends inside a message", ErrCorrupt)
 	}
 	return err
 }

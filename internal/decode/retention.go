@@ -79,7 +79,7 @@ func (d *Decoder) separateUnpublishedRows(t *transaction, endLSN pg.LSN) error {
 		if err != nil {
 			return err
 		}
-		return d.buffers.write(&separated, block)
+		return d.buffers.write(&separated, entry.AppendRowBlock(nil, block))
 	}
 	err := d.visitCommittedMessages(t, func(message entry.Message) error {
 		table := t.findRowTable(message)

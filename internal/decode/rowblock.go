@@ -34,11 +34,29 @@ var defaultLimits = limits{
 // maxBlockRowSize is the size of the largest row of a published table that enters a block.
 const maxBlockRowSize = 1 << 20
 
+// convertToLarge buffers the messages of t again, as those of a large transaction.
+func (d *Decoder) convertToLarge(t *transaction) error {
+	messages := t.changes
+	defer d.buffers.reset(&messages)
+	t.changes = buffer{}
+	t.writerXID = t.xid
+	t.isLarge = true
+	t.isPreviewGrowing = true
+	writerXID := t.xid
+	return d.visitMessages(&messages, func(xid pg.XID) { writerXID = xid }, func(message entry.Message) error {
+		if d.transactions.find(writerXID) != t {
+			t.isPreviewGrowing = false // the subtransaction has rolled back
+		}
+		return d.bufferInLargeTransaction(t, writerXID, message)
+	})
+}
+
 // bufferInLargeTransaction is bufferMessage for a large transaction. It collects consecutive rows of one
 // writer in t.block. Large rows stay in t.changes, because readers need a memory reservation for each.
 func (d *Decoder) bufferInLargeTransaction(t *transaction, xid pg.XID, message entry.Message) error {
 	table := t.findRowTable(message)
-	isBlockRow := table != nil && len(message) <= maxBlockRowSize && d.mirror.IsPublishedFor(table.OID, t.xid)
+	isUnpublished := table != nil && !d.mirror.IsPublishedFor(table.OID, t.xid)
+	isBlockRow := table != nil && !isUnpublished && len(message) <= maxBlockRowSize
 	if !isBlockRow || xid != t.writerXID || t.block.getSize() >= d.limits.blockSize {
 		if err := d.finishBlock(t); err != nil {
 			return err
@@ -50,6 +68,7 @@ func (d *Decoder) bufferInLargeTransaction(t *transaction, xid pg.XID, message e
 	if isBlockRow {
 		return d.writeBuffer(&t.block, message)
 	}
+	t.isPreviewGrowing = t.isPreviewGrowing && isUnpublished
 	return d.writeBuffer(&t.changes, message)
 }
 
@@ -72,6 +91,7 @@ func (d *Decoder) finishBlock(t *transaction) (err error) {
 	}
 	d.buffers.reset(&t.block)
 	if int64(len(d.blockScratch)) < d.limits.minBlockSize {
+		t.isPreviewGrowing = false
 		return d.writeBuffer(&t.changes, d.blockScratch)
 	}
 	if len(t.rowFiles) == 0 || t.rowFiles[len(t.rowFiles)-1].isSealed {
@@ -83,7 +103,8 @@ func (d *Decoder) finishBlock(t *transaction) (err error) {
 	if err != nil {
 		return err
 	}
-	return d.writeBuffer(&t.changes, block)
+	d.extendPreview(t, block)
+	return d.writeBuffer(&t.changes, entry.AppendRowBlock(nil, block))
 }
 
 func (d *Decoder) addRowFile(t *transaction) (*spillFile, error) {
@@ -94,8 +115,8 @@ func (d *Decoder) addRowFile(t *transaction) (*spillFile, error) {
 	return file, err
 }
 
-// writeBlock moves the rows in d.blockScratch to a file, and returns their RowBlock message.
-func (d *Decoder) writeBlock(t *transaction, file *spillFile, id entry.RowFile) ([]byte, error) {
+// writeBlock moves the rows in d.blockScratch to a file.
+func (d *Decoder) writeBlock(t *transaction, file *spillFile, id entry.RowFile) (entry.RowBlock, error) {
 	block := entry.RowBlock{File: id, Index: file.blockCount}
 	var tables tableSet
 	err := entry.ForEachMessage(d.blockScratch, func(message entry.Message) error {
@@ -107,13 +128,13 @@ func (d *Decoder) writeBlock(t *transaction, file *spillFile, id entry.RowFile) 
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return block, err
 	}
 	for _, table := range tables.list {
 		block.Tables = append(block.Tables, entry.BlockTable{ID: table.ID, OID: table.OID})
 	}
 	d.blockScratch, err = d.compressor.startBlock(file, d.blockScratch)
-	return entry.AppendRowBlock(nil, block), err
+	return block, err
 }
 
 // releaseRowBlock outputs a buffered RowBlock message as part of the entry that ends at endLSN.
@@ -204,6 +225,7 @@ func (c *blockCompressor) writeBlocks(remainingCount int) error {
 		if err := block.file.appendBytes(block.encoding, len(block.encoding)); err != nil {
 			return err
 		}
+		block.file.preview.update(func() { block.file.preview.writtenCount++ })
 	}
 	return nil
 }

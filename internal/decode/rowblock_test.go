@@ -127,8 +127,8 @@ func TestRowFilesDoNotChangeEntries(t *testing.T) {
 	requireNoError(t, r.log.DeleteBefore(corruption.NextLSN))
 	requireNoError(t, r.log.Verify(t.Context()))
 	requireNoError(t, r.log.DeleteBefore(r.log.GetFloorForSize(5000)))
-	if names := r.listRowFiles(); len(names) > 0 {
-		t.Errorf("expected no row file below the floor, actual %q", names)
+	if names := r.listRowFiles(); len(names) > 1 || len(names) == 1 && names[0][:16] <= fmt.Sprintf("%016X", uint64(r.log.GetFloor())) {
+		t.Errorf("expected at most the small row file of the last entry, above the floor, actual %q", names)
 	}
 }
 

@@ -36,6 +36,7 @@ type spillFile struct {
 	// follow the checkpoint.
 	isSealed bool
 	isLinked bool
+	preview  *Preview // may be nil
 }
 
 // extent locates one piece of a buffer in a spill file.

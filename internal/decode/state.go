@@ -131,7 +131,7 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 		}
 		dst = b.appendMemoryTo(codec.AppendInteger(dst, b.memorySize))
 	}
-	dst = codec.AppendList(dst, t.rowFiles, appendSpillFile)
+	dst = codec.AppendList(codec.AppendBool(dst, t.isLarge), t.rowFiles, appendSpillFile)
 	dst = codec.AppendList(codec.AppendInteger(dst, t.unpublished.size), t.unpublished.discardedOIDs, codec.AppendInteger)
 	dst = codec.AppendInteger(codec.AppendList(dst, t.unpublished.fileOIDs, codec.AppendInteger), t.unpublished.fileLSN)
 	return codec.AppendList(dst, t.toastValues, func(dst []byte, value toastValue) []byte {
@@ -166,6 +166,7 @@ func (d *Decoder) readTransaction(r *codec.Reader, version uint32, tables map[sc
 		}
 	}
 	if version >= 3 {
+		t.isLarge = r.ReadBool()
 		t.rowFiles = codec.ReadList(r, readRowFile)
 		t.unpublished = unpublishedRows{
 			size: readSize(r), discardedOIDs: codec.ReadList(r, codec.ReadInteger[pg.OID]),

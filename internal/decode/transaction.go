@@ -21,6 +21,9 @@ type transaction struct {
 	block       buffer       // of a large transaction: the rows that follow changes, for its next RowBlock message
 	rowFiles    []*spillFile // entry.RowFile.Number is the index plus 1
 	unpublished unpublishedRows
+	isLarge     bool
+	// isPreviewGrowing is true while the first row file has all published rows of changes.
+	isPreviewGrowing bool
 
 	toastData   buffer // the data of toastValues
 	toastValues []toastValue

@@ -148,6 +148,8 @@ type StateCheck struct {
 // ReportReceipt is the relay's answer to a Report.
 type ReportReceipt struct {
 	Time RelayTime `json:"time,string"`
+	// PreviewXIDs lists large transactions that are open on the publisher, oldest first; see Client.OpenPreview.
+	PreviewXIDs []pg.XID `json:"preview_xids,omitzero"`
 }
 
 // CopyRate describes the row transfer of a running copy.

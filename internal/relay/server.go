@@ -37,6 +37,7 @@ func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error 
 		"POST " + protocol.PathStream:       r.handleStream,
 		"POST " + protocol.PathCopySnapshot: r.handleSnapshot,
 		"POST " + protocol.PathCopyRange:    r.handleRange,
+		"POST " + protocol.PathPreview:      r.newPreviewHandler(),
 		"POST " + protocol.PathLog:          r.handleLog,
 		"POST " + protocol.PathReport:       r.handleReport,
 		"POST " + protocol.PathResetSlot:    r.newSlotHandler(r.resetSlot),
@@ -113,7 +114,7 @@ func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, 
 	if err := sender.requireSlot(report.Subscription); err != nil {
 		return err
 	}
-	protocol.WriteResponse(writer, protocol.ReportReceipt{Time: readClock()}, convertLostError(r.acceptReport(request.Context(), report)))
+	protocol.WriteResponse(writer, protocol.ReportReceipt{Time: readClock(), PreviewXIDs: r.listPreviewXIDs()}, convertLostError(r.acceptReport(request.Context(), report)))
 	return nil
 }
 

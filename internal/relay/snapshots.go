@@ -45,13 +45,7 @@ func (r *relay) handleSnapshot(writer http.ResponseWriter, request *http.Request
 
 // serveSnapshot holds a snapshot until its client disconnects, another replaces it, or the stream ends.
 func (a *activeStream) serveSnapshot(ctx context.Context, resources *stream.CopyResources, staged []protocol.StagedTables, output *protocol.Sender) error {
-	go func() {
-		select {
-		case <-a.done:
-			output.Cancel(errSnapshotEnded)
-		case <-ctx.Done():
-		}
-	}()
+	go a.cancelAtEnd(ctx, output, errSnapshotEnded)
 	options := *a.options.Load()
 	options.Staged = staged
 	snapshot, err := stream.TakeSnapshot(ctx, options, resources)

@@ -1,0 +1,225 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/pipeline"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+const (
+	speculationCheckInterval = 100 * time.Millisecond
+	// speculationIdleTimeout limits the time for which a transaction that receives no rows prevents pruning.
+	speculationIdleTimeout = 30 * time.Second
+	isBlockingSQL          = "SELECT EXISTS (SELECT FROM pg_catalog.pg_locks WHERE CASE WHEN NOT granted THEN pg_catalog.pg_blocking_pids(pid) && $1::int4[] END)"
+)
+
+var (
+	errSpeculationIdle     = errors.New("the transaction has received no rows for " + speculationIdleTimeout.String())
+	errSpeculationBlocking = errors.New("another backend waits for the transaction")
+	// errPreviewStopped ends the writes of a transaction that remains usable.
+	errPreviewStopped = errors.New("the remaining rows are left to the entry")
+)
+
+// previewWriter performs steps 1 and 2 of a speculator for one transaction.
+type previewWriter struct {
+	*speculation
+	connector connector
+	progress  *statusTracker
+	parts     *partWriter
+	sources   map[schema.TableID]*schema.Table
+	// abandon rolls back the transaction unless its entry has taken it.
+	abandon   func(cause error)
+	idleTimer *time.Timer
+	watcher   sync.WaitGroup
+
+	connMutex sync.Mutex // guards the use of conn
+	conn      *pgx.Conn  // reads the catalog and the locks
+}
+
+// runSpeculation returns when the transaction has ended.
+func (s *speculator) runSpeculation(xid pg.XID) error {
+	ctx, disconnect := context.WithCancelCause(s.connector.ctx)
+	writeCtx, stopWriting := context.WithCancel(ctx)
+	current := &speculation{xid: xid, ctx: ctx, disconnect: disconnect, stopWriting: stopWriting, stopped: make(chan struct{}), tables: map[schema.TableID]*target.Table{}}
+	w := &previewWriter{
+		speculation: current, connector: *s.connector, progress: s.progress, sources: map[schema.TableID]*schema.Table{},
+		parts: newPartWriter(&entry.Header{Kind: entry.Commit}, &current.activity),
+	}
+	w.connector.ctx = ctx
+	w.connector.activity = &current.activity
+	w.abandon = func(cause error) {
+		if s.current.CompareAndSwap(current, nil) {
+			disconnect(cause)
+		}
+	}
+	w.idleTimer = time.AfterFunc(speculationIdleTimeout, func() { w.abandon(errSpeculationIdle) })
+	defer w.idleTimer.Stop()
+	s.current.Store(current)
+
+	stream, err := s.relay.getClient().OpenPreview(writeCtx, protocol.PreviewRequest{Subscription: s.connector.subscription.Name, XID: xid})
+	if err == nil {
+		err = w.writeStream(writeCtx, stream)
+		stream.Close()
+	}
+	if errors.Is(err, errPreviewStopped) && current.written.count > 0 {
+		err = w.parts.finishWrites(func(conn *pipeline.Conn) { conn.Queue("SET LOCAL lock_timeout = 0") })
+	}
+	if err == nil {
+		current.writer = w.parts.writer
+	} else {
+		w.abandon(err)
+	}
+	close(current.stopped)
+	<-ctx.Done()
+	w.watcher.Wait()
+	if w.conn != nil {
+		sqlconn.Close(w.conn)
+	}
+	return context.Cause(ctx)
+}
+
+// writeStream opens the transaction once the rows are too many for a batch.
+func (w *previewWriter) writeStream(ctx context.Context, stream *protocol.Stream) error {
+	var buffers [][]byte
+	for receivedSize := 0; ; {
+		messages, err := stream.Receive()
+		if ctx.Err() != nil {
+			return errPreviewStopped
+		} else if err != nil {
+			return err
+		}
+		buffers = append(buffers, messages)
+		if receivedSize += len(messages); receivedSize <= maxStagedSize {
+			continue
+		}
+		for _, messages := range buffers {
+			if err := entry.ForEachMessage(messages, func(message entry.Message) error { return w.writeMessage(ctx, message) }); err != nil {
+				return err
+			}
+		}
+		buffers = nil
+		w.idleTimer.Reset(speculationIdleTimeout)
+	}
+}
+
+func (w *previewWriter) writeMessage(ctx context.Context, message entry.Message) error {
+	switch kind := message.GetKind(); {
+	case kind.IsRow():
+		return w.writeRow(message)
+	case kind == entry.MessageBegin:
+		if err := w.waitForEarlierCommits(ctx, message); err != nil || w.conn != nil {
+			return err
+		}
+		return w.openTransaction(ctx)
+	case kind == entry.MessageTable:
+		source, err := entry.ParseTable(message)
+		if err == nil {
+			w.sources[source.ID] = source
+		}
+		return err
+	case kind == entry.MessageEnd:
+		return nil
+	default:
+		return errPreviewStopped
+	}
+}
+
+func (w *previewWriter) waitForEarlierCommits(ctx context.Context, begin entry.Message) error {
+	var header entry.Header
+	err := entry.ParseBegin(begin, &header)
+	for err == nil && w.progress.getAppliedLSN() < header.EndLSN {
+		if task.Sleep(ctx, speculationCheckInterval/10) != nil {
+			return errPreviewStopped
+		}
+	}
+	return err
+}
+
+func (w *previewWriter) openTransaction(ctx context.Context) (err error) {
+	if w.conn, err = w.connector.joinSession(""); err != nil {
+		return err
+	}
+	writer, err := w.connector.openWriter()
+	if err != nil {
+		return err
+	}
+	w.parts.beginWrites(writer)
+	writer.Conn.Queue("SET LOCAL lock_timeout = '500ms'")
+	w.watcher.Go(func() { w.abandon(w.waitUntilBlocking(ctx)) })
+	return nil
+}
+
+func (w *previewWriter) waitUntilBlocking(ctx context.Context) (err error) {
+	for isBlocking := false; !isBlocking; {
+		if err = task.Sleep(ctx, speculationCheckInterval); err == nil {
+			err = w.useConnection(func(ctx context.Context) error {
+				return w.conn.QueryRow(ctx, isBlockingSQL, w.activity.listWriterPIDs()).Scan(&isBlocking)
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errSpeculationBlocking
+}
+
+func (w *previewWriter) useConnection(use func(context.Context) error) error {
+	w.connMutex.Lock()
+	defer w.connMutex.Unlock()
+	ctx, cancel := context.WithTimeout(w.connector.ctx, sqlconn.ConnectTimeout)
+	defer cancel()
+	return use(ctx)
+}
+
+func (w *previewWriter) writeRow(message entry.Message) error {
+	row, err := entry.ParseRow(message)
+	if err != nil {
+		return err
+	}
+	table, err := w.getTable(row.Table)
+	if err != nil {
+		return err
+	}
+	operation := newOperation(message, row)
+	// A trigger must see all earlier commits, and without a key it is unknown which rows later commits will match.
+	if table.IsSequential || table.IsolatedKinds|table.BarrierKinds != 0 || table.Key == nil && operation.Kind != target.Insert {
+		return errPreviewStopped
+	}
+	w.written.addOperation(getModelID(table), &operation)
+	if err := w.parts.addOperation(table, operation); err != nil {
+		return err
+	}
+	return w.parts.countChange(message)
+}
+
+func (w *previewWriter) getTable(id schema.TableID) (*target.Table, error) {
+	if table := w.tables[id]; table != nil {
+		return table, nil
+	}
+	if w.sources[id] == nil {
+		return nil, newSequenceError("a change of table %x without its descriptor", id)
+	}
+	for _, other := range w.tables {
+		// The planner orders the changes of one descriptor, and only those of different partitions need no order.
+		if other.Source.Name == w.sources[id].Name && (other.Source.Bound == nil || w.sources[id].Bound == nil) {
+			return nil, errPreviewStopped
+		}
+	}
+	err := w.useConnection(func(ctx context.Context) (err error) {
+		w.tables[id], err = target.Load(ctx, w.conn, w.sources[id])
+		return err
+	})
+	return w.tables[id], err
+}

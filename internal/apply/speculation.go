@@ -1,0 +1,138 @@
+package apply
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// speculator writes the first rows of a large transaction while that is open on the publisher, so that the
+// commits after it wait only for the rest (journal/large-transactions.md).
+//
+//  1. It writes the rows of the relay's preview in a subscriber transaction of its own, each after the commits
+//     that precede the row in WAL. The publisher's row locks keep later commits from changing the same rows.
+//  2. If any backend waits for that transaction nevertheless, or anything fails, it is rolled back, and the
+//     entry is applied like any other.
+//  3. The entry takes over the transaction at its position in commit order. It omits its first rows if they
+//     equal those that were written, and otherwise restarts the session.
+//
+// Only step 3 commits, so a wrong preview costs time and nothing else.
+type speculator struct {
+	connector *connector
+	relay     *relayClient
+	progress  *statusTracker
+	logger    *slog.Logger
+
+	// current belongs to the goroutine that removes it.
+	current atomic.Pointer[speculation]
+}
+
+// speculation is one subscriber transaction of a speculator.
+type speculation struct {
+	xid         pg.XID
+	ctx         context.Context // ends with its connections
+	disconnect  context.CancelCauseFunc
+	stopWriting context.CancelFunc
+	stopped     chan struct{} // closed when the fields below are final
+
+	activity activity
+	writer   *target.Writer // nil unless the transaction is open and idle
+	tables   map[schema.TableID]*target.Table
+	written  rowDigest
+	omitted  rowDigest // by the entry
+}
+
+// rowDigest identifies a sequence of operations.
+type rowDigest struct {
+	count int64
+	hash  maphash.Hash
+}
+
+// modelID is equal for the models that write a row in the same way.
+type modelID struct {
+	source      schema.TableID
+	oid         pg.OID
+	fingerprint int64
+}
+
+func getModelID(table *target.Table) modelID {
+	return modelID{table.Source.ID, table.OID, table.GetFingerprint()}
+}
+
+func (d *rowDigest) addOperation(model modelID, operation *target.Operation) {
+	d.count++
+	header := make([]byte, 0, 48)
+	for _, field := range [...]uint64{
+		uint64(model.source), uint64(model.oid), uint64(model.fingerprint), uint64(operation.Kind), uint64(len(operation.Old)), uint64(len(operation.New)),
+	} {
+		header = binary.LittleEndian.AppendUint64(header, field)
+	}
+	_, _ = d.hash.Write(header) // never fails
+	_, _ = d.hash.Write(operation.Old)
+	_, _ = d.hash.Write(operation.New)
+}
+
+// followPreviews runs until the session ends. It tries each transaction once, and one at a time.
+func (s *speculator) followPreviews() {
+	var triedXIDs []pg.XID
+	for {
+		select {
+		case <-s.connector.ctx.Done():
+			return
+		case xids := <-s.relay.previewXIDs:
+			triedXIDs = slices.DeleteFunc(triedXIDs, func(xid pg.XID) bool { return !slices.Contains(xids, xid) })
+			if index := slices.IndexFunc(xids, func(xid pg.XID) bool { return !slices.Contains(triedXIDs, xid) }); index >= 0 {
+				triedXIDs = append(triedXIDs, xids[index])
+				s.logger.Debug("stopped writing a transaction ahead of its commit", "xid", xids[index], "reason", s.runSpeculation(xids[index]))
+			}
+		}
+	}
+}
+
+// takeSpeculation returns the open transaction that has the first rows of an entry, or nil.
+func (s *speculator) takeSpeculation(next order.Entry) *speculation {
+	taken := s.current.Load()
+	if taken == nil || taken.xid != next.Header.XID || !s.current.CompareAndSwap(taken, nil) {
+		return nil
+	}
+	taken.stopWriting()
+	<-taken.stopped
+	if taken.writer == nil || next.Header.Kind != entry.Commit || next.IsRowByRow || !next.HasTransaction {
+		taken.disconnect(nil)
+		return nil
+	}
+	for pid := range taken.activity.writerPIDs.Range {
+		s.connector.activity.writerPIDs.Store(pid, true)
+		s.connector.activity.backendPIDs.Store(pid, true)
+		context.AfterFunc(taken.ctx, func() {
+			s.connector.activity.writerPIDs.Delete(pid)
+			s.connector.activity.backendPIDs.Delete(pid)
+		})
+	}
+	s.logger.Info("continuing a transaction that was written ahead of its commit", "lsn", next.Header.LSN, "row_count", taken.written.count)
+	taken.omitted.hash.SetSeed(taken.written.hash.Seed())
+	return taken
+}
+
+var errWrongSpeculation = fmt.Errorf("the rows that were written ahead of a commit differ from those of its entry, so %w", errRestart)
+
+// isPending reports whether the entry has yet to match rows that were written. s may be nil.
+func (s *speculation) isPending() bool { return s != nil && s.omitted.count < s.written.count }
+
+// omitOperation matches the entry's next operation. It requires isPending.
+func (s *speculation) omitOperation(model modelID, operation *target.Operation) error {
+	if s.omitted.addOperation(model, operation); !s.isPending() && s.omitted.hash.Sum64() != s.written.hash.Sum64() {
+		return errWrongSpeculation
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/stream"
+)
+
+const (
+	// maxPreviewStreamCount bounds the memory of previews, which is about 1 MiB for each stream.
+	maxPreviewStreamCount = 32
+	maxPreviewXIDCount    = 8
+)
+
+var errNoPreview = errors.New("the relay has no preview of the transaction for this subscription")
+
+func (r *relay) listPreviews() []*decode.Preview {
+	if decoder := r.store.GetDecoder(); decoder != nil {
+		return decoder.ListPreviews()
+	}
+	return nil
+}
+
+func (r *relay) listPreviewXIDs() (xids []pg.XID) {
+	previews := r.listPreviews()
+	for _, preview := range previews[:min(len(previews), maxPreviewXIDCount)] {
+		xids = append(xids, preview.XID)
+	}
+	return xids
+}
+
+func (r *relay) newPreviewHandler() handler {
+	streamSlots := semaphore.NewWeighted(maxPreviewStreamCount)
+	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
+		var previewRequest protocol.PreviewRequest
+		if err := protocol.ReadRequest(request, maxSmallRequestSize, &previewRequest); err != nil {
+			return err
+		}
+		if err := sender.requireSlot(previewRequest.Subscription); err != nil {
+			return err
+		}
+		active := r.streams.findStream(previewRequest.Subscription)
+		previews := r.listPreviews()
+		index := slices.IndexFunc(previews, func(preview *decode.Preview) bool { return preview.XID == previewRequest.XID })
+		if index < 0 || active == nil || active.options.Load() == nil {
+			return errNoPreview
+		}
+		options := *active.options.Load()
+		if options.IsHeld() || len(options.PendingCopies) > 0 || !streamSlots.TryAcquire(1) {
+			return errNoPreview
+		}
+		defer streamSlots.Release(1)
+		file, err := r.filesystem.Open(previews[index].Path)
+		if err != nil {
+			return errNoPreview
+		}
+		defer file.Close()
+		// The client receives the error.
+		_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
+			go active.cancelAtEnd(ctx, output, errNoPreview)
+			if err := output.SendInfo(protocol.StreamInfo{}); err != nil {
+				return err
+			}
+			options.Send = output.SendMessages
+			return stream.SendPreview(ctx, options, previews[index], file)
+		})
+		return nil
+	}
+}
+
+// cancelAtEnd cancels output with cause when the stream ends, unless ctx ends first.
+func (a *activeStream) cancelAtEnd(ctx context.Context, output *protocol.Sender, cause error) {
+	select {
+	case <-a.done:
+		output.Cancel(cause)
+	case <-ctx.Done():
+	}
+}

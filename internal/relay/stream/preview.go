@@ -1,0 +1,71 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"pgfanout/internal/base/task"
+	"pgfanout/internal/decode"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/rowfile"
+	"pgfanout/internal/publication"
+)
+
+const previewPollInterval = 20 * time.Millisecond
+
+var errPreviewAborted = errors.New("the transaction has rolled back")
+
+// SendPreview sends the stream of protocol.Client.OpenPreview from the preview's file, until ctx is done.
+func SendPreview(ctx context.Context, options Options, preview *decode.Preview, file io.ReaderAt) (err error) {
+	var filter *publication.Filter
+	var position rowfile.Position
+	var stored, rows, output []byte
+	filterRows := func(dst []byte, block entry.RowBlock) (_ []byte, err error) {
+		if stored, err = position.ReadBlock(stored, file, block.Index); err != nil {
+			return nil, err
+		}
+		if rows, err = rowfile.DecodeBlock(rows, stored); err != nil {
+			return nil, err
+		}
+		return filter.Process(dst, rows)
+	}
+	for index := 0; err == nil; index++ {
+		var block decode.PreviewBlock
+		if block, err = options.waitForPreviewBlock(ctx, preview, index); err != nil {
+			return err
+		}
+		if state := options.Log.GetState(); filter == nil || filter.GetState() != state {
+			filter = publication.NewFilter(options.Publications, state, nil)
+			filter.SetRowBlockHandler(filterRows)
+		}
+		if output, err = filter.Process(output[:0], encodePreviewEntry(block, index)); err == nil && len(output) > 0 {
+			err = options.Send(output)
+		}
+	}
+	return err
+}
+
+// waitForPreviewBlock also waits until the log has the changes of publications that precede the block.
+func (o *Options) waitForPreviewBlock(ctx context.Context, preview *decode.Preview, index int) (decode.PreviewBlock, error) {
+	for ; ctx.Err() == nil; _ = task.Sleep(ctx, previewPollInterval) {
+		switch blocks, isAborted := preview.GetBlocks(); {
+		case isAborted:
+			return decode.PreviewBlock{}, errPreviewAborted
+		case index < len(blocks):
+			return blocks[index], o.Log.WaitForLSN(ctx, blocks[index].LSN)
+		}
+	}
+	return decode.PreviewBlock{}, ctx.Err()
+}
+
+func encodePreviewEntry(block decode.PreviewBlock, index int) []byte {
+	messages := entry.AppendBegin(nil, &entry.Header{Kind: entry.Commit, LSN: block.LSN, EndLSN: block.LSN})
+	rows := entry.RowBlock{Index: index}
+	for _, table := range block.Tables {
+		messages = entry.AppendTable(messages, table)
+		rows.Tables = append(rows.Tables, entry.BlockTable{ID: table.ID, OID: table.OID})
+	}
+	return entry.AppendEnd(entry.AppendRowBlock(messages, rows))
+}
