@@ -26,7 +26,10 @@ func (e *schemaEditor) nameColumns(change *schema.TableChange, changed *changedT
 	if err != nil {
 		return err
 	}
-	return e.runOptional(func(g *ddl.Generator) { g.AddColumns(change) })
+	if err = e.runOptional(func(g *ddl.Generator) { g.AddColumns(change) }); err != nil || !changed.needsIdentity {
+		return err
+	}
+	return e.runOptional(func(g *ddl.Generator) { g.RestoreIdentityKey(change) })
 }
 
 // requireNoOverwrittenValues checks the existing columns that a rewrite or a copy is about to fill for the first time.

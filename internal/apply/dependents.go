@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -20,8 +19,11 @@ func (e *schemaEditor) explainRefusal(err error, refused ddl.Statement, statemen
 		return err
 	}
 	dependents, readErr := ddl.ReadDependents(e.sessionContext, e.store.Conn, refused.Subject, sqlconn.GetErrorCode(err))
-	if len(dependents) == 0 {
-		return cmp.Or(readErr, describeRefusal(err, statements))
+	if readErr != nil {
+		return readErr
+	}
+	if len(dependents) == 0 { // an operator's attempt would fail in the same way
+		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; the statement was: %s", describeCause(err), refused.SQL)
 	}
 	descriptions := make([]string, len(dependents))
 	for index, dependent := range dependents {

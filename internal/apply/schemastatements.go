@@ -52,6 +52,11 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 	if len(generator.Obstacles) > 0 {
 		return e.reportObstacle(generator.Obstacles[0])
 	}
+	for _, check := range generator.Checks {
+		if err = e.explainRefusal(e.executeSQL(check.SQL), check, generator.Statements); err != nil {
+			return e.addTableToRefusal(err)
+		}
+	}
 	if e.mode == config.SchemaChangesNone && ddl.FormatScript(generator.Statements) != "" {
 		err = failure.New(failure.CodeSubscriberSchema, `the publisher changed the schema, and schema_changes is "none"`).
 			WithRepairSQL(ddl.FormatScript(generator.Statements))

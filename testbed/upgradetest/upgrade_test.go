@@ -123,7 +123,7 @@ func TestUpgrade(t *testing.T) {
 func testUpgradeFrom(t *testing.T, previousBinary string) {
 	for name, run := range map[string]func(*testing.T, *cluster){
 		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
-		"pending copy": testUpgradeWithPendingCopy, "prepared DDL": testPreparedDDLAcrossUpgrade,
+		"pending copy": testUpgradeWithPendingCopy, "prepared DDL": testPreparedDDLAcrossUpgrade, "constraints and types": testConstraintsAndTypesAcrossUpgrade,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -54,6 +54,8 @@ type Generator struct {
 	// command sets it.
 	Extensions map[pg.OID]Extension
 
+	// Checks must succeed before Statements run, or are shown to an operator.
+	Checks     []Statement
 	Statements []Statement
 	Obstacles  []Obstacle
 	// LocalTypes lists the types that would have to change, and that the subscription does not own.

@@ -46,6 +46,13 @@ func (g *Generator) SuspendIdentity(change *schema.TableChange) bool {
 	return true
 }
 
+// RestoreIdentityKey adds a replaced primary key before the rows of its transaction, if the table can have no other identity meanwhile.
+func (g *Generator) RestoreIdentityKey(change *schema.TableChange) {
+	if table := g.Catalog.Tables[change.After.Table.Name]; table.MayBePublished && table.RefusesFullIdentity && table.findPrimaryKey() == nil && change.Rows == schema.RowsKept {
+		g.AddKeys(change)
+	}
+}
+
 // selectKeylessIdentity returns the action that selects FULL, or DEFAULT if that would prevent updates. It returns "" if the table has it.
 func (t *Table) selectKeylessIdentity() string {
 	kind, action := identityFull, "REPLICA IDENTITY FULL"

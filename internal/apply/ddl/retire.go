@@ -118,7 +118,7 @@ func (g *Generator) dropIdentity(column *Column) {
 func (g *Generator) vacateColumnName(table *Table, column *Column) {
 	wasDropped := column.IsDropped
 	g.retireColumn(table, column)
-	g.requireNoReaders(column)
+	g.requireNoReaders(column, nil)
 	name := column.Name
 	column.Name = GetVacatedName(name, "dropped", column.Number)
 	// A column that another table of the hierarchy still receives must keep its name.
@@ -142,16 +142,15 @@ func (g *Generator) requireNoStaleReaders(table *Table, published ...schema.Colu
 			return name == column.Name || !slices.ContainsFunc(published, func(other schema.Column) bool { return other.Name == name })
 		})
 		if column.IsDropped && len(reusedNames) > 0 {
-			g.requireNoReaders(column).Subject.FormerNames = reusedNames
+			g.requireNoReaders(column, reusedNames)
 		}
 	}
 }
 
-func (g *Generator) requireNoReaders(column *Column) *Statement {
-	statement := g.addInternalStatement(store.GetColumnReleaseSQL(column.OwnerOID, column.OwnerNumber))
-	statement.Subject = column.getSubject()
-	column.FormerNames = nil
-	return statement
+func (g *Generator) requireNoReaders(column *Column, formerNames []string) {
+	subject := column.getSubject()
+	subject.FormerNames, column.FormerNames = formerNames, nil
+	g.Checks = append(g.Checks, Statement{SQL: store.GetColumnReleaseSQL(column.OwnerOID, column.OwnerNumber), Subject: subject})
 }
 
 // retireLeftovers removes the constraints that a table has from an earlier time in the slice, or from a dropped

@@ -1,0 +1,59 @@
+# Converting and retiring columns, and owning types
+
+## Problem
+
+An audit of 59b1c9e found 21 faults with four causes.
+
+| Cause | Example |
+|---|---|
+| `ALTER COLUMN TYPE ... USING NULL` assumed that every row would be replaced | One partition was rewritten, and the others became NULL. An operator who ran the printed SQL erased the column. |
+| A name was taken for an identity | A publisher's user created an enum with the name of a local one, and renamed its labels. |
+| A dropped column was only made nullable | Its sequence overflowed, its generation expression blocked a conversion, and a view followed it to `note_dropped_2`. |
+| A rewrite was assumed to keep its keys | `USING id * 2` moved subscriber-only values to other rows. |
+
+## Conversion
+
+| Option | Result |
+|---|---|
+| `USING NULL` under more conditions | Rejected: the statement is also printed, and is then wrong under any condition. |
+| Always retire the column and add another | Loses the column's position, indexes and grants. Used only when rows must stay for a copy. |
+| Cast through text | Fails for `USING length(code)`, and rounds silently. Used only on an empty table, or in repair SQL behind a check that the text is unchanged. |
+| Move the rows to another table, convert the empty one, and insert the publisher's rows | Chosen. It writes every row, where the former merge wrote those that differed. That cost was not measured. |
+
+Stored values are converted only by `getLosslessUsing`. Its test converts an extreme value between 29 types and back on a server.
+A message is applied in passes: lossless conversions while referenced rows exist, then the removal of rows, then the other
+conversions. A single pass could not convert a hierarchy that is published by its leaves.
+
+## Was the key rewritten?
+
+WAL does not name the columns of a rewrite, and `ALTER id TYPE int USING 5 - id` changes neither the catalog row nor the set of keys.
+Comparing all other columns would stop at every `USING` on them. But PostgreSQL creates an index anew only if one of its columns is
+altered, so an unchanged index OID proves an unchanged key. With a new OID, rows must also agree in the unconverted columns.
+
+The filter omits the changes that precede a rewrite in its transaction. If a row with local values has vanished and another has appeared,
+one may have become the other, and the subscription stops. Two cases remain undetected: an `UPDATE` that exchanges keys in the
+transaction of a rewrite, and a permutation of keys together with a conversion of every column that tells the rows apart.
+
+## Constraints
+
+Dropping a subscriber's CHECK when a row violates it was rejected: nothing would tell it from a local one. The relay mirrors
+`pg_constraint` instead. `ALTER COLUMN TYPE` recreates a constraint under its name, exactly like `DROP CONSTRAINT c, ADD CONSTRAINT c`.
+The first must keep the subscriber's and the second drop it. Checksums of the expression and of its constants tell them apart, except
+when a conversion comes with a change of only an operator; a violating row is then a conflict, as before.
+
+An upgraded relay reads the constraints by SQL, and has no page of that catalog until the publisher's next checkpoint. It misses a drop until then.
+
+## Views
+
+Stopping at every `DROP COLUMN` below a view would have stopped subscriptions that work today. The applier stops only when another column has a
+name that the retired one has had. It records former names, because the rename and the drop are often separate transactions.
+The applier does not rebuild the view itself, since the view is not its own. The printed script does, and falls back to the drop alone.
+
+## What `testbed compat --columns` found
+
+Seeds 4 to 11 all fail on 59b1c9e: one with misplaced local values, one at a dropped CHECK, five at a refused statement, and one with a missing parent.
+In the new code it found:
+
+- Repair SQL that dropped retired columns used their uncommitted names, and failed at views. It now records that their values may be lost.
+- On PostgreSQL 18, `SET NOT NULL` on a parent after `ATTACH` leaves local constraints in the partitions, and `ALTER COLUMN TYPE` then fails.
+- `REPLICA IDENTITY FULL`, the interim identity of a subscriber that publishes, is refused beside an unpublished generated column or a column list.
