@@ -31,8 +31,15 @@ Comparing all other columns would stop at every `USING` on them. But PostgreSQL 
 altered, so an unchanged index OID proves an unchanged key. With a new OID, rows must also agree in the unconverted columns.
 
 The filter omits the changes that precede a rewrite in its transaction. If a row with local values has vanished and another has appeared,
-one may have become the other, and the subscription stops. Two cases remain undetected: an `UPDATE` that exchanges keys in the
-transaction of a rewrite, and a permutation of keys together with a conversion of every column that tells the rows apart.
+one may have become the other, and the subscription stops. It also stops if the changed rows are a permutation of the old ones.
+Two cases remain undetected: an `UPDATE` that exchanges keys and also changes other columns in the transaction of a rewrite, and a
+permutation of keys together with a conversion of every column that tells the rows apart.
+
+## Which types are owned
+
+A type is bound to the publisher's OID in `owned_objects`. It is owned if the applier created it, if no column uses it, or if a column
+that an operator provided stores that very type of the publisher in it. A first version accepted any replicated column; a subscriber's enum
+below a publisher's `text` column could then still be relabeled.
 
 ## Constraints
 

@@ -54,6 +54,7 @@ func (e *schemaEditor) readColumnHistories(catalog *ddl.Catalog) error {
 		for index := range table.Columns {
 			column := &table.Columns[index]
 			column.ColumnHistory = histories[store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber}]
+			column.IsCreatedInOwner = column.IsCreated
 			column.IsCreated = histories[store.ColumnID{Table: table.OID, Number: column.Number}].IsCreated
 		}
 	}
@@ -64,9 +65,10 @@ func (e *schemaEditor) readColumnHistories(catalog *ddl.Catalog) error {
 // previous is the subscriber's table before the change, or nil.
 func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *ddl.Table) error {
 	table, err := e.readTable(change)
-	// A partition has the columns of its parent.
-	if err == nil && !table.IsPartition && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
-		err = e.store.AddCreatedColumns(e.sessionContext, table.OID, previous.GetLastColumnNumber(), table.GetLastColumnNumber())
+	if err == nil && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
+		// The new columns of a partition are the last ones of its root.
+		last := table.Columns[len(table.Columns)-1]
+		err = e.store.AddCreatedColumns(e.sessionContext, last.OwnerOID, last.OwnerNumber-(last.Number-previous.GetLastColumnNumber()), last.OwnerNumber)
 	}
 	if err != nil || change.Rows == schema.RowsCopied && change.Before == nil {
 		return err

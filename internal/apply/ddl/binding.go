@@ -80,19 +80,36 @@ func (c *Catalog) BindTypes(changes []*schema.TableChange, isProvided func(*sche
 			return
 		}
 		table := c.Tables[version.Table.Name]
-		isInUse := table != nil && (version == change.Before || change.Before == nil && change.Rows == schema.RowsCopied) &&
-			slices.ContainsFunc(version.Table.Columns, func(published schema.Column) bool {
-				column := table.FindColumn(published.Name)
-				return column != nil && slices.Contains(column.ContainedTypes, named.OID)
-			})
-		if isInUse || c.bindings[t.OID] == nil && (boundOID == 0 || !named.canVacateName()) {
+		var users []*Column
+		if table != nil && (version == change.Before || change.Before == nil && change.Rows == schema.RowsCopied) {
+			users = table.listUsers(version.Table, t, named)
+		}
+		if len(users) > 0 || c.bindings[t.OID] == nil && (boundOID == 0 || !named.canVacateName()) {
 			c.bindings[t.OID] = named
 			named.Ownership.PublisherOID = t.OID
-			if named.Record.Sequence == 0 && (!named.Record.HasOnlyLocalUses || isInUse && isProvided(change, table)) {
+			// A column that the applier has added does not show that an operator meant the type for it.
+			isHandedOver := slices.ContainsFunc(users, func(column *Column) bool { return !column.IsCreatedInOwner }) &&
+				table.Ownership.State != store.ObjectCreated && isProvided(change, table)
+			if named.Ownership.State == store.ObjectLocal && (named.Record.IsUnused || isHandedOver) {
 				named.Ownership.State = store.ObjectProvided
 			}
 		}
 	})
+}
+
+func containsType(column schema.Column, t *schema.Type) bool {
+	return slices.ContainsFunc(listColumnTypes(column), func(contained *schema.Type) bool { return contained.OID == t.OID })
+}
+
+// listUsers returns the columns that store values of the publisher's type source in existing.
+func (t *Table) listUsers(published *schema.Table, source *schema.Type, existing *Type) (users []*Column) {
+	for _, publishedColumn := range published.Columns {
+		column := t.FindColumn(publishedColumn.Name)
+		if column != nil && slices.Contains(column.ContainedTypes, existing.OID) && containsType(publishedColumn, source) {
+			users = append(users, column)
+		}
+	}
+	return users
 }
 
 // FindOwnedType returns the counterpart of a publisher's type if the subscription may alter it, and otherwise nil.
@@ -125,7 +142,7 @@ func (c *Catalog) hadTypeOf(column *Column, before schema.Column) bool {
 func (c *Catalog) countColumnsOfType(change *schema.TableChange, t *schema.Type) (totalCount, otherTypeCount int) {
 	table := cmp.Or(c.Tables[cmp.Or(change.Before, change.After).Table.Name], c.Tables[change.After.Table.Name], &Table{})
 	for _, after := range change.After.Table.Columns {
-		if !slices.ContainsFunc(listColumnTypes(after), func(contained *schema.Type) bool { return contained.OID == t.OID }) {
+		if !containsType(after, t) {
 			continue
 		}
 		totalCount++

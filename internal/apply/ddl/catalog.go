@@ -89,6 +89,7 @@ type Column struct {
 	OwnerNumber                        int16
 
 	store.ColumnHistory
+	IsCreatedInOwner bool // an applier has added it to Owner
 }
 
 // Index is an index of the subscriber on columns of the whole table.

@@ -26,6 +26,8 @@ type Pairing struct {
 	KeptColumns []*Column
 	// matchColumns lists the columns that are equal in the two versions of a row.
 	matchColumns []string
+	// contentColumns lists the other columns that have kept their types.
+	contentColumns []string
 }
 
 // lacksPreviousValues reports whether a column is new. SET LOGGED returns a table to the slice without a Before.
@@ -96,6 +98,8 @@ func (t *Table) PlanPairing(change *schema.TableChange) Pairing {
 		if key == nil || unconverted == nil {
 			pairing.matchColumns = append(pairing.matchColumns, converted...)
 		}
+	} else {
+		pairing.contentColumns = unconverted
 	}
 	return pairing
 }
@@ -129,12 +133,17 @@ func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 	return KeyUnknown
 }
 
+func formatDigest(columns []string) string {
+	return "sha256(textsend(ROW(" + JoinIdentifiers(columns) + ")::text))"
+}
+
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
 // the kept columns of their matches in previous. A transaction can delete or insert rows beside its rewrite. If it
 // seems to have done both, a row may have changed instead, and the statement evaluates raiseSQL unless no value is lost.
+// It also does if rows seem to have exchanged their keys.
 func (p Pairing) FormatInsertion(table, previous, staged string, columns []string, raiseSQL string) string {
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
-		items := []string{"sha256(textsend(ROW(" + JoinIdentifiers(p.matchColumns) + ")::text)) AS digest", "true AS is_" + prefix}
+		items := []string{formatDigest(p.matchColumns) + " AS digest", formatDigest(p.contentColumns) + " AS " + prefix + "_content", "true AS is_" + prefix}
 		if len(p.matchColumns) == 0 {
 			items[0] = "NULL::bytea AS digest" // matches no row
 		}
@@ -157,9 +166,11 @@ func (p Pairing) FormatInsertion(table, previous, staged string, columns []strin
 		}
 		return "INSERT INTO " + table + list + " SELECT " + strings.Join(aliases, ", ") + " FROM paired WHERE " + condition
 	}
+	const changedRows = " FROM paired WHERE previous_content <> staged_content"
+	hasValues := "num_nonnulls(" + strings.Join(keptValues, ") + num_nonnulls(") + ") > 0"
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +
 		", added AS (" + formatInsert(columns, values, "is_previous IS NULL") + ")" +
-		" SELECT " + raiseSQL + " WHERE EXISTS (SELECT FROM paired WHERE is_previous IS NULL)" +
-		" AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND num_nonnulls(" + strings.Join(keptValues, ") + num_nonnulls(") + ") > 0)"
+		" SELECT " + raiseSQL + " WHERE EXISTS (SELECT FROM paired WHERE is_previous IS NULL) AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND " + hasValues + ")" +
+		" OR EXISTS (SELECT" + changedRows + " AND " + hasValues + ") AND NOT EXISTS (SELECT staged_content" + changedRows + " EXCEPT ALL SELECT previous_content" + changedRows + ")"
 }

@@ -144,9 +144,6 @@ func (g *Generator) createTypes(version *schema.SliceTable, columns ...schema.Co
 			g.createType(version, t)
 		case hasOtherBaseType(existing, t):
 			g.ConflictingTypes = append(g.ConflictingTypes, existing)
-		case existing.isAlterable():
-			// A local type stays local, although a replicated column uses it from now on.
-			g.recordType(existing)
 		}
 	}
 }

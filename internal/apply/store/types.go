@@ -13,8 +13,8 @@ import (
 type TypeRecord struct {
 	Ownership
 	Sequence int64 // larger for a later record; 0 without one
-	// HasOnlyLocalUses reports that the type has no record, and that columns contain it of which the subscription writes none.
-	HasOnlyLocalUses bool
+	// IsUnused reports that the type has no record, and that no column contains it.
+	IsUnused bool
 }
 
 const typeRecordsSQL = `
@@ -22,11 +22,9 @@ SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typnam
 	CASE WHEN id IS NULL THEN (
 		WITH RECURSIVE containers (container) AS (SELECT t.oid UNION SELECT unnest(ARRAY(
 				SELECT CASE classid WHEN 'pg_type'::regclass THEN objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = objid AND relkind = 'c') END
-				FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = container)) FROM containers),
-			uses AS (SELECT objid, objsubid FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers))
-				AND classid = 'pg_class'::regclass AND (SELECT relkind <> 'c' FROM pg_class WHERE oid = objid))
-		SELECT EXISTS (TABLE uses) AND NOT EXISTS (SELECT FROM uses WHERE EXISTS (SELECT FROM pgfanout.replicated_columns
-			WHERE subscription_id = $1 AND table_oid = objid AND recorded_oid = objid AND attnum = objsubid OFFSET 0))) ELSE false END
+				FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = container)) FROM containers)
+		SELECT NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers))
+			AND classid = 'pg_class'::regclass AND (SELECT relkind <> 'c' FROM pg_class WHERE oid = objid))) ELSE false END
 FROM pg_type t LEFT JOIN LATERAL (SELECT * FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid = t.oid ORDER BY id + 0 DESC LIMIT 1) latest ON true
 WHERE t.oid = ANY ($2::oid[] || ARRAY(SELECT type_oid::oid FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid IS NOT NULL AND publisher_oid = ANY ($3)))`
 
@@ -36,7 +34,7 @@ func (s *Store) ReadTypeRecords(ctx context.Context, oids, publisherOIDs []pg.OI
 	records := map[schema.TableName]TypeRecord{}
 	var name schema.TableName
 	var record TypeRecord
-	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &record.State, &record.PublisherOID, &record.Sequence, &record.HasOnlyLocalUses}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &record.State, &record.PublisherOID, &record.Sequence, &record.IsUnused}, func() error {
 		records[name] = record
 		return nil
 	})
