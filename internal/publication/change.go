@@ -55,8 +55,20 @@ func newTableChange(previous, target *Table) schema.TableChange {
 		change.Before = previous.Describe()
 		change.HasNewParent = previous.members[target.Table.OID].Parent != target.members[target.Table.OID].Parent
 		change.DroppedColumns = listDroppedColumns(change.Before, target.relation)
+		removeHiddenConstraints(&change, target.members[target.Table.OID].Definition)
 	}
 	return change
+}
+
+// removeHiddenConstraints removes from Before the constraints that complete still has, and that a column list hides from After.
+// The subscriber would take them for dropped.
+func removeHiddenConstraints(change *schema.TableChange, complete *schema.Definition) {
+	if before := change.Before.Definition; before != nil && complete != nil {
+		before.Constraints = slices.DeleteFunc(before.Constraints, func(constraint schema.Constraint) bool {
+			isSame := func(other schema.Constraint) bool { return other.OID == constraint.OID }
+			return slices.ContainsFunc(complete.Constraints, isSame) && !slices.ContainsFunc(change.After.Definition.Constraints, isSame)
+		})
+	}
 }
 
 // listDroppedColumns returns the numbers of the columns of earlier that relation, which has all columns, lacks.
