@@ -163,11 +163,11 @@ func ReadStorage(ctx context.Context, conn *pgx.Conn, scan Scan) (storage Storag
 }
 
 // DescribeLockHolders names the sessions and prepared transactions that hold or await an exclusive lock
-// on one of the tables. It returns "" if there is none.
+// on one of the tables. It returns "" if there is none. It omits GIDs, which can be outside a subscriber's slice.
 func DescribeLockHolders(ctx context.Context, conn *pgx.Conn, tables []pg.OID) (holders string, err error) {
 	err = conn.QueryRow(ctx, `WITH locks AS MATERIALIZED (TABLE pg_locks)
-		SELECT coalesce(string_agg(DISTINCT coalesce('process ' || l.pid, 'the prepared transaction ' || (
-			SELECT quote_literal(min(gid)) FROM locks own JOIN pg_prepared_xacts ON transaction = own.transactionid
+		SELECT coalesce(string_agg(DISTINCT coalesce('process ' || l.pid, 'the prepared transaction with XID ' || (
+			SELECT min(transaction::text) FROM locks own JOIN pg_prepared_xacts ON transaction = own.transactionid
 			WHERE own.pid IS NULL AND own.virtualtransaction = l.virtualtransaction)), ', '), '')
 		FROM locks l WHERE relation = ANY ($1) AND mode = 'AccessExclusiveLock' AND locktype = 'relation'
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, tables).Scan(&holders)

@@ -127,7 +127,7 @@ func TestLockedTableDoesNotStopTheStream(t *testing.T) {
 	top.Publisher.MustExec(t, "INSERT INTO extra VALUES (1); ALTER PUBLICATION items ADD TABLE extra")
 	top.Publisher.MustExec(t, "BEGIN; LOCK extra; INSERT INTO extra VALUES (2); PREPARE TRANSACTION 'lock'")
 	requireNoError(t, subscriber.Applier.Start())
-	requireContains(t, top.RequireState(t, "copy", "blocked").Error, "table public.extra is locked on the publisher by the prepared transaction 'lock'")
+	requireContains(t, top.RequireState(t, "copy", "blocked").Error, "table public.extra is locked on the publisher by the prepared transaction with XID ")
 	insertItems(t, top.Publisher, 1)
 	waitForQuery(t, subscriber.Database, "1000", "SELECT count(*) FROM item")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'lock'")

@@ -23,6 +23,13 @@ func (a *actor) upgradeDaemons() error {
 			return nil
 		})
 	}
+	earlierCounts := make([]int, len(a.Subscribers))
+	for index := range a.Subscribers {
+		var err error
+		if earlierCounts[index], err = a.countCopies(index); err != nil {
+			return err
+		}
+	}
 	for _, relay := range a.Relays {
 		if err := upgrade(relay.Daemon); err != nil {
 			return err
@@ -35,25 +42,31 @@ func (a *actor) upgradeDaemons() error {
 		}
 	}
 	for index := range a.Subscribers {
-		if err := a.requireNoCopy(index); err != nil {
+		if err := a.requireCopyCount(index, earlierCounts[index]); err != nil {
 			return err
 		}
 	}
 	return a.enableFeatures(a.ctx)
 }
 
-// requireNoCopy checks that a subscriber catches up without a copy by the current release.
-func (a *actor) requireNoCopy(index int) error {
+// countCopies returns the number of copies that a subscriber has recorded once it has caught up.
+func (a *actor) countCopies(index int) (count int, err error) {
 	if err := a.runWait(index); err != nil {
-		return err
+		return 0, err
 	}
-	return a.waitUntil(a.ctx, func(ctx context.Context) error {
-		count, err := topology.QueryValue[int](ctx, a.Subscribers[index].GetDSN(), "SELECT cardinality(history.list_copy_xids())")
-		if count > 0 {
-			err = fmt.Errorf("%w: copies of %s: expected 0, actual %d", errFatal, a.Subscribers[index].Name, count)
-		}
+	err = a.waitUntil(a.ctx, func(ctx context.Context) (err error) {
+		count, err = topology.QueryValue[int](ctx, a.Subscribers[index].GetDSN(), "SELECT cardinality(history.list_copy_xids())")
 		return err
 	})
+	return count, err
+}
+
+func (a *actor) requireCopyCount(index, expected int) error {
+	actual, err := a.countCopies(index)
+	if err == nil && actual != expected {
+		err = fmt.Errorf("%w: copies of %s: expected %d, actual %d", errFatal, a.Subscribers[index].Name, expected, actual)
+	}
+	return err
 }
 
 // startBuiltinSubscription replicates to one subscriber with built-in replication, in place of its applier.
@@ -91,6 +104,6 @@ func (c *campaign) prepareAdoption() injection {
 		if err != nil {
 			return err
 		}
-		return a.requireNoCopy(columnsIndex)
+		return a.requireCopyCount(columnsIndex, 0)
 	}}
 }

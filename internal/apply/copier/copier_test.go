@@ -246,7 +246,7 @@ func TestSliceInForceDuringCopy(t *testing.T) {
 			top.Publisher.MustExec(t, "INSERT INTO item VALUES (3), (103); INSERT INTO other VALUES (2)")
 			top.Publisher.MustExec(t, "BEGIN; LOCK item; PREPARE TRANSACTION 'lock'")
 			topology.RequireNoError(t, subscriber.Applier.Start())
-			if status := requireBlocked(t, top, "copy", "public.item is locked on the publisher by the prepared transaction 'lock'"); status.ErrorLSN == 0 {
+			if status := requireBlocked(t, top, "copy", "public.item is locked on the publisher by the prepared transaction with XID "); status.ErrorLSN == 0 {
 				t.Fatal("error_lsn: expected that of ALTER PUBLICATION, actual 0")
 			}
 			waitForRow(t, subscriber.Database, "("+rowsSQL+") actual(text) WHERE text = '"+test.expected+"'")

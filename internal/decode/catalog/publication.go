@@ -92,13 +92,13 @@ func (m *Mirror) IsPublishedFor(oid pg.OID, topLevelXID pg.XID) bool {
 	return isPublished
 }
 
-// FindToastOwner returns the table that has a TOAST relation, as a top-level transaction sees it, or 0.
+// FindToastOwner returns the relation that has a TOAST relation, as a top-level transaction sees it, or 0.
 // PostgreSQL names that relation after the OID of its owner.
 func (m *Mirror) FindToastOwner(toastOID pg.OID, topLevelXID pg.XID) pg.OID {
 	visible := m.getDescriptors(topLevelXID)
 	class, _ := visible.getObject(pgClass, toastOID)
 	oid, _ := strconv.ParseUint(strings.TrimPrefix(class.getString(className), "pg_toast_"), 10, 32)
-	if owner := visible.getRelation(pg.OID(oid)); isTable(owner) && (owner.ToastOID == toastOID || owner.OID != pg.OID(oid)) {
+	if owner := visible.getRelation(pg.OID(oid)); owner != nil && (owner.Kind == KindIgnored || owner.ToastOID == toastOID || owner.OID != pg.OID(oid)) {
 		return owner.OID // differs from oid for a transient heap
 	}
 	return 0
