@@ -42,7 +42,7 @@ func (d *directApplier) WriteChanges(next order.Entry) error {
 func (d *directApplier) CommitChanges(batch *order.Batch) error {
 	return d.finishEntry(func(w *entryWriter) error {
 		return w.finishWrites(func(conn *pipeline.Conn) {
-			w.store.ID.QueueRecord(conn, batch.Sequence, &batch.Record, 0)
+			w.store.ID.QueueRecord(conn, batch.Sequence, &batch.Record)
 			conn.Queue("COMMIT")
 		})
 	})

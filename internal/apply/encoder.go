@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/plan"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
@@ -46,12 +47,24 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 			boundaries = append(boundaries, step.Index)
 		}
 	}
-	statements := current.takeRows().GetStatements(boundaries)
+	var statements []plan.Statement
+	hasBegin := hasStep(steps, schedule.Begin)
+	if hasBegin {
+		statements = current.takeRows().GetStatements(boundaries)
+	}
+	conn := e.writer.Conn
+	conn.Begin()
+	if hasStep(steps, schedule.EndPrepared) {
+		current.(*batchTransaction).parseVerdict(conn, 0) // before the waits
+	}
 	for _, step := range steps {
 		if e.addWait(step) {
 			continue
 		}
 		e.waits.QueueCalls()
+		if step.Kind == schedule.EndPrepared && !hasBegin {
+			conn.Queue("COMMIT") // a verdict cannot share a transaction with its wait
+		}
 		if step.Kind != schedule.Write {
 			e.queueStep(current, step)
 			continue
@@ -71,6 +84,10 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 	return nil
 }
 
+func hasStep(steps []schedule.Step, kind schedule.StepKind) bool {
+	return slices.ContainsFunc(steps, func(step schedule.Step) bool { return step.Kind == kind })
+}
+
 // addWait reports false if step is no wait or check.
 func (e *stepEncoder) addWait(step schedule.Step) bool {
 	var stepPollTime time.Duration
@@ -79,18 +96,26 @@ func (e *stepEncoder) addWait(step schedule.Step) bool {
 	}
 	switch step.Kind {
 	case schedule.AwaitCommit:
-		e.waits.AddCommit(step.Index.GetSequence(), step.WakeSequence, stepPollTime)
+		e.waits.AddCommit(step.Index.GetSequence(), stepPollTime)
 	case schedule.AwaitVerdict:
-		// The last comes first, so that no other verdict has a waiter to wake.
-		for _, verdict := range slices.Backward(step.Verdicts) {
+		// The others are checked during the flush of the last, and in reverse, so that only one has a waiter to wake.
+		last := len(step.Verdicts) - 1
+		for _, verdict := range slices.Backward(step.Verdicts[:last]) {
 			e.waits.AddVerdict(verdict.PrepareLSN, verdict.IsCommit, stepPollTime)
 		}
+		e.waits.AddVerdict(step.Verdicts[last].PrepareLSN, step.Verdicts[last].IsCommit, stepPollTime)
 	case schedule.AwaitPrepare:
 		e.waits.AddPrepare(step.PrepareLSN, stepPollTime)
 	case schedule.RequirePrepared:
 		for _, verdict := range step.Verdicts {
 			e.waits.RequirePrepared(verdict.PrepareLSN)
 		}
+	case schedule.LockGroup:
+		e.waits.LockGroup(step.PrepareLSN)
+	case schedule.AwaitGroup:
+		e.waits.AddGroup(step.PrepareLSN)
+	case schedule.UnlockGroup:
+		e.waits.UnlockGroup(step.PrepareLSN)
 	default:
 		return false
 	}
@@ -101,17 +126,10 @@ func (e *stepEncoder) queueStep(current transaction, step schedule.Step) {
 	conn := e.writer.Conn
 	switch step.Kind {
 	case schedule.Begin:
-		var wakeLock store.WakeLock
-		if step.TakesWakeLock {
-			wakeLock = current.getWakeLock(e.id)
-		}
-		conn.Begin()
-		current.queueStart(conn, e.id, wakeLock)
+		current.queueFirstStatement(conn, e.id)
 	case schedule.Commit:
 		conn.Queue("COMMIT")
 	case schedule.PrepareTransaction, schedule.EndPrepared:
-		current.queueTwoPhaseCommands(conn)
-	case schedule.Unlock:
-		current.getWakeLock(e.id).QueueUnlock(conn)
+		current.queueTwoPhaseCommands(conn, e.id)
 	}
 }

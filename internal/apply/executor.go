@@ -8,6 +8,13 @@ import (
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/task"
+)
+
+// minReconnectInterval and maxReconnectInterval bound the time after which a refused worker connects again.
+const (
+	minReconnectInterval = 2 * time.Second
+	maxReconnectInterval = time.Minute
 )
 
 // executor gives a schedule.Scheduler its events, and passes its runs to the workers. The goroutine that reads
@@ -20,7 +27,7 @@ type executor struct {
 
 	mutex     sync.Mutex
 	scheduler *schedule.Scheduler
-	workers   []*worker // by schedule.WorkerID; each starts at its first use
+	workers   []*worker // by schedule.WorkerID
 	// waitEnded is closed when waitCondition, if that is not nil, becomes true.
 	waitCondition func(*schedule.Scheduler) bool
 	waitEnded     chan struct{}
@@ -28,7 +35,9 @@ type executor struct {
 
 func newExecutor(group *taskGroup, connector *connector, limits schedule.Limits, completedSequence int64, publishBatch func(*order.Batch)) *executor {
 	scheduler := schedule.New(limits, completedSequence)
-	return &executor{group: group, connector: connector, publishBatch: publishBatch, scheduler: scheduler, workers: make([]*worker, limits.MaxWorkerCount)}
+	e := &executor{group: group, connector: connector, publishBatch: publishBatch, scheduler: scheduler, workers: make([]*worker, limits.MaxWorkerCount)}
+	e.callScheduler(func(*schedule.Scheduler) { e.startWorker(0) })
+	return e
 }
 
 var clockStart = time.Now()
@@ -43,8 +52,11 @@ func (e *executor) callScheduler(call func(*schedule.Scheduler)) {
 	defer e.mutex.Unlock()
 	call(e.scheduler)
 	actions := e.scheduler.TakeActions()
+	for _, id := range actions.Connects {
+		e.startWorker(id)
+	}
 	for _, run := range actions.Runs {
-		e.getWorker(run.Worker).runs <- run
+		e.workers[run.Worker].runs <- run
 	}
 	for _, payload := range actions.Completed {
 		e.connector.activity.awaitCount.Add(-1)
@@ -56,11 +68,25 @@ func (e *executor) callScheduler(call func(*schedule.Scheduler)) {
 	}
 }
 
-func (e *executor) getWorker(id schedule.WorkerID) *worker {
-	if e.workers[id] == nil {
-		e.workers[id] = startWorker(e.group, e.connector, e.completeRun)
+func (e *executor) startWorker(id schedule.WorkerID) {
+	e.workers[id] = startWorker(e.group, e.connector.store.ID, func() (*target.Writer, error) { return e.connectWorker(id) }, e.completeRun)
+}
+
+// connectWorker retries while the subscriber refuses the connection, unless no session can run without it.
+func (e *executor) connectWorker(id schedule.WorkerID) (*target.Writer, error) {
+	for interval := minReconnectInterval; ; interval = min(2*interval, maxReconnectInterval) {
+		writer, err := e.connector.openWriter()
+		if err == nil {
+			e.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetWorkerState(id, schedule.WorkerOpen) })
+		}
+		if id == 0 || !isConnectionRefused(err) {
+			return writer, err
+		}
+		e.callScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetWorkerState(id, schedule.WorkerRefused) })
+		if err := task.Sleep(e.group.ctx, interval); err != nil {
+			return nil, err
+		}
 	}
-	return e.workers[id]
 }
 
 func (e *executor) completeRun(id schedule.WorkerID) {
@@ -81,11 +107,8 @@ func (e *executor) waitUntil(condition func(*schedule.Scheduler) bool) error {
 // borrowWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
 // drained for as long as the caller uses it.
 func (e *executor) borrowWriter() (*target.Writer, error) {
-	e.mutex.Lock()
-	first := e.getWorker(0)
-	e.mutex.Unlock()
 	select {
-	case writer := <-first.idleWriter:
+	case writer := <-e.workers[0].idleWriter:
 		return writer, nil
 	case <-e.group.ctx.Done():
 		return nil, context.Cause(e.group.ctx)

@@ -45,16 +45,16 @@ type lockWatcher struct {
 	endSession func(cause error)
 	// isAlone is set while an entry is applied alone, during which the control connection can wait too.
 	isAlone atomic.Bool
-	conn    *pgx.Conn // opened at its first use
+	conn    *pgx.Conn
 }
 
 // watchLocks runs until the session ends.
-func (w *lockWatcher) watchLocks() error {
-	defer func() {
-		if w.conn != nil {
-			sqlconn.Close(w.conn)
-		}
-	}()
+func (w *lockWatcher) watchLocks() (err error) {
+	// By the time of a lock wait, the subscriber may have no free connection.
+	if w.conn, err = w.connector.joinSession(""); err != nil {
+		return err
+	}
+	defer sqlconn.Close(w.conn)
 	activity := w.connector.activity
 	interval := minLockCheckInterval
 	var lastResponseCount int64
@@ -82,11 +82,6 @@ func (w *lockWatcher) watchLocks() error {
 }
 
 func (w *lockWatcher) checkLockWaits() (err error) {
-	if w.conn == nil {
-		if w.conn, err = w.connector.joinSession(""); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithTimeout(w.connector.ctx, controlTimeout)
 	defer cancel()
 	pids := w.connector.activity.listWriterPIDs()

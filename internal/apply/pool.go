@@ -17,6 +17,7 @@ const (
 	// defaultPooledMaxConnections leaves about half of PgBouncer's default pool of 20 to other clients.
 	defaultPooledMaxConnections = 8
 	minWriterCount              = 2
+	codeTooManyConnections      = "53300"
 )
 
 // poolLimit is the number of writers that the subscriber's connection pooler can serve. No query
@@ -72,6 +73,9 @@ func connectWithinPool(ctx context.Context, first *pgx.Conn) (*pgx.Conn, error) 
 	sqlconn.Close(spare)
 	return conn, nil
 }
+
+// isConnectionRefused reports whether the subscriber has no free connection for the server, the database or the role.
+func isConnectionRefused(err error) bool { return sqlconn.HasErrorCode(err, codeTooManyConnections) }
 
 func convertPoolError(err error) error {
 	if errors.Is(err, sqlconn.ErrPoolExhausted) {

@@ -10,12 +10,11 @@ import (
 
 // transaction is the payload of a scheduled batch or PREPARE.
 type transaction interface {
-	// queueStart queues the record or marker, and parses the first two-phase command as the unnamed statement.
-	queueStart(*pipeline.Conn, store.ID, store.WakeLock)
-	queueTwoPhaseCommands(*pipeline.Conn)
+	// queueFirstStatement queues the record or marker.
+	queueFirstStatement(*pipeline.Conn, store.ID)
+	queueTwoPhaseCommands(*pipeline.Conn, store.ID)
 	// takeRows returns the row changes, and releases the transaction's reference to them.
 	takeRows() *plan.Batch
-	getWakeLock(store.ID) store.WakeLock
 	// describeFailure returns the error with which the session ends if the transaction fails with err.
 	describeFailure(err error) error
 }
@@ -35,27 +34,20 @@ type batchTransaction struct {
 	size         int
 }
 
-func (b *batchTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
-	id.QueueRecord(conn, b.Sequence, &b.Record, wakeLock)
-	if len(b.VerdictGIDs) > 0 {
-		b.parseVerdict(conn, 0)
-	}
+func (b *batchTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {
+	id.QueueRecord(conn, b.Sequence, &b.Record)
 }
 
 func (b *batchTransaction) parseVerdict(conn *pipeline.Conn, index int) {
 	conn.ParseUnnamed(store.GetVerdictSQL(b.VerdictGIDs[index], b.Record.Verdicts[index].IsCommit))
 }
 
-func (b *batchTransaction) queueTwoPhaseCommands(conn *pipeline.Conn) {
+func (b *batchTransaction) queueTwoPhaseCommands(conn *pipeline.Conn, _ store.ID) {
 	conn.QueueUnnamed()
 	for index := 1; index < len(b.VerdictGIDs); index++ {
 		b.parseVerdict(conn, index)
 		conn.QueueUnnamed()
 	}
-}
-
-func (b *batchTransaction) getWakeLock(id store.ID) store.WakeLock {
-	return id.GetBatchWakeLock(b.Sequence)
 }
 
 func (b *batchTransaction) describeFailure(err error) error {
@@ -77,15 +69,19 @@ type prepareTransaction struct {
 	header entry.Header
 }
 
+func (p *prepareTransaction) queueFirstStatement(conn *pipeline.Conn, id store.ID) {
+	p.queueStart(conn, id, id.GetPrepareWakeLock(p.header.LSN))
+}
+
+// queueStart queues the marker, and parses PREPARE TRANSACTION as the unnamed statement.
 func (p *prepareTransaction) queueStart(conn *pipeline.Conn, id store.ID, wakeLock store.WakeLock) {
 	id.QueueMarker(conn, p.header.LSN, order.NewIdentity(p.header.Time), wakeLock)
 	conn.ParseUnnamed(store.GetPrepareSQL(p.header.GID))
 }
 
-func (p *prepareTransaction) queueTwoPhaseCommands(conn *pipeline.Conn) { conn.QueueUnnamed() }
-
-func (p *prepareTransaction) getWakeLock(id store.ID) store.WakeLock {
-	return id.GetPrepareWakeLock(p.header.LSN)
+func (p *prepareTransaction) queueTwoPhaseCommands(conn *pipeline.Conn, id store.ID) {
+	conn.QueueUnnamed()
+	id.GetPrepareWakeLock(p.header.LSN).QueueUnlock(conn)
 }
 
 func (p *prepareTransaction) describeFailure(err error) error {

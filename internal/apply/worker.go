@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/apply/schedule"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 )
 
@@ -27,17 +28,17 @@ type sentRun struct {
 	statementCounts []int
 }
 
-func startWorker(group *taskGroup, connector *connector, completeRun func(schedule.WorkerID)) *worker {
+func startWorker(group *taskGroup, id store.ID, openWriter func() (*target.Writer, error), completeRun func(schedule.WorkerID)) *worker {
 	w := &worker{runs: make(chan schedule.Run, 3*schedule.MaxBatchCount), idleWriter: make(chan *target.Writer)}
 	group.startTask(func() error {
-		writer, err := connector.openWriter()
+		writer, err := openWriter()
 		if err != nil {
 			return err
 		}
 		sent := make(chan sentRun, schedule.MaxBatchCount)
 		defer close(sent)
 		group.startTask(func() error { return receiveResults(writer.Conn, sent, completeRun) })
-		return w.sendRuns(group.ctx, newStepEncoder(writer, connector.store.ID), sent)
+		return w.sendRuns(group.ctx, newStepEncoder(writer, id), sent)
 	})
 	return w
 }

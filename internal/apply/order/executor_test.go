@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"errors"
 
 	"pgfanout/internal/apply/schedule"
@@ -15,9 +16,11 @@ type runResult struct {
 
 // modelConnection is a backend with its unread input and its undelivered results.
 type modelConnection struct {
-	runs      [][]schedule.Transaction
-	results   []runResult
-	hasFailed bool
+	runs                 [][]schedule.Transaction
+	results              []runResult
+	open                 *modelTransaction // of the last Begin
+	hasFailed            bool
+	isConnecting, isOpen bool
 	// stepShare is the probability that the backend or its responses proceed when they are chosen.
 	stepShare float64
 }
@@ -27,14 +30,16 @@ type modelExecutor struct {
 	*simulation
 	scheduler         *schedule.Scheduler
 	connections       []modelConnection
+	lockedGroups      map[pg.LSN]bool
 	submittedSequence int64
-	applied           *State // as the applier reports it
+	refusedShare      float64 // probability that a connection is refused
+	applied           *State  // as the applier reports it
 }
 
 func newModelExecutor(s *simulation, state *State) *modelExecutor {
 	e := &modelExecutor{
 		simulation: s, scheduler: schedule.New(s.limits, state.Sequence), connections: make([]modelConnection, s.limits.MaxWorkerCount),
-		submittedSequence: state.Sequence, applied: state,
+		submittedSequence: state.Sequence, applied: state, lockedGroups: map[pg.LSN]bool{}, refusedShare: []float64{0, 0, 0, 0, 0.5, 1}[s.random.IntN(6)],
 	}
 	for index := range e.connections {
 		e.connections[index].stepShare = 1 / float64(int(1)<<s.random.IntN(5))
@@ -96,6 +101,8 @@ func (e *modelExecutor) runRandomEvent() error {
 		connection := &e.connections[actor/2]
 		err := errBlocked
 		switch {
+		case connection.isConnecting && (offset >= actorCount || e.random.Float64() < connection.stepShare):
+			err = e.finishConnecting(schedule.WorkerID(actor / 2))
 		case len(connection.runs)+len(connection.results) == 0, offset < actorCount && e.random.Float64() > connection.stepShare:
 		case actor%2 == 0 && len(connection.runs) > 0:
 			err = e.executeStep(connection)
@@ -107,6 +114,19 @@ func (e *modelExecutor) runRandomEvent() error {
 		}
 	}
 	return errBlocked
+}
+
+// finishConnecting opens or refuses a connection. Half of the refused ones are tried again.
+func (e *modelExecutor) finishConnecting(worker schedule.WorkerID) error {
+	connection := &e.connections[worker]
+	connection.isOpen = e.random.Float64() >= e.refusedShare
+	connection.isConnecting = !connection.isOpen && e.random.IntN(2) == 0
+	if connection.isOpen {
+		e.scheduler.SetWorkerState(worker, schedule.WorkerOpen)
+	} else {
+		e.scheduler.SetWorkerState(worker, schedule.WorkerRefused)
+	}
+	return e.performActions()
 }
 
 // cancelLockWait ends a wait for a lock that the planner cannot know, as the applier's lock watcher does.
@@ -135,7 +155,13 @@ func getEndLSN(batch *Batch) pg.LSN {
 
 func (e *modelExecutor) performActions() error {
 	actions := e.scheduler.TakeActions()
+	for _, worker := range actions.Connects {
+		e.connections[worker].isConnecting = true
+	}
 	for _, run := range actions.Runs {
+		if run.Worker != 0 && !e.connections[run.Worker].isOpen {
+			return newViolation("connection", "worker %d gets a run without a connection", run.Worker)
+		}
 		if e.bug.changeRun != nil {
 			e.bug.changeRun(&run)
 		}
@@ -170,9 +196,12 @@ func (e *modelExecutor) publishBatch(batch *Batch) error {
 func (e *modelExecutor) executeStep(connection *modelConnection) error {
 	current := &connection.runs[0][0]
 	t := current.Payload.(*modelTransaction)
+	if current.Steps[0].Kind == schedule.Begin {
+		connection.open = t
+	}
 	err := errInjected
 	if !e.takeFault(500) {
-		err = e.subscriber.executeStep(t, current.Steps[0])
+		err = cmp.Or(e.executeGroupStep(current.Steps[0]), e.subscriber.executeStep(t, current.Steps[0]))
 	}
 	if connection.hasFailed && current.Steps[0].Kind == schedule.Write && t.prepare == nil {
 		// The batch may write too early. That must remain invisible even if the subscriber accepts the rows.
@@ -181,7 +210,9 @@ func (e *modelExecutor) executeStep(connection *modelConnection) error {
 	}
 	switch {
 	case errors.Is(err, errInjected), errors.Is(err, errConflict):
-		e.subscriber.abortTransaction(t)
+		if connection.open == t {
+			e.subscriber.abortTransaction(t)
+		}
 		connection.hasFailed = true
 		connection.finishRun(runResult{failed: t, err: err})
 	case err != nil:
@@ -194,6 +225,16 @@ func (e *modelExecutor) executeStep(connection *modelConnection) error {
 		connection.runs[0] = connection.runs[0][1:]
 	default:
 		connection.finishRun(runResult{})
+	}
+	return nil
+}
+
+func (e *modelExecutor) executeGroupStep(step schedule.Step) error {
+	switch {
+	case step.Kind == schedule.LockGroup, step.Kind == schedule.UnlockGroup:
+		e.lockedGroups[step.PrepareLSN] = step.Kind == schedule.LockGroup
+	case step.Kind == schedule.AwaitGroup && e.lockedGroups[step.PrepareLSN]:
+		return errBlocked
 	}
 	return nil
 }

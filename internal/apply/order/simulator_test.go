@@ -92,7 +92,7 @@ func runSimulation(seed uint64, bug plantedBug) error {
 func newSimulation(random *rand.Rand, bug plantedBug) *simulation {
 	isChosen := func(inverseShare int) bool { return random.IntN(inverseShare) == 0 }
 	s := &simulation{
-		random: random, bug: bug, limits: schedule.Limits{MaxWorkerCount: 2 + random.IntN(9), IsPollingAllowed: isChosen(2)},
+		random: random, bug: bug, limits: schedule.Limits{MaxWorkerCount: 2 + random.IntN(19), IsPollingAllowed: !isChosen(4), MinGroupSize: 1 + random.IntN(3)},
 		shape: streamShape{
 			maxPreparedCount: 1 << random.IntN(7), hasUntrackedRow: isChosen(5), hasDDL: isChosen(3), hasTrigger: isChosen(6),
 			hasCopies: isChosen(4), hasRejectedRow: isChosen(4),

@@ -9,6 +9,8 @@ type WorkerID int
 type Actions struct {
 	// Runs must be sent in order, each without waiting for the result of an earlier one.
 	Runs []Run
+	// Connects holds the workers to connect. The caller reports each result with SetWorkerState.
+	Connects []WorkerID
 	// Completed holds the payloads of the batches that have become visible with their verdicts, in commit order.
 	Completed []any
 }
@@ -20,7 +22,7 @@ type Run struct {
 	Transactions []Transaction
 }
 
-// Transaction is the steps of one batch or PREPARE.
+// Transaction is the steps of one batch or PREPARE. A batch's verdicts can be a second one, which has no Begin.
 type Transaction struct {
 	Payload any
 	Steps   []Step
@@ -38,7 +40,7 @@ const (
 	AwaitCommit
 	// AwaitVerdict waits until no transaction of Verdicts is prepared, and fails if one has the wrong outcome.
 	AwaitVerdict
-	// AwaitPrepare waits until PrepareLSN is prepared. That transaction takes a wake lock.
+	// AwaitPrepare waits until PrepareLSN is prepared.
 	AwaitPrepare
 	// RequirePrepared fails unless all transactions of Verdicts are prepared.
 	RequirePrepared
@@ -48,20 +50,18 @@ const (
 	PrepareTransaction
 	// EndPrepared executes Verdicts in order. Each flushes the subscriber's WAL.
 	EndPrepared
-	// Unlock releases the wake lock.
-	Unlock
+	// LockGroup makes AwaitGroup wait until UnlockGroup. PrepareLSN identifies the group. They affect only speed.
+	LockGroup
+	AwaitGroup
+	UnlockGroup
 )
 
 // Step is one instruction for the subscriber.
 type Step struct {
 	Kind StepKind
-	// TakesWakeLock makes Begin first take the lock on which the transaction's waiters sleep until Unlock.
-	TakesWakeLock bool
 	// IsPolling makes a wait poll for a short time before it sleeps.
 	IsPolling  bool
 	Verdicts   []Verdict
 	PrepareLSN pg.LSN
 	Index      CommitIndex
-	// WakeSequence is the batch until whose Unlock an AwaitCommit sleeps first. It is not after Index.
-	WakeSequence int64
 }

@@ -1,109 +1,99 @@
 package schedule
 
-import "slices"
+// cost is an estimated duration, or a time since the first batch. Its unit is the time of one operation.
+type cost int64
 
 const (
-	// prepareLead is the number of batches by which a PREPARE starts before it is needed.
-	prepareLead = 40
-	// maxChainDistance is the number of batches within which a dependency chains a PREPARE. A wait for the results
-	// of the dependency and of the PREPARE would stall the commits.
-	maxChainDistance = 16
-	// minSentCount is the number of sent batches below which any incomplete dependency chains a PREPARE.
-	minSentCount = 8
+	// verdictCost is the cost of a verdict on a fast disk. On a slower one, batches only start earlier than they must.
+	verdictCost cost = 40
+	// handoverCost is the cost of waking another backend and of filling its CPU caches.
+	handoverCost cost = 40
+	// sizePerCost is the number of bytes of large rows that cost as much as one operation.
+	sizePerCost = 400
+	// maxParallelCount is the number of batches of equal size that are written beside the next to commit. More backends only
+	// contend for the same pages.
+	maxParallelCount = 6
+	// roundLength is the number of batches that are sent at once.
+	roundLength = 12
 	// minOverlapShare is the reciprocal of the share of a transaction that must be able to run beside its
 	// predecessor for it to get another worker.
 	minOverlapShare = 4
 )
 
-// dispatchPrepares starts all PREPAREs whose dependencies are complete, if one of them is needed soon. Every
-// flush of a PREPARE delays that of a verdict, so they should be few and shared.
-func (s *Scheduler) dispatchPrepares() {
-	workerCount := s.policy.getAheadWorkerCount()
-	isReady := func(prepare *queuedPrepare) bool { return prepare.dependency <= s.GetCompletedIndex() }
-	index := slices.IndexFunc(s.waitingPrepares, isReady)
-	if index < 0 || s.waitingPrepares[index].sequence > s.completedSequence+prepareLead {
-		return
-	}
-	for w := s.workers.chooseAhead(workerCount); w != nil && index < len(s.waitingPrepares); index++ {
-		if prepare := s.waitingPrepares[index]; isReady(prepare) {
-			s.assignPrepare(w, prepare)
-			w = s.workers.chooseAhead(workerCount)
-		}
-	}
-	s.removeSentPrepares(index)
-	s.actions.Runs = s.workers.appendRuns(s.actions.Runs)
-}
-
-// removeSentPrepares removes the PREPAREs below endIndex that no longer wait, without moving the later ones.
-func (s *Scheduler) removeSentPrepares(endIndex int) {
-	kept := slices.DeleteFunc(s.waitingPrepares[:endIndex], func(prepare *queuedPrepare) bool { return prepare.State != Waiting })
-	s.waitingPrepares = s.waitingPrepares[endIndex-len(kept):]
-	copy(s.waitingPrepares, kept)
-}
-
 // dispatchBatches sends the batches in rounds of at most one run for each worker. It keeps more than two rounds
 // on the subscriber, so that a worker has its next run when it finishes one.
 func (s *Scheduler) dispatchBatches() {
-	for s.canSendNextBatch() {
-		roundLength := max(minRoundLength, s.batches[s.sentCount].workerCount)
-		if s.sentCount > 2*roundLength {
-			return
-		}
-		for count := 0; count < roundLength && s.canSendNextBatch(); count++ {
-			s.assignBatch(s.batches[s.sentCount])
+	for count := roundLength; count == roundLength && s.sentCount <= 2*roundLength; {
+		for count = 0; count < roundLength && s.sentCount < len(s.batches) && s.assignBatch(s.batches[s.sentCount]); count++ {
 			s.sentCount++
 		}
-		s.actions.Runs = s.workers.appendRuns(s.actions.Runs)
+		if count > 0 {
+			s.actions.Runs = s.workers.appendRuns(s.actions.Runs)
+		}
 	}
 }
 
-// canSendNextBatch reports whether each PREPARE before the next batch has succeeded, is chained or can be.
-func (s *Scheduler) canSendNextBatch() bool {
-	return s.sentCount < len(s.batches) && !slices.ContainsFunc(s.batches[s.sentCount].prepares, func(prepare *queuedPrepare) bool {
-		isUrgent := prepare.sequence-prepare.dependency.GetSequence() <= maxChainDistance || s.sentCount < minSentCount
-		canChain := isUrgent && prepare.dependency > s.GetCompletedIndex()
-		return prepare.State == Sent && !prepare.isChained || prepare.State == Waiting && !canChain
-	})
-}
-
-func (s *Scheduler) assignBatch(batch *queuedBatch) {
-	s.chainPrepares(batch)
+// assignBatch reports false, and assigns nothing, while batch waits for a connection or for further PREPAREs.
+func (s *Scheduler) assignBatch(batch *queuedBatch) bool {
+	if s.shouldCollectPrepares(batch) {
+		return false
+	}
 	w := s.chooseOrdered(batch)
-	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: s.newStepBuilder(w).buildBatch(batch)})
-	w.unsentEffects.lastSequence = batch.sequence
-	w.lastSequence = batch.sequence
-}
-
-// chainPrepares sends the waiting PREPAREs that batch needs. They wait for their dependencies on the subscriber,
-// where the batch waits for them. Half of the workers remain for the PREPAREs that run ahead.
-func (s *Scheduler) chainPrepares(batch *queuedBatch) {
-	workerCount := (s.policy.getAheadWorkerCount() + 1) / 2
-	index := 0
-	for ; index < len(s.waitingPrepares) && s.waitingPrepares[index].sequence == batch.sequence; index++ {
-		s.waitingPrepares[index].isChained = true
-		s.assignPrepare(&s.workers.ahead[index%workerCount], s.waitingPrepares[index])
+	if w.state != WorkerOpen {
+		// A backlog opens several connections at once.
+		s.workers.requestConnections(s.workers.ordered, int(w.id)+min(2*int(w.id)+1, len(s.batches)-s.sentCount))
+		return false
 	}
-	s.removeSentPrepares(index)
+	if len(batch.prepares) >= s.limits.MinGroupSize && s.workers.requestConnections(s.workers.ahead, len(batch.prepares)) {
+		return false
+	}
+	flushWorker := s.chooseFlushWorker(batch, w)
+	s.assignPrepares(batch, flushWorker)
+	steps := s.newStepBuilder(w, batch.isPolling).buildBatch(batch)
+	if len(batch.Verdicts) == 0 {
+		s.sentEndTime += batch.getWriteCost()/maxParallelCount + 1
+	} else {
+		if flushWorker != w {
+			w.addTransaction(batch, steps, GetCommitIndex(batch.sequence), s.sentEndTime+1)
+			steps = []Step{{Kind: AwaitCommit, Index: GetCommitIndex(batch.sequence), IsPolling: true}}
+			w = flushWorker
+		}
+		steps = append(steps, Step{Kind: EndPrepared, Verdicts: batch.Verdicts})
+		s.sentEndTime += verdictCost * cost(len(batch.Verdicts))
+	}
+	w.addTransaction(batch, steps, GetVerdictIndex(batch.sequence), s.sentEndTime)
+	return true
 }
 
-func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare) {
-	w.unsent = append(w.unsent, Transaction{Payload: prepare.Payload, Steps: s.newStepBuilder(w).buildPrepare(prepare)})
-	w.unsentEffects.prepared = append(w.unsentEffects.prepared, prepare)
-	w.unsentEffects.hasChainedPrepare = prepare.isChained
-	prepare.State = Sent
+// chooseFlushWorker returns the worker for the verdicts of batch. A backend that does little but flush keeps its CPU
+// and its caches, which shortens each flush. That outweighs a further handover only if the backend polls.
+func (s *Scheduler) chooseFlushWorker(batch *queuedBatch, batchWorker *worker) *worker {
+	if s.workers.flush == nil || !batch.isPolling || len(batch.Verdicts)+len(batch.prepares) == 0 {
+		return batchWorker
+	}
+	return s.workers.chooseOpen(s.workers.flush, batchWorker)
 }
 
-// chooseOrdered returns the worker for the next batch. It stays on the previous worker if little could run in
-// parallel: a handover costs a wake-up, and a waiting backend's snapshot delays pruning.
+// chooseOrdered returns the worker for the next batch, which should have written its rows when its predecessor
+// completes. Small batches thus stay on one or two workers, and leave the others free for an early start of a large
+// one. A batch also stays on the previous worker if little of it could run in parallel.
 func (s *Scheduler) chooseOrdered(batch *queuedBatch) *worker {
 	switch {
 	case s.sentCount == 0:
-		s.workers.lastOrderedIndex = 0
+		return &s.workers.ordered[0]
 	case canOverlap(batch.Dependencies, s.batches[s.sentCount-1]):
-		s.workers.rotateOrdered(batch.workerCount)
+		return s.workers.chooseOrdered(s.sentEndTime + handoverCost - batch.getWriteCost())
+	default:
+		return s.workers.chooseOrdered(s.sentEndTime)
 	}
-	return &s.workers.ordered[s.workers.lastOrderedIndex]
 }
+
+func (c *Changes) getWriteCost() cost {
+	return cost(countOperations(c.Dependencies, ^CommitIndex(0)))
+}
+
+// getWriteCost counts a large row as several operations.
+func (b *Batch) getWriteCost() cost { return max(b.Changes.getWriteCost(), cost(b.Size/sizePerCost)) }
 
 // canOverlap reports whether a transaction has enough work to do before previous and its verdict are complete.
 func canOverlap(dependencies []Dependency, previous *queuedBatch) bool {

@@ -1,46 +1,89 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
 	"pgfanout/internal/base/pg"
 )
 
-// countTransactions completes all runs in order, and returns the number of transactions of each worker.
-func countTransactions(scheduler *Scheduler) []int {
-	counts := make([]int, scheduler.limits.MaxWorkerCount)
+const (
+	testWorkerCount = 32
+	flushWorkerID   = testWorkerCount/2 - 1
+)
+
+func newTestScheduler(state WorkerState) *Scheduler {
+	scheduler := New(Limits{MaxWorkerCount: testWorkerCount, IsPollingAllowed: true}, 0)
+	for id := WorkerID(1); id < testWorkerCount; id++ {
+		scheduler.SetWorkerState(id, state)
+	}
+	return scheduler
+}
+
+// countSteps completes all runs in order, and returns the number of steps by kind and worker.
+func countSteps(scheduler *Scheduler) map[StepKind]map[WorkerID]int {
+	counts := map[StepKind]map[WorkerID]int{}
 	for runs := scheduler.TakeActions().Runs; len(runs) > 0; runs = append(runs[1:], scheduler.TakeActions().Runs...) {
-		counts[runs[0].Worker] += len(runs[0].Transactions)
+		for _, transaction := range runs[0].Transactions {
+			for _, step := range transaction.Steps {
+				if counts[step.Kind] == nil {
+					counts[step.Kind] = map[WorkerID]int{}
+				}
+				counts[step.Kind][runs[0].Worker]++
+			}
+		}
 		scheduler.CompleteRun(runs[0].Worker, 0)
 	}
 	return counts
 }
 
-func TestManyPreparesAreSpreadOverWorkers(t *testing.T) {
-	scheduler := New(Limits{MaxWorkerCount: 8}, 0)
-	for lsn := range pg.LSN(800) {
-		scheduler.SubmitPrepare(lsn, 0, Changes{})
+// submitVerdicts submits small batches, each with a PREPARE and its verdict.
+func submitVerdicts(scheduler *Scheduler, isChained bool) {
+	for previousSequence := range int64(MaxBatchCount) {
+		var dependency CommitIndex
+		if isChained {
+			dependency = GetVerdictIndex(previousSequence)
+		}
+		scheduler.SubmitPrepare(pg.LSN(previousSequence), dependency, Changes{})
+		scheduler.SubmitBatch(Batch{Changes: Changes{Dependencies: []Dependency{{OperationCount: 5}}}, Verdicts: []Verdict{{PrepareLSN: pg.LSN(previousSequence)}}}, 0)
 	}
-	expected := []int{0, 0, 0, 0, 200, 200, 200, 200}
-	actual := countTransactions(scheduler)
-	if !slices.Equal(actual, expected) {
-		t.Fatalf("transactions by worker: expected %v, actual %v", expected, actual)
+}
+
+func TestIndependentPreparesRunInGroups(t *testing.T) {
+	scheduler := newTestScheduler(WorkerOpen)
+	submitVerdicts(scheduler, false)
+	counts := countSteps(scheduler)
+	if len(counts[LockGroup]) != 2 || len(counts[AwaitGroup]) != testWorkerCount/2-firstFollowerIndex || counts[PrepareTransaction][flushWorkerID] != 0 {
+		t.Fatalf("expected 2 leaders, all followers and no other PREPARE, actual %v, %v and %v", counts[LockGroup], counts[AwaitGroup], counts[PrepareTransaction])
+	}
+}
+
+func TestChainedBacklogUsesAtMostTwoWorkers(t *testing.T) {
+	for state, expected := range map[WorkerState][]WorkerID{WorkerOpen: {0, flushWorkerID}, WorkerRefused: {0}} {
+		scheduler := newTestScheduler(state)
+		submitVerdicts(scheduler, true)
+		counts := countSteps(scheduler)
+		for _, kind := range []StepKind{Begin, EndPrepared} {
+			if actual := slices.Sorted(maps.Keys(counts[kind])); !slices.Equal(actual, expected) || !scheduler.IsDrained() {
+				t.Errorf("workers in state %d with steps of kind %d: expected %v, actual %v, drained %t", state, kind, expected, actual, scheduler.IsDrained())
+			}
+		}
 	}
 }
 
 func TestOnlyIndependentBatchesChangeWorkers(t *testing.T) {
-	for isDependent, expected := range map[bool][]int{true: {20, 0, 0, 0}, false: {10, 10, 0, 0}} {
-		scheduler := New(Limits{MaxWorkerCount: 4}, 0)
-		for previousSequence := range int64(20) {
-			dependency := Dependency{OperationCount: 100}
+	for isDependent, expected := range map[bool]int{true: 1, false: maxParallelCount + 1} {
+		scheduler := newTestScheduler(WorkerOpen)
+		for previousSequence := range int64(40) {
+			dependency := Dependency{OperationCount: 1000}
 			if isDependent {
 				dependency.Index = GetCommitIndex(previousSequence)
 			}
 			scheduler.SubmitBatch(Batch{Changes: Changes{Dependencies: []Dependency{dependency}}}, 0)
 		}
-		if actual := countTransactions(scheduler); !slices.Equal(actual, expected) {
-			t.Errorf("transactions by worker with isDependent %t: expected %v, actual %v", isDependent, expected, actual)
+		if actual := countSteps(scheduler)[Commit]; len(actual) != expected {
+			t.Errorf("commits by worker with isDependent %t: expected %d workers, actual %v", isDependent, expected, actual)
 		}
 	}
 }

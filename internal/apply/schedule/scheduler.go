@@ -13,6 +13,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -34,6 +35,8 @@ const millisecond Microseconds = 1000
 type Limits struct {
 	MaxWorkerCount   int // at least 2
 	IsPollingAllowed bool
+	// MinGroupSize is the least number of PREPAREs that run as a group, or 0 for the default.
+	MinGroupSize int
 }
 
 // Changes describes the row changes of a transaction.
@@ -60,31 +63,22 @@ type Batch struct {
 
 type queuedBatch struct {
 	Batch
-	batchSettings
-	period     *period
+	isPolling  bool // its waits, and those of the PREPAREs that directly precede it
 	sequence   int64
 	submitTime Microseconds
 	prepares   []*queuedPrepare // since the previous batch
 }
 
-// PrepareState is the progress of a submitted PREPARE.
-type PrepareState uint8
-
-// The states of a PREPARE, in order.
-const (
-	Waiting  PrepareState = iota
-	Sent                  // in a run whose result is unknown
-	Prepared              // acknowledged by the subscriber
-)
-
 type queuedPrepare struct {
 	Changes
-	LSN   pg.LSN
-	State PrepareState
+	LSN    pg.LSN
+	worker *worker // nil until the PREPARE is in a run
 	// The PREPARE runs after dependency, and before the batch with sequence commits.
 	dependency CommitIndex
 	sequence   int64
-	isChained  bool // that batch may wait for the PREPARE on the subscriber
+	// leader is the first PREPARE of its group, or nil. It releases the group when groupIndex is complete.
+	leader     *queuedPrepare
+	groupIndex CommitIndex
 }
 
 // Scheduler orders the transactions of one session. It is not safe for concurrent use.
@@ -99,18 +93,21 @@ type Scheduler struct {
 	batches           []*queuedBatch
 	sentCount         int
 	queuedSize        int
+	sentEndTime       cost // the estimated completion of the last batch in a run
 
 	nextPrepares    []*queuedPrepare // submitted since the last batch
-	waitingPrepares []*queuedPrepare // in stream order
+	waitingPrepares []*queuedPrepare // of the batches that are in no run, and nextPrepares
+	groupCount      int              // of the groups of PREPAREs so far
 	actions         Actions
 }
 
 // New returns a scheduler for the batches after completedSequence.
 func New(limits Limits, completedSequence int64) *Scheduler {
+	limits.MinGroupSize = cmp.Or(limits.MinGroupSize, defaultMinGroupSize)
 	return &Scheduler{
 		limits:            limits,
 		workers:           newWorkerPool(limits.MaxWorkerCount),
-		policy:            newPolicy(limits),
+		policy:            policy{isPollingAllowed: limits.IsPollingAllowed},
 		completedSequence: completedSequence,
 	}
 }
@@ -149,7 +146,7 @@ func (s *Scheduler) SubmitBatch(batch Batch, now Microseconds) {
 	s.nextPrepares = nil
 	s.batches = append(s.batches, queued)
 	s.queuedSize += batch.Size
-	s.policy.recordSubmission(queued, len(s.batches), len(s.batches) >= MaxBatchCount/2 || s.queuedSize >= maxQueuedSize/2)
+	s.policy.recordSubmission(queued, len(s.batches))
 }
 
 // SkipSequence records that the caller has committed the next batch outside a run. IsDrained must be true.
@@ -157,14 +154,9 @@ func (s *Scheduler) SkipSequence() { s.completedSequence++ }
 
 // CompleteRun records the success of the worker's oldest run.
 func (s *Scheduler) CompleteRun(worker WorkerID, now Microseconds) {
-	run := s.workers.takeOldestRun(worker)
-	for _, transaction := range run.prepared {
-		if transaction.State == Sent {
-			transaction.State = Prepared
-		}
-	}
+	lastIndex := s.workers.takeOldestRun(worker)
 	// A batch commits after all earlier ones, whose results may still be in transit.
-	for s.completedSequence < run.lastSequence {
+	for GetVerdictIndex(s.completedSequence+1) <= lastIndex {
 		s.completeOldestBatch(now)
 	}
 }
@@ -175,20 +167,16 @@ func (s *Scheduler) completeOldestBatch(now Microseconds) {
 	s.sentCount--
 	s.queuedSize -= batch.Size
 	s.completedSequence = batch.sequence
-	for _, prepare := range batch.prepares {
-		if prepare.State == Sent {
-			prepare.State = Prepared
-		}
-	}
 	s.policy.recordCompletion(batch, now)
 	s.actions.Completed = append(s.actions.Completed, batch.Payload)
 }
 
 // TakeActions returns the work that the events since the last call have caused.
 func (s *Scheduler) TakeActions() Actions {
-	s.dispatchPrepares()
 	s.dispatchBatches()
 	actions := s.actions
+	actions.Connects = s.workers.connects
+	s.workers.connects = nil
 	s.actions = Actions{}
 	return actions
 }

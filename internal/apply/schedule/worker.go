@@ -2,68 +2,117 @@ package schedule
 
 import "slices"
 
-// A worker holds at most maxAheadRunCount runs of maxAheadRunLength PREPAREs that run ahead. Otherwise the first
-// one to finish a run would get all that wait, and they would share no flush.
+// WorkerState is the state of a worker's connection. Worker 0 is always WorkerOpen, and can run every transaction.
+type WorkerState uint8
+
 const (
-	maxAheadRunCount  = 2
-	maxAheadRunLength = 4
+	workerClosed WorkerState = iota
+	workerConnecting
+	// WorkerOpen means that the worker accepts runs.
+	WorkerOpen
+	// WorkerRefused means that the connection failed, so the other workers get the transactions.
+	WorkerRefused
 )
 
-// runEffects is what the scheduler remembers of a run.
-type runEffects struct {
-	lastSequence      int64 // of its batches, or 0
-	prepared          []*queuedPrepare
-	hasChainedPrepare bool
-}
-
 type worker struct {
-	id       WorkerID
-	sentRuns []runEffects // in order, awaiting CompleteRun
-	// unsent and unsentEffects describe the run that is being assembled.
-	unsent        []Transaction
-	unsentEffects runEffects
-	lastSequence  int64 // of the last batch in any run
+	id     WorkerID
+	state  WorkerState
+	unsent []Transaction // the run that is being assembled
+	// unsentIndex is the last index that this run completes, or 0. sentIndexes has those of the runs that await CompleteRun.
+	unsentIndex CommitIndex
+	sentIndexes []CommitIndex
+	lastIndex   CommitIndex // of the last commit or verdict in any run
+	freeTime    cost        // the estimated completion of lastIndex
 }
 
-func (w *worker) getQueueLength() int { return len(w.sentRuns) + len(w.unsent) }
-
-// canRunAhead reports whether a further PREPARE would start soon.
-func (w *worker) canRunAhead() bool {
-	return len(w.sentRuns) < maxAheadRunCount && len(w.unsent) < maxAheadRunLength &&
-		!slices.ContainsFunc(w.sentRuns, func(run runEffects) bool { return run.hasChainedPrepare })
+// addTransaction appends steps that complete lastIndex to the run.
+func (w *worker) addTransaction(batch *queuedBatch, steps []Step, lastIndex CommitIndex, freeTime cost) {
+	w.unsent = append(w.unsent, Transaction{Payload: batch.Payload, Steps: steps})
+	w.unsentIndex = lastIndex
+	w.lastIndex = lastIndex
+	w.freeTime = freeTime
 }
 
-// workerPool divides the workers into ordered ones, which run the batches in rotation,
-// and those that run PREPAREs ahead. Both groups use their first workers first: a backend that runs rarely has
-// cold caches.
+// workerPool divides the workers into ordered ones, which run the batches, one for the verdicts of a backlog, and
+// those that run PREPAREs ahead. It uses as few as it can: a backend that runs rarely has cold caches.
 type workerPool struct {
 	all, ordered, ahead []worker
-	lastOrderedIndex    int
-	runCount            int // of all sentRuns
+	flush               *worker    // nil in a small pool
+	runCount            int        // of all sentIndexes
+	connects            []WorkerID // for the next Actions
 }
 
 func newWorkerPool(count int) workerPool {
-	all := make([]worker, count)
-	for index := range all {
-		all[index].id = WorkerID(index)
+	pool := workerPool{all: make([]worker, count)}
+	for index := range pool.all {
+		pool.all[index].id = WorkerID(index)
 	}
-	orderedCount := count - count/2
-	return workerPool{all: all, ordered: all[:orderedCount], ahead: all[orderedCount:]}
+	pool.all[0].state = WorkerOpen
+	if count >= 4 {
+		pool.flush = &pool.all[count-count/2-1]
+	}
+	pool.limitWorkers(count)
+	return pool
 }
 
-// rotateOrdered moves to the next of the first count ordered workers.
-func (p *workerPool) rotateOrdered(count int) {
-	p.lastOrderedIndex++
-	if p.lastOrderedIndex >= min(count, len(p.ordered)) {
-		p.lastOrderedIndex = 0
+func (p *workerPool) limitWorkers(count int) {
+	p.ordered = p.all[:count-count/2]
+	if p.flush != nil {
+		p.ordered = p.ordered[:min(len(p.ordered), int(p.flush.id))]
 	}
+	p.ahead = p.all[len(p.all)-len(p.all)/2:][:count/2]
 }
 
-// chooseAhead returns the first worker with the shortest queue among the first count, or nil if all are busy.
-func (p *workerPool) chooseAhead(count int) (chosen *worker) {
-	for index := range min(count, len(p.ahead)) {
-		candidate := &p.ahead[index]
-		if candidate.canRunAhead() && (chosen == nil || candidate.getQueueLength() < chosen.getQueueLength()) {
+// LimitWorkers lowers Limits.MaxWorkerCount to count, but not below 2, for the transactions that are not yet in a run.
+func (s *Scheduler) LimitWorkers(count int) {
+	s.workers.limitWorkers(min(max(count, 2), s.limits.MaxWorkerCount))
+}
+
+// SetWorkerState records the result of an element of Actions.Connects. WorkerOpen may follow WorkerRefused.
+func (s *Scheduler) SetWorkerState(id WorkerID, state WorkerState) { s.workers.all[id].state = state }
+
+// requestConnections connects the first count workers of group. It reports whether one of them is still connecting.
+func (p *workerPool) requestConnections(group []worker, count int) (isConnecting bool) {
+	for index := range min(count, len(group)) {
+		w := &group[index]
+		if w.state == workerClosed {
+			w.state = workerConnecting
+			p.connects = append(p.connects, w.id)
+		}
+		isConnecting = isConnecting || w.state == workerConnecting
+	}
+	return isConnecting
+}
+
+// chooseOpen connects preferred, and returns fallback until that has succeeded.
+func (p *workerPool) chooseOpen(preferred, fallback *worker) *worker {
+	p.requestConnections(p.all[preferred.id:], 1)
+	if preferred.state != WorkerOpen {
+		return fallback
+	}
+	return preferred
+}
+
+func (p *workerPool) listOpenAhead() (workers []*worker) {
+	for index := range p.ahead {
+		if p.ahead[index].state == WorkerOpen {
+			workers = append(workers, &p.ahead[index])
+		}
+	}
+	return workers
+}
+
+// chooseOrdered returns the last worker to become free by startTime, or else the first after it. The worker may
+// have no connection yet.
+func (p *workerPool) chooseOrdered(startTime cost) *worker {
+	chosen := &p.ordered[0]
+	for index := range p.ordered {
+		candidate := &p.ordered[index]
+		isBetter := candidate.freeTime > chosen.freeTime && candidate.freeTime <= startTime
+		if chosen.freeTime > startTime {
+			isBetter = candidate.freeTime < chosen.freeTime
+		}
+		if isBetter && candidate.state != WorkerRefused {
 			chosen = candidate
 		}
 	}
@@ -78,18 +127,18 @@ func (p *workerPool) appendRuns(dst []Run) []Run {
 			continue
 		}
 		dst = append(dst, Run{Worker: w.id, Transactions: w.unsent})
-		w.sentRuns = append(w.sentRuns, w.unsentEffects)
+		w.sentIndexes = append(w.sentIndexes, w.unsentIndex)
 		w.unsent = nil
-		w.unsentEffects = runEffects{}
+		w.unsentIndex = 0
 		p.runCount++
 	}
 	return dst
 }
 
-func (p *workerPool) takeOldestRun(id WorkerID) runEffects {
+func (p *workerPool) takeOldestRun(id WorkerID) CommitIndex {
 	w := &p.all[id]
-	run := w.sentRuns[0]
-	w.sentRuns = slices.Delete(w.sentRuns, 0, 1)
+	index := w.sentIndexes[0]
+	w.sentIndexes = slices.Delete(w.sentIndexes, 0, 1)
 	p.runCount--
-	return run
+	return index
 }

@@ -9,7 +9,7 @@ const (
 	lockSequence
 	lockPrepare
 	lockPreparing
-	lockBatchWake
+	lockGroup
 	lockKindBits  = 3
 	lockValueBits = 53
 	lockValueMask = 1<<lockValueBits - 1
@@ -25,6 +25,10 @@ func (id ID) getLockKey(kind, value int64) int64 {
 
 func (id ID) getPrepareLockKey(lsn pg.LSN) int64 {
 	return id.getLockKey(lockPrepare, int64(lsn/lsnAlignment))
+}
+
+func (id ID) getGroupLockKey(lsn pg.LSN) int64 {
+	return id.getLockKey(lockGroup, int64(lsn/lsnAlignment))
 }
 
 func (id ID) getPreparingLockKey(lsn pg.LSN) int64 {

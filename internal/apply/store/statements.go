@@ -8,17 +8,12 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// takeWakeLockSQL is true after it has taken the WakeLock $4.
-const takeWakeLockSQL = "CASE WHEN $4::int8 = 0 THEN true ELSE pg_catalog.pg_advisory_lock($4) IS NOT NULL END"
-
-// QueueRecord queues the insertion of a record, and takes wakeLock and the lock of its sequence number.
-func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record, wakeLock WakeLock) {
-	conn.StartStatement("INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $5::bytea WHERE "+takeWakeLockSQL+
-		" AND pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL", 5)
+// QueueRecord queues the insertion of a record, and takes the lock of its sequence number.
+func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
+	conn.StartStatement("INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $4::bytea WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL", 4)
 	conn.AppendInt8(int64(id))
 	conn.AppendInt8(sequence)
 	conn.AppendInt8(id.getLockKey(lockSequence, sequence))
-	conn.AppendInt8(int64(wakeLock))
 	start := len(conn.Buffer)
 	conn.Buffer = appendRecord(append(conn.Buffer, 0, 0, 0, 0), record)
 	binary.BigEndian.PutUint32(conn.Buffer[start:], uint32(len(conn.Buffer)-start-4))
@@ -29,7 +24,7 @@ func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record, wa
 // and its identity lock. CASE takes wakeLock first, as pgfanout.await_prepare requires.
 func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN, identity order.Identity, wakeLock WakeLock) {
 	key := id.getPrepareLockKey(lsn)
-	conn.Queue(`INSERT INTO pgfanout.markers SELECT $1::int8, $2::int8 WHERE CASE WHEN `+takeWakeLockSQL+`
+	conn.Queue(`INSERT INTO pgfanout.markers SELECT $1::int8, $2::int8 WHERE CASE WHEN CASE WHEN $4::int8 = 0 THEN true ELSE pg_catalog.pg_advisory_lock($4) IS NOT NULL END
 		THEN pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL
 		AND pg_catalog.pg_advisory_xact_lock_shared($5::int8::int4, $6::int8::int4) IS NOT NULL END`,
 		int64(id), int64(lsn), key, int64(wakeLock), int64(int32(key)), int64(identity))
@@ -37,11 +32,6 @@ func (id ID) QueueMarker(conn *pipeline.Conn, lsn pg.LSN, identity order.Identit
 
 // WakeLock is the key of a session-level lock on which the waiters for a transaction sleep, or 0 for none.
 type WakeLock int64
-
-// GetBatchWakeLock returns the lock for Waits.AddCommit, which is held until after the batch's verdict.
-func (id ID) GetBatchWakeLock(sequence int64) WakeLock {
-	return WakeLock(id.getLockKey(lockBatchWake, sequence))
-}
 
 // GetPrepareWakeLock returns the lock for Waits.AddPrepare, which is held until after PREPARE TRANSACTION.
 func (id ID) GetPrepareWakeLock(lsn pg.LSN) WakeLock { return WakeLock(id.getPreparingLockKey(lsn)) }

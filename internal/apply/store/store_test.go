@@ -41,8 +41,8 @@ func TestAwaitCommitBlocksOnDistantBatch(t *testing.T) {
 	topology.RequireNoError(t, err)
 	result := make(chan error, 1)
 	go func() {
-		result <- server.Exec(ctx, "postgres", "SELECT pgfanout.await_commit($1, $2, 128, $3, 1000)",
-			slow.ID.getLockKey(lockSequence, 128), slow.ID, slow.ID.getLockKey(lockBatchWake, 127))
+		result <- server.Exec(ctx, "postgres", "SELECT pgfanout.await_commit($1, $2, 128, 1000)",
+			slow.ID.getLockKey(lockSequence, 128), slow.ID)
 	}()
 	topology.RequireNoError(t, topology.WaitUntil(ctx, func(ctx context.Context) error {
 		return slow.Conn.QueryRow(ctx, "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted").Scan()

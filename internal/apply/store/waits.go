@@ -52,11 +52,25 @@ func (w *Waits) QueueCalls() {
 	}
 }
 
-// AddCommit waits until the batch with the given sequence number has committed. It first sleeps on the wake
-// lock of the batch wakeSequence, which must not be later.
-func (w *Waits) AddCommit(sequence, wakeSequence int64, pollTime time.Duration) {
-	w.addCall("pgfanout.await_commit(?, ?, ?, ?, ?)",
-		w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, int64(w.ID.GetBatchWakeLock(wakeSequence)), pollTime.Microseconds())
+// AddCommit waits until the batch with the given sequence number has committed.
+func (w *Waits) AddCommit(sequence int64, pollTime time.Duration) {
+	w.addCall("pgfanout.await_commit(?, ?, ?, ?)", w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, pollTime.Microseconds())
+}
+
+// LockGroup makes AddGroup wait until UnlockGroup. leaderLSN identifies a group of PREPAREs.
+func (w *Waits) LockGroup(leaderLSN pg.LSN) {
+	w.addCall("pg_catalog.pg_advisory_lock(?::int8)", w.ID.getGroupLockKey(leaderLSN))
+}
+
+// AddGroup waits while the group is locked.
+func (w *Waits) AddGroup(leaderLSN pg.LSN) {
+	key := w.ID.getGroupLockKey(leaderLSN)
+	w.addCall("pg_catalog.pg_advisory_lock_shared(?::int8), pg_catalog.pg_advisory_unlock_shared(?::int8)", key, key)
+}
+
+// UnlockGroup ends the effect of LockGroup.
+func (w *Waits) UnlockGroup(leaderLSN pg.LSN) {
+	w.addCall("pg_catalog.pg_advisory_unlock(?::int8)", w.ID.getGroupLockKey(leaderLSN))
 }
 
 // AddPrepare waits until the transaction is prepared.

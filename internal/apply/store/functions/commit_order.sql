@@ -12,36 +12,43 @@ BEGIN
 END $$;
 
 -- The batch's lock is also free before the batch starts and after it fails, so only its row ends the
--- wait. After a failure the applier terminates the waiting backends. The wait for job_key, which
--- comes first, only determines when the backend wakes.
-CREATE OR REPLACE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint, job_key bigint, poll_microseconds bigint)
+-- wait. After a failure the applier terminates the waiting backends.
+CREATE OR REPLACE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    distance bigint := 0;
-    is_released boolean := pg_catalog.pg_advisory_lock_shared(job_key) IS NOT NULL AND pg_catalog.pg_advisory_unlock_shared(job_key);
-    deadline timestamptz := pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond';
+    distance bigint;
+    max_distance bigint;
+    idle_count integer;
+    is_released boolean;
+    deadline timestamptz;
 BEGIN
     -- It polls the row, because a backend that polls a lock often makes the lock's holder sleep on the lock table.
-    LOOP
+    WHILE poll_microseconds > 0 LOOP
         PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
         IF FOUND THEN RETURN; END IF;
+        deadline := coalesce(deadline, pg_catalog.clock_timestamp() + poll_microseconds * interval '1 microsecond');
         EXIT WHEN pg_catalog.clock_timestamp() >= deadline;
     END LOOP;
+    distance := 0;
+    max_distance := least(128, expected_sequence); -- covers all batches that can be unfinished
+    idle_count := 0;
     FOR attempt IN 1..30000 LOOP
-        is_released := pgfanout.await_lock(lock_key - distance, 0);
+        is_released := pg_catalog.pg_advisory_lock_shared(lock_key - distance) IS NOT NULL AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance);
         PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
         IF FOUND THEN RETURN; END IF;
-        -- Until the batch starts, wait for the nearest earlier one that runs, or else poll. After a second,
-        -- search all batches that can be unfinished, so that a slow one does not exhaust the attempts.
+        -- Until the batch starts, wait for the nearest earlier one that runs. A timer replaces the wake-ups by
+        -- distant batches, but only for a second, so that a slow one does not exhaust the attempts.
         distance := 0;
-        WHILE pg_catalog.pg_try_advisory_lock_shared(lock_key - distance) AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance) LOOP
+        WHILE distance < max_distance AND pg_catalog.pg_try_advisory_lock_shared(lock_key - distance)
+            AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance) LOOP
             distance := distance + 1;
-            IF distance >= least(CASE WHEN attempt > 1000 THEN 1024 ELSE 16 END, expected_sequence) THEN
-                distance := 0;
-                IF attempt > 10 THEN PERFORM pg_catalog.pg_sleep(0.001); END IF;
-                EXIT;
-            END IF;
         END LOOP;
+        -- No batch runs for a moment between two batches of one connection.
+        idle_count := CASE WHEN distance = max_distance THEN idle_count + 1 ELSE 0 END;
+        IF idle_count > 0 OR distance > 6 AND attempt <= 1000 THEN
+            IF idle_count NOT BETWEEN 1 AND 5 THEN PERFORM pg_catalog.pg_sleep(0.001); END IF;
+            distance := 0;
+        END IF;
     END LOOP;
     RAISE EXCEPTION 'batch % did not commit', expected_sequence USING ERRCODE = 'query_canceled';
 END $$;
@@ -51,12 +58,19 @@ CREATE OR REPLACE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     is_prepared boolean;
+    deadline timestamptz;
 BEGIN
     FOR attempt IN 1..30000 LOOP
         is_prepared := pgfanout.await_lock(preparing_key, poll_microseconds) AND pg_catalog.pg_advisory_lock_shared(preparing_key) IS NOT NULL
             AND NOT (pg_catalog.pg_try_advisory_lock_shared(prepare_key) AND pg_catalog.pg_advisory_unlock_shared(prepare_key));
         IF pg_catalog.pg_advisory_unlock_shared(preparing_key) AND is_prepared THEN RETURN; END IF;
-        IF attempt > 100 THEN PERFORM pg_catalog.pg_sleep(0.001); END IF;
+        -- The transaction has yet to start, and the shortest sleep is longer than all of it.
+        deadline := coalesce(deadline, pg_catalog.clock_timestamp() + greatest(poll_microseconds, 500) * interval '1 microsecond');
+        IF pg_catalog.clock_timestamp() < deadline THEN
+            FOR step IN 1..5000 LOOP END LOOP;
+        ELSE
+            PERFORM pg_catalog.pg_sleep(0.001);
+        END IF;
     END LOOP;
     RAISE EXCEPTION 'a transaction was not prepared' USING ERRCODE = 'query_canceled';
 END $$;

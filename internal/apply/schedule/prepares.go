@@ -1,0 +1,79 @@
+package schedule
+
+import "slices"
+
+const (
+	// prepareLead is the number of batches by which a group of PREPAREs precedes the first batch that needs it.
+	prepareLead = 4
+	// maxPrepareLead bounds the number of batches by which a PREPARE runs ahead, and so delays pruning.
+	maxPrepareLead = 32
+	// defaultMinGroupSize is the number of PREPAREs below which a group's wake-ups cost more than the flushes that it saves.
+	defaultMinGroupSize = 8
+	// firstFollowerIndex is an index in workerPool.ahead. The first worker is for large PREPAREs outside a group. The
+	// next two lead alternately, so that a group is locked before its followers wait.
+	firstFollowerIndex = 3
+)
+
+// assignPrepares assigns the PREPAREs that batch needs.
+//
+// The subscriber executes one flush at a time, so that of a PREPARE delays a verdict. Later PREPAREs therefore
+// join a needed one in a group. Each writes its rows early, and then waits for that leader, which releases them
+// during the flush of a verdict. They share the next flush.
+//
+// A small PREPARE that joins no group runs on flushWorker, where it needs no wake-up.
+func (s *Scheduler) assignPrepares(batch *queuedBatch, flushWorker *worker) {
+	for _, prepare := range batch.prepares {
+		s.waitingPrepares[0] = nil
+		s.waitingPrepares = s.waitingPrepares[1:]
+		if prepare.worker != nil || s.assignGroup(prepare) {
+			continue
+		}
+		w := flushWorker
+		if prepare.getWriteCost() > handoverCost {
+			w = s.workers.chooseOpen(&s.workers.ahead[0], w)
+		}
+		s.assignPrepare(w, prepare, batch.isPolling)
+	}
+}
+
+// shouldCollectPrepares reports whether batch should remain unsent until more PREPAREs can join its own. The
+// subscriber must have other work meanwhile.
+func (s *Scheduler) shouldCollectPrepares(batch *queuedBatch) bool {
+	return s.sentCount > prepareLead && len(s.batches)-s.sentCount < roundLength && len(s.waitingPrepares) < s.limits.MinGroupSize &&
+		slices.ContainsFunc(batch.prepares, func(prepare *queuedPrepare) bool { return prepare.worker == nil })
+}
+
+// assignGroup reports false, and assigns nothing, if too few PREPAREs can join leader.
+func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
+	groupIndex := max(leader.dependency, GetCommitIndex(max(leader.sequence-prepareLead, 0)), s.GetCompletedIndex())
+	group := []*queuedPrepare{leader}
+	for _, prepare := range s.waitingPrepares[:min(len(s.waitingPrepares), 2*MaxBatchCount)] {
+		if prepare.sequence > leader.sequence+maxPrepareLead || len(group) == max(s.limits.MinGroupSize, len(s.workers.ahead)) {
+			break
+		}
+		if prepare.worker == nil && prepare.dependency <= groupIndex {
+			group = append(group, prepare)
+		}
+	}
+	if len(group) < s.limits.MinGroupSize {
+		return false
+	}
+	s.workers.requestConnections(s.workers.ahead, firstFollowerIndex+len(group)-1)
+	workers := s.workers.listOpenAhead()
+	if len(workers) <= firstFollowerIndex {
+		return false
+	}
+	s.groupCount++
+	workers = slices.Replace(workers, 0, firstFollowerIndex, workers[1+s.groupCount%2])
+	for index, prepare := range group[:min(len(group), len(workers))] {
+		prepare.leader = leader
+		prepare.groupIndex = groupIndex
+		s.assignPrepare(workers[index], prepare, false)
+	}
+	return true
+}
+
+func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare, isPolling bool) {
+	w.unsent = append(w.unsent, Transaction{Payload: prepare.Payload, Steps: s.newStepBuilder(w, isPolling).buildPrepare(prepare)})
+	prepare.worker = w
+}
