@@ -264,6 +264,8 @@ relays, standbys, `--adopt` and `--upgrade-from`.
 
 The last row checked 303 copies and 16.9 million snapshots.
 
-**Not fixed:** in seeds 1158 and 1160, the subscription with `removed_partitions = "keep"` stopped during `copy-table` of another table, because the copy had
-extended to the table with kept rows. The stop is explicit and deletes nothing, but its remedy, `resync --table`, discards those rows. 8c5c8f2 removed one cause
-of it; this one was not found. In seed 1160 it followed a crash of the publisher. Both campaigns ended at that stop, so their final states were not checked.
+In seeds 1158 and 1160, the subscription with `removed_partitions = "keep"` stopped during `copy-table` of another table, because the copy had
+extended to the table with kept rows. 8c5c8f2 had retained the Prepare entries that the subscriber prepared, but a held stream also read those of verdicts
+outside its row filter, which no slot retains, and then fell back to a copy of all tables. It now passes such a verdict without rows.
+`TestVerdictOutsideSliceDoesNotExtendHeldCopy` produces the same stop without that change. Two shorter campaigns with these seeds did not reproduce it on
+59b1c9e, because the log's floor must pass the PREPARE during the copy.

@@ -18,7 +18,7 @@ import (
 // finishParents follows the entry's rows and constraints. Afterwards, each published parent that the subscriber has
 // contains the rows of all its partitions.
 func (w *entryWriter) finishParents() error {
-	if len(w.schema.parents)+len(w.schema.detachedNames) == 0 {
+	if len(w.schema.parents)+len(w.schema.detachedNames)+len(w.schema.inheritance) == 0 {
 		return nil
 	}
 	return w.queryTransaction(func() error {
@@ -31,8 +31,20 @@ func (w *entryWriter) finishParents() error {
 				return err
 			}
 		}
+		for _, oid := range slices.Sorted(maps.Keys(w.schema.inheritance)) {
+			for _, link := range w.schema.inheritance[oid] {
+				if err := newSchemaEditor(w).addInheritance(w.schema.changedTables[oid], link); err != nil {
+					return err
+				}
+			}
+		}
 		return nil
 	})
+}
+
+func newOtherPartitioningError(parent *ddl.Table, child schema.TableName) error {
+	return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and is partitioned otherwise than the publisher's; "+
+		"create or attach it as a partition there", parent.Name).WithTable(child)
 }
 
 // completeTree creates a parent if necessary, and attaches its partitions. ancestor is the subscriber's table of
@@ -68,8 +80,7 @@ func (e *schemaEditor) completeTree(parent *parentTable, ancestor *ddl.Table) er
 	}
 	if err == nil && ancestor != nil {
 		err = e.visitMissingPartitions(parent, ancestor, func(partition schema.Partition, _ *ddl.Table) error {
-			return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and is partitioned otherwise than the publisher's; "+
-				"create or attach it as a partition there", ancestor.Name).WithTable(partition.Name)
+			return newOtherPartitioningError(ancestor, partition.Name)
 		})
 	}
 	if err != nil || table == nil || !parent.change.Parent.IsPublished {
@@ -190,7 +201,10 @@ func (e *schemaEditor) tryAttach(parent *ddl.Table, statements []string, ignored
 		return rangeErr, err
 	}
 	e.logStatement(sql, nil)
-	return nil, e.executeSQL("SELECT pgfanout.lock_partition_parent($1::oid)", parent.OID)
+	if parent.IsReplicated && parent.PartitionStrategy == 0 {
+		return nil, nil // the publisher's INHERIT does not wait for readers either
+	}
+	return nil, e.store.LockParent(e.sessionContext, parent.OID)
 }
 
 // attachPartition attaches a table of the slice to its parent, or returns the statements that an operator must run.
@@ -199,7 +213,7 @@ func (e *schemaEditor) attachPartition(parent *ddl.Table, partition schema.Parti
 	if err != nil {
 		return err
 	}
-	if len(child.Ancestors) > 0 {
+	if len(child.Ancestors) > 0 && (child.IsPartition || parent.PartitionStrategy != 0) {
 		statements = slices.Insert(statements, 0, child.GetDetachSQL())
 	}
 	statements = append(statements, parent.GetAttachSQL(partition))

@@ -270,7 +270,7 @@ func (e *schemaEditor) leaveFormerParent(change *schema.TableChange, table *ddl.
 			return table, err
 		}
 	}
-	if actualOID == 0 {
+	if actualOID == 0 || slices.ContainsFunc(change.Inheritance, func(link schema.Inheritance) bool { return link.ParentOID == actualOID }) {
 		return table, err
 	}
 	if err = e.detachFormerPartition(table, expected == nil); err != nil {

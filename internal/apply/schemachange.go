@@ -18,6 +18,7 @@ type schemaState struct {
 	// changedTables is indexed by the publisher's OID. Only the entry's transaction sees their definitions.
 	changedTables map[pg.OID]*changedTable
 	parents       map[pg.OID]*parentTable
+	inheritance   map[pg.OID][]schema.Inheritance // the links that changedTables have on the publisher
 	detachedNames []schema.TableName
 	messageTables map[schema.TableName]bool // those of the current message
 	// tablesByName has the last of changedTables that has had each name.

@@ -94,6 +94,9 @@ func (e *schemaEditor) applyChanges() error {
 	e.catalog = nil
 	err := e.assignTableNames()
 	remaining := slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool { return change.After == nil })
+	if err == nil {
+		err = e.removeAllInheritance(remaining)
+	}
 	slices.SortStableFunc(remaining, func(a, b *schema.TableChange) int { return getChangeRank(a) - getChangeRank(b) })
 	for _, change := range remaining {
 		if parent := e.schema.parents[change.GetTableOID()]; err == nil && change.Parent != nil {

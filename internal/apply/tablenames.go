@@ -70,6 +70,9 @@ func (e *schemaEditor) retireTables() error {
 		if err := e.recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
 			return err
 		}
+		if err := e.removeInheritance(change, table); err != nil {
+			return err
+		}
 		if err := e.retireMembers(table, change.Partitions); err != nil {
 			return err
 		}

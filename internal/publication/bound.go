@@ -163,7 +163,20 @@ func (r *route) isKeyUniqueInTarget() bool {
 // parseBound returns the bound of a member below the target, without the list values that the row filters reject.
 // It returns errOutsideSlice if they reject all.
 func (t *Table) parseBound(partition schema.Relation) (schema.PartitionValues, error) {
-	parent := t.members[partition.Parent]
+	return t.parseBoundBelow(t.members[partition.Parent], partition)
+}
+
+// rejectsPartOfBound reports whether the target's own bound has values that its row filters reject.
+func (t *Table) rejectsPartOfBound(parent schema.Relation) bool {
+	if t.CopyFilters == nil {
+		return false
+	}
+	all, _ := parsePartitionValues(parent, t.members[t.Table.OID], nil) // parseBoundBelow has the same errors
+	selected, err := t.parseBoundBelow(parent, t.members[t.Table.OID])
+	return err != nil || len(selected.List) < len(all.List)
+}
+
+func (t *Table) parseBoundBelow(parent, partition schema.Relation) (schema.PartitionValues, error) {
 	if t.CopyFilters == nil {
 		return parsePartitionValues(parent, partition, nil)
 	}

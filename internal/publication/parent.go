@@ -47,6 +47,9 @@ func resolveParents(state *schema.State, publications []*schema.Publication) map
 			if level > 0 {
 				parents[ancestor.Table.OID].children[ancestors[level-1].Table.OID] = ancestors[level-1]
 			}
+			if !parents[ancestor.Table.OID].isPublished {
+				break // the tables above it are outside the slice
+			}
 		}
 	}
 	return parents
@@ -99,7 +102,7 @@ func describeTrees(database *schema.Database, parents map[pg.OID]*parentTable, f
 			for _, oid := range slices.Sorted(maps.Keys(parent.children)) {
 				partition := describePartition(parent.relation, parent.children[oid])
 				target := findTarget(oid)
-				if parent.isPublished || target != nil && target.publishesKey(partition) {
+				if parent.isPublished || target != nil && target.publishesKey(partition) && !target.rejectsPartOfBound(parent.relation) {
 					partition.Values, _ = parsePartitionValues(parent.relation, parent.children[oid], nil) // an error leaves the bound unknown
 				} else {
 					partition.KeyColumns = nil

@@ -127,6 +127,7 @@ func (f *Filter) getMemberInForce(current member) member {
 func (t *Table) DescribeCopy() schema.TableChange {
 	change := newTableChange(nil, t)
 	change.Rows = schema.RowsCopied
+	change.Inheritance = t.inheritance
 	change.Partitions = listChangedPartitions(nil, t)
 	return change
 }

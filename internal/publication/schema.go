@@ -141,9 +141,17 @@ func (f *Filter) isAwaitingCopy(target *Table) bool {
 // listDepartedTables returns a change for each target and published parent that was dropped, or whose rows are no
 // longer published under any name.
 func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
+	findEarlierTarget := func(oid pg.OID) *Table { return cmp.Or(replaced.byOID[oid], f.slice.byOID[oid]) }
 	addChange := func(departure schema.TableChange) {
 		oid := departure.GetTableOID()
 		departure.StillExists = f.state.Relations.Get(oid).Table != nil || slices.Contains(change.Withdrawn, oid)
+		if target := replaced.byOID[oid]; target != nil {
+			// The parents have their earlier names when the table is retired.
+			departure.Inheritance = slices.DeleteFunc(target.listInheritance(findEarlierTarget, schema.LinkRemoved), func(link schema.Inheritance) bool {
+				definition := f.state.Relations.Get(oid).Definition
+				return f.slice.byOID[link.ParentOID] == nil || definition != nil && slices.Contains(definition.InheritedOIDs, link.ParentOID)
+			})
+		}
 		changes = append(changes, departure)
 	}
 	isPresent := func(oid pg.OID) bool {
@@ -168,6 +176,7 @@ func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (cha
 func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool) schema.TableChange {
 	previous := f.details.replaced.byOID[target.Table.OID]
 	result := newTableChange(previous, target)
+	result.Inheritance = f.compareInheritance(previous, target)
 	result.Partitions = listChangedPartitions(previous, target)
 	switch {
 	case previous == nil && f.isMovable(predecessor, target):

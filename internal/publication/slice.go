@@ -26,7 +26,15 @@ import (
 // not exist, it returns an error and the targets of the others. See also Table.Check.
 func ResolveSlice(state *schema.State, publications []string) ([]Table, error) {
 	selected, err := selectPublications(state, publications)
-	return resolveTargets(state, selected), err
+	targets := resolveTargets(state, selected)
+	byOID := make(map[pg.OID]*Table, len(targets))
+	for index := range targets {
+		byOID[targets[index].Table.OID] = &targets[index]
+	}
+	for _, target := range byOID {
+		target.inheritance = target.listInheritance(func(oid pg.OID) *Table { return byOID[oid] }, schema.LinkAdded)
+	}
+	return targets, err
 }
 
 // EncodeNames converts the names of publications from UTF-8 to the encoding of state.

@@ -26,7 +26,8 @@ type Table struct {
 	members            map[pg.OID]schema.Relation // the relation and the partitions below it
 	database           *schema.Database
 	actionFilters      map[schema.Action][]RowFilter
-	isListed           bool // as in schema.TableChange
+	isListed           bool                 // as in schema.TableChange
+	inheritance        []schema.Inheritance // set only by ResolveSlice
 	hasColumnList      bool
 	hasStoredGenerated bool
 	columnListErr      error

@@ -64,3 +64,9 @@ func (s *Store) ListWrittenTables(ctx context.Context, rootSQL string) ([]schema
 				AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired'))`, s.ID, rootSQL) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
 }
+
+// LockParent waits for the readers of a table that has gained a partition, so that none of them misses its rows.
+func (s *Store) LockParent(ctx context.Context, parent pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.lock_partition_parent($1::oid)", parent)
+	return err
+}

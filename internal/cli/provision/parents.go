@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"slices"
+
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/format/schema"
 )
@@ -52,5 +54,24 @@ func (p *planner) addParent(change *schema.TableChange, isPartitioned bool) {
 	p.generator.Catalog.Tables[table.Name] = table
 	if isPartitioned {
 		p.generator.AddConstraints(change, nil)
+	}
+}
+
+// addInheritance links the planned tables to those of their parents that have only columns of theirs. It follows addTable.
+func (p *planner) addInheritance(changes []*schema.TableChange) {
+	sources := map[schema.TableName]*schema.Table{}
+	for _, change := range changes {
+		sources[change.After.Table.Name] = change.After.Table
+	}
+	tables := p.generator.Catalog.Tables
+	for _, change := range changes {
+		child := change.After.Table
+		for _, link := range change.Inheritance {
+			parent := tables[link.Parent]
+			lacksColumn := slices.ContainsFunc(sources[link.Parent].Columns, func(column schema.Column) bool { return child.FindColumn(column.Name) < 0 })
+			if tables[child.Name].OID == 0 && !lacksColumn && parent.PartitionStrategy == 0 && (parent.OID == 0 || parent.HasOnlyColumnsOf(sources[link.Parent])) {
+				p.generator.Statements = append(p.generator.Statements, ddl.Statement{SQL: parent.GetAttachSQL(schema.Partition{Name: child.Name})})
+			}
+		}
 	}
 }

@@ -31,7 +31,7 @@ func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *
 	changes := make([]*schema.TableChange, len(targets))
 	unplanned := map[schema.TableName]*schema.TableChange{}
 	for index, target := range targets {
-		changes[index] = &schema.TableChange{After: target.Describe(), Rows: schema.RowsCopied}
+		changes[index] = &schema.TableChange{After: target.Describe(), Rows: schema.RowsCopied, Inheritance: target.DescribeCopy().Inheritance}
 		unplanned[target.Table.Name] = changes[index]
 	}
 	parents := publication.DescribeParents(publisher.State, publications, targets)
@@ -72,6 +72,7 @@ func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *
 			p.addParent(parent, isPartitioned)
 		}
 	}
+	p.addInheritance(changes)
 	return &Plan{Tables: p.tables, Statements: p.generator.Statements}, nil
 }
 

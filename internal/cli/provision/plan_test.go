@@ -48,7 +48,8 @@ func TestPlanCreatesParents(t *testing.T) {
 	pgserver.MustExec(t, server.ConnectForTest(t, "postgres"), `CREATE TABLE event (day int PRIMARY KEY) PARTITION BY RANGE (day);
 		CREATE TABLE early PARTITION OF event FOR VALUES FROM (0) TO (10) PARTITION BY LIST (day); CREATE TABLE day_1 PARTITION OF early FOR VALUES IN (1);
 		CREATE TABLE computed (day int) PARTITION BY LIST ((day % 2)); CREATE TABLE even PARTITION OF computed FOR VALUES IN (0);
-		CREATE TABLE childless (day int) PARTITION BY HASH (day); CREATE PUBLICATION slice FOR ALL TABLES`)
+		CREATE TABLE childless (day int) PARTITION BY HASH (day); CREATE TABLE base (day int); CREATE TABLE derived () INHERITS (base);
+		CREATE PUBLICATION slice FOR ALL TABLES`)
 	subscriber := server.ConnectForTest(t, "subscriber")
 	publisher, err := published.OpenPublisher(ctx, &config.Config{Publisher: config.Publisher{DSN: server.GetDSN("postgres")}})
 	topology.RequireNoError(t, err)
@@ -59,9 +60,9 @@ func TestPlanCreatesParents(t *testing.T) {
 	topology.RequireNoError(t, err)
 	topology.RequireNoError(t, plan.Execute(ctx, subscriber))
 
-	pgserver.MustExec(t, subscriber, "INSERT INTO event VALUES (1) ON CONFLICT (day) DO NOTHING; INSERT INTO even VALUES (2)")
-	const expected = "{1,2}"
-	if actual := pgserver.MustQueryValue[string](t, subscriber, "SELECT ARRAY(TABLE day_1 UNION TABLE computed UNION TABLE childless ORDER BY 1)::text"); actual != expected {
+	pgserver.MustExec(t, subscriber, "INSERT INTO event VALUES (1) ON CONFLICT (day) DO NOTHING; INSERT INTO even VALUES (2); INSERT INTO derived VALUES (3)")
+	const expected = "{1,2,3}"
+	if actual := pgserver.MustQueryValue[string](t, subscriber, "SELECT ARRAY(TABLE day_1 UNION TABLE computed UNION TABLE childless UNION TABLE base ORDER BY 1)::text"); actual != expected {
 		t.Errorf("days: expected %s, actual %s", expected, actual)
 	}
 }

@@ -35,8 +35,12 @@ func (d *descriptors) buildDefinition(class *fields, relation *schema.Relation) 
 	if relation.IsPartitioned {
 		definition.PartitionKey = d.getPartitionKey(oid)
 	}
-	if links := d.listRows(pgInherits, oid); len(links) > 0 && links[0].getOID(inheritsParent) == relation.Parent {
-		definition.PartitionBound = class.getString(classPartitionBound)
+	for _, link := range d.listRows(pgInherits, oid) {
+		if parent := link.getOID(inheritsParent); parent == relation.Parent {
+			definition.PartitionBound = class.getString(classPartitionBound)
+		} else if !class.getBool(classIsPartition) {
+			definition.InheritedOIDs = append(definition.InheritedOIDs, parent)
+		}
 	}
 	return definition
 }

@@ -71,9 +71,10 @@ type TableChange struct {
 	HasNewParent bool
 	// Partitions has all direct partitions of a parent that are in the slice. For another table it has the
 	// partitions at any level that are new, renamed or have a new bound.
-	Partitions []Partition
-	Parent     *Parent // nil unless Rows is RowsInPartitions
-	AddedValue *AddedValue
+	Partitions  []Partition
+	Parent      *Parent // nil unless Rows is RowsInPartitions
+	Inheritance []Inheritance
+	AddedValue  *AddedValue
 	// DroppedColumns lists the numbers of the columns of Before that no longer exist. Others that After
 	// lacks have only left the slice.
 	DroppedColumns []int16
@@ -82,7 +83,8 @@ type TableChange struct {
 // HasEffect reports whether a subscriber may have to do anything.
 func (c *TableChange) HasEffect() bool {
 	return len(c.Removals)+len(c.Partitions) > 0 || c.HasNewParent || c.Before == nil || c.After == nil ||
-		c.Before.Table.ID != c.After.Table.ID || c.hasChangedDefinition()
+		c.Before.Table.ID != c.After.Table.ID || c.hasChangedDefinition() ||
+		slices.ContainsFunc(c.Inheritance, func(link Inheritance) bool { return link.State != LinkKept })
 }
 
 // hasChangedDefinition is false if Before has no Definition to compare with, as in a version 1 change log.
@@ -149,6 +151,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
 	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
+	dst = codec.AppendList(dst, change.Inheritance, appendInheritance)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
@@ -167,7 +170,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 			}
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(),
-		Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent),
+		Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent), Inheritance: codec.ReadList(r, readInheritance),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
 		}),

@@ -15,10 +15,11 @@ type Definition struct {
 	PartitionKey   PartitionKey
 	PartitionBound string // relpartbound as a node tree; empty unless Relation.Parent is the direct parent
 
-	Constraints []Constraint
+	Constraints   []Constraint
+	InheritedOIDs []pg.OID // the parents of a table that is not a partition; not set in a SliceTable
 	// GeneratedColumns is set only in a SliceTable. It lists those that are unpublished only because they are generated.
 	GeneratedColumns []GeneratedColumn
-	// IsVersion2 reports that the definition comes from a version 2 change log, and so lacks Constraints and Index.OID.
+	// IsVersion2 reports that the definition comes from a version 2 change log, and so lacks Constraints, InheritedOIDs and Index.OID.
 	IsVersion2 bool
 }
 
@@ -102,7 +103,7 @@ func appendDefinition(dst []byte, definition *Definition) []byte {
 	dst = codec.AppendList(dst, definition.GeneratedColumns, func(dst []byte, column GeneratedColumn) []byte {
 		return codec.AppendBytes(codec.AppendInteger(dst, column.Number), column.Name)
 	})
-	return codec.AppendBool(dst, definition.IsVersion2)
+	return codec.AppendBool(codec.AppendList(dst, definition.InheritedOIDs, codec.AppendInteger), definition.IsVersion2)
 }
 
 func readDefinition(r *codec.Reader) *Definition {
@@ -114,6 +115,7 @@ func readDefinition(r *codec.Reader) *Definition {
 	definition.GeneratedColumns = codec.ReadList(r, func(r *codec.Reader) GeneratedColumn {
 		return GeneratedColumn{Number: codec.ReadInteger[int16](r), Name: r.ReadString()}
 	})
+	definition.InheritedOIDs = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	definition.IsVersion2 = r.ReadBool()
 	return definition
 }

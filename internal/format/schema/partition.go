@@ -33,6 +33,23 @@ type Parent struct {
 	FormerPartitions []Partition
 }
 
+// Inheritance links a table to a parent that is also a table of the slice.
+type Inheritance struct {
+	ParentOID pg.OID
+	Parent    TableName
+	State     LinkState
+}
+
+// LinkState is the effect of a change on an Inheritance.
+type LinkState uint8
+
+// The states of a link.
+const (
+	LinkKept LinkState = iota
+	LinkAdded
+	LinkRemoved
+)
+
 // FormatCollation returns datlocprovider, followed by the locale by which that provider sorts.
 func (d *Database) FormatCollation() string {
 	if d.LocaleProvider == 'c' {
@@ -67,4 +84,12 @@ func readParent(r *codec.Reader) *Parent {
 		IsPublished: r.ReadBool(), IsNew: r.ReadBool(), KeySQL: r.ReadString(), RequiredEncoding: r.ReadString(), RequiredCollation: r.ReadString(),
 		FormerPartitions: codec.ReadList(r, readPartition),
 	}
+}
+
+func appendInheritance(dst []byte, link Inheritance) []byte {
+	return codec.AppendInteger(AppendTableName(codec.AppendInteger(dst, link.ParentOID), link.Parent), link.State)
+}
+
+func readInheritance(r *codec.Reader) Inheritance {
+	return Inheritance{ParentOID: codec.ReadInteger[pg.OID](r), Parent: ReadTableName(r), State: codec.ReadInteger[LinkState](r)}
 }

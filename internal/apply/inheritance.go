@@ -1,0 +1,86 @@
+package apply
+
+import (
+	"slices"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/schema"
+)
+
+// Inheritance between tables of the slice is followed like partitioning: a link is removed before the entry's rows
+// and column changes, and added after them.
+
+// removeInheritance separates child from the parents that change has removed, and remembers its other links.
+func (e *schemaEditor) removeInheritance(change *schema.TableChange, child *ddl.Table) error {
+	if e.schema.inheritance == nil {
+		e.schema.inheritance = map[pg.OID][]schema.Inheritance{}
+	}
+	oid := change.GetTableOID()
+	earlierLinks := e.schema.inheritance[oid]
+	delete(e.schema.inheritance, oid)
+	for _, link := range change.Inheritance {
+		if link.State != schema.LinkRemoved {
+			if slices.ContainsFunc(earlierLinks, func(earlier schema.Inheritance) bool {
+				return earlier.ParentOID == link.ParentOID && earlier.State == schema.LinkAdded
+			}) {
+				link.State = schema.LinkAdded
+			}
+			e.schema.inheritance[oid] = append(e.schema.inheritance[oid], link)
+			continue
+		}
+		if !child.Follows(oid) || e.keepsPartitions() || !change.IsFullyPublished || change.After == nil && e.mode == config.SchemaChangesNone {
+			continue
+		}
+		var isLinked bool
+		err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = to_regclass($2))",
+			child.OID, link.Parent.Quote()).Scan(&isLinked)
+		if isLinked {
+			err = e.runSQL("ALTER TABLE " + child.Name.Quote() + " NO INHERIT " + link.Parent.Quote())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeAllInheritance is removeInheritance for changes whose tables have their new names.
+func (e *schemaEditor) removeAllInheritance(changes []*schema.TableChange) error {
+	for _, change := range changes {
+		if len(change.Inheritance) == 0 {
+			continue
+		}
+		child, err := e.selectChanges(change).readTable(change)
+		if err == nil {
+			err = e.removeInheritance(change, child)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addInheritance adds a link of a changed table, unless the subscriber's owner has prepared both tables as independent ones.
+func (e *schemaEditor) addInheritance(changed *changedTable, link schema.Inheritance) error {
+	name := changed.change.After.Table.Name
+	if renamed := e.schema.changedTables[link.ParentOID]; renamed != nil {
+		link.Parent = renamed.change.After.Table.Name
+	}
+	tables, err := e.readTables(name, link.Parent)
+	child, parent := tables[name], tables[link.Parent]
+	if !child.Follows(changed.change.GetTableOID()) || !parent.Follows(link.ParentOID) || slices.Contains(child.AncestorOIDs, parent.OID) {
+		return err
+	}
+	isExpected := child.Ownership.State == store.ObjectCreated || parent.HasChildren || changed.change.Rows == schema.RowsKept
+	switch {
+	case link.State != schema.LinkAdded || !isExpected:
+		return nil
+	case parent.PartitionStrategy != 0:
+		return newOtherPartitioningError(parent, name)
+	}
+	return e.attachPartition(parent, schema.Partition{OID: changed.change.GetTableOID(), Name: name}, child)
+}

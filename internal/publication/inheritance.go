@@ -1,0 +1,39 @@
+package publication
+
+import (
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// listInheritance returns the links of a target to those of its inheritance parents that findTarget finds.
+func (t *Table) listInheritance(findTarget func(pg.OID) *Table, state schema.LinkState) (links []schema.Inheritance) {
+	if definition := t.members[t.Table.OID].Definition; definition != nil {
+		for _, oid := range definition.InheritedOIDs {
+			if parent := findTarget(oid); parent != nil {
+				links = append(links, schema.Inheritance{ParentOID: oid, Parent: parent.Table.Name, State: state})
+			}
+		}
+	}
+	return links
+}
+
+// compareInheritance returns the links that a target has or had. previous may be nil.
+func (f *Filter) compareInheritance(previous, target *Table) []schema.Inheritance {
+	if previous == nil {
+		return target.listInheritance(f.slice.findTarget, schema.LinkAdded)
+	}
+	if definition := previous.members[previous.Table.OID].Definition; definition == nil || definition.IsVersion2 {
+		return target.listInheritance(f.slice.findTarget, schema.LinkKept)
+	}
+	links := previous.listInheritance(f.slice.findTarget, schema.LinkRemoved)
+	for _, link := range target.listInheritance(f.slice.findTarget, schema.LinkAdded) {
+		if index := slices.IndexFunc(links, func(earlier schema.Inheritance) bool { return earlier.ParentOID == link.ParentOID }); index >= 0 {
+			links[index].State = schema.LinkKept
+		} else {
+			links = append(links, link)
+		}
+	}
+	return links
+}

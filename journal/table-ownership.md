@@ -1,0 +1,63 @@
+# Tables by identity, and parents as state
+
+## The problem
+
+In 59b1c9e a name decided everything. A table of the publisher took the subscriber's table of that name if it was empty, and
+a new table deleted the rows of a dropped one. Partition DDL arrived as events, of which only "created" existed, and a failed
+`ATTACH PARTITION` was ignored. Audits found four kinds of fault:
+
+- A root lacked rows or did not exist, while `wait` and `verify` succeeded, because both look only at the leaves.
+- A role that could only create tables on the publisher altered and emptied a subscriber's own tables.
+- Rows of a kept partition, and local values across `SET LOGGED`, were lost.
+- Bounds of other tenants, and values overwritten before a table was published, reached a subscriber.
+
+## Ownership
+
+`pgfanout.owned_objects` records by OID whether an object was created, provided or retired, and which object of the publisher
+it follows. It is append-only: a unique key would make a transaction wait for a prepared one that recorded the same object.
+A table in `replicated_tables` counts as provided, so existing subscriptions need no copy.
+
+| Which existing table may the stream take? | Result |
+|---|---|
+| None without a command | Rejected. Creating a table on the subscriber first is the documented procedure. |
+| Any empty one | The fault. |
+| An empty one with all published columns | Rejected: a prepared table can predate an added column. |
+| An empty one with most of them, whose owner has consented | Chosen. The columns detect accidents; only the owner check resists a deliberate choice of names. |
+
+| A new table has the name of a dropped one | Result |
+|---|---|
+| Always reuse it | Its constraints reject rows, and its rows are deleted. |
+| Always rename it | A nightly `DROP` and `CREATE` would lose the subscriber's grants, and views would read the old rows. |
+| Reuse it only if the subscriber has built on it and no column is new | Chosen. Such a table keeps its constraints. |
+
+A retired table may be written locally. Stopping at every return to the slice would break `DROP TABLE` and `ADD TABLE` on a
+publication, and a row count at retirement would scan each dropped partition. The record has the retiring XID instead, and the
+return compares it with each `xmin`.
+
+## Parents
+
+A change of a partition tree lists every partition with its bound. The applier detaches before the entry's rows, attaches after
+them, and then checks the catalog. An event for one partition would be smaller, but a parent that is created later, or after an
+upgrade, would then have only that partition. The state costs time in a large tree: 200 new partitions beside 1,000 took 21.8 s
+to catch up instead of 12.1 s, and 300 new ordinary tables 10.1 s instead of 8.5 s (one run each, on a loaded machine).
+
+A key that the subscriber would evaluate differently, such as the hash of an enum, would reject rows that arrived before. Such a
+parent is an inheritance parent.
+
+Wrong guesses, all found by the generators:
+
+- Former partitions were identified by name, which the same transaction can give to another table.
+- Only a parent's change detached partitions, but the parent can leave the slice first.
+- A table that awaited a copy received no removals. Its old partitions kept their ranges, and the copy deleted kept rows.
+- An empty table with the parent's name was always used. One that was prepared for the root's rows has other ranges and types.
+
+## Values before publication
+
+Copying every table that is published in its own transaction would turn the usual migration into a copy. The filter cannot
+decide later, because it has sent the inserts when it sees the update. The decoder therefore marks a new table whose rows are
+overwritten, and only a later catalog change that can publish it makes its values unknown.
+
+## Extension tables
+
+Mirroring `pg_depend` would identify them, but adds the largest catalog to every checkpoint, and a subscriber that needs no
+PostGIS would stop. The repair SQL creates the extension and moves the rows instead.
