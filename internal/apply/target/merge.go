@@ -134,7 +134,7 @@ func (m *merge) listStatements() (statements []string) {
 func (m *merge) formatUnenforcedKeyCondition() string {
 	return fmt.Sprintf(`%[1]s = %[2]s AND NOT EXISTS (SELECT FROM (SELECT %[1]s FROM %[3]s t GROUP BY 1 HAVING count(*) > 1
 		UNION ALL SELECT %[2]s FROM %[4]s GROUP BY 1 HAVING count(*) > 1) duplicates(pgfanout_key) WHERE pgfanout_key = %[2]s)`,
-		formatDigest(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")), formatDigest(m.formatColumns(m.keyColumns, "s.pgfanout_%[2]d::%[5]s", ", ")), m.name, m.source)
+		formatBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")), formatBytes(m.formatColumns(m.keyColumns, "s.pgfanout_%[2]d::%[5]s", ", ")), m.name, m.source)
 }
 
 // buildUpdate returns the statement that updates the rows that differ. UPDATE can neither exchange two unique values
@@ -178,7 +178,10 @@ func (m *merge) buildKeyCheck() string {
 	return fmt.Sprintf("SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1", GetRaiseSQL(cause), m.source, m.formatColumns(m.Key, "s.pgfanout_%[2]d::%[5]s%[6]s", ", "))
 }
 
-func formatDigest(values string) string { return "sha256(textsend(ROW(" + values + ")::text))" }
+// formatBytes returns an expression that can be compared and hashed, whatever the types of values are.
+func formatBytes(values string) string { return "textsend(ROW(" + values + ")::text)" }
+
+func formatDigest(values string) string { return "sha256(" + formatBytes(values) + ")" }
 
 // buildReinsertion deletes the rows that have no equal in source, and then inserts those of source that
 // had none. Rows are compared by a digest of their text, and duplicates are paired by their ordinals.
@@ -191,7 +194,7 @@ func (m *merge) buildReinsertion() string {
 		joinList(values, formatDigest(m.formatAllColumns("pgfanout_%[2]d::%[5]s"))), m.source) +
 		", surplus AS MATERIALIZED (SELECT * FROM stored WHERE NOT EXISTS (SELECT FROM staged WHERE " + isSameRow + "))"
 	returned := []string{
-		formatDigest(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
+		formatBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
 		"num_nulls(" + cmp.Or(m.formatColumns(m.keyColumns, "t.%[1]s", ", "), "NULL") + ") = 0 AS has_key",
 		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "),
 	}
@@ -203,7 +206,7 @@ func (m *merge) buildReinsertion() string {
 	replacement := comparison +
 		", removed AS (DELETE FROM " + m.name + " t USING surplus WHERE t.tableoid = surplus.member AND t.ctid = surplus.location RETURNING " + joinList(returned...) + ")" +
 		// Counting completes the DELETE before the first INSERT.
-		", missing AS MATERIALIZED (SELECT *, " + formatDigest(m.formatColumns(m.keyColumns, "pgfanout_%[2]d::%[5]s", ", ")) + " AS key FROM staged" +
+		", missing AS MATERIALIZED (SELECT *, " + formatBytes(m.formatColumns(m.keyColumns, "pgfanout_%[2]d::%[5]s", ", ")) + " AS key FROM staged" +
 		" WHERE (SELECT count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE " + isSameRow + "))" +
 		m.buildInsertions(values, localValues) + " SELECT (SELECT count(*) FROM surplus) - (SELECT count(*) FROM removed)"
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
