@@ -2,13 +2,16 @@ package copier_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -200,6 +203,41 @@ func TestMergeHitsConcurrentlyUpdatedRows(t *testing.T) {
 			requireText(t, subscriber.Database, "SELECT string_agg(concat(id, label, note), ' ' ORDER BY id) FROM item", "2xn 3x")
 		})
 	}
+}
+
+func TestAutomaticCopyKeepsRowsOfBuiltInSubscription(t *testing.T) {
+	top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: `INSERT INTO item VALUES (1), (101);
+		CREATE PUBLICATION items FOR TABLE item WHERE (id < 100); CREATE PUBLICATION rest FOR TABLE item WHERE (id >= 100)`}, topology.Subscription{})
+	startAndConverge(t, top)
+	subscriber.MustExec(t, "CREATE SUBSCRIPTION rest CONNECTION "+pg.QuoteLiteral(top.Publisher.GetDSN())+" PUBLICATION rest")
+	waitForRow(t, subscriber.Database, "item WHERE id = 101")
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item WHERE (id < 50)")
+	requireBlocked(t, top, "copy", `built-in subscription "rest"`)
+	requireText(t, subscriber.Database, "SELECT count(*) FROM item", "2")
+}
+
+// The restored server reaches the same LSNs on the same timeline, and the new change log has no commit below them.
+func TestResumeDiscardsRowsOfErasedHistory(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, topology.Options{
+		Schema: itemSchema + "ALTER TABLE item SET (fillfactor = 40);", PublisherSQL: largeItemRows + "CREATE PUBLICATION items FOR TABLE item",
+		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"items"}, Keys: topology.Keys{"max_copy_connections": 1}}},
+	})
+	subscriber := top.Subscribers[0]
+	backup, err := top.Publisher.Server.Backup(t.Context(), "backup")
+	topology.RequireNoError(t, err)
+	top.Publisher.MustExec(t, "UPDATE item SET quantity = 1")
+	resume := pauseRanges(t, subscriber, "NEW.first_block > 0")
+	topology.RequireNoError(t, errors.Join(top.Relays[0].Start(), subscriber.Applier.Start()))
+	waitForPause(t, subscriber)
+	subscriber.Applier.Kill()
+	top.Relays[0].Kill()
+	resume()
+	topology.RequireNoError(t, errors.Join(top.Publisher.Server.Restore(t.Context(), backup), os.RemoveAll(top.Relays[0].DataDirectory), top.Relays[0].Start()))
+	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
+	top.Publisher.MustExec(t, "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 50000000))")
+	startAndConverge(t, top)
+	requireRestarts(t, subscriber, "item")
 }
 
 // The role's limit leaves about 12 spare connections, of which the four copies would otherwise take all.

@@ -1,0 +1,80 @@
+# What a copy may keep, and when it restarts
+
+## Problem
+
+[Staged copies](staged-copies.md) assumed more than they checked. At 59b1c9e:
+
+- A resumed copy kept ranges that it had read under other publications, or from a history that a restore had erased.
+- A merge kept one arbitrary row for each duplicate of the subscriber's key, missed a row that a local transaction updated
+  meanwhile, and reset the subscriber-only columns of rows that the stream had inserted since the snapshot.
+- DDL on any table discarded the work on others, so a copy need not end, and the status gave no cause.
+- Each of 14 copies took a quarter of the same free connections.
+
+All times below are from a shared machine with a load average of 60 to 90, and show only large differences.
+
+## Proving that staged rows are from this history
+
+| Evidence | Result |
+|---|---|
+| The anchor at the snapshot's end, disregarded below its oldest active LSN | The earlier rule. The exception existed because the floor of the log moves. |
+| Equal anchors, or the same start time of the server | Built first, and **wrong**. The guess was that two logs never have the same floor. A log starts at a checkpoint, which a backup shares with its original, and omits the commits before its bootstrap. Both logs had the same floor and no commit. |
+| A known anchor, or the same start time | Correct, but a restart of an idle publisher would discard everything. Not built. |
+| **The same bootstrap, and equal anchors or the same start time** | Chosen. |
+
+A table records only its oldest snapshot, but can have ranges of any later one. The last snapshot is therefore checked for all tables.
+Snapshots stored by 59b1c9e name no publications, so a copy that is unfinished at the upgrade starts again.
+
+## Merging
+
+**Duplicates.** Comparing row counts afterwards would be free, but fails beside a local `INSERT`. Skipping the check when the
+subscriber's key covers the publisher's misses `citext` and keys that are unique only in a partition. Every merge therefore groups the
+staged rows by the key.
+
+**Concurrent updates.** A table lock would wait for the subscription's own prepared transactions. Locking the differing rows first
+would compare both tables twice. The statement instead counts the rows that it missed, and is undone and repeated under row locks only then.
+A row is updated in place unless a unique or identity column differs, because a waiting local `UPDATE` does not find a reinserted row.
+
+**Order.** Installing the snapshot and then applying later commits takes the table back in time. Those commits now go to the staging
+table first, which needs an index on it. A copy without a position cannot go back, and keeps the earlier order and its speed.
+
+**Changed keys.** While the stream is paused, a copied table receives no changes. The first plan was to stop at any changed key if the
+table has subscriber-only values, but a column such as `received_at` and one moved order would then stop every such copy. The relay
+instead sends the key changes, and the applier repeats them before the merge. A rewritten key column, seen by the new OID of its index,
+still stops the copy. Deletes and truncations are not repeated, so a key that was deleted and inserted again keeps its values.
+
+Pairing by the publisher's whole identity was also a wrong guess: with the identity `(id, region)` and the primary key `(id)`, a row that
+changed its region lost its values. The rest of the identity counts only if no unique index of the publisher implies the subscriber's key.
+`testbed compat --copies` then found that `REPLICA IDENTITY FULL` hid the publisher's primary key from the merge.
+
+`resync --table` of 500,000 rows, 10% of them different, with a subscriber-only column; one run of each, at the same time:
+
+| Subscriber's table | 59b1c9e, s | Now, s |
+|---|---|---|
+| Primary key | 3.3 | 4.2 |
+| Also a unique column | 8.0 | 7.1 |
+| No index | 6.0 | 6.6; 10.6 against 7.0 while keys were compared by SHA-256 |
+
+## Ending under DDL
+
+A table is invalid if DDL falls between its snapshot and the end of its last range. The switch used to check up to the present.
+
+| Option | Result |
+|---|---|
+| Hold locks on the publisher | Delays its DDL, and the writers behind that. |
+| End with a snapshot in which nothing is read | Needs no LSN for each table, but moves the Copy entry to the present: one connection would apply all changes of the whole copy. Not built. |
+| **Each range returns the insert position, and a round works only on unfinished tables** | Chosen. With 300 tables and DDL on another every 0.3 s, the copy ended after two or three rounds. Before, it never did. |
+
+A dropped or detached partition is deleted from the staging table by the bound that it had **in the snapshot**. The bound at the time of the
+drop is narrower for a default partition. Other DDL that recurs faster than its own table can be read still prevents the end, which the status reports.
+
+## Connections
+
+A semaphore in each relay cannot see the other relay, or an application that opens connections later. Each new connection instead counts
+those of all copies on the publisher, and closes if they exceed their share. A copy starts with two, so none waits for another while it
+has a snapshot. Fourteen copies beside 50 of 100 connections used at most 25, including the relay's own.
+
+## Many changed keys
+
+A refresh read the change log once for each 16 MiB of keys. They now spill as sorted runs. Beyond the first run, a refresh of more than a
+quarter of the rows is abandoned for a new read of the table. After 1.5 million inserts, the resumed copy cost the relay 1.85 s of CPU and a new one 0.57 s.
+The spill was not timed by itself.
