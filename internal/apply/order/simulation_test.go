@@ -74,6 +74,7 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 		"a batch awaits the wrong batch":    {changeSteps(false, awaitEarlierBatch), "P2"},
 		"a batch awaits no PREPARE":         {changeSteps(false, omitSteps(schedule.AwaitPrepare)), "P3"},
 		"a batch trusts the previous run":   {trustPreviousRun(), "P2"},
+		"a group is never unlocked":         {changeSteps(true, omitSteps(schedule.UnlockGroup)), "deadlock"},
 		"a batch omits its rows":            {changeSteps(false, omitSteps(schedule.Write)), "P1"},
 		"a batch omits its verdict":         {changeSteps(false, omitSteps(schedule.EndPrepared)), "deadlock"},
 		"a PREPARE awaits no commit":        {changeSteps(true, omitSteps(schedule.AwaitCommit)), "row order"},

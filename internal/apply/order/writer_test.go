@@ -92,7 +92,7 @@ func describeChanges(t *modelTransaction) schedule.Changes {
 		counts[0] = 0
 	}
 	for _, write := range t.writes {
-		counts[write.dependency]++
+		counts[write.dependency] += 1 + write.row%3*15 // so that the scheduler sees large transactions too
 	}
 	changes := schedule.Changes{Payload: t}
 	for _, index := range slices.Sorted(maps.Keys(counts)) {
