@@ -8,7 +8,7 @@ const (
 	// maxSubmitInterval bounds the time between a batch and a next one that is not full.
 	maxSubmitInterval = 20 * millisecond
 	// minDelayedDuration is the duration of a batch below which the next one is not delayed.
-	minDelayedDuration = millisecond
+	minDelayedDuration = 4 * millisecond
 	// maxPartialBatchCount is the number of incomplete batches at which a batch that is not full waits.
 	maxPartialBatchCount = 3
 )
