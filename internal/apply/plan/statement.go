@@ -105,6 +105,9 @@ func (b *Batch) GetStatements(boundaries []schedule.CommitIndex) []Statement {
 			After: g.after, Table: g.table, Operations: operations[g.offset-g.count : g.offset],
 			IsRowByRow: g.isRowByRow, truncation: b.truncations[g.round],
 		}
+		if g.count >= minSortedCount && g.table.CanReorderRows(g.kind) {
+			sortByKey(g.table, statements[index].Operations)
+		}
 	}
 	return statements
 }
