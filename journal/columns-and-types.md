@@ -37,7 +37,7 @@ permutation of keys together with a conversion of every column that tells the ro
 
 ## Which types are owned
 
-A type is bound to the publisher's OID in `owned_objects`. It is owned if the applier created it, if no column uses it, or if a column
+A type is bound to the publisher's OID in `owned_objects`. It is owned if the applier created it, if no column of the subscriber's own uses it, or if a column
 that an operator provided stores that very type of the publisher in it. A first version accepted any replicated column; a subscriber's enum
 below a publisher's `text` column could then still be relabeled.
 

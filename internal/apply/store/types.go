@@ -13,7 +13,8 @@ import (
 type TypeRecord struct {
 	Ownership
 	Sequence int64 // larger for a later record; 0 without one
-	// IsUnused reports that the type has no record, and that no column contains it.
+	// IsUnused reports that the type has no record, and that no column contains it, apart from
+	// those that an applier has created and those of retired tables.
 	IsUnused bool
 }
 
@@ -24,7 +25,9 @@ SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typnam
 				SELECT CASE classid WHEN 'pg_type'::regclass THEN objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = objid AND relkind = 'c') END
 				FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = container)) FROM containers)
 		SELECT NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers))
-			AND classid = 'pg_class'::regclass AND (SELECT relkind <> 'c' FROM pg_class WHERE oid = objid))) ELSE false END
+			AND classid = 'pg_class'::regclass AND (SELECT relkind <> 'c' FROM pg_class WHERE oid = objid)
+			AND (SELECT count(*) = 0 FROM pgfanout.owned_objects WHERE subscription_id = $1 AND table_oid = objid AND state IN ('created', 'retired'))
+			AND (SELECT count(*) = 0 FROM pgfanout.created_columns WHERE table_oid = objid AND attnum = objsubid))) ELSE false END
 FROM pg_type t LEFT JOIN LATERAL (SELECT * FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid = t.oid ORDER BY id + 0 DESC LIMIT 1) latest ON true
 WHERE t.oid = ANY ($2::oid[] || ARRAY(SELECT type_oid::oid FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid IS NOT NULL AND publisher_oid = ANY ($3)))`
 
