@@ -158,6 +158,8 @@ func TestHeldCopyReplacesDeletedPrepareEntry(t *testing.T) {
 	prepareLSN := markPosition(t, top)
 	insertItems(t, top.Publisher, 10)
 	stopApplier(t, top, subscriber)
+	// Only the appliers of earlier releases let restart_lsn pass a pending PREPARE.
+	top.Publisher.MustExec(t, "UPDATE pgfanout.slots SET restart_lsn = confirmed_lsn")
 	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item, extra WHERE (id < 100)")
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'early'")
 	top.Publisher.MustExec(t, "ALTER TABLE extra ADD added int; INSERT INTO extra VALUES (1, 'x', 2)")
