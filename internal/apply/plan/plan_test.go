@@ -351,7 +351,7 @@ func TestPlanEqualsSerialExecution(t *testing.T) {
 		})
 	}
 	t.Run("tracker generations", func(t *testing.T) {
-		newSimulation(t, variants[0], 0, 2*minGenerationSize).runJobs(40, minGenerationSize)
+		newSimulation(t, variants[0], 0, 2*minForgottenCount).runJobs(40, minForgottenCount/2)
 	})
 }
 

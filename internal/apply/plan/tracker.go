@@ -1,6 +1,10 @@
 package plan
 
-import "pgfanout/internal/apply/schedule"
+import (
+	"math/bits"
+
+	"pgfanout/internal/apply/schedule"
+)
 
 // write is the latest change of a key.
 type write struct {
@@ -9,50 +13,93 @@ type write struct {
 	uniqueHash  uint64 // of the row's other unique values, or 0 if unknown
 }
 
-// minGenerationSize is the number of keys below which a generation is not replaced.
-const minGenerationSize = 4096
+const (
+	minSlotCount = 16
+	// minForgottenCount is the number of keys below which a tracker forgets none.
+	minForgottenCount = 8192
+)
 
-// tracker maps keys to their latest writes. It has two generations, and discards the older one
-// whole once all its commit indexes are complete.
+// slot is free if its commitIndex is 0.
+type slot struct {
+	key Key
+	write
+}
+
+// tracker maps keys to their latest writes. It is a hash table with linear probing, so a key costs one cache miss;
+// built-in maps took 45% of the planning goroutine. It drops the complete writes when it is rebuilt.
 type tracker struct {
-	current, previous           map[Key]write
-	currentIndex, previousIndex schedule.CommitIndex // the latest commit index in each
+	slots                       []slot
+	keyCount                    int
+	latestIndex, completedIndex schedule.CommitIndex
 	barrier                     schedule.CommitIndex // every key counts as written at this commit index
 }
 
-func (t *tracker) get(key Key) (write, bool) {
-	last, isTracked := t.current[key]
-	if !isTracked {
-		last, isTracked = t.previous[key]
+// findSlot returns the slot of key, or the free one that it would get.
+func (t *tracker) findSlot(key Key) *slot {
+	for index, _ := bits.Mul64(uint64(key), uint64(len(t.slots))); ; index++ {
+		if index == uint64(len(t.slots)) {
+			index = 0
+		}
+		if found := &t.slots[index]; found.key == key || found.commitIndex == 0 {
+			return found
+		}
 	}
-	return last, isTracked
+}
+
+func (t *tracker) get(key Key) (write, bool) {
+	if t.keyCount == 0 {
+		return write{}, false
+	}
+	last := t.findSlot(key).write
+	return last, last.commitIndex != 0
 }
 
 func (t *tracker) set(key Key, last write) {
-	if t.current == nil {
-		t.current = map[Key]write{}
+	if 3*t.keyCount >= 2*len(t.slots) {
+		t.rebuildSlots()
 	}
-	t.current[key] = last
-	t.currentIndex = last.commitIndex
+	found := t.findSlot(key)
+	if found.commitIndex == 0 {
+		t.keyCount++
+	}
+	*found = slot{key: key, write: last}
+	t.latestIndex = last.commitIndex
 }
 
-func (t *tracker) forget(completedIndex schedule.CommitIndex) {
-	if t.previousIndex <= completedIndex && len(t.current) >= minGenerationSize {
-		discarded := t.previous
-		clear(discarded)
-		t.previous = t.current
-		t.previousIndex = t.currentIndex
-		t.current = discarded
+// rebuildSlots leaves a third of the slots in use.
+func (t *tracker) rebuildSlots() {
+	var droppedIndex schedule.CommitIndex
+	if t.keyCount >= minForgottenCount {
+		droppedIndex = t.completedIndex
 	}
+	kept := t.slots[:0]
+	for _, old := range t.slots {
+		if old.commitIndex > droppedIndex {
+			kept = append(kept, old)
+		}
+	}
+	t.slots = make([]slot, max(minSlotCount, 3*len(kept)))
+	t.keyCount = len(kept)
+	for _, old := range kept {
+		*t.findSlot(old.key) = old
+	}
+}
+
+// forget does not affect the writes after the call.
+func (t *tracker) forget(completedIndex schedule.CommitIndex) {
+	t.completedIndex = min(completedIndex, t.latestIndex)
 }
 
 func (t *tracker) takeKeys(dst []Key) []Key {
-	for key := range t.current {
-		dst = append(dst, key)
+	for index := range t.slots {
+		if t.slots[index].commitIndex != 0 {
+			dst = append(dst, t.slots[index].key)
+		}
 	}
-	clear(t.current)
-	if len(dst) > minGenerationSize {
-		t.current = nil
+	if len(t.slots) > minSlotCount {
+		t.slots = nil
 	}
+	clear(t.slots)
+	t.keyCount = 0
 	return dst
 }
