@@ -75,6 +75,10 @@ has a snapshot. Fourteen copies beside 50 of 100 connections used at most 25, in
 
 ## Many changed keys
 
-A refresh read the change log once for each 16 MiB of keys. They now spill as sorted runs. Beyond the first run, a refresh of more than a
-quarter of the rows is abandoned for a new read of the table. After 1.5 million inserts, the resumed copy cost the relay 1.85 s of CPU and a new one 0.57 s.
-The spill was not timed by itself.
+A refresh read the change log once for each 16 MiB of keys. They now spill as sorted runs, which was not timed by itself. A refresh of more than
+100,000 keys and a quarter of the rows is abandoned for a new read of the table. The relay's CPU time after 1.5 million inserts:
+
+| Decision | Resumed copy, s | New copy, s |
+|---|---|---|
+| While the keys are collected | 1.85, 1.30 | 0.57, 0.33 |
+| **Also in the plan, by the number of inserts** | 0.48, 0.45, 0.57 | 0.36, 0.40, 0.40 |

@@ -19,7 +19,14 @@ const (
 	maxLookupKeyCount = 5000
 	// refreshCostFactor is the number of rows of a range that cost as much as the refresh of one key.
 	refreshCostFactor = 4
+	// minReloadKeyCount is the number of keys below which a refresh is always fast enough.
+	minReloadKeyCount = 100_000
 )
+
+// isReloadCheaper reports whether reading all rows costs less than the refresh of keyCount keys.
+func (t *copiedTable) isReloadCheaper(keyCount int64) bool {
+	return keyCount >= minReloadKeyCount && keyCount*refreshCostFactor > t.estimatedRowCount
+}
 
 // keyExtractor selects the key columns of a table's tuples.
 type keyExtractor struct {
@@ -90,7 +97,7 @@ func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int) err
 	changed := newKeySet(r.snapshot.connections.resources.temporaryDirectory, maxKeySetSize)
 	defer changed.close()
 	err := r.readChangedKeys(ctx, extractor, func(key entry.Tuple) error {
-		if changed.spilledCount*refreshCostFactor > r.table.estimatedRowCount {
+		if r.table.isReloadCheaper(changed.spilledCount + int64(len(changed.keys))) {
 			return errTooManyChanges
 		}
 		return changed.addKey(key)

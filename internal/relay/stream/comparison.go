@@ -20,10 +20,12 @@ type snapshotComparison struct {
 	snapshot *protocol.CopySnapshot
 	targets  map[schema.TableName]targetHistory
 	// written has the tables that a commit which the snapshot lacks, or any prepared transaction, changes.
-	written map[pg.OID]bool
+	written map[pg.OID]*tableWrites
 	// incomplete has the tables of which neither the snapshot nor the log has all commits.
 	incomplete map[pg.OID]bool
 }
+
+type tableWrites struct{ insertCount int64 }
 
 // targetHistory is the DDL on a target in or after the first commit that a snapshot lacks.
 type targetHistory struct {
@@ -43,10 +45,12 @@ func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySn
 	}
 	defer source.close()
 	filter := publication.NewFilter(o.Publications, source.reader.GetState(), nil)
-	comparison := &snapshotComparison{snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]bool{}, incomplete: map[pg.OID]bool{}}
+	comparison := &snapshotComparison{snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]*tableWrites{}, incomplete: map[pg.OID]bool{}}
 	oids := map[schema.TableID]pg.OID{}
 	var header entry.Header
 	var isMissing, lacksCommit bool
+	var lastID schema.TableID
+	var lastWrites *tableWrites
 	observeMessage := func(message entry.Message) error {
 		switch message.GetKind() {
 		case entry.MessageBegin:
@@ -74,17 +78,30 @@ func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySn
 			return err
 		case entry.MessageFailure:
 			failed, err := entry.ParseFailure(message)
-			comparison.written[failed.Table] = true
+			comparison.markWritten(failed.Table)
 			return err
 		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 			if body := message.GetBody(); isMissing && len(body) >= entry.TableIDSize {
-				comparison.written[oids[schema.TableID(binary.LittleEndian.Uint64(body))]] = true
+				if id := schema.TableID(binary.LittleEndian.Uint64(body)); lastWrites == nil || id != lastID {
+					lastID = id
+					lastWrites = comparison.markWritten(oids[id])
+				}
+				if message.GetKind() == entry.MessageInsert {
+					lastWrites.insertCount++
+				}
 			}
 		default:
 		}
 		return nil
 	}
 	return comparison, source.readUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) })
+}
+
+func (c *snapshotComparison) markWritten(table pg.OID) *tableWrites {
+	if c.written[table] == nil {
+		c.written[table] = &tableWrites{}
+	}
+	return c.written[table]
 }
 
 // addChange records the DDL of the entry at lsn. isMissing reports that the snapshot lacks that entry itself.
@@ -117,7 +134,17 @@ func (c *snapshotComparison) isUnchanged(target *publication.Table, startLSN, en
 // hasChanges reports whether a transaction may have changed the target's rows. OID 0 is that of a
 // failure of all tables.
 func (c *snapshotComparison) hasChanges(target *publication.Table) bool {
-	return c.written[0] || slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.written[source.Table.OID] })
+	return c.written[0] != nil || slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.written[source.Table.OID] != nil })
+}
+
+// countInserts includes the rows that the target's filters reject.
+func (c *snapshotComparison) countInserts(target *publication.Table) (count int64) {
+	for _, source := range target.Sources {
+		if writes := c.written[source.Table.OID]; writes != nil {
+			count += writes.insertCount
+		}
+	}
+	return count
 }
 
 // stagedRows is what the subscriber has staged of one target.

@@ -222,5 +222,9 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 		plan.OutdatedReason = err.Error()
 		return plan, nil
 	}
+	// A table without a key is not refreshed, and keeps its snapshot.
+	if table.staged != nil && target.Table.Identity == schema.IdentityKey && target.CopyFilters == nil && table.isReloadCheaper(table.staged.countInserts(target)) {
+		plan.DiscardReason = errTooManyChanges.Error()
+	}
 	return plan, err
 }
