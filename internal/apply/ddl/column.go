@@ -85,6 +85,7 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 		return
 	}
 	if value != nil && isNotNull(change.After, column.Number) && !table.IsPartition {
+		statement.ScriptSQL = statement.SQL // earlier rows of the transaction lack the column
 		statement.SQL += " NOT NULL"
 	}
 	g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP DEFAULT", owner, pg.QuoteIdentifier(column.Name))

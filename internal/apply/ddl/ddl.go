@@ -10,6 +10,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ import (
 // Statement is one SQL command, in the publisher's encoding.
 type Statement struct {
 	SQL string
+	// ScriptSQL, unless empty, replaces SQL in an operator's script, which runs before the whole transaction.
+	ScriptSQL string
 	// IgnoredStates lists the SQLSTATEs, or their classes, with which the statement may fail, because
 	// replication does not depend on it.
 	IgnoredStates []string
@@ -99,7 +102,7 @@ func (g *Generator) createNamespace(name string) {
 // FormatScript returns statements as one script for an operator.
 func FormatScript(statements []Statement) string {
 	statements = slices.DeleteFunc(slices.Clone(statements), func(statement Statement) bool { return statement.IsInternal })
-	return joinFormatted(statements, "; ", func(statement Statement) string { return statement.SQL })
+	return joinFormatted(statements, "; ", func(statement Statement) string { return cmp.Or(statement.ScriptSQL, statement.SQL) })
 }
 
 func joinFormatted[T any](values []T, separator string, format func(T) string) string {

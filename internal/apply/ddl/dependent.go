@@ -119,10 +119,8 @@ func FormatRebuildScript(dependents []Dependent, statements []Statement) string 
 		steps = append(steps, dependent.DropSQL+";")
 	}
 	steps = append(steps, "BEGIN")
-	for _, statement := range statements {
-		if !statement.IsInternal {
-			steps = append(steps, statement.SQL+";")
-		}
+	if script := FormatScript(statements); script != "" {
+		steps = append(steps, script+";")
 	}
 	for _, dependent := range dependents {
 		creation := pg.QuoteLiteral(dependent.CreateSQL)
