@@ -175,8 +175,12 @@ func (s *subscriberChecker) checkStop(stop Stop) {
 		s.reportf(KindInexactStop, "the conflict of %s was reported at %s", s.describe(stop.TransactionID), stop.ReportedLSN)
 	}
 	visible := &visibleSet{masks: make([]uint8, len(s.fates))}
+	lastRank := s.addReceipts(visible, stop.Sample)
+	if lastRank >= s.countCommitsBefore(lsn) && f.wasResolvedAt(stop.Time) {
+		lsn = f.endLSN // the PREPARE was deferred
+	}
 	expectedLength := s.countCommitsBefore(lsn)
-	if lastRank := s.addReceipts(visible, stop.Sample); lastRank >= expectedLength {
+	if lastRank >= expectedLength {
 		s.reportf(KindInexactStop, "the stop before %s includes %s", s.describe(stop.TransactionID), s.describe(s.order[lastRank]))
 	}
 	for visible.prefixLength < expectedLength {
@@ -189,12 +193,10 @@ func (s *subscriberChecker) checkStop(stop Stop) {
 	}
 	var expectedGIDs []string
 	for id, other := range s.fates {
-		if s.mustArrivePrepared(id) && other.prepareLSN < lsn && lsn < other.endLSN {
+		if s.mustArrivePrepared(id) && other.prepareLSN < lsn && lsn < other.endLSN &&
+			(!other.wasResolvedAt(stop.Time) || slices.Contains(stop.PreparedGIDs, other.gid)) {
 			expectedGIDs = append(expectedGIDs, other.gid)
 		}
-	}
-	if s.subscriber.IsCoalescing {
-		expectedGIDs = slices.DeleteFunc(expectedGIDs, func(gid string) bool { return !slices.Contains(stop.PreparedGIDs, gid) })
 	}
 	if slices.Sort(expectedGIDs); !slices.Equal(expectedGIDs, stop.PreparedGIDs) {
 		s.reportf(KindInexactStop, "prepared transactions at the stop before %s: expected %q, actual %q",

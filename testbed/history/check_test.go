@@ -94,6 +94,12 @@ func (p planter) findLocalRecord(kind WALKind) *WALRecord {
 	return &records[slices.IndexFunc(records, func(record WALRecord) bool { return record.Kind == kind })]
 }
 
+func (p planter) shiftLocalTimes(delay time.Duration) {
+	for index := range p.subscriber.WAL {
+		p.subscriber.WAL[index].Time += UnixMicroseconds(delay.Microseconds())
+	}
+}
+
 func (p planter) requireNoViolation() {
 	if result := Check(p.record); result.GetError() != nil {
 		p.t.Fatalf("expected no violation yet, actual:\n%s", result)
@@ -150,6 +156,10 @@ var plantedViolations = []struct {
 				p.subscriber.WAL[index].LSN = fates[record.XID].endLSN - 1
 			}
 		}
+		// That is correct only for a subscriber that applies everything after the last verdict.
+		p.shiftLocalTimes(time.Hour)
+		p.requireNoViolation()
+		p.shiftLocalTimes(-time.Hour)
 	}},
 	{"stop after the conflict", KindInexactStop, func(p planter) {
 		id := p.findTransaction(false, true)

@@ -38,9 +38,6 @@ func (s *subscriberChecker) checkWAL() {
 	}
 	for _, streamed := range s.listArrivals() {
 		w.checkCommits(streamed)
-		if s.subscriber.IsCoalescing {
-			continue // a PREPARE may be late or absent
-		}
 		for id, f := range s.fates {
 			if s.mustArrivePrepared(id) {
 				w.checkPrepared(streamed, f)
@@ -135,19 +132,22 @@ func (w *walChecker) checkCommits(streamed arrivals) {
 }
 
 // checkPrepared checks that the subscriber has the GID prepared whenever it commits a transaction
-// that lies between the PREPARE and the verdict, and that the verdict lies between its neighbors.
+// that follows the PREPARE while that is in doubt, and that the verdict lies between its neighbors.
 func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 	if f.endLSN == 0 {
 		return
 	}
 	verdictRank := w.countCommitsBefore(f.endLSN)
 	for rank := w.countCommitsBefore(f.prepareLSN); rank < verdictRank; rank++ {
-		if lsn := w.getCommitLSN(streamed, rank); lsn != 0 {
+		if lsn := w.getCommitLSN(streamed, rank); lsn != 0 && !f.wasResolvedAt(w.localFates[streamed[rank]].endTime) {
 			if later := w.listEndingAfter(f.gid, lsn); len(later) == 0 || later[0].prepareLSN > lsn {
-				w.reportf(KindNotPrepared, "the transaction %s was not prepared at the commit of %s", f, w.describe(w.order[rank]))
+				w.reportf(KindNotPrepared, "the transaction %s was in doubt, but not prepared, at the commit of %s", f, w.describe(w.order[rank]))
 				break
 			}
 		}
+	}
+	if w.subscriber.IsCoalescing {
+		return // the verdict may be an ordinary commit, or absent
 	}
 	nextRank := w.countCommitsBefore(f.endLSN + 1)
 	previousLSN := w.getCommitLSN(streamed, verdictRank-1)

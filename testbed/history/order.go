@@ -14,8 +14,12 @@ type fate struct {
 	gid         string
 	prepareLSN  pg.LSN // 0 if it was not prepared
 	endLSN      pg.LSN // of the commit or verdict; 0 if there is none
+	endTime     UnixMicroseconds
 	isCommitted bool
 }
+
+// wasResolvedAt reports whether the verdict can have been in a change log at the given time.
+func (f fate) wasResolvedAt(time UnixMicroseconds) bool { return f.endLSN != 0 && f.endTime < time }
 
 // indexWAL returns the fates of the transactions that were prepared or committed.
 func indexWAL(records []WALRecord) map[pg.XID]fate {
@@ -27,6 +31,7 @@ func indexWAL(records []WALRecord) map[pg.XID]fate {
 			f.prepareLSN = record.LSN
 		} else {
 			f.endLSN = record.LSN
+			f.endTime = record.Time
 			f.isCommitted = record.Kind != WALAbortPrepared
 		}
 		fates[record.XID] = f

@@ -107,7 +107,11 @@ type WALRecord struct {
 	GID  string // of WALPrepare only
 	// DescriptionHash covers the record's timestamp, and so identifies it across WAL histories.
 	DescriptionHash int32
+	Time            UnixMicroseconds
 }
+
+// UnixMicroseconds is a reading of a machine's clock. Those of different machines are compared, so they must be synchronized.
+type UnixMicroseconds int64
 
 // Subscriber describes a subscriber.
 type Subscriber struct {
@@ -146,6 +150,7 @@ type Stop struct {
 	Sample        Sample
 	PreparedGIDs  []string // of the clients' transactions
 	IsSkipped     bool
+	Time          UnixMicroseconds // when the stop was observed
 }
 
 // Save writes the record into a directory.

@@ -305,7 +305,8 @@ func (r *Recorder) RecordStop(ctx context.Context, subscriberIndex, id int, repo
 	s := r.subscribers[subscriberIndex]
 	sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Subscriber)
 	if err == nil {
-		stop := Stop{TransactionID: id, ReportedLSN: reportedLSN, Sample: sample, PreparedGIDs: gids, IsSkipped: isSkipped}
+		stop := Stop{TransactionID: id, ReportedLSN: reportedLSN, Sample: sample, PreparedGIDs: gids, IsSkipped: isSkipped,
+			Time: UnixMicroseconds(time.Now().UnixMicro())}
 		s.update(func(record *SubscriberRecord) { record.Stops = append(record.Stops, stop) })
 	}
 	return err

@@ -33,7 +33,8 @@ SELECT (start_lsn - '0/0')::bigint,
        CASE WHEN record_type LIKE '%PREPARED' THEN split_part(description, ':', 1)::xid ELSE xid END,
        array_position($3::text[], record_type) - 1,
        CASE WHEN record_type = 'PREPARE' THEN substring(description FROM '^gid (.*?): ') ELSE '' END,
-       hashtext(description)
+       hashtext(description),
+       (extract(epoch FROM substring(description FROM '\d{4}-\d\d-\d\d [\d:.]+[+-][\d:]+')::timestamptz) * 1000000)::bigint
 FROM pg_get_wal_records_info('0/0'::pg_lsn + $1::bigint, '0/0'::pg_lsn + $2::bigint)
 WHERE resource_manager = 'Transaction' AND record_type = ANY ($3)`
 
@@ -144,7 +145,7 @@ func (f *walFollower) poll(ctx context.Context, conn *pgx.Conn) error {
 func readWALRecords(ctx context.Context, conn *pgx.Conn, start, end pg.LSN) ([]WALRecord, error) {
 	rows, _ := conn.Query(ctx, walRecordsSQL, uint64(start), uint64(end), walRecordTypes) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (record WALRecord, err error) {
-		err = row.Scan((*uint64)(&record.LSN), (*uint32)(&record.XID), (*uint8)(&record.Kind), &record.GID, &record.DescriptionHash)
+		err = row.Scan((*uint64)(&record.LSN), (*uint32)(&record.XID), (*uint8)(&record.Kind), &record.GID, &record.DescriptionHash, &record.Time)
 		return record, err
 	})
 }
