@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/adopt"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
@@ -26,7 +27,7 @@ the subscriber has exactly the commits up to that LSN, as a promoted base backup
 If the command refuses, the built-in subscription keeps running. After an interruption, run it again.`,
 		Example: "  pgfanout adopt warehouse_1 --from-subscription orders && pgfanout apply warehouse_1\n  pgfanout adopt analytics --lsn 16/B374D848",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
-		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
 			options.Config = cfg
 			options.Subscription = subscription
 			if position.lsn != nil {
@@ -57,6 +58,10 @@ func (a *application) adoptSubscriber(ctx context.Context, options adopt.Options
 	}
 	for _, gid := range result.PendingGIDs {
 		a.printf("prepared transaction %q awaits its verdict\n", gid)
+	}
+	if result.KeptSlotName != "" {
+		a.printf("warning: slot %q remains and retains WAL, because this subscriber may be a restored backup of one that is down; "+
+			"if no other subscriber uses it, run on the publisher: SELECT pg_drop_replication_slot(%s);\n", result.KeptSlotName, pg.QuoteLiteral(result.KeptSlotName))
 	}
 	a.printf("adopted %s at %s; now start its applier\n", name, result.LSN)
 	return nil

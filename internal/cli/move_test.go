@@ -456,3 +456,38 @@ func TestAdoptLeavesTheSlotOfTheSubscriberThatWasCloned(t *testing.T) {
 	top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
 	waitForValue(t, original, "SELECT count(*) FROM item", "1")
 }
+
+func TestAdoptKeepsTheSlotOfAnOriginalThatIsDown(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			t.Parallel()
+			top := topology.CreateForTest(t, newOptions(moveSchema))
+			createBuiltInSubscription(t, top, false)
+			startRelay(t, top)
+			subscriber := top.Subscribers[0]
+			original := subscriber.Database
+			top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+			waitForValue(t, original, "SELECT count(*) FROM item", "1")
+			original.MustExec(t, "ALTER SUBSCRIPTION builtin DISABLE")
+			waitForValue(t, original, "SELECT count(pid) FROM pg_stat_subscription", "0")
+			clone, err := original.Server.Clone(t.Context(), pgserver.Options{})
+			topology.RequireNoError(t, err)
+			clone.CloseAfterTest(t)
+			if isRestarted {
+				topology.RequireNoError(t, clone.Restart(t.Context()))
+			}
+			topology.RequireNoError(t, original.Server.Stop(t.Context()))
+			subscriber.Server = clone
+			topology.RequireNoError(t, top.WriteConfig())
+
+			requireCommand(t, top, "adopt replica --from-subscription builtin", 0, "SELECT pg_drop_replication_slot(E'builtin');")
+			topology.RequireNoError(t, subscriber.Applier.Start())
+			topology.RequireNoError(t, original.Server.Start(t.Context()))
+			original.MustExec(t, "ALTER SUBSCRIPTION builtin ENABLE")
+			top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+			waitForValue(t, original, "SELECT count(*) FROM item", "2")
+			top.RequireConverged(t)
+		})
+	}
+}

@@ -7,7 +7,7 @@
 //  3. Disable it, wait for its workers to exit, read its final position, and prove that the subscriber has
 //     the transactions up to there (ownership.go).
 //  4. Store that position and the pending prepared transactions, in one transaction.
-//  5. Drop the subscription.
+//  5. Drop the subscription, and its slot if this server is known to be its consumer.
 //
 // The applier is fenced throughout, so the two never write at the same time.
 package adopt
@@ -54,6 +54,8 @@ type Options struct {
 type Result struct {
 	LSN         pg.LSN
 	PendingGIDs []string
+	// KeptSlotName names the built-in subscription's inactive slot if that remains, because it may be another subscriber's.
+	KeptSlotName string
 }
 
 type adopter struct {
@@ -64,6 +66,7 @@ type adopter struct {
 	hasSlot      bool
 	logStartLSN  pg.LSN
 	wasStreaming bool // the built-in subscription was using its slot when the command began
+	keptSlotName string
 }
 
 // Run adopts a subscriber.
@@ -83,7 +86,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, errors.New(publisher.DecodeText(failure.DescribeError(err, options.Subscription.Name)))
 	}
 	pending, err := a.ListPending(ctx)
-	result := &Result{LSN: a.State.Position.LSN}
+	result := &Result{LSN: a.State.Position.LSN, KeptSlotName: a.keptSlotName}
 	for _, transaction := range pending {
 		result.PendingGIDs = append(result.PendingGIDs, transaction.GID)
 	}

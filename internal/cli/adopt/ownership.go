@@ -99,13 +99,20 @@ func (a *adopter) requireEqualRows(ctx context.Context, source *builtin.Subscrip
 	return nil
 }
 
-// dropSource drops the subscription, and its slot unless another subscriber has meanwhile connected to that.
+// dropSource drops the subscription. It drops the slot too, unless another subscriber may need that.
 func (a *adopter) dropSource(ctx context.Context, source *builtin.Subscription) error {
-	err := a.stopWorkers(ctx, source)
+	isOwnSlot, err := source.IsSlotConsumer(ctx, a.Store.Conn)
 	if err == nil {
-		_, err = a.waitForOwnSlot(ctx, source)
+		err = a.stopWorkers(ctx, source)
 	}
-	if errors.Is(err, errForeignSlot) || errors.Is(err, builtin.ErrNoSlot) {
+	if err != nil {
+		return err
+	}
+	switch _, err = a.waitForOwnSlot(ctx, source); {
+	case errors.Is(err, errForeignSlot), errors.Is(err, builtin.ErrNoSlot):
+		err = source.DetachSlot(ctx, a.Store.Conn)
+	case err == nil && !isOwnSlot:
+		a.keptSlotName = source.SlotName
 		err = source.DetachSlot(ctx, a.Store.Conn)
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/schema"
 )
@@ -94,6 +95,22 @@ func (s *Subscription) ReadPosition(ctx context.Context, conn, publisherConn *pg
 			EXISTS (SELECT FROM pg_stat_subscription WHERE subid = $1 AND relid IS NULL AND received_lsn IS NOT NULL)
 		FROM pg_subscription_rel WHERE srsubid = $1 AND srsubstate = 'r'`, s.OID).Scan(&position.AppliedLSN, &position.IsStreaming)
 	return position, err
+}
+
+// IsSlotConsumer reports whether this server has shown that it consumes the slot, which a restored backup merely
+// names. It has if it runs the subscription's worker, or has applied a transaction since its start: an origin's
+// local_lsn is 0/0 after a clean start, and no later than the end of recovery after any other.
+func (s *Subscription) IsSlotConsumer(ctx context.Context, conn *pgx.Conn) (isConsumer bool, err error) {
+	err = conn.QueryRow(ctx, "SELECT $1 AND current_setting('max_logical_replication_workers') <> '0'", s.IsEnabled).Scan(&isConsumer)
+	if err != nil || isConsumer {
+		return isConsumer, err
+	}
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_replication_origin_status
+		WHERE external_id = 'pg_' || $1::oid AND local_lsn > coalesce(pg_last_wal_replay_lsn(), '0/0'))`, s.OID).Scan(&isConsumer)
+	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
+		return false, nil
+	}
+	return isConsumer, err
 }
 
 // GetGIDPrefix returns what precedes the publisher's XID in the GIDs that the subscription prepares.
