@@ -136,6 +136,11 @@ func (g *Generator) alterFields(change *schema.TableChange) {
 	})
 }
 
+// CreateColumnTypes creates the missing types of a table's published columns.
+func (g *Generator) CreateColumnTypes(version *schema.SliceTable) {
+	g.createTypes(version, version.Table.Columns...)
+}
+
 // createTypes precedes a statement that creates or converts columns. It follows RenameTypes.
 func (g *Generator) createTypes(version *schema.SliceTable, columns ...schema.Column) {
 	for _, t := range listColumnTypes(columns...) {

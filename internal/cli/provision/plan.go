@@ -20,6 +20,8 @@ import (
 type Plan struct {
 	Tables     []schema.TableName
 	Statements []ddl.Statement
+	// OtherTypes creates the published types that no missing table uses. Execute omits it.
+	OtherTypes []ddl.Statement
 }
 
 // BuildPlan returns the plan for the targets that the subscriber lacks, and for their parents. It changes nothing.
@@ -73,7 +75,13 @@ func BuildPlan(ctx context.Context, publisher *published.Publisher, subscriber *
 		}
 	}
 	p.addInheritance(changes)
-	return &Plan{Tables: p.tables, Statements: p.generator.Statements}, nil
+	plan := &Plan{Tables: p.tables, Statements: p.generator.Statements}
+	p.generator.Statements = nil
+	for _, change := range changes {
+		p.generator.CreateColumnTypes(change.After)
+	}
+	plan.OtherTypes = p.generator.Statements
+	return plan, nil
 }
 
 type planner struct {

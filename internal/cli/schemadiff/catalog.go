@@ -23,8 +23,10 @@ type catalog struct {
 	tables       map[string]*table    // all; only the compared ones have their parts
 	sequences    map[string]*sequence // all
 	domains      map[string]*domain
-	isSuperuser  map[string]bool // has every role
-	takenNames   map[string]bool // of all relations
+	enums        map[string]*enum
+	collations   map[string]*requirement // the nondeterministic ones, by requirement name
+	isSuperuser  map[string]bool         // has every role
+	takenNames   map[string]bool         // of all relations
 	namespaces   map[string]bool
 	requirements map[string]bool // the functions, extensions and collations
 	grants       []grant
@@ -206,7 +208,10 @@ func queryFlags(ctx context.Context, reader *catalogReader, sql string) map[stri
 
 // readCatalog returns a catalog whose tables have no parts.
 func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
-	c := &catalog{tables: map[string]*table{}, sequences: map[string]*sequence{}, domains: map[string]*domain{}}
+	c := &catalog{
+		tables: map[string]*table{}, sequences: map[string]*sequence{}, domains: map[string]*domain{},
+		enums: map[string]*enum{}, collations: map[string]*requirement{},
+	}
 	reader := &catalogReader{conn: conn}
 	reader.err = conn.QueryRow(ctx, "SELECT current_setting('server_version_num')::int / 10000, quote_ident(current_user)").Scan(&c.version, &c.role)
 	for _, found := range queryRows[table](ctx, reader, tablesSQL) {
@@ -217,6 +222,12 @@ func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
 	}
 	for _, found := range queryRows[domain](ctx, reader, domainsSQL) {
 		c.domains[found.Name] = found
+	}
+	for _, found := range queryRows[enum](ctx, reader, enumsSQL) {
+		c.enums[found.Name] = found
+	}
+	for _, found := range queryRows[requirement](ctx, reader, collationsSQL) {
+		c.collations[found.Name] = found
 	}
 	c.isSuperuser = queryFlags(ctx, reader, "SELECT quote_ident(rolname), rolsuper FROM pg_roles UNION SELECT 'PUBLIC', false")
 	c.takenNames = queryFlags(ctx, reader, "SELECT oid::regclass::text, true FROM pg_class WHERE relnamespace"+userNamespaceCondition)

@@ -1,9 +1,6 @@
 package schemadiff
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // domain holds what a domain adds to the defaults and constraints of its columns.
 type domain struct {
@@ -17,9 +14,8 @@ const domainsSQL = `SELECT format_type(oid, NULL), format_type(typbasetype, NULL
 		ARRAY(SELECT regexp_replace(pg_get_constraintdef(oid), ' NOT VALID$', '') FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' ORDER BY conname)
 	FROM pg_type t WHERE typtype = 'd' AND typnamespace` + userNamespaceCondition
 
-// compareDomain compares a column's type and its base types, as far as they are domains on both servers, once.
-func (c *comparison) compareDomain(sqlType string) {
-	name := strings.TrimSuffix(sqlType, "[]")
+// compareDomain compares a domain and its base type, once.
+func (c *comparison) compareDomain(name string) {
 	expected, actual := c.publisher.domains[name], c.subscriber.domains[name]
 	if expected == nil {
 		return
@@ -29,7 +25,7 @@ func (c *comparison) compareDomain(sqlType string) {
 		actual = &domain{BaseType: expected.BaseType}
 	}
 	if actual.BaseType == expected.BaseType {
-		c.compareDomain(expected.BaseType)
+		c.compareTypeDefinition(expected.BaseType)
 	}
 	var statements []string
 	if expected.Default != "" && !isSameExpression(actual.Default, expected.Default) {

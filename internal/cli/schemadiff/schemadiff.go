@@ -49,8 +49,8 @@ func (d *Difference) Format() string {
 // Result is the outcome of Compare.
 type Result struct {
 	Differences []Difference
-	// SequenceValues holds the publisher's last value of each sequence that no column owns and that the subscriber
-	// has under the same name. It is nil if the publisher's role may not read it. Unused sequences are absent.
+	// SequenceValues holds the publisher's last value of each sequence that has the same name on both servers, and on one
+	// of them no owning column. It is nil if the publisher's role may not read it. Unused sequences are absent.
 	SequenceValues map[pg.OID]*int64 // by the subscriber's OID
 }
 
@@ -64,6 +64,8 @@ type comparison struct {
 	sequenceNames map[string]string
 	lastValues    map[string]*int64 // like Result.SequenceValues, by the publisher's name
 	differences   []Difference
+	isAltered     map[string]bool // has the statements that convert columns, which several partitions may need
+	needsTypes    bool            // a statement names a type that the subscriber may lack
 }
 
 // Compare compares a subscriber, whose connection uses the publisher's encoding, with the subscription's slice.
@@ -73,18 +75,18 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 	if err != nil {
 		return nil, err
 	}
-	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}}
+	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}, isAltered: map[string]bool{}}
 	if err := c.readCatalogs(ctx, publisher.Conn, subscriber, targets); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(c.tables, func(expected *table) bool { return c.subscriber.tables[expected.Name] == nil }) {
+	c.compareTables()
+	if c.needsTypes {
 		plan, err := provision.BuildPlan(ctx, publisher, subscriber, subscription.Publications, targets)
 		if err != nil {
 			return nil, err
 		}
 		c.createTypes(plan)
 	}
-	c.compareTables()
 	result := &Result{Differences: c.differences, SequenceValues: map[pg.OID]*int64{}}
 	for position := range result.Differences {
 		difference := &result.Differences[position]
@@ -92,7 +94,7 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 		difference.SQL = publisher.DecodeText(difference.SQL)
 	}
 	for name, value := range c.lastValues {
-		if actual := c.subscriber.sequences[name]; actual != nil && actual.OwnerTableOID == 0 {
+		if actual := c.subscriber.sequences[name]; actual != nil && actual.OID != 0 {
 			result.SequenceValues[actual.OID] = value
 		}
 	}

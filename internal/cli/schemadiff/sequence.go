@@ -24,7 +24,7 @@ func (c *comparison) readLastValues(ctx context.Context, publisher *pgx.Conn) er
 	c.lastValues = map[string]*int64{}
 	var oids []pg.OID
 	for name, expected := range c.publisher.sequences {
-		if actual := c.subscriber.sequences[name]; actual == nil || actual.OwnerTableOID == 0 {
+		if actual := c.subscriber.sequences[name]; actual == nil || actual.OwnerTableOID == 0 || expected.OwnerTableOID == 0 {
 			oids = append(oids, expected.OID)
 		}
 	}
@@ -101,10 +101,16 @@ func (c *comparison) compareDefault(pair columnPair, subject string) {
 func (c *comparison) formatOwnership(pair columnPair) (statements []string) {
 	for _, name := range pair.expected.sequences {
 		source, actual := c.publisher.sequences[name], c.subscriber.sequences[c.sequenceNames[name]]
-		if source.OwnerTableOID == pair.expectedTable.OID && source.OwnerColumn == pair.expected.Number && actual != nil && actual.OID == 0 {
-			statements = append(statements, fmt.Sprintf("ALTER SEQUENCE %s OWNER TO %s", actual.Name, pair.actualTable.Owner),
-				fmt.Sprintf("ALTER SEQUENCE %s OWNED BY %s.%s", actual.Name, pair.actualTable.Name, pair.actual.Name))
+		if source.OwnerTableOID != pair.expectedTable.OID || source.OwnerColumn != pair.expected.Number || actual == nil {
+			continue
 		}
+		if actual.OwnerTableOID != 0 { // as by a retired column, with which it would be dropped
+			statements = append(statements, "ALTER SEQUENCE "+actual.Name+" OWNED BY NONE")
+		} else if actual.OID != 0 {
+			continue
+		}
+		statements = append(statements, fmt.Sprintf("ALTER SEQUENCE %s OWNER TO %s", actual.Name, pair.actualTable.Owner),
+			fmt.Sprintf("ALTER SEQUENCE %s OWNED BY %s.%s", actual.Name, pair.actualTable.Name, pair.actual.Name))
 	}
 	return statements
 }

@@ -12,15 +12,19 @@ import (
 // typeStatementPattern matches the statements of a provision.Plan on which a CREATE TABLE may depend.
 var typeStatementPattern = regexp.MustCompile(`^(CREATE|ALTER) (SCHEMA|EXTENSION|TYPE|DOMAIN) `)
 
+// createTypes inserts its difference before the others.
 func (c *comparison) createTypes(plan *provision.Plan) {
 	var statements []string
-	for _, statement := range plan.Statements {
+	for _, statement := range slices.Concat(plan.Statements, plan.OtherTypes) {
 		if typeStatementPattern.MatchString(statement.SQL) {
 			statements = append(statements, statement.SQL)
 		}
 	}
 	if len(statements) > 0 {
-		c.addDifference(true, "the schemas or types of missing tables are missing", statements...)
+		later := c.differences
+		c.differences = nil
+		c.addDifference(true, "schemas or types are missing", statements...)
+		c.differences = append(c.differences, later...)
 	}
 }
 
@@ -34,11 +38,17 @@ func (c *comparison) requireNamespace(name string) {
 // addRequirements creates the functions and extensions that a part of a table uses.
 func (c *comparison) addRequirements(expected *table, partName string) {
 	for _, required := range expected.requirements {
-		if required.User == partName && !c.subscriber.requirements[required.Name] {
-			c.subscriber.requirements[required.Name] = true
-			c.requireNamespace(required.Namespace)
-			c.addDifference(false, required.Name+" is missing", "SET check_function_bodies = off", required.SQL)
+		if required.User == partName {
+			c.addRequirement(required)
 		}
+	}
+}
+
+func (c *comparison) addRequirement(required *requirement) {
+	if !c.subscriber.requirements[required.Name] {
+		c.subscriber.requirements[required.Name] = true
+		c.requireNamespace(required.Namespace)
+		c.addDifference(false, required.Name+" is missing", "SET check_function_bodies = off", required.SQL)
 	}
 }
 
@@ -74,10 +84,11 @@ func (c *comparison) defineColumn(expected, actual *table, source *column) strin
 	if rowType := strings.TrimSuffix(added.Type, "[]"); c.isCompared(rowType) && c.subscriber.tables[rowType] == nil && len(c.publisher.tables[rowType].partitions) == 0 {
 		c.createTable(c.publisher.tables[rowType])
 	}
-	definition := added.Name + " " + added.Type
-	if c.subscriber.requirements["collation "+added.Collation] {
-		definition += " COLLATE " + added.Collation
+	c.needsTypes = true
+	if collation := c.publisher.collations["collation "+added.Collation]; collation != nil {
+		c.addRequirement(collation)
 	}
+	definition := added.Name + " " + c.formatType(added)
 	if source.Generation == "" {
 		return definition
 	}
@@ -128,11 +139,7 @@ func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *
 	subject := fmt.Sprintf("column %s of table %s", expected.Name, actualTable.Name)
 	alterSQL := "ALTER TABLE " + actualTable.Name
 	if actualTable.findColumn(expected.Name) == nil {
-		// Only the root of a partitioned table can get a column.
-		root := actualTable
-		for root.Bound != "" {
-			root = c.subscriber.tables[root.Parents[0]]
-		}
+		root := c.subscriber.findDefiningTable(actualTable, expected.Name)
 		c.addDifference(true, subject+" is missing", "ALTER TABLE "+root.Name+" ADD IF NOT EXISTS "+c.defineColumn(expectedTable, actualTable, expected))
 	}
 	actual := actualTable.findColumn(expected.Name)
@@ -141,14 +148,13 @@ func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *
 			fmt.Sprintf("%s DROP %s, ADD %s", alterSQL, actual.Name, c.defineColumn(expectedTable, &table{}, expected)))
 		c.differences[len(c.differences)-1].IsAfterPromotion = true
 	}
-	if actual.Type == expected.Type {
-		c.compareDomain(expected.Type)
-	}
+	pair := columnPair{expectedTable, actualTable, expected, actual}
+	c.compareType(pair, subject)
 	if expected.IsNotNull && !actual.IsNotNull {
 		c.addDifference(true, subject+" lacks NOT NULL", alterSQL+" ALTER "+actual.Name+" SET NOT NULL")
 	}
 	if expected.Generation == "" && actual.Generation == "" {
-		c.compareDefault(columnPair{expectedTable, actualTable, expected, actual}, subject)
+		c.compareDefault(pair, subject)
 	}
 }
 
