@@ -26,11 +26,14 @@ const promotionCheckInterval = 3 * time.Second
 // primaryRequestTimeout limits the wait for each relay's record of the subscriber's primary.
 const primaryRequestTimeout = time.Second
 
+var errUnknownPrimary = errors.New("no relay has named the subscriber's primary")
+
 // subscriberTimeline keeps an applier from a former primary of its subscriber. It does nothing if the DSN has
 // one host, which a restore may move to any timeline.
 type subscriberTimeline struct {
 	config       *config.Config
 	subscription *config.Subscription
+	identity     credential.Identity        // zero selects that of the subscription
 	latest       protocol.SubscriberPrimary // the last one that was accepted
 }
 
@@ -53,18 +56,58 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 	return nil
 }
 
+// PinPrimary keeps all later connections of a command from a former primary of the subscriber, and fails if only
+// such a host is reachable. Without an answer from a relay, every host must be reachable.
+func PinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Subscription, identity credential.Identity) error {
+	if err := cfg.RequireSubscriberDSN(subscription); err != nil {
+		return err
+	}
+	hosts, err := listHosts(subscription)
+	if len(hosts) < 2 {
+		return err
+	}
+	conn, err := connectSubscriber(ctx, subscription)
+	if err != nil {
+		return err
+	}
+	defer sqlconn.Close(conn)
+	subscription.MinTimeline = sqlconn.GetTimeline(conn)
+	timeline := subscriberTimeline{config: cfg, subscription: subscription, identity: identity}
+	if err := timeline.checkConnection(ctx, conn); !errors.Is(err, errUnknownPrimary) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, sqlconn.ConnectTimeout)
+	defer cancel()
+	for _, host := range hosts {
+		other, err := pgx.ConnectConfig(ctx, host)
+		if err != nil {
+			return fmt.Errorf("%w, and %s may have been promoted; start a relay or that host, or remove it from dsn: %w", errUnknownPrimary, formatHostAddress(host), err)
+		}
+		sqlconn.Close(other)
+	}
+	return nil
+}
+
+func listHosts(subscription *config.Subscription) ([]*pgx.ConnConfig, error) {
+	connConfig, err := pgx.ParseConfig(subscription.DSN)
+	if err != nil {
+		return nil, config.CheckDSN(subscription.DSN)
+	}
+	return sqlconn.SplitHosts(connConfig), nil
+}
+
 func formatHostAddress(host *pgx.ConnConfig) string {
 	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
 }
 
 // recordPrimary sends primary to all relays, and returns the answer with the highest timeline. One must answer.
 func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary) (protocol.SubscriberPrimary, error) {
-	connConfig, err := pgx.ParseConfig(t.subscription.DSN)
+	hosts, err := listHosts(t.subscription)
 	if err != nil {
-		return primary, config.CheckDSN(t.subscription.DSN)
+		return primary, err
 	}
 	request := protocol.PrimaryRequest{SlotRequest: protocol.SlotRequest{Subscription: t.subscription.Name}, Primary: primary}
-	for _, host := range sqlconn.SplitHosts(connConfig) {
+	for _, host := range hosts {
 		request.Addresses = append(request.Addresses, formatHostAddress(host))
 	}
 	cfg, err := config.Load(t.config.Path) // relays come and go
@@ -73,12 +116,13 @@ func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol
 	}
 	ctx, cancel := context.WithTimeout(ctx, primaryRequestTimeout)
 	defer cancel()
+	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
 	answers := make([]protocol.SubscriberPrimary, len(cfg.Relays))
 	errs := make([]error, len(cfg.Relays))
 	var group sync.WaitGroup
 	for index := range cfg.Relays {
 		group.Go(func() {
-			client, err := protocol.NewClient(cfg, &cfg.Relays[index], credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
+			client, err := protocol.NewClient(cfg, &cfg.Relays[index], identity)
 			if errs[index] = err; err == nil {
 				defer client.Close()
 				answers[index], errs[index] = client.RecordPrimary(ctx, request)
@@ -87,7 +131,7 @@ func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol
 	}
 	group.Wait()
 	if !slices.Contains(errs, nil) {
-		return primary, errors.Join(errs...)
+		return primary, fmt.Errorf("%w: %w", errUnknownPrimary, errors.Join(errs...))
 	}
 	return slices.MaxFunc(answers, func(left, right protocol.SubscriberPrimary) int { return cmp.Compare(left.Timeline, right.Timeline) }), nil
 }

@@ -19,15 +19,16 @@ func (a *application) newDropCommand() *cobra.Command {
 		Long: `Remove a subscription's slot, so that the relays stop retaining the change log for it.
 
 The subscriber keeps its rows, and its position is deleted. Its prepared transactions get the
-publisher's verdicts; if one has none yet, drop refuses. Run drop first and then remove the
-[[subscription]] table, because the table's dsn is needed to reach the subscriber.`,
+publisher's verdicts. drop refuses if one has none yet, or was committed after a transaction that the
+subscriber lacks. Run drop first and then remove the [[subscription]] table, because the table's dsn
+is needed to reach the subscriber.`,
 		Example: "  pgfanout drop warehouse_1",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
 			return a.dropSubscription(ctx, cfg, names[0], isForced)
 		}),
 	}
-	command.Flags().BoolVar(&isForced, "force", false, "roll back the transactions in doubt, and drop the slot of an unreachable subscriber")
+	command.Flags().BoolVar(&isForced, "force", false, "roll back the transactions in doubt, commit the others out of order, and drop the slot of an unreachable subscriber")
 	return command
 }
 
@@ -46,7 +47,10 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 		a.printf(unchangedFormat, cfg.Path+" has no dsn for it")
 		return a.dropSlot(ctx, relays, name)
 	}
-	released, err := startRelease(ctx, relays, subscription)
+	var released *release
+	if err = pinPrimary(ctx, cfg, subscription); err == nil {
+		released, err = startRelease(ctx, relays, subscription)
+	}
 	if err != nil && isForced {
 		a.printf(unchangedFormat, err)
 		return a.dropSlot(ctx, relays, name)
@@ -56,6 +60,9 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	defer released.Close()
 	if err := released.requireVerdicts(); err != nil && !isForced {
 		return err
+	}
+	if err := released.orderCommits(ctx, subscription.Publications); err != nil && !isForced {
+		return fmt.Errorf("subscription %s is unchanged, because %w\nlet its applier catch up, or pass --force to commit out of order", name, err)
 	}
 	return a.endSubscription(ctx, released)
 }

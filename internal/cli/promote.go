@@ -50,7 +50,7 @@ continues, while rows are missing, a prepared transaction is in doubt, or verify
 difference that affects writes.`,
 		Example: "  pgfanout verify analytics --schema\n  pgfanout promote analytics",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
-		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
+		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
 			p.subscription = subscription
 			p.ignoresSchema = p.ignoresSchema || p.isForced
 			p.collector, err = newCollector(cfg, []string{subscription.Name})
@@ -85,6 +85,8 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 			return err
 		}
 	}
+	// Only a forced promotion gets here with a transaction to commit.
+	_ = p.tolerateIf(true, released.orderCommits(ctx, p.subscription.Publications))
 	if err := p.endSubscription(ctx, released); errors.Is(err, errSlotRemains) {
 		p.printf("warning: %v\n", err)
 	} else if err != nil {

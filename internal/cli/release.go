@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 )
 
@@ -66,6 +69,49 @@ func (r *release) requireVerdicts() error {
 	}
 	return errors.New("subscription " + r.name + " is unchanged, because the publisher may commit its prepared transactions:" + text.String() +
 		"\nrepeat the command after their verdicts, end them manually on the subscriber, or pass --force to roll them back")
+}
+
+var errAllOrdered = errors.New("all commits are ordered")
+
+// orderCommits moves the pending transactions that the publisher has committed to the front, in commit order. It fails
+// unless they are the next commits of the slice, since readers would otherwise see a state that the publisher never had.
+func (r *release) orderCommits(ctx context.Context, publications []string) error {
+	unordered := r.pending
+	findCommit := func() int {
+		return slices.IndexFunc(unordered, func(transaction apply.PendingTransaction) bool { return transaction.Verdict == protocol.VerdictCommit })
+	}
+	if findCommit() < 0 {
+		return nil
+	}
+	selected := relayset.LogRange{StartLSN: r.State.Position.LSN}
+	statuses, _ := r.relays.GetStatuses(ctx)
+	for _, current := range statuses {
+		if current != nil {
+			selected.EndLSN = max(selected.EndLSN, current.Relay.EndLSN)
+		}
+	}
+	earlierLSNs := r.State.ListUnprepared()
+	for _, transaction := range r.pending {
+		earlierLSNs = append(earlierLSNs, transaction.LSN)
+	}
+	_, err := r.relays.ReadCommits(ctx, publications, selected, earlierLSNs, func(header *entry.Header) error {
+		index := slices.IndexFunc(unordered, func(transaction apply.PendingTransaction) bool {
+			return header.Kind == entry.CommitPrepared && transaction.LSN == header.PrepareLSN
+		})
+		if index < 0 {
+			return fmt.Errorf("the subscriber lacks the earlier commit at %s", header.LSN)
+		}
+		unordered[0], unordered[index] = unordered[index], unordered[0]
+		if unordered = unordered[1:]; findCommit() < 0 {
+			return errAllOrdered
+		}
+		return nil
+	})
+	if errors.Is(err, errAllOrdered) {
+		return nil
+	}
+	return fmt.Errorf("prepared transaction %q cannot be committed in the publisher's order: %w",
+		unordered[findCommit()].GID, cmp.Or(err, errors.New("the change log lacks its verdict")))
 }
 
 // endPending applies the known verdicts unless a copy is next, and rolls back the other transactions.

@@ -23,7 +23,7 @@ The rows are compared at the subscriber's position. A running applier waits mean
 correct rows cannot be computed, as with a pending schema change, stays unchanged, and the exit code is 1.`,
 		Example: "  pgfanout verify warehouse_1\n  pgfanout repair warehouse_1 --table public.orders",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
-		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
+		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
 			options.Config = cfg
 			options.Subscription = subscription
 			options.Relays, err = relayset.New(cfg, relayset.Operator)

@@ -29,7 +29,7 @@ With --table, only those tables are copied, and the slot is kept. The applier pe
 pgfanout wait awaits it.`,
 		Example: "  pgfanout resync warehouse_1\n  pgfanout resync warehouse_1 --table public.orders",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
-		RunE: a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
 			if len(tables) > 0 {
 				return a.resyncTables(ctx, cfg, subscription, tables)
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/apply"
 	"pgfanout/internal/config"
 )
 
@@ -172,6 +173,20 @@ func (a *application) runWithSubscription(run func(context.Context, *config.Conf
 		}
 		return run(ctx, cfg, subscription)
 	})
+}
+
+// runOnSubscriber is runWithSubscription for a command that must not act on a former primary of the subscriber.
+func (a *application) runOnSubscriber(run func(context.Context, *config.Config, *config.Subscription) error) runFunction {
+	return a.runWithSubscription(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+		if err := pinPrimary(ctx, cfg, subscription); err != nil {
+			return err
+		}
+		return run(ctx, cfg, subscription)
+	})
+}
+
+func pinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
+	return apply.PinPrimary(ctx, cfg, subscription, selectIdentity(cfg, []string{subscription.Name}))
 }
 
 // printf writes to standard output. A write to a closed pipe raises SIGPIPE, which ends the process.

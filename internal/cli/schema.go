@@ -31,7 +31,7 @@ func compareSchema(ctx context.Context, cfg *config.Config, subscription *config
 func (a *application) verifySchemas(ctx context.Context, cfg *config.Config, subscriptions []*config.Subscription, options verifyOptions) error {
 	differenceCount := 0
 	for _, subscription := range subscriptions {
-		if err := cfg.RequireSubscriberDSN(subscription); err != nil {
+		if err := pinPrimary(ctx, cfg, subscription); err != nil {
 			return err
 		}
 		waitForPendingDDL(ctx, cfg, subscription, options)

@@ -20,7 +20,7 @@ LSN must be the error_lsn that status shows. All changes of the transaction are 
 subscriber, so prefer to repair the conflicting row: the applier then resumes by itself.`,
 		Example: "  pgfanout dump --lsn 16/B374D848\n  pgfanout skip warehouse_1 --lsn 16/B374D848",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
-		RunE: a.runWithSubscription(func(ctx context.Context, _ *config.Config, subscription *config.Subscription) error {
+		RunE: a.runOnSubscriber(func(ctx context.Context, _ *config.Config, subscription *config.Subscription) error {
 			if err := apply.Skip(ctx, subscription, *target.lsn); err != nil {
 				return err
 			}

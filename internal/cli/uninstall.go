@@ -77,7 +77,7 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 	defer relays.Close()
 	for index := range cfg.Subscriptions {
 		subscription := &cfg.Subscriptions[index]
-		if err := cfg.RequireSubscriberDSN(subscription); err != nil {
+		if err := pinPrimary(ctx, cfg, subscription); err != nil {
 			return err
 		}
 		if err := u.planSubscriber(ctx, relays, subscription); err != nil {

@@ -33,8 +33,8 @@ The load may continue: a row that is merely in flight is not reported. Both serv
 every row. A stopped subscriber is compared at its own position. The exit code is 7 if a row differs,
 and 1 if one changes too often to compare.
 
-With --schema, print the SQL for the defaults, sequences, constraints, indexes, parents and grants that
-the subscriber lacks. The exit code is 7 if there is any.`,
+With --schema, print the SQL for the types, defaults, sequences, constraints, indexes, parents and grants
+that the subscriber lacks. The exit code is 7 if there is any.`,
 		Example:           "  pgfanout verify\n  pgfanout verify warehouse_1 --table public.orders --limit 100\n  pgfanout verify warehouse_1 --schema",
 		ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
@@ -73,7 +73,7 @@ the subscriber lacks. The exit code is 7 if there is any.`,
 }
 
 func (a *application) verifySubscription(ctx context.Context, options verifyOptions, total *verify.Result) error {
-	if err := options.Config.RequireSubscriberDSN(options.Subscription); err != nil {
+	if err := pinPrimary(ctx, options.Config, options.Subscription); err != nil {
 		return err
 	}
 	collector, err := newCollector(options.Config, []string{options.Subscription.Name})

@@ -5,6 +5,8 @@ package config
 import (
 	"fmt"
 	"strings"
+
+	"pgfanout/internal/base/pg"
 )
 
 // DefaultMaxSlotLag is the value of max_slot_lag if the key is absent.
@@ -72,6 +74,8 @@ type Subscription struct {
 	MaxCopyRate    ByteSize `toml:"max_copy_rate"`
 	Machine        string   `toml:"machine"`
 	MetricsAddress string   `toml:"metrics_address"`
+	// MinTimeline excludes the hosts of DSN with a lower timeline. A command sets it once it has found the primary.
+	MinTimeline pg.TimelineID `toml:"-"`
 }
 
 // IsTwoPhase reports whether prepared transactions are delivered as prepared.

@@ -56,8 +56,17 @@ func TestApplierLeavesFormerPrimaryOfSubscriber(t *testing.T) {
 		})
 	}
 	waitForRefusal()
+	requireRefusal := func(command, expected string) {
+		if result, err := top.RunCommand(t.Context(), strings.Fields(command)...); err != nil || result.ExitCode != 1 || !strings.Contains(result.Stderr, expected) {
+			t.Fatalf("%s: expected exit code 1 and %q, actual %+v, error %v", command, expected, result, err)
+		}
+	}
+	for _, command := range []string{"drop", "resync", "resync --table item", "promote --force", "repair", "verify", "verify --schema", "skip --lsn 0/8", "adopt --lsn 0/8"} {
+		requireRefusal(command+" "+subscriber.Name, "is a former primary")
+	}
 	subscriber.Applier.Kill()
 	top.Relays[0].Kill()
+	requireRefusal("uninstall", "may have been promoted")
 	subscriber.Applier = top.AddCommand("restarted", "apply", subscriber.Name)
 	requireNoError(t, errors.Join(subscriber.Applier.Start(), top.Relays[0].Start()))
 	waitForRefusal()

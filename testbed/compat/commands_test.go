@@ -86,7 +86,7 @@ func (s *scenario) checkExit(ctx context.Context, argument string) error {
 	commandLine, fragment, _ := strings.Cut(argument, " => ")
 	fields := strings.Fields(commandLine)
 	result, err := s.top.RunCommand(ctx, fields[1:]...)
-	if err == nil && (strconv.Itoa(result.ExitCode) != fields[0] || !strings.Contains(result.Stdout+result.Stderr, fragment)) {
+	if err == nil && (strconv.Itoa(result.ExitCode) != fields[0] || !strings.Contains(strings.ReplaceAll(result.Stdout+result.Stderr, "\n", " "), fragment)) {
 		err = fmt.Errorf("actual exit code %d:\n%s%s", result.ExitCode, result.Stdout, result.Stderr)
 	}
 	return err

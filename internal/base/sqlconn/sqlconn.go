@@ -33,7 +33,12 @@ func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, a
 	if connConfig.RuntimeParams["application_name"] == "" {
 		connConfig.RuntimeParams["application_name"] = applicationName
 	}
-	return connectSubscriber(ctx, connConfig)
+	conn, err := connectSubscriber(ctx, connConfig)
+	if err == nil && GetTimeline(conn) < subscription.MinTimeline {
+		Close(conn)
+		return nil, fmt.Errorf("the subscriber's primary on timeline %d has become unreachable", subscription.MinTimeline)
+	}
+	return conn, err
 }
 
 // ConnectSameSubscriber opens another connection to the host of a result of ConnectSubscriber.

@@ -119,27 +119,37 @@ type Activity struct {
 
 // ReadActivity returns the activity of the publications' slice.
 func (s *Set) ReadActivity(ctx context.Context, publications []string, selected LogRange) (Activity, error) {
+	return s.ReadCommits(ctx, publications, selected, nil, func(*entry.Header) error { return nil })
+}
+
+// ReadCommits is ReadActivity that also visits each commit of the slice. prepareLSNs has the slice's transactions that
+// were prepared before the range.
+func (s *Set) ReadCommits(ctx context.Context, publications []string, selected LogRange, prepareLSNs []pg.LSN, visit func(*entry.Header) error) (Activity, error) {
 	activity := Activity{InDoubtGIDs: map[pg.LSN]string{}}
+	for _, lsn := range prepareLSNs {
+		activity.InDoubtGIDs[lsn] = ""
+	}
 	_, err := s.ReadSlice(ctx, publications, selected, func(reader *logreader.Reader, message entry.Message) error {
 		header := &reader.Header
 		if message.GetKind() != entry.MessageBegin || header.EndLSN > selected.EndLSN {
 			return nil
 		}
+		isCommit := header.Kind == entry.Commit
 		switch header.Kind {
-		case entry.Commit:
-			activity.LastCommitLSN = header.EndLSN
 		case entry.Prepare:
 			activity.InDoubtGIDs[header.LSN] = header.GID
-		case entry.CommitPrepared, entry.RollbackPrepared:
-			if _, isInSlice := activity.InDoubtGIDs[header.PrepareLSN]; isInSlice && header.Kind == entry.CommitPrepared {
-				activity.LastCommitLSN = header.EndLSN
-			}
-			if header.Kind == entry.CommitPrepared && header.PrepareLSN < selected.StartLSN {
-				activity.HasUnknownCommit = true
-			}
+		case entry.CommitPrepared:
+			_, isCommit = activity.InDoubtGIDs[header.PrepareLSN]
+			activity.HasUnknownCommit = activity.HasUnknownCommit || header.PrepareLSN < selected.StartLSN
+			fallthrough
+		case entry.RollbackPrepared:
 			delete(activity.InDoubtGIDs, header.PrepareLSN)
 		}
-		return nil
+		if !isCommit {
+			return nil
+		}
+		activity.LastCommitLSN = header.EndLSN
+		return visit(header)
 	})
 	return activity, err
 }
