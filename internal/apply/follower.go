@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/apply/sequences"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 )
 
@@ -23,12 +24,13 @@ const (
 )
 
 // follower copies from the publisher what is not in the stream: the values of sequences, and the origins
-// by which package cycle detects a cycle.
+// by which package cycle detects a cycle. Its connection also serves the fillfactorAdjuster.
 type follower struct {
 	*connector
-	client   *protocol.Client
-	conn     *pgx.Conn
-	failures *task.FailureLog
+	client      *protocol.Client
+	conn        *pgx.Conn
+	failures    *task.FailureLog
+	fillfactors *fillfactorAdjuster
 }
 
 // openFollower returns once a cycle is excluded.
@@ -37,7 +39,8 @@ func openFollower(c *connector, client *protocol.Client, logger *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{connector: c, client: client, conn: conn, failures: task.NewFailureLog(logger, "advance the sequences")}
+	f := &follower{connector: c, client: client, conn: conn, failures: task.NewFailureLog(logger, "maintain the sequences and fillfactors")}
+	f.fillfactors = newFillfactorAdjuster(c.store.ID, logger)
 	if err := f.checkCycle(); err != nil {
 		sqlconn.Close(conn)
 		return nil, err
@@ -52,7 +55,7 @@ func (f *follower) followPublisher() error {
 		if err := f.checkCycle(); err != nil {
 			return err
 		}
-		if err := f.advanceSequences(); f.ctx.Err() == nil {
+		if err := errors.Join(f.adjustFillfactors(), f.advanceSequences()); f.ctx.Err() == nil {
 			f.failures.Record(err)
 		}
 		interval = min(max(minFollowInterval, followPauseFactor*time.Since(start)), maxFollowInterval)
@@ -75,6 +78,16 @@ func (f *follower) checkCycle() error {
 		tables = nil
 	}
 	return errors.Join(cycleErr, cycle.RecordOrigins(ctx, f.conn, f.store.ID, tables))
+}
+
+func (f *follower) adjustFillfactors() error {
+	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
+	defer cancel()
+	mayLower := f.activity.isPruningBlocked.Load() && f.subscription.GetSchemaChanges() != config.SchemaChangesNone
+	if err := f.fillfactors.adjustTables(ctx, f.conn, mayLower, time.Now()); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		return err
+	}
+	return nil // a VACUUM holds the lock
 }
 
 func (f *follower) advanceSequences() error {

@@ -126,6 +126,9 @@ func (m *Maintenance) ClearState(ctx context.Context, isDropped bool) error {
 	if err := m.Store.ID.DropAllStaging(ctx, m.Store.Conn); err != nil {
 		return err
 	}
+	if _, err := m.Store.ID.RestoreFillfactors(ctx, m.Store.Conn, 0); err != nil {
+		return err
+	}
 	return cycle.RecordOrigins(ctx, m.Store.Conn, m.Store.ID, nil)
 }
 

@@ -1,0 +1,61 @@
+package apply
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/format/schema"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+func TestFillfactorIsRestoredIfUpdatesStillLeaveTheirPages(t *testing.T) {
+	for hotUpdateCount, expected := range map[int64]bool{10_000: false, 30_000: true} {
+		var sample updateSample
+		if actual := sample.shouldBeLowered(store.UpdateCounts{UpdateCount: 40_000, HOTUpdateCount: hotUpdateCount, IsLowered: true}); actual != expected {
+			t.Errorf("%d HOT updates: expected %t, actual %t", hotUpdateCount, expected, actual)
+		}
+		if actual := sample.shouldBeLowered(store.UpdateCounts{UpdateCount: 80_000, HOTUpdateCount: 2 * hotUpdateCount}); actual != expected {
+			t.Errorf("%d HOT updates, after a restore: expected %t, actual %t", hotUpdateCount, expected, actual)
+		}
+	}
+}
+
+func TestFillfactorOfHotTablesIsLowWhilePruningIsBlocked(t *testing.T) {
+	t.Parallel()
+	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
+	subscriberStore, err := store.Open(t.Context(), conn, "copy")
+	topology.RequireNoError(t, err)
+	names := []string{"edited", "indexed", "local", "plain", "tuned %s"}
+	for _, name := range names {
+		table := schema.TableName{Namespace: "public", Name: name}
+		pgserver.MustExec(t, conn, "CREATE TABLE "+table.Quote()+" (id int PRIMARY KEY, amount int); INSERT INTO "+table.Quote()+" SELECT generate_series(1, 1000), 0")
+		if name != "local" {
+			topology.RequireNoError(t, subscriberStore.AddTables(t.Context(), table))
+		}
+	}
+	pgserver.MustExec(t, conn, `CREATE INDEX ON indexed (amount); ALTER TABLE "tuned %s" SET (fillfactor = 80)`)
+	adjuster := newFillfactorAdjuster(subscriberStore.ID, slog.New(slog.DiscardHandler))
+	requireOptions := func(isPruningBlocked bool, delay time.Duration, expected string) {
+		t.Helper()
+		topology.RequireNoError(t, adjuster.adjustTables(t.Context(), conn, isPruningBlocked, time.Now().Add(delay)))
+		actual := pgserver.MustQueryValue[string](t, conn,
+			"SELECT string_agg(relname || reloptions::text, ' ' ORDER BY relname) FROM pg_class WHERE relnamespace = 'public'::regnamespace")
+		if actual != expected {
+			t.Fatalf("options: expected %q, actual %q", expected, actual)
+		}
+	}
+	for _, expected := range []string{"tuned %s{fillfactor=80}", "edited{fillfactor=10} plain{fillfactor=10} tuned %s{fillfactor=10}"} {
+		for _, name := range names {
+			pgserver.MustExec(t, conn, `DO $$ BEGIN FOR step IN 1..11000 LOOP
+				UPDATE "`+name+`" SET amount = amount + 1 WHERE id = 1 + step * 7 % (1 + step % 997); END LOOP; END $$`)
+		}
+		pgserver.MustExec(t, conn, "SELECT pg_stat_force_next_flush()")
+		requireOptions(true, 0, expected)
+	}
+	pgserver.MustExec(t, conn, "ALTER TABLE edited SET (fillfactor = 20)")
+	requireOptions(false, 0, "edited{fillfactor=20} plain{fillfactor=10} tuned %s{fillfactor=10}")
+	requireOptions(false, fillfactorRestoreDelay, "edited{fillfactor=20} tuned %s{fillfactor=80}")
+}
