@@ -4,7 +4,9 @@ const (
 	// minBatchSize and maxBatchSize bound the estimate of the size at which a batch is submitted although more
 	// input is ready.
 	minBatchSize = 192 << 10
-	maxBatchSize = 1 << 20
+	maxBatchSize = 3 << 20
+	// maxPolledDistance is the size of the batches between two verdicts above which a wake-up is negligible.
+	maxPolledDistance = 512 << 10
 	// maxSubmitInterval bounds the time between a batch and a next one that is not full.
 	maxSubmitInterval = 20 * millisecond
 	// minDelayedDuration is the duration of a batch below which the next one is not delayed.
@@ -31,7 +33,7 @@ func (p *policy) recordSubmission(batch *queuedBatch, queueLength int) {
 		p.verdictDistance = 0
 	}
 	// Polling saves one wake-up, which matters only in a queue of batches that verdicts keep small.
-	batch.isPolling = p.isPollingAllowed && queueLength > roundLength && max(p.verdictDistance, p.averageVerdictDistance) < maxBatchSize/2
+	batch.isPolling = p.isPollingAllowed && queueLength > roundLength && max(p.verdictDistance, p.averageVerdictDistance) < maxPolledDistance
 }
 
 func (p *policy) recordCompletion(batch *queuedBatch, now Microseconds) {
