@@ -10,7 +10,7 @@ import (
 
 const (
 	testWorkerCount = 32
-	flushWorkerID   = testWorkerCount/2 - 1
+	flushWorkerID   = 10
 )
 
 func newTestScheduler(state WorkerState) *Scheduler {
@@ -54,7 +54,7 @@ func TestIndependentPreparesRunInGroups(t *testing.T) {
 	scheduler := newTestScheduler(WorkerOpen)
 	submitVerdicts(scheduler, false)
 	counts := countSteps(scheduler)
-	if len(counts[LockGroup]) != 2 || len(counts[AwaitGroup]) != testWorkerCount/2-firstFollowerIndex || counts[PrepareTransaction][flushWorkerID] != 0 {
+	if len(counts[LockGroup]) != 2 || len(counts[AwaitGroup]) != testWorkerCount-flushWorkerID-1-firstFollowerIndex || counts[PrepareTransaction][flushWorkerID] != 0 {
 		t.Fatalf("expected 2 leaders, all followers and no other PREPARE, actual %v, %v and %v", counts[LockGroup], counts[AwaitGroup], counts[PrepareTransaction])
 	}
 }

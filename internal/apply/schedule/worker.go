@@ -42,6 +42,12 @@ type workerPool struct {
 	connects            []WorkerID // for the next Actions
 }
 
+// getOrderedCount returns how many of count workers are not for PREPAREs. Each further one for those enlarges their groups.
+func getOrderedCount(count int) int {
+	const sufficientCount = 11
+	return min(count-count/2, max(sufficientCount, count/3))
+}
+
 func newWorkerPool(count int) workerPool {
 	pool := workerPool{all: make([]worker, count)}
 	for index := range pool.all {
@@ -49,18 +55,18 @@ func newWorkerPool(count int) workerPool {
 	}
 	pool.all[0].state = WorkerOpen
 	if count >= 4 {
-		pool.flush = &pool.all[count-count/2-1]
+		pool.flush = &pool.all[getOrderedCount(count)-1]
 	}
 	pool.limitWorkers(count)
 	return pool
 }
 
 func (p *workerPool) limitWorkers(count int) {
-	p.ordered = p.all[:count-count/2]
+	p.ordered = p.all[:getOrderedCount(count)]
 	if p.flush != nil {
 		p.ordered = p.ordered[:min(len(p.ordered), int(p.flush.id))]
 	}
-	p.ahead = p.all[len(p.all)-len(p.all)/2:][:count/2]
+	p.ahead = p.all[getOrderedCount(len(p.all)):][:count-getOrderedCount(count)]
 }
 
 // LimitWorkers lowers Limits.MaxWorkerCount to count, but not below 2, for the transactions that are not yet in a run.
