@@ -4,10 +4,10 @@ package schedule
 type cost int64
 
 const (
-	// verdictCost is the cost of a verdict on a fast disk. On a slower one, batches only start earlier than they must.
-	verdictCost cost = 40
+	// flushCost is the cost of a flush on a fast disk. On a slower one, batches only start earlier than they must.
+	flushCost cost = 30
 	// handoverCost is the cost of waking another backend and of filling its CPU caches.
-	handoverCost cost = 40
+	handoverCost cost = 10
 	// sizePerCost is the number of bytes of large rows that cost as much as one operation.
 	sizePerCost = 400
 	// maxParallelCount is the number of batches of equal size that are written beside the next to commit. More backends only
@@ -59,7 +59,7 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) bool {
 			w = flushWorker
 		}
 		steps = append(steps, Step{Kind: EndPrepared, Verdicts: batch.Verdicts})
-		s.sentEndTime += verdictCost * cost(len(batch.Verdicts))
+		s.sentEndTime += flushCost * cost(len(batch.Verdicts))
 	}
 	w.addTransaction(batch, steps, GetVerdictIndex(batch.sequence), s.sentEndTime)
 	return true

@@ -54,8 +54,8 @@ func TestIndependentPreparesRunInGroups(t *testing.T) {
 	scheduler := newTestScheduler(WorkerOpen)
 	submitVerdicts(scheduler, false)
 	counts := countSteps(scheduler)
-	if len(counts[LockGroup]) != 2 || len(counts[AwaitGroup]) != testWorkerCount-flushWorkerID-1-firstFollowerIndex || counts[PrepareTransaction][flushWorkerID] != 0 {
-		t.Fatalf("expected 2 leaders, all followers and no other PREPARE, actual %v, %v and %v", counts[LockGroup], counts[AwaitGroup], counts[PrepareTransaction])
+	if len(counts[LockGroup]) != 2 || len(counts[AwaitGroup]) != testWorkerCount-flushWorkerID-1-firstFollowerIndex || counts[PrepareTransaction][flushWorkerID] >= defaultMinGroupSize {
+		t.Fatalf("expected 2 leaders, all followers and less than a group of other PREPAREs, actual %v, %v and %v", counts[LockGroup], counts[AwaitGroup], counts[PrepareTransaction])
 	}
 }
 

@@ -29,9 +29,10 @@ func (s *Scheduler) assignPrepares(batch *queuedBatch, flushWorker *worker) {
 			continue
 		}
 		w := flushWorker
-		if prepare.getWriteCost() > handoverCost {
+		if prepare.getWriteCost() > flushCost {
 			w = s.workers.chooseOpen(&s.workers.ahead[0], w)
 		}
+		s.sentEndTime += flushCost
 		s.assignPrepare(w, prepare, batch.isPolling)
 	}
 }

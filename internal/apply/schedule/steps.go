@@ -2,8 +2,8 @@ package schedule
 
 import "slices"
 
-// minWriteSize is the number of operations that justifies a wait and statements of their own. Fewer are
-// postponed to the next Write.
+// minWriteSize is the number of operations that justifies a wait and statements of their own, for each
+// batch that has yet to commit after their dependency. Fewer are postponed to the next Write.
 const minWriteSize = 8
 
 // stepBuilder builds the steps of the next transaction of one worker.
@@ -87,8 +87,9 @@ func (b *stepBuilder) addWrites(dependencies []Dependency, assumedIndex CommitIn
 			continue
 		}
 		writeSize += dependency.OperationCount
+		distance := int(b.finalIndex.GetSequence()-dependency.Index.GetSequence()) + 1
 		// Nothing is postponed to finalIndex: from there to the commit, every row delays the whole stream.
-		if writeSize >= minWriteSize || index == len(dependencies)-1 || dependencies[index+1].Index == b.finalIndex {
+		if writeSize >= minWriteSize*distance || index == len(dependencies)-1 || dependencies[index+1].Index == b.finalIndex {
 			b.addAwait(dependency.Index)
 			b.addStep(Step{Kind: Write, Index: dependency.Index})
 			writeSize = 0
