@@ -64,4 +64,4 @@ In the new code it found:
 - Repair SQL that dropped retired columns used their uncommitted names, and failed at views. It now records that their values may be lost.
 - On PostgreSQL 18, `SET NOT NULL` on a parent after `ATTACH` leaves local constraints in the partitions, and `ALTER COLUMN TYPE` then fails.
 - `REPLICA IDENTITY FULL`, the interim identity of a subscriber that publishes, is refused beside an unpublished generated column or a column list.
-- A column that repair SQL had added counted as provided, and handed over its type. Its `NOT NULL` rejected the earlier rows of its transaction.
+- A column that was converted to a local type, or that repair SQL had added, counted as provided, and handed over its type. The `NOT NULL` of such SQL rejected the earlier rows of its transaction.

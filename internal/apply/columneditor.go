@@ -73,16 +73,16 @@ func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *dd
 	if err != nil || change.Rows == schema.RowsCopied && change.Before == nil {
 		return err
 	}
+	// Such a column counts as created even if an operator has run the statement, so that it hands over no type.
+	for _, column := range e.catalog.ListColumnsWithNewTypes(change) {
+		if err = e.store.AddCreatedColumns(e.sessionContext, column.OwnerOID, column.OwnerNumber-1, column.OwnerNumber); err != nil {
+			return err
+		}
+	}
 	numbers := store.ColumnNumbers{}
 	for _, after := range change.After.Table.Columns {
 		if column := table.FindColumn(after.Name); column != nil && (change.IsColumnNew(after.Number) || change.Rows == schema.RowsCopied) {
 			numbers[after.Number] = column.Number
-			// An operator who adds a column in the applier's place does not hand over its type.
-			if change.Rows != schema.RowsCopied && len(column.ContainedTypes) > 0 && column.HasTypeOf(after) && column.Number <= previous.GetLastColumnNumber() {
-				if err = e.store.AddCreatedColumns(e.sessionContext, column.OwnerOID, column.OwnerNumber-1, column.OwnerNumber); err != nil {
-					return err
-				}
-			}
 		}
 	}
 	if change.Before == nil {

@@ -112,6 +112,20 @@ func (t *Table) listUsers(published *schema.Table, source *schema.Type, existing
 	return users
 }
 
+// ListColumnsWithNewTypes returns the columns that follow the publisher's to a user-defined type which they have not
+// contained: by ADD COLUMN, by a conversion, or by a new field.
+func (c *Catalog) ListColumnsWithNewTypes(change *schema.TableChange) (columns []*Column) {
+	conversions := c.ListConversions(change)
+	for _, after := range change.After.Table.Columns {
+		before, column := findEarlierColumn(change, after), c.Tables[change.After.Table.Name].FindColumn(after.Name)
+		hasNewType := slices.ContainsFunc(listColumnTypes(after), func(t *schema.Type) bool { return before == nil || !containsType(*before, t) })
+		if hasNewType && column != nil && (column.HasTypeOf(after) || slices.Contains(conversions, Conversion{column, after})) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
 // FindOwnedType returns the counterpart of a publisher's type if the subscription may alter it, and otherwise nil.
 func (c *Catalog) FindOwnedType(t *schema.Type) *Type {
 	if bound := c.bindings[t.OID]; bound != nil && bound.isAlterable() && bound.Ownership.IsOwned() {
