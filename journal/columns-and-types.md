@@ -30,7 +30,8 @@ WAL does not name the columns of a rewrite, and `ALTER id TYPE int USING 5 - id`
 Comparing all other columns would stop at every `USING` on them. But PostgreSQL creates an index anew only if one of its columns is
 altered, so an unchanged index OID proves an unchanged key. With a new OID, rows must also agree in the unconverted columns.
 
-The filter omits the changes that precede a rewrite in its transaction. If a row with local values has vanished and another has appeared,
+The filter omits the changes that precede a rewrite in its transaction, and reports whether one of them updated a key. A first version
+lacked that report, and stopped the fault campaign at a DELETE before a rewrite and an INSERT after it. If a key may have changed, and a row with local values has vanished while another has appeared,
 one may have become the other, and the subscription stops. It also stops if the changed rows are a permutation of the old ones.
 Two cases remain undetected: an `UPDATE` that exchanges keys and also changes other columns in the transaction of a rewrite, and a
 permutation of keys together with a conversion of every column that tells the rows apart.

@@ -73,6 +73,13 @@ func newLostValuesError(change *schema.TableChange, table *ddl.Table, reason str
 		reason, ddl.JoinIdentifiers(names), manualConversionRemedy, remedy).WithTable(table.Name).WithRepairSQL(strings.Join(statements, "; "))
 }
 
+// markKeysUpdated makes the refill of a table, which may be nil, verify its pairs of rows.
+func (c *changedTable) markKeysUpdated() {
+	if c != nil && c.refill != nil && c.refill.pairing.KeyState == ddl.KeyUnchanged {
+		c.refill.pairing.KeyState = ddl.KeyUnknown
+	}
+}
+
 // getRowTable returns the table to which a row change is written.
 func (w *entryWriter) getRowTable(kind entry.MessageKind, id schema.TableID) (*target.Table, error) {
 	changed := w.findChangedTable(id)

@@ -54,6 +54,10 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 	if err != nil {
 		return err
 	}
+	if len(parsed) == 1 && parsed[0].HasUpdatedKeys {
+		w.schema.changedTables[parsed[0].GetTableOID()].markKeysUpdated()
+		return nil
+	}
 	changes := make([]*schema.TableChange, len(parsed))
 	w.schema.messageTables = map[schema.TableName]bool{}
 	for index, change := range parsed {

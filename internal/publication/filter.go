@@ -247,6 +247,9 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		r.update = r.insert
 		r.delete = r.insert
 	}
+	if isPublished && isAwaited && f.isRowReplacementAnnounced(member.target, table.OID) {
+		r.update = rule{isPublished: true, err: errAwaitsRefill}
+	}
 	return r
 }
 

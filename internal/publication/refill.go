@@ -16,6 +16,9 @@ import (
 
 var errInterleavedRefill = errors.New("its rows were changed between the rewrites of two of its partitions")
 
+// errAwaitsRefill directs the updates that precede a refill to processOmittedUpdate.
+var errAwaitsRefill = errors.New("a refill replaces the row")
+
 func isRewritten(target *Table, change *schema.Change) bool {
 	return slices.ContainsFunc(listExistingOIDs(target, change), func(oid pg.OID) bool { return slices.Contains(change.Rewritten, oid) })
 }
@@ -67,6 +70,25 @@ func (f *Filter) lacksRefilledRows(target *Table) bool {
 		}
 	}
 	return false
+}
+
+// isRowReplacementAnnounced reports whether the awaited refill of a source replaces rows that the subscriber has.
+func (f *Filter) isRowReplacementAnnounced(target *Table, source pg.OID) bool {
+	return !f.excluded[target.Table.Name] && f.details.awaitedRefills[source].FileNode != 0 && !slices.Contains(f.details.change.Created, source)
+}
+
+// processOmittedUpdate reports the first update before a refill that may have changed a key. The applier pairs the
+// previous rows with the new ones by their keys.
+func (f *Filter) processOmittedUpdate(dst []byte, r *route, message entry.Message) ([]byte, error) {
+	row, err := entry.ParseRow(message)
+	if err != nil || len(row.Old) == 0 {
+		return dst, err
+	}
+	r.update = rule{}
+	target := f.slice.bySource[r.input.OID].target
+	change := newTableChange(target, target)
+	change.HasUpdatedKeys = true
+	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change}), nil
 }
 
 func (f *Filter) processRefill(message entry.Message) error {

@@ -39,6 +39,9 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	case !rule.isPublished:
 		return dst, nil
 	case rule.err != nil:
+		if errors.Is(rule.err, errAwaitsRefill) {
+			return f.processOmittedUpdate(dst, r, message)
+		}
 		return f.failChange(dst, r, rule.err), nil
 	case rule.predicate == nil:
 		return f.passRow(dst, r, message)

@@ -14,7 +14,7 @@ type KeyState uint8
 
 // The states of a key.
 const (
-	KeyUnknown   KeyState = iota // there is none, or no index of the publisher shows what happened to it
+	KeyUnknown   KeyState = iota // there is none, no index of the publisher shows what happened to it, or rows may have updated it
 	KeyUnchanged                 // its indexes have kept their OIDs
 	KeyRewritten                 // ALTER COLUMN TYPE has computed it, by an expression that WAL does not show
 )
@@ -140,7 +140,7 @@ func formatDigest(columns []string) string {
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
 // the kept columns of their matches in previous. A transaction can delete or insert rows beside its rewrite. If it
 // seems to have done both, a row may have changed instead, and the statement evaluates raiseSQL unless no value is lost.
-// It also does if rows seem to have exchanged their keys.
+// It also does if rows seem to have exchanged their keys. With KeyUnchanged it never does.
 func (p Pairing) FormatInsertion(table, previous, staged string, columns []string, raiseSQL string) string {
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
 		items := []string{formatDigest(p.matchColumns) + " AS digest", formatDigest(p.contentColumns) + " AS " + prefix + "_content", "true AS is_" + prefix}
@@ -168,9 +168,13 @@ func (p Pairing) FormatInsertion(table, previous, staged string, columns []strin
 	}
 	const changedRows = " FROM paired WHERE previous_content <> staged_content"
 	hasValues := "num_nonnulls(" + strings.Join(keptValues, ") + num_nonnulls(") + ") > 0"
+	isUnpaired := "false"
+	if p.KeyState != KeyUnchanged {
+		isUnpaired = "EXISTS (SELECT FROM paired WHERE is_previous IS NULL) AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND " + hasValues + ")" +
+			" OR EXISTS (SELECT" + changedRows + " AND " + hasValues + ") AND NOT EXISTS (SELECT staged_content" + changedRows + " EXCEPT ALL SELECT previous_content" + changedRows + ")"
+	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +
 		", added AS (" + formatInsert(columns, values, "is_previous IS NULL") + ")" +
-		" SELECT " + raiseSQL + " WHERE EXISTS (SELECT FROM paired WHERE is_previous IS NULL) AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND " + hasValues + ")" +
-		" OR EXISTS (SELECT" + changedRows + " AND " + hasValues + ") AND NOT EXISTS (SELECT staged_content" + changedRows + " EXCEPT ALL SELECT previous_content" + changedRows + ")"
+		" SELECT " + raiseSQL + " WHERE " + isUnpaired
 }

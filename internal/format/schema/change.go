@@ -78,6 +78,8 @@ type TableChange struct {
 	// DroppedColumns lists the numbers of the columns of Before that no longer exist. Others that After
 	// lacks have only left the slice.
 	DroppedColumns []int16
+	// HasUpdatedKeys is set in a change without another effect. An update that the stream omits, because a rewrite follows, may have changed a key.
+	HasUpdatedKeys bool
 }
 
 // HasEffect reports whether a subscriber may have to do anything.
@@ -152,6 +154,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
 	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
 	dst = codec.AppendList(dst, change.Inheritance, appendInheritance)
+	dst = codec.AppendBool(dst, change.HasUpdatedKeys)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
@@ -171,6 +174,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(),
 		Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent), Inheritance: codec.ReadList(r, readInheritance),
+		HasUpdatedKeys: r.ReadBool(),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
 		}),
