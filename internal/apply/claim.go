@@ -52,7 +52,8 @@ func (e *schemaEditor) findOwnTable(change *schema.TableChange) (*ddl.Table, err
 // isClaimable reports whether the subscription may take a local table. It returns an error unless a later row
 // change or copy will report the cause.
 func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table, needsEmptyTable bool) (bool, error) {
-	if needsEmptyTable {
+	// The copy would first advise adding the missing columns to the local table.
+	if needsEmptyTable || e.header.Kind == entry.Copy && !e.isHandedOver(table.Name) && !table.HasAllColumns(change.After.Table) {
 		located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
 		if err == nil {
 			err = e.requireReplaceable(located)

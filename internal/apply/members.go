@@ -104,6 +104,7 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 	}
 	if isAttached || existing.Follows(a.partition.OID) && len(existing.Ancestors) == 0 && a.change.Rows == schema.RowsCopied {
 		if isDone, err = a.attachExisting(existing); isDone || isAttached && err == nil {
+			e.schema.omitConstraints(existing.Name)
 			err = e.recordClaim(existing, a.partition.OID)
 		}
 		if isDone || isAttached || err != nil {

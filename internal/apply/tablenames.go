@@ -81,6 +81,7 @@ func (e *schemaEditor) retireTables() error {
 		case change.Parent != nil:
 			droppedParents = append(droppedParents, table)
 		case change.IsFullyPublished:
+			e.schema.omitConstraints(table.Name)
 			dropped = append(dropped, table)
 		}
 	}
@@ -195,6 +196,7 @@ func (e *schemaEditor) vacateName(table *ddl.Table) error {
 		return failure.New(failure.CodeSubscriberSchema, "another table of the publisher has taken its name, and %s would follow the former table to a new name; "+
 			"define it again afterwards", usage.Dependent).WithTable(table.Name).WithRepairSQL(getVacateSQL(table))
 	}
+	e.schema.omitConstraints(table.Name)
 	if err = e.recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
 		return err
 	}
@@ -202,6 +204,13 @@ func (e *schemaEditor) vacateName(table *ddl.Table) error {
 		return err
 	}
 	return e.runRequired(func(g *ddl.Generator) { g.VacateName(table) })
+}
+
+// omitConstraints keeps the end of the entry from adding the constraints of a changed table under a name that it has lost.
+func (s *schemaState) omitConstraints(name schema.TableName) {
+	if changed := s.tablesByName[name]; changed != nil && changed.change.After.Table.Name == name {
+		changed.isEditable = false
+	}
 }
 
 func getVacateSQL(table *ddl.Table) string {

@@ -145,7 +145,7 @@ func listChangedPartitions(previous, target *Table) (partitions []schema.Partiti
 	return partitions
 }
 
-// listRemovedPartitions returns a removal for each member of previous that target lacks, the sources first.
+// listRemovedPartitions returns a removal for each member of previous that has left its parent, the sources first.
 func (f *Filter) listRemovedPartitions(previous, target *Table) (removals []schema.Removal) {
 	candidates := slices.Clone(previous.Sources)
 	commonActions := previous.Actions
@@ -159,7 +159,8 @@ func (f *Filter) listRemovedPartitions(previous, target *Table) (removals []sche
 	}
 	for _, source := range candidates {
 		oid := source.Table.OID
-		if target.members[oid].Table != nil || previous.isOutsideSlice(oid) {
+		isInPlace := oid == target.Table.OID || target.members[oid].Parent == previous.members[oid].Parent
+		if isInPlace || previous.isOutsideSlice(oid) {
 			continue
 		}
 		removal := schema.Removal{
