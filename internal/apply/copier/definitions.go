@@ -19,11 +19,14 @@ const mayReconcileSQL = `SELECT coalesce((
 		FROM pg_class c WHERE oid = to_regclass($1)),
 	(SELECT has_schema_privilege(oid, 'CREATE') FROM pg_namespace WHERE nspname = $3), has_database_privilege(current_database(), 'CREATE'))`
 
-// mayBecomeMappable reports whether DDL before or in the Copy entry may let the subscriber's table receive source.
-// If not, the copy stops before it transfers a row.
-func (l *loader) mayBecomeMappable(ctx context.Context, source *schema.Table) bool {
-	if !l.Policy.IsInitial || !l.FollowsSchema {
-		return !l.Policy.IsInitial
+// requireRepairable returns mappingErr unless DDL before or in the Copy entry may let the subscriber's table receive source.
+// The copy then stops before it transfers a row.
+func (l *loader) requireRepairable(ctx context.Context, source *schema.Table, mappingErr error) error {
+	if !l.Policy.IsInitial {
+		return nil
+	}
+	if !l.FollowsSchema {
+		return mappingErr
 	}
 	names := make([]string, len(source.Columns))
 	for index, column := range source.Columns {
@@ -31,7 +34,10 @@ func (l *loader) mayBecomeMappable(ctx context.Context, source *schema.Table) bo
 	}
 	var mayReconcile bool
 	err := l.Conn.QueryRow(ctx, mayReconcileSQL, source.Name.Quote(), names, source.Name.Namespace).Scan(&mayReconcile)
-	return err == nil && mayReconcile
+	if err != nil || mayReconcile {
+		return err
+	}
+	return mappingErr
 }
 
 // ListDefinitions returns a SchemaChange message for each table that Load could not map, or for every table.

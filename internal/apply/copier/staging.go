@@ -209,8 +209,8 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	for _, index := range target.ListTrackedColumns(source, parseDefinition(plan), destination) {
 		table.trackedColumns = append(table.trackedColumns, []byte(source.Columns[index].Name))
 	}
-	if failure.HasCode(err, failure.CodeSubscriberSchema) && l.mayBecomeMappable(ctx, source) {
-		return nil
+	if failure.HasCode(err, failure.CodeSubscriberSchema) {
+		return l.requireRepairable(ctx, source, err)
 	} else if err != nil {
 		return err
 	}
