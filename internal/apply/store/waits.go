@@ -17,6 +17,8 @@ const maxCallCount = 4
 type Waits struct {
 	ID   ID
 	Conn *pipeline.Conn
+	// PermitsSequentialScans reports that enable_seqscan has its default, with which a wait could cache a plan for a small table.
+	PermitsSequentialScans func() bool
 
 	sql        []byte
 	parameters []int64
@@ -30,6 +32,9 @@ func (w *Waits) addCall(expression string, parameters ...int64) {
 	}
 	if w.callCount == 0 {
 		w.sql = append(w.sql[:0], "SELECT "...)
+		if w.needsIndexScans() {
+			w.sql = append(w.sql, "pg_catalog.set_config('enable_seqscan', 'off', false), "...)
+		}
 	} else {
 		w.sql = append(w.sql, ", "...)
 	}
@@ -43,9 +48,16 @@ func (w *Waits) addCall(expression string, parameters ...int64) {
 	w.sql = append(w.sql, expression...)
 }
 
+func (w *Waits) needsIndexScans() bool {
+	return w.PermitsSequentialScans != nil && w.PermitsSequentialScans()
+}
+
 // QueueCalls must precede any other statement on the connection.
 func (w *Waits) QueueCalls() {
 	if w.callCount > 0 {
+		if w.needsIndexScans() {
+			w.sql = append(w.sql, ", pg_catalog.set_config('enable_seqscan', NULL, false)"...)
+		}
 		w.Conn.Queue(string(w.sql), w.parameters...)
 		w.parameters = w.parameters[:0]
 		w.callCount = 0

@@ -223,6 +223,15 @@ func (w *Writer) routeTuple(t *Table, tuple entry.Tuple) *partition {
 	return current
 }
 
+// routeOperation is routeTuple for the row of an operation, or nil if that moves to another partition.
+func (w *Writer) routeOperation(t *Table, operation *Operation) *partition {
+	routed := w.routeTuple(t, operation.GetIdentity())
+	if len(operation.Old) > 0 && operation.Kind == Update && routed != w.routeTuple(t, operation.New) {
+		return nil
+	}
+	return routed
+}
+
 // writePartitions queues the operations of each partition together. No unique index spans partitions,
 // so only a row that moves between two can make their order matter.
 func (w *Writer) writePartitions(t *Table, operations []Operation) error {
@@ -233,8 +242,8 @@ func (w *Writer) writePartitions(t *Table, operations []Operation) error {
 	var partitions []*partition
 	groups := map[*partition][]Operation{}
 	for _, operation := range operations {
-		routed := w.routeTuple(t, operation.GetIdentity())
-		if routed == nil || len(operation.Old) > 0 && operation.Kind == Update && routed != w.routeTuple(t, operation.New) {
+		routed := w.routeOperation(t, &operation)
+		if routed == nil {
 			if t.HasOtherUniqueIndex {
 				return w.writeRelation(t, shape{partition: t.root}, operations)
 			}

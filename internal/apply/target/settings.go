@@ -82,7 +82,7 @@ func (w *Writer) queueAsRole(role string, queueStatements func() error) error {
 
 // getRole returns the argument of queueAsRole for operations of the given kinds.
 func (t *Table) getRole(kinds OperationKind) string {
-	if t.IsolatedKinds&kinds == 0 {
+	if (t.IsolatedKinds|FireDeferredTriggers)&kinds == 0 {
 		return ""
 	}
 	return t.ownerRole

@@ -28,6 +28,8 @@ const (
 	preparedRowsPerPartition = 4
 )
 
+const fireDeferredTriggersSQL = "SET CONSTRAINTS ALL IMMEDIATE"
+
 // Writer queues statements on one connection. It reuses its buffers.
 type Writer struct {
 	Conn *pipeline.Conn
@@ -47,12 +49,13 @@ type Writer struct {
 // Write queues the statements for operations on one table, in order. No two of them may affect the
 // same row. If isRowByRow, there must be one operation.
 func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error {
-	w.values = slices.Grow(w.values[:0], len(t.Columns))[:len(t.Columns)]
+	w.resizeValues(t)
 	switch first := &operations[0]; {
 	case first.Kind == FireDeferredTriggers:
 		w.setPlannerMode(plannerDefault)
-		return w.queueAsRole(t.ownerRole, func() error {
-			w.Conn.Queue("SET CONSTRAINTS ALL IMMEDIATE")
+		return w.queueAsRole(t.getRole(first.Kind), func() error {
+			w.Conn.Queue(fireDeferredTriggersSQL)
+			w.Conn.Queue("SET CONSTRAINTS ALL DEFERRED") // for the further transactions of a copy
 			return nil
 		})
 	case first.Kind == VerifyUnique && first.New == nil:
@@ -126,28 +129,17 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	s.isSingleRow = len(operations) == 1
 	s.isSubscripted = t.Key != nil && len(t.Columns) >= minSubscriptColumnCount && len(operations) <= maxSubscriptRowCount
 	for index := range operations {
-		operation := &operations[index]
-		s.kinds |= operation.Kind
-		s.hasOld = s.hasOld || len(operation.Old) > 0
-		s.keepsDeferrableKeys = s.keepsDeferrableKeys || operation.KeepsDeferrableKeys
-		s.hasUnchanged = s.hasUnchanged || operation.HasUnchanged
-		s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert
+		if err := w.addToShape(t, &s, &operations[index]); err != nil {
+			return err
+		}
 	}
 	if s.kinds&Insert != 0 {
 		t.insertedCount.Add(uint64(len(operations)))
 	}
 	if s.kinds != Insert {
-		s.sizeClass = uint8(bits.Len64(t.insertedCount.Load()/uint64(1+t.root.memberCount)>>8) / 2)
-		// Only plannerLookup guarantees that the order of a backward scan excludes a competitor.
-		hasCompetitor := t.keyIndex.hasCompetitor && s.kinds&t.QueryKinds == 0
-		s.isBackward = t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (hasCompetitor || w.IsPruningBlocked.Load())
+		s.sizeClass = t.getSizeClass()
+		s.isBackward = w.scansBackward(t, &s)
 		s.usesHints = s.isBackward && s.partition.isLeaf && !s.isRowByRow && w.IsPruningBlocked.Load() && w.PlanSize.Load() < largePlanSize
-	}
-	if s.hasUnchanged && s.kinds == Update && t.hasColumnTriggers {
-		s.hasUnchanged = false
-		if s.unchangedColumns, err = w.findUnchangedColumns(operations[0].New); err != nil {
-			return err
-		}
 	}
 	s.plannerMode = w.choosePlannerMode(t, &s, operations[0].IsPrepared)
 	w.setPlannerMode(s.plannerMode)
@@ -168,6 +160,33 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 		}
 		return w.queueStatement(t, s, operations)
 	})
+}
+
+func (w *Writer) resizeValues(t *Table) {
+	w.values = slices.Grow(w.values[:0], len(t.Columns))[:len(t.Columns)]
+}
+
+func (w *Writer) addToShape(t *Table, s *shape, operation *Operation) (err error) {
+	s.kinds |= operation.Kind
+	s.hasOld = s.hasOld || len(operation.Old) > 0
+	s.keepsDeferrableKeys = s.keepsDeferrableKeys || operation.KeepsDeferrableKeys
+	s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert
+	if operation.HasUnchanged && operation.Kind == Update && t.hasColumnTriggers {
+		s.unchangedColumns, err = w.findUnchangedColumns(operation.New)
+	} else {
+		s.hasUnchanged = s.hasUnchanged || operation.HasUnchanged
+	}
+	return err
+}
+
+func (t *Table) getSizeClass() uint8 {
+	return uint8(bits.Len64(t.insertedCount.Load()/uint64(1+t.root.memberCount)>>8) / 2)
+}
+
+func (w *Writer) scansBackward(t *Table, s *shape) bool {
+	// Only plannerLookup guarantees that the order of a backward scan excludes a competitor.
+	hasCompetitor := t.keyIndex.hasCompetitor && s.kinds&t.QueryKinds == 0
+	return t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (hasCompetitor || w.IsPruningBlocked.Load())
 }
 
 // choosePlannerMode keeps the current mode for a statement that has the same plan in all, since a change costs a statement.
@@ -237,7 +256,7 @@ func (w *Writer) StartCopy(t *Table) {
 
 // AppendCopyRows appends the new tuples of operations to the open COPY.
 func (w *Writer) AppendCopyRows(t *Table, operations []Operation) (err error) {
-	w.values = slices.Grow(w.values[:0], len(t.Columns))[:len(t.Columns)]
+	w.resizeValues(t)
 	conn := w.Conn
 	for index := range operations {
 		if err = operations[index].New.Split(w.values); err != nil {
