@@ -11,11 +11,14 @@ import (
 	"pgfanout/internal/apply/target"
 )
 
+// maxBatchCount bounds the incomplete batches of any size.
+const maxBatchCount = schedule.MaxBatchCount * schedule.SmallBatchFactor
+
 // worker is a connection that executes runs. It sends each with one Sync, without waiting for the
 // result of the previous one.
 type worker struct {
 	// runs never blocks its sender. It gets at most one run for each batch, besides two that run ahead, and an
-	// unsent run stops the commits within schedule.MaxBatchCount batches.
+	// unsent run stops the commits within maxBatchCount batches.
 	runs chan schedule.Run
 	// idleWriter yields the connection while the worker is sending nothing.
 	idleWriter chan *target.Writer
@@ -29,13 +32,13 @@ type sentRun struct {
 }
 
 func startWorker(group *taskGroup, id store.ID, openWriter func() (*target.Writer, error), completeRun func(schedule.WorkerID)) *worker {
-	w := &worker{runs: make(chan schedule.Run, 3*schedule.MaxBatchCount), idleWriter: make(chan *target.Writer)}
+	w := &worker{runs: make(chan schedule.Run, 3*maxBatchCount), idleWriter: make(chan *target.Writer)}
 	group.startTask(func() error {
 		writer, err := openWriter()
 		if err != nil {
 			return err
 		}
-		sent := make(chan sentRun, schedule.MaxBatchCount)
+		sent := make(chan sentRun, maxBatchCount)
 		defer close(sent)
 		group.startTask(func() error { return receiveResults(writer.Conn, sent, completeRun) })
 		return w.sendRuns(group.ctx, newStepEncoder(writer, id), sent)

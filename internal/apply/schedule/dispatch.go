@@ -23,8 +23,9 @@ const (
 // dispatchBatches sends the batches in rounds of at most one run for each worker. It keeps more than two rounds
 // on the subscriber, so that a worker has its next run when it finishes one.
 func (s *Scheduler) dispatchBatches() {
-	for count := roundLength; count == roundLength && s.sentCount <= 2*roundLength; {
-		for count = 0; count < roundLength && s.sentCount < len(s.batches) && s.assignBatch(s.batches[s.sentCount]); count++ {
+	length := roundLength * s.getCountFactor()
+	for count := length; count == length && s.sentCount <= 2*length; {
+		for count = 0; count < length && s.sentCount < len(s.batches) && s.assignBatch(s.batches[s.sentCount]); count++ {
 			s.sentCount++
 		}
 		if count > 0 {

@@ -22,6 +22,11 @@ import (
 const (
 	// MaxBatchCount bounds the incomplete batches, and so how far PREPAREs run ahead.
 	MaxBatchCount = 64
+	// SmallBatchFactor multiplies MaxBatchCount and roundLength while all incomplete batches are small, as those of
+	// transactions with triggers are. A run costs as much as several of them (journal/subscriber-triggers.md).
+	SmallBatchFactor = 5
+	// maxSmallOperationCount bounds a small batch, which also has no PREPARE or verdict.
+	maxSmallOperationCount = 16
 	// maxQueuedSize bounds the total size of the incomplete batches; the last one may exceed it.
 	maxQueuedSize = 40 << 20
 )
@@ -63,6 +68,7 @@ type Batch struct {
 
 type queuedBatch struct {
 	Batch
+	isSmall    bool
 	isPolling  bool // its waits, and those of the PREPAREs that directly precede it
 	sequence   int64
 	submitTime Microseconds
@@ -93,6 +99,7 @@ type Scheduler struct {
 	batches           []*queuedBatch
 	sentCount         int
 	queuedSize        int
+	smallCount        int  // of batches
 	sentEndTime       cost // the estimated completion of the last batch in a run
 
 	nextPrepares    []*queuedPrepare // submitted since the last batch
@@ -120,14 +127,21 @@ func (s *Scheduler) getNextSequence() int64 { return s.completedSequence + int64
 // IsDrained reports whether all submitted batches are complete, and no worker has a run.
 func (s *Scheduler) IsDrained() bool { return len(s.batches) == 0 && s.workers.runCount == 0 }
 
+func (s *Scheduler) getCountFactor() int {
+	if s.smallCount == len(s.batches) {
+		return SmallBatchFactor
+	}
+	return 1
+}
+
 // IsFull reports that the caller must submit no batch until HasCapacity.
 func (s *Scheduler) IsFull() bool {
-	return len(s.batches) >= MaxBatchCount || s.queuedSize > maxQueuedSize
+	return len(s.batches) >= MaxBatchCount*s.getCountFactor() || s.queuedSize > maxQueuedSize
 }
 
 // HasCapacity reports that several batches can be submitted.
 func (s *Scheduler) HasCapacity() bool {
-	return len(s.batches) <= MaxBatchCount-MaxBatchCount/8 && s.queuedSize <= maxQueuedSize
+	return len(s.batches) <= (MaxBatchCount-MaxBatchCount/8)*s.getCountFactor() && s.queuedSize <= maxQueuedSize
 }
 
 // SubmitPrepare adds a PREPARE, which follows dependency and precedes the next batch.
@@ -146,6 +160,10 @@ func (s *Scheduler) SubmitBatch(batch Batch, now Microseconds) {
 	s.nextPrepares = nil
 	s.batches = append(s.batches, queued)
 	s.queuedSize += batch.Size
+	if len(queued.prepares)+len(batch.Verdicts) == 0 && countOperations(batch.Dependencies, ^CommitIndex(0)) <= maxSmallOperationCount {
+		queued.isSmall = true
+		s.smallCount++
+	}
 	s.policy.recordSubmission(queued, len(s.batches))
 }
 
@@ -166,6 +184,9 @@ func (s *Scheduler) completeOldestBatch(now Microseconds) {
 	s.batches = slices.Delete(s.batches, 0, 1)
 	s.sentCount--
 	s.queuedSize -= batch.Size
+	if batch.isSmall {
+		s.smallCount--
+	}
 	s.completedSequence = batch.sequence
 	s.policy.recordCompletion(batch, now)
 	s.actions.Completed = append(s.actions.Completed, batch.Payload)
