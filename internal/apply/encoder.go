@@ -19,34 +19,25 @@ const maxUnsentSize = 256 << 10
 
 // stepEncoder translates the scheduler's steps into statements on one connection.
 type stepEncoder struct {
-	writer  *target.Writer
-	id      store.ID
-	waits   store.Waits
-	routine target.Routine
+	writer *target.Writer
+	id     store.ID
+	waits  store.Waits
 }
 
 func newStepEncoder(writer *target.Writer, id store.ID) *stepEncoder {
 	return &stepEncoder{
-		writer: writer, id: id, routine: target.Routine{Writer: writer},
-		waits: store.Waits{ID: id, Conn: writer.Conn, PermitsSequentialScans: writer.PermitsSequentialScans},
+		writer: writer, id: id, waits: store.Waits{ID: id, Conn: writer.Conn, PermitsSequentialScans: writer.PermitsSequentialScans},
 	}
 }
 
 // queueRun returns, for each transaction, the number of statements up to its end.
 func (e *stepEncoder) queueRun(run schedule.Run) (statementCounts []int, err error) {
-	for len(statementCounts) < len(run.Transactions) {
-		remaining := run.Transactions[len(statementCounts):]
-		queuedCount := e.queueRoutine(remaining)
-		if queuedCount == 0 {
-			queuedCount = 1
-			current := remaining[0].Payload.(transaction)
-			if err := e.queueTransaction(current, remaining[0].Steps); err != nil {
-				return nil, current.describeFailure(err)
-			}
+	for _, scheduled := range run.Transactions {
+		current := scheduled.Payload.(transaction)
+		if err := e.queueTransaction(current, scheduled.Steps); err != nil {
+			return nil, current.describeFailure(err)
 		}
-		for range queuedCount {
-			statementCounts = append(statementCounts, e.writer.Conn.GetStatementCount())
-		}
+		statementCounts = append(statementCounts, e.writer.Conn.GetStatementCount())
 	}
 	return statementCounts, nil
 }

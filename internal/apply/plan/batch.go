@@ -85,9 +85,6 @@ func (b *Batch) IsSerial() bool {
 	return !b.isIsolated && (b.isFull && count < minParallelOperationCount || b.barrierRound > 0 && b.firstBarrierIndex < count/10)
 }
 
-// IsIsolated reports whether the batch has an operation of target.Table.IsolatedKinds.
-func (b *Batch) IsIsolated() bool { return b.isIsolated }
-
 // IsFull reports whether the batch must commit before the next transaction, whatever its size.
 func (b *Batch) IsFull() bool {
 	count := len(b.steps)

@@ -29,16 +29,6 @@ func (s *Statement) Queue(writer *target.Writer) error {
 	return writer.Write(s.Table, s.Operations, s.IsRowByRow)
 }
 
-// AddToRoutine is the alternative to Queue; see target.Routine.AddOperation.
-func (s *Statement) AddToRoutine(routine *target.Routine) bool {
-	for index := range s.Operations {
-		if s.IsRowByRow || !routine.AddOperation(s.Table, &s.Operations[index]) {
-			return false
-		}
-	}
-	return true
-}
-
 // ListDependencies returns the dependencies of all operations in ascending order, including commit index 0.
 func (b *Batch) ListDependencies() (dependencies []schedule.Dependency) {
 	steps := b.listSteps()

@@ -8,26 +8,15 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// InsertRecordSQL inserts a record, and takes the lock of its sequence number.
-const InsertRecordSQL = "INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $4::bytea WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL"
-
-// ListRecordParameters returns those of InsertRecordSQL in their send format.
-func (id ID) ListRecordParameters(sequence int64, record *Record) [4][]byte {
-	buffer := make([]byte, 0, 128)
-	for _, value := range [...]int64{int64(id), sequence, id.getLockKey(lockSequence, sequence)} {
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(value))
-	}
-	buffer = appendRecord(buffer, record)
-	return [...][]byte{buffer[:8], buffer[8:16], buffer[16:24], buffer[24:]}
-}
-
-// QueueRecord queues InsertRecordSQL.
+// QueueRecord queues the insertion of a record, and takes the lock of its sequence number.
 func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *Record) {
-	parameters := id.ListRecordParameters(sequence, record)
-	conn.StartStatement(InsertRecordSQL, len(parameters))
-	for _, data := range parameters {
-		conn.Buffer = append(binary.BigEndian.AppendUint32(conn.Buffer, uint32(len(data))), data...)
-	}
+	conn.StartStatement("INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $4::bytea WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL", 4)
+	conn.AppendInt8(int64(id))
+	conn.AppendInt8(sequence)
+	conn.AppendInt8(id.getLockKey(lockSequence, sequence))
+	start := len(conn.Buffer)
+	conn.Buffer = appendRecord(append(conn.Buffer, 0, 0, 0, 0), record)
+	binary.BigEndian.PutUint32(conn.Buffer[start:], uint32(len(conn.Buffer)-start-4))
 	conn.FinishStatement()
 }
 

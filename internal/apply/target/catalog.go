@@ -62,7 +62,6 @@ type relationRow struct {
 	IsWritableByOwner      bool
 	HasRowSecurityForOwner bool
 	HasDefaults            bool // of a column, or possibly of its type
-	CanCreateRoutine       bool
 }
 
 const relationSQL = `
@@ -77,8 +76,7 @@ SELECT c.oid, members, c.relkind = 'p',
   coalesce(CASE WHEN pg_catalog.pg_has_role(session_user, c.relowner, CASE WHEN pg_catalog.current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
     THEN nullif(pg_catalog.pg_get_userbyid(c.relowner), current_user) END::text, ''),
   ` + isWritableByOwnerSQL + `, ` + hasRowSecurityForOwnerSQL + `,
-  (SELECT bool_or(atthasdef OR atttypid >= 16384) FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0) IS TRUE,
-  ` + canCreateRoutineSQL + `
+  (SELECT bool_or(atthasdef OR atttypid >= 16384) FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0) IS TRUE
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
 WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
@@ -22,14 +21,6 @@ const (
 type input struct {
 	elementType pg.OID
 	elements    []byte
-}
-
-func (i *input) appendArray(conn *pipeline.Conn, elementCount int) {
-	// Length; dimensions, NULL flag, element type; size and lower bound of the dimension.
-	for _, word := range [...]uint32{uint32(20 + len(i.elements)), 1, 1, uint32(i.elementType), uint32(elementCount), 1} {
-		conn.Buffer = binary.BigEndian.AppendUint32(conn.Buffer, word)
-	}
-	conn.AppendBytes(i.elements)
 }
 
 func (w *Writer) addInput(elementType pg.OID) {
@@ -142,11 +133,14 @@ func (w *Writer) queueInputs(sql string, rowCount int) {
 	}
 	conn.StartStatement(sql, len(w.inputs), w.types...)
 	for index := range w.inputs {
+		input := &w.inputs[index]
 		if rowCount > 1 {
-			w.inputs[index].appendArray(conn, rowCount)
-		} else {
-			conn.AppendBytes(w.inputs[index].elements)
+			// Length; dimensions, NULL flag, element type; size and lower bound of the dimension.
+			for _, word := range [...]uint32{uint32(20 + len(input.elements)), 1, 1, uint32(input.elementType), uint32(rowCount), 1} {
+				conn.Buffer = binary.BigEndian.AppendUint32(conn.Buffer, word)
+			}
 		}
+		conn.AppendBytes(input.elements)
 	}
 	conn.FinishStatement()
 	w.limitRetainedInputs()

@@ -9,17 +9,16 @@ import (
 // builder generates the SQL of one shape.
 type builder struct {
 	*Table
-	shape      *shape
-	name       string   // of shape.partition, in place of the table's
-	inputs     []string // the select list of the row source
-	newValues  []string // by column
-	oldValues  []string // by column; only for match columns
-	mask, tag  string
-	parameters []string // replace $1, $2 and so on for a single row
+	shape     *shape
+	name      string   // of shape.partition, in place of the table's
+	inputs    []string // the select list of the row source
+	newValues []string // by column
+	oldValues []string // by column; only for match columns
+	mask, tag string
 }
 
-func newBuilder(t *Table, s *shape, parameters ...string) *builder {
-	b := &builder{Table: t, shape: s, parameters: parameters, name: s.partition.getScanName(), newValues: make([]string, len(t.Columns))}
+func newBuilder(t *Table, s *shape) *builder {
+	b := &builder{Table: t, shape: s, name: s.partition.getScanName(), newValues: make([]string, len(t.Columns))}
 	if s.hasNew() {
 		for index := range t.Columns {
 			b.newValues[index] = b.addColumnInput(&t.Columns[index])
@@ -44,11 +43,7 @@ func newBuilder(t *Table, s *shape, parameters ...string) *builder {
 func (b *builder) addInput(typeName string) string {
 	number := len(b.inputs) + 1
 	if b.shape.isSingleRow {
-		parameter := fmt.Sprint("$", number)
-		if b.parameters != nil {
-			parameter = b.parameters[number-1]
-		}
-		b.inputs = append(b.inputs, parameter+"::"+typeName)
+		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s", number, typeName))
 		return b.inputs[number-1]
 	}
 	if b.shape.isSubscripted {

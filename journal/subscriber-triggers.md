@@ -1,0 +1,64 @@
+# Triggers and defaults on a subscriber
+
+## Problem
+
+A batch merged many of the publisher's transactions, so a trigger that acts once for each transaction lost versions. Triggers also
+inherited the writers' planner settings and role. Whether their changes could share statements was decided by regular expressions on
+their source, which could not see what the transaction means to them.
+
+## Decision
+
+No catalog field tells whether a volatile function observes its transaction. So every transaction that fires a trigger is a batch of
+its own. So is one that evaluates a default which calls anything but immutable functions and a list of built-in ones. `now()` is the start of
+the transaction, so it is not on that list, although most users would not notice. The events of a trigger are in the catalog, so a table
+with an UPDATE trigger still batches its INSERTs.
+
+The connection changes its planner settings only when the next statement needs others. The waits of the commit protocol then cached a
+sequential scan of `pgfanout.positions`, so they disable that for their own duration.
+
+`SET ROLE` surrounds each statement. A copy calls `set_config` inside its statement instead, after the privilege check on the staging table.
+Neither confines the trigger. A `SECURITY DEFINER` function would, but it needs an object for each statement, and a prepared
+transaction cannot use a temporary one.
+
+## Speed
+
+**The target, the rate of built-in replication, is missed.** A stream of such transactions is serial in both systems. Built-in replication
+calls the executor directly, and stores its position in the commit record. The applier needs an SQL statement for each row, and one for the position.
+
+Thousands of txn/s of `subscriber_audit` on 8 cores, in alternating runs:
+
+| Design | First series | Second series |
+|---|---|---|
+| BEGIN, record, MERGE and COMMIT, 12 transactions in a run | 21, 27, 24 | 24, 21, 18, 24 |
+| ... with `COMMIT AND CHAIN` | | 23, 19, 19, 23 |
+| ... and 64 in a run | | 32, 23, 22, 31 |
+| A temporary procedure that commits in a loop, 12 in a call | 20, 19, 22 | |
+| ... 64 in a call | 22, 22, 23 | |
+| ... and `FOREACH` in place of subscripts | | 33, 27, 23, 25 |
+| Built-in replication | 50, 37, 33 | 42, 48, 48, 32 |
+
+Only the longer runs were kept, with 60 transactions. The guess that the procedure would halve the cost came from a DO block with constants: 15.6 µs for the
+UPDATE, its trigger and the commit, and 24.7 µs with the record, against about 45 µs for four messages. But each commit discards the procedure's
+expression states, and a call costs over 100 µs. With five rows in a transaction it gained 12% (7.2, 8.9 and 7.3 against 6.4, 8.1 and 6.3;
+built-in 9.7, 11.8 and 9.3), and with 200 rows nothing. It is commit 935dc1d, and the next commit that changes `encoder.go` removes it.
+
+Even that DO block takes longer than built-in replication's 20 to 24 µs on the other machine, unless it omits the record. A sequence could hold the
+position almost without cost (15.5 µs), together with an XID whose status tells whether the transaction committed. It was not built: a
+dump would contain a position that its rows have not reached, and the status of an old XID is discarded.
+
+Before the longer runs (4301538), on 32 cores with 60% of each backlog:
+
+| Workload | 59b1c9e | After | Built-in |
+|---|---|---|---|
+| `subscriber_audit` | 44, 48, 47 | 13, 12, 13 | 32, 29, 31 |
+| `subscriber_timestamps` | 107, 105, 95 | 15, 14, 13 | 41, 26, 40 |
+| `replica_trigger`, where 1% of the transactions fire one | 152, 159, 165 | 117, 112, 108 | 31, 27, 37 |
+
+A trigger can write a row that a later batch has already locked. Making all later batches wait halved `replica_trigger` (50 against 104, one run), so
+they do so only after a failure.
+
+## Generator
+
+`TestRandomTriggers` compares the events, transactions, roles, settings and table contents that random triggers and defaults observe with
+those under built-in replication. 59b1c9e fails it on all four versions. It avoids three limits of the reference: with a full identity it finds no row whose
+unpublished columns have values, it refuses deferred triggers of another owner, and 16 and 17 run AFTER TRUNCATE triggers as the subscription's owner.
