@@ -13,6 +13,9 @@ func (s *Store) RemoveSubscription(ctx context.Context) error {
 	if err := s.ID.DropAllStaging(ctx, s.Conn); err != nil {
 		return err
 	}
+	if _, err := s.ID.RestoreFillfactors(ctx, s.Conn, 0); err != nil {
+		return err
+	}
 	var isLast bool
 	if err := s.Conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM pgfanout.subscriptions WHERE id <> $1)", s.ID).Scan(&isLast); err != nil {
 		return err
