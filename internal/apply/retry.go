@@ -61,6 +61,9 @@ func (r *retryPolicy) isLooping() bool {
 // getDelay returns the time until the next session. At most about half of the time is spent on a
 // transaction or copy that keeps failing.
 func (r *retryPolicy) getDelay() time.Duration {
+	if r.last.state == protocol.StateDisconnected && r.last.hasAdvanced && r.getSessionDuration() >= minStopRetryDelay {
+		return 0 // the next relay is probably ready
+	}
 	backoff := r.last.endTime.Sub(r.firstFailureAt) / backoffDivisor
 	if r.last.state == protocol.StateLost || r.last.state == protocol.StateDisconnected && !r.isLooping() {
 		return min(max(backoff, minReconnectDelay), maxReconnectDelay)

@@ -42,3 +42,12 @@ func TestRetryPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstDisconnectionHasNoDelay(t *testing.T) {
+	var policy retryPolicy
+	now := time.Now()
+	policy.recordFailure(failedSession{state: protocol.StateDisconnected, hadStream: true, hasAdvanced: true, startTime: now.Add(-time.Minute), endTime: now})
+	if actual := policy.getDelay(); actual != 0 {
+		t.Errorf("delay: expected 0, actual %s", actual)
+	}
+}

@@ -33,7 +33,7 @@ const (
 
 const (
 	// KeepaliveInterval is the longest time for which a relay writes nothing to a stream.
-	KeepaliveInterval = 250 * time.Millisecond
+	KeepaliveInterval = 100 * time.Millisecond
 	// ReadTimeout is the time without a response after which a client considers a relay failed.
 	ReadTimeout = 1500 * time.Millisecond
 	// MaxBodySize limits a JSON request or response.

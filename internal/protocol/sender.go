@@ -13,6 +13,9 @@ import (
 	"pgfanout/internal/base/task"
 )
 
+// errorFrameTimeout is the time in which a client must read the error that ends its stream.
+const errorFrameTimeout = 250 * time.Millisecond
+
 // ErrClientDisconnected reports that the client has closed its stream.
 var ErrClientDisconnected = errors.New("the client closed the stream")
 
@@ -54,7 +57,7 @@ func ServeStream(ctx context.Context, writer http.ResponseWriter, shouldCompress
 	})
 	goroutines.Go(func() { sender.sendKeepalives(ctx) })
 	// The deadline releases a write that a stalled client blocks, and leaves time for the error frame.
-	context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(KeepaliveInterval)) })
+	context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(errorFrameTimeout)) })
 
 	cancel(serve(ctx, sender))
 	err = context.Cause(ctx)

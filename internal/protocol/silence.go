@@ -12,7 +12,7 @@ import (
 
 const (
 	// suspicionTimeout, plus two round trips, is the silence after which a client looks for another relay.
-	suspicionTimeout = KeepaliveInterval + 150*time.Millisecond
+	suspicionTimeout = 2 * KeepaliveInterval
 	// confirmationTimeout, plus a round trip, is the time in which the relay can still send what that one has.
 	confirmationTimeout = 100 * time.Millisecond
 )
