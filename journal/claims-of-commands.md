@@ -48,7 +48,16 @@ proves nothing about this subscriber.
 | Always compare the rows | A scan of everything while nothing replicates |
 | **Require the slot to be active exactly while the own worker streams, search the log between the two positions, and compare rows only if that is inconclusive** | Chosen |
 
-A backup that lacks nothing, while its original is down, remains indistinguishable from the original.
+A backup that lacks nothing passes all of that while its original is down. Adopting it is correct, but dropping the slot is not.
+
+| Evidence that the slot is this server's | Result |
+|---|---|
+| Only a running subscription | Every disabled original would leave a slot that retains WAL |
+| No `backup_label.old` | A copy of a stopped server has none |
+| Table statistics with writes | They survive a copy of a stopped server |
+| **A running subscription, or an origin whose `local_lsn` is beyond the end of recovery** | Chosen. A checkpoint does not store that value, so only this run of the server can have set it |
+
+A clone whose subscription is enabled has already taken the slot through PostgreSQL itself, and counts as its consumer.
 
 ## promote
 
@@ -67,3 +76,25 @@ Only something outside the subscriber can remember that a standby was promoted. 
 all relays, but a built-in `FOR ALL TABLES` subscription stops at a column that its placeholder table lacks. The applier
 has no directory. Each relay therefore stores the host in a file, and the applier repeats its request every 3 s for a relay
 that was down.
+
+## An independent review
+
+The cases are in `testbed/compat/testdata/commands_beside_features.txt` and `commands.txt`.
+
+| Case | Finding |
+|---|---|
+| `verify`, `repair`, `skip`, `dump`, `resync --table`, `drop` and `promote` at a deferred PREPARE, or between it and its verdict | None |
+| `repair` and `verify` beside retired tables, columns and types, and before the applier has retired them | None |
+| The SQL of `verify --schema` runs before a pending rename | None |
+| A `serial` column or its table is dropped and created again | The new default used a sequence that the retired column owned, which could then not be dropped. The script now moves it |
+| The publisher detaches a sequence from a table and drops the table | By reading: `promote` did not advance it |
+| The subscriber has `integer` for `bigint`, `text` for `citext`, no case-insensitive collation, or fewer enum labels | Types were not compared. The applier's test does not serve, since it accepts a type that rejects values |
+| `verify` while a prepared `ALTER TABLE` locks a table | It ignored `--timeout`. On a stopped subscriber it had no limit either, while it fenced the applier that would release the lock |
+| `repair` while a prepared transaction locks a differing row | It changed nothing, so the printed remedy of a conflict in another table always failed. It now skips that table |
+| A command reaches only a former primary of the subscriber | Commands now ask the relays as the applier does, and keep that timeline for their later connections |
+| `drop` with known verdicts | It committed in prepare order, and ahead of missing commits |
+
+For `drop`, a rollback would keep P2 but contradict the publisher's outcome, and a commit does the opposite. Only a refusal
+keeps both, so it commits only those transactions that the change log shows to be next, in that order.
+
+Six attempts to provoke `incomplete_row` and `outdated_value` with DDL in or beside prepared transactions ended without a stop.

@@ -94,7 +94,14 @@ func (r *release) orderCommits(ctx context.Context, publications []string) error
 	for _, transaction := range r.pending {
 		earlierLSNs = append(earlierLSNs, transaction.LSN)
 	}
-	_, err := r.relays.ReadCommits(ctx, publications, selected, earlierLSNs, func(header *entry.Header) error {
+	committedLSNs, err := r.Store.ListCommitted(ctx) // manually, or by an interrupted run
+	if err != nil {
+		return err
+	}
+	_, err = r.relays.ReadCommits(ctx, publications, selected, earlierLSNs, func(header *entry.Header) error {
+		if header.Kind == entry.CommitPrepared && slices.Contains(committedLSNs, header.PrepareLSN) {
+			return nil
+		}
 		index := slices.IndexFunc(unordered, func(transaction apply.PendingTransaction) bool {
 			return header.Kind == entry.CommitPrepared && transaction.LSN == header.PrepareLSN
 		})

@@ -56,7 +56,7 @@ func (a *application) repairRows(ctx context.Context, options verify.Options) er
 	}
 	a.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
 	if len(skippedTables) > 0 {
-		return fmt.Errorf("the tables %q are unchanged and may differ; run the command again after the applier has passed their schema changes, "+
+		return fmt.Errorf("the tables %q are unchanged and may differ; run the command again after the applier has passed their pending changes, "+
 			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)
 	}
 	return nil

@@ -65,7 +65,7 @@ that the subscriber lacks. The exit code is 7 if there is any.`,
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Tables, "table", nil, "compare only `SCHEMA.TABLE`; may be repeated")
 	flags.IntVar(&options.MaxDifferences, "limit", 20, "the number of differing rows to print for each table")
-	flags.DurationVar(&options.timeout, "timeout", time.Minute, "the limit for each wait until the subscriber catches up")
+	flags.DurationVar(&options.timeout, "timeout", time.Minute, "the limit for each wait for a lock, or until the subscriber catches up")
 	flags.BoolVar(&options.isJSON, "json", false, "print one line of JSON for each table")
 	flags.BoolVar(&options.isSchema, "schema", false, "compare the schema instead of the rows, and print the SQL for each difference")
 	command.MarkFlagsMutuallyExclusive("schema", "table")
@@ -85,6 +85,7 @@ func (a *application) verifySubscription(ctx context.Context, options verifyOpti
 		return &exitError{code: exitStopped, cause: err}
 	}
 	options.Relays = collector.Relays
+	options.LockTimeout = options.timeout
 	options.WaitForLSN = func(ctx context.Context, lsn pg.LSN) error { return waitForLSN(ctx, collector, lsn, options.timeout) }
 	report := func(result *verify.Result) error {
 		total.DifferenceCount += result.DifferenceCount

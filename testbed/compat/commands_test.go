@@ -130,7 +130,7 @@ func (s *scenario) runNextStep(ctx context.Context, command string) error {
 func TestEveryFailureCodeHasAScenario(t *testing.T) {
 	// These need what a scenario lacks: a fault in WAL or in the program, a row of a gigabyte, further servers or releases.
 	exemptCodes := []failure.Code{
-		failure.CodeUnclassified, failure.CodeRepeatedError, failure.CodeUndecodableChange, failure.CodeUnknownDefault, failure.CodeRowTooLarge,
+		failure.CodeUnclassified, failure.CodeUndecodableChange, failure.CodeRowTooLarge,
 		failure.CodeFormatMismatch, failure.CodeConnectionPool, failure.CodeReplicationCycle,
 		failure.CodeIncompleteRow, failure.CodeOutdatedValue, // they need DDL at one instant of a copy
 		failure.CodeLowWALLevel, // status reports it as slot_lost

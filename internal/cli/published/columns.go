@@ -3,6 +3,7 @@ package published
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -63,4 +64,12 @@ func (p *Publisher) ReadKeys(ctx context.Context, table *schema.Table) ([][]stri
 			return table.FindColumn(name) < 0
 		})
 	}), err
+}
+
+// truncatingTypePattern matches the types to which an explicit cast truncates, where an assignment fails.
+var truncatingTypePattern = regexp.MustCompile(`^(character|bit)(?: varying)?\(\d+\)`)
+
+// RemoveLengthLimit returns the type to which a value is cast before it is assigned to a column of sqlType.
+func RemoveLengthLimit(sqlType string) string {
+	return truncatingTypePattern.ReplaceAllString(sqlType, "$1 varying")
 }

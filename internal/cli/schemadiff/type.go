@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
 )
 
 type enum struct {
@@ -85,7 +86,7 @@ func (c *comparison) compareType(pair columnPair, subject string) {
 	}
 	action := "ALTER " + actual.Name + " TYPE " + c.formatType(actual)
 	if !isComparable && actual.Generation == "" {
-		action += fmt.Sprintf(" USING %s::text::%s", actual.Name, actual.Type)
+		action += fmt.Sprintf(" USING %s::text::%s", actual.Name, published.RemoveLengthLimit(actual.Type))
 		if actual.Identity == "" {
 			action = "ALTER " + actual.Name + " DROP DEFAULT, " + action
 			actual.Expression = ""

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/failure"
 )
 
@@ -22,9 +22,8 @@ const (
 	repairBatchKeyCount = 5000
 )
 
-// repairSettings fire the triggers that the applier's writes fire. A prepared transaction can hold a row
-// lock for as long as the applier is fenced.
-const repairSettings = "SET LOCAL session_replication_role = replica; SET LOCAL lock_timeout = '5s'"
+// repairSettings fire the triggers that the applier's writes fire.
+const repairSettings = "SET LOCAL session_replication_role = replica"
 
 // tableRepair corrects the mismatches of one table.
 type tableRepair struct {
@@ -36,9 +35,9 @@ type tableRepair struct {
 var errRefused = errors.New("not repaired")
 
 func (b *backlog) repairTables(ctx context.Context) error {
-	for _, published := range b.targets {
-		if !published.IsFullyPublished {
-			b.skipTable(published.Table.Name, "its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
+	for _, source := range b.targets {
+		if !source.IsFullyPublished {
+			b.skipTable(source.Table.Name, "its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
 		}
 	}
 	return pgx.BeginFunc(ctx, b.subscriber, func(tx pgx.Tx) error {
@@ -250,9 +249,6 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 	return r.sendWrites(ctx, batch)
 }
 
-// truncatingTypePattern matches the types to which an explicit cast truncates, where an assignment fails.
-var truncatingTypePattern = regexp.MustCompile(`^(character|bit)(?: varying)?\(\d+\)`)
-
 func (r *tableRepair) buildParameter(number, columnIndex int) string {
-	return fmt.Sprintf("$%d::text::%s", number, truncatingTypePattern.ReplaceAllString(r.subscriberSide.columns[columnIndex].BaseType, "$1 varying"))
+	return fmt.Sprintf("$%d::text::%s", number, published.RemoveLengthLimit(r.subscriberSide.columns[columnIndex].BaseType))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,6 +16,10 @@ import (
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publisher"
 )
+
+// fencedLockTimeout limits each wait for a lock while the applier is fenced. A prepared transaction on the subscriber
+// keeps its locks for all that time.
+const fencedLockTimeout = 5 * time.Second
 
 // Outcome is the result of a comparison at the subscriber's position.
 type Outcome struct {
@@ -70,6 +75,7 @@ func runFenced(ctx context.Context, options Options, operation backlogOperation)
 }
 
 func runAtPosition(ctx context.Context, options Options, state *store.State, operation backlogOperation) (*Outcome, error) {
+	options.LockTimeout = fencedLockTimeout
 	s, err := openSession(ctx, options)
 	if err != nil {
 		return nil, err
@@ -155,9 +161,6 @@ func (b *backlog) forEachTable(ctx context.Context, visit func(*tableBacklog) er
 // visitTable uses a transaction for each table, so that the publisher's tables are locked one at a time.
 func (b *backlog) visitTable(ctx context.Context, scan publisher.Scan, table *tableBacklog, visit func(*tableBacklog) error) error {
 	conn := b.publisher.Conn
-	if _, err := conn.Exec(ctx, "SET lock_timeout = '5s'"); err != nil { // the applier waits meanwhile
-		return err
-	}
 	err := publisher.ImportSnapshot(ctx, conn, b.snapshot.Name, scan)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		b.skipTable(table.table.Name, "it is locked on the publisher")
@@ -165,7 +168,9 @@ func (b *backlog) visitTable(ctx context.Context, scan publisher.Scan, table *ta
 		return outdatedError{err}
 	} else if err := publisher.RequireAttached(ctx, conn, scan.LeafOIDs); err != nil {
 		b.skipTable(table.table.Name, err.Error())
-	} else if err := visit(table); err != nil {
+	} else if err := visit(table); sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		b.skipTable(table.table.Name, "it or one of its rows is locked, as by a prepared transaction whose verdict the applier has yet to reach")
+	} else if err != nil {
 		return err
 	}
 	_, err = conn.Exec(ctx, "ROLLBACK")

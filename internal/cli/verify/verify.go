@@ -24,7 +24,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -90,6 +92,8 @@ type Options struct {
 	// Tables selects tables by the names that a user typed; empty selects all.
 	Tables         []string
 	MaxDifferences int
+	// LockTimeout limits each wait for a lock on either server; 0 means no limit.
+	LockTimeout time.Duration
 	// WaitForLSN returns when the subscriber has applied the LSN.
 	WaitForLSN func(context.Context, pg.LSN) error
 }
@@ -132,7 +136,7 @@ func (s *session) initialize(ctx context.Context) (err error) {
 		return err
 	}
 	for _, conn := range []*pgx.Conn{s.publisher.Conn, s.subscriber} {
-		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
+		if _, err := conn.Exec(ctx, fmt.Sprintf("SET lock_timeout = %d; %s", min(s.LockTimeout.Milliseconds(), math.MaxInt32), sessionSettings)); err != nil {
 			return err
 		}
 	}
