@@ -42,7 +42,7 @@ UPDATE, its trigger and the commit, and 24.7 µs with the record, against about 
 expression states, and a call costs over 100 µs. With five rows in a transaction it gained 12% (7.2, 8.9 and 7.3 against 6.4, 8.1 and 6.3;
 built-in 9.7, 11.8 and 9.3), and with 200 rows nothing. It is commit 935dc1d, and the next commit that changes `encoder.go` removes it.
 
-Even that DO block takes longer than built-in replication's 20 to 24 µs on the other machine, unless it omits the record. A sequence could hold the
+With the record, even that DO block only equals the 20 to 31 µs that built-in replication took on the other machine. A sequence could hold the
 position almost without cost (15.5 µs), together with an XID whose status tells whether the transaction committed. It was not built: a
 dump would contain a position that its rows have not reached, and the status of an old XID is discarded.
 
@@ -54,7 +54,7 @@ Before the longer runs (4301538), on 32 cores with 60% of each backlog:
 | `subscriber_timestamps` | 107, 105, 95 | 15, 14, 13 | 41, 26, 40 |
 | `replica_trigger`, where 1% of the transactions fire one | 152, 159, 165 | 117, 112, 108 | 31, 27, 37 |
 
-A trigger can write a row that a later batch has already locked. Making all later batches wait halved `replica_trigger` (50 against 104, one run), so
+A trigger can write a row that a later batch has already locked. Making all later batches wait, on one worker, halved `replica_trigger` (50 against 104, one run), so
 they do so only after a failure.
 
 ## Generator

@@ -48,20 +48,24 @@ const transactionIndependentFunctions = `'{nextval,clock_timestamp,statement_tim
 
 // defaultsSQL selects the columns of the table $1 whose default can observe its transaction. A column
 // without a default takes that of its domain. A node tree names each function and operator by a field that ends
-// in funcid, and CURRENT_USER or CURRENT_TIMESTAMP by SQLVALUEFUNCTION.
+// in funcid, and keywords such as CURRENT_USER by SQLVALUEFUNCTION. Those of type name (19) can be a role, and
+// that of type date (1082) does not distinguish transactions.
 const defaultsSQL = `
-SELECT attname::text, can_query IS TRUE FROM pg_catalog.pg_attribute,
+SELECT attname::text, can_query IS TRUE, can_read_role IS TRUE OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type 19 '
+FROM pg_catalog.pg_attribute,
   LATERAL (SELECT coalesce((SELECT adbin::text FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
     (SELECT typdefaultbin::text FROM pg_catalog.pg_type WHERE oid = atttypid)) OFFSET 0) expression(tree),
-  LATERAL (SELECT bool_or(oid >= 16384 OR proname ~ '_to_xml|^ts_(stat|rewrite)$|^(curr|last)val$') FROM pg_catalog.pg_proc
+  LATERAL (SELECT bool_or(oid >= 16384 OR proname ~ '_to_xml|^ts_(stat|rewrite)$|^(curr|last)val$'),
+      bool_or(oid >= 16384 OR proname NOT IN ('now', 'transaction_timestamp', 'pg_current_xact_id', 'txid_current')) FROM pg_catalog.pg_proc
     WHERE oid = ANY (ARRAY(SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid))
-      AND provolatile <> 'i' AND (oid >= 16384 OR proname <> ALL (` + transactionIndependentFunctions + `))) calls(can_query)
+      AND provolatile <> 'i' AND (oid >= 16384 OR proname <> ALL (` + transactionIndependentFunctions + `))) calls(can_query, can_read_role)
 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND (atthasdef OR atttypid >= 16384)
-  AND (can_query IS NOT NULL OR tree LIKE '%{SQLVALUEFUNCTION %')`
+  AND (can_query IS NOT NULL OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type (?!1082 )')`
 
 type defaultRow struct {
-	ColumnName string
-	CanQuery   bool
+	ColumnName  string
+	CanQuery    bool
+	CanReadRole bool
 }
 
 // addSubscriberCode sets the fields that follow from the table's triggers and defaults.
@@ -79,9 +83,11 @@ func (t *Table) addSubscriberCode(d *definition) error {
 	if d.relation.IsPartitioned && t.triggerKinds.IsChange() {
 		t.QueryKinds |= Update // a row moves between partitions by DELETE and INSERT
 	}
+	canReadRole := t.triggerKinds != 0
 	for _, row := range d.defaults {
 		if t.Source.FindColumn(row.ColumnName) < 0 {
 			t.IsolatedKinds |= Insert
+			canReadRole = canReadRole || row.CanReadRole
 			if row.CanQuery {
 				t.QueryKinds |= Insert
 			}
@@ -91,12 +97,15 @@ func (t *Table) addSubscriberCode(d *definition) error {
 	t.BarrierKinds |= t.QueryKinds
 	t.IsSequential = t.IsSequential || t.QueryKinds != 0
 	t.MayDeferTriggers = t.QueryKinds != 0 && d.hasDeferrableTriggers
+	if !canReadRole {
+		return nil
+	}
 	return t.chooseRole(&d.relation)
 }
 
 // chooseRole lets the subscriber's code run as the table's owner, if the connection's role may assume that role.
 func (t *Table) chooseRole(relation *relationRow) error {
-	if t.IsolatedKinds == 0 || relation.AssumableOwner == "" {
+	if relation.AssumableOwner == "" {
 		return nil
 	}
 	name := t.Source.Name
