@@ -84,23 +84,23 @@ func (b *batcher) getMaxWorkerCount() int {
 	return count
 }
 
-func (b *batcher) NeedsOwnBatch() bool { return b.open.size > 0 && b.staged.isIsolated() }
+func (b *batcher) NeedsOwnBatch() bool { return b.open.size > 0 && b.buffered.isIsolated() }
 
 func (b *batcher) IsFull() bool { return b.open.size >= b.fullSize || b.open.rows.IsFull() }
 
 func (b *batcher) PlanCommit() error { return b.planBuffered(&b.planner, b.open.rows) }
 
 func (b *batcher) planBuffered(planner *plan.Planner, rows *plan.Batch) error {
-	b.open.size += b.staged.size
-	err := b.staged.planChanges(planner, rows)
-	b.staged.clearChanges()
+	b.open.size += b.buffered.size
+	err := b.buffered.planChanges(planner, rows)
+	b.buffered.clearChanges()
 	return err
 }
 
 // PlanPrepare plans the rows as if they followed the open batch and a verdict, and then lowers their dependencies.
 func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitIndex) (schedule.Changes, order.Keys, error) {
 	b.hasPrepares = true
-	changeCount := len(b.staged.changes)
+	changeCount := len(b.buffered.changes)
 	prepare := &prepareTransaction{header: *header}
 	prepare.rows = plan.NewBatch(b.openSequence+1, b.replays.isRowByRow(time.Now()), changeCount)
 	if err := b.planBuffered(&b.preparePlanner, prepare.rows); err != nil {

@@ -8,9 +8,9 @@ import (
 
 // entryBuffer holds the changes of the current entry until it is known whether they fit a batch.
 type entryBuffer struct {
-	stream *streamReader
-	tables *tableCache
-	staged stagedEntry
+	stream   *streamReader
+	tables   *tableCache
+	buffered bufferedEntry
 }
 
 // BufferChanges implements order.Batcher.
@@ -20,43 +20,43 @@ func (b *entryBuffer) BufferChanges(header *entry.Header) (isComplete bool, err 
 		if err != nil {
 			return false, err
 		}
-		isStaged := false
+		isBuffered := false
 		switch message.GetKind() {
 		case entry.MessageEnd:
 			return true, nil
 		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
-			isStaged, err = b.stageRow(message)
+			isBuffered, err = b.bufferRow(message)
 		case entry.MessageTruncate:
-			isStaged, err = b.stageTruncate(header, message)
+			isBuffered, err = b.bufferTruncate(header, message)
 		}
-		if err != nil || !isStaged {
+		if err != nil || !isBuffered {
 			b.stream.UnreadMessages(message)
 			return false, err
 		}
 	}
 }
 
-func (b *entryBuffer) stageRow(message entry.Message) (isStaged bool, err error) {
+func (b *entryBuffer) bufferRow(message entry.Message) (isBuffered bool, err error) {
 	row, err := entry.ParseRow(message)
-	if err != nil || b.staged.size+len(message) > maxStagedSize {
+	if err != nil || b.buffered.size+len(message) > maxBufferedSize {
 		return false, err
 	}
 	table, err := b.findTable(row.Table)
 	if table == nil {
 		return false, err
 	}
-	b.staged.changes = append(b.staged.changes, change{table: table, Operation: newOperation(message, row)})
-	b.staged.size += getChangeSize(message)
+	b.buffered.changes = append(b.buffered.changes, change{table: table, Operation: newOperation(message, row)})
+	b.buffered.size += getChangeSize(message)
 	return true, nil
 }
 
-// stageTruncate stages no TRUNCATE of a prepared transaction, whose table locks the planner does not track.
-func (b *entryBuffer) stageTruncate(header *entry.Header, message entry.Message) (isStaged bool, err error) {
+// bufferTruncate buffers no TRUNCATE of a prepared transaction, whose table locks the planner does not track.
+func (b *entryBuffer) bufferTruncate(header *entry.Header, message entry.Message) (isBuffered bool, err error) {
 	truncate, err := entry.ParseTruncate(message)
-	if err != nil || header.Kind != entry.Commit || b.staged.size >= maxStagedSize || len(truncate.Tables) == 0 {
+	if err != nil || header.Kind != entry.Commit || b.buffered.size >= maxBufferedSize || len(truncate.Tables) == 0 {
 		return false, err
 	}
-	truncation := &stagedTruncation{Truncation: target.Truncation{RestartsIdentity: truncate.RestartIdentity}, message: message}
+	truncation := &bufferedTruncation{Truncation: target.Truncation{RestartsIdentity: truncate.RestartIdentity}, message: message}
 	for _, id := range truncate.Tables {
 		table, err := b.findTable(id)
 		if table == nil {
@@ -64,8 +64,8 @@ func (b *entryBuffer) stageTruncate(header *entry.Header, message entry.Message)
 		}
 		truncation.Tables = append(truncation.Tables, table)
 	}
-	b.staged.changes = append(b.staged.changes, change{truncation: truncation})
-	b.staged.size += truncatedTableSize * len(truncate.Tables)
+	b.buffered.changes = append(b.buffered.changes, change{truncation: truncation})
+	b.buffered.size += truncatedTableSize * len(truncate.Tables)
 	return true, nil
 }
 

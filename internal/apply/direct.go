@@ -107,7 +107,7 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 	if current.HasTransaction {
 		err = d.beginTransaction(w, current.IsInDoubt)
 	}
-	d.staged.clearChanges()
+	d.buffered.clearChanges()
 	for err == nil {
 		var message entry.Message
 		if message, err = d.stream.ReadMessage(); err != nil || message.GetKind() == entry.MessageEnd {
@@ -128,17 +128,17 @@ func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
 	if isInDoubt {
 		w.writer.Conn.Queue(store.MarkInDoubtSQL)
 	}
-	for _, staged := range d.staged.changes {
-		if staged.truncation != nil {
+	for _, buffered := range d.buffered.changes {
+		if buffered.truncation != nil {
 			d.hasDDL = true
-			err = w.applyMessage(staged.truncation.message, false)
+			err = w.applyMessage(buffered.truncation.message, false)
 		} else {
-			err = w.addOperation(staged.table, staged.Operation)
+			err = w.addOperation(buffered.table, buffered.Operation)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	w.partSize = d.staged.size
+	w.partSize = d.buffered.size
 	return nil
 }

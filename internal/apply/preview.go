@@ -101,7 +101,7 @@ func (w *previewWriter) writeStream(ctx context.Context, stream *protocol.Stream
 			return err
 		}
 		buffers = append(buffers, messages)
-		if receivedSize += len(messages); receivedSize <= maxStagedSize {
+		if receivedSize += len(messages); receivedSize <= maxBufferedSize {
 			continue
 		}
 		for _, messages := range buffers {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxStagedSize is the size above which a transaction is streamed to one connection instead of joining a batch.
-	maxStagedSize = 16 << 20
+	// maxBufferedSize is the size above which a transaction is streamed to one connection instead of joining a batch.
+	maxBufferedSize = 16 << 20
 	// truncatedTableSize is the size that each table of a TRUNCATE counts as. It bounds a batch's exclusive locks.
 	truncatedTableSize = 16 << 10
 )
@@ -19,28 +19,28 @@ const (
 type change struct {
 	table *target.Table
 	target.Operation
-	truncation *stagedTruncation // nil for a row
+	truncation *bufferedTruncation // nil for a row
 }
 
-type stagedTruncation struct {
+type bufferedTruncation struct {
 	target.Truncation
 	message entry.Message
 }
 
-// stagedEntry is the changes that have been read of the current entry.
-type stagedEntry struct {
+// bufferedEntry is the changes that have been read of the current entry.
+type bufferedEntry struct {
 	changes []change
 	size    int
 }
 
-func (e *stagedEntry) clearChanges() {
+func (e *bufferedEntry) clearChanges() {
 	clear(e.changes)
 	e.changes = e.changes[:0]
 	e.size = 0
 }
 
 // isIsolated reports whether the entry must start a batch; see target.Table.IsolatedKinds.
-func (e *stagedEntry) isIsolated() bool {
+func (e *bufferedEntry) isIsolated() bool {
 	for index := range e.changes {
 		if e.changes[index].isIsolated() {
 			return true
@@ -56,7 +56,7 @@ func (c *change) isIsolated() bool {
 	return slices.ContainsFunc(c.truncation.Tables, func(table *target.Table) bool { return table.IsolatedKinds&target.Truncate != 0 })
 }
 
-func (e *stagedEntry) planChanges(planner *plan.Planner, batch *plan.Batch) error {
+func (e *bufferedEntry) planChanges(planner *plan.Planner, batch *plan.Batch) error {
 	for index := range e.changes {
 		next := &e.changes[index]
 		if next.truncation != nil {
