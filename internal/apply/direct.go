@@ -92,7 +92,7 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 	if isServerError && !w.isRowByRow && header.Kind != entry.Copy {
 		return &replayError{startLSN: header.LSN, endLSN: header.EndLSN, cause: err}
 	}
-	stop := newStopError(header, w.describeStatement(err), err)
+	stop := newStopError(header, w.describeStatement(err), w.addRemedy(err))
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		if isUniqueCheck {
 			stop.state = protocol.StateConflict

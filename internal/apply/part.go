@@ -208,3 +208,10 @@ func (w *partWriter) describeStatement(err error) string {
 		return fmt.Sprintf("table %s: ", statement.Table.Source.Name)
 	}
 }
+
+func (w *entryWriter) addRemedy(err error) error {
+	if statement, isKnown := w.findStatement(err); isKnown {
+		return statement.Table.AddRemedy(err)
+	}
+	return err
+}
