@@ -63,8 +63,11 @@ func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table,
 		}
 	} else if e.isCopyRequested(table.Name) {
 		return true, nil
-	} else if isMember, err := e.isMember(table); isMember || err != nil {
-		return isMember, err
+	} else if isMember, err := e.isMember(table); err != nil {
+		return false, err
+	} else if isMember { // its rows have arrived through an ancestor so far
+		err = e.recordClaim(table, change.GetTableOID())
+		return err == nil, err
 	} else if hasRows, err := e.hasMatchingRows(table, "true"); hasRows || err != nil {
 		return false, err
 	}

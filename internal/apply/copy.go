@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
@@ -18,6 +20,7 @@ import (
 
 // entryTables is the subscriber's tables as the current entry sees them.
 type entryTables interface {
+	queryRecords(schema.TableID, func(context.Context, *pgx.Conn) error) error
 	getTable(schema.TableID) (*target.Table, error)
 	getColumnNumbersSQL(*target.Table) string
 	reconcileTables() error
@@ -208,8 +211,8 @@ func (w *copyWriter) claimTable(index int, source *schema.Table) (*target.Table,
 		return nil, err
 	}
 	var claimSQL string
-	err = w.runWithTimeout(func(ctx context.Context) (err error) {
-		claimSQL, err = w.staged.GetClaimSQL(ctx, w.store.Conn, index, table)
+	err = w.entry.queryRecords(source.ID, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		claimSQL, err = w.staged.GetClaimSQL(ctx, conn, index, table)
 		return err
 	})
 	if err != nil {

@@ -131,6 +131,11 @@ func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err 
 	if isLossy || err != nil {
 		return false, err
 	}
+	for _, column := range table.Columns {
+		if inherited := a.parent.FindColumn(column.Name); column.IsNotNull && a.change.After.Table.FindColumn(column.Name) < 0 && (inherited == nil || !inherited.IsNotNull) {
+			statements = append(statements, "ALTER TABLE "+table.Name.Quote()+" ALTER COLUMN "+pg.QuoteIdentifier(column.Name)+" DROP NOT NULL")
+		}
+	}
 	if table.IsPartition {
 		statements = slices.Insert(statements, 0, table.GetDetachSQL())
 	}

@@ -49,6 +49,17 @@ func (w *entryWriter) queryTransaction(run func() error) error {
 	})
 }
 
+// queryRecords calls run with a connection that sees what the entry has recorded about a table.
+func (w *entryWriter) queryRecords(id schema.TableID, run func(context.Context, *pgx.Conn) error) error {
+	query := func() error {
+		return w.runWithTimeout(func(ctx context.Context) error { return run(ctx, w.store.Conn) })
+	}
+	if w.findChangedTable(id) == nil {
+		return query()
+	}
+	return w.queryTransaction(query)
+}
+
 func (w *entryWriter) applySchemaChange(message entry.Message) error {
 	parsed, err := entry.ParseSchemaChange(message)
 	if err != nil {

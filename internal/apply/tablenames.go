@@ -49,7 +49,31 @@ func (e *schemaEditor) assignTableNames() error {
 			return err
 		}
 	}
+	for _, change := range e.changes {
+		if change.IsRenamed() && isVacated[change.Before.Table.Name] {
+			if err := e.renameCollidingIndexes(occupants[change.Before.Table.Name], change.After.Table.Name.Namespace); err != nil {
+				return err
+			}
+		}
+	}
 	return e.runRequired(func(g *ddl.Generator) { g.RenameTables(e.changes...) })
+}
+
+// renameCollidingIndexes renames the indexes of a table whose names are in use in the schema to which it moves.
+func (e *schemaEditor) renameCollidingIndexes(table *ddl.Table, namespace string) error {
+	if namespace == table.Name.Namespace {
+		return nil
+	}
+	for position, index := range table.Indexes {
+		occupant, err := e.findNameOccupant(schema.TableName{Namespace: namespace, Name: index.Name})
+		if occupant != "" {
+			err = e.runSQL(fmt.Sprintf("ALTER INDEX %s RENAME TO moved_%d_%d", pg.QuoteIdentifier(table.Name.Namespace, index.Name), table.OID, position))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // retireTables records the tables that leave the slice, and under schema_changes = "all" drops those that no longer exist.

@@ -129,7 +129,6 @@ SELECT statement, is_lossy FROM (
 				OR p.atttypid IN ('int4'::regtype, 'int8'::regtype, 'numeric'::regtype) AND c.atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)))),
 		(2, c.attnum IS NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', $1::regclass, attname, p.type_sql, p.value_sql), false),
 		(3, p.attnum IS NULL AND pg_partition_root($2) IS NOT NULL, format('ALTER TABLE %s ADD COLUMN %I %s', pg_partition_root($2), attname, c.type_sql), false),
-		(3, p.attnum IS NULL AND pg_partition_root($2) IS NOT NULL AND c.attnotnull, format('ALTER TABLE %s ALTER COLUMN %I DROP NOT NULL', $1::regclass, attname), false),
 		(4, p.attnotnull AND c.attnotnull IS NOT TRUE, format('ALTER TABLE %s ALTER COLUMN %I SET NOT NULL', $1::regclass, attname), false)
 	) steps (step, is_needed, statement, is_lossy) WHERE is_needed
 	UNION ALL
