@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 )
 
 // tuneApplierRuntime sets the defaults of the Go runtime's environment variables for an applier,
@@ -28,12 +29,25 @@ func tuneApplierRuntime() {
 // follows it, because the collector would otherwise run continuously.
 func tuneRelayRuntime(bufferSize int64) {
 	const baseMemoryLimit = 320 << 20
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return
+	if os.Getenv("GOMEMLIMIT") == "" {
+		(&memoryLimiter{minLimit: baseMemoryLimit + bufferSize}).updateLimit()
 	}
+}
+
+// memoryLimiter sets the runtime's memory limit after each collection.
+type memoryLimiter struct {
+	minLimit int64
+	// A collection counts the garbage that is allocated during it as live, so the minimum of the last sizes is used.
+	liveSizes       [8]int64
+	collectionCount int
+}
+
+func (m *memoryLimiter) updateLimit() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	liveSize := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	debug.SetMemoryLimit(max(baseMemoryLimit+bufferSize, liveSize+liveSize/8))
-	runtime.AddCleanup(new([64]byte), tuneRelayRuntime, bufferSize) // runs after the next collection
+	m.collectionCount++
+	m.liveSizes[m.collectionCount%len(m.liveSizes)] = int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+	liveSize := slices.Min(m.liveSizes[:])
+	debug.SetMemoryLimit(max(m.minLimit, liveSize+liveSize/3))
+	runtime.AddCleanup(new([64]byte), (*memoryLimiter).updateLimit, m)
 }

@@ -16,6 +16,8 @@ type digest = [sha256.Size]byte
 type sharedState struct {
 	schema.State
 	history digest // of the Schema messages that produced it
+	// change is the last of them. It stays in sharedChanges for the readers that reach the state later.
+	change *schema.Change
 }
 
 var (
@@ -62,7 +64,7 @@ func ApplySchema(previous *schema.State, message Message) (*schema.State, error)
 	if !isShared {
 		return previous.Apply(change), nil
 	}
-	next := &sharedState{State: *previous.Apply(change), history: history}
+	next := &sharedState{State: *previous.Apply(change), history: history, change: change}
 	statesByAddress.Put(weak.Make(&next.State), next)
 	return &statesByHistory.Intern(history, next).State, nil
 }

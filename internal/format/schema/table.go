@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/weakcache"
@@ -195,11 +196,17 @@ func (t *Table) FindColumn(name string) int {
 
 // Seal computes ID and returns the table, which must not be modified afterwards.
 func (t *Table) Seal() *Table {
-	t.ID = computeTableID(AppendTable(nil, t))
+	encoding := encodingPool.Get().(*[]byte)
+	defer encodingPool.Put(encoding)
+	*encoding = AppendTable((*encoding)[:0], t)
+	t.ID = computeTableID(*encoding)
 	return t
 }
 
-var sharedTables weakcache.Cache[TableID, Table]
+var (
+	encodingPool = sync.Pool{New: func() any { return new([]byte) }}
+	sharedTables weakcache.Cache[TableID, Table]
+)
 
 // Intern returns the one copy of a sealed table that all callers share.
 func (t *Table) Intern() *Table { return sharedTables.Intern(t.ID, t) }
