@@ -65,8 +65,8 @@ func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table,
 		return true, nil
 	} else if isMember, err := e.isMember(table); err != nil {
 		return false, err
-	} else if isMember { // its rows have arrived through an ancestor so far
-		err = e.recordClaim(table, change.GetTableOID())
+	} else if isMember {
+		err = e.claimMember(table, change.GetTableOID())
 		return err == nil, err
 	} else if hasRows, err := e.hasMatchingRows(table, "true"); hasRows || err != nil {
 		return false, err
@@ -76,6 +76,23 @@ func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table,
 		return false, refusal
 	}
 	return err == nil, err
+}
+
+// claimMember takes a partition whose rows have arrived through an ancestor so far. A copy may replace them if it
+// may replace the ancestor's, even once the partition is detached.
+func (e *schemaEditor) claimMember(table *ddl.Table, publisherOID pg.OID) error {
+	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
+	if err != nil {
+		return err
+	}
+	guard, err := e.findGuard(located, true)
+	if guard == nil && err == nil {
+		err = e.store.AddTables(e.sessionContext, table.Name)
+	}
+	if err != nil {
+		return err
+	}
+	return e.recordClaim(table, publisherOID)
 }
 
 func (e *schemaEditor) isCopyRequested(name schema.TableName) bool {
