@@ -66,6 +66,7 @@ func newHistoryRecordCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 8, "number of connections that run them")
 	flags.Float64Var(&options.TwoPhaseShare, "two-phase-share", 0.1, "share of the transactions that are prepared")
 	flags.DurationVar(&options.MaxVerdictDelay, "max-verdict-delay", 5*time.Second, "longest time for which a transaction stays prepared")
+	flags.DurationVar(&options.MaxClockSkew, "max-clock-skew", 0, "largest difference between the clocks of the servers and of this machine")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload")
 	flags.StringVar(&options.CoordinatorHistoryPath, "coordinator-history", "", "--history `file` of a coordinator that runs only within the recording")
 	duration := flags.Duration("duration", time.Minute, "duration of the load")

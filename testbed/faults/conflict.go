@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pgfanout/testbed/history"
 	"pgfanout/testbed/topology"
 )
 
@@ -53,18 +54,16 @@ func (a *actor) injectStop(index int, kind stopKind) error {
 	subscriber := a.Subscribers[index]
 	key := a.random.Int64()
 	// A coalescing subscriber stops at the PREPARE or at the verdict, depending on the attempt.
-	isTwoPhase := a.random.IntN(3) == 0 && !a.subscriptions[index].IsCoalescing
+	isTwoPhase := a.random.IntN(2) == 0 && !a.subscriptions[index].IsCoalescing
 	isSkipped := a.random.IntN(3) == 0 && !kind.isBlocked
 	a.logf("  %s: %s on %s, two-phase %t, skip %t", a.name, kind.name, subscriber.Name, isTwoPhase, isSkipped)
 	a.permittedStops[index] = injectedStopPattern
 	// A migration that is prepared at the stop would block the query that records it.
 	resumeMigrations := sync.OnceFunc(a.recorder.PauseMigrations())
 	defer resumeMigrations()
-	execOnSubscriber := func(format string) error {
-		return a.waitUntil(a.ctx, func(ctx context.Context) error { return subscriber.Exec(ctx, fmt.Sprintf(format, key)) })
-	}
+	execOnSubscriber := func(format string) error { return a.execDurably(subscriber, fmt.Sprintf(format, key)) }
 	if kind.setup != "" {
-		if _, err := a.commitChange(fmt.Sprintf(kind.setup, key), false); err != nil {
+		if _, err := a.commitChange(history.Change{SQL: fmt.Sprintf(kind.setup, key)}); err != nil {
 			return err
 		}
 	}
@@ -79,7 +78,7 @@ func (a *actor) injectStop(index int, kind stopKind) error {
 			return err
 		}
 	}
-	id, err := a.commitChange(fmt.Sprintf(kind.change, key), isTwoPhase)
+	id, err := a.commitConflict(subscriber, history.Change{SQL: fmt.Sprintf(kind.change, key), IsTwoPhase: isTwoPhase})
 	if err != nil {
 		return err
 	}
@@ -108,6 +107,22 @@ func (a *actor) injectStop(index int, kind stopKind) error {
 	return a.waitUntilConfirmed(a.ctx, index)
 }
 
+// commitConflict puts half of the conflicts into a backlog, where a commit is part of a batch and a PREPARE is deferred.
+func (a *actor) commitConflict(subscriber *topology.Subscriber, change history.Change) (id int, err error) {
+	change.WhilePrepared = func(string) error {
+		a.sleepUpTo(maxSilence)
+		return nil
+	}
+	if a.random.IntN(2) == 0 {
+		return a.commitChange(change)
+	}
+	err = a.restartDaemon(subscriber.Applier, func() (err error) {
+		id, err = a.commitChange(change)
+		return err
+	})
+	return id, err
+}
+
 // skipTransaction repeats the command, which may fail after it took effect.
 func (a *actor) skipTransaction(subscriber *topology.Subscriber, stop topology.SubscriptionStatus) error {
 	return a.waitUntil(a.ctx, func(ctx context.Context) error {
@@ -119,9 +134,9 @@ func (a *actor) skipTransaction(subscriber *topology.Subscriber, stop topology.S
 }
 
 // commitChange repeats a statement until one attempt has committed, and returns that transaction.
-func (a *actor) commitChange(sql string, isTwoPhase bool) (id int, err error) {
+func (a *actor) commitChange(change history.Change) (id int, err error) {
 	for isCommitted := false; !isCommitted; {
-		if id, isCommitted, err = a.recorder.CommitTransaction(a.ctx, sql, isTwoPhase); err == nil && !isCommitted {
+		if id, isCommitted, err = a.recorder.CommitChange(a.ctx, change); err == nil && !isCommitted {
 			// Another attempt must not start while this one can still commit or stay prepared.
 			ctx, cancel := context.WithTimeout(a.ctx, recoveryTimeout+time.Minute)
 			isCommitted, err = a.recorder.ResolveOutcome(ctx, id)

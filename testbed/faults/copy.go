@@ -61,8 +61,7 @@ func (a *actor) interruptCopy(index int) error {
 }
 
 // resyncSubscriber copies all tables again.
-func (a *actor) resyncSubscriber() error {
-	index := a.random.IntN(len(a.Subscribers))
+func (a *actor) resyncSubscriber(index int) error {
 	a.logf("  %s: %s", a.name, a.Subscribers[index].Name)
 	a.mayBeLost[index] = true // the applier sees the new slot before the command resets the subscriber
 	a.sleepUpTo(maxFaultDelay)
@@ -93,8 +92,7 @@ func (a *actor) resyncSubscriber() error {
 }
 
 // copyTable copies one table again, on request or because its row filter changes.
-func (a *actor) copyTable() (err error) {
-	index := a.random.IntN(len(a.Subscribers))
+func (a *actor) copyTable(index int) (err error) {
 	subscriber := a.subscriptions[index]
 	tables := []string{"account", "account", "counter"}
 	if subscriber.Publication != history.PublicationColumns {
@@ -120,7 +118,7 @@ func (a *actor) copyTable() (err error) {
 func (a *actor) widenSlice() error {
 	a.logf("  %s: %s", a.name, a.Subscribers[columnsIndex].Name)
 	const alterSQL = "ALTER PUBLICATION " + history.PublicationColumns
-	additionID, err := a.commitChange(alterSQL+" ADD TABLE "+history.OptionalTables, a.random.IntN(4) == 0)
+	additionID, err := a.commitChange(history.Change{SQL: alterSQL + " ADD TABLE " + history.OptionalTables, IsTwoPhase: a.random.IntN(4) == 0})
 	if err != nil {
 		return err
 	}
@@ -133,7 +131,7 @@ func (a *actor) widenSlice() error {
 	}
 	a.sleepUpTo(maxSilence)
 	// Without the lock, a transaction that is prepared before the removal could commit its rows after it.
-	removalID, err := a.commitChange(fmt.Sprintf("DO $$ BEGIN LOCK %s IN SHARE MODE; %s DROP TABLE %[1]s; END $$", history.OptionalTables, alterSQL), false)
+	removalID, err := a.commitChange(history.Change{SQL: fmt.Sprintf("DO $$ BEGIN LOCK %s IN SHARE MODE; %s DROP TABLE %[1]s; END $$", history.OptionalTables, alterSQL)})
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ const (
 
 	exitCodeLost       = 3
 	exitCodeSuperseded = 4
+	exitCodeDifferent  = 7
 )
 
 // faultInjections never permit the loss of a slot.

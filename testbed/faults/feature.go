@@ -14,8 +14,8 @@ import (
 
 // The features that a campaign adds to those of the workload.
 const (
-	// FeatureOptions gives schema_changes, removed_partitions and coalesce_resolved_prepares other values than
-	// their defaults. The seed selects the last two.
+	// FeatureOptions gives schema_changes, busy_wait, max_copy_rate, removed_partitions and coalesce_resolved_prepares
+	// other values than their defaults. The seed selects the last two.
 	FeatureOptions history.Feature = "options"
 	// FeatureSettings gives the role of the daemons and commands roleSettings.
 	FeatureSettings history.Feature = "settings"
@@ -86,7 +86,7 @@ func (a *actor) removePartition() error {
 	id := -1 - a.random.Int32()
 	rotateSQL := fmt.Sprintf("SELECT history.rotate_partitions('2', %d)", a.random.Int32()) // one of two calls removes a partition
 	for _, sql := range []string{fmt.Sprintf("INSERT INTO history.event SELECT min(day), %d, 2 FROM history.event_day", id), rotateSQL, rotateSQL} {
-		if _, err := a.commitChange(sql, a.random.IntN(3) == 0); err != nil {
+		if _, err := a.commitChange(history.Change{SQL: sql, IsTwoPhase: a.random.IntN(3) == 0}); err != nil {
 			return err
 		}
 	}

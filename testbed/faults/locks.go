@@ -2,48 +2,37 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"sync"
+
+	"pgfanout/testbed/history"
 )
 
 // attachBesidePrepared attaches an empty partition, whose parent only the subscribers lock exclusively. Either the
-// DDL or a change of the parent stays prepared until all subscribers have applied the other. Neither has a receipt,
-// so the checker still requires every transaction in doubt to be prepared at each recorded commit.
+// DDL or a change of the parent stays prepared until all subscribers have applied the other.
 func (a *actor) attachBesidePrepared() error {
 	defer a.recorder.PauseMigrations()()
 	number := 1 + a.random.Int32N(1<<30)
-	attachSQL := fmt.Sprintf(`DO $$ BEGIN IF to_regclass('history.event_spare_%[1]d') IS NULL THEN
+	committed := history.Change{IsMigration: true, SQL: fmt.Sprintf(`DO $$ BEGIN
 		CREATE TABLE history.event_spare_%[1]d (LIKE history.event, PRIMARY KEY (id, region));
-		ALTER TABLE history.event ATTACH PARTITION history.event_spare_%[1]d FOR VALUES FROM (-%[1]d) TO (1 - %[1]d); END IF; END $$`, number)
-	changeSQL := fmt.Sprintf(`INSERT INTO history.event SELECT (SELECT max(day) FROM history.event_day), -%[1]d, region FROM generate_series(1, 2) region;
-		DELETE FROM history.event WHERE id = -%[1]d`, number)
-	preparedSQL, committedSQL := changeSQL, attachSQL
+		ALTER TABLE history.event ATTACH PARTITION history.event_spare_%[1]d FOR VALUES FROM (-%[1]d) TO (1 - %[1]d); END $$`, number)}
+	prepared := history.Change{SQL: fmt.Sprintf(`DO $$ BEGIN
+		INSERT INTO history.event SELECT (SELECT max(day) FROM history.event_day), -%[1]d, region FROM generate_series(1, 2) region;
+		DELETE FROM history.event WHERE id = -%[1]d; END $$`, number)}
 	if a.random.IntN(2) == 0 {
-		preparedSQL, committedSQL = attachSQL, changeSQL
+		prepared, committed = committed, prepared
 	}
-	a.logf("  %s: the DDL is prepared: %t", a.name, preparedSQL == attachSQL)
-	gid := fmt.Sprint("spare_", number)
-	err := a.repeatUntilPrepared(gid, true, "BEGIN; "+preparedSQL+"; PREPARE TRANSACTION '"+gid+"'")
-	if err == nil {
-		err = a.waitUntil(a.ctx, func(ctx context.Context) error { return a.execOnPublisher(ctx, committedSQL) })
-	}
-	if err == nil {
-		err = a.waitForOthers(-1)
-	}
-	return errors.Join(err, a.repeatUntilPrepared(gid, false, "COMMIT PREPARED '"+gid+"'"))
-}
-
-// repeatUntilPrepared runs sql on the publisher until it has the transaction exactly if isExpected.
-func (a *actor) repeatUntilPrepared(gid string, isExpected bool, sql string) error {
-	return a.waitUntil(a.ctx, func(ctx context.Context) error {
-		execErr := a.execOnPublisher(ctx, sql)
-		gids, err := a.Publisher.ListPreparedGIDs(ctx)
-		if err == nil && slices.Contains(gids, gid) != isExpected {
-			err = errors.Join(execErr, fmt.Errorf("%s is prepared on the publisher: expected %t", gid, isExpected))
+	a.logf("  %s: the DDL is prepared: %t", a.name, prepared.IsMigration)
+	prepared.IsTwoPhase = true
+	commitOnce := sync.OnceValues(func() (int, error) { return a.commitChange(committed) })
+	prepared.WhilePrepared = func(string) error {
+		if _, err := commitOnce(); err != nil {
+			return err
 		}
-		return err
-	})
+		return a.waitForOthers(-1)
+	}
+	_, err := a.commitChange(prepared)
+	return err
 }
 
 // lockSubscriberTable requests the lock of CREATE INDEX on a subscriber. It waits for the prepared transactions,

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,6 +22,12 @@ var (
 	injectedStopPattern   = regexp.MustCompile(`history\.conflict`)
 	missingStandbyPattern = regexp.MustCompile(`synchronous.standby`)
 )
+
+// effectsByLogText names the effects that only a daemon's log shows.
+var effectsByLogText = map[string]string{
+	"continuing a transaction that was written ahead": "transaction was written ahead of its commit",
+	"rolling back prepared transactions":              "prepared transactions were rolled back for DDL or a copy",
+}
 
 const activitySQL = `SELECT coalesce(string_agg(concat_ws(' | ', pid, application_name, state, wait_event, backend_xid,
 	pg_blocking_pids(pid), left(query, 200)), E'\n'), '') || E'\nprepared: ' || array(SELECT gid FROM pg_prepared_xacts)::text
@@ -39,6 +46,11 @@ func (c *campaign) checkLogs() (err error) {
 	logs := map[*topology.Daemon]string{}
 	for _, daemon := range c.ListDaemons() {
 		logs[daemon] = c.readNewLog(daemon)
+		for text, effect := range effectsByLogText {
+			for range strings.Count(logs[daemon], text) {
+				c.countEffect(effect)
+			}
+		}
 		if match := crashPattern.FindStringIndex(logs[daemon]); match != nil {
 			err = errors.Join(err, fmt.Errorf("%s crashed:\n%.4000s", daemon.Name, logs[daemon][match[0]:]))
 		}

@@ -71,15 +71,12 @@ func (a *actor) exceedNarrowKey() error {
 	a.logf("  %s: %s", a.name, subscriber.Name)
 	a.permittedStops[columnsIndex] = duplicateKeyPattern
 	table := fmt.Sprintf("public.narrow_%d", a.random.Int32())
-	execDurably := func(sql string) error {
-		return a.waitUntil(a.ctx, func(ctx context.Context) error { return subscriber.Exec(ctx, "SET synchronous_commit = on; "+sql) })
-	}
 	replacer := strings.NewReplacer("$table", table, "$alter", "ALTER PUBLICATION "+history.PublicationColumns)
 	commitChange := func(sql string) error {
-		_, err := a.commitChange("DO $$ BEGIN "+replacer.Replace(sql)+"; END $$", false)
+		_, err := a.commitChange(history.Change{SQL: "DO $$ BEGIN " + replacer.Replace(sql) + "; END $$"})
 		return err
 	}
-	err := execDurably("CREATE TABLE IF NOT EXISTS " + table + " (region int, id int PRIMARY KEY)")
+	err := a.execDurably(subscriber, "CREATE TABLE IF NOT EXISTS "+table+" (region int, id int PRIMARY KEY)")
 	if err == nil {
 		err = errors.Join(commitChange(`CREATE TABLE $table (region int, id int, PRIMARY KEY (region, id)); $alter ADD TABLE $table WHERE (region = 1);
 			INSERT INTO $table VALUES (1, 1), (2, 1), (2, 2)`), a.runWait(columnsIndex), commitChange("$alter DROP TABLE $table; $alter ADD TABLE $table"))
@@ -90,7 +87,7 @@ func (a *actor) exceedNarrowKey() error {
 	err = a.waitUntil(a.ctx, func(ctx context.Context) error {
 		if status, err := a.requireState(ctx, subscriber.Name, "blocked"); err == nil && status.Failure.Table.String() == table && status.Failure.RepairSQL != "" {
 			a.countEffect("merge stopped at a duplicate key")
-			if err = execDurably(status.Failure.RepairSQL); err != nil {
+			if err = a.execDurably(subscriber, status.Failure.RepairSQL); err != nil {
 				return err
 			}
 		}

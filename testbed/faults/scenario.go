@@ -7,20 +7,23 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/testbed/history"
 	"pgfanout/testbed/topology"
 )
 
 // scenarioInjections exclude each other, and failoverInjections.
 var scenarioInjections = []injection{
 	{"conflict", 6, func(a *actor) error { return a.injectStop(a.random.IntN(len(a.Subscribers)), choose(a, conflictKinds)) }},
-	{"resync", 4, (*actor).resyncSubscriber},
-	{"copy-table", 8, (*actor).copyTable},
+	{"resync", 4, func(a *actor) error { return a.requireNoHarm(a.resyncSubscriber) }},
+	{"copy-table", 8, func(a *actor) error { return a.requireNoHarm(a.copyTable) }},
 	{"correct-publications", 2, (*actor).correctPublications},
 	{"exceed-narrow-key", 2, (*actor).exceedNarrowKey},
 	{"widen-slice", 3, (*actor).widenSlice},
 	{"remove-partition", 1, (*actor).removePartition},
 	{"attach-beside-prepared", 3, (*actor).attachBesidePrepared},
 	{"lock-subscriber-table", 2, (*actor).lockSubscriberTable},
+	{"verify-and-repair", 3, (*actor).verifyAndRepair},
+	{"report-stall", 1, (*actor).reportStall},
 	{"delay-verdict", 2, (*actor).delayVerdict},
 	{"exceed-slot-limit", 2, (*actor).exceedSlotLimit},
 	{"restore-subscriber", 2, (*actor).restoreSubscriber},
@@ -58,7 +61,7 @@ func (o *Options) listScenarios() []injection {
 // delayVerdict keeps a transaction in doubt until every two-phase subscriber, also one that coalesces, has prepared it.
 func (a *actor) delayVerdict() error {
 	a.logf("  %s", a.name)
-	return a.recorder.HoldPrepared(a.ctx, func(gid string) error {
+	_, err := a.commitChange(history.Change{IsTwoPhase: true, WhilePrepared: func(gid string) error {
 		return a.waitUntil(a.ctx, func(ctx context.Context) error {
 			for index, subscriber := range a.Subscribers {
 				gids, err := subscriber.ListPreparedGIDs(ctx)
@@ -68,7 +71,8 @@ func (a *actor) delayVerdict() error {
 			}
 			return nil
 		})
-	})
+	}})
+	return err
 }
 
 // exceedSlotLimit lowers a limit while an applier is down, until its slot is lost.

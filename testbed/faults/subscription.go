@@ -39,6 +39,8 @@ func listSubscriptions(options Options) []subscription {
 	}
 	subscriptions[region1Index].keys["schema_changes"] = "all"
 	subscriptions[columnsIndex].keys["schema_changes"] = "none"
+	subscriptions[columnsIndex].keys["busy_wait"] = false
+	subscriptions[region2Index].keys["max_copy_rate"] = "8MiB"
 	if options.Seed%2 == 0 {
 		subscriptions[region2Index].KeepsPartitions = true
 		subscriptions[region2Index].keys["removed_partitions"] = "keep"

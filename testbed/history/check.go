@@ -49,6 +49,9 @@ type Result struct {
 	ErasedCount int
 	// The sums over all subscribers.
 	SnapshotCount, ChecksumCount, CommitCount, VerdictCount, StopCount, CopyCount, ClaimCount int
+	// CombinedCount counts the transactions that shared their predecessor's commit, LatePrepareCount those that were
+	// not prepared at a later commit because they were resolved, and ReleasedCount the rollbacks for a migration.
+	CombinedCount, LatePrepareCount, ReleasedCount int
 }
 
 // checker holds the publisher's history.
@@ -163,6 +166,7 @@ func (r Result) String() string {
 		r.CommittedCount, r.RolledBackCount, r.PreparedCount, r.UnknownCount, r.ErasedCount, r.MigrationCount, r.PaymentCount)
 	fmt.Fprintf(&text, "checked on subscribers: %d snapshots, %d with checksums, %d commits, %d verdicts, %d stops, %d copies, %d claims\n",
 		r.SnapshotCount, r.ChecksumCount, r.CommitCount, r.VerdictCount, r.StopCount, r.CopyCount, r.ClaimCount)
+	fmt.Fprintf(&text, "accepted on subscribers: %d combined commits, %d late PREPAREs, %d rollbacks for DDL\n", r.CombinedCount, r.LatePrepareCount, r.ReleasedCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "VIOLATION %s: %s %s\n", violation.Kind, violation.Subscriber, violation.Detail)
 	}

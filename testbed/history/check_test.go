@@ -205,10 +205,10 @@ var plantedViolations = []struct {
 
 func TestCheckReportsViolationsPlantedInRecord(t *testing.T) {
 	t.Parallel()
-	_, recorder := startRecorder(t, Features...)
+	_, recorder := startRecorder(t, slices.DeleteFunc(slices.Clone(Features), func(feature Feature) bool { return feature == FeatureOpenTransactions })...)
 	record := finishAfter(t, recorder, 2500)
 	directory := t.TempDir()
-	if result := Check(record); result.GetError() != nil || result.ChecksumCount == 0 || result.VerdictCount == 0 {
+	if result := Check(record); result.GetError() != nil || result.ChecksumCount == 0 || result.VerdictCount == 0 || result.CombinedCount == 0 {
 		t.Fatalf("expected evidence and no violation, actual:\n%s", result)
 	}
 	if lag := FormatLag(record, time.Second); !strings.Contains(lag, "\nall\t") || strings.Contains(lag, "NaN") {

@@ -123,6 +123,8 @@ func (w *walChecker) checkCommits(streamed arrivals) {
 		}
 		if previousRank < 0 || streamed[previousRank] != xid {
 			w.result.CommitCount++
+		} else {
+			w.result.CombinedCount++
 		}
 		if previousRank >= 0 && local.endLSN < w.localFates[streamed[previousRank]].endLSN {
 			w.reportf(KindReordered, "the subscriber's WAL commits %s before %s", w.describe(id), w.describe(w.order[previousRank]))
@@ -131,21 +133,41 @@ func (w *walChecker) checkCommits(streamed arrivals) {
 	}
 }
 
-// checkPrepared checks that the subscriber has the GID prepared whenever it commits a transaction
-// that follows the PREPARE while that is in doubt, and that the verdict lies between its neighbors.
+// checkInDoubt checks that the subscriber has the GID prepared whenever it commits a transaction that follows
+// the PREPARE while that is in doubt. The only exception is a migration that is the first commit after a rollback.
+func (w *walChecker) checkInDoubt(streamed arrivals, f fate, verdictRank int) {
+	isLate := false
+	for rank := w.countCommitsBefore(f.prepareLSN); rank < verdictRank; rank++ {
+		lsn := w.getCommitLSN(streamed, rank)
+		switch {
+		case lsn == 0 || w.wasPreparedBetween(f.gid, lsn, lsn):
+		case w.wasResolvedAt(f, w.localFates[streamed[rank]].endTime):
+			isLate = true
+		case w.record.Transactions[w.order[rank]].IsMigration && w.wasPreparedBetween(f.gid, w.getCommitLSN(streamed, rank-1), lsn):
+			w.result.ReleasedCount++
+		default:
+			w.reportf(KindNotPrepared, "the transaction %s was in doubt, but not prepared, at the commit of %s", f, w.describe(w.order[rank]))
+			return
+		}
+	}
+	if isLate {
+		w.result.LatePrepareCount++
+	}
+}
+
+// wasPreparedBetween reports whether the subscriber had a GID prepared at any LSN from startLSN to endLSN.
+func (w *walChecker) wasPreparedBetween(gid string, startLSN, endLSN pg.LSN) bool {
+	later := w.listEndingAfter(gid, startLSN)
+	return len(later) > 0 && later[0].prepareLSN < endLSN
+}
+
+// checkPrepared checks when the subscriber has prepared a transaction, and that the verdict lies between its neighbors.
 func (w *walChecker) checkPrepared(streamed arrivals, f fate) {
 	if f.endLSN == 0 {
 		return
 	}
 	verdictRank := w.countCommitsBefore(f.endLSN)
-	for rank := w.countCommitsBefore(f.prepareLSN); rank < verdictRank; rank++ {
-		if lsn := w.getCommitLSN(streamed, rank); lsn != 0 && !f.wasResolvedAt(w.localFates[streamed[rank]].endTime) {
-			if later := w.listEndingAfter(f.gid, lsn); len(later) == 0 || later[0].prepareLSN > lsn {
-				w.reportf(KindNotPrepared, "the transaction %s was in doubt, but not prepared, at the commit of %s", f, w.describe(w.order[rank]))
-				break
-			}
-		}
-	}
+	w.checkInDoubt(streamed, f, verdictRank)
 	if w.subscriber.IsCoalescing {
 		return // the verdict may be an ordinary commit, or absent
 	}

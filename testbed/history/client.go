@@ -164,6 +164,7 @@ func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) err
 	// A request without a reply may still arrive, so its GID is not used again.
 	isReusable := transaction.PrepareOutcome == coordinator.OutcomeAcknowledged
 	transaction.Outcome = coordinator.OutcomeAcknowledged
+	transaction.VerdictTime = c.recorder.getTime()
 	mayHaveEnded := false
 	for {
 		if mayHaveEnded && c.recorder.isErasing.Load() {

@@ -26,11 +26,14 @@ const (
 	FeatureParallelWorkers Feature = "parallel-workers"
 	// FeatureUnsupportedTypes writes values that pgfanout cannot convert to an unpublished table.
 	FeatureUnsupportedTypes Feature = "unsupported-types"
+	// FeatureOpenTransactions keeps transactions open that are large enough to be written ahead of their commit.
+	FeatureOpenTransactions Feature = "open-transactions"
 )
 
 // Features lists all features.
 var Features = []Feature{
 	FeatureSchemaChanges, FeaturePartitionJobs, FeatureAttachedPartitions, FeaturePartitionKeys, FeatureParallelWorkers, FeatureUnsupportedTypes,
+	FeatureOpenTransactions,
 }
 
 const (
@@ -90,12 +93,17 @@ func (r *Recorder) PauseMigrations() (resume func()) {
 	return r.migrationMutex.Unlock
 }
 
+// drawInterval returns a duration that has the given mean at Options.Rate.
+func (r *Recorder) drawInterval(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(2 * random.Float64() * float64(mean) * r.options.Rate / r.getRate())
+}
+
 // runMigrations runs one transaction with DDL at a time until stop ends.
 func (c *client) runMigrations(ctx, stop context.Context) error {
 	defer c.close()
 	options := c.recorder.options
 	random := rand.New(rand.NewPCG(options.Seed, uint64(options.ClientCount)))
-	for task.Sleep(stop, time.Duration(2*random.Float64()*float64(migrationInterval)*options.Rate/c.recorder.getRate())) == nil {
+	for task.Sleep(stop, c.recorder.drawInterval(random, migrationInterval)) == nil {
 		p := plan{region: BothRegions, isTwoPhase: random.Float64() < preparedMigrationShare, shouldCommit: random.Float64() >= rollbackShare}
 		if p.isTwoPhase {
 			p.verdictDelay = time.Duration(random.Int64N(int64(maxMigrationDelay)))

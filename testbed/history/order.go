@@ -18,8 +18,10 @@ type fate struct {
 	isCommitted bool
 }
 
-// wasResolvedAt reports whether the verdict can have been in a change log at the given time.
-func (f fate) wasResolvedAt(time UnixMicroseconds) bool { return f.endLSN != 0 && f.endTime < time }
+// wasResolvedAt reports whether the verdict of a publisher's transaction can have been in a change log at the given time.
+func (c *checker) wasResolvedAt(f fate, time UnixMicroseconds) bool {
+	return f.endLSN != 0 && f.endTime < time+UnixMicroseconds(c.record.MaxClockSkew.Microseconds())
+}
 
 // indexWAL returns the fates of the transactions that were prepared or committed.
 func indexWAL(records []WALRecord) map[pg.XID]fate {
@@ -59,6 +61,10 @@ func (c *checker) resolveTransactions() {
 		if f := c.publisherFates[transaction.XID]; f.gid != "" && f.gid == transaction.GID && !isClaimed[transaction.XID] {
 			c.fates[id] = f
 			isClaimed[transaction.XID] = true
+		}
+		// A change log can have had an earlier verdict, which the publisher has erased.
+		if transaction.VerdictTime != 0 && c.findErasure(id) != nil {
+			c.fates[id].endTime = min(c.fates[id].endTime, UnixMicroseconds(c.record.StartTime.Add(transaction.VerdictTime).UnixMicro()))
 		}
 		switch f := c.fates[id]; {
 		case f.isCommitted && (!transaction.IsCommitSent || transaction.Outcome == coordinator.OutcomeRefused),

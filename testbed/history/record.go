@@ -15,11 +15,13 @@ import (
 )
 
 // recordFileName carries the format version.
-const recordFileName = "record-v2.gob.zst"
+const recordFileName = "record-v3.gob.zst"
 
 // Record is everything that was observed in one run. Times are relative to StartTime.
 type Record struct {
 	StartTime time.Time
+	// MaxClockSkew bounds the difference between the clocks of any two machines.
+	MaxClockSkew time.Duration
 	// Transactions is indexed by transaction ID. Transaction 0 commits before all others, and its
 	// Deltas are the initial checksums.
 	Transactions []Transaction
@@ -64,7 +66,8 @@ type Transaction struct {
 	IsCommitSent bool
 	// PrepareOutcome is that of PREPARE TRANSACTION, and Outcome that of the last request.
 	PrepareOutcome, Outcome coordinator.Outcome
-	EndTime                 time.Duration
+	// VerdictTime is when a verdict was first sent.
+	VerdictTime, EndTime time.Duration
 }
 
 // Receipt is a row of history.receipt.
@@ -110,7 +113,7 @@ type WALRecord struct {
 	Time            UnixMicroseconds
 }
 
-// UnixMicroseconds is a reading of a machine's clock. Those of different machines are compared, so they must be synchronized.
+// UnixMicroseconds is a reading of a machine's clock.
 type UnixMicroseconds int64
 
 // Subscriber describes a subscriber.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,6 +33,7 @@ type Options struct {
 	TwoPhaseShare float64
 	// MaxVerdictDelay bounds the time for which some transactions stay prepared.
 	MaxVerdictDelay time.Duration
+	MaxClockSkew    time.Duration // see Record
 	Seed            uint64
 	Features        []Feature
 	// CoordinatorHistoryPath, if not empty, is the history file of a coordinator that starts after
@@ -120,6 +122,7 @@ func Start(ctx context.Context, options Options) (_ *Recorder, err error) {
 		r.clients.Go(func() error { return r.newClient().runLoad(ctx, loadContext, index) })
 	}
 	r.clients.Go(func() error { return r.newClient().runMigrations(ctx, loadContext) })
+	r.clients.Go(func() error { return r.newClient().runOpenTransactions(ctx, loadContext) })
 	return r, nil
 }
 
@@ -132,7 +135,7 @@ func (r *Recorder) initializePublisher(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	_, isAcknowledged, err := r.CommitTransaction(ctx, "SELECT", false)
+	_, isAcknowledged, err := r.CommitChange(ctx, Change{})
 	if err != nil {
 		return err
 	}
@@ -211,32 +214,30 @@ func (s *subscriberRecorder) update(change func(*SubscriberRecord)) {
 	change(&s.record)
 }
 
-// CommitTransaction makes one attempt to commit a statement, with receipts for every subscriber.
-func (r *Recorder) CommitTransaction(ctx context.Context, sql string, isTwoPhase bool) (id int, isAcknowledged bool, err error) {
+// Change is a transaction of one statement, with receipts for every subscriber.
+type Change struct {
+	SQL        string // may be empty
+	IsTwoPhase bool
+	// IsMigration permits a subscriber to roll back prepared transactions for this one's commit.
+	IsMigration bool
+	// WhilePrepared, if not nil, runs between an acknowledged PREPARE and the verdict.
+	WhilePrepared func(gid string) error
+}
+
+// CommitChange makes one attempt to commit a change.
+func (r *Recorder) CommitChange(ctx context.Context, change Change) (id int, isAcknowledged bool, err error) {
 	c := r.newClient()
 	defer c.close()
-	id, err = c.runTransaction(ctx, plan{region: BothRegions, statements: []statement{{sql: sql}}, isTwoPhase: isTwoPhase, shouldCommit: true})
+	p := plan{region: BothRegions, isTwoPhase: change.IsTwoPhase, isMigration: change.IsMigration, shouldCommit: true, verdictDelay: time.Hour}
+	p.add(cmp.Or(change.SQL, "SELECT"))
+	id, err = c.runTransaction(ctx, p)
+	if len(c.delayed) > 0 && c.delayed[0].transaction.IsCommitSent && change.WhilePrepared != nil {
+		err = change.WhilePrepared(c.delayed[0].transaction.GID)
+	}
+	err = errors.Join(err, ctx.Err(), c.deliverVerdicts(ctx, time.Now().Add(p.verdictDelay)))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return id, r.transactions[id].isCommitAcknowledged(), err
-}
-
-// HoldPrepared prepares an empty transaction, calls whilePrepared and commits. It repeats a PREPARE
-// that is not acknowledged.
-func (r *Recorder) HoldPrepared(ctx context.Context, whilePrepared func(gid string) error) error {
-	c := r.newClient()
-	defer c.close()
-	p := plan{region: BothRegions, isTwoPhase: true, shouldCommit: true, verdictDelay: time.Hour}
-	for {
-		_, err := c.runTransaction(ctx, p)
-		isPrepared := len(c.delayed) > 0 && c.delayed[0].transaction.IsCommitSent
-		if isPrepared {
-			err = whilePrepared(c.delayed[0].transaction.GID)
-		}
-		if err = errors.Join(err, ctx.Err(), c.deliverVerdicts(ctx, time.Now().Add(p.verdictDelay))); err != nil || isPrepared {
-			return err
-		}
-	}
 }
 
 // ResolveOutcome waits until the publisher has durably ended a transaction that was not acknowledged,
@@ -282,7 +283,7 @@ func (t *Transaction) isCommitAcknowledged() bool {
 func (r *Recorder) CommitMarker(ctx context.Context) (id int, err error) {
 	err = topology.WaitUntil(ctx, func(ctx context.Context) (err error) {
 		var isAcknowledged bool
-		if id, isAcknowledged, err = r.CommitTransaction(ctx, "SELECT", false); err == nil && !isAcknowledged {
+		if id, isAcknowledged, err = r.CommitChange(ctx, Change{}); err == nil && !isAcknowledged {
 			err = errors.New("the publisher acknowledges no commit")
 		}
 		return err
@@ -343,7 +344,10 @@ func (r *Recorder) readFinalState(ctx context.Context) (*Record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("publisher: %w", err)
 	}
-	record := &Record{StartTime: r.startTime, Transactions: r.transactions, PublisherReceipts: sample.Receipts, Erasures: r.erasures, Widenings: r.widenings}
+	record := &Record{
+		StartTime: r.startTime, MaxClockSkew: r.options.MaxClockSkew, Transactions: r.transactions, PublisherReceipts: sample.Receipts,
+		Erasures: r.erasures, Widenings: r.widenings,
+	}
 	for _, s := range r.subscribers {
 		sample, gids, err := r.readCompleteSample(ctx, s.dsn, s.record.Subscriber)
 		if err != nil {

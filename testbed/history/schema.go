@@ -71,7 +71,7 @@ func GetSchema(publication string) string {
 	case PublicationColumns:
 		return schemaSQL + "ALTER TABLE history.account DROP balance, DROP note;\n"
 	case PublicationRegion2:
-		return schemaSQL
+		return schemaSQL + "ALTER TABLE history.receipt ALTER xid SET DEFAULT pg_current_xact_id();\n"
 	default:
 		return strings.Replace(schemaSQL, "/* partition key */", "PARTITION BY RANGE (day)", 1) + partitionsSQL
 	}

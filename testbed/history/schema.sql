@@ -1,12 +1,16 @@
 CREATE EXTENSION IF NOT EXISTS pg_walinspect;
 CREATE SCHEMA history;
 
+-- An applier combines no transactions whose defaults can observe that. This function is declared IMMUTABLE so that
+-- it does, and a volatile argument prevents its evaluation during planning.
+CREATE FUNCTION history.get_local_xid(double precision) RETURNS xid8 LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN pg_current_xact_id(); END';
+
 -- It has no unique index, so a repeated transaction becomes visible instead of causing a conflict.
 CREATE TABLE history.receipt (
     run    bigint   NOT NULL,
     key    integer  NOT NULL,
     region smallint NOT NULL,
-    xid    xid8     NOT NULL DEFAULT pg_current_xact_id()
+    xid    xid8     NOT NULL DEFAULT history.get_local_xid(random())
 );
 CREATE INDEX ON history.receipt (xid);
 

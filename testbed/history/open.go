@@ -1,0 +1,54 @@
+package history
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"pgfanout/internal/base/task"
+)
+
+const (
+	// openTransactionInterval is the mean time between two transactions of FeatureOpenTransactions at Options.Rate.
+	openTransactionInterval = 10 * time.Second
+	// openRowCount is the number of rows of 1,600 bytes that such a transaction inserts before it sleeps.
+	openRowCount = 16_000
+
+	insertBulkSQL = `INSERT INTO history.bulk SELECT -id, $1, repeat(md5(id::text), 50) FROM generate_series($2::integer, $2 + $3) id`
+	// Few rows remain, because readers compute the table's checksum.
+	thinBulkSQL = `DELETE FROM history.bulk WHERE id BETWEEN -($1::integer + $2) AND -$1 AND id % 256 <> 0`
+)
+
+// runOpenTransactions runs the transactions of FeatureOpenTransactions, one at a time, until stop ends.
+func (c *client) runOpenTransactions(ctx, stop context.Context) error {
+	defer c.close()
+	options := c.recorder.options
+	random := rand.New(rand.NewPCG(options.Seed, uint64(options.ClientCount)+1))
+	for task.Sleep(stop, c.recorder.drawInterval(random, openTransactionInterval)) == nil {
+		if !c.recorder.hasFeature(FeatureOpenTransactions) {
+			continue
+		}
+		if _, err := c.runTransaction(ctx, drawOpenPlan(random)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func drawOpenPlan(random *rand.Rand) plan {
+	p := plan{region: Region1 << random.IntN(2), isTwoPhase: random.IntN(5) == 0, shouldCommit: random.IntN(5) > 0}
+	firstID := 1 + random.Int32N(1<<30)
+	// These rows have earlier and later writers.
+	p.addOperation(random, "update_account")
+	p.addOperation(random, "swap_code_of_account")
+	p.add(insertBulkSQL, int16(p.region), firstID, openRowCount)
+	p.add("SAVEPOINT tail")
+	p.add(insertBulkSQL, int16(p.region), firstID+openRowCount+1, openRowCount/16)
+	p.add("SELECT pg_sleep($1)", 1+2*random.Float64())
+	if random.IntN(4) == 0 {
+		p.add("ROLLBACK TO tail")
+	}
+	p.add(thinBulkSQL, firstID, 2*openRowCount)
+	p.addOperation(random, "update_account")
+	return p
+}
