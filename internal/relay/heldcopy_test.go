@@ -33,3 +33,42 @@ func TestVerdictOutsideSliceDoesNotExtendHeldCopy(t *testing.T) {
 	requireNoError(t, subscriber.Applier.Start())
 	waitForQuery(t, subscriber.Database, "(6,1)", "SELECT (id, day) FROM extra, event")
 }
+
+// Release 0.2.0 let restart_lsn pass the transactions that a subscriber has prepared.
+func TestCopyReplacesDeletedPrepareThatBlocksDDL(t *testing.T) {
+	for verdict, expectedRowCount := range map[string]string{"COMMIT": "2", "ROLLBACK": "1"} {
+		t.Run(verdict, func(t *testing.T) {
+			t.Parallel()
+			options := newItemOptions("copy")
+			options.PublisherSQL += "; CREATE TABLE invoice (id int PRIMARY KEY); CREATE SCHEMA shop; CREATE TABLE shop.payment (id int PRIMARY KEY); " +
+				"ALTER PUBLICATION items ADD TABLE invoice, shop.payment"
+			top := topology.StartForTest(t, options)
+			subscriber := top.Subscribers[0]
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO invoice VALUES (1); INSERT INTO shop.payment VALUES (1); PREPARE TRANSACTION 'deleted'")
+			prepareLSN := markPosition(t, top)
+			for range 3 {
+				insertItems(t, top.Publisher, 5)
+				waitForCheckpoint(t, top, top.Relays...)
+			}
+			restartLSN := markPosition(t, top).String()
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO shop.payment VALUES (3); PREPARE TRANSACTION 'retained'")
+			subscriber.RequirePreparedGIDs(t, "deleted", "retained")
+			waitForQuery(t, top.Publisher, "true", "SELECT confirmed_lsn >= '"+markPosition(t, top).String()+"' FROM pgfanout.slots")
+
+			subscriber.Applier.Kill()
+			top.Relays[0].Kill()
+			for _, sql := range []string{
+				"UPDATE pgfanout.slots SET restart_lsn = '" + restartLSN + "'", "ALTER SCHEMA shop RENAME TO store",
+				"INSERT INTO invoice VALUES (2)", verdict + " PREPARED 'deleted'", "COMMIT PREPARED 'retained'",
+			} {
+				top.Publisher.MustExec(t, sql)
+			}
+			requireNoError(t, top.Relays[0].Start())
+			waitForStatus(t, top.Relays[0], "a floor above the PREPARE", func(status *protocol.Status) bool { return status.Relay.FloorLSN > prepareLSN })
+			requireNoError(t, subscriber.Applier.Start())
+			top.RequireConverged(t)
+			waitForQuery(t, subscriber.Database, expectedRowCount, "SELECT count(*) FROM invoice")
+			subscriber.RequirePreparedGIDs(t)
+		})
+	}
+}

@@ -169,16 +169,19 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 		return err
 	}
 
-	oldestLSN := slices.Min(append([]pg.LSN{position.LSN}, s.request.PreparesToResend...))
-	if options.IsHeld() {
-		oldestLSN = max(oldestLSN, min(position.LSN, s.log.GetFloor())) // the copy can replace a Prepare entry
+	// A copy can replace a Prepare entry, but another relay that has it is faster.
+	floorLSN := s.log.GetFloor()
+	requiredLSN := position.LSN
+	if resent := options.PreparesToResend; len(resent) > 0 && !options.IsHeld() && s.mayPeerHave(resent[0]) {
+		requiredLSN = resent[0]
 	}
-	if oldestLSN < s.log.GetFloor() {
-		return &stream.ReadError{LSN: oldestLSN, Cause: changelog.ErrBelowFloor}
+	if requiredLSN < floorLSN {
+		return &stream.ReadError{LSN: requiredLSN, Cause: changelog.ErrBelowFloor}
 	}
 	// DDL can make the applier request a pending PREPARE again.
-	for _, lsn := range s.request.PreparedLSNs {
-		if lsn >= s.log.GetFloor() {
+	oldestLSN := position.LSN
+	for _, lsn := range options.PreparedLSNs {
+		if lsn >= floorLSN {
 			oldestLSN = min(oldestLSN, lsn)
 		}
 	}
@@ -211,10 +214,14 @@ func (s *subscriptionStream) HandleLogError(ctx context.Context, err error) erro
 	if !isUnreadable {
 		return err
 	}
-	bootstrapID := s.store.GetMetadata().BootstrapID
-	mayHaveLog := func(peer peers.Peer) bool { return !peer.HasLog(bootstrapID) || peer.Status.FloorLSN <= unreadable.LSN }
-	if slices.ContainsFunc(s.peers.ListPeers(), mayHaveLog) {
+	if s.mayPeerHave(unreadable.LSN) {
 		return fmt.Errorf("relay %s: %w; another relay may have it", s.name, err)
 	}
 	return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, "no relay can serve it: "+unreadable.Error(), unreadable.LSN)
+}
+
+// mayPeerHave reports whether the change log of another relay can start at or below lsn.
+func (r *relay) mayPeerHave(lsn pg.LSN) bool {
+	bootstrapID := r.store.GetMetadata().BootstrapID
+	return slices.ContainsFunc(r.peers.ListPeers(), func(peer peers.Peer) bool { return !peer.HasLog(bootstrapID) || peer.Status.FloorLSN <= lsn })
 }

@@ -101,6 +101,9 @@ func (o *Options) reportCorruption(err error) {
 
 // sendEntries sends PreparesToResend, and then the entries after the position up to limit.
 func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
+	if len(o.PreparesToResend) > 0 && o.PreparesToResend[0] < o.Log.GetFloor() {
+		return o.holdForDeletedPrepare(ctx, o.PreparesToResend[0])
+	}
 	log := o.getLogSource()
 	log.keepsRowBlocks = true
 	source, err := openCursor(ctx, log, o.Position)
@@ -122,6 +125,18 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	}
 	filter.ReadEarlierState = nil
 	return source.readUntil(ctx, limit, output)
+}
+
+// holdForDeletedPrepare replaces a Prepare entry that the log no longer has with one that holds the stream. The copy
+// names no table: it has all of them if the transaction commits (see listExcluded), and none if it rolls back.
+func (o *Options) holdForDeletedPrepare(ctx context.Context, lsn pg.LSN) error {
+	messages := entry.AppendBegin(nil, &entry.Header{Kind: entry.Prepare, LSN: lsn, EndLSN: lsn + 1})
+	required := entry.CopyRequired{Reason: "the change log no longer has the transaction that was prepared at LSN " + lsn.String(), Mode: entry.CopyModeHold}
+	if err := o.Send(entry.AppendEnd(entry.AppendCopyRequired(messages, required))); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 // newFilter returns a filter for the slice that is in force at the position of a stream that is not held.
