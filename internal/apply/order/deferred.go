@@ -71,6 +71,8 @@ func (s *Sequencer) deferPrepare() (isDeferred bool, err error) {
 		err = s.discardChanges()
 	case t.recorded == released || t.actual != absent || s.settings.NeedsCopy():
 		return false, nil
+	case s.header.LSN == s.options.StopLSN && !s.options.IsCoalescing: // no commit may pass a stop that has been reported
+		return false, nil
 	default:
 		if t.buffered, err = s.bufferEntry(); t.buffered == nil {
 			return false, err
