@@ -56,6 +56,7 @@ type applier struct {
 	epoch              store.Epoch
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
+	lockOrder          lockOrder
 	subscriberTimeline subscriberTimeline
 	files              fileChecker
 	relayIndex         int

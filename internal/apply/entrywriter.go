@@ -25,10 +25,18 @@ type entryWriter struct {
 	copy   *copyWriter
 	locked map[schema.TableName]*target.Table // exclusively, by writer, until the entry's end
 	schema schemaState
+	// lockOrder is nil after lockFirstTables, and hasEarlyLocks reports that this has locked a table.
+	lockOrder     *lockOrder
+	hasEarlyLocks bool
 }
 
 func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error {
 	kind := message.GetKind()
+	if kind == entry.MessageSchemaChange || kind == entry.MessageTruncate || kind == entry.MessageCopyChanges {
+		if err := w.lockFirstTables(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case w.speculation.isPending() && !kind.IsRow():
 		return errWrongSpeculation

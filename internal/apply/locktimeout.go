@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -19,6 +20,7 @@ const (
 // lockTimeoutError ends a session whose lock request has made other processes wait.
 type lockTimeoutError struct {
 	cause    *failure.Error
+	wait     *store.LockWait
 	lsn      pg.LSN        // the applied position
 	duration time.Duration // of all attempts at that position
 }
@@ -33,8 +35,8 @@ func (e *lockTimeoutError) toStop() *stopError {
 // lockTimeoutPolicy limits the time for which queries queue behind DDL or TRUNCATE that waits for another
 // process. Unlike lock_timeout, it lets a request keep its position while it delays nobody.
 //
-// No timeout passes one long query, so it stays short while a holder remains from the previous attempt. Queries
-// that overlap each other are passed only by a timeout above their duration, so otherwise it doubles.
+// No timeout passes a deadlock or one long query, so it stays short in the former, and while a holder remains from the
+// previous attempt. Queries that overlap each other are passed only by a timeout above their duration, so otherwise it doubles.
 type lockTimeoutPolicy struct {
 	getAppliedLSN func() pg.LSN
 
@@ -54,9 +56,9 @@ func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *l
 	if wait == nil || len(wait.Holders) == 0 {
 		return nil
 	}
-	hasSameHolder := slices.ContainsFunc(wait.Holders, func(holder string) bool { return slices.Contains(p.holders, holder) })
+	isWaitFutile := graph.isInTableDeadlock(wait) || slices.ContainsFunc(wait.Holders, func(holder string) bool { return slices.Contains(p.holders, holder) })
 	timeout := p.timeout
-	if hasSameHolder {
+	if isWaitFutile {
 		timeout = minLockTimeout
 	}
 	if wait.Duration < timeout || !graph.delaysOthers(sessionPIDs, timeout) {
@@ -65,11 +67,11 @@ func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *l
 	if p.startTime.IsZero() {
 		p.startTime = time.Now().Add(-wait.Duration)
 	}
-	if !hasSameHolder {
+	if !isWaitFutile {
 		p.timeout = min(2*p.timeout, maxLockTimeout)
 		p.holders = wait.Holders
 	}
-	return &lockTimeoutError{cause: graph.describeWait(wait), lsn: p.lsn, duration: time.Since(p.startTime)}
+	return &lockTimeoutError{cause: graph.describeWait(wait), wait: wait, lsn: p.lsn, duration: time.Since(p.startTime)}
 }
 
 // delaysOthers reports whether a process outside sessionPIDs has waited for minDuration for a table that an own

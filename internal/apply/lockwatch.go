@@ -41,6 +41,7 @@ const waitEventsSQL = `SELECT bool_or((is_locked OR wait_event_type = 'Client' O
 type lockWatcher struct {
 	connector *connector
 	timeouts  *lockTimeoutPolicy
+	order     *lockOrder
 	// endSession must precede the termination of the writers, so that their errors are not taken for the cause.
 	endSession func(cause error)
 	// isAlone is set while an entry is applied alone, during which the control connection can wait too.
@@ -99,6 +100,7 @@ func (w *lockWatcher) checkLockWaits() (err error) {
 		return err
 	}
 	if timeout := w.timeouts.checkWaits(&graph, w.connector.activity.listBackendPIDs()); timeout != nil {
+		w.order.recordTimeout(&graph, timeout.wait)
 		return w.terminateWriters(timeout)
 	}
 	waiters := graph.listOwnWaits()

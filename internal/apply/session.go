@@ -173,7 +173,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 		s.group.startTask((&indexBuilder{connector: connector, logger: s.logger}).runStatements)
 	}
 	tables := newTableCache(s.control)
-	lockWatcher := &lockWatcher{connector: connector, timeouts: &s.lockTimeouts, endSession: s.group.cancel}
+	lockWatcher := &lockWatcher{connector: connector, timeouts: &s.lockTimeouts, order: &s.lockOrder, endSession: s.group.cancel}
 	s.group.startTask(lockWatcher.watchLocks)
 	executor := newExecutor(s.group, connector, limits.Limits, recovered.state.Sequence, s.startMonitor(connector, tables))
 	buffer := &entryBuffer{tables: tables}
@@ -209,7 +209,7 @@ func (s *session) newEntryWriter(current order.Entry, tables *tableCache, connec
 	parts.isRowByRow = current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.wasRejected
 	w := &entryWriter{
 		controlConnection: s.control, partWriter: parts, tables: tables, sequencer: s.sequencer, logger: s.logger, relay: s.relay, info: info,
-		locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription},
+		locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription}, lockOrder: &s.lockOrder,
 	}
 	w.copy = &copyWriter{
 		controlConnection: s.control, partWriter: parts, copyAttempt: s.attempt, entry: w, tables: tables, sequencer: s.sequencer, logger: s.logger,

@@ -222,7 +222,7 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 	case err != nil:
 	case changed != nil:
 		err = w.queryTransaction(func() error { return w.activateChangedTable(descriptor, changed) })
-	case w.schema.isInChangedTree(descriptor.source): // another connection could wait for the entry's lock
+	case w.hasEarlyLocks || w.schema.isInChangedTree(descriptor.source): // another connection could wait for the entry's lock
 		err = w.queryTransaction(func() error { return w.activateTable(descriptor, true) })
 	default:
 		err = w.activateTable(descriptor, false)

@@ -51,6 +51,14 @@ func (g *waitGraph) listExternalBlockers(wait *store.LockWait) []int64 {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(wait.BlockingPIDs))), g.isOwn)
 }
 
+// isInTableDeadlock reports whether a process that blocks an own wait waits itself for another table of an own backend.
+func (g *waitGraph) isInTableDeadlock(wait *store.LockWait) bool {
+	return slices.ContainsFunc(g.listExternalBlockers(wait), func(pid int64) bool {
+		other := g.waits[pid]
+		return other != nil && other.IsForTable && other.Table != wait.Table && slices.ContainsFunc(other.BlockingPIDs, g.isOwn)
+	})
+}
+
 // findExternalWait returns an own wait for another process or a prepared transaction, or nil if none has lasted minDuration.
 func (g *waitGraph) findExternalWait(minDuration time.Duration) *store.LockWait {
 	for _, wait := range g.listOwnWaits() {

@@ -74,6 +74,9 @@ type LockWait struct {
 	advisoryKey int64
 }
 
+// ExcludesReaders reports whether the requested lock blocks queries.
+func (w *LockWait) ExcludesReaders() bool { return w.IsForTable && w.mode == "AccessExclusiveLock" }
+
 const lockWaitsSQL = `
 	WITH locks AS MATERIALIZED (SELECT *, ` + lockTagExpression + ` AS tag FROM pg_catalog.pg_locks l
 		WHERE pid IS NOT NULL AND locktype NOT IN ` + StatementLockTypes + `)

@@ -1,0 +1,61 @@
+package apply
+
+import (
+	"slices"
+	"sync"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// lockOrder makes an entry that locks several tables exclusively follow the order of the subscriber's queries.
+//
+// In another order, a query holds one table and waits for a second that the entry has locked. If such queries
+// run constantly, every attempt ends in that deadlock. The next attempt therefore locks the query's table first.
+type lockOrder struct {
+	mutex sync.Mutex
+	// next has the first tables of the next attempt, and taken those of the current one.
+	next, taken []schema.TableName
+}
+
+// recordTimeout precedes the end of the attempt that has the given wait.
+func (o *lockOrder) recordTimeout(graph *waitGraph, wait *store.LockWait) {
+	if !wait.ExcludesReaders() {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.next = o.taken
+	if graph.isInTableDeadlock(wait) && wait.Table != (schema.TableName{}) {
+		others := slices.DeleteFunc(slices.Clone(o.taken), func(name schema.TableName) bool { return name == wait.Table })
+		o.next = slices.Insert(others, 0, wait.Table)
+	}
+}
+
+func (o *lockOrder) takeTables() []schema.TableName {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.taken, o.next = o.next, nil
+	return o.taken
+}
+
+// lockFirstTables precedes the entry's first exclusive lock.
+func (w *entryWriter) lockFirstTables() error {
+	if w.lockOrder == nil || w.writer == nil {
+		return nil
+	}
+	names := w.lockOrder.takeTables()
+	w.lockOrder = nil
+	if w.hasEarlyLocks = len(names) > 0; !w.hasEarlyLocks {
+		return nil
+	}
+	if err := w.sendPart(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		w.writer.Conn.Queue("DO " + pg.QuoteLiteral("BEGIN LOCK TABLE ONLY "+name.Quote()+
+			"; EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN NULL; END"))
+	}
+	return nil
+}
