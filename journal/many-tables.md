@@ -88,3 +88,9 @@ forward and backward; three runs with 3,000 versions of each row, and one withou
 The server initializes a scan of every partition for each statement, and the subquery doubles them. The backward
 scan was adopted up to 64 partitions, where it won five of six comparisons. With 1,000 partitions on the
 subscriber, the forward scan held 5,000 txn/s at a lag of 0.07 to 0.12 s, after 0.46 s for the first plans.
+
+## Schema changes and first changes
+
+Each schema change visited all cached models, and the first change of a table searched all recorded tables and columns. Both now use
+an index. The subscriber's statistics then showed two further scans for each schema change, of `pg_index` and of the schema's rows in
+`pg_depend`: 5.4 and 2.2 million index entries for creating and altering 600 tables. The first is gone, and the second remains outside the schema `public`.

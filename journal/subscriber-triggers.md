@@ -54,6 +54,13 @@ Before the longer runs (4301538), on 32 cores with 60% of each backlog:
 | `subscriber_timestamps` | 107, 105, 95 | 15, 14, 13 | 41, 26, 40 |
 | `replica_trigger`, where 1% of the transactions fire one | 152, 159, 165 | 117, 112, 108 | 31, 27, 37 |
 
+With them (0c1ee1a), on 8 cores:
+
+| Workload | pgfanout | Built-in | Ratio of the medians |
+|---|---|---|---|
+| `subscriber_audit` | 30, 31, 32 | 61, 45, 49 | 0.64x |
+| `subscriber_timestamps` | 28, 32, 33 | 33, 46, 60 | 0.70x |
+
 A trigger can write a row that a later batch has already locked. Making all later batches wait, on one worker, halved `replica_trigger` (50 against 104, one run), so
 they do so only after a failure.
 

@@ -49,6 +49,8 @@ All together (4301538), on 32 cores with 60% of each backlog:
 | `caseless_emails` | 72, 90, 83 | 205, 198, 185 | 63, 67, 60 |
 | `session_tokens` | 208, 190, 153 | 305, 307, 294 | 71, 71, 58 |
 
+The single run in which `unique_partial` lost a fifth was not confirmed: on 8 cores, 59b1c9e gave 76, 68 and 67, and 0c1ee1a 76, 71 and 67.
+
 ## What remains
 
 `exchanged_values` (1.0x), `exclusion_bookings` (1.1x to 1.3x), `reordered_lists` (1.2x) and `unique_partial` still use one backend. WAL lacks the

@@ -13,7 +13,8 @@ import (
 const (
 	namespaceSQL = `(SELECT oid FROM pg_namespace WHERE nspname = $1)`
 
-	objectCountSQL = `SELECT (SELECT count(*) FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid AND deptype = 'n')
+	// objectCountSQL is for RenameNamespaces, which never renames public.
+	objectCountSQL = `SELECT (SELECT count(*) FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid AND deptype = 'n' AND $1::name <> 'public')
 		FROM ` + namespaceSQL + ` n WHERE $2 = ''`
 
 	typeSQL = `SELECT oid, typarray, ascii(CASE WHEN (SELECT relkind <> 'c' FROM pg_class WHERE oid = typrelid) THEN 'p' ELSE typtype::text END),
@@ -58,7 +59,7 @@ const (
 		coalesce((SELECT conname::text FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype <> 'f'), ''),
 		ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid AND attnum = number) FROM unnest(indkey[0:indnkeyatts - 1]) number),
 		indisunique, indisprimary, indisreplident, relispartition FROM ` + indexClassSQL + `
-		WHERE indrelid = (SELECT oid FROM c) AND indisvalid AND indexprs IS NULL AND indpred IS NULL ORDER BY indexrelid`
+		WHERE indrelid = (SELECT oid FROM c) AND indisvalid AND indexprs IS NULL AND indpred IS NULL ORDER BY indexrelid::int8` // the cast avoids a scan of all indexes
 
 	indexClassSQL = `pg_index, LATERAL (SELECT relname, relispartition FROM pg_class WHERE oid = indexrelid OFFSET 0) i`
 
