@@ -90,7 +90,8 @@ The cases are in `testbed/compat/testdata/commands_beside_features.txt` and `com
 | The publisher detaches a sequence from a table and drops the table | By reading: `promote` did not advance it |
 | The subscriber has `integer` for `bigint`, `text` for `citext`, no case-insensitive collation, or fewer enum labels | Types were not compared. The applier's test does not serve, since it accepts a type that rejects values |
 | `verify` while a prepared `ALTER TABLE` locks a table | It ignored `--timeout`. On a stopped subscriber it had no limit either, while it fenced the applier that would release the lock |
-| `repair` while a prepared transaction locks a differing row | It changed nothing, so the printed remedy of a conflict in another table always failed. It now skips that table |
+| `repair` while a prepared transaction locks a differing row | It changed nothing, so the printed remedy of a conflict before that verdict always failed. It now leaves only that row |
+| A PREPARE that was rolled back updates a missing row, which a later commit deletes | `repair` exited with 0 and the conflict remained. Inserting the row would show values that never committed, so it now names the transaction to skip |
 | A command reaches only a former primary of the subscriber | Commands now ask the relays as the applier does, and keep that timeline for their later connections |
 | `drop` with known verdicts | It committed in prepare order, and ahead of missing commits |
 

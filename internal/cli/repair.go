@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -45,10 +47,11 @@ func (a *application) repairRows(ctx context.Context, options verify.Options) er
 		return err
 	}
 	var repairedCount int64
-	var skippedTables []string
+	var skippedTables, reasons []string
 	for _, result := range outcome.Results {
 		if !result.IsSkipped {
-			repairedCount += result.DifferenceCount
+			repairedCount += result.DifferenceCount - int64(len(result.UnrepairedReasons))
+			reasons = append(reasons, result.UnrepairedReasons...)
 		} else if result.IsBehind {
 			skippedTables = append(skippedTables, result.Table)
 		}
@@ -56,8 +59,8 @@ func (a *application) repairRows(ctx context.Context, options verify.Options) er
 	}
 	a.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
 	if len(skippedTables) > 0 {
-		return fmt.Errorf("the tables %q are unchanged and may differ; run the command again after the applier has passed their pending changes, "+
+		err = fmt.Errorf("the tables %q are unchanged and may differ; run the command again after the applier has passed their pending changes, "+
 			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)
 	}
-	return nil
+	return errors.Join(err, newListError("some rows are not repaired", slices.Compact(reasons), "the other rows of those tables are repaired"))
 }

@@ -30,6 +30,7 @@ type reportedStop struct {
 // runCommandStep runs these steps of a scenario:
 //
 //	exit CODE ARGUMENT... [=> FRAGMENT]  runs a command, and checks its exit code and output
+//	until CODE ARGUMENT... [=> FRAGMENT] repeats that until the check passes
 //	fix_schema                           runs the SQL of `verify --schema`, which must then find no difference
 //	subscribe NAME OPTIONS               creates a built-in subscription of "p", and waits for its copy
 //	start_relay                          starts only the relay, and waits for its change log
@@ -41,6 +42,8 @@ func (s *scenario) runCommandStep(ctx context.Context, verb, argument string) er
 	switch verb {
 	case "exit":
 		return s.checkExit(ctx, argument)
+	case "until":
+		return topology.WaitUntil(ctx, func(ctx context.Context) error { return s.checkExit(ctx, argument) })
 	case "fix_schema":
 		result, err := s.top.RunCommand(ctx, "verify", "copy", "--schema")
 		if err != nil || result.ExitCode != 7 {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -66,7 +67,8 @@ type loggedTuple struct {
 	values         []*string
 	count          int
 	restoration    *restoration
-	lastingIndexes []int // the unchanged TOAST columns, for the removal by an UPDATE that keeps the key
+	lastingIndexes []int  // the unchanged TOAST columns, for the removal by an UPDATE that keeps the key
+	rolledBackLSN  pg.LSN // that of its PREPARE, if the publisher has rolled the change back
 }
 
 // tableBacklog holds the changes of one table.
@@ -74,6 +76,8 @@ type tableBacklog struct {
 	*comparison
 	rows    map[string]changedRow
 	unkeyed []loggedTuple // whose keys the publisher has yet to compute
+	// rolledBackLSNs has, by key, a PREPARE that was rolled back and needs the row as it is at the position.
+	rolledBackLSNs map[string]pg.LSN
 }
 
 // backlog is the set of commits that the publisher's snapshot has and the subscriber lacks.
@@ -84,7 +88,7 @@ type backlog struct {
 	startLSN, positionLSN, endLSN pg.LSN
 
 	tables            map[schema.TableName]*tableBacklog
-	committedPrepares map[pg.LSN]bool // with a verdict after positionLSN
+	committedPrepares map[pg.LSN]bool // has those with a verdict after positionLSN, and is false for a rollback
 	size, unkeyedSize int
 }
 
@@ -95,7 +99,8 @@ func (b *backlog) readChanges(ctx context.Context) error {
 	}
 	selected := relayset.LogRange{StartLSN: b.startLSN, EndLSN: b.endLSN}
 	_, err := b.Relays.ReadSlice(ctx, b.Subscription.Publications, selected, func(reader *logreader.Reader, message entry.Message) error {
-		if !b.includesEntry(&reader.Header) {
+		isRemoval := message.GetKind() == entry.MessageUpdate || message.GetKind() == entry.MessageDelete
+		if !b.includesEntry(&reader.Header) && (!isRemoval || !b.isRolledBack(&reader.Header)) {
 			return nil
 		}
 		if err := b.addMessage(reader, message); err != nil || b.unkeyedSize < maxBatchSize {
@@ -117,6 +122,8 @@ func (b *backlog) readVerdicts(ctx context.Context) error {
 		if header.Kind == entry.CommitPrepared && header.PrepareLSN != 0 {
 			b.committedPrepares[header.PrepareLSN] = true
 			b.startLSN = min(b.startLSN, header.PrepareLSN)
+		} else if header.Kind == entry.RollbackPrepared && header.PrepareLSN >= b.positionLSN {
+			b.committedPrepares[header.PrepareLSN] = false
 		}
 	})
 }
@@ -128,6 +135,11 @@ func (b *backlog) skipTable(name schema.TableName, reason string) {
 		table.result.Note = reason
 		delete(b.tables, name)
 	}
+}
+
+func (b *backlog) isRolledBack(header *entry.Header) bool {
+	isCommitted, hasVerdict := b.committedPrepares[header.LSN]
+	return hasVerdict && !isCommitted
 }
 
 func (b *backlog) includesEntry(header *entry.Header) bool {
@@ -145,9 +157,15 @@ func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) er
 			return err
 		}
 		b.unkeyedSize += len(message) + valueOverhead*len(source.Columns)
-		return b.tables[source.Name].addRow(source, message.GetKind(), row, func() *store.Omission {
+		table := b.tables[source.Name]
+		index := len(table.unkeyed)
+		err = table.addRow(source, message.GetKind(), row, func() *store.Omission {
 			return &store.Omission{XID: reader.Header.XID, Digest: sha256.Sum256(message)}
 		})
+		if err == nil && b.isRolledBack(&reader.Header) {
+			table.unkeyed = append(table.unkeyed[:index], loggedTuple{values: table.unkeyed[index].values, rolledBackLSN: reader.Header.LSN})
+		}
+		return err
 	default:
 		return b.reportDDL(reader, message, b.skipTable)
 	}
@@ -235,6 +253,12 @@ func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
 	changed, isKnown := table.rows[key]
 	if !isKnown {
 		b.size += len(key) + changedRowOverhead
+	}
+	if tuple.rolledBackLSN != 0 {
+		if !isKnown {
+			table.rolledBackLSNs[key] = cmp.Or(table.rolledBackLSNs[key], tuple.rolledBackLSN)
+		}
+		return
 	}
 	// Equal rows without a key are interchangeable, so any removal supplies the values.
 	isFirst := !isKnown || !table.publisherSide.hasKey() && changed.restoration == nil

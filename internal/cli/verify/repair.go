@@ -28,7 +28,8 @@ const repairSettings = "SET LOCAL session_replication_role = replica"
 // tableRepair corrects the mismatches of one table.
 type tableRepair struct {
 	*tableBacklog
-	omissions []store.Omission
+	omissions  []store.Omission
+	lockedKeys map[string]bool
 }
 
 // errRefused leaves one table unchanged. The others are still repaired.
@@ -46,7 +47,7 @@ func (b *backlog) repairTables(ctx context.Context) error {
 		}
 		return b.forEachTable(ctx, func(table *tableBacklog) error {
 			err := pgx.BeginFunc(ctx, tx, func(pgx.Tx) error {
-				r := &tableRepair{tableBacklog: table}
+				r := &tableRepair{tableBacklog: table, lockedKeys: map[string]bool{}}
 				if err := r.repairRows(ctx); err != nil {
 					return err
 				}
@@ -93,6 +94,10 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 			}
 		}
 	}
+	runBatches(slices.Concat(surplus, different), r.findLockedKeys)
+	isLocked := func(found mismatch) bool { return r.lockedKeys[found.key] }
+	surplus = slices.DeleteFunc(surplus, isLocked)
+	different = slices.DeleteFunc(different, isLocked)
 	runBatches(surplus, r.deleteRows)
 	runBatches(different, r.updateRows)
 	runBatches(missing, r.insertRows)
@@ -101,6 +106,25 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 		return err
 	}
 	return r.storeID.AcceptTable(ctx, r.subscriber, r.table.Name)
+}
+
+// findLockedKeys finds the rows that a prepared transaction has changed. Its verdict may follow the conflict
+// that the correction of the other rows removes.
+func (r *tableRepair) findLockedKeys(ctx context.Context, mismatches []mismatch) error {
+	source, arguments := r.subscriberSide.buildLookup(listMismatchKeys(mismatches))
+	rows, _ := r.subscriber.Query(ctx, "SELECT DISTINCT key FROM (SELECT "+r.subscriberSide.buildKey()+", xmax FROM "+source+
+		") found (key, xid) WHERE xid IN (SELECT transaction FROM pg_prepared_xacts)", arguments...) // ForEachRow returns the error
+	var key []byte
+	_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
+		r.lockedKeys[string(key)] = true
+		r.leaveRow("a prepared transaction locks a row that differs; run the command again after the applier has passed its verdict")
+		return nil
+	})
+	return err
+}
+
+func (r *tableRepair) leaveRow(reason string) {
+	r.result.UnrepairedReasons = append(r.result.UnrepairedReasons, "table "+r.result.Table+": "+reason)
 }
 
 // isOmitted reports whether a missing row stays absent, because the applier omits its DELETE instead.
@@ -234,6 +258,10 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 	for _, found := range mismatches {
 		if found.isOmitted() {
 			r.omissions = append(r.omissions, *found.restoration.omission)
+			if lsn := r.rolledBackLSNs[found.key]; lsn != 0 {
+				r.leaveRow(fmt.Sprintf("the transaction at %s needs a row that the publisher no longer has; it was rolled back, so "+
+					"`pgfanout skip %s --lsn %[1]s` loses nothing when the applier stops there", lsn, r.Subscription.Name))
+			}
 			continue
 		}
 		arguments := []any{found.expectedCount - found.actualCount}

@@ -125,7 +125,7 @@ func (b *backlog) addTables(ctx context.Context) (results []*Result) {
 		if result.IsSkipped {
 			continue
 		}
-		table := &tableBacklog{comparison: &comparison{result: result}, rows: map[string]changedRow{}}
+		table := &tableBacklog{comparison: &comparison{result: result}, rows: map[string]changedRow{}, rolledBackLSNs: map[string]pg.LSN{}}
 		b.tables[target.Table.Name] = table
 		if created, err := b.newComparison(ctx, target, result); err != nil {
 			b.skipTable(target.Table.Name, b.publisher.DecodeText(err.Error()))

@@ -82,6 +82,8 @@ type Result struct {
 	IsSkipped bool   `json:"skipped"`
 	IsBehind  bool   `json:"behind"` // a stopped subscriber has pending changes for the table
 	Note      string `json:"note"`   // why the table was skipped, or rows are undecided
+	// UnrepairedReasons has the cause and the remedy for each differing key that Repair has left.
+	UnrepairedReasons []string `json:"-"`
 }
 
 // Options describes the comparison of one subscription.
