@@ -61,3 +61,9 @@ overwritten, and only a later catalog change that can publish it makes its value
 
 Mirroring `pg_depend` would identify them, but adds the largest catalog to every checkpoint, and a subscriber that needs no
 PostGIS would stop. The repair SQL creates the extension and moves the rows instead.
+
+## The generator
+
+`testbed compat --hierarchies` failed in 8 of 8 rounds on 59b1c9e, each at a missing parent. Its last 16 fresh rounds had two failures, of which one
+remains: a partition gets a new bound in the transaction that moves its published root out of the slice, and a later row is a conflict (seed 7004).
+Seed 5000 once stopped in a copy at a row without a partition, and passed when it was run again; the cause was not found.

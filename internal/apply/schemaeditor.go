@@ -97,7 +97,7 @@ func (e *schemaEditor) applyChanges() error {
 	if err == nil {
 		err = e.removeAllInheritance(remaining)
 	}
-	slices.SortStableFunc(remaining, func(a, b *schema.TableChange) int { return getChangeRank(a) - getChangeRank(b) })
+	slices.SortStableFunc(remaining, func(a, b *schema.TableChange) int { return e.getChangeRank(a) - e.getChangeRank(b) })
 	for _, change := range remaining {
 		if parent := e.schema.parents[change.GetTableOID()]; err == nil && change.Parent != nil {
 			err = e.selectChanges(parent.change).applyParentChange(parent)
@@ -112,11 +112,13 @@ func (e *schemaEditor) applyChanges() error {
 	return e.finishConversions(remaining)
 }
 
-// getChangeRank orders the changes of a message. Parents release their former partitions before any column changes.
+// getChangeRank orders the changes of a message. Parents release their former partitions before any column changes,
+// and so before their root, which changes its own if it has no leaf.
 // A detached table takes its rows before they are removed from its former root. A new partition takes its columns
 // from a parent that has already changed.
-func getChangeRank(change *schema.TableChange) int {
-	return slices.Index([]bool{change.Parent != nil, change.Rows == schema.RowsDetached, change.Before != nil, true}, true)
+func (e *schemaEditor) getChangeRank(change *schema.TableChange) int {
+	above, _ := e.schema.findParent(change.GetTableOID())
+	return slices.Index([]bool{change.Parent != nil && above != nil, change.Parent != nil, change.Rows == schema.RowsDetached, change.Before != nil, true}, true)
 }
 
 // omitReadyTables removes the changes that only announce a copy, for an operator's table that needs no statement.
