@@ -96,7 +96,7 @@ func (a *actor) execDurably(subscriber *topology.Subscriber, sql string) error {
 
 // requireNoHarm runs a scenario on a subscriber that has a prepared transaction of its own, which must remain (I2).
 func (a *actor) requireNoHarm(runScenario func(subscriberIndex int) error) error {
-	const gid = "local"
+	const gid = history.LocalGID
 	index := a.random.IntN(len(a.Subscribers))
 	subscriber := a.Subscribers[index]
 	// repeatUntil runs sql until the transaction is prepared exactly if isExpected.

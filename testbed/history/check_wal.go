@@ -9,6 +9,9 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
+// LocalGID is reserved for a subscriber's own prepared transaction.
+const LocalGID = "local"
+
 // arrivals maps the rank of each transaction that was streamed after one copy to the subscriber's
 // transaction that applied it. Other elements are 0.
 type arrivals []pg.XID
@@ -26,7 +29,7 @@ func (s *subscriberChecker) checkWAL() {
 	records := s.translateBuiltinGIDs()
 	w := &walChecker{subscriberChecker: s, localFates: indexWAL(records), prepared: map[string][]fate{}}
 	for _, record := range records {
-		if record.Kind == WALPrepare {
+		if record.Kind == WALPrepare && record.GID != LocalGID {
 			w.prepared[record.GID] = append(w.prepared[record.GID], w.localFates[record.XID])
 			if !s.subscriber.IsTwoPhase {
 				s.reportf(KindNotPrepared, "%s was prepared although two_phase is false", record.GID)
