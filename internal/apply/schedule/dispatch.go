@@ -6,8 +6,9 @@ type cost int64
 const (
 	// flushCost is the cost of a flush on a fast disk. On a slower one, batches only start earlier than they must.
 	flushCost cost = 30
-	// handoverCost is the cost of waking another backend and of filling its CPU caches.
+	// handoverCost is the cost of filling another backend's CPU caches, and wakeUpCost that of waking it if it does not poll.
 	handoverCost cost = 10
+	wakeUpCost   cost = 40
 	// sizePerCost is the number of bytes of large rows that cost as much as one operation.
 	sizePerCost = 400
 	// maxParallelCount is the number of batches of equal size that are written beside the next to commit. More backends only
@@ -83,7 +84,11 @@ func (s *Scheduler) chooseOrdered(batch *queuedBatch) *worker {
 	case s.sentCount == 0:
 		return &s.workers.ordered[0]
 	case canOverlap(batch.Dependencies, s.batches[s.sentCount-1]):
-		return s.workers.chooseOrdered(s.sentEndTime + handoverCost - batch.getWriteCost())
+		startTime := s.sentEndTime + handoverCost - batch.getWriteCost()
+		if !batch.isPolling {
+			startTime += wakeUpCost
+		}
+		return s.workers.chooseOrdered(startTime)
 	default:
 		return s.workers.chooseOrdered(s.sentEndTime)
 	}

@@ -71,6 +71,7 @@ func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
 		prepare.groupIndex = groupIndex
 		s.assignPrepare(workers[index], prepare, false)
 	}
+	s.lastGroupIndex = groupIndex
 	return true
 }
 
