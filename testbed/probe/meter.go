@@ -151,7 +151,7 @@ func (m *Meter) waitForRow(index int) (int64, bool) {
 
 func (m *Meter) pollSubscriber(ctx context.Context, conn *pgx.Conn, index int) error {
 	for id, ok := m.waitForRow(index); ok; id, ok = m.waitForRow(index) {
-		visibleID, err := pollUntilVisible(ctx, conn, id)
+		visibleID, err := pollUntilVisible(ctx, conn, id, time.Duration(min(len(m.samples), 10))*minPollInterval)
 		if err != nil {
 			return err
 		}

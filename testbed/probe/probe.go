@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sys/unix"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/load"
@@ -26,8 +27,9 @@ const (
 	// PublisherSQL runs on the publisher after Schema.
 	PublisherSQL = "\n;\nCREATE SEQUENCE lag_probe_id_seq; CREATE PUBLICATION lag_probe FOR TABLE lag_probe;\n"
 
-	insertSQL    = "INSERT INTO lag_probe VALUES (nextval('lag_probe_id_seq')) RETURNING id"
-	pollInterval = 500 * time.Microsecond
+	insertSQL = "INSERT INTO lag_probe VALUES (nextval('lag_probe_id_seq')) RETURNING id"
+	// minPollInterval is multiplied by the number of polled subscribers, up to 10.
+	minPollInterval = 100 * time.Microsecond
 	// maxPollInterval bounds the backoff, which keeps polling from loading a subscriber that lags.
 	maxPollInterval = 5 * time.Millisecond
 )
@@ -71,13 +73,22 @@ func WaitUntilVisible(ctx context.Context, subscriberDSN string, id int64) error
 		return err
 	}
 	defer conn.Close(ctx)
-	_, err = pollUntilVisible(ctx, conn, id)
+	_, err = pollUntilVisible(ctx, conn, id, time.Millisecond)
 	return err
 }
 
+// sleepExactly avoids Go's timers, which round a short duration up to 1 ms. A signal only shortens it.
+func sleepExactly(duration time.Duration) {
+	if duration >= time.Millisecond {
+		time.Sleep(duration)
+		return
+	}
+	_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(duration.Nanoseconds())))
+}
+
 // pollUntilVisible returns the highest visible key once that is at least id.
-func pollUntilVisible(ctx context.Context, conn *pgx.Conn, id int64) (visibleID int64, err error) {
-	for startTime := time.Now(); ; time.Sleep(min(max(pollInterval, time.Since(startTime)/20), maxPollInterval)) {
+func pollUntilVisible(ctx context.Context, conn *pgx.Conn, id int64, interval time.Duration) (visibleID int64, err error) {
+	for startTime := time.Now(); ; sleepExactly(min(max(interval, time.Since(startTime)/20), maxPollInterval)) {
 		if err := conn.QueryRow(ctx, "SELECT coalesce(max(id), 0) FROM lag_probe").Scan(&visibleID); err != nil {
 			return 0, fmt.Errorf("wait for probe row %d in database %s: %w", id, conn.Config().Database, err)
 		}
