@@ -71,5 +71,6 @@ batch fails. A workload of nothing but swaps stays at 0.8*; built-in replication
   examine all its plans, and one batch of about five took 6 of the 9.6 s. Reading the definitions took 1.3 s.
 - An exclusion constraint with deletes is serial, at about 1: WAL lacks the released values, and the index costs the same
   as in built-in replication.
-- Hash partitions, and ranges of text or of several columns, are not routed. With 128 hash partitions the ratio was 1.2*.
+- Ranges of text or of several columns are not routed; [hash partitions](local-writers.md) were not either. With 128 hash partitions the ratio was 1.2*.
 - With frequent PREPAREs, batches have about ten rows, and the commit protocol decides.
+- The two exceptions for triggers were [removed](subscriber-triggers.md) later, because they changed results.

@@ -61,7 +61,7 @@ var transitionSQL = func() (statements [plannerModeCount][plannerModeCount]strin
 	return statements
 }()
 
-// setPlannerMode lasts beyond the transaction. No rollback can undo it, because an error closes the connection.
+// setPlannerMode lasts beyond the transaction. No rollback undoes it, because no row follows one on the connection.
 func (w *Writer) setPlannerMode(mode plannerMode) {
 	if w.plannerMode != mode {
 		w.Conn.Queue(transitionSQL[w.plannerMode][mode])
