@@ -18,3 +18,5 @@ The costs: a transaction in doubt is prepared only when the subscriber has caugh
 before an entry that is applied alone, and when they exceed 32 MB, so the subscriber still needs `max_prepared_transactions`.
 
 The key is off by default, because it relaxes P3.
+
+Since [late PREPAREs](late-prepare.md), the relay marks the resolved transactions, and only those are deferred. One that is in doubt is prepared at its position.
