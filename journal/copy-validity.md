@@ -67,6 +67,9 @@ A table is invalid if DDL falls between its snapshot and the end of its last ran
 A dropped or detached partition is deleted from the staging table by the bound that it had **in the snapshot**. The bound at the time of the
 drop is narrower for a default partition. Other DDL that recurs faster than its own table can be read still prevents the end, which the status reports.
 
+A first copy that added columns to two tables deadlocked, at every attempt, with a reader that used the opposite order. It now locks
+them together beforehand. The DDL of the transactions that a paused stream has skipped still takes its locks one after another.
+
 ## Connections
 
 A semaphore in each relay cannot see the other relay, or an application that opens connections later. Each new connection instead counts

@@ -61,7 +61,9 @@ type copyFallbacks struct {
 // is reported only after the fallbacks, which need no new snapshot, and one copyReloading.
 func (a *copyAttempt) finishSession(err error) error {
 	stop, isStop := errors.AsType[*stopError](err)
+	_, isLockTimeout := errors.AsType[*lockTimeoutError](err)
 	switch {
+	case isLockTimeout && a.settings.IsHeld(): // no other table could stream before the next attempt
 	case errors.Is(err, copier.ErrStagingLost) || protocol.HasCode(err, protocol.CodeCopyOutdated):
 		a.phase = copyRepairing
 		return errRestart

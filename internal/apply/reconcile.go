@@ -17,6 +17,8 @@ func (w *entryWriter) reconcileTables() error {
 	if w.copy.settings.Generation != 0 && !w.copy.wasRejected || w.schema.subscription.GetSchemaChanges() == config.SchemaChangesNone {
 		return nil
 	}
+	w.writer.Conn.ParseUnnamed(w.copy.staged.GetLockSQL(w.copy.mayLackPartition))
+	w.writer.Conn.QueueUnnamed()
 	for _, message := range w.copy.staged.ListDefinitions(w.copy.wasRejected) {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {

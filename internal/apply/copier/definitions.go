@@ -2,11 +2,14 @@ package copier
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -48,6 +51,26 @@ func (r *Result) ListDefinitions(includesMapped bool) (messages []entry.Message)
 		}
 	}
 	return messages
+}
+
+// GetLockSQL returns the statement that locks the tables which lack a published column, and with addsPartitions the
+// default partitions of the copied tables. The DDL for ListDefinitions would lock them one after another, and so
+// could deadlock with a frequent reader at every attempt.
+func (r *Result) GetLockSQL(addsPartitions bool) string {
+	rows := []string{"(NULL::regclass, NULL::text[])"}
+	for _, table := range r.tables {
+		var names []string
+		for index := 0; table.destination == nil && index < len(table.source.Columns); index++ {
+			names = append(names, pg.QuoteLiteral(table.source.Columns[index].Name))
+		}
+		if r.policy.IsInitial && (len(names) > 0 || addsPartitions) {
+			rows = append(rows, "(to_regclass("+pg.QuoteLiteral(table.source.Name.Quote())+"), ARRAY["+strings.Join(names, ", ")+"]::text[])")
+		}
+	}
+	return fmt.Sprintf(`WITH copied (table_oid, names) AS (VALUES %s) SELECT pgfanout.lock_tables(ARRAY(
+		SELECT table_oid FROM copied WHERE table_oid IS NOT NULL AND NOT names <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = table_oid)
+		UNION ALL SELECT partdefid::regclass FROM copied JOIN pg_partitioned_table ON partrelid = table_oid WHERE %t AND partdefid <> 0))`,
+		strings.Join(rows, ", "), addsPartitions)
 }
 
 // maxPrefetchCount is the number of tables whose definitions are read, and locked, in one transaction.

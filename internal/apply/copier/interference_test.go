@@ -240,6 +240,20 @@ func TestResumeDiscardsRowsOfErasedHistory(t *testing.T) {
 	requireRestarts(t, subscriber, "item")
 }
 
+// The reader holds its first lock until the applier waits for it, and then requests a table that the applier has altered.
+func TestFirstCopyAltersTablesBesideReaderWithOppositeOrder(t *testing.T) {
+	top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: "ALTER TABLE item ADD added int; ALTER TABLE other ADD added int;" +
+		"INSERT INTO item VALUES (1);" + publishAll}, topology.Subscription{})
+	stopReader := repeatUntilStopped(t, subscriber.Database, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(t.Context(), `DO 'BEGIN PERFORM FROM other;
+			FOR attempt IN 1..100 LOOP PERFORM pg_sleep(0.01); EXIT WHEN EXISTS (SELECT FROM pg_locks WHERE NOT granted); END LOOP;
+			PERFORM FROM item; EXCEPTION WHEN deadlock_detected THEN END'`)
+		return err
+	})
+	defer stopReader()
+	startAndConverge(t, top)
+}
+
 // The role's limit leaves about 12 spare connections, of which the four copies would otherwise take all.
 func TestCopiesShareConnectionBudget(t *testing.T) {
 	t.Parallel()

@@ -119,6 +119,28 @@ BEGIN
     END IF;
 END $$;
 
+-- Locks those of the tables exclusively that the role owns. It waits long only for the first. If another is not
+-- available, it releases all and starts with that one.
+CREATE OR REPLACE FUNCTION pgfanout.lock_tables(tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    writer_lock_timeout constant text := current_setting('lock_timeout');
+    requested regclass;
+BEGIN
+    tables := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (tables) AND pg_has_role(relowner, 'USAGE'));
+    WHILE cardinality(tables) > 1 LOOP
+        BEGIN
+            FOREACH requested IN ARRAY tables LOOP
+                EXECUTE format('LOCK TABLE %s', requested);
+                SET LOCAL lock_timeout = '100ms';
+            END LOOP;
+            PERFORM set_config('lock_timeout', writer_lock_timeout, true);
+            RETURN;
+        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            tables := requested || array_remove(tables, requested);
+        END;
+    END LOOP;
+END $$;
+
 -- Runs refusal in place of a change that the table rejects.
 CREATE OR REPLACE FUNCTION pgfanout.change_key(change text, refusal text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
