@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"pgfanout/testbed/topology"
@@ -98,4 +99,42 @@ func TestDeferredTransactionPrecedesSchemaChange(t *testing.T) {
 		"ALTER TYPE method RENAME VALUE 'card' TO 'credit'", "ALTER TYPE method ADD VALUE 'card'", getFillerSQL(2), "COMMIT PREPARED '1'")
 	top.RequireConverged(t)
 	requireText(t, subscriber.Database, "SELECT method::text FROM payment WHERE id = 1", "credit")
+}
+
+func TestRemediesAtDeferredPrepare(t *testing.T) {
+	for name, test := range map[string]struct {
+		damage, change string
+		remedy         []string
+	}{
+		"repair of a duplicate":   {"INSERT INTO total VALUES (1)", "INSERT INTO total VALUES (1)", []string{"repair", "copy"}},
+		"repair of a missing row": {"DELETE FROM total", "DELETE FROM total", []string{"repair", "copy"}},
+		"copy of the table":       {"DELETE FROM total", "UPDATE total SET amount = 1", []string{"resync", "copy", "--table", "public.total"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := startPayments(t, false)
+			subscriber.MustExec(t, test.damage)
+			commitBacklog(t, top, getPaymentSQL(1), getPaymentSQL(2), "BEGIN; INSERT INTO payment VALUES (3); "+test.change+"; PREPARE TRANSACTION '3'",
+				getPaymentSQL(4), getFillerSQL(1), "COMMIT PREPARED '3'", "COMMIT PREPARED '2'", "ROLLBACK PREPARED '4'")
+			requireStop(t, top, "conflict", `GID "3"`)
+			requireText(t, subscriber.Database, "SELECT count(*)::text FROM payment", "40000")
+			top.MustRunCommand(t, test.remedy...)
+			top.RequireConverged(t)
+			subscriber.RequirePreparedGIDs(t, "1")
+		})
+	}
+}
+
+func TestVerdictDoesNotMoveStopAtPrepare(t *testing.T) {
+	top, subscriber := startPayments(t, false)
+	subscriber.MustExec(t, "INSERT INTO payment VALUES (1)")
+	top.Publisher.MustExec(t, getPaymentSQL(1))
+	requireStop(t, top, "conflict", `GID "1"`)
+	commitBacklog(t, top, getFillerSQL(1), "COMMIT PREPARED '1'")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
+		if log := subscriber.Applier.ReadLog(); strings.LastIndex(log, "state=conflict") < strings.LastIndex(log, "msg=starting") {
+			return errors.New("the new applier has not stopped")
+		}
+		return nil
+	}))
+	requireText(t, subscriber.Database, "SELECT count(*)::text FROM payment", "1")
 }

@@ -90,8 +90,8 @@ func (s *Sequencer) planPrepare() error {
 			return err
 		}
 	}
-	s.session.Batcher.SubmitPrepare(t.LSN, s.table.getDependency(s.header.GID, s.session.MaxPreparedCount), changes)
 	s.table.setActual(t, prepared)
+	s.session.Batcher.SubmitPrepare(t.LSN, s.table.getDependency(s.header.GID, s.session.MaxPreparedCount), changes)
 	return nil
 }
 

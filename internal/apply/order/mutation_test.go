@@ -7,18 +7,30 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 var shouldMutate = flag.Bool("mutate", false, "compile the package with each bug of testdata/mutations.txt, and require that the simulation finds it")
 
+// defaultMutations are compiled without -mutate too.
+var defaultMutations = []string{
+	"compaction deletes the last complete record", "recovery ignores a wrong outcome", "a rollback is not recorded first",
+	"restart_lsn passes a PREPARE that must be sent again", "an entry is applied twice", "a PREPARE that is in doubt is deferred",
+}
+
 // TestMutations reads blocks of four lines: a name, a file, a text that the file has once, and its replacement.
-// Without -mutate it checks only that each still applies.
+// Of one that it does not compile, it checks only that it still applies.
 func TestMutations(t *testing.T) {
 	content, err := os.ReadFile("testdata/mutations.txt")
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, name := range defaultMutations {
+		if !strings.Contains(string(content), name+"\n") {
+			t.Errorf("testdata/mutations.txt lacks %q", name)
+		}
 	}
 	for block := range strings.SplitSeq(strings.TrimSpace(string(content)), "\n\n") {
 		lines := strings.Split(block, "\n")
@@ -28,7 +40,7 @@ func TestMutations(t *testing.T) {
 			if count := strings.Count(string(source), lines[2]); err != nil || count != 1 {
 				t.Fatalf("occurrences of %q in %s: expected 1, actual %d (%v)", lines[2], lines[1], count, err)
 			}
-			if *shouldMutate {
+			if *shouldMutate || slices.Contains(defaultMutations, lines[0]) {
 				requireViolation(t, lines[1], strings.Replace(string(source), lines[2], lines[3], 1))
 			}
 		})

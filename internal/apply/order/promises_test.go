@@ -27,6 +27,8 @@ func (s *subscriberState) addPrepared(t *modelTransaction) error {
 func (s *subscriberState) commitBatch(t *modelTransaction) (err error) {
 	endLSN := t.batch.Record.Position.LSN
 	switch {
+	case endLSN < s.position && len(t.entryLSNs) == 0 && !slices.ContainsFunc(s.log.listEntries(endLSN, s.position), s.hasEffect):
+		err = s.checkRewind(endLSN)
 	case endLSN < s.position || s.records[t.batch.Sequence] != nil:
 		return newViolation("P1", "batch %d, which ends at %d, commits at position %d", t.batch.Sequence, endLSN, s.position)
 	case t.isCopy:
@@ -39,6 +41,18 @@ func (s *subscriberState) commitBatch(t *modelTransaction) (err error) {
 	s.releaseLocks(t)
 	s.publishWrites(t.writes)
 	return err
+}
+
+func (s *subscriberState) hasEffect(e *streamEntry) bool {
+	return e.Kind != entry.Heartbeat && !s.isSkipped[e.PrepareLSN]
+}
+
+// checkRewind requires that no transaction of the erased history stays prepared.
+func (s *subscriberState) checkRewind(endLSN pg.LSN) error {
+	if lsn := slices.Max(append(s.listPreparedLSNs(), 0)); lsn >= endLSN {
+		return newViolation("P3", "transaction %d stays prepared after a rewind to %d", lsn, endLSN)
+	}
+	return nil
 }
 
 // checkEntries requires that a commit has the rows of exactly the entries that it passes.

@@ -12,6 +12,8 @@ import (
 type modelLog struct {
 	entries          []*streamEntry
 	floorLSN, endLSN pg.LSN
+	// maxErasedLSN is the highest endLSN that a failover has lowered. The publisher then writes the same entries again.
+	maxErasedLSN pg.LSN
 }
 
 func (l *modelLog) getEntry(lsn pg.LSN) *streamEntry { return l.entries[lsn-1] }

@@ -147,6 +147,9 @@ func (s *simulation) runSession() (err error) {
 	if err != nil {
 		return err
 	}
+	if s.sequencer.GetState().Position.LSN > s.log.endLSN {
+		return s.sequencer.RewindPosition(s.log.endLSN)
+	}
 	request := s.sequencer.GetRequest()
 	stream, err := s.openStream(s.sequencer.GetState(), request)
 	if err != nil {
@@ -263,6 +266,8 @@ func (s *simulation) injectCrash() (err error) {
 		return cmp.Or(err, s.endManually())
 	case 1, 2:
 		s.replaceHistory()
+	case 3, 4, 5:
+		s.eraseLogTail()
 	}
 	return err
 }
@@ -305,4 +310,23 @@ func (s *simulation) replaceHistory() {
 			*prepare = streamEntry{Header: entry.Header{Kind: entry.Heartbeat, LSN: lsn, EndLSN: lsn + 1}}
 		}
 	}
+}
+
+// eraseLogTail erases entries that the subscriber has not applied, or only as heartbeats. A deferred transaction can
+// then be in doubt again.
+func (s *simulation) eraseLogTail() {
+	state, verdicts, err := modelStore{s}.LoadState(context.Background())
+	if err != nil || s.subscriber.manuallyEndedLSN != 0 {
+		return
+	}
+	if state.ApplyVerdicts(verdicts...); state.Position.LSN > s.subscriber.position {
+		return // an announced verdict runs without the relay, like a commit that is under way at the failover
+	}
+	s.log.maxErasedLSN = max(s.log.maxErasedLSN, s.log.endLSN)
+	minLSN := max(state.Position.GetAnchor().LSN, s.log.floorLSN)
+	// The verdict of an adopted transaction precedes its record, and so can be above the anchor.
+	for lsn := range s.subscriber.isEnded {
+		minLSN = max(minLSN, s.log.getEntry(lsn).verdictLSN+1)
+	}
+	s.log.endLSN = min(s.log.endLSN, minLSN+pg.LSN(s.random.IntN(2)))
 }

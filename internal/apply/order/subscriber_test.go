@@ -79,6 +79,9 @@ type modelSubscriber struct {
 // recoverWAL rebuilds the state from the first recordCount records, as after a crash.
 func (s *modelSubscriber) recoverWAL(recordCount int) error {
 	s.wal = s.wal[:recordCount]
+	// The records were checked against verdicts that a failover may have erased since.
+	defer func(endLSN pg.LSN) { s.log.endLSN = endLSN }(s.log.endLSN)
+	s.log.endLSN = max(s.log.endLSN, s.log.maxErasedLSN)
 	s.subscriberState = subscriberState{
 		subscriberSettings: s.subscriberSettings, position: 1, versions: map[int]pg.LSN{}, prepared: map[pg.LSN]*modelTransaction{},
 		isEnded: map[pg.LSN]bool{}, hasMissedDDL: map[pg.LSN]bool{}, records: map[int64]*Record{}, markers: map[pg.LSN]bool{},

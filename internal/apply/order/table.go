@@ -173,11 +173,11 @@ func (p *preparedTable) addVerdict(t *transaction, index schedule.CommitIndex) {
 	p.verdictIndexByGID[t.GID] = index
 }
 
-// getDependency returns the verdict after which gid is free, and a further transaction fits into maxCount
-// together with all that precede it in the stream.
+// getDependency returns the verdict after which gid is free, and all rows fit into maxCount. The deferred ones count
+// too, since the next session may have to prepare them beside those that this one has prepared ahead.
 func (p *preparedTable) getDependency(gid string, maxCount int) schedule.CommitIndex {
 	dependency := p.verdictIndexByGID[gid]
-	spareCount := max(maxCount-p.preparedCount-1, 0)
+	spareCount := max(maxCount-len(p.byLSN), 0)
 	if index := len(p.verdicts) - 1 - spareCount; index >= 0 {
 		dependency = max(dependency, p.verdicts[index].index)
 	}
