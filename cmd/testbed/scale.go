@@ -62,6 +62,7 @@ func newScaleCommand() *cobra.Command {
 	flags.IntVar(&options.OpenCount, "open", 5000, "open: number of transactions")
 	flags.IntVar(&options.SubscriberCount, "subscribers", 1, "open, large: number of subscribers")
 	flags.IntVar(&options.ClientCount, "clients", 500, "subscriptions: number of subscriptions")
+	flags.IntVar(&options.TableCount, "tables", 1000, "subscriptions: number of unpublished tables, of 40 columns each")
 	flags.StringVar(&options.Workload, "workload", "freight", "prepared: name of the workload")
 	flags.Float64Var(&options.Rate, "rate", 10_000, "prepared: offered transactions a second; 0 is unlimited")
 	flags.DurationVar(&options.PreparedDuration, "duration", 5*time.Minute, "prepared: least age of the transactions at the second restarts")

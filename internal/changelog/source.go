@@ -70,9 +70,7 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 				s.release()
 			}
 			if len(messages) > 0 && s.log.hasManyReaders() {
-				s.messages = copyResult(s.messages, getLimitedPrefix(messages))
-				s.readSize -= len(messages) - len(s.messages)
-				messages = s.messages
+				messages, err = s.limitTailResult(messages)
 			}
 			return messages, appended, err
 		}
@@ -95,6 +93,26 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 	}
 }
 
+// limitTailResult returns a copy of the first messages of a result of readTail, and leaves the others unread.
+func (s *messageSource) limitTailResult(messages []byte) ([]byte, error) {
+	prefix := getLimitedPrefix(messages)
+	s.readSize -= len(messages) - len(prefix)
+	if len(prefix) >= s.log.getMinLargeSize() { // appended while the readers were few
+		err := s.reserveLargeRow(len(prefix))
+		largerow.PrepareAllocation(len(prefix)) // of the caller's output
+		return prefix, err
+	}
+	s.messages = copyResult(s.messages, prefix)
+	return s.messages, nil
+}
+
+func (s *messageSource) reserveLargeRow(size int) error {
+	if s.onLargeBlock == nil {
+		return nil
+	}
+	return s.onLargeBlock(max(size, largerow.MinSize))
+}
+
 // readBlock returns the next messages of the block whose header was read.
 func (s *messageSource) readBlock(size int) (_ []byte, err error) {
 	s.flags = s.header.flags
@@ -103,8 +121,8 @@ func (s *messageSource) readBlock(size int) (_ []byte, err error) {
 		s.messages, _, err = s.log.blockCache.readPart(s.messages, blockKey{position: s.offset}, s.readSize, s.decodeBlock)
 		return s.messages, err
 	}
-	if isLarge && s.onLargeBlock != nil {
-		if err := s.onLargeBlock(max(size, largerow.MinSize)); err != nil {
+	if isLarge {
+		if err := s.reserveLargeRow(size); err != nil {
 			return nil, err
 		}
 	}

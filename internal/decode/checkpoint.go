@@ -36,9 +36,8 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 			}
 		}
 	}
-	contents := append(make([]byte, 0, d.checkpointSize+d.checkpointSize/8), checkpointMagic...)
+	contents := append(d.directory.takeSpareContents(), checkpointMagic...)
 	contents = codec.AppendChecksum(d.appendState(binary.LittleEndian.AppendUint32(contents, checkpointVersion)), 0)
-	d.checkpointSize = len(contents)
 	return d.directory.newCheckpoint(d.GetPosition(), contents, d.listFiles()), nil
 }
 

@@ -64,16 +64,15 @@ type Decoder struct {
 	maxRowSize     int    // entry.MaxRowSize, except in tests
 	limits         limits // defaultLimits, except in tests
 
-	reader         *wal.Reader // belongs to Parse, and may be ahead of cursor
-	cursor         wal.Cursor  // after the last decoded record
-	mirror         *catalog.Mirror
-	transactions   transactionTable
-	buffers        bufferPool
-	directory      *directory
-	output         output
-	omitter        omitter
-	err            error
-	checkpointSize int // of the last checkpoint
+	reader       *wal.Reader // belongs to Parse, and may be ahead of cursor
+	cursor       wal.Cursor  // after the last decoded record
+	mirror       *catalog.Mirror
+	transactions transactionTable
+	buffers      bufferPool
+	directory    *directory
+	output       output
+	omitter      omitter
+	err          error
 
 	rowFileStore  RowFileStore
 	compressor    blockCompressor

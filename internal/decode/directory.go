@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
@@ -54,6 +55,16 @@ type directory struct {
 	stateMutex   sync.Mutex
 	lastSequence int64 // of the last checkpoint that was started
 	retiredFiles []retiredFile
+
+	spareContents atomic.Pointer[[]byte] // of the last committed checkpoint
+}
+
+// takeSpareContents returns an empty buffer for the next checkpoint.
+func (d *directory) takeSpareContents() []byte {
+	if spare := d.spareContents.Swap(nil); spare != nil && cap(*spare) < 2*len(*spare) {
+		return (*spare)[:0]
+	}
+	return nil
 }
 
 // removeUnusedFiles removes the decoder's files other than the named ones.
@@ -129,6 +140,8 @@ func (c *Checkpoint) Commit() error {
 		return d.err
 	}
 	d.committed = c
+	spare := c.contents
+	d.spareContents.Store(&spare)
 	c.contents = nil
 	var err error
 	for _, file := range d.takeRetiredFiles(c.sequence) {

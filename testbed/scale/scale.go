@@ -27,8 +27,8 @@ type Options struct {
 	OpenCount int
 	// SubscriberCount is the number of subscribers in "open" and "large".
 	SubscriberCount int
-	// ClientCount is the number of subscriptions in "subscriptions".
-	ClientCount int
+	// ClientCount and TableCount are the numbers of subscriptions and of unpublished tables in "subscriptions".
+	ClientCount, TableCount int
 	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
 	// passed and CommitCount transactions have committed.
 	Workload         string
@@ -58,7 +58,7 @@ var Scenarios = []Scenario{
 	{"prepared", "two transactions stay prepared under load while every process restarts", 0, (*runner).runPrepared},
 	{"backlog", "two subscribers far behind; one catches up, and one passes max_slot_lag", 20 << 30, (*runner).runBacklog},
 	{"beside", "small commits beside one large transaction, and the same with built-in replication", 768 << 20, (*runner).runBeside},
-	{"subscriptions", "protocol clients pause at different positions, with 20 unpublished tables for each", 256 << 20, (*runner).runSubscriptions},
+	{"subscriptions", "protocol clients pause at different positions and schema versions", 256 << 20, (*runner).runSubscriptions},
 	{"copy", "an added table is copied under load while each process and server is killed", 20 << 30, (*runner).runCopy},
 }
 

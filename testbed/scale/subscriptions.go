@@ -17,11 +17,8 @@ import (
 	"pgfanout/testbed/topology"
 )
 
-const (
-	tablesPerClient = 20
-	// wideRowSize exceeds a block of the change log.
-	wideRowSize = 3 << 20
-)
+// wideRowSize exceeds a block of the change log.
+const wideRowSize = 3 << 20
 
 // protocolClient is a subscription without an applier and a subscriber.
 type protocolClient struct {
@@ -95,7 +92,7 @@ func (s *clientSet) writeStep(ctx context.Context, index int) error {
 	rowCount := int64(s.Size)/parcelRowSize/int64(s.ClientCount)/2 + 1
 	statements := []string{
 		fmt.Sprintf(`DO $$ BEGIN FOR n IN 1..%d LOOP EXECUTE format('CREATE TABLE unpublished_%d_%%s (%%s)', n,
-			(SELECT string_agg(format('attribute_%%s bigint', c), ', ') FROM generate_series(1, 40) c)); END LOOP; END $$`, tablesPerClient, index),
+			(SELECT string_agg(format('attribute_%%s bigint', c), ', ') FROM generate_series(1, 40) c)); END LOOP; END $$`, s.TableCount/s.ClientCount, index),
 		"BEGIN; " + buildParcelInsertSQL(s.rowCount, rowCount) + "; PREPARE TRANSACTION 'step'",
 		buildParcelInsertSQL(s.rowCount+rowCount, rowCount),
 		"COMMIT PREPARED 'step'",

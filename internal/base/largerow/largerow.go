@@ -10,7 +10,7 @@ import (
 	"context"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -21,12 +21,15 @@ const (
 
 	budgetSize = 64 << 20
 	// collectionInterval is the size of the large allocations between two collections.
-	collectionInterval = 64 << 20
+	collectionInterval = 32 << 20
+	// minCountedSize is the size from which an allocation counts towards that interval.
+	minCountedSize = 512 << 10
 )
 
 var (
-	budget        = semaphore.NewWeighted(budgetSize)
-	allocatedSize atomic.Int64 // since the last collection
+	budget          = semaphore.NewWeighted(budgetSize)
+	allocationMutex sync.Mutex // guards allocatedSize
+	allocatedSize   int        // since the last collection
 )
 
 // Reservation is one goroutine's part of the budget. The zero value holds nothing.
@@ -59,10 +62,16 @@ func (r *Reservation) Release() {
 	}
 }
 
-// PrepareAllocation frees the buffers of earlier large rows before an allocation of size bytes.
+// PrepareAllocation frees the buffers of earlier large rows before an allocation of size bytes. Other
+// callers wait meanwhile, because they can allocate faster than the collector frees.
 func PrepareAllocation(size int) {
-	if size >= MinSize && allocatedSize.Add(int64(size)) >= collectionInterval {
-		allocatedSize.Store(0)
+	if size < minCountedSize {
+		return
+	}
+	allocationMutex.Lock()
+	defer allocationMutex.Unlock()
+	if allocatedSize += size; allocatedSize >= collectionInterval {
+		allocatedSize = 0
 		debug.FreeOSMemory()
 	}
 }
