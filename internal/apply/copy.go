@@ -280,6 +280,6 @@ func (w *copyWriter) finishCopy() error {
 		return err
 	}
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
-	w.sequencer.SetSettings(store.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase})
+	w.sequencer.SetSettings(order.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase})
 	return nil
 }

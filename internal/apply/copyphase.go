@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"pgfanout/internal/apply/copier"
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -41,7 +41,7 @@ const maxSwapTimeoutCount = 10
 
 // copyAttempt is what one session of a copy passes to the next.
 type copyAttempt struct {
-	settings store.Settings // has the pending copies to which the other fields refer
+	settings order.Settings // has the pending copies to which the other fields refer
 	phase    copyPhase
 	staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
@@ -12,7 +12,7 @@ import (
 func TestOnlyHeartbeatAtPositionRenewsAppliedTime(t *testing.T) {
 	for lsn, expected := range map[pg.LSN]bool{100: true, 200: false} {
 		p := newStatusTracker("copy")
-		p.startSession(&store.State{Settings: store.Settings{Generation: 1}, Position: pg.Position{LSN: 100}}, nil)
+		p.startSession(&order.State{Settings: order.Settings{Generation: 1}, Position: pg.Position{LSN: 100}}, nil)
 		p.observeBuffer(entry.AppendEnd(entry.AppendBegin(nil, &entry.Header{Kind: entry.Heartbeat, LSN: lsn, EndLSN: lsn, Time: 5})))
 		hasTime := !p.getReport().AppliedTime.IsZero()
 		isIdle := p.isIdle(time.Hour)

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/cycle"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -22,7 +23,7 @@ import (
 // until Close, and then reads the state again.
 type Maintenance struct {
 	Store *store.Store // its connection uses State.Encoding
-	State *store.State
+	State *order.State
 
 	startTime time.Time
 }

@@ -14,7 +14,7 @@ import (
 // recoveredState is what a session finds on the subscriber.
 type recoveredState struct {
 	sequencer *order.Sequencer
-	state     *store.State
+	state     *order.State
 	omissions map[store.Omission]pg.LSN
 }
 
@@ -77,7 +77,7 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 }
 
 // newStreamRequest returns the request for the entries after state.
-func newStreamRequest(subscription *config.Subscription, state *store.State, prepares order.Request, sessionID protocol.SessionID) protocol.StreamRequest {
+func newStreamRequest(subscription *config.Subscription, state *order.State, prepares order.Request, sessionID protocol.SessionID) protocol.StreamRequest {
 	request := protocol.StreamRequest{
 		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, SessionID: sessionID,
 		PreparesToResend: prepares.ResentLSNs, PreparedLSNs: prepares.AwaitedLSNs, SkippedLSNs: prepares.SkippedLSNs, ContendedLSNs: prepares.ContendedLSNs,

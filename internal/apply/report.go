@@ -3,7 +3,7 @@ package apply
 import (
 	"time"
 
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -86,20 +86,20 @@ func (p *statusTracker) describeCopy(report *protocol.Report) {
 }
 
 // includeAdopted returns a state for display whose Prepared also has the adopted transactions.
-func includeAdopted(state *store.State, adopted map[pg.LSN]store.Adopted) *store.State {
+func includeAdopted(state *order.State, adopted map[pg.LSN]order.Adopted) *order.State {
 	if len(adopted) == 0 {
 		return state
 	}
 	state = state.Clone()
 	for lsn, transaction := range adopted {
 		if transaction.GID != "" {
-			state.Prepared[lsn] = store.Prepared{LSN: lsn, GID: transaction.GID, Time: transaction.Time}
+			state.Prepared[lsn] = order.Prepared{LSN: lsn, GID: transaction.GID, Time: transaction.Time}
 		}
 	}
 	return state
 }
 
-func listPrepared(state *store.State, maxCount int) []protocol.PreparedTransaction {
+func listPrepared(state *order.State, maxCount int) []protocol.PreparedTransaction {
 	all := state.ListPrepared()
 	list := make([]protocol.PreparedTransaction, min(len(all), maxCount))
 	for index := range list {

@@ -130,7 +130,7 @@ func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits sessio
 	return limits, err
 }
 
-func (s *session) openStream(state *store.State) (*protocol.Stream, error) {
+func (s *session) openStream(state *order.State) (*protocol.Stream, error) {
 	control := s.control
 	request := newStreamRequest(s.subscription, state, s.sequencer.GetRequest(), s.progress.getSessionID())
 	if !hasSamePendingCopies(&s.attempt.settings, &state.Settings) {

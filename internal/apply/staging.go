@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -25,12 +26,12 @@ const DefaultMaxCopyConnections = 16
 // stagingSettings leaves the flush of the staging tables to a later commit. copier.Result.CheckStaging detects their loss.
 const stagingSettings = "SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'"
 
-func hasSamePendingCopies(left, right *store.Settings) bool {
+func hasSamePendingCopies(left, right *order.Settings) bool {
 	return left.Generation == right.Generation && slices.Equal(left.CopyTables, right.CopyTables)
 }
 
 // getCopyLSN returns the LSN that a failed copy reports: that of the first entry which awaits it.
-func getCopyLSN(state *store.State) pg.LSN {
+func getCopyLSN(state *order.State) pg.LSN {
 	for _, pending := range state.CopyTables {
 		if pending.LSN != 0 {
 			return pending.LSN
@@ -45,7 +46,7 @@ type stager struct {
 	relay              *relayClient
 	progress           *statusTracker
 	logger             *slog.Logger
-	settings           store.Settings // at the start of the session
+	settings           order.Settings // at the start of the session
 	maxConnectionCount int
 }
 

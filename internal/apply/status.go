@@ -11,7 +11,6 @@ import (
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
-	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
@@ -47,8 +46,8 @@ type statusTracker struct {
 	mutex       sync.Mutex
 	info        protocol.StreamInfo
 	isStreaming bool         // the session has a stream
-	applied     *store.State // visible on the subscriber
-	adopted     map[pg.LSN]store.Adopted
+	applied     *order.State // visible on the subscriber
+	adopted     map[pg.LSN]order.Adopted
 	confirmed   progressMark // durable on the subscriber
 	total       order.Progress
 	sessionID   protocol.SessionID
@@ -67,7 +66,7 @@ type statusTracker struct {
 }
 
 func newStatusTracker(subscription string) *statusTracker {
-	return &statusTracker{subscription: subscription, applied: &store.State{}, checked: make(chan struct{}, 1), settingsApplied: make(chan struct{}, 1)}
+	return &statusTracker{subscription: subscription, applied: &order.State{}, checked: make(chan struct{}, 1), settingsApplied: make(chan struct{}, 1)}
 }
 
 // resetCheckTimes must accompany a change of the relay.
@@ -89,7 +88,7 @@ func (p *statusTracker) recordReceipt(generation protocol.Generation, receiptTim
 }
 
 // startSession takes the recovered state, which is durable.
-func (p *statusTracker) startSession(state *store.State, adopted map[pg.LSN]store.Adopted) {
+func (p *statusTracker) startSession(state *order.State, adopted map[pg.LSN]order.Adopted) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !hasSamePendingCopies(&state.Settings, &p.applied.Settings) {
@@ -139,7 +138,7 @@ func (p *statusTracker) getCopyLSN() pg.LSN {
 	return getCopyLSN(p.applied)
 }
 
-func (p *statusTracker) getSettings() store.Settings {
+func (p *statusTracker) getSettings() order.Settings {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.applied.Settings

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
@@ -12,7 +12,7 @@ import (
 func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 	p := newStatusTracker("copy")
 	for attempt := range 2 {
-		p.startSession(&store.State{}, nil)
+		p.startSession(&order.State{}, nil)
 		p.startStream(protocol.StreamInfo{Generation: 1})
 		if state := p.getReport().State; attempt > 0 && state != protocol.StateBlocked {
 			t.Fatalf("state during a retry: expected blocked, actual %s", state)
@@ -30,9 +30,9 @@ func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 
 func TestRestartLSNRetainsPendingPrepares(t *testing.T) {
 	p := newStatusTracker("copy")
-	state := &store.State{Settings: store.Settings{Generation: 1, IsTwoPhase: true}, Prepared: map[pg.LSN]store.Prepared{160: {}, 240: {}}}
+	state := &order.State{Settings: order.Settings{Generation: 1, IsTwoPhase: true}, Prepared: map[pg.LSN]order.Prepared{160: {}, 240: {}}}
 	state.Position.LSN = 800
-	for expected, adopted := range map[pg.LSN]map[pg.LSN]store.Adopted{160: nil, 80: {80: {}}} {
+	for expected, adopted := range map[pg.LSN]map[pg.LSN]order.Adopted{160: nil, 80: {80: {}}} {
 		p.startSession(state, adopted)
 		if actual := p.getReport().RestartLSN; actual != expected {
 			t.Errorf("restart_lsn: expected %s, actual %s", expected, actual)

@@ -5,18 +5,19 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
 )
 
 // ListAdopted returns the adopted transactions that await their verdicts, by prepare LSN.
-func (s *Store) ListAdopted(ctx context.Context) (map[pg.LSN]Adopted, error) {
+func (s *Store) ListAdopted(ctx context.Context) (map[pg.LSN]order.Adopted, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT prepare_lsn, prepare_time, publisher_xid, local_xid, coalesce(gid, '')
 		FROM pgfanout.adopted_transactions LEFT JOIN pg_catalog.pg_prepared_xacts ON transaction::text::int8 = local_xid
 		WHERE subscription_id = $1`, s.ID) // CollectRows returns the error
-	list, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Adopted])
-	byLSN := map[pg.LSN]Adopted{}
+	list, err := pgx.CollectRows(rows, pgx.RowToStructByPos[order.Adopted])
+	byLSN := map[pg.LSN]order.Adopted{}
 	for _, adopted := range list {
 		byLSN[adopted.LSN] = adopted
 	}
@@ -24,7 +25,7 @@ func (s *Store) ListAdopted(ctx context.Context) (map[pg.LSN]Adopted, error) {
 }
 
 // AddAdopted records a transaction as the subscription's own.
-func (s *Store) AddAdopted(ctx context.Context, adopted Adopted) error {
+func (s *Store) AddAdopted(ctx context.Context, adopted order.Adopted) error {
 	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.adopted_transactions VALUES ($1, $2, $3, $4, $5)",
 		s.ID, int64(adopted.LSN), adopted.Time, adopted.PublisherXID, adopted.LocalXID)
 	return err
@@ -32,7 +33,7 @@ func (s *Store) AddAdopted(ctx context.Context, adopted Adopted) error {
 
 // EndAdopted ends an adopted transaction and deletes its row. If the transaction has already ended, as
 // after a crash between the two, it must have had the same outcome.
-func (s *Store) EndAdopted(ctx context.Context, adopted Adopted, isCommit bool) error {
+func (s *Store) EndAdopted(ctx context.Context, adopted order.Adopted, isCommit bool) error {
 	statuses, err := sqlconn.ReadTransactionStatuses(ctx, s.Conn, []pg.XID{adopted.LocalXID})
 	if err != nil {
 		return err

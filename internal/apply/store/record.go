@@ -8,28 +8,18 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// The types of package order that this package stores.
-type (
-	State    = order.State
-	Settings = order.Settings
-	Record   = order.Record
-	Prepared = order.Prepared
-	Verdict  = order.Verdict
-	Adopted  = order.Adopted
-)
-
-func listPendingCopies(r *Record) []entry.PendingCopy {
+func listPendingCopies(r *order.Record) []entry.PendingCopy {
 	if r.Settings == nil {
 		return nil
 	}
 	return r.Settings.CopyTables
 }
 
-func appendRecord(dst []byte, record *Record) []byte {
-	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared Prepared) []byte {
+func appendRecord(dst []byte, record *order.Record) []byte {
+	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared order.Prepared) []byte {
 		return codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, prepared.LSN), prepared.GID), prepared.Time)
 	})
-	dst = codec.AppendList(dst, record.Verdicts, func(dst []byte, verdict Verdict) []byte {
+	dst = codec.AppendList(dst, record.Verdicts, func(dst []byte, verdict order.Verdict) []byte {
 		return codec.AppendPosition(codec.AppendBool(codec.AppendInteger(dst, verdict.PrepareLSN), verdict.IsCommit), verdict.Position)
 	})
 	dst = codec.AppendBool(dst, record.Settings != nil)
@@ -53,16 +43,16 @@ func appendRecord(dst []byte, record *Record) []byte {
 	return codec.AppendList(codec.AppendList(dst, record.Deferred, codec.AppendInteger), record.Undeferred, codec.AppendInteger)
 }
 
-func parseRecord(src []byte) (*Record, error) {
+func parseRecord(src []byte) (*order.Record, error) {
 	r := codec.NewReader(src)
-	record := &Record{Position: r.ReadPosition(), Prepared: codec.ReadList(r, func(r *codec.Reader) Prepared {
-		return Prepared{LSN: codec.ReadInteger[pg.LSN](r), GID: r.ReadString(), Time: codec.ReadInteger[pg.Timestamp](r)}
+	record := &order.Record{Position: r.ReadPosition(), Prepared: codec.ReadList(r, func(r *codec.Reader) order.Prepared {
+		return order.Prepared{LSN: codec.ReadInteger[pg.LSN](r), GID: r.ReadString(), Time: codec.ReadInteger[pg.Timestamp](r)}
 	})}
-	record.Verdicts = codec.ReadList(r, func(r *codec.Reader) Verdict {
-		return Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: r.ReadPosition()}
+	record.Verdicts = codec.ReadList(r, func(r *codec.Reader) order.Verdict {
+		return order.Verdict{PrepareLSN: codec.ReadInteger[pg.LSN](r), IsCommit: r.ReadBool(), Position: r.ReadPosition()}
 	})
 	if r.ReadBool() {
-		record.Settings = &Settings{
+		record.Settings = &order.Settings{
 			Generation: codec.ReadInteger[entry.Generation](r), Encoding: r.ReadString(), IsTwoPhase: r.ReadBool(),
 			PreparesToResend: codec.ReadList(r, codec.ReadInteger[pg.LSN]),
 			// In format version 1 the stream has omitted these tables, so it is held from the position.
@@ -90,3 +80,6 @@ func parseRecord(src []byte) (*Record, error) {
 	}
 	return record, r.Finish()
 }
+
+// Settings is the part of the stored state that changes rarely.
+type Settings = order.Settings

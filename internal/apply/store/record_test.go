@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -14,22 +15,22 @@ import (
 // goldenRecords holds the bytes of format version 1, which subscribers store.
 var goldenRecords = []struct {
 	name, hexadecimal string
-	record            Record
+	record            order.Record
 }{
-	{"position", "07 01 8001  00  00  00", Record{Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x80}}},
-	{"rollback", "07 01 20  00  01 10 00 07 02 28  00", Record{
+	{"position", "07 01 8001  00  00  00", order.Record{Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x80}}},
+	{"rollback", "07 01 20  00  01 10 00 07 02 28  00", order.Record{
 		Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x20},
-		Verdicts: []Verdict{{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28}}},
+		Verdicts: []order.Verdict{{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28}}},
 	}},
 	{
 		"complete",
 		"ffffffffffffffffff01 03 8080808010  02 10 02 67e9 ac02 18 00 ffffffffffffffffff01  01 10 01 07 03 8880808010" +
 			"  01 05 06 4c4154494e31 01 02 08 30 01 01 73 01 74",
-		Record{
+		order.Record{
 			Position: pg.Position{SystemID: 1<<64 - 1, Timeline: 3, LSN: 1 << 32},
-			Prepared: []Prepared{{LSN: 0x10, GID: "g\xe9", Time: 300}, {LSN: 0x18, Time: -1}},
-			Verdicts: []Verdict{{PrepareLSN: 0x10, IsCommit: true, Position: pg.Position{SystemID: 7, Timeline: 3, LSN: 1<<32 + 8}}},
-			Settings: &Settings{
+			Prepared: []order.Prepared{{LSN: 0x10, GID: "g\xe9", Time: 300}, {LSN: 0x18, Time: -1}},
+			Verdicts: []order.Verdict{{PrepareLSN: 0x10, IsCommit: true, Position: pg.Position{SystemID: 7, Timeline: 3, LSN: 1<<32 + 8}}},
+			Settings: &order.Settings{
 				Generation: 5, Encoding: "LATIN1", IsTwoPhase: true,
 				PreparesToResend: []pg.LSN{0x08, 0x30}, CopyTables: []entry.PendingCopy{{Table: schema.TableName{Namespace: "s", Name: "t"}, LSN: 1 << 32}},
 			},
@@ -38,9 +39,9 @@ var goldenRecords = []struct {
 }
 
 func TestRecordFormat(t *testing.T) {
-	record := Record{
+	record := order.Record{
 		Position: pg.Position{SystemID: 7, Timeline: 1, LSN: 0x20, Anchor: pg.Anchor{Timeline: 1, LSN: 0x18, XID: 5, Time: 6}},
-		Verdicts: []Verdict{{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28, Anchor: pg.Anchor{Timeline: 2, LSN: 0x28, XID: 3, Time: 9}}}},
+		Verdicts: []order.Verdict{{PrepareLSN: 0x10, Position: pg.Position{SystemID: 7, Timeline: 2, LSN: 0x28, Anchor: pg.Anchor{Timeline: 2, LSN: 0x28, XID: 3, Time: 9}}}},
 	}
 	encoded := appendRecord(nil, &record)
 	expected := strings.ReplaceAll("07 01 20  00  01 10 00 07 02 28  00  01 18 05 06  02 28 03 09", " ", "")
@@ -52,7 +53,7 @@ func TestRecordFormat(t *testing.T) {
 
 func TestRecordKeepsPendingCopies(t *testing.T) {
 	pending := entry.PendingCopy{Table: schema.TableName{Namespace: "s", Name: "t"}, Mode: entry.CopyModeWiden, LSN: 0x28, IsRequested: true}
-	record := Record{Settings: &Settings{CopyTables: []entry.PendingCopy{pending}}}
+	record := order.Record{Settings: &order.Settings{CopyTables: []entry.PendingCopy{pending}}}
 	requireParsed(t, appendRecord(nil, &record), &record)
 }
 
@@ -77,7 +78,7 @@ func TestRecordFormatVersion1(t *testing.T) {
 	}
 }
 
-func requireParsed(t *testing.T, encoded []byte, expected *Record) {
+func requireParsed(t *testing.T, encoded []byte, expected *order.Record) {
 	t.Helper()
 	if actual, err := parseRecord(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("parse %x: expected %+v, actual %+v, %v", encoded, expected, actual, err)

@@ -13,7 +13,7 @@ import (
 )
 
 // ReadState returns the stored state, and the verdicts that its last record announces.
-func (s *Store) ReadState(ctx context.Context) (*State, []Verdict, error) {
+func (s *Store) ReadState(ctx context.Context) (*order.State, []order.Verdict, error) {
 	reader := order.NewStateReader()
 	var sequence int64
 	var encoded []byte
@@ -30,7 +30,7 @@ func (s *Store) ReadState(ctx context.Context) (*State, []Verdict, error) {
 }
 
 // LoadState is like ReadState. Afterwards the connection uses the publisher's encoding.
-func (s *Store) LoadState(ctx context.Context) (*State, []Verdict, error) {
+func (s *Store) LoadState(ctx context.Context) (*order.State, []order.Verdict, error) {
 	state, verdicts, err := s.ReadState(ctx)
 	if err == nil {
 		err = sqlconn.SetEncoding(ctx, s.Conn, state.Encoding)
@@ -40,7 +40,7 @@ func (s *Store) LoadState(ctx context.Context) (*State, []Verdict, error) {
 
 // ReadVisibleState returns the state for display, without changing anything. Its Prepared also has the
 // transactions that ran ahead of the position, with the subscriber's time of their PREPARE.
-func (s *Store) ReadVisibleState(ctx context.Context) (*State, error) {
+func (s *Store) ReadVisibleState(ctx context.Context) (*order.State, error) {
 	state, verdicts, err := s.LoadState(ctx)
 	if err != nil {
 		return nil, err
@@ -66,7 +66,7 @@ func (s *Store) ReadVisibleState(ctx context.Context) (*State, error) {
 	rows, _ := s.Conn.Query(ctx, "SELECT gid, prepared FROM pg_catalog.pg_prepared_xacts")
 	_, err = pgx.ForEachRow(rows, []any{&gid, &preparedAt}, func() error {
 		if lsn, isAhead := aheadLSNs[gid]; isAhead {
-			state.Prepared[lsn] = Prepared{LSN: lsn, GID: gid, Time: pg.NewTimestamp(preparedAt)}
+			state.Prepared[lsn] = order.Prepared{LSN: lsn, GID: gid, Time: pg.NewTimestamp(preparedAt)}
 		}
 		return nil
 	})
@@ -87,7 +87,7 @@ func (s *Store) EndPrepared(ctx context.Context, gid string, isCommit bool) erro
 }
 
 // Recover is order.SettleVerdicts for an operator's command.
-func (s *Store) Recover(ctx context.Context) (*State, map[pg.LSN]order.OwnTransaction, error) {
+func (s *Store) Recover(ctx context.Context) (*order.State, map[pg.LSN]order.OwnTransaction, error) {
 	return order.SettleVerdicts(ctx, s, 0)
 }
 
@@ -103,7 +103,7 @@ func (s *Store) ListCommitted(ctx context.Context) ([]pg.LSN, error) {
 
 // ReplaceState durably replaces all records by one. It keeps the markers of the transactions whose
 // PREPARE can arrive again. The store must be fenced.
-func (s *Store) ReplaceState(ctx context.Context, state *State) error {
+func (s *Store) ReplaceState(ctx context.Context, state *order.State) error {
 	state.Sequence++
 	unresolvedLSNs := []int64{}
 	for _, lsn := range state.ListUnresolved() {
@@ -117,7 +117,7 @@ func (s *Store) ReplaceState(ctx context.Context, state *State) error {
 }
 
 // InsertRecord durably adds a record in a transaction of its own.
-func (s *Store) InsertRecord(ctx context.Context, sequence int64, record *Record) error {
+func (s *Store) InsertRecord(ctx context.Context, sequence int64, record *order.Record) error {
 	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.positions VALUES ($1, $2, $3)", s.ID, sequence, appendRecord(nil, record))
 	return err
 }

@@ -25,10 +25,10 @@ func TestRecoverSettlesAnnouncedVerdict(t *testing.T) {
 		requireNoError(err)
 		pgserver.MustExec(t, conn, fmt.Sprintf(`BEGIN; INSERT INTO pgfanout.markers VALUES (%d, %d); SELECT pg_advisory_xact_lock(%d);
 			CREATE TABLE outcome_%t (); PREPARE TRANSACTION 'payment'`, store.ID, prepareLSN, store.ID.getPrepareLockKey(prepareLSN), isCommit))
-		requireNoError(store.InsertRecord(t.Context(), 1, &Record{
-			Settings: &Settings{Generation: 1, IsTwoPhase: true}, Position: pg.Position{LSN: verdictLSN - 8},
-			Prepared: []Prepared{{LSN: prepareLSN, GID: "payment"}},
-			Verdicts: []Verdict{{PrepareLSN: prepareLSN, IsCommit: isCommit, Position: pg.Position{LSN: verdictLSN}}},
+		requireNoError(store.InsertRecord(t.Context(), 1, &order.Record{
+			Settings: &order.Settings{Generation: 1, IsTwoPhase: true}, Position: pg.Position{LSN: verdictLSN - 8},
+			Prepared: []order.Prepared{{LSN: prepareLSN, GID: "payment"}},
+			Verdicts: []order.Verdict{{PrepareLSN: prepareLSN, IsCommit: isCommit, Position: pg.Position{LSN: verdictLSN}}},
 		}))
 
 		state, preparedAheadGIDs, err := store.Recover(t.Context())
@@ -62,7 +62,7 @@ func TestCompactionDeletesOnlyItsRange(t *testing.T) {
 	}
 	topology.RequireNoError(t, DeleteObsolete(t.Context(), conn, own.ID, order.Cleanup{FirstSequence: 2, EndSequence: 4, PrepareLSNs: []int64{16}}))
 	requireRows("{1,4,5}{8,24,32,40}")
-	state := &State{Settings: Settings{PreparesToResend: []pg.LSN{8}}, Sequence: 5, Position: pg.Position{LSN: 40}, Prepared: map[pg.LSN]Prepared{32: {LSN: 32}}}
+	state := &order.State{Settings: order.Settings{PreparesToResend: []pg.LSN{8}}, Sequence: 5, Position: pg.Position{LSN: 40}, Prepared: map[pg.LSN]order.Prepared{32: {LSN: 32}}}
 	topology.RequireNoError(t, own.ReplaceState(t.Context(), state))
 	requireRows("{6}{8,32,40}")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -47,7 +48,7 @@ func TestAwaitCommitBlocksOnDistantBatch(t *testing.T) {
 	topology.RequireNoError(t, topology.WaitUntil(ctx, func(ctx context.Context) error {
 		return slow.Conn.QueryRow(ctx, "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted").Scan()
 	}))
-	topology.RequireNoError(t, slow.InsertRecord(ctx, 128, &Record{}))
+	topology.RequireNoError(t, slow.InsertRecord(ctx, 128, &order.Record{}))
 	topology.RequireNoError(t, slow.Conn.Close(ctx))
 	topology.RequireNoError(t, <-result)
 }

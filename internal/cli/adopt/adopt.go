@@ -23,7 +23,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
@@ -152,8 +152,8 @@ func (a *adopter) dropUnusedSlot(ctx context.Context, cause error) error {
 
 // handover is the state that the applier starts from.
 type handover struct {
-	state   *store.State
-	adopted []store.Adopted
+	state   *order.State
+	adopted []order.Adopted
 }
 
 // planHandover matches the publisher's unresolved transactions with those that are prepared on the
@@ -163,11 +163,11 @@ func (a *adopter) planHandover(adoption protocol.Adoption, localXIDs map[pg.XID]
 		return nil, fmt.Errorf("two_phase is false, but %d of the publisher's transactions are prepared on the subscriber", len(localXIDs))
 	}
 	h := &handover{state: a.State.Clone()}
-	h.state.Settings = store.Settings{Generation: adoption.Generation, Encoding: adoption.Encoding, IsTwoPhase: adoption.IsTwoPhase}
+	h.state.Settings = order.Settings{Generation: adoption.Generation, Encoding: adoption.Encoding, IsTwoPhase: adoption.IsTwoPhase}
 	h.state.Position = adoption.Position
 	for _, prepare := range adoption.Unresolved {
 		if localXID, isPrepared := localXIDs[prepare.XID]; isPrepared {
-			h.adopted = append(h.adopted, store.Adopted{LSN: prepare.LSN, Time: prepare.Time, PublisherXID: prepare.XID, LocalXID: localXID})
+			h.adopted = append(h.adopted, order.Adopted{LSN: prepare.LSN, Time: prepare.Time, PublisherXID: prepare.XID, LocalXID: localXID})
 			delete(localXIDs, prepare.XID)
 		} else if adoption.IsTwoPhase {
 			h.state.PreparesToResend = append(h.state.PreparesToResend, prepare.LSN)

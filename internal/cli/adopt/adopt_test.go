@@ -6,14 +6,14 @@ import (
 	"testing"
 
 	"pgfanout/internal/apply"
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 )
 
 // planTestHandover plans the adoption at a position where the XIDs 701 and 702 are prepared on the publisher.
 func planTestHandover(isTwoPhase bool, localXIDs map[pg.XID]pg.XID) (*handover, error) {
-	a := &adopter{Maintenance: &apply.Maintenance{State: &store.State{}}}
+	a := &adopter{Maintenance: &apply.Maintenance{State: &order.State{}}}
 	return a.planHandover(protocol.Adoption{
 		Generation: 3, Encoding: "LATIN1", IsTwoPhase: isTwoPhase, Position: pg.Position{LSN: 30},
 		Unresolved: []protocol.UnresolvedPrepare{{LSN: 10, XID: 701, Time: 1}, {LSN: 20, XID: 702, Time: 2}},
@@ -25,7 +25,7 @@ func TestHandoverRequestsOnlyThePreparesThatTheSubscriberLacks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if expected := []store.Adopted{{LSN: 20, Time: 2, PublisherXID: 702, LocalXID: 55}}; !slices.Equal(planned.adopted, expected) {
+	if expected := []order.Adopted{{LSN: 20, Time: 2, PublisherXID: 702, LocalXID: 55}}; !slices.Equal(planned.adopted, expected) {
 		t.Errorf("adopted: expected %+v, actual %+v", expected, planned.adopted)
 	}
 	state := planned.state

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
@@ -80,7 +80,7 @@ func (a *adopter) isPositionProven(ctx context.Context, position builtin.Positio
 
 // requireEqualRows proves a position by the subscriber's rows.
 func (a *adopter) requireEqualRows(ctx context.Context, source *builtin.Subscription, adoption protocol.Adoption) error {
-	state := &store.State{}
+	state := &order.State{}
 	state.Generation = adoption.Generation
 	state.Position = adoption.Position
 	outcome, err := verify.CompareAt(ctx, verify.Options{Config: a.Config, Subscription: a.Subscription, Relays: a.Relays}, state)

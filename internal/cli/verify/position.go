@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
@@ -50,7 +50,7 @@ func (s *session) waitForRelay(ctx context.Context) (lsn pg.LSN, found *protocol
 }
 
 // checkSlot refuses a subscriber that the relay would not continue from state with the configured publications.
-func (s *session) checkSlot(status *protocol.Status, state *store.State) error {
+func (s *session) checkSlot(status *protocol.Status, state *order.State) error {
 	name := s.Subscription.Name
 	index := slices.IndexFunc(status.Slots, func(slot protocol.SlotStatus) bool {
 		return slot.Name == name && slot.State != protocol.StateLost && slot.Generation == state.Generation

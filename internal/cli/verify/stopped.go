@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
-	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
@@ -45,7 +45,7 @@ func Repair(ctx context.Context, options Options) (*Outcome, error) {
 }
 
 // CompareAt is CompareStopped for a position that is not yet stored. Nothing may write the subscriber's tables meanwhile.
-func CompareAt(ctx context.Context, options Options, state *store.State) (outcome *Outcome, err error) {
+func CompareAt(ctx context.Context, options Options, state *order.State) (outcome *Outcome, err error) {
 	err = retryOutdated(ctx, func() (err error) {
 		outcome, err = runAtPosition(ctx, options, state, (*backlog).compareTables)
 		return err
@@ -74,7 +74,7 @@ func runFenced(ctx context.Context, options Options, operation backlogOperation)
 	return outcome, err
 }
 
-func runAtPosition(ctx context.Context, options Options, state *store.State, operation backlogOperation) (*Outcome, error) {
+func runAtPosition(ctx context.Context, options Options, state *order.State, operation backlogOperation) (*Outcome, error) {
 	options.LockTimeout = fencedLockTimeout
 	s, err := openSession(ctx, options)
 	if err != nil {
