@@ -22,7 +22,8 @@ type refill struct {
 	// startRefill sets these fields.
 	previousName, stagedName schema.TableName
 	pairing                  ddl.Pairing
-	unpairedError            *failure.Error
+	change                   *schema.TableChange
+	previous                 *ddl.Table
 
 	// table and staging are nil until the first row.
 	table, staging *target.Table
@@ -44,16 +45,20 @@ func (e *schemaEditor) startRefill(change *schema.TableChange, changed *changedT
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
 	staged.pairing = table.PlanPairing(change)
-	staged.unpairedError = newUnpairedError(change, table, staged.pairing)
+	staged.change, staged.previous = change, table
 	return e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS WITH removed AS (DELETE" + rowsSQL + " RETURNING *) TABLE removed")
 }
 
-func newUnpairedError(change *schema.TableChange, table *ddl.Table, pairing ddl.Pairing) *failure.Error {
-	if pairing.KeyState != ddl.KeyRewritten {
-		return failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns, "+
-			"or the transaction of its rewrite has also changed keys").WithTable(table.Name)
+func (r *refill) newUnpairedError() *failure.Error {
+	switch r.pairing.KeyState {
+	case ddl.KeyRewritten:
+		return newLostValuesError(r.change, r.previous, "a rewrite has changed its key, or has computed it together with other values")
+	case ddl.KeyUpdated:
+		return newLostValuesError(r.change, r.previous, "the transaction of a rewrite has also changed keys")
+	default:
+		return failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns").
+			WithTable(r.previous.Name)
 	}
-	return newLostValuesError(change, table, "a rewrite has changed its key")
 }
 
 // newLostValuesError has repair SQL only if the publisher has had all unpublished columns. The values of any other
@@ -73,10 +78,10 @@ func newLostValuesError(change *schema.TableChange, table *ddl.Table, reason str
 		reason, ddl.JoinIdentifiers(names), manualConversionRemedy, remedy).WithTable(table.Name).WithRepairSQL(strings.Join(statements, "; "))
 }
 
-// markKeysUpdated makes the refill of a table, which may be nil, verify its pairs of rows.
-func (c *changedTable) markKeysUpdated() {
-	if c != nil && c.refill != nil && c.refill.pairing.KeyState == ddl.KeyUnchanged {
-		c.refill.pairing.KeyState = ddl.KeyUnknown
+// markColumnsUpdated passes schema.TableChange.UpdatedColumns to the refill of a table, which may be nil.
+func (c *changedTable) markColumnsUpdated(numbers []int16) {
+	if c != nil && c.refill != nil {
+		c.refill.pairing.MarkColumnsUpdated(numbers)
 	}
 }
 
@@ -144,11 +149,11 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 		names := staged.previousName.Quote()
 		if staged.table != nil {
 			names += ", " + staged.stagedName.Quote()
-			source := staged.table.Source
+			source, unpairedError := staged.table.Source, staged.newUnpairedError()
 			sql := staged.pairing.FormatInsertion(source.Name.Quote(), staged.previousName.Quote(), staged.stagedName.Quote(),
-				listColumnNames(source), target.GetRaiseSQL(staged.unpairedError))
+				listColumnNames(source), target.GetRaiseSQL(unpairedError))
 			if _, err := w.store.Conn.Exec(w.sessionContext, "SELECT pgfanout.execute_bulk($1)", sql); !errors.Is(err, target.ConvertRaisedFailure(err)) {
-				return staged.unpairedError
+				return unpairedError
 			} else if isRefusal(err) {
 				return newStopError(w.header, "rewrite of table "+source.Name.String()+": ", err)
 			} else if err != nil {

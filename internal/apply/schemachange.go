@@ -65,8 +65,8 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	if len(parsed) == 1 && parsed[0].HasUpdatedKeys {
-		w.schema.changedTables[parsed[0].GetTableOID()].markKeysUpdated()
+	if len(parsed) == 1 && len(parsed[0].UpdatedColumns) > 0 {
+		w.schema.changedTables[parsed[0].GetTableOID()].markColumnsUpdated(parsed[0].UpdatedColumns)
 		return nil
 	}
 	changes := make([]*schema.TableChange, len(parsed))

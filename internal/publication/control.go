@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -88,6 +89,8 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 		switch {
 		case err != nil:
 			return dst, err
+		case errors.Is(r.insert.err, errAwaitsRefill):
+			f.details.omittedChanges[r.input.OID].hasRemovedRows = true
 		case r.target == nil && r.insert.err != nil:
 			dst = f.failChange(dst, r, r.insert.err)
 		case r.target == nil:

@@ -52,6 +52,7 @@ type entryDetails struct {
 	replaced  *slice // as in transition, for change
 	// awaitedRefills holds the refill before which the changes of a source are omitted.
 	awaitedRefills map[pg.OID]schema.Refill
+	omittedChanges map[pg.OID]*omittedChanges // for each source in awaitedRefills
 	// committedState and committedSlice are restored at the end of a Prepare entry that changes the schema.
 	committedState *schema.State
 	committedSlice *slice
@@ -248,7 +249,10 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		r.delete = r.insert
 	}
 	if isPublished && isAwaited && f.isRowReplacementAnnounced(member.target, table.OID) {
-		r.update = rule{isPublished: true, err: errAwaitsRefill}
+		r.values = make([]entry.Value, len(table.Columns))
+		r.insert = rule{isPublished: true, err: errAwaitsRefill}
+		r.update = r.insert
+		r.delete = r.insert
 	}
 	return r
 }

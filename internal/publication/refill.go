@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -16,7 +17,7 @@ import (
 
 var errInterleavedRefill = errors.New("its rows were changed between the rewrites of two of its partitions")
 
-// errAwaitsRefill directs the updates that precede a refill to processOmittedUpdate.
+// errAwaitsRefill directs the changes that precede a refill to processOmittedChange.
 var errAwaitsRefill = errors.New("a refill replaces the row")
 
 func isRewritten(target *Table, change *schema.Change) bool {
@@ -51,8 +52,10 @@ func (f *Filter) awaitRefills(target *Table) (existingOIDs []pg.OID) {
 func (f *Filter) awaitRefill(refill schema.Refill) {
 	if f.details.awaitedRefills == nil {
 		f.details.awaitedRefills = map[pg.OID]schema.Refill{}
+		f.details.omittedChanges = map[pg.OID]*omittedChanges{}
 	}
 	f.details.awaitedRefills[refill.Table] = refill
+	f.details.omittedChanges[refill.Table] = &omittedChanges{isUpdated: map[int16]bool{}}
 }
 
 // omitRows omits the changes of a target until the end of the entry, by awaiting refills that no message has.
@@ -77,22 +80,73 @@ func (f *Filter) isRowReplacementAnnounced(target *Table, source pg.OID) bool {
 	return !f.excluded[target.Table.Name] && f.details.awaitedRefills[source].FileNode != 0 && !slices.Contains(f.details.change.Created, source)
 }
 
-// processOmittedUpdate reports the first update before a refill that may have changed a key. The applier pairs the
-// previous rows with the new ones by their keys.
-func (f *Filter) processOmittedUpdate(dst []byte, r *route, message entry.Message) ([]byte, error) {
-	row, err := entry.ParseRow(message)
-	if err != nil || len(row.Old) == 0 {
-		return dst, err
+// omittedChanges summarizes the changes of a source that precede its last refill.
+type omittedChanges struct {
+	hasRemovedRows bool           // since the last Refill message
+	isUpdated      map[int16]bool // by the source's attnum, as in schema.TableChange.UpdatedColumns
+}
+
+// processOmittedChange reports the columns that a change before a refill may have updated, because the applier pairs
+// the previous rows with the new ones by their keys. An insert after a removal can reuse a key, as when rows move
+// between partitions.
+func (f *Filter) processOmittedChange(dst []byte, r *route, message entry.Message) ([]byte, error) {
+	omitted := f.details.omittedChanges[r.input.OID]
+	reportedCount := len(omitted.isUpdated)
+	switch kind := message.GetKind(); {
+	case kind == entry.MessageDelete:
+		omitted.hasRemovedRows = true
+	case kind == entry.MessageUpdate:
+		if err := omitted.addUpdate(r, message); err != nil {
+			return dst, err
+		}
+	case omitted.hasRemovedRows:
+		r.insert.isPublished = false
+		for _, column := range r.input.Columns {
+			omitted.isUpdated[column.Number] = true
+		}
 	}
-	r.update = rule{}
-	target := f.slice.bySource[r.input.OID].target
-	change := newTableChange(target, target)
-	change.HasUpdatedKeys = true
+	if len(omitted.isUpdated) == reportedCount {
+		return dst, nil
+	}
+	member := f.slice.bySource[r.input.OID]
+	change := newTableChange(member.target, member.target)
+	for _, column := range member.target.Table.Columns {
+		if index := member.source.Table.FindColumn(column.Name); index >= 0 && omitted.isUpdated[member.source.Table.Columns[index].Number] {
+			change.UpdatedColumns = append(change.UpdatedColumns, column.Number)
+		}
+	}
+	if change.UpdatedColumns == nil {
+		return dst, nil
+	}
 	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change}), nil
+}
+
+// addUpdate marks all columns but those of the replica identity that have kept their values.
+func (o *omittedChanges) addUpdate(r *route, message entry.Message) error {
+	row, err := entry.ParseRow(message)
+	if err == nil && len(row.Old) > 0 {
+		err = row.Old.Split(r.values)
+	}
+	if err != nil {
+		return err
+	}
+	for index, column := range r.input.Columns {
+		var value entry.Value
+		if value, row.New, err = row.New.CutValue(); err != nil {
+			return err
+		}
+		if !column.IsKey || len(row.Old) > 0 && !value.IsUnchanged() && !bytes.Equal(value, r.values[index]) {
+			o.isUpdated[column.Number] = true
+		}
+	}
+	return nil
 }
 
 func (f *Filter) processRefill(message entry.Message) error {
 	refill, err := entry.ParseRefill(message)
+	if omitted := f.details.omittedChanges[refill.Table]; omitted != nil {
+		omitted.hasRemovedRows = false // the inserts that follow are the rows that remain
+	}
 	if err == nil && f.details.awaitedRefills[refill.Table] == refill {
 		delete(f.details.awaitedRefills, refill.Table)
 		f.discardRoutes()

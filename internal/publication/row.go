@@ -40,7 +40,7 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 		return dst, nil
 	case rule.err != nil:
 		if errors.Is(rule.err, errAwaitsRefill) {
-			return f.processOmittedUpdate(dst, r, message)
+			return f.processOmittedChange(dst, r, message)
 		}
 		return f.failChange(dst, r, rule.err), nil
 	case rule.predicate == nil:

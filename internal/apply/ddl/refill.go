@@ -14,9 +14,10 @@ type KeyState uint8
 
 // The states of a key.
 const (
-	KeyUnknown   KeyState = iota // there is none, no index of the publisher shows what happened to it, or rows may have updated it
+	KeyUnknown   KeyState = iota // there is none, or no index of the publisher shows what happened to it
 	KeyUnchanged                 // its indexes have kept their OIDs
 	KeyRewritten                 // ALTER COLUMN TYPE has computed it, by an expression that WAL does not show
+	KeyUpdated                   // row changes before the rewrite have changed or reused some of them
 )
 
 // Pairing tells how the rows of a rewrite find the previous rows whose unpublished columns they keep.
@@ -24,10 +25,9 @@ type Pairing struct {
 	KeyState KeyState
 	// KeptColumns lists the unpublished columns.
 	KeptColumns []*Column
-	// matchColumns lists the columns that are equal in the two versions of a row.
-	matchColumns []string
-	// contentColumns lists the other columns that have kept their types.
-	contentColumns []string
+	keyNumbers  []int16
+	// The other fields hold, as SQL, the values that both versions of a row have.
+	keyValues, unconvertedValues, convertedValues []string
 }
 
 // lacksPreviousValues reports whether a column is new. SET LOGGED returns a table to the slice without a Before.
@@ -76,38 +76,57 @@ func (t *Table) HasLocalValues(change *schema.TableChange) bool {
 	return slices.ContainsFunc(t.ListKeptColumns(change), func(column *Column) bool { return hasKey || !t.IsColumnReplicated(column) })
 }
 
-// PlanPairing matches rows by their key if that is unchanged. Otherwise a rewrite may have permuted the keys, so
-// the columns that have kept their types must be equal too, or else those whose conversion keeps their text.
+// PlanPairing follows ConvertLosslessly, which gives the previous rows the text of the new ones.
 func (t *Table) PlanPairing(change *schema.TableChange) Pairing {
 	key := t.listKeyColumns(change)
 	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.ListKeptColumns(change)}
-	var unconverted, converted []string
 	for _, after := range change.After.Table.Columns {
+		if t.lacksPreviousValues(change, after) {
+			continue
+		}
+		value := formatComparedValue(t.FindColumn(after.Name), after)
 		switch {
-		case t.lacksPreviousValues(change, after):
 		case slices.Contains(key, after):
-			pairing.matchColumns = append(pairing.matchColumns, after.Name)
-		case !hasChangedType(change, after):
-			unconverted = append(unconverted, after.Name)
-		case key == nil || keepsText(*findEarlierColumn(change, after), after):
-			converted = append(converted, after.Name)
+			pairing.keyNumbers = append(pairing.keyNumbers, after.Number)
+			pairing.keyValues = append(pairing.keyValues, value)
+		case hasChangedType(change, after):
+			pairing.convertedValues = append(pairing.convertedValues, value)
+		default:
+			pairing.unconvertedValues = append(pairing.unconvertedValues, value)
 		}
-	}
-	if pairing.KeyState != KeyUnchanged && (change.Before != nil || key == nil) {
-		pairing.matchColumns = append(pairing.matchColumns, unconverted...)
-		if key == nil || unconverted == nil {
-			pairing.matchColumns = append(pairing.matchColumns, converted...)
-		}
-	} else {
-		pairing.contentColumns = unconverted
 	}
 	return pairing
 }
 
-// keepsText reports whether the cast between two versions of a column leaves the text of a value as it is.
-func keepsText(before, after schema.Column) bool {
-	names := []string{getScalarType(before.Type, -1).name, getScalarType(after.Type, -1).name}
-	return containsAll([]string{"text", "varchar"}, names) || containsAll([]string{"int2", "int4", "int8"}, names)
+// formatComparedValue gives a number the same text in every scale.
+func formatComparedValue(column *Column, after schema.Column) string {
+	numberTypes := append([]string{"float4", "float8"}, exactNumberTypes...)
+	if max(column.TypeOID, after.Type.OID) < pg.FirstNormalOID && !column.HasTypeOf(after) && containsAll(numberTypes, []string{column.TypeName, after.Type.Name}) {
+		return "trim_scale(" + column.quoteName() + "::numeric)"
+	}
+	return column.quoteName()
+}
+
+// MarkColumnsUpdated takes schema.TableChange.UpdatedColumns.
+func (p *Pairing) MarkColumnsUpdated(numbers []int16) {
+	if slices.ContainsFunc(numbers, func(number int16) bool { return slices.Contains(p.keyNumbers, number) }) {
+		p.KeyState = KeyUpdated
+	}
+}
+
+// listComparedValues returns the values that the two rows of a pair must share. A pair is certain if it also shares
+// contentValues. Otherwise its rows may have exchanged keys with other uncertain rows of the same groupValues.
+func (p *Pairing) listComparedValues() (matchValues, groupValues, contentValues []string) {
+	otherValues := slices.Concat(p.unconvertedValues, p.convertedValues)
+	switch {
+	case p.keyValues == nil:
+		return otherValues, nil, nil
+	case p.KeyState == KeyUnchanged:
+		return p.keyValues, nil, nil
+	case p.KeyState == KeyUpdated:
+		return p.keyValues, nil, otherValues
+	}
+	return slices.Concat(p.keyValues, p.unconvertedValues), p.unconvertedValues, p.convertedValues
 }
 
 func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
@@ -133,18 +152,25 @@ func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 	return KeyUnknown
 }
 
-func formatDigest(columns []string) string {
-	return "sha256(textsend(ROW(" + JoinIdentifiers(columns) + ")::text))"
+func formatDigest(values []string) string {
+	if values == nil {
+		return "''::bytea"
+	}
+	return "sha256(textsend(ROW(" + strings.Join(values, ", ") + ")::text))"
 }
 
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
-// the kept columns of their matches in previous. A transaction can delete or insert rows beside its rewrite. If it
-// seems to have done both, a row may have changed instead, and the statement evaluates raiseSQL unless no value is lost.
-// It also does if rows seem to have exchanged their keys. With KeyUnchanged it never does.
-func (p Pairing) FormatInsertion(table, previous, staged string, columns []string, raiseSQL string) string {
+// the kept columns of their matches in previous. Unless KeyState is KeyUnchanged, it evaluates raiseSQL if another
+// pairing is possible and would give other values: if a row with values has vanished while another has appeared, or
+// if the uncertain rows of a group have different values.
+func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, raiseSQL string) string {
+	matchValues, groupValues, contentValues := p.listComparedValues()
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
-		items := []string{formatDigest(p.matchColumns) + " AS digest", formatDigest(p.contentColumns) + " AS " + prefix + "_content", "true AS is_" + prefix}
-		if len(p.matchColumns) == 0 {
+		items := []string{
+			formatDigest(matchValues) + " AS digest", formatDigest(groupValues) + " AS " + prefix + "_group",
+			formatDigest(contentValues) + " AS " + prefix + "_content", "true AS is_" + prefix,
+		}
+		if matchValues == nil {
 			items[0] = "NULL::bytea AS digest" // matches no row
 		}
 		for index, name := range names {
@@ -166,12 +192,12 @@ func (p Pairing) FormatInsertion(table, previous, staged string, columns []strin
 		}
 		return "INSERT INTO " + table + list + " SELECT " + strings.Join(aliases, ", ") + " FROM paired WHERE " + condition
 	}
-	const changedRows = " FROM paired WHERE previous_content <> staged_content"
 	hasValues := "num_nonnulls(" + strings.Join(keptValues, ") + num_nonnulls(") + ") > 0"
 	isUnpaired := "false"
 	if p.KeyState != KeyUnchanged {
 		isUnpaired = "EXISTS (SELECT FROM paired WHERE is_previous IS NULL) AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND " + hasValues + ")" +
-			" OR EXISTS (SELECT" + changedRows + " AND " + hasValues + ") AND NOT EXISTS (SELECT staged_content" + changedRows + " EXCEPT ALL SELECT previous_content" + changedRows + ")"
+			" OR EXISTS (SELECT FROM paired WHERE previous_content IS DISTINCT FROM staged_content GROUP BY coalesce(previous_group, staged_group)" +
+			" HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(keptValues) + ") > 1)"
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +

@@ -78,8 +78,9 @@ type TableChange struct {
 	// DroppedColumns lists the numbers of the columns of Before that no longer exist. Others that After
 	// lacks have only left the slice.
 	DroppedColumns []int16
-	// HasUpdatedKeys is set in a change without another effect. An update that the stream omits, because a rewrite follows, may have changed a key.
-	HasUpdatedKeys bool
+	// UpdatedColumns is set in a change without another effect. It lists the numbers of the columns whose values may have
+	// passed to other rows by changes that the stream omits, because a rewrite follows.
+	UpdatedColumns []int16
 }
 
 // HasEffect reports whether a subscriber may have to do anything.
@@ -154,7 +155,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
 	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
 	dst = codec.AppendList(dst, change.Inheritance, appendInheritance)
-	dst = codec.AppendBool(dst, change.HasUpdatedKeys)
+	dst = codec.AppendList(dst, change.UpdatedColumns, codec.AppendInteger)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
@@ -174,7 +175,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(),
 		Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent), Inheritance: codec.ReadList(r, readInheritance),
-		HasUpdatedKeys: r.ReadBool(),
+		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
 		}),
