@@ -1,7 +1,9 @@
 package apply
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -12,8 +14,11 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// maxProblemTextSize keeps a report, whose error can quote a row, below the relay's limit.
-const maxProblemTextSize = 4 << 10
+// The limits keep a report, whose error can quote a row, below the relay's limit.
+const (
+	maxProblemTextSize = 4 << 10
+	maxRepairSQLSize   = 192 << 10 // in JSON
+)
 
 // problem is an error as reports show it. Its text is in UTF-8.
 type problem struct {
@@ -38,13 +43,14 @@ func newProblem(err error, subscription, encoding string) *problem {
 		if !isRefusal {
 			text = toUTF8(encoding, text)
 		}
-		return shortenText(text)
+		return text
 	}
 	described := &problem{state: classifyError(err), text: convertText(failure.DescribeError(err, subscription))}
 	if isRefusal && refusal.Failure != nil { // a stream does not know the subscription's name for the remedy
 		described.text = convertText(refusal.Failure.Describe(subscription))
 	}
 	described.cause = toFailure(err, described.state).ConvertText(convertText)
+	described.limitSize()
 	if stop, isStop := errors.AsType[*stopError](err); isStop {
 		described.lsn = stop.lsn
 		described.isAtEntry = stop.isAtEntry
@@ -62,6 +68,19 @@ func toFailure(err error, state protocol.State) *failure.Error {
 		return refusal.Failure
 	}
 	return failure.FromError(err, state.GetDefaultFailureCode())
+}
+
+// limitSize never leaves a part of the repair SQL, which could drop an object without creating it again.
+func (p *problem) limitSize() {
+	sql, reference := p.cause.RepairSQL, "run the repair_sql of `pgfanout status --json`"
+	if sql != "" && len(p.text) > maxProblemTextSize {
+		if encoded, err := json.Marshal(sql); err != nil || len(encoded) > maxRepairSQLSize {
+			sql, reference = "", fmt.Sprintf("the SQL is omitted because it exceeds %d bytes", maxRepairSQLSize)
+		}
+		p.text = strings.Replace(p.text, p.cause.RepairSQL, reference, 1)
+	}
+	p.text = shortenText(p.text)
+	p.cause = p.cause.ConvertText(shortenText).WithRepairSQL(sql)
 }
 
 // shortenText removes the middle of a long text, since its end has the remedy.
