@@ -15,7 +15,9 @@ import (
 func (e *schemaEditor) nameColumns(change *schema.TableChange, changed *changedTable) error {
 	err := e.runOptional(func(g *ddl.Generator) {
 		changed.needsIdentity = g.SuspendIdentity(change) || changed.needsIdentity
+		changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsKept)...)
 		g.RetireColumns(change)
+		changed.retiredColumns = append(changed.retiredColumns, g.RetiredColumns...)
 	})
 	if err == nil {
 		err = e.runRequired(func(g *ddl.Generator) { g.RenameColumns(change) })

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -23,6 +24,10 @@ type changedTable struct {
 	addedColumns []int16
 	// relaxedColumns lists the numbers of the columns that are nullable until the end of the entry.
 	relaxedColumns []int16
+	// retiredColumns lists the columns that the entry has dropped, and that the subscriber keeps.
+	retiredColumns []store.ColumnID
+	// members lists the partitions whose replica identity follows at the end of the entry.
+	members []*schema.TableChange
 	// needsConversion reports that a column awaits finishConversions.
 	needsConversion bool
 	// needsIdentity reports that the replica identity follows the last After.
@@ -97,10 +102,21 @@ func (w *entryWriter) finishSchemaChanges() error {
 // addConstraints follows the last row of a table.
 func (e *schemaEditor) addConstraints(changed *changedTable) error {
 	err := e.runOptional(func(g *ddl.Generator) { g.AddConstraints(&changed.change, changed.relaxedColumns) })
-	if err != nil || !changed.needsIdentity && changed.change.Before != nil {
+	if err == nil && (changed.needsIdentity || changed.change.Before == nil) {
+		err = e.runOptional(func(g *ddl.Generator) { g.SetIdentity(&changed.change) })
+	}
+	for _, member := range changed.members {
+		editor := e.selectChanges(member)
+		for _, generate := range []func(*ddl.Generator, *schema.TableChange){(*ddl.Generator).AddKeys, (*ddl.Generator).SetIdentity} {
+			if err == nil {
+				err = editor.runOptional(func(g *ddl.Generator) { g.AlterMember(member, generate) })
+			}
+		}
+	}
+	if err != nil {
 		return err
 	}
-	return e.runOptional(func(g *ddl.Generator) { g.SetIdentity(&changed.change) })
+	return e.finishDependents(changed)
 }
 
 // addConstraintsToRepair completes the script with which an operator creates a table.

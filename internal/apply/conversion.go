@@ -12,7 +12,8 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-const manualConversionRemedy = "run the publisher's ALTER TABLE on the subscriber, in the publisher's time zone and after the earlier statements of its transaction on the table"
+const manualConversionRemedy = "run the publisher's ALTER TABLE on the subscriber, after the earlier statements of its transaction on the table, " +
+	"and in the same time zone if it depends on the publisher's TimeZone"
 
 // convertLosslessly converts the columns whose values the new type preserves, and notes whether others remain.
 // It follows the removal of rows.

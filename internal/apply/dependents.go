@@ -1,10 +1,12 @@
 package apply
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
 )
@@ -30,5 +32,47 @@ func (e *schemaEditor) explainRefusal(err error, refused ddl.Statement, statemen
 		descriptions[index] = dependent.Description
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; drop and create again: %s", describeCause(err), strings.Join(descriptions, ", ")).
-		WithRepairSQL(ddl.FormatRebuildScript(dependents, slices.Concat(e.typeStatements, statements)))
+		WithRepairSQL(ddl.FormatRebuildScript(cmp.Or(refused.Subject.IndexedTable, refused.Subject.Relation), dependents, slices.Concat(e.typeStatements, statements)))
+}
+
+// finishDependents follows the last row of a table, when its columns have their final names, types and values.
+func (e *schemaEditor) finishDependents(changed *changedTable) error {
+	for _, column := range changed.retiredColumns {
+		name, readers, err := e.store.ListColumnReaders(e.sessionContext, column)
+		if err != nil {
+			return err
+		}
+		if len(readers) > 0 {
+			return failure.New(failure.CodeSubscriberSchema, "the publisher has dropped it, so these objects would read outdated values, and NULL in new rows: %s; "+
+				"change or drop them, or let them read the retired column", strings.Join(readers, ", ")).
+				WithTable(changed.change.After.Table.Name).WithColumn(name).WithRepairSQL(store.GetReaderConsentSQL(column))
+		}
+	}
+	table, err := e.readTable(&changed.change)
+	if table == nil {
+		return err
+	}
+	objects, err := e.store.LockDroppedObjects(e.sessionContext, append(slices.Clone(table.AncestorOIDs), table.OID))
+	for _, object := range objects {
+		if err == nil {
+			err = e.restoreObject(object)
+		}
+	}
+	return err
+}
+
+func (e *schemaEditor) restoreObject(object store.DroppedObject) error {
+	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, ddl.NewRestoration(object))
+	if isRefusal(err) {
+		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused to create %s again: %s; change or delete its row in pgfanout.dropped_objects",
+			object.Description, describeCause(err))
+	} else if err != nil {
+		return err
+	}
+	e.logStatement(object.CreateSQL, ignoredErr)
+	cause := ""
+	if ignoredErr != nil {
+		cause = describeCause(ignoredErr)
+	}
+	return e.store.FinishDroppedObject(e.sessionContext, object.ID, cause)
 }

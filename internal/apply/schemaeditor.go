@@ -174,6 +174,12 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 		return err
 	}
 	err = e.followMembers(change)
+	if err == nil && len(change.Members) > 0 {
+		e.catalog = nil
+		err = e.runOptional(func(g *ddl.Generator) {
+			changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsCreated)...)
+		})
+	}
 	if err == nil && change.Rows == schema.RowsDetached {
 		err = e.moveDetachedRows(change, allChanges)
 	}

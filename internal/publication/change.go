@@ -12,16 +12,16 @@ import (
 // Describe returns the target as a subscriber may see it.
 func (t *Table) Describe() *schema.SliceTable { return t.describeColumns(t.Table) }
 
-// describeColumns is Describe for another descriptor of the target.
+// describeColumns is Describe for another descriptor of the target, or for one of a member.
 func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
-	definition := t.members[t.Table.OID].Definition
+	definition := t.members[table.OID].Definition
 	if definition == nil {
 		return &schema.SliceTable{Table: table}
 	}
 	isUnpublished := func(number int16) bool { return table.FindColumnByNumber(number) < 0 }
 	var generatedColumns []schema.GeneratedColumn
 	for _, column := range t.relation.Columns {
-		if column.Generated != 0 && isUnpublished(column.Number) && !t.hasColumnList {
+		if column.Generated != 0 && isUnpublished(column.Number) && !t.hasColumnList && table.OID == t.Table.OID {
 			generatedColumns = append(generatedColumns, schema.GeneratedColumn{Number: column.Number, Name: column.Name})
 		}
 	}

@@ -178,6 +178,7 @@ func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool)
 	result := newTableChange(previous, target)
 	result.Inheritance = f.compareInheritance(previous, target)
 	result.Partitions = listChangedPartitions(previous, target)
+	result.Members = listMemberChanges(previous, target)
 	switch {
 	case previous == nil && f.isMovable(predecessor, target):
 		result.Rows = schema.RowsDetached

@@ -200,7 +200,7 @@ func (r *columnRound) followRemedy(ctx context.Context, stop topology.Subscripti
 	mayLoseKey := slices.ContainsFunc(r.cases, func(c *columnCase) bool { return c.namespace == key[1] && c.mayLoseKey })
 	sql := stop.Failure.RepairSQL
 	switch {
-	case strings.Contains(stop.Error, "drop and create again: view "+key[1]+".report;"):
+	case strings.Contains(stop.Error, "drop and create again: view "+key[1]+".report;"), strings.Contains(stop.Error, "NULL in new rows: view "+key[1]+".report;"):
 	case strings.Contains(stop.Error, "type "+key[1]+".level differs"):
 		r.isHandedOver[key] = true
 	case !mayLoseKey || !lostKeyPattern.MatchString(stop.Error):

@@ -32,6 +32,7 @@ const stepTimeout = time.Minute
 //	repair                                           runs on the subscriber the SQL that the status of a stop has
 //	role NAME                                        selects the relay's role on the publisher
 //	start                                            starts the daemons that are not running
+//	restore_dump                                     runs the publisher's pg_dump --schema-only on the subscriber
 //	kill relay|applier
 //	pgfanout ARGUMENT...                             runs a command
 //	converge                                         waits, and compares the subscriber with its slice
@@ -58,6 +59,8 @@ func TestScenarios(t *testing.T) {
 		}
 	}
 }
+
+var metaCommandPattern = regexp.MustCompile(`(?m)^\\(un)?restrict .*$`)
 
 type scenario struct {
 	t     *testing.T
@@ -130,6 +133,12 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 	case "start":
 		topology.RequireNoError(s.t, s.top.Relays[0].Start())
 		return subscriber.Applier.Start()
+	case "restore_dump":
+		dump, err := s.top.Publisher.Server.RunProgram(ctx, "pg_dump", "--schema-only", "--exclude-schema=pgfanout", s.top.Publisher.GetDSN())
+		if err != nil {
+			return err
+		}
+		return subscriber.Exec(ctx, metaCommandPattern.ReplaceAllString(dump, ""))
 	case "kill":
 		map[string]*topology.Daemon{"relay": s.top.Relays[0].Daemon, "applier": subscriber.Applier}[argument].Kill()
 	case "pgfanout":

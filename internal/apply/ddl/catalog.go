@@ -102,7 +102,7 @@ type Index struct {
 	IsInherited                     bool // from the index of a partitioned table
 }
 
-// Constraint is a constraint of the subscriber other than NOT NULL, or a unique index without one.
+// Constraint is a constraint of the subscriber other than a column's NOT NULL, or a unique index without one.
 type Constraint struct {
 	Name        string
 	Kind        schema.ConstraintKind

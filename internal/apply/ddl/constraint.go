@@ -17,15 +17,19 @@ func (g *Generator) FollowConstraints(changes ...*schema.TableChange) {
 			continue
 		}
 		table := g.Catalog.Tables[change.Before.Table.Name]
-		if !table.Follows(change.GetTableOID()) {
-			continue
+		if table.Follows(change.GetTableOID()) {
+			g.followTableConstraints(change, table)
+			g.visitMembers(change, schema.RowsKept, g.followTableConstraints)
 		}
-		// The constraints that go free their names first.
-		for _, isRenamePass := range []bool{false, true} {
-			for _, before := range change.Before.Definition.Constraints {
-				if after := findSuccessor(change, before); isRenamePass == (after != nil) {
-					g.followConstraint(change, table, before, after)
-				}
+	}
+}
+
+func (g *Generator) followTableConstraints(change *schema.TableChange, table *Table) {
+	// The constraints that go free their names first.
+	for _, isRenamePass := range []bool{false, true} {
+		for _, before := range change.Before.Definition.Constraints {
+			if after := findSuccessor(change, before); isRenamePass == (after != nil) {
+				g.followConstraint(change, table, before, after)
 			}
 		}
 	}
@@ -84,11 +88,13 @@ func (g *Generator) dropConstraint(table *Table, constraint *Constraint) {
 	switch {
 	case constraint.IsInherited && constraint.IndexOID != 0: // it has another name in the parent, whose change drops it
 		return
+	case constraint.Kind == schema.ConstraintNotNull:
+		statement = g.addStatement("ALTER %s DROP NOT NULL", constraint.Owner)
 	case constraint.Kind == schema.ConstraintUniqueIndex:
 		statement = g.addStatement("DROP INDEX IF EXISTS %s", pg.QuoteIdentifier(table.Name.Namespace, constraint.Name))
 	default:
 		statement = g.addStatement("ALTER %s DROP CONSTRAINT IF EXISTS %s", constraint.Owner, pg.QuoteIdentifier(constraint.Name))
 	}
-	statement.Subject.Relation = constraint.IndexOID
+	statement.Subject = Subject{Relation: constraint.IndexOID, IndexedTable: table.OID}
 	*constraint = Constraint{}
 }

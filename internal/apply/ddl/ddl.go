@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
@@ -61,6 +62,8 @@ type Generator struct {
 	Checks     []Statement
 	Statements []Statement
 	Obstacles  []Obstacle
+	// RetiredColumns lists the columns that Statements retire.
+	RetiredColumns []store.ColumnID
 	// LocalTypes lists the types that would have to change, and that the subscription does not own.
 	LocalTypes []*Type
 	// ConflictingTypes lists the local types that have the name of a different type of the publisher.

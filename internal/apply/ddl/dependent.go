@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,14 +9,16 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 )
 
 // Subject names the columns, or the index, that a statement cannot change while other objects depend on them.
 type Subject struct {
-	Relation pg.OID
-	Columns  []int16 // nil for an index
+	Relation     pg.OID
+	Columns      []int16 // nil for an index
+	IndexedTable pg.OID  // 0 for columns
 	// FormerNames lists the names under which views may have read a retired column.
 	FormerNames []string
 }
@@ -52,8 +55,9 @@ objects (class, id, number, depth) AS (
 SELECT pg_describe_object(class, id, number), drop_sql, create_sql
 FROM (SELECT class, id, number, max(depth) AS depth FROM objects WHERE depth > 0 GROUP BY 1, 2, 3) o, pg_identify_object(class, id, 0) n, LATERAL (
 	SELECT format('DROP %s %s', upper(n.type), identity),
-		format('CREATE %s %s%s AS %s ALTER %1$s %2$s OWNER TO %5$s', upper(n.type), identity, ' WITH (' || array_to_string(reloptions, ', ') || ')',
-			trim(pg_get_viewdef(id)), relowner::regrole)
+		format('CREATE %s %s%s AS %s; ALTER %1$s %2$s OWNER TO %5$s', upper(n.type), identity, ' WITH (' || array_to_string(reloptions, ', ') || ')',
+			trim(pg_get_viewdef(id), ' ;') || CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END, relowner::regrole)
+		|| CASE WHEN relkind = 'm' AND relispopulated THEN '; REFRESH MATERIALIZED VIEW ' || identity ELSE '' END -- runs as the owner
 		|| coalesce(format('; COMMENT ON %s %s IS ', upper(n.type), identity) || quote_literal(obj_description(id, 'pg_class')), '')
 		|| array_to_string(ARRAY(SELECT format('; GRANT %s%s ON %s TO %s%s', privilege_type, ' (' || quote_ident(attname) || ')', identity,
 				coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
@@ -110,25 +114,30 @@ func ReadDependents(ctx context.Context, conn *pgx.Conn, subject Subject, sqlSta
 	return dependents, err
 }
 
-// FormatRebuildScript returns a script that drops dependents, runs statements, and creates dependents again. Only the
-// drops are needed for the applier to continue, so the script reports a later error as a warning with the SQL that remains.
-func FormatRebuildScript(dependents []Dependent, statements []Statement) string {
-	const handler = "EXCEPTION WHEN OTHERS THEN RAISE WARNING '%%; once the subscription has continued, adapt and run: %%', SQLERRM, %s; END;"
-	var steps, creations []string
+// FormatRebuildScript returns a script that drops dependents, runs statements on table, and creates dependents again. Only
+// the drops are needed for the applier to continue, so after a later error the script saves the remaining objects for it.
+func FormatRebuildScript(table pg.OID, dependents []Dependent, statements []Statement) string {
+	const body = `DECLARE refusal text; dropped record; BEGIN %s BEGIN %s; EXCEPTION WHEN OTHERS THEN refusal := SQLERRM; END; ` +
+		`FOR dropped IN VALUES %s LOOP BEGIN IF refusal IS NOT NULL THEN RAISE '%%', refusal; END IF; EXECUTE dropped.column2; EXCEPTION WHEN OTHERS THEN %s; ` +
+		`RAISE WARNING '%%; %% is saved in pgfanout.dropped_objects for the applier to create; adapt and run its statement if the row remains', SQLERRM, dropped.column1; ` +
+		`END; END LOOP; END`
+	var drops []string
 	for _, dependent := range slices.Backward(dependents) {
-		steps = append(steps, dependent.DropSQL+";")
+		drops = append(drops, dependent.DropSQL+";")
 	}
-	steps = append(steps, "BEGIN")
-	if script := FormatScript(statements); script != "" {
-		steps = append(steps, script+";")
-	}
-	for _, dependent := range dependents {
-		creation := pg.QuoteLiteral(dependent.CreateSQL)
-		steps = append(steps, fmt.Sprintf("BEGIN EXECUTE %s; "+handler, creation, creation))
-		creations = append(creations, dependent.CreateSQL)
-	}
-	steps = append(steps, fmt.Sprintf(handler, pg.QuoteLiteral(strings.Join(creations, "; "))))
-	return formatBlock("BEGIN " + strings.Join(steps, " ") + " END")
+	rows := joinFormatted(dependents, ", ", func(dependent Dependent) string {
+		return "(" + pg.QuoteLiteral(dependent.Description) + ", " + pg.QuoteLiteral(dependent.CreateSQL) + ")"
+	})
+	return formatBlock(fmt.Sprintf(body, strings.Join(drops, " "), cmp.Or(FormatScript(statements), "NULL"), rows,
+		store.GetDroppedObjectSQL(table, "dropped.column1", "dropped.column2")))
+}
+
+// NewRestoration returns the statement that creates a saved object, unless its definition no longer fits or the role may not.
+func NewRestoration(object store.DroppedObject) Statement {
+	const classDataException, stateUndefinedSchema, classRoutineError, stateNotPopulated = "22", "3F000", "P0", "55000"
+	return Statement{SQL: object.CreateSQL, IgnoredStates: []string{
+		classAccessRuleViolation, classIntegrityViolation, stateNotSupported, classDataException, stateUndefinedSchema, classRoutineError, stateNotPopulated,
+	}}
 }
 
 // formatBlock returns the DO statement for a PL/pgSQL block, which ends with END.

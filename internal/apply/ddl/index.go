@@ -134,10 +134,11 @@ func (g *Generator) dropIndexes(change *schema.TableChange, table *Table) {
 func (g *Generator) dropIndex(table *Table, index Index) {
 	name := schema.TableName{Namespace: table.Name.Namespace, Name: index.Name}
 	delete(g.Catalog.isNameTaken, name)
+	subject := Subject{Relation: index.OID, IndexedTable: table.OID}
 	if index.Constraint != "" {
-		g.addStatement("ALTER TABLE %s DROP CONSTRAINT %s", table.Name.Quote(), pg.QuoteIdentifier(index.Constraint)).Subject.Relation = index.OID
+		g.addStatement("ALTER TABLE %s DROP CONSTRAINT %s", table.Name.Quote(), pg.QuoteIdentifier(index.Constraint)).Subject = subject
 	} else {
-		g.addStatement("DROP INDEX %s", name.Quote()).Subject.Relation = index.OID
+		g.addStatement("DROP INDEX %s", name.Quote()).Subject = subject
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 		ARRAY(SELECT oid FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT conname::text FROM pg_constraint WHERE contypid = t.oid AND contype = 'c'),
 		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
-		coalesce((SELECT typname::text FROM pg_type WHERE oid = t.typbasetype), ''), typtypmod
+		coalesce((SELECT typname::text FROM pg_type WHERE oid = t.typbasetype), ''), typtypmod, typnotnull
 		FROM pg_type t WHERE typname = $2 AND typnamespace = ` + namespaceSQL
 
 	// ancestorsSQL defines the named table c, and ancestors as c and the tables from which it inherits.
@@ -84,6 +84,9 @@ func ReadCatalog(ctx context.Context, conn *pgx.Conn, changes ...*schema.TableCh
 			if version != nil {
 				reader.queueVersion(version)
 			}
+		}
+		for _, member := range change.Members {
+			reader.queueTable(member.Before.Table.Name)
 		}
 		for _, partition := range change.Partitions {
 			if change.Parent == nil { // a parent lists all of its partitions, of which few need a statement
@@ -181,7 +184,11 @@ func (r *catalogReader) queueType(name schema.TableName) {
 		t := &Type{Name: name}
 		r.catalog.Types[name] = t
 		var constraintNames []string
-		err := rows.Scan(&t.OID, &t.ArrayOID, &t.Kind, &t.Labels, &t.LabelOIDs, &constraintNames, &t.Fields, &t.BaseName, &t.BaseModifier)
+		var isNotNull bool
+		err := rows.Scan(&t.OID, &t.ArrayOID, &t.Kind, &t.Labels, &t.LabelOIDs, &constraintNames, &t.Fields, &t.BaseName, &t.BaseModifier, &isNotNull)
+		if isNotNull {
+			t.Constraints = []Constraint{{Kind: schema.ConstraintNotNull, Owner: "DOMAIN " + name.Quote()}}
+		}
 		for _, constraintName := range constraintNames {
 			t.Constraints = append(t.Constraints, Constraint{Name: constraintName, Kind: schema.ConstraintCheck, Owner: "DOMAIN " + name.Quote()})
 		}

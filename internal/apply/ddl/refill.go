@@ -162,7 +162,7 @@ func formatDigest(values []string) string {
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
 // the kept columns of their matches in previous. Unless KeyState is KeyUnchanged, it evaluates raiseSQL if another
 // pairing is possible and would give other values: if a row with values has vanished while another has appeared, or
-// if the uncertain rows of a group have different values.
+// if the uncertain rows of a group have different values. Rows that differ only in their keys count as unmoved, except with KeyUpdated.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, raiseSQL string) string {
 	matchValues, groupValues, contentValues := p.listComparedValues()
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
@@ -197,7 +197,8 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	if p.KeyState != KeyUnchanged {
 		isUnpaired = "EXISTS (SELECT FROM paired WHERE is_previous IS NULL) AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND " + hasValues + ")" +
 			" OR EXISTS (SELECT FROM paired WHERE previous_content IS DISTINCT FROM staged_content GROUP BY coalesce(previous_group, staged_group)" +
-			" HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(keptValues) + ") > 1)"
+			" HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(keptValues) + ") > 1" +
+			fmt.Sprintf(" AND (%t OR count(DISTINCT coalesce(previous_content, '')) > 1))", p.KeyState == KeyUpdated)
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +

@@ -29,6 +29,8 @@ func (g *Generator) RetireColumns(change *schema.TableChange) {
 		return
 	}
 	g.dropIndexes(change, table)
+	g.visitMembers(change, schema.RowsKept, g.dropIndexes)
+	defer g.visitMembers(change, schema.RowsKept, g.relaxMember)
 	g.followGeneratedColumns(change, table)
 	for _, before := range change.Before.Table.Columns {
 		isPublished := change.After.Table.FindColumnByNumber(before.Number) >= 0
@@ -106,6 +108,7 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 		g.permitMissingPrivilege(firstIndex)
 	}
 	g.recordFormerName(column, true)
+	g.RetiredColumns = append(g.RetiredColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber})
 }
 
 func (g *Generator) dropIdentity(column *Column) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -66,6 +67,26 @@ func GetColumnDiscardSQL(table pg.OID, number int16) string {
 // GetColumnReleaseSQL returns the statement that forgets the former names of a retired column. It fails while an object reads the column.
 func GetColumnReleaseSQL(table pg.OID, number int16) string {
 	return fmt.Sprintf("SELECT pgfanout.release_column_names(%d, %d)", table, number)
+}
+
+// ListColumnReaders returns the name of a retired column, and describes the objects that read it without an operator's
+// consent. A trigger that does not fire for replicated rows is not among them.
+func (s *Store) ListColumnReaders(ctx context.Context, column ColumnID) (name string, readers []string, err error) {
+	err = s.Conn.QueryRow(ctx, `SELECT attname::text, ARRAY(SELECT coalesce((SELECT pg_describe_object('pg_class'::regclass, ev_class, 0)
+			FROM pg_rewrite r WHERE (r.tableoid, r.oid) = (class, id) AND rulename = '_RETURN'), pg_describe_object(class, id, number))
+		FROM pgfanout.list_column_readers(attrelid, attnum)
+		WHERE NOT EXISTS (SELECT FROM pg_trigger t WHERE (t.tableoid, t.oid) = (class, id) AND tgenabled IN ('O', 'D'))
+			AND NOT EXISTS (SELECT FROM pgfanout.former_columns WHERE table_oid = $1 AND attnum = $2 AND is_readable) ORDER BY 1)
+		FROM pg_attribute WHERE attrelid = $1 AND attnum = $2`, column.Table, column.Number).Scan(&name, &readers)
+	if errors.Is(err, pgx.ErrNoRows) { // the transaction has also dropped the table
+		err = nil
+	}
+	return name, readers, err
+}
+
+// GetReaderConsentSQL returns the statement with which an operator accepts that objects go on reading a retired column.
+func GetReaderConsentSQL(column ColumnID) string {
+	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, is_readable) VALUES (%d, %d, true)", column.Table, column.Number)
 }
 
 // GetRefillTableNames returns the names of the tables that hold the previous and the new rows of a table during its rewrite.

@@ -34,6 +34,9 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 	for _, contained := range table.ListTypes() {
 		if contained.Kind == schema.KindDomain {
 			sources = append(sources, d.listRows(constraintsByDomain, contained.OID)...)
+			if domain, _ := d.getObject(pgType, contained.OID); domain.getBool(typeIsNotNull) {
+				constraints = append(constraints, schema.Constraint{OID: contained.OID, Kind: schema.ConstraintNotNull, Domain: contained.OID})
+			}
 		}
 	}
 	for _, source := range sources {

@@ -126,6 +126,7 @@ const (
 	typeAlignment
 	typeBase
 	typeBaseModifier
+	typeIsNotNull
 )
 
 // The fields of a pg_index row.
@@ -246,7 +247,7 @@ var definitions = [...]definition{
 		typeOID: {name: "oid"}, typeName: {name: "typname", kind: kindName}, typeNamespace: {name: "typnamespace"},
 		typeLength: {name: "typlen"}, typeKind: {name: "typtype"}, typeClass: {name: "typrelid"}, typeElement: {name: "typelem"},
 		typeInput: {name: "typinput"}, typeAlignment: {name: "typalign"}, typeBase: {name: "typbasetype"},
-		typeBaseModifier: {name: "typtypmod"},
+		typeBaseModifier: {name: "typtypmod"}, typeIsNotNull: {name: "typnotnull"},
 	}},
 	pgIndex: {name: "pg_index", oid: 2610, groupField: indexClass, keyField: indexOID, columns: []columnDefinition{
 		indexClass: {name: "indrelid"}, indexOID: {name: "indexrelid"}, indexKeyCount: {name: "indnkeyatts"},

@@ -32,7 +32,7 @@ func (t *transaction) observeTransientBlock(xid pg.XID, fileNode pg.OID, isRecom
 	table := class.getOID(classRewrite)
 	switch {
 	case !isRecomputedRow || t.getRow(makeKey(pgClass, class.getOID(classOID), 0)) == nil:
-	case isVersion1Row(created, pgClass):
+	case lacksFields(created, pgClass):
 		// Version 1 discarded the rows that precede its checkpoint.
 		t.markValuesUnknown(xid, table)
 	default:
@@ -46,7 +46,7 @@ func (t *transaction) markClassUpdate(xid pg.XID, before, after *fields) {
 	oid := after.getOID(classOID)
 	fileNode := after.getOID(classFileNode)
 	transient := t.getRow(makeKey(transientFiles, 0, fileNode))
-	isSwap := fileNode != before.getOID(classFileNode) && transient != nil && !isVersion1Row(transient, pgClass) && isUserTable(after)
+	isSwap := fileNode != before.getOID(classFileNode) && transient != nil && !lacksFields(transient, pgClass) && isUserTable(after)
 	if isSwap && !t.hasMarker(writtenFiles, fileNode) {
 		t.setMarker(xid, writtenFiles, fileNode)
 		t.startRefill(xid, schema.Refill{Table: oid, FileNode: fileNode, IsEmpty: true})

@@ -92,7 +92,7 @@ func (t *transaction) listMarkers(id catalogID) []pg.OID {
 func (t *transaction) findUnboundClasses() map[pg.OID]bool {
 	isUnbound := map[pg.OID]bool{}
 	for _, logged := range t.operations {
-		if logged.key.group.catalog != pgClass || logged.row == nil || isVersion1Row(logged.row, pgClass) {
+		if logged.key.group.catalog != pgClass || logged.row == nil || lacksFields(logged.row, pgClass) {
 			continue
 		}
 		if class := logged.row.split(); class.getString(classPartitionBound) == "" {

@@ -11,9 +11,9 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// version1FieldCounts holds the number of fields in a version 1 checkpoint, for the catalogs that have more now.
-var version1FieldCounts = map[catalogID]int{
-	pgClass: classPartitionBound, pgAttribute: attributeIsNotNull, pgIndex: indexIsUnique, pgEnum: enumSortOrder,
+// earlierFieldCounts holds the number of fields in an earlier checkpoint, for the catalogs that have more now.
+var earlierFieldCounts = map[catalogID]int{
+	pgClass: classPartitionBound, pgAttribute: attributeIsNotNull, pgIndex: indexIsUnique, pgEnum: enumSortOrder, pgType: typeIsNotNull,
 }
 
 // earlierCatalogIDs maps the values of catalogID in the checkpoints of earlier versions.
@@ -45,8 +45,8 @@ func markIncompleteClasses(rows store) {
 	}
 }
 
-// isVersion1Row reports whether a row lacks the fields that version 2 added to its catalog.
-func isVersion1Row(stored row, id catalogID) bool {
+// lacksFields reports whether a row lacks the fields that a later version added to its catalog.
+func lacksFields(stored row, id catalogID) bool {
 	values := stored.split()
 	return len(values.join(id)) > len(stored)
 }
@@ -92,7 +92,7 @@ func (m *Mirror) completeRow(key rowKey, source row) {
 	if !exists && slices.Contains([]catalogID{pgPartitionedTable, pgConstraint, constraintsByDomain}, key.group.catalog) {
 		rows.putRow(key, source)
 	}
-	if fieldCount, hasNewFields := version1FieldCounts[key.group.catalog]; exists && hasNewFields && isVersion1Row(stored, key.group.catalog) {
+	if fieldCount, hasNewFields := earlierFieldCounts[key.group.catalog]; exists && hasNewFields && lacksFields(stored, key.group.catalog) {
 		completed := source.split()
 		known := stored.split()
 		copy(completed[:], known[:fieldCount])

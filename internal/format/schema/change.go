@@ -71,7 +71,10 @@ type TableChange struct {
 	HasNewParent bool
 	// Partitions has all direct partitions of a parent that are in the slice. For another table it has the
 	// partitions at any level that are new, renamed or have a new bound.
-	Partitions  []Partition
+	Partitions []Partition
+	// Members has a change for each partition below a published root whose own constraints, keys or replica identity
+	// must follow. Only Before, After, Rows and IsFullyPublished are set. With RowsCreated the partition is new, and Before is what it inherits.
+	Members     []TableChange
 	Parent      *Parent // nil unless Rows is RowsInPartitions
 	Inheritance []Inheritance
 	AddedValue  *AddedValue
@@ -85,7 +88,7 @@ type TableChange struct {
 
 // HasEffect reports whether a subscriber may have to do anything.
 func (c *TableChange) HasEffect() bool {
-	return len(c.Removals)+len(c.Partitions) > 0 || c.HasNewParent || c.Before == nil || c.After == nil ||
+	return len(c.Removals)+len(c.Partitions)+len(c.Members) > 0 || c.HasNewParent || c.Before == nil || c.After == nil ||
 		c.Before.Table.ID != c.After.Table.ID || c.hasChangedDefinition() ||
 		slices.ContainsFunc(c.Inheritance, func(link Inheritance) bool { return link.State != LinkKept })
 }
@@ -155,6 +158,9 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
 	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
 	dst = codec.AppendList(dst, change.Inheritance, appendInheritance)
+	dst = codec.AppendList(dst, change.Members, func(dst []byte, member TableChange) []byte {
+		return codec.AppendBool(codec.AppendInteger(appendSliceTable(appendSliceTable(dst, member.Before), member.After), member.Rows), member.IsFullyPublished)
+	})
 	dst = codec.AppendList(dst, change.UpdatedColumns, codec.AppendInteger)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
@@ -175,6 +181,9 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(),
 		Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent), Inheritance: codec.ReadList(r, readInheritance),
+		Members: codec.ReadList(r, func(r *codec.Reader) TableChange {
+			return TableChange{Before: readSliceTable(r), After: readSliceTable(r), Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool()}
+		}),
 		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}

@@ -13,6 +13,7 @@ const (
 	ConstraintCheck       ConstraintKind = 'c'
 	ConstraintForeignKey  ConstraintKind = 'f'
 	ConstraintExclusion   ConstraintKind = 'x'
+	ConstraintNotNull     ConstraintKind = 'n' // of a domain, whose OID it has; it has no name
 	ConstraintUniqueIndex ConstraintKind = 'i' // one with an expression, a predicate or other options that Index lacks
 )
 

@@ -5,7 +5,18 @@ CREATE TABLE pgfanout.former_columns (
     attnum         smallint NOT NULL,
     name           text,
     is_dropped     boolean NOT NULL DEFAULT false,
-    is_discardable boolean NOT NULL DEFAULT false -- an operator has accepted the loss of its values
+    is_discardable boolean NOT NULL DEFAULT false, -- an operator has accepted the loss of its values
+    is_readable    boolean NOT NULL DEFAULT false  -- an operator has accepted that objects go on reading it
 );
 CREATE INDEX ON pgfanout.former_columns (table_oid);
 ALTER TABLE pgfanout.former_columns REPLICA IDENTITY FULL;
+
+-- The objects that repair SQL has dropped and could not create again. An applier attempts each statement once, after
+-- its next schema change of table_oid. If that fails too, the row remains for an operator.
+CREATE TABLE pgfanout.dropped_objects (
+    id          bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    table_oid   oid NOT NULL,
+    description text NOT NULL,
+    statement   text NOT NULL,
+    error       text
+);
