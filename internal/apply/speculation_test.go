@@ -25,6 +25,7 @@ func TestLargeTransactionIsWrittenAheadOfItsCommit(t *testing.T) {
 	continuedCount := 0
 	for _, test := range []struct {
 		name, otherSQL, localSQL, endSQL string
+		killed                           *topology.Daemon
 		isContinued                      bool
 	}{
 		{name: "commit", otherSQL: "INSERT INTO item VALUES (-1)", endSQL: "DELETE FROM item WHERE id = 7; COMMIT", isContinued: true},
@@ -33,6 +34,8 @@ func TestLargeTransactionIsWrittenAheadOfItsCommit(t *testing.T) {
 		{name: "DDL", endSQL: "ALTER TABLE item ADD added int DEFAULT 1; COMMIT"},
 		{name: "constraint of the subscriber", otherSQL: "INSERT INTO item VALUES (-1, 1)", endSQL: "ROLLBACK"},
 		{name: "local lock", localSQL: "BEGIN; LOCK item; COMMIT", endSQL: "COMMIT"},
+		{name: "relay killed", killed: top.Relays[0].Daemon, endSQL: "INSERT INTO item SELECT generate_series(-999, -1); COMMIT"},
+		{name: "applier killed", killed: subscriber.Applier, endSQL: "COMMIT"},
 		{name: "prepare", endSQL: "PREPARE TRANSACTION 'large'"},
 	} {
 		t.Log(test.name)
@@ -40,6 +43,10 @@ func TestLargeTransactionIsWrittenAheadOfItsCommit(t *testing.T) {
 		top.RequireConverged(t)
 		pgserver.MustExec(t, large, "BEGIN; SAVEPOINT s; "+fmt.Sprintf(writeSQL, "x"))
 		waitForItemSize(t, subscriber)
+		if test.killed != nil {
+			test.killed.Kill()
+			topology.RequireNoError(t, test.killed.Start())
+		}
 		top.Publisher.MustExec(t, test.otherSQL)
 		subscriber.MustExec(t, test.localSQL)
 		top.RequireConverged(t)
