@@ -71,7 +71,6 @@ func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
 		prepare.groupIndex = groupIndex
 		s.assignPrepare(workers[index], prepare, false)
 	}
-	s.lastGroupIndex = groupIndex
 	return true
 }
 

@@ -105,7 +105,6 @@ type Scheduler struct {
 	nextPrepares    []*queuedPrepare // submitted since the last batch
 	waitingPrepares []*queuedPrepare // of the batches that are in no run, and nextPrepares
 	groupCount      int              // of the groups of PREPAREs so far
-	lastGroupIndex  CommitIndex
 	actions         Actions
 }
 

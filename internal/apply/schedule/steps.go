@@ -63,22 +63,13 @@ func (b *stepBuilder) buildPrepare(prepare *queuedPrepare) []Step {
 		b.addStep(Step{Kind: LockGroup, PrepareLSN: prepare.LSN})
 	}
 	b.addStep(Step{Kind: Begin})
-	dependencies := prepare.Dependencies
-	if prepare.leader != nil && prepare.leader != prepare {
-		// A follower starts after the previous group. A wait for a later commit would cost each commit until then a wake-up.
-		count := 0
-		for count < len(dependencies) && dependencies[count].Index <= max(b.scheduler.lastGroupIndex, b.knownIndex) {
-			count++
-		}
-		b.addWrites(dependencies[:count], 0)
-		b.addStep(Step{Kind: AwaitGroup, PrepareLSN: prepare.leader.LSN})
-		dependencies = dependencies[count:]
-	}
-	b.addWrites(dependencies, 0)
+	b.addWrites(prepare.Dependencies, 0)
 	b.addAwait(b.finalIndex)
 	if prepare.leader == prepare {
 		b.addAwait(prepare.groupIndex)
 		b.addStep(Step{Kind: UnlockGroup, PrepareLSN: prepare.LSN})
+	} else if prepare.leader != nil {
+		b.addStep(Step{Kind: AwaitGroup, PrepareLSN: prepare.leader.LSN})
 	}
 	b.addStep(Step{Kind: PrepareTransaction})
 	return b.steps
