@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"strings"
 	"testing"
 
 	"pgfanout/internal/protocol"
@@ -36,30 +37,36 @@ func TestVerdictOutsideSliceDoesNotExtendHeldCopy(t *testing.T) {
 
 // Release 0.2.0 let restart_lsn pass the transactions that a subscriber has prepared.
 func TestCopyReplacesDeletedPrepareThatBlocksDDL(t *testing.T) {
-	for verdict, expectedRowCount := range map[string]string{"COMMIT": "2", "ROLLBACK": "1"} {
-		t.Run(verdict, func(t *testing.T) {
+	const attachSQL = "CREATE TABLE payment_2 (LIKE payment); ALTER TABLE payment ATTACH PARTITION payment_2 FOR VALUES IN (2)"
+	for name, test := range map[string]struct{ ddl, verdict, expectedRowCount string }{
+		"partition and commit":   {attachSQL, "COMMIT", "2"},
+		"partition and rollback": {attachSQL, "ROLLBACK", "1"},
+		"column list and commit": {"ALTER PUBLICATION items SET TABLE item, invoice, payment", "COMMIT", "2"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := newItemOptions("copy")
-			options.PublisherSQL += "; CREATE TABLE invoice (id int PRIMARY KEY); CREATE SCHEMA shop; CREATE TABLE shop.payment (id int PRIMARY KEY); " +
-				"ALTER PUBLICATION items ADD TABLE invoice, shop.payment"
+			options.Schema += "; CREATE TABLE payment (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE payment_1 PARTITION OF payment FOR VALUES IN (1, 3)"
+			options.PublisherSQL += `; CREATE TABLE invoice (id int PRIMARY KEY, note text DEFAULT 'note');
+				ALTER PUBLICATION items SET (publish_via_partition_root); ALTER PUBLICATION items ADD TABLE invoice (id), payment`
 			top := topology.StartForTest(t, options)
 			subscriber := top.Subscribers[0]
-			top.Publisher.MustExec(t, "BEGIN; INSERT INTO invoice VALUES (1); INSERT INTO shop.payment VALUES (1); PREPARE TRANSACTION 'deleted'")
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO invoice VALUES (1); INSERT INTO payment VALUES (1); PREPARE TRANSACTION 'deleted'")
 			prepareLSN := markPosition(t, top)
 			for range 3 {
 				insertItems(t, top.Publisher, 5)
 				waitForCheckpoint(t, top, top.Relays...)
 			}
 			restartLSN := markPosition(t, top).String()
-			top.Publisher.MustExec(t, "BEGIN; INSERT INTO shop.payment VALUES (3); PREPARE TRANSACTION 'retained'")
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO payment VALUES (3); PREPARE TRANSACTION 'retained'")
 			subscriber.RequirePreparedGIDs(t, "deleted", "retained")
 			waitForQuery(t, top.Publisher, "true", "SELECT confirmed_lsn >= '"+markPosition(t, top).String()+"' FROM pgfanout.slots")
 
 			subscriber.Applier.Kill()
 			top.Relays[0].Kill()
 			for _, sql := range []string{
-				"UPDATE pgfanout.slots SET restart_lsn = '" + restartLSN + "'", "ALTER SCHEMA shop RENAME TO store",
-				"INSERT INTO invoice VALUES (2)", verdict + " PREPARED 'deleted'", "COMMIT PREPARED 'retained'",
+				"UPDATE pgfanout.slots SET restart_lsn = '" + restartLSN + "'", test.ddl,
+				"INSERT INTO invoice VALUES (2)", test.verdict + " PREPARED 'deleted'", "COMMIT PREPARED 'retained'",
 			} {
 				top.Publisher.MustExec(t, sql)
 			}
@@ -67,7 +74,10 @@ func TestCopyReplacesDeletedPrepareThatBlocksDDL(t *testing.T) {
 			waitForStatus(t, top.Relays[0], "a floor above the PREPARE", func(status *protocol.Status) bool { return status.Relay.FloorLSN > prepareLSN })
 			requireNoError(t, subscriber.Applier.Start())
 			top.RequireConverged(t)
-			waitForQuery(t, subscriber.Database, expectedRowCount, "SELECT count(*) FROM invoice")
+			waitForQuery(t, subscriber.Database, test.expectedRowCount, "SELECT count(*) FROM invoice")
+			if log := subscriber.Applier.ReadLog(); !strings.Contains(log, "no longer has the transaction") {
+				t.Errorf("expected a copy for the deleted Prepare entry, actual log:\n%s", log)
+			}
 			subscriber.RequirePreparedGIDs(t)
 		})
 	}
