@@ -35,10 +35,11 @@ type executor struct {
 
 func newExecutor(group *taskGroup, connector *connector, limits schedule.Limits, completedSequence int64, publishBatch func(*order.Batch)) *executor {
 	scheduler := schedule.New(limits, completedSequence)
-	e := &executor{group: group, connector: connector, publishBatch: publishBatch, scheduler: scheduler, workers: make([]*worker, limits.MaxWorkerCount)}
-	e.callScheduler(func(*schedule.Scheduler) { e.startWorker(0) })
-	return e
+	return &executor{group: group, connector: connector, publishBatch: publishBatch, scheduler: scheduler, workers: make([]*worker, limits.MaxWorkerCount)}
 }
+
+// reserveWorker connects worker 0 before its first use, by when the subscriber may have no free connection.
+func (e *executor) reserveWorker() { e.callScheduler(func(*schedule.Scheduler) { e.startWorker(0) }) }
 
 var clockStart = time.Now()
 
@@ -56,6 +57,7 @@ func (e *executor) callScheduler(call func(*schedule.Scheduler)) {
 		e.startWorker(id)
 	}
 	for _, run := range actions.Runs {
+		e.startWorker(run.Worker)
 		e.workers[run.Worker].runs <- run
 	}
 	for _, payload := range actions.Completed {
@@ -69,6 +71,9 @@ func (e *executor) callScheduler(call func(*schedule.Scheduler)) {
 }
 
 func (e *executor) startWorker(id schedule.WorkerID) {
+	if e.workers[id] != nil {
+		return
+	}
 	e.workers[id] = startWorker(e.group, e.connector.store.ID, func() (*target.Writer, error) { return e.connectWorker(id) }, e.completeRun)
 }
 
@@ -107,6 +112,7 @@ func (e *executor) waitUntil(condition func(*schedule.Scheduler) bool) error {
 // borrowWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
 // drained for as long as the caller uses it.
 func (e *executor) borrowWriter() (*target.Writer, error) {
+	e.reserveWorker()
 	select {
 	case writer := <-e.workers[0].idleWriter:
 		return writer, nil

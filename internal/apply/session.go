@@ -176,6 +176,10 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	lockWatcher := &lockWatcher{connector: connector, timeouts: &s.lockTimeouts, order: &s.lockOrder, endSession: s.group.cancel}
 	s.group.startTask(lockWatcher.watchLocks)
 	executor := newExecutor(s.group, connector, limits.Limits, recovered.state.Sequence, s.startMonitor(connector, tables))
+	// A session that only stages rows leaves that connection to the copy.
+	if !recovered.state.IsHeld() {
+		executor.reserveWorker()
+	}
 	buffer := &entryBuffer{tables: tables}
 	batcher := newBatcher(buffer, executor, &s.replays, recovered.state.Sequence)
 	messages := newStreamReader(tables, func() (time.Duration, error) { return batcher.submitDueBatch(s.sequencer) })

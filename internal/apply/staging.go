@@ -67,6 +67,10 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 		return cmp.Or(err, errRestart)
 	}
 	defer sqlconn.Close(conn)
+	// A pool may have no more connections than the least number of writers, so conn counts as one.
+	if sqlconn.IsPooled(conn.PgConn()) {
+		s.maxConnectionCount = max(1, s.maxConnectionCount-1)
+	}
 	isInitial := s.settings.Generation == 0
 	isRequested := func(name schema.TableName) bool {
 		return isInitial && s.store.MayReplaceRows ||
