@@ -14,7 +14,7 @@ type TypeRecord struct {
 	Ownership
 	Sequence int64 // larger for a later record; 0 without one
 	// IsUnused reports that the type has no record, and that no column contains it, apart from
-	// those that an applier has created and those of retired tables.
+	// those that an applier has created and those of retired tables. An inherited column counts as its parent's.
 	IsUnused bool
 }
 
@@ -26,6 +26,7 @@ SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typnam
 				FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = container)) FROM containers)
 		SELECT NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers))
 			AND classid = 'pg_class'::regclass AND (SELECT relkind <> 'c' FROM pg_class WHERE oid = objid)
+			AND (SELECT attislocal FROM pg_attribute WHERE attrelid = objid AND attnum = objsubid) IS NOT FALSE
 			AND (SELECT count(*) = 0 FROM pgfanout.owned_objects WHERE subscription_id = $1 AND table_oid = objid AND state IN ('created', 'retired'))
 			AND (SELECT count(*) = 0 FROM pgfanout.created_columns WHERE table_oid = objid AND attnum = objsubid))) ELSE false END
 FROM pg_type t LEFT JOIN LATERAL (SELECT * FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid = t.oid ORDER BY id + 0 DESC LIMIT 1) latest ON true
