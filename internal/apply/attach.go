@@ -67,8 +67,10 @@ func (e *schemaEditor) completeTree(parent *parentTable, ancestor *ddl.Table) er
 			err = e.completeTree(below, ancestor)
 		}
 	}
+	isAncestorComplete := ancestor == table
 	if err == nil && table != nil {
 		err = e.visitMissingPartitions(parent, table, func(partition schema.Partition, child *ddl.Table) error {
+			isAncestorComplete = false
 			// The owner of an unpublished parent decides which of the existing tables belong to it.
 			isOptional := !parent.change.Parent.IsPublished && (!table.HasKeyOf(partition) ||
 				child.Ownership.State != store.ObjectCreated && !slices.Contains(e.schema.detachedNames, child.Name))
@@ -78,7 +80,7 @@ func (e *schemaEditor) completeTree(parent *parentTable, ancestor *ddl.Table) er
 			return e.attachPartition(table, partition, child)
 		})
 	}
-	if err == nil && ancestor != nil {
+	if err == nil && ancestor != nil && !isAncestorComplete {
 		err = e.visitMissingPartitions(parent, ancestor, func(partition schema.Partition, _ *ddl.Table) error {
 			return newOtherPartitioningError(ancestor, partition.Name)
 		})
@@ -149,7 +151,7 @@ func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*
 }
 
 // surveyPartitions examines the subscriber's tables below a missing parent. isUniform reports that none has another
-// parent, and that those of an operator have exactly the publisher's columns.
+// parent, and that those of an operator have the publisher's columns, and no others unless parent is new.
 func (e *schemaEditor) surveyPartitions(parent *parentTable) (hasCreatedTable, isUniform bool, err error) {
 	children, err := e.readPartitions(parent.partitions)
 	if err != nil {
@@ -162,7 +164,7 @@ func (e *schemaEditor) surveyPartitions(parent *parentTable) (hasCreatedTable, i
 			if isCreated, isUniform, err = e.surveyPartitions(below); !isUniform {
 				return false, false, err
 			}
-		} else if child != nil && (len(child.Ancestors) > 0 || !isCreated && !child.HasOnlyColumnsOf(parent.change.After.Table)) {
+		} else if child != nil && (len(child.Ancestors) > 0 || !isCreated && !child.CanShareColumns(parent.change.After.Table, parent.isNew)) {
 			return false, false, nil
 		}
 		hasCreatedTable = hasCreatedTable || isCreated
@@ -221,7 +223,7 @@ func (e *schemaEditor) attachPartition(parent *ddl.Table, partition schema.Parti
 	if e.mode == config.SchemaChangesNone {
 		cause = `schema_changes is "none"`
 	} else if !isLossy {
-		rangeErr, overlapped, err := e.attachOverRetired(parent, statements)
+		rangeErr, overlapped, err := e.attachOverRetired(parent, partition.Name, statements)
 		if overlapped != nil {
 			return failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there", parent.Name, overlapped.Name).
 				WithTable(child.Name).WithRepairSQL(overlapped.GetDetachSQL())
@@ -239,14 +241,14 @@ func (e *schemaEditor) attachPartition(parent *ddl.Table, partition schema.Parti
 		WithTable(child.Name).WithRepairSQL(strings.Join(statements, "; "))
 }
 
-// attachOverRetired is tryAttach, and detaches the empty retired partitions that occupy the range. overlapped is
-// another partition that does.
-func (e *schemaEditor) attachOverRetired(parent *ddl.Table, statements []string, ignoredStates ...string) (rangeErr error, overlapped *ddl.Table, err error) {
+// attachOverRetired is tryAttach for the table child, and detaches the empty retired partitions that occupy the range.
+// overlapped is another partition that does.
+func (e *schemaEditor) attachOverRetired(parent *ddl.Table, child schema.TableName, statements []string, ignoredStates ...string) (rangeErr error, overlapped *ddl.Table, err error) {
 	for {
 		if rangeErr, err = e.tryAttach(parent, statements, ignoredStates...); rangeErr == nil {
 			return nil, nil, err
 		}
-		if overlapped, err = e.findOverlappedPartition(parent, rangeErr); overlapped == nil || overlapped.Ownership.State != store.ObjectRetired {
+		if overlapped, err = e.findOverlappedPartition(parent, child, rangeErr); overlapped == nil || overlapped.Ownership.State != store.ObjectRetired {
 			return rangeErr, overlapped, err
 		}
 		if hasRows, err := e.hasMatchingRows(overlapped, "true"); hasRows || err != nil {
@@ -258,21 +260,31 @@ func (e *schemaEditor) attachOverRetired(parent *ddl.Table, statements []string,
 	}
 }
 
-// findOverlappedPartition returns the partition of parent that an error of ATTACH PARTITION names, or nil. The
-// error has no field for it, and the quotation marks depend on lc_messages.
-func (e *schemaEditor) findOverlappedPartition(parent *ddl.Table, rangeErr error) (*ddl.Table, error) {
+// findOverlappedPartition returns the partition of parent that an error of ATTACH PARTITION names besides child, or nil.
+// The error has no field for it and omits its schema, and the quotation marks depend on lc_messages.
+func (e *schemaEditor) findOverlappedPartition(parent *ddl.Table, child schema.TableName, rangeErr error) (*ddl.Table, error) {
 	if !sqlconn.HasErrorCode(rangeErr, ddl.RangeConflictStates[0]) {
 		return nil, nil
 	}
 	descendants, err := e.readDescendants(parent.OID)
+	if err != nil {
+		return nil, err
+	}
+	var names []schema.TableName
 	for name, descendant := range descendants {
 		isNamed := slices.ContainsFunc([]string{`"%s"`, "»%s«", "«%s»", "« %s »"}, func(format string) bool {
 			return strings.Contains(rangeErr.Error(), fmt.Sprintf(format, name.Name))
 		})
-		if descendant.IsDirect && isNamed {
-			tables, err := e.readTables(name)
-			return tables[name], err
+		if descendant.IsDirect && isNamed && name != child {
+			names = append(names, name)
 		}
 	}
-	return nil, err
+	tables, err := e.readTables(names...)
+	var overlapped *ddl.Table
+	for _, table := range tables {
+		if overlapped == nil || table.Ownership.State == store.ObjectRetired {
+			overlapped = table
+		}
+	}
+	return overlapped, err
 }

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,11 +38,49 @@ func (e *schemaEditor) followMembers(change *schema.TableChange) error {
 	if err = e.renameMembers(change, root); err != nil {
 		return err
 	}
-	if tables, err = e.readPartitions(change.Partitions); err != nil {
+	omitted, err := e.attachMembers(change, root, change.Partitions, ignoredStates)
+	if err == nil && len(omitted) > 1 && change.Rows == schema.RowsCopied {
+		err = e.exchangeRanges(change, root, omitted)
+	}
+	if err != nil {
 		return err
 	}
+	return e.store.AcceptTable(e.sessionContext, root.OID)
+}
+
+// exchangeRanges attaches members that need each other's ranges: all of them, or none.
+func (e *schemaEditor) exchangeRanges(change *schema.TableChange, root *ddl.Table, partitions []schema.Partition) error {
+	tables, err := e.readPartitions(partitions)
+	isMoved := func(partition schema.Partition) bool {
+		return partition.HasNewBound && tables[partition.Name] != nil && tables[partition.Name].IsPartitionOf(root)
+	}
+	if !slices.ContainsFunc(partitions, isMoved) {
+		return err
+	}
+	err = e.executeSQL("SAVEPOINT exchange")
+	for _, partition := range partitions {
+		if err == nil && isMoved(partition) {
+			err = cmp.Or(e.recordClaim(tables[partition.Name], partition.OID), e.runSQL(tables[partition.Name].GetDetachSQL()))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	omitted, err := e.attachMembers(change, root, partitions, nil)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(omitted, isMoved) {
+		return e.executeSQL("ROLLBACK TO exchange; RELEASE exchange")
+	}
+	return e.executeSQL("RELEASE exchange")
+}
+
+// attachMembers returns those of partitions whose ranges are occupied.
+func (e *schemaEditor) attachMembers(change *schema.TableChange, root *ddl.Table, partitions []schema.Partition, ignoredStates []string) ([]schema.Partition, error) {
+	tables, err := e.readPartitions(partitions)
 	// A member that leaves a range can precede or follow the one that takes it.
-	omitted := slices.Clone(change.Partitions)
+	omitted := slices.Clone(partitions)
 	for previousCount := -1; err == nil && len(omitted) != previousCount; {
 		previousCount = len(omitted)
 		omitted = slices.DeleteFunc(omitted, func(partition schema.Partition) (isDone bool) {
@@ -54,10 +93,7 @@ func (e *schemaEditor) followMembers(change *schema.TableChange) error {
 			return isDone
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return e.store.AcceptTable(e.sessionContext, root.OID)
+	return omitted, err
 }
 
 // renameMembers frees the names that retired tables have, and gives the members of root their new names.
@@ -132,7 +168,11 @@ func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err 
 		return false, err
 	}
 	for _, column := range table.Columns {
-		if inherited := a.parent.FindColumn(column.Name); column.IsNotNull && a.change.After.Table.FindColumn(column.Name) < 0 && (inherited == nil || !inherited.IsNotNull) {
+		// Later changes consider only the constraints of the root.
+		isKey := slices.ContainsFunc(table.Indexes, func(index ddl.Index) bool {
+			return (index.IsPrimary || index.IsIdentity) && slices.Contains(index.Columns, column.Name)
+		})
+		if inherited := a.parent.FindColumn(column.Name); column.IsNotNull && !isKey && !column.IsIdentity && (inherited == nil || !inherited.IsNotNull) {
 			statements = append(statements, "ALTER TABLE "+table.Name.Quote()+" ALTER COLUMN "+pg.QuoteIdentifier(column.Name)+" DROP NOT NULL")
 		}
 	}
@@ -184,7 +224,7 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 		}
 	}
 	statements = append(statements, a.parent.GetAttachSQL(a.partition))
-	rangeErr, _, err := e.attachOverRetired(a.parent, statements, a.ignoredStates...)
+	rangeErr, _, err := e.attachOverRetired(a.parent, a.partition.Name, statements, a.ignoredStates...)
 	script := strings.Join(statements, "; ")
 	if rangeErr != nil {
 		e.logStatement(script, rangeErr)

@@ -45,6 +45,14 @@ func (s *schemaState) findParent(oid pg.OID) (*parentTable, schema.Partition) {
 	return nil, schema.Partition{}
 }
 
+// listAncestors returns the parents above a table of the publisher, from the nearest.
+func (s *schemaState) listAncestors(oid pg.OID) (ancestors []*parentTable) {
+	for parent, _ := s.findParent(oid); parent != nil && !slices.Contains(ancestors, parent); parent, _ = s.findParent(parent.change.GetTableOID()) {
+		ancestors = append(ancestors, parent)
+	}
+	return ancestors
+}
+
 // isInChangedTree reports whether the entry may have locked a table by attaching or detaching it or a sibling.
 func (s *schemaState) isInChangedTree(source *schema.Table) bool {
 	parent, _ := s.findParent(source.OID)
@@ -121,12 +129,15 @@ func (e *schemaEditor) applyParentChange(parent *parentTable) error {
 	if table, err = e.leaveFormerParent(change, table, isHistoryUnknown); err != nil {
 		return err
 	}
-	descendants, err := e.detachFormerPartitions(parent, table, isHistoryUnknown)
-	if err != nil || !change.Parent.IsPublished {
+	if err = e.detachFormerPartitions(parent, table, isHistoryUnknown); err != nil || !change.Parent.IsPublished {
+		return err
+	}
+	hasLeaf, err := ddl.HasLeaf(e.sessionContext, e.store.Conn, table.OID)
+	if err != nil {
 		return err
 	}
 	// The changes of attached partitions alter the columns of the whole tree.
-	if slices.ContainsFunc(slices.Collect(maps.Values(descendants)), func(descendant ddl.Descendant) bool { return descendant.IsLeaf }) || len(table.Ancestors) > 0 {
+	if hasLeaf || len(table.Ancestors) > 0 {
 		return e.runOptional(func(g *ddl.Generator) { g.RetireParentConstraints(change) })
 	}
 	if err = e.nameColumns(change, &changedTable{}); err != nil {
@@ -212,12 +223,51 @@ func (e *schemaEditor) isKeptByParent(table *ddl.Table) bool {
 	})
 }
 
-// detachFormerPartitions detaches the tables that have left a parent or have a new bound, and returns the
-// descendants that remain.
-func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) (map[schema.TableName]ddl.Descendant, error) {
+// onlyAddsTables reports whether the message changes no partition of parent that the subscriber has.
+func (e *schemaEditor) onlyAddsTables(parent *parentTable) (bool, error) {
+	for _, partition := range parent.partitions {
+		if partition.HasNewBound || e.schema.messageTables[partition.Name] {
+			if occupant, err := e.findNameOccupant(partition.Name); occupant != "" || err != nil {
+				return false, err
+			}
+		}
+	}
+	return len(parent.change.Parent.FormerPartitions) == 0, nil
+}
+
+// claimMovedMembers takes the partitions that leave their ranges just as table ceases to receive their rows.
+func (e *schemaEditor) claimMovedMembers(parent *parentTable, table *ddl.Table) error {
+	if parent.change.Before != nil {
+		return nil
+	}
+	moved := append(slices.DeleteFunc(slices.Clone(parent.partitions), func(partition schema.Partition) bool { return !partition.HasNewBound }),
+		parent.change.Parent.FormerPartitions...)
+	members, err := e.readPartitions(moved)
+	for _, partition := range moved {
+		member := members[partition.Name]
+		if err != nil || member == nil || member.IsReplicated || !member.IsPartitionOf(table) {
+			continue
+		}
+		if e.schema.parents[partition.OID] != nil {
+			err = e.recordClaim(member, partition.OID)
+		} else if err = e.claimMember(member, partition.OID); err == nil && !e.schema.messageTables[member.Name] {
+			err = e.recordOwnership(member, store.ObjectRetired, partition.OID)
+		}
+	}
+	return err
+}
+
+// detachFormerPartitions detaches the tables that have left a parent or have a new bound.
+func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) error {
+	if onlyAdds, err := e.onlyAddsTables(parent); err != nil || onlyAdds && !isHistoryUnknown {
+		return err
+	}
+	if err := e.claimMovedMembers(parent, table); err != nil {
+		return err
+	}
 	descendants, err := e.readDescendants(table.OID)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	listed := map[schema.TableName]schema.Partition{}
 	for _, partition := range parent.partitions {
@@ -238,7 +288,7 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 		return !isOwned || !isFormer && (!isHistoryUnknown || !descendant.IsDirect || e.schema.isListedPartition(name))
 	})
 	if len(names) == 0 {
-		return descendants, err
+		return err
 	}
 	slices.SortFunc(names, func(a, b schema.TableName) int { return cmp.Compare(descendants[a].OID, descendants[b].OID) })
 	children, err := e.readTables(names...)
@@ -250,10 +300,7 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 			err = e.detachFormerPartition(child, !isListed && !parent.change.Parent.IsNew)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return e.readDescendants(table.OID)
+	return err
 }
 
 // leaveFormerParent detaches a table from a parent that it no longer has on the publisher, and returns its new state.
@@ -264,16 +311,12 @@ func (e *schemaEditor) leaveFormerParent(change *schema.TableChange, table *ddl.
 	}
 	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, table.AncestorOIDs[0])
 	actualOID := ownerships[table.AncestorOIDs[0]].PublisherOID
-	expected, _ := e.schema.findParent(change.GetTableOID())
-	for ancestor := expected; ancestor != nil; ancestor, _ = e.schema.findParent(ancestor.change.GetTableOID()) {
-		if ancestor.change.GetTableOID() == actualOID {
-			return table, err
-		}
-	}
-	if actualOID == 0 || slices.ContainsFunc(change.Inheritance, func(link schema.Inheritance) bool { return link.ParentOID == actualOID }) {
+	expected := e.schema.listAncestors(change.GetTableOID())
+	if actualOID == 0 || slices.ContainsFunc(expected, func(ancestor *parentTable) bool { return ancestor.change.GetTableOID() == actualOID }) ||
+		slices.ContainsFunc(change.Inheritance, func(link schema.Inheritance) bool { return link.ParentOID == actualOID }) {
 		return table, err
 	}
-	if err = e.detachFormerPartition(table, expected == nil); err != nil {
+	if err = e.detachFormerPartition(table, len(expected) == 0); err != nil {
 		return nil, err
 	}
 	return e.readTable(change)

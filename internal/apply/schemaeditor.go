@@ -34,6 +34,8 @@ type schemaEditor struct {
 	catalog *ddl.Catalog // of changes; nil after a statement
 	// typeStatements holds those of renameTypes, with which a script that repeats later statements must start.
 	typeStatements []ddl.Statement
+	// executedStatements holds those that this editor has run successfully.
+	executedStatements []ddl.Statement
 }
 
 func newSchemaEditor(w *entryWriter, changes ...*schema.TableChange) *schemaEditor {
@@ -53,6 +55,7 @@ func (e *schemaEditor) selectChanges(changes ...*schema.TableChange) *schemaEdit
 	selected := *e
 	selected.changes = changes
 	selected.catalog = nil
+	selected.executedStatements = nil
 	return &selected
 }
 
@@ -71,12 +74,14 @@ func (e *schemaEditor) applyChanges() error {
 		return err
 	}
 	for _, change := range e.changes {
-		if change.Parent != nil && change.After != nil {
+		if change.After == nil {
+			delete(e.schema.parents, change.GetTableOID())
+		} else if change.Parent != nil {
 			e.schema.trackParent(change)
 		}
 	}
 	e.omitReadyTables()
-	for _, step := range []func() error{e.adoptParents, e.commitLabels, e.acceptVacatedNames} {
+	for _, step := range []func() error{e.adoptParents, e.commitLabels, e.acceptVacatedNames, e.recordFormerNames} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -93,6 +98,9 @@ func (e *schemaEditor) applyChanges() error {
 	}
 	e.catalog = nil
 	err := e.assignTableNames()
+	if err == nil {
+		err = e.requireNoStaleReaders()
+	}
 	remaining := slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool { return change.After == nil })
 	if err == nil {
 		err = e.removeAllInheritance(remaining)
@@ -172,6 +180,12 @@ func (e *schemaEditor) applyTableChange(change *schema.TableChange, allChanges [
 	}
 	if err = e.convertLosslessly(change, changed); err != nil {
 		return err
+	}
+	// Once its columns are recorded, a table that has been emptied would seem to have its owner's types.
+	if changed.needsConversion && change.Before == nil && change.Rows != schema.RowsCopied && len(change.Removals)+len(table.Ancestors) == 0 {
+		if err = e.convertRemainingColumns(change); err != nil {
+			return err
+		}
 	}
 	err = e.followMembers(change)
 	if err == nil && len(change.Members) > 0 {

@@ -113,6 +113,9 @@ func (e *schemaEditor) executeStatement(statement ddl.Statement) error {
 	if err == nil && !statement.IsInternal {
 		e.logStatement(statement.SQL, ignoredErr)
 	}
+	if err == nil && ignoredErr == nil {
+		e.executedStatements = append(e.executedStatements, statement)
+	}
 	return err
 }
 

@@ -42,8 +42,7 @@ func (e *schemaEditor) assignTableNames() error {
 		if occupant := occupants[change.After.Table.Name]; occupant == nil && renamed != nil {
 			err = e.requireFreeName(change.After.Table.Name)
 		} else if occupant != nil && !isVacated[occupant.Name] {
-			// A copy can replace the rename of an independent table only.
-			err = e.acquireName(change, occupant, renamed != nil && (change.Parent != nil || len(renamed.Ancestors) > 0 || renamed.PartitionStrategy != 0))
+			err = e.acquireName(change, occupant, renamed)
 		}
 		if err != nil {
 			return err
@@ -86,7 +85,6 @@ func (e *schemaEditor) retireTables() error {
 		if change.After != nil {
 			continue
 		}
-		delete(e.schema.parents, change.GetTableOID())
 		table := e.catalog.Tables[change.Before.Table.Name]
 		if !table.Follows(change.GetTableOID()) {
 			continue
@@ -126,9 +124,11 @@ func (e *schemaEditor) retireTables() error {
 }
 
 // acquireName renames occupant if it has the name of change's table only as a remnant of another table.
-// Unless needsFreeName is set, occupant may become the counterpart of change's table instead.
-func (e *schemaEditor) acquireName(change *schema.TableChange, occupant *ddl.Table, needsFreeName bool) error {
+// It may become the counterpart of change's table instead. renamed is the counterpart under the former name, or nil.
+func (e *schemaEditor) acquireName(change *schema.TableChange, occupant, renamed *ddl.Table) error {
 	oid := change.GetTableOID()
+	// A copy can replace the rename of an independent table only.
+	needsFreeName := renamed != nil && (change.Parent != nil || len(renamed.Ancestors) > 0 || renamed.PartitionStrategy != 0)
 	if needsFreeName && occupant.Ownership.State != store.ObjectLocal {
 		if err := e.requireNoLaterRows(occupant); err != nil && !e.isHandedOver(occupant.Name) {
 			return err
@@ -160,11 +160,28 @@ func (e *schemaEditor) acquireName(change *schema.TableChange, occupant *ddl.Tab
 	if !change.IsFullyPublished && change.Parent == nil && len(occupant.Ancestors) == 0 {
 		return nil
 	}
-	usage, err := e.readUsage(occupant)
-	if err != nil || (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) {
+	usage, err := e.readUsage(occupant.OID)
+	if err != nil {
 		return err
 	}
+	if (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) {
+		return e.reuseTable(change, occupant, renamed)
+	}
 	return e.vacateName(occupant)
+}
+
+// reuseTable prepares a retired table for the rows of change's table. If a copy brings those in place of a rename,
+// the table enters the slice anew, and renamed, which may be nil, is retired.
+func (e *schemaEditor) reuseTable(change *schema.TableChange, table, renamed *ddl.Table) error {
+	if change.Before != nil && change.Rows == schema.RowsCopied {
+		change.Before, change.Removals, change.DroppedColumns = nil, nil, nil
+		if renamed != nil {
+			if err := e.recordOwnership(renamed, store.ObjectRetired, change.GetTableOID()); err != nil {
+				return err
+			}
+		}
+	}
+	return e.runRequired(func(g *ddl.Generator) { g.RetireDefinition(table, change.After) })
 }
 
 // hasOtherRole reports whether a table cannot serve after publish_via_partition_root was switched: it stores the
@@ -176,49 +193,56 @@ func hasOtherRole(change *schema.TableChange, table *ddl.Table) bool {
 	return change.Parent.IsPublished && table.IsReplicated && (table.PartitionStrategy == 0 || len(change.Partitions) > 0 && !slices.ContainsFunc(change.Partitions, table.HasKeyOf))
 }
 
-// isMemberOfOtherTable reports whether occupant is a partition of a table that receives rows, although change's
-// table has no parent. The rows of the two would mix.
+// isMemberOfOtherTable reports whether occupant is a partition of a table that has received its rows, and that does
+// not become a parent of change's table. The rows of the two would mix, and no change would correct the bound.
 func (e *schemaEditor) isMemberOfOtherTable(change *schema.TableChange, occupant *ddl.Table) (bool, error) {
-	if parent, _ := e.schema.findParent(change.GetTableOID()); parent != nil {
-		return false, nil
-	}
 	if change.Rows == schema.RowsDetached && !e.keepsPartitions() {
 		return false, nil // moveDetachedRows detaches it
 	}
-	return e.isMember(occupant)
+	if isMember, err := e.isMember(occupant); !isMember {
+		return false, err
+	}
+	for _, parent := range e.schema.listAncestors(change.GetTableOID()) {
+		table, err := e.selectChanges(parent.change).readTable(parent.change)
+		if err != nil || table != nil && occupant.IsPartitionOf(table) && table.Follows(parent.change.GetTableOID()) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // tableUsage is what the subscriber's owner has built on a table.
 type tableUsage struct {
 	// Dependent describes an object that would follow the table to another name, or is "".
-	Dependent    string
+	Dependent string
+	// Reader is Dependent without foreign keys.
+	Reader       string
 	IsCustomized bool
 }
 
 const tableUsageSQL = `
 WITH dependents AS (
-	SELECT pg_describe_object(classid, objid, 0) AS description FROM pg_depend
+	SELECT pg_describe_object(classid, objid, 0) AS description, true AS is_reader FROM pg_depend
 	WHERE refclassid = 'pg_class'::regclass AND refobjid = $1 AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_publication_rel'::regclass)
-	UNION ALL SELECT pg_describe_object(tableoid, oid, 0) FROM pg_constraint WHERE confrelid = $1 AND conrelid <> $1 AND conparentid = 0)
-SELECT coalesce((SELECT min(description) FROM dependents), ''),
+	UNION ALL SELECT pg_describe_object(tableoid, oid, 0), false FROM pg_constraint WHERE confrelid = $1 AND conrelid <> $1 AND conparentid = 0)
+SELECT coalesce((SELECT min(description) FROM dependents), ''), coalesce((SELECT min(description) FROM dependents WHERE is_reader), ''),
 	EXISTS (TABLE dependents) OR relacl IS NOT NULL OR pg_get_userbyid(relowner) <> current_user OR relrowsecurity
 		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
 FROM pg_class WHERE oid = $1`
 
-func (e *schemaEditor) readUsage(table *ddl.Table) (tableUsage, error) {
-	rows, _ := e.store.Conn.Query(e.sessionContext, tableUsageSQL, table.OID) // CollectOneRow returns the error
+func (e *schemaEditor) readUsage(table pg.OID) (tableUsage, error) {
+	rows, _ := e.store.Conn.Query(e.sessionContext, tableUsageSQL, table) // CollectOneRow returns the error
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[tableUsage])
 }
 
 // vacateName renames a table of the subscription whose name another table needs. It keeps its rows and its parent.
 func (e *schemaEditor) vacateName(table *ddl.Table) error {
-	usage, err := e.readUsage(table)
+	usage, err := e.readUsage(table.OID)
 	if err != nil {
 		return err
 	}
 	if usage.Dependent != "" {
-		return failure.New(failure.CodeSubscriberSchema, "another table of the publisher has taken its name, and %s would follow the former table to a new name; "+
-			"define it again afterwards", usage.Dependent).WithTable(table.Name).WithRepairSQL(getVacateSQL(table))
+		return newFollowingDependentError(table.Name, usage.Dependent).WithRepairSQL(getVacateSQL(table))
 	}
 	e.schema.omitConstraints(table.Name)
 	if err = e.recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
@@ -228,6 +252,11 @@ func (e *schemaEditor) vacateName(table *ddl.Table) error {
 		return err
 	}
 	return e.runRequired(func(g *ddl.Generator) { g.VacateName(table) })
+}
+
+func newFollowingDependentError(name schema.TableName, dependent string) *failure.Error {
+	return failure.New(failure.CodeSubscriberSchema, "another table of the publisher has taken its name, and %s would follow the former table to a new name; "+
+		"define it again afterwards", dependent).WithTable(name)
 }
 
 // omitConstraints keeps the end of the entry from adding the constraints of a changed table under a name that it has lost.

@@ -17,6 +17,27 @@ type parentTable struct {
 	isPublished        bool
 	hasStoredGenerated bool                       // a publication that contains it publishes stored generated columns
 	children           map[pg.OID]schema.Relation // the targets and parents that are its direct partitions
+	// bounds caches the results of parseBound for the next version of the parent.
+	bounds map[pg.OID]schema.PartitionValues
+}
+
+// parseBound returns the bound of a child, or the zero value if that is unknown. earlier may be nil.
+func (p *parentTable) parseBound(oid pg.OID, earlier *parentTable) (values schema.PartitionValues) {
+	isCached := false
+	if earlier != nil && earlier.relation.Table.ID == p.relation.Table.ID && hasSameBound(earlier.children[oid], p.children[oid]) {
+		values, isCached = earlier.bounds[oid]
+	}
+	if !isCached {
+		var err error
+		if values, err = parsePartitionValues(p.relation, p.children[oid], nil); err != nil {
+			return values
+		}
+	}
+	if p.bounds == nil {
+		p.bounds = make(map[pg.OID]schema.PartitionValues, len(p.children))
+	}
+	p.bounds[oid] = values
+	return values
 }
 
 // resolveParents returns the ancestors of targets, and the published partitioned tables that belong to no target.
@@ -85,8 +106,8 @@ func hasSameBound(a, b schema.Relation) bool {
 }
 
 // describeTrees returns a change for each of parents whose partition tree has a selected one. It holds the whole
-// state of that table, so a subscriber can check its catalog whatever it has missed.
-func describeTrees(database *schema.Database, parents map[pg.OID]*parentTable, findTarget func(pg.OID) *Table, isSelected func(*parentTable) bool) (changes []schema.TableChange) {
+// state of that table, so a subscriber can check its catalog whatever it has missed. earlierParents may be nil.
+func describeTrees(database *schema.Database, parents, earlierParents map[pg.OID]*parentTable, findTarget func(pg.OID) *Table, isSelected func(*parentTable) bool) (changes []schema.TableChange) {
 	trees := map[pg.OID][]*parentTable{}
 	for _, oid := range slices.Sorted(maps.Keys(parents)) {
 		trees[parents[oid].rootOID] = append(trees[parents[oid].rootOID], parents[oid])
@@ -99,11 +120,12 @@ func describeTrees(database *schema.Database, parents map[pg.OID]*parentTable, f
 		for index, described := range describeKeys(database, tree) {
 			parent := tree[index]
 			change := schema.TableChange{After: parent.describe(), Rows: schema.RowsInPartitions, Parent: &described, IsFullyPublished: true}
+			change.Partitions = slices.Grow(change.Partitions, len(parent.children))
 			for _, oid := range slices.Sorted(maps.Keys(parent.children)) {
 				partition := describePartition(parent.relation, parent.children[oid])
 				target := findTarget(oid)
 				if parent.isPublished || target != nil && target.publishesKey(partition) && !target.rejectsPartOfBound(parent.relation) {
-					partition.Values, _ = parsePartitionValues(parent.relation, parent.children[oid], nil) // an error leaves the bound unknown
+					partition.Values = parent.parseBound(oid, earlierParents[parent.relation.Table.OID])
 				} else {
 					partition.KeyColumns = nil
 				}
@@ -183,15 +205,36 @@ func DescribeParents(state *schema.State, publications []string, targets []Table
 	for _, target := range targets {
 		isSelected[findRoot(state, target.members[target.Table.OID]).Table.OID] = true
 	}
-	return describeTrees(&state.Database, resolved.parents, resolved.findTarget, func(parent *parentTable) bool {
+	return describeTrees(&state.Database, resolved.parents, nil, resolved.findTarget, func(parent *parentTable) bool {
 		isTreeSelected, hasTarget := isSelected[parent.rootOID]
 		return isTreeSelected || !hasTarget
 	})
 }
 
+// listChildren returns the direct partitions in the slice of a table of state, whether they are targets or members of one.
+func (s *slice) listChildren(state *schema.State, oid pg.OID) map[pg.OID]schema.Relation {
+	if parent := s.parents[oid]; parent != nil {
+		return parent.children
+	}
+	relation, exists := state.Relations.Find(oid)
+	if !exists {
+		return nil
+	}
+	for _, ancestor := range listAncestors(state, relation) {
+		if target := s.byOID[ancestor.Table.OID]; target != nil {
+			children := maps.Clone(target.members)
+			maps.DeleteFunc(children, func(memberOID pg.OID, member schema.Relation) bool {
+				return member.Parent != oid || target.isOutsideSlice(memberOID)
+			})
+			return children
+		}
+	}
+	return nil
+}
+
 // describeParentChanges returns what the entry's Schema message does to parents.
 func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
-	changes := describeTrees(&f.state.Database, effect.parents, f.slice.findTarget, func(parent *parentTable) bool {
+	changes := describeTrees(&f.state.Database, effect.parents, effect.replaced.parents, f.slice.findTarget, func(parent *parentTable) bool {
 		return !parent.hasSameState(effect.replaced.parents[parent.relation.Table.OID])
 	})
 	for index := range changes {
@@ -199,18 +242,18 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 		oid := change.GetTableOID()
 		change.Parent.IsNew = effect.previousState.Relations.Get(oid).Table == nil
 		earlier, later := effect.replaced.parents[oid], effect.parents[oid]
-		if earlier == nil {
-			continue
+		if earlier != nil {
+			change.Before = earlier.describe()
+			change.HasNewParent = earlier.relation.Parent != later.relation.Parent
+			change.DroppedColumns = listDroppedColumns(change.Before, later.relation.Table)
 		}
-		change.Before = earlier.describe()
-		change.HasNewParent = earlier.relation.Parent != later.relation.Parent
-		change.DroppedColumns = listDroppedColumns(change.Before, later.relation.Table)
+		earlierChildren := effect.replaced.listChildren(effect.previousState, oid)
 		for position, partition := range change.Partitions {
-			child, wasChild := earlier.children[partition.OID]
+			child, wasChild := earlierChildren[partition.OID]
 			change.Partitions[position].HasNewBound = wasChild && !hasSameBound(child, later.children[partition.OID])
 		}
 		hasDefault := slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return partition.Values.IsDefault })
-		for _, childOID := range slices.Sorted(maps.Keys(earlier.children)) {
+		for _, childOID := range slices.Sorted(maps.Keys(earlierChildren)) {
 			child := f.state.Relations.Get(childOID)
 			isInSlice := f.slice.byOID[childOID] != nil || f.slice.parents[childOID] != nil
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
@@ -221,7 +264,7 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 				child.Table = nil
 			}
 			change.Parent.FormerPartitions = append(change.Parent.FormerPartitions,
-				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlier.children[childOID].Table).Name})
+				schema.Partition{OID: childOID, Name: cmp.Or(child.Table, earlierChildren[childOID].Table).Name})
 		}
 	}
 	return changes

@@ -139,7 +139,7 @@ func (f *Filter) isAwaitingCopy(target *Table) bool {
 }
 
 // listDepartedTables returns a change for each target and published parent that was dropped, or whose rows are no
-// longer published under any name.
+// longer published under any name. A target that becomes a parent under another name departs too, and conversely.
 func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
 	findEarlierTarget := func(oid pg.OID) *Table { return cmp.Or(replaced.byOID[oid], f.slice.byOID[oid]) }
 	addChange := func(departure schema.TableChange) {
@@ -160,12 +160,14 @@ func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (cha
 			slices.ContainsFunc(listAncestors(f.state, relation), func(ancestor schema.Relation) bool { return f.slice.byOID[ancestor.Table.OID] != nil }))
 	}
 	for _, oid := range slices.Sorted(maps.Keys(replaced.byOID)) {
-		if target := replaced.byOID[oid]; !isPresent(oid) {
+		target, parent := replaced.byOID[oid], f.slice.parents[oid]
+		if !isPresent(oid) || parent != nil && parent.relation.Table.Name != target.Table.Name {
 			addChange(schema.TableChange{Before: target.Describe(), IsFullyPublished: target.IsFullyPublished, Partitions: listChangedPartitions(nil, target)})
 		}
 	}
 	for _, oid := range slices.Sorted(maps.Keys(replaced.parents)) {
-		if parent := replaced.parents[oid]; !isPresent(oid) {
+		parent, target := replaced.parents[oid], f.slice.byOID[oid]
+		if !isPresent(oid) || target != nil && parent.relation.Table.Name != target.Table.Name {
 			addChange(schema.TableChange{Before: parent.describe(), Rows: schema.RowsInPartitions, Parent: &schema.Parent{IsPublished: parent.isPublished}})
 		}
 	}
@@ -179,6 +181,17 @@ func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool)
 	result.Inheritance = f.compareInheritance(previous, target)
 	result.Partitions = listChangedPartitions(previous, target)
 	result.Members = listMemberChanges(previous, target)
+	for index, partition := range result.Partitions {
+		// It may have been published under its own name so far.
+		member := target.members[partition.OID]
+		if parent := f.details.replaced.parents[member.Parent]; parent != nil && parent.children[partition.OID].Table != nil {
+			earlier := parent.children[partition.OID]
+			result.Partitions[index].HasNewBound = !hasSameBound(earlier, member)
+			if earlier.Table.Name != partition.Name {
+				result.Partitions[index].FormerName = earlier.Table.Name
+			}
+		}
+	}
 	switch {
 	case previous == nil && f.isMovable(predecessor, target):
 		result.Rows = schema.RowsDetached

@@ -115,7 +115,7 @@ func CanReproduceKey(ctx context.Context, conn *pgx.Conn, parent *schema.Parent)
 // alignmentSQL selects the statements that give the tables $1 and $2 the same columns, and $1 the constraints of $2.
 const alignmentSQL = `
 WITH columns AS (
-	SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull,
+	SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull, attidentity, attgenerated,
 		format_type(atttypid, atttypmod) || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS type_sql,
 		(SELECT format(CASE attgenerated WHEN 's' THEN ' GENERATED ALWAYS AS (%s) STORED' WHEN 'v' THEN ' GENERATED ALWAYS AS (%s)' ELSE ' DEFAULT %s' END,
 			pg_get_expr(adbin, adrelid)) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)) AS value_sql
@@ -128,7 +128,10 @@ SELECT statement, is_lossy FROM (
 				OR p.atttypid IN ('text'::regtype, 'varchar'::regtype) AND c.atttypid IN ('text'::regtype, 'varchar'::regtype, 'uuid'::regtype)
 				OR p.atttypid IN ('int4'::regtype, 'int8'::regtype, 'numeric'::regtype) AND c.atttypid IN ('int2'::regtype, 'int4'::regtype, 'int8'::regtype)))),
 		(2, c.attnum IS NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', $1::regclass, attname, p.type_sql, p.value_sql), false),
-		(3, p.attnum IS NULL AND pg_partition_root($2) IS NOT NULL, format('ALTER TABLE %s ADD COLUMN %I %s', pg_partition_root($2), attname, c.type_sql), false),
+		(3, p.attnum IS NULL AND pg_partition_root($2) IS NOT NULL, format('ALTER TABLE %s ADD COLUMN %I %s%s', pg_partition_root($2), attname, c.type_sql,
+			CASE WHEN c.attgenerated <> '' THEN c.value_sql END), false),
+		(4, c.attidentity <> '' AND p.attnum IS NOT NULL AND pg_partition_root($2) IS NOT NULL AND current_setting('server_version_num')::int >= 170000,
+			format('ALTER TABLE %s ALTER COLUMN %I DROP IDENTITY IF EXISTS', $1::regclass, attname), false),
 		(4, p.attnotnull AND c.attnotnull IS NOT TRUE, format('ALTER TABLE %s ALTER COLUMN %I SET NOT NULL', $1::regclass, attname), false)
 	) steps (step, is_needed, statement, is_lossy) WHERE is_needed
 	UNION ALL
@@ -152,20 +155,29 @@ func ListAlignmentStatements(ctx context.Context, conn *pgx.Conn, child, parent 
 
 // Descendant is a partition or an inheritance child, at any level.
 type Descendant struct {
-	OID              pg.OID
-	IsDirect, IsLeaf bool
+	OID      pg.OID
+	IsDirect bool
 }
 
-// ReadDescendants returns the descendants of a table. It takes no lock.
+// descendantsSQL defines tree as the table $1, at depth 0, and its descendants. It takes no lock.
+const descendantsSQL = `WITH RECURSIVE tree AS (SELECT oid, relnamespace, relname, relkind, relhassubclass, 0 AS depth FROM pg_class WHERE oid = $1
+	UNION ALL SELECT child.*, depth + 1 FROM tree, LATERAL (SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid OFFSET 0) link,
+		LATERAL (SELECT oid, relnamespace, relname, relkind, relhassubclass FROM pg_class WHERE oid = inhrelid OFFSET 0) child WHERE tree.relhassubclass) `
+
+// HasLeaf reports whether a table has a descendant that stores rows.
+func HasLeaf(ctx context.Context, conn *pgx.Conn, table pg.OID) (hasLeaf bool, err error) {
+	err = conn.QueryRow(ctx, descendantsSQL+"SELECT EXISTS (SELECT FROM tree WHERE depth > 0 AND relkind <> 'p')", table).Scan(&hasLeaf)
+	return hasLeaf, err
+}
+
+// ReadDescendants returns the descendants of a table.
 func ReadDescendants(ctx context.Context, conn *pgx.Conn, table pg.OID) (map[schema.TableName]Descendant, error) {
-	rows, _ := conn.Query(ctx, `WITH RECURSIVE tree (member, is_direct) AS (SELECT inhrelid, true FROM pg_inherits WHERE inhparent = $1
-			UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = member)), false FROM tree)
-		SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, member, is_direct, relkind <> 'p'
-		FROM tree, LATERAL (SELECT relnamespace, relname, relkind FROM pg_class WHERE oid = member OFFSET 0) c`, table) // ForEachRow returns the error
+	rows, _ := conn.Query(ctx, descendantsSQL+`SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text, oid, depth = 1
+		FROM tree WHERE depth > 0`, table) // ForEachRow returns the error
 	descendants := map[schema.TableName]Descendant{}
 	var name schema.TableName
 	var descendant Descendant
-	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &descendant.OID, &descendant.IsDirect, &descendant.IsLeaf}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &descendant.OID, &descendant.IsDirect}, func() error {
 		descendants[name] = descendant
 		return nil
 	})

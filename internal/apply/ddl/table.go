@@ -74,11 +74,12 @@ func (t *Table) HasLocalStructure(change *schema.TableChange) bool {
 		slices.ContainsFunc(t.Columns, func(column Column) bool { return !t.IsColumnReplicated(&column) }))
 }
 
-// HasOnlyColumnsOf reports whether the table has the columns and types of source, and none of the subscriber's own.
-func (t *Table) HasOnlyColumnsOf(source *schema.Table) bool {
+// CanShareColumns reports whether the table has the columns and types of source. It may have others of the subscriber's
+// own if allowsLocal is set, except identity columns, which a partition cannot keep.
+func (t *Table) CanShareColumns(source *schema.Table, allowsLocal bool) bool {
 	return t.HasAllColumns(source) && !slices.ContainsFunc(t.Columns, func(column Column) bool {
 		index := source.FindColumn(column.Name)
-		return index < 0 && !t.IsColumnReplicated(&column) || index >= 0 && !column.HasTypeOf(source.Columns[index])
+		return index < 0 && !t.IsColumnReplicated(&column) && (!allowsLocal || column.IsIdentity) || index >= 0 && !column.HasTypeOf(source.Columns[index])
 	})
 }
 
@@ -98,6 +99,49 @@ func (t *Table) CanSucceed(change *schema.TableChange) bool {
 	}
 	return t.IsReplicated && (len(t.Records) == 0 ||
 		!slices.ContainsFunc(change.After.Table.Columns, func(column schema.Column) bool { return !t.IsColumnReplicated(t.FindColumn(column.Name)) }))
+}
+
+// RetireDefinition prepares a retired table for the rows of its successor. The replicated columns lose their defaults,
+// and the constraints that those rows are not known to satisfy.
+func (g *Generator) RetireDefinition(table *Table, successor *schema.SliceTable) {
+	if successor.Definition == nil {
+		return
+	}
+	firstIndex := len(g.Statements)
+	isLocal := func(name string) bool {
+		column := table.FindColumn(name)
+		return column != nil && successor.Table.FindColumn(name) < 0 && !table.IsColumnReplicated(column)
+	}
+	var keyColumns []string
+	for _, constraint := range table.Constraints {
+		if constraint.Kind != schema.ConstraintForeignKey && !slices.ContainsFunc(constraint.Columns, isLocal) && !table.isConstraintOf(successor, constraint) {
+			g.dropConstraint(table, &constraint)
+		} else if key := table.findPrimaryKey(); key != nil && key.OID == constraint.IndexOID {
+			keyColumns = key.Columns
+		}
+	}
+	for _, published := range successor.Table.Columns {
+		column := table.FindColumn(published.Name)
+		if g.dropIdentity(column); column.HasDefault && !column.IsIdentity && !column.IsGenerated {
+			g.alterColumn(column, "DROP DEFAULT")
+		}
+		if !isNotNull(successor, published.Number) && !slices.Contains(keyColumns, published.Name) {
+			g.dropNotNull(table, column)
+		}
+	}
+	for index := firstIndex; index < len(g.Statements); index++ {
+		g.Statements[index].IgnoredStates = []string{classAccessRuleViolation, stateDependentObjects}
+	}
+}
+
+// isConstraintOf reports whether version enforces a unique or exclusion constraint of the table.
+func (t *Table) isConstraintOf(version *schema.SliceTable, constraint Constraint) bool {
+	if index := findElement(t.Indexes, func(index Index) bool { return index.OID == constraint.IndexOID && index.IsUnique }); index != nil && hasUniqueIndex(version, index.Columns) {
+		return true
+	}
+	return constraint.Kind != schema.ConstraintCheck && slices.ContainsFunc(version.Definition.Constraints, func(published schema.Constraint) bool {
+		return published.Name == constraint.Name && published.Kind == constraint.Kind
+	})
 }
 
 // VacateName renames a table and its indexes, so that another table can take their names. It does not lock a parent.

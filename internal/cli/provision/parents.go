@@ -32,7 +32,7 @@ func (p *planner) countLeaves(change *schema.TableChange) (plannedCount, existin
 			canAttach = canAttach && p.columnCounts[partition.Name] == len(change.After.Table.Columns)
 		default:
 			existingCount++
-			canAttach = canAttach && len(leaf.Ancestors) == 0 && leaf.HasOnlyColumnsOf(change.After.Table)
+			canAttach = canAttach && len(leaf.Ancestors) == 0 && leaf.CanShareColumns(change.After.Table, false)
 		}
 	}
 	return plannedCount, existingCount, canAttach
@@ -69,7 +69,7 @@ func (p *planner) addInheritance(changes []*schema.TableChange) {
 		for _, link := range change.Inheritance {
 			parent := tables[link.Parent]
 			lacksColumn := slices.ContainsFunc(sources[link.Parent].Columns, func(column schema.Column) bool { return child.FindColumn(column.Name) < 0 })
-			if tables[child.Name].OID == 0 && !lacksColumn && parent.PartitionStrategy == 0 && (parent.OID == 0 || parent.HasOnlyColumnsOf(sources[link.Parent])) {
+			if tables[child.Name].OID == 0 && !lacksColumn && parent.PartitionStrategy == 0 && (parent.OID == 0 || parent.CanShareColumns(sources[link.Parent], false)) {
 				p.generator.Statements = append(p.generator.Statements, ddl.Statement{SQL: parent.GetAttachSQL(schema.Partition{Name: child.Name})})
 			}
 		}

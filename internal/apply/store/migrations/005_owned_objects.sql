@@ -10,10 +10,12 @@ CREATE TABLE pgfanout.owned_objects (
     state           text NOT NULL,
     publisher_oid   oid NOT NULL DEFAULT 0,
     xid             xid8 NOT NULL DEFAULT pg_current_xact_id(),
+    former_name     text, -- quoted; a name that the table has lost while a view read it
     CHECK (num_nonnulls(table_oid, type_oid, namespace_oid) = 1)
 );
 CREATE INDEX ON pgfanout.owned_objects (table_oid);
 CREATE INDEX ON pgfanout.owned_objects (type_oid);
+CREATE INDEX ON pgfanout.owned_objects (former_name) WHERE former_name IS NOT NULL;
 
 -- An existing subscription owns the types of the columns that it has written, and the types that those contain.
 WITH RECURSIVE used (subscription_id, type_oid) AS (
