@@ -174,18 +174,6 @@ func DescribeLockHolders(ctx context.Context, conn *pgx.Conn, tables []pg.OID) (
 	return holders, err
 }
 
-// TerminateBlockers ends those of the backends that hold a table lock for which another one waits. It
-// fails if conn has ended.
-func TerminateBlockers(ctx context.Context, conn *pgx.Conn, pids []uint32) error {
-	if len(pids) == 0 {
-		return conn.Ping(ctx)
-	}
-	_, err := conn.Exec(ctx, `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE locktype = 'relation')
-		SELECT pg_terminate_backend(pid) FROM (SELECT DISTINCT held.pid FROM locks held JOIN locks awaited USING (database, relation)
-			WHERE held.granted AND held.pid = ANY ($1::int8[]) AND NOT awaited.granted AND awaited.mode = 'AccessExclusiveLock') blockers`, pids)
-	return err
-}
-
 var rowEstimatePattern = regexp.MustCompile(` rows=(\d{1,18}) width=\d+\)$`)
 
 // EstimateRowCount returns the planner's estimate for a query. It fails if the query is not permitted.

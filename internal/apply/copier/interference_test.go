@@ -269,7 +269,7 @@ func TestCopiesShareConnectionBudget(t *testing.T) {
 		var count int
 		// The pattern excludes the connections that the budget has yet to accept.
 		err := conn.QueryRow(t.Context(), `SELECT count(*) FROM pg_sleep(0.01), pg_stat_activity
-			WHERE application_name = 'pgfanout copy' AND query !~ 'max_connections|application_name'`).Scan(&count)
+			WHERE application_name = 'pgfanout copy' AND (query !~ 'max_connections|application_name' OR query ~ '^DO')`).Scan(&count)
 		maxCount = max(maxCount, count)
 		return err
 	})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
@@ -31,9 +30,6 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 		return result, s.options.classifyAccessError(err)
 	}
 	defer s.connections.returnConnection(conn)
-	pid := sqlconn.GetBackendPID(conn.PgConn())
-	s.readerPIDs.Store(pid, true)
-	defer s.readerPIDs.Delete(pid)
 
 	reader := &rangeReader{snapshot: s, table: table, conn: conn, output: outputBuffer{next: send}}
 	if len(request.KeyColumns) > 0 {

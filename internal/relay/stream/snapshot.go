@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/base/task"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -21,8 +19,6 @@ import (
 const (
 	// snapshotTimeout limits the steps of a copy up to its snapshot and position.
 	snapshotTimeout = 8 * time.Second
-	// yieldInterval is the longest time for which a range does not notice that it blocks another backend.
-	yieldInterval = 200 * time.Millisecond
 )
 
 // Snapshot is an exported snapshot of the publisher, with the tables that a subscription must copy. It
@@ -36,7 +32,6 @@ type Snapshot struct {
 	state       *schema.State
 	tables      map[schema.TableName]*copiedTable
 	connections *connectionPool
-	readerPIDs  sync.Map // of the backends that read ranges
 }
 
 // TakeSnapshot performs step 1. The caller closes the result.
@@ -73,23 +68,7 @@ func (s *Snapshot) Close() {
 }
 
 // Hold keeps the snapshot until ctx is done, and ends the ranges that block DDL.
-func (s *Snapshot) Hold(ctx context.Context) error {
-	for {
-		if err := task.Sleep(ctx, yieldInterval); err != nil {
-			return err
-		}
-		var pids []uint32
-		for pid := range s.readerPIDs.Range {
-			pids = append(pids, pid.(uint32))
-		}
-		queryCtx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-		err := publisher.TerminateBlockers(queryCtx, s.conn, pids)
-		cancel()
-		if err != nil {
-			return err
-		}
-	}
-}
+func (s *Snapshot) Hold(ctx context.Context) error { return publisher.GuardCopy(ctx, s.conn) }
 
 func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)

@@ -1,0 +1,55 @@
+package publisher
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// guardTimeout limits the time between two messages of guardSQL.
+const guardTimeout = 8 * time.Second
+
+// guardSQL terminates the backends that match a condition when DDL waits for one of their table locks, because all
+// writes to the table would queue behind that DDL. The loop runs on the server, so it outlasts a client that is
+// paused or cut off. Its messages tell either side when the connection has ended. It reads no view, whose
+// catalog locks it would keep.
+const guardSQL = `DO $$ BEGIN LOOP
+	PERFORM pg_sleep(0.15), pg_stat_clear_snapshot();
+	IF EXISTS (SELECT FROM pg_lock_status() WHERE locktype = 'relation' AND NOT granted AND mode = 'AccessExclusiveLock') THEN
+		PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) WHERE (%s) AND pid IN (
+			WITH locks AS MATERIALIZED (SELECT * FROM pg_lock_status() WHERE locktype = 'relation')
+			SELECT held.pid FROM locks held JOIN locks awaited USING (database, relation)
+			WHERE held.granted AND NOT awaited.granted AND awaited.mode = 'AccessExclusiveLock' AND held.pid <> pg_backend_pid());
+	END IF;
+	RAISE INFO '';
+END LOOP; END $$`
+
+// GuardBackend keeps the backend pid from blocking DDL, until ctx or conn ends. conn must be closed afterwards.
+func GuardBackend(ctx context.Context, conn *pgx.Conn, pid uint32) error {
+	return runGuard(ctx, conn.PgConn(), fmt.Sprint("pid = ", pid))
+}
+
+// GuardCopy is GuardBackend for the connections of ConnectForCopy that have imported conn's snapshot.
+func GuardCopy(ctx context.Context, conn *pgx.Conn) error {
+	const fields = "application_name, usesysid, datid, backend_xmin::text"
+	return runGuard(ctx, conn.PgConn(), "("+fields+") = (SELECT "+fields+" FROM pg_stat_get_activity(pg_backend_pid()))")
+}
+
+func runGuard(ctx context.Context, conn *pgconn.PgConn, condition string) error {
+	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf(guardSQL, condition)})
+	err := conn.Frontend().Flush()
+	for err == nil {
+		receiveCtx, cancel := context.WithTimeout(ctx, guardTimeout)
+		var message pgproto3.BackendMessage
+		message, err = conn.ReceiveMessage(receiveCtx)
+		cancel()
+		if response, isError := message.(*pgproto3.ErrorResponse); isError {
+			err = pgconn.ErrorResponseToPgError(response)
+		}
+	}
+	return err
+}
