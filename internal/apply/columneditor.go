@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -13,6 +14,9 @@ import (
 // nameColumns retires the columns that have left the slice, gives the others their new names, and adds the new ones.
 // It precedes the removal of rows, whose bounds use those names.
 func (e *schemaEditor) nameColumns(change *schema.TableChange, changed *changedTable) error {
+	if err := e.requireNoReplacedColumn(change); err != nil {
+		return err
+	}
 	err := e.runOptional(func(g *ddl.Generator) {
 		changed.needsIdentity = g.SuspendIdentity(change) || changed.needsIdentity
 		changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsKept)...)
@@ -32,6 +36,25 @@ func (e *schemaEditor) nameColumns(change *schema.TableChange, changed *changedT
 		return err
 	}
 	return e.runOptional(func(g *ddl.Generator) { g.RestoreIdentityKey(change) })
+}
+
+// requireNoReplacedColumn refuses the result of ddl.Table.FindReplacedColumn.
+func (e *schemaEditor) requireNoReplacedColumn(change *schema.TableChange) error {
+	table, err := e.readTable(change)
+	if err != nil || e.mode == config.SchemaChangesNone {
+		return err
+	}
+	column, sourceNumber := table.FindReplacedColumn(change)
+	if column == nil {
+		return nil
+	}
+	remedy, sql := "if that differs, and then confirm it", store.GetExpressionConsentSQL(column.OwnerOID, sourceNumber)
+	if !column.IsGenerated {
+		remedy, sql = "on the subscriber, or rename the old column", fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s",
+			column.Owner, pg.QuoteIdentifier(column.Name), pg.QuoteIdentifier(ddl.GetVacatedName(column.Name, "dropped", column.Number)))
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has replaced it by a generated column, which is not published; replace it by one with the same expression %s", remedy).
+		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(sql)
 }
 
 // requireNoOverwrittenValues checks the existing columns that a rewrite or a copy is about to fill for the first time.
@@ -56,6 +79,7 @@ func (e *schemaEditor) readColumnHistories(catalog *ddl.Catalog) error {
 		for index := range table.Columns {
 			column := &table.Columns[index]
 			column.ColumnHistory = histories[store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber}]
+			column.SourceNumbers = histories[store.ColumnID{Table: column.OwnerOID}].SourceNumbers
 			column.IsCreatedInOwner = column.IsCreated
 			column.IsCreated = histories[store.ColumnID{Table: table.OID, Number: column.Number}].IsCreated
 		}

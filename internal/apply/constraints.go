@@ -82,16 +82,19 @@ func (s *schemaState) isNameReused(changed *changedTable) bool {
 
 // finishSchemaChanges follows the entry's last row.
 func (w *entryWriter) finishSchemaChanges() error {
-	for _, oid := range slices.Sorted(maps.Keys(w.schema.changedTables)) {
-		changed := w.schema.changedTables[oid]
-		err := w.finishRefill(changed)
-		if err == nil && changed.isEditable && !w.schema.isNameReused(changed) {
-			err = w.queryTransaction(func() error { return newSchemaEditor(w, &changed.change).addConstraints(changed) })
+	// A view or a foreign key can need the rows and the keys of several tables.
+	for _, step := range []func(*schemaEditor, *changedTable) error{(*schemaEditor).addConstraints, (*schemaEditor).finishDependents} {
+		for _, oid := range slices.Sorted(maps.Keys(w.schema.changedTables)) {
+			changed := w.schema.changedTables[oid]
+			err := w.finishRefill(changed)
+			if err == nil && changed.isEditable && !w.schema.isNameReused(changed) {
+				err = w.queryTransaction(func() error { return step(newSchemaEditor(w, &changed.change), changed) })
+			}
+			if err != nil {
+				return err
+			}
+			w.discardModels(&changed.change)
 		}
-		if err != nil {
-			return err
-		}
-		w.discardModels(&changed.change)
 	}
 	if w.header.Kind == entry.Copy {
 		return nil // finishCopy calls finishParents
@@ -113,10 +116,7 @@ func (e *schemaEditor) addConstraints(changed *changedTable) error {
 			}
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return e.finishDependents(changed)
+	return err
 }
 
 // addConstraintsToRepair completes the script with which an operator creates a table.

@@ -48,11 +48,7 @@ func (e *schemaEditor) finishDependents(changed *changedTable) error {
 				WithTable(changed.change.After.Table.Name).WithColumn(name).WithRepairSQL(store.GetReaderConsentSQL(column))
 		}
 	}
-	table, err := e.readTable(&changed.change)
-	if table == nil {
-		return err
-	}
-	objects, err := e.store.LockDroppedObjects(e.sessionContext, append(slices.Clone(table.AncestorOIDs), table.OID))
+	objects, err := e.store.LockDroppedObjects(e.sessionContext, changed.change.After.Table.Name)
 	for _, object := range objects {
 		if err == nil {
 			err = e.restoreObject(object)

@@ -149,6 +149,9 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 		names := staged.previousName.Quote()
 		if staged.table != nil {
 			names += ", " + staged.stagedName.Quote()
+			if err := staged.pairing.FindUpdatedValues(w.sessionContext, w.store.Conn, staged.previousName.Quote(), staged.stagedName.Quote()); err != nil {
+				return err
+			}
 			source, unpairedError := staged.table.Source, staged.newUnpairedError()
 			sql := staged.pairing.FormatInsertion(source.Name.Quote(), staged.previousName.Quote(), staged.stagedName.Quote(),
 				listColumnNames(source), target.GetRaiseSQL(unpairedError))

@@ -69,7 +69,7 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 			err = e.explainRefusal(e.executeStatement(statement), statement, generator.Statements)
 		}
 	}
-	if refusal, isFailure := errors.AsType[*failure.Error](err); isFailure && refusal.RepairSQL != "" {
+	if refusal, isFailure := errors.AsType[*failure.Error](err); isFailure && (refusal.RepairSQL != "" || refusal.Code == failure.CodeSubscriberSchema) {
 		err = refusal.WithRepairSQL(extensionSQL + refusal.RepairSQL)
 	}
 	return e.addTableToRefusal(err)

@@ -51,6 +51,7 @@ objects (class, id, number, depth) AS (
 			OR $3 AND number > 0 AND (SELECT contype IN ('c', 'f', 'x') AND conislocal AND conparentid = 0 FROM pg_constraint WHERE oid = objid)
 		WHEN classid = 'pg_class'::regclass AND objsubid = 0 THEN ($3 OR depth > 0)
 			AND (SELECT relkind IN ('i', 'I') AND NOT relispartition FROM pg_class WHERE oid = objid)
+			AND (depth > 0 OR (SELECT NOT indisreplident FROM pg_index WHERE indexrelid = objid))
 		ELSE deptype = 'n' OR deptype = 'a' AND depth > 0 AND a.oid IS NULL END)
 SELECT pg_describe_object(class, id, number), drop_sql, create_sql
 FROM (SELECT class, id, number, max(depth) AS depth FROM objects WHERE depth > 0 GROUP BY 1, 2, 3) o, pg_identify_object(class, id, 0) n, LATERAL (

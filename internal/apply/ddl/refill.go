@@ -1,9 +1,12 @@
 package ddl
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
@@ -26,6 +29,7 @@ type Pairing struct {
 	// KeptColumns lists the unpublished columns.
 	KeptColumns []*Column
 	keyNumbers  []int16
+	hasUpdates  bool // rows were updated before the rewrite
 	// The other fields hold, as SQL, the values that both versions of a row have.
 	keyValues, unconvertedValues, convertedValues []string
 }
@@ -109,9 +113,30 @@ func formatComparedValue(column *Column, after schema.Column) string {
 
 // MarkColumnsUpdated takes schema.TableChange.UpdatedColumns.
 func (p *Pairing) MarkColumnsUpdated(numbers []int16) {
+	p.hasUpdates = true
 	if slices.ContainsFunc(numbers, func(number int16) bool { return slices.Contains(p.keyNumbers, number) }) {
 		p.KeyState = KeyUpdated
 	}
+}
+
+// FindUpdatedValues treats as converted the values that differ between the rows of previous and staged with the same key,
+// if updates can explain that. The remaining ones must then tell the rows apart. It precedes FormatInsertion.
+func (p *Pairing) FindUpdatedValues(ctx context.Context, conn *pgx.Conn, previous, staged string) error {
+	if !p.hasUpdates || p.KeyState == KeyUnchanged || p.KeyState == KeyUpdated || p.keyValues == nil || p.unconvertedValues == nil {
+		return nil
+	}
+	// Grouping needs no join, for which the session's planner settings are unsuitable.
+	rows := "SELECT " + formatDigest(p.keyValues) + " AS digest, ARRAY[" +
+		joinFormatted(p.unconvertedValues, ", ", func(value string) string { return "hashtextextended(ROW(" + value + `)::text COLLATE "C", 0)` }) + "] AS hashes FROM "
+	var indexes []int
+	err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT DISTINCT ordinal - 1 FROM (SELECT min(hashes), max(hashes) FROM ("+rows+previous+" UNION ALL "+rows+staged+
+		") versions GROUP BY digest) pairs, unnest(min, max) WITH ORDINALITY hashes (first, second, ordinal) WHERE first <> second ORDER BY 1 DESC)",
+		pgx.QueryExecModeDescribeExec).Scan(&indexes)
+	for _, index := range indexes {
+		p.convertedValues = append(p.convertedValues, p.unconvertedValues[index])
+		p.unconvertedValues = slices.Delete(p.unconvertedValues, index, index+1)
+	}
+	return err
 }
 
 // listComparedValues returns the values that the two rows of a pair must share. A pair is certain if it also shares
@@ -153,7 +178,7 @@ func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 }
 
 func formatDigest(values []string) string {
-	if values == nil {
+	if len(values) == 0 {
 		return "''::bytea"
 	}
 	return "sha256(textsend(ROW(" + strings.Join(values, ", ") + ")::text))"

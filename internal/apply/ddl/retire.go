@@ -62,13 +62,42 @@ func (g *Generator) followGeneratedColumns(change *schema.TableChange, table *Ta
 		switch column := table.FindColumn(before.Name); {
 		case column == nil || !column.IsGenerated:
 		case slices.Contains(change.DroppedColumns, before.Number):
-			g.followDrop(table, column)
+			if !slices.ContainsFunc(listNewGeneratedColumns(change), func(added schema.GeneratedColumn) bool { return added.Name == before.Name }) {
+				g.followDrop(table, column)
+			}
 		case change.After.Table.FindColumnByNumber(before.Number) >= 0:
 			g.alterColumn(column, "DROP EXPRESSION")
 		case after != nil && table.FindColumn(after.Name) == nil:
 			g.renameColumn(column, before.Name, after.Name)
 		}
 	}
+}
+
+// listNewGeneratedColumns returns the unpublished generated columns whose names were free, or belonged to dropped columns.
+func listNewGeneratedColumns(change *schema.TableChange) []schema.GeneratedColumn {
+	if change.Before == nil || change.Before.Definition == nil || change.After.Definition == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(change.After.Definition.GeneratedColumns), func(after schema.GeneratedColumn) bool {
+		return !change.IsColumnNew(after.Number) || slices.ContainsFunc(change.Before.Definition.GeneratedColumns, func(before schema.GeneratedColumn) bool {
+			return before.Name == after.Name && !slices.Contains(change.DroppedColumns, before.Number)
+		})
+	})
+}
+
+// FindReplacedColumn returns a column that the publisher has dropped, and whose name now belongs to its unpublished generated
+// column sourceNumber, or nil. Queries would take it for that one, whose expression is unknown. It precedes RetireColumns.
+func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, sourceNumber int16) {
+	for _, added := range listNewGeneratedColumns(change) {
+		column, index := t.FindColumn(added.Name), change.Before.Table.FindColumn(added.Name)
+		wasPublished := index >= 0 && slices.Contains(change.DroppedColumns, change.Before.Table.Columns[index].Number)
+		wasGenerated := slices.ContainsFunc(change.Before.Definition.GeneratedColumns, func(before schema.GeneratedColumn) bool { return before.Name == added.Name })
+		if column != nil && (column.IsDropped || wasPublished && !column.IsGenerated ||
+			wasGenerated && column.IsGenerated && !slices.Contains(column.SourceNumbers, added.Number)) {
+			return column, added.Number
+		}
+	}
+	return nil, 0
 }
 
 func (g *Generator) followDrop(table *Table, column *Column) {

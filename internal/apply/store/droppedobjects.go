@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // DroppedObject is an object of the subscriber's own that repair SQL has dropped and could not create again.
@@ -20,11 +21,12 @@ func GetDroppedObjectSQL(table pg.OID, descriptionExpression, statementExpressio
 	return fmt.Sprintf("INSERT INTO pgfanout.dropped_objects (table_oid, description, statement) VALUES (%d, %s, %s)", table, descriptionExpression, statementExpression)
 }
 
-// LockDroppedObjects returns the objects of tables that no applier has attempted to create, in the order of their creation.
-// It skips those of a prepared transaction.
-func (s *Store) LockDroppedObjects(ctx context.Context, tables []pg.OID) ([]DroppedObject, error) {
-	rows, _ := s.Conn.Query(ctx, `SELECT id, description, statement FROM pgfanout.dropped_objects
-		WHERE table_oid = ANY ($1) AND error IS NULL ORDER BY id FOR UPDATE SKIP LOCKED`, tables) // CollectRows returns the error
+// LockDroppedObjects returns the objects of a table and of its ancestors that no applier has attempted to create, in the
+// order of their creation. It skips those of a prepared transaction.
+func (s *Store) LockDroppedObjects(ctx context.Context, table schema.TableName) ([]DroppedObject, error) {
+	rows, _ := s.Conn.Query(ctx, `SELECT id, description, statement FROM pgfanout.dropped_objects WHERE error IS NULL AND table_oid = ANY (ARRAY(
+			WITH RECURSIVE tree (member) AS (SELECT to_regclass($1)::oid UNION SELECT inhparent FROM tree JOIN pg_inherits ON inhrelid = member) TABLE tree))
+		ORDER BY id FOR UPDATE SKIP LOCKED`, table.Quote()) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[DroppedObject])
 }
 

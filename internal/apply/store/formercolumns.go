@@ -23,23 +23,29 @@ type ColumnHistory struct {
 	IsDropped     bool     // on the publisher; the subscriber keeps its values
 	IsDiscardable bool     // an operator has accepted the loss of its values
 	FormerNames   []string // those under which a view may have read it
+	SourceNumbers []int16  // those of GetExpressionConsentSQL
 }
 
 // ReadColumnHistories returns the histories of those columns of tables that have one.
 func (s *Store) ReadColumnHistories(ctx context.Context, tables []pg.OID) (map[ColumnID]ColumnHistory, error) {
-	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, false, NULL FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
-		UNION ALL SELECT table_oid, attnum, false, is_dropped, is_discardable, name FROM pgfanout.former_columns WHERE table_oid = ANY ($1)`, tables) // ForEachRow returns the error
+	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, false, NULL, 0::int2 FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
+		UNION ALL SELECT table_oid, attnum, false, is_dropped, is_discardable, name, coalesce(source_attnum, 0::int2)
+		FROM pgfanout.former_columns WHERE table_oid = ANY ($1)`, tables) // ForEachRow returns the error
 	histories := map[ColumnID]ColumnHistory{}
 	var id ColumnID
 	var isCreated, isDropped, isDiscardable bool
 	var name *string
-	_, err := pgx.ForEachRow(rows, []any{&id.Table, &id.Number, &isCreated, &isDropped, &isDiscardable, &name}, func() error {
+	var sourceNumber int16
+	_, err := pgx.ForEachRow(rows, []any{&id.Table, &id.Number, &isCreated, &isDropped, &isDiscardable, &name, &sourceNumber}, func() error {
 		history := histories[id]
 		history.IsCreated = history.IsCreated || isCreated
 		history.IsDropped = history.IsDropped || isDropped
 		history.IsDiscardable = history.IsDiscardable || isDiscardable
 		if name != nil {
 			history.FormerNames = append(history.FormerNames, *name)
+		}
+		if sourceNumber != 0 {
+			history.SourceNumbers = append(history.SourceNumbers, sourceNumber)
 		}
 		histories[id] = history
 		return nil
@@ -87,6 +93,12 @@ func (s *Store) ListColumnReaders(ctx context.Context, column ColumnID) (name st
 // GetReaderConsentSQL returns the statement with which an operator accepts that objects go on reading a retired column.
 func GetReaderConsentSQL(column ColumnID) string {
 	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, is_readable) VALUES (%d, %d, true)", column.Table, column.Number)
+}
+
+// GetExpressionConsentSQL returns the statement with which an operator confirms that table computes the publisher's generated
+// column sourceNumber. The record has the column number 0, since repair SQL can create the column anew.
+func GetExpressionConsentSQL(table pg.OID, sourceNumber int16) string {
+	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum) VALUES (%d, 0, %d)", table, sourceNumber)
 }
 
 // GetRefillTableNames returns the names of the tables that hold the previous and the new rows of a table during its rewrite.

@@ -15,16 +15,20 @@ import (
 const maxExpressionSize = 1500
 
 var (
-	locationPattern = regexp.MustCompile(` :(?:location|list_start|list_end) -?\d+`)
+	// tokenPattern omits locations and types, and castPattern the casts without a function. ALTER COLUMN TYPE prints and
+	// parses an expression again, which moves those even if the type stays the same.
+	tokenPattern    = regexp.MustCompile(`\{\w+|:(?:opno|funcid|op|boolop|useOr|nulltesttype|booltesttype|varattno|fieldnum|collOid) \w+|` + constantPattern.String())
+	castPattern     = regexp.MustCompile(`\{(?:RELABELTYPE|ARRAYCOERCEEXPR|CASETESTEXPR)`)
 	constantPattern = regexp.MustCompile(`:constvalue \d+ \[[^]]*\]`)
 )
 
 // digestExpression returns the stored form of a node tree: its checksum, followed by that of its constants.
+// An unknown tree is one byte, as every index predicate is in a version 2 checkpoint.
 func digestExpression(tree []byte) []byte {
 	if len(tree) == 0 {
-		return nil
+		return []byte{1}
 	}
-	digests := binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(locationPattern.ReplaceAll(tree, nil)))
+	digests := binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(slices.Concat(tokenPattern.FindAll(castPattern.ReplaceAll(tree, nil), -1)...)))
 	return binary.LittleEndian.AppendUint32(digests, crc32.ChecksumIEEE(slices.Concat(constantPattern.FindAll(tree, -1)...)))
 }
 
@@ -47,6 +51,8 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 		if digests := source[constraintExpression]; len(digests) == 8 {
 			constraint.ExpressionDigest = binary.LittleEndian.Uint32(digests)
 			constraint.ConstantsDigest = binary.LittleEndian.Uint32(digests[4:])
+		} else if constraint.Kind == schema.ConstraintForeignKey {
+			constraint.ConstantsDigest = crc32.ChecksumIEEE(slices.Concat(source[constraintReferencedClass], source[constraintReferencedColumns]))
 		}
 		if slices.Contains([]schema.ConstraintKind{schema.ConstraintCheck, schema.ConstraintForeignKey, schema.ConstraintExclusion}, constraint.Kind) {
 			constraints = append(constraints, constraint)
@@ -55,9 +61,25 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 	for _, source := range d.listRows(pgIndex, table.OID) {
 		class, _ := d.getObject(pgClass, source.getOID(indexOID))
 		if source.getBool(indexIsUnique) && source.getBool(indexIsValid) && !source.getBool(indexIsPrimary) && !isPlainIndex(&source) {
-			constraints = append(constraints, schema.Constraint{OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintUniqueIndex})
+			constraints = append(constraints, schema.Constraint{
+				OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintUniqueIndex,
+				ExpressionDigest: digestIndex(&source, 0), ConstantsDigest: digestIndex(&source, 4),
+			})
 		}
 	}
 	slices.SortStableFunc(constraints, func(a, b schema.Constraint) int { return cmp.Compare(a.Name, b.Name) })
 	return constraints
+}
+
+// digestIndex returns a checksum of the columns of an index, and of the digests of its expressions from offset on.
+// It returns 0 if an expression is unknown.
+func digestIndex(index *fields, offset int) uint32 {
+	if len(index[indexPredicate]) == 1 || slices.Contains(getKeyColumns(index), 0) && len(index[indexExpressions]) <= 1 {
+		return 0
+	}
+	data := slices.Clone(index[indexColumns])
+	for _, digests := range [][]byte{index[indexExpressions], index[indexPredicate]} {
+		data = append(data, digests[min(offset, len(digests)):]...)
+	}
+	return crc32.ChecksumIEEE(data)
 }

@@ -57,7 +57,6 @@ const (
 	kindBytes                       // stored decompressed
 	kindVector                      // an int2vector or int2[], stored as its little-endian elements
 	kindOIDVector                   // an oidvector, stored like kindVector
-	kindPresence                    // stored as a boolean that tells whether it is not NULL
 	kindMissing                     // attmissingval; see missing.go
 	kindExpression                  // a node tree, stored as the result of digestExpression
 )
@@ -144,7 +143,8 @@ const (
 	indexIsExclusion
 	indexOperatorClasses
 	indexOptions
-	indexHasPredicate
+	indexPredicate
+	indexExpressions
 )
 
 // The fields of a pg_namespace row.
@@ -216,6 +216,8 @@ const (
 	constraintDomain
 	constraintColumns
 	constraintExpression
+	constraintReferencedClass
+	constraintReferencedColumns
 )
 
 // The fields of a TOAST chunk.
@@ -226,7 +228,7 @@ const (
 )
 
 // maxFieldCount is the number of fields of the widest row.
-const maxFieldCount = max(classPartitionBound, indexHasPredicate) + 1
+const maxFieldCount = max(classPartitionBound, indexExpressions) + 1
 
 var definitions = [...]definition{
 	pgClass: {name: "pg_class", oid: 1259, groupField: classOID, keyField: noField, columns: []columnDefinition{
@@ -254,7 +256,8 @@ var definitions = [...]definition{
 		indexIsPrimary: {name: "indisprimary"}, indexIsImmediate: {name: "indimmediate"}, indexIsValid: {name: "indisvalid"},
 		indexIsLive: {name: "indislive"}, indexIsIdentity: {name: "indisreplident"}, indexColumns: {name: "indkey", kind: kindVector},
 		indexIsUnique: {name: "indisunique"}, indexIsExclusion: {name: "indisexclusion"}, indexOperatorClasses: {name: "indclass", kind: kindOIDVector},
-		indexOptions: {name: "indoption", kind: kindVector}, indexHasPredicate: {name: "indpred", kind: kindPresence},
+		indexOptions:     {name: "indoption", kind: kindVector},
+		indexExpressions: {name: "indexprs", kind: kindExpression}, indexPredicate: {name: "indpred", kind: kindExpression},
 	}},
 	pgNamespace: {name: "pg_namespace", oid: 2615, groupField: namespaceOID, keyField: noField, columns: []columnDefinition{
 		namespaceOID: {name: "oid"}, namespaceName: {name: "nspname", kind: kindName},
@@ -291,7 +294,8 @@ var definitions = [...]definition{
 	pgConstraint: {name: "pg_constraint", oid: 2606, groupField: constraintClass, keyField: constraintOID, columns: []columnDefinition{
 		constraintOID: {name: "oid"}, constraintName: {name: "conname", kind: kindName}, constraintKind: {name: "contype"},
 		constraintClass: {name: "conrelid"}, constraintDomain: {name: "contypid"}, constraintColumns: {name: "conkey", kind: kindVector},
-		constraintExpression: {name: "conbin", kind: kindExpression},
+		constraintExpression:      {name: "conbin", kind: kindExpression},
+		constraintReferencedClass: {name: "confrelid"}, constraintReferencedColumns: {name: "confkey", kind: kindVector},
 	}},
 	filterChunks: {name: "pg_toast_6106", oid: 6228, groupField: chunkValue, keyField: chunkSequence, columns: []columnDefinition{
 		chunkValue: {name: "chunk_id"}, chunkSequence: {name: "chunk_seq"}, chunkData: {name: "chunk_data", kind: kindBytes},

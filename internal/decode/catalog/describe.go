@@ -109,7 +109,7 @@ func isPlainIndex(index *fields) bool {
 	isSpecial := func(operatorClass pg.OID) bool {
 		return operatorClass >= pg.FirstNormalOID || slices.Contains(patternOperatorClasses, operatorClass)
 	}
-	return !index.getBool(indexHasPredicate) && !index.getBool(indexIsExclusion) && !slices.Contains(getKeyColumns(index), 0) &&
+	return len(index[indexPredicate]) == 0 && !index.getBool(indexIsExclusion) && !slices.Contains(getKeyColumns(index), 0) &&
 		!slices.ContainsFunc(index.getVector(indexOptions), func(options int16) bool { return options != 0 }) &&
 		!slices.ContainsFunc(index.getOIDVector(indexOperatorClasses), isSpecial)
 }

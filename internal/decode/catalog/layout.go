@@ -59,12 +59,11 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 			continue
 		}
 		column := definitions[id].columns[attribute.field]
-		if column.kind == kindPresence {
-			values[attribute.field] = []byte{1}
+		if column.kind == kindExpression && (form == datum.FormExternal || len(data) > maxExpressionSize) {
+			values[attribute.field] = digestExpression(nil)
 			continue
 		}
-		// The TOAST relation of pg_constraint is not mirrored.
-		if id == pgConstraint && form == datum.FormExternal || column.kind == kindExpression && len(data) > maxExpressionSize {
+		if id == pgConstraint && form == datum.FormExternal { // its TOAST relation is not mirrored
 			continue
 		}
 		if form == datum.FormExternal {

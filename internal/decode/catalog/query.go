@@ -83,7 +83,7 @@ func queryRows(ctx context.Context, conn *pgconn.PgConn, id catalogID, majorVers
 		if column.kind == kindMissing || majorVersion < column.firstVersion {
 			expressions[index] = "NULL"
 		} else if column.kind == kindExpression {
-			expressions[index] = fmt.Sprintf("CASE WHEN pg_column_size(%s) - 4 <= %d THEN %[1]s END", column.name, maxExpressionSize)
+			expressions[index] = fmt.Sprintf("CASE WHEN pg_column_size(%s) - 4 <= %d THEN %[1]s::text WHEN %[1]s IS NOT NULL THEN '' END", column.name, maxExpressionSize)
 		}
 	}
 	sql := "SELECT " + strings.Join(expressions, ", ") + " FROM " + definitions[id].name
@@ -115,10 +115,8 @@ func convertSentValue(kind valueKind, sent []byte) []byte {
 	case kindOIDVector:
 		return convertSentVector(sent, 4)
 	case kindExpression:
-		return digestExpression(sent)
-	case kindPresence:
 		if sent != nil {
-			return []byte{1}
+			return digestExpression(sent)
 		}
 	}
 	return sent
