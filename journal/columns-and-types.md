@@ -33,7 +33,7 @@ altered, so an unchanged index OID proves an unchanged key. With a new OID, rows
 The filter omits the changes that precede a rewrite in its transaction, and reports whether one of them updated a key. A first version
 lacked that report, and stopped the fault campaign at a DELETE before a rewrite and an INSERT after it. If a key may have changed, and a row with local values has vanished while another has appeared,
 one may have become the other, and the subscription stops. It also stops if the changed rows are a permutation of the old ones.
-Two cases remain undetected: an `UPDATE` that exchanges keys and also changes other columns in the transaction of a rewrite, and a
+The review below replaced that test, because two cases remained undetected: an `UPDATE` that exchanges keys and also changes other columns in the transaction of a rewrite, and a
 permutation of keys together with a conversion of every column that tells the rows apart.
 
 ## Which types are owned
@@ -68,3 +68,27 @@ In the new code it found:
 - A column that was converted to a local type, or that repair SQL had added, counted as provided, and handed over its type. The `NOT NULL` of such SQL rejected the earlier rows of its transaction.
 
 After these fixes, seeds 5000 to 5047 passed: 288 cases, 4,046 statements and 455 remedies, on all pairs of versions.
+
+## An independent review
+
+The review ran 14 migrations in the form that Django, Rails, Alembic, Prisma and hand-written Flyway scripts give them, each against a
+subscriber from `pg_dump` and one from `--create-tables`. The SQL was written from knowledge of those tools, not captured from them.
+`testdata/frameworks.txt` keeps the cases that found something.
+
+| Finding | Change |
+|---|---|
+| Keys that were exchanged together with other values misplaced local ones. | A pair is certain if all values are equal. Uncertain rows that share their unchanged columns must have equal local values. The filter reports the columns that omitted changes may have moved, including an insert after a delete or `TRUNCATE`. |
+| `REPLICA IDENTITY FULL` made every omitted update a key update, and a backfill before `ALTER id TYPE bigint` stopped. | The filter compares values. After updates, a query finds the columns that still agree. |
+| A generated column that was dropped and added again was retired under its name, and froze. | Stop. Keeping the old expression, as 59b1c9e did, is wrong whenever the migration changes it. |
+| A view on a dropped column filtered by outdated values and NULL. | Stop, which reverses the decision under Views: a subscriber from `pg_dump` has exactly the views that the migration had to replace. The repair SQL consents and drops nothing. The check runs at the end of the transaction, so a column swap has one stop, not two. |
+| Repair SQL above 4 KiB lost its middle. | It is whole or absent. |
+| Repair SQL left a view dropped if `USING` changed values. | It saves the definition, and the applier creates it after all tables of the transaction have their rows and keys. |
+| Rails repeats a column's type in `change_column`. PostgreSQL then parses `state IN (...)` into another tree, and the CHECK was dropped. | The checksum omits types and binary-compatible casts. |
+| A partial unique index or a foreign key that was replaced under its name stayed. | Both have checksums. |
+| Leaves below a published root, and domains, kept constraints. | `TableChange.Members`, and `typnotnull` in the mirror. |
+
+A first version of the pairing rule also stopped at rows that had been equal in everything but their keys. No value can show that
+such rows have moved, so every table of only key columns would have had to stop too; they are paired by key.
+
+These still stop, and their repair SQL was run: a non-unique index with an operator class or a predicate that the new type does not
+accept, even if the publisher has dropped it, and a foreign key whose two sides change from `integer` to `text`.
