@@ -17,6 +17,8 @@ type openTransaction struct {
 	wholeTables   []*target.Table // tables to verify entirely at its end
 	triggerTable  *target.Table   // a changed table whose triggers can leave deferred trigger events, or nil
 	countIndexes  []int32         // of its CountKey steps in the current batch
+	// hasSeveralRoles reports that the tables with deferrable triggers differ in the role for those.
+	hasSeveralRoles bool
 	// isIsolated and canQuery report an operation of target.Table.IsolatedKinds and of QueryKinds.
 	isIsolated, canQuery bool
 	// writtenTables holds the tables without a key in which it has written a row.
@@ -29,6 +31,9 @@ func (t *openTransaction) addSubscriberCode(table *target.Table, kind target.Ope
 		return
 	}
 	t.canQuery = true
+	if previous := t.triggerTable; table.HasDeferrableTriggers && previous != nil && previous.HasDeferrableTriggers && !table.HasSameRole(previous) {
+		t.hasSeveralRoles = true
+	}
 	if table.HasDeferrableTriggers || table.MayDeferTriggers && t.triggerTable == nil {
 		t.triggerTable = table
 	}
@@ -68,7 +73,7 @@ func (p *Planner) FinishTransaction(batch *Batch) {
 	batch.transactionCount++
 	finished := &p.transaction
 	if table := finished.triggerTable; table != nil {
-		batch.addBarrier(step{Operation: target.Operation{Kind: target.FireDeferredTriggers}, table: table})
+		batch.addBarrier(step{Operation: target.Operation{Kind: target.FireDeferredTriggers, HasSeveralRoles: finished.hasSeveralRoles}, table: table})
 	}
 	batch.isIsolated = finished.isIsolated
 	// A trigger that writes a row of a later batch causes a lock wait or a false conflict, which raises UniqueOrder.

@@ -99,6 +99,8 @@ type columnRow struct {
 	IsVariableLength, IsPlainStorage bool
 	// MayHaveNulls can be true with IsNotNull, if the constraint is NOT VALID or covers only some partitions.
 	MayHaveNulls bool
+	// CanOwnerNameType reports that the table's owner has USAGE on TypeNamespace.
+	CanOwnerNameType bool
 
 	columnType        *typeNode // of TypeOID
 	isUTF8            bool      // a character of the column is one of UTF-8 on the connection
@@ -140,7 +142,8 @@ SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
   coalesce((SELECT pg_catalog.format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_catalog.pg_collation WHERE oid = attcollation), ''),
   (SELECT collisdeterministic FROM pg_catalog.pg_collation WHERE oid = attcollation) IS NOT FALSE, typlen < 0, attstorage = 'p',
   attnum <> ALL (ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND attnotnull))
-    OR attnum = ANY (ARRAY(SELECT conkey[1] FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'n' AND NOT convalidated))
+    OR attnum = ANY (ARRAY(SELECT conkey[1] FROM pg_catalog.pg_constraint WHERE conrelid = $1 AND contype = 'n' AND NOT convalidated)),
+  type < 16384 OR pg_catalog.has_schema_privilege((SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), typnamespace, 'USAGE')
 FROM typed, LATERAL (SELECT typlen, typnamespace, typname, typtype, typcategory, typelem FROM pg_catalog.pg_type WHERE oid = type AND typtype <> 'd' OFFSET 0) t`
 
 type indexRow struct {
@@ -198,9 +201,11 @@ type definition struct {
 	triggers    []triggerRow
 	fingerprint int64
 	defaults    []defaultRow
-	// hasDeferrableTriggers refers to the whole database. It is read only if canQuery.
-	hasDeferrableTriggers bool
+	database    databaseRow // read only if canQuery
 }
+
+// databaseRow describes the tables that a trigger or default can reach.
+type databaseRow struct{ hasDeferrableTriggers, hasPolicies bool }
 
 // readDefinitions returns a definition for each name, whose OID is 0 if the table does not exist. The
 // number of round trips does not depend on the number of tables.
@@ -234,21 +239,22 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		for _, d := range definitions {
 			d.fingerprint = fingerprints[d.relation.OID]
 		}
-		if err := loadDeferrableTriggers(ctx, conn, definitions); err != nil {
+		if err := loadDatabaseRow(ctx, conn, definitions); err != nil {
 			return err
 		}
 		return loadColumnTypes(ctx, conn, definitions)
 	})
 }
 
-func loadDeferrableTriggers(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
+func loadDatabaseRow(ctx context.Context, conn *pgx.Conn, definitions []*definition) error {
 	if !slices.ContainsFunc(definitions, (*definition).canQuery) {
 		return nil
 	}
-	var hasTriggers bool
-	err := conn.QueryRow(ctx, "SELECT "+hasDeferrableTriggersSQL).Scan(&hasTriggers)
+	var row databaseRow
+	err := conn.QueryRow(ctx, "SELECT "+hasDeferrableTriggersSQL+", EXISTS (SELECT FROM pg_catalog.pg_policy WHERE oid > 0)").
+		Scan(&row.hasDeferrableTriggers, &row.hasPolicies)
 	for _, d := range definitions {
-		d.hasDeferrableTriggers = hasTriggers
+		d.database = row
 	}
 	return err
 }

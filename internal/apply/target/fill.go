@@ -38,7 +38,7 @@ func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
 	if t.QueryKinds&Update != 0 {
 		w.setPlannerMode(plannerDefault)
 	}
-	return w.queueAsRole(t.getRole(Update), func() error {
+	return w.queueInContext(t.getCodeContext(Update), func() error {
 		w.queueInputs(fmt.Sprintf("UPDATE %s t SET %s = %s WHERE NOT (%s)", t.name, column.name, parameter, column.compareText(parameter)), 1)
 		return nil
 	})

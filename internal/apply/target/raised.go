@@ -52,7 +52,7 @@ const (
 // formatRaise returns a boolean expression whose evaluation fails with cause. A table's owner has no access
 // to the schema pgfanout, so its statements fail by an invalid cast, whose error TranslateError converts.
 func (b *builder) formatRaise(cause string) string {
-	if b.getRole(b.shape.kinds) == "" {
+	if b.getCodeContext(b.shape.kinds).role == "" {
 		return "pgfanout.raise_conflict(" + pg.QuoteLiteral(cause) + ")"
 	}
 	// The volatile function keeps the planner from evaluating the cast.

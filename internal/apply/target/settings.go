@@ -1,10 +1,6 @@
 package target
 
-import (
-	"strings"
-
-	"pgfanout/internal/base/pg"
-)
+import "strings"
 
 // plannerMode is a set of values of the planner's settings.
 type plannerMode uint8
@@ -67,39 +63,6 @@ func (w *Writer) setPlannerMode(mode plannerMode) {
 		w.Conn.Queue(transitionSQL[w.plannerMode][mode])
 		w.plannerMode = mode
 	}
-}
-
-// queueAsRole lets the statements of queueStatements run as role, which is SQL, or as the connection's if it is empty.
-func (w *Writer) queueAsRole(role string, queueStatements func() error) error {
-	if role == "" {
-		return queueStatements()
-	}
-	w.Conn.Queue("SET ROLE " + role)
-	err := queueStatements()
-	w.Conn.Queue("RESET ROLE")
-	return err
-}
-
-// getRole returns the argument of queueAsRole for operations of the given kinds.
-func (t *Table) getRole(kinds OperationKind) string {
-	if (t.IsolatedKinds|FireDeferredTriggers)&kinds == 0 {
-		return ""
-	}
-	return t.ownerRole
-}
-
-// formatContextClause returns a WHERE clause for the rows that pgfanout.execute_bulk writes to the table, or nothing. It
-// sets the planner mode and the role for triggers and defaults. By then the statement itself has its plan, and has
-// passed the privilege checks for a staging table, which the owner cannot read.
-func (t *Table) formatContextClause() string {
-	if !t.IsolatedKinds.IsChange() {
-		return ""
-	}
-	calls := strings.TrimPrefix(formatTransition(plannerLookup, plannerDefault, "true"), "SELECT ") + ", pg_catalog.set_config('enable_nestloop', NULL, true)"
-	if t.ownerRole != "" {
-		calls += ", pg_catalog.set_config('role', " + pg.QuoteLiteral(t.definition.relation.AssumableOwner) + ", true)"
-	}
-	return " WHERE (SELECT pg_catalog.concat(" + calls + ") <> '')"
 }
 
 // PermitsSequentialScans reports whether the connection has the default planner settings after the queued statements.

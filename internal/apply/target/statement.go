@@ -39,8 +39,20 @@ func newBuilder(t *Table, s *shape) *builder {
 	return b
 }
 
-// addInput adds a parameter and returns the expression for its value in the current row.
+// addInput adds a parameter and returns the expression for its value in the current row. That of the first
+// contains the trigger guard, which the planner folds away.
 func (b *builder) addInput(typeName string) string {
+	value := b.addParameter(typeName)
+	if len(b.inputs) > 1 {
+		return value
+	}
+	if guard := b.formatTriggerGuard(b.shape); guard != "" {
+		return "(CASE WHEN " + guard + " THEN " + value + " END)"
+	}
+	return value
+}
+
+func (b *builder) addParameter(typeName string) string {
 	number := len(b.inputs) + 1
 	if b.shape.isSingleRow {
 		b.inputs = append(b.inputs, fmt.Sprintf("$%d::%s", number, typeName))
@@ -210,8 +222,12 @@ func (b *builder) buildRowChange() string {
 		return "WITH changed AS (" + update + ")" + requireChange
 	}
 	if b.triggerKinds.IsChange() {
-		return fmt.Sprintf("WITH changed AS (%s) SELECT CASE WHEN EXISTS (SELECT FROM %s t WHERE %s) THEN true WHEN EXISTS (SELECT FROM %[2]s t WHERE %[4]s) THEN %[5]s ELSE %[6]s END",
-			update, b.name, condition, match, b.formatRaise(causeIdentityChange), b.formatRaise(causeMissingRow))
+		found := "SELECT FROM changed"
+		if b.hasBeforeRowTriggers {
+			found = fmt.Sprintf("SELECT FROM %s t WHERE %s", b.name, condition)
+		}
+		return fmt.Sprintf("WITH changed AS (%s) SELECT CASE WHEN EXISTS (%s) THEN true WHEN EXISTS (SELECT FROM %s t WHERE %s) THEN %s ELSE %s END",
+			update, found, b.name, match, b.formatRaise(causeIdentityChange), b.formatRaise(causeMissingRow))
 	}
 	// A row whose identity column changes is deleted and inserted, with its unpublished columns.
 	names := b.getColumnNames()

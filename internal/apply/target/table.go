@@ -159,6 +159,8 @@ type Operation struct {
 	KeepsDeferrableKeys bool
 	// IsPrepared reports that the transaction will be prepared, and so must lock only the partitions that it changes.
 	IsPrepared bool
+	// HasSeveralRoles leaves FireDeferredTriggers the connection's role, because one statement has one role.
+	HasSeveralRoles bool
 	// Transaction numbers the publisher's transactions from 1, and is negated if the row loses the key. Only for CountKey.
 	Transaction int32
 }

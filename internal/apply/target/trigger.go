@@ -1,6 +1,7 @@
 package target
 
 import (
+	"fmt"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -32,8 +33,26 @@ type triggerRow struct {
 	IsDeferrable  bool
 }
 
+var kindsByTriggerEvent = map[int16]OperationKind{triggerOnInsert: Insert, triggerOnDelete: Delete, triggerOnUpdate: Update, triggerOnTruncate: Truncate}
+
+// formatTriggerGuard returns a condition that fails the planning of a statement if a trigger has been enabled since the table
+// was loaded, because that would miss the changes which the batch has merged. It returns "" for a statement that
+// is not merged, is planned for each row, or runs as the owner, who has no access to the schema pgfanout.
+func (t *Table) formatTriggerGuard(s *shape) string {
+	if s.isRowByRow || s.plannerMode == plannerPruning || t.getCodeContext(s.kinds).role != "" {
+		return ""
+	}
+	var events int16
+	for bit, kind := range kindsByTriggerEvent {
+		if kind.IsChange() && t.triggerKinds&kind == 0 {
+			events |= bit
+		}
+	}
+	return fmt.Sprintf("pgfanout.require_no_triggers_in_plan(%s, %d)", pg.QuoteLiteral(s.partition.name), events)
+}
+
 func (r triggerRow) getKinds() (kinds OperationKind) {
-	for bit, kind := range map[int16]OperationKind{triggerOnInsert: Insert, triggerOnDelete: Delete, triggerOnUpdate: Update, triggerOnTruncate: Truncate} {
+	for bit, kind := range kindsByTriggerEvent {
 		if r.Type&bit != 0 {
 			kinds |= kind
 		}
@@ -49,7 +68,7 @@ const transactionIndependentFunctions = `'{nextval,clock_timestamp,statement_tim
 // defaultsSQL selects the columns of the table $1 whose default can observe its transaction. A column
 // without a default takes that of its domain. A node tree names each function and operator by a field that ends
 // in funcid, and keywords such as CURRENT_USER by SQLVALUEFUNCTION. Those of type name (19) can be a role, and
-// that of type date (1082) does not distinguish transactions.
+// that of type date (1082) does not distinguish transactions. COERCEVIAIO to a time or timestamp can parse the text 'now'.
 const defaultsSQL = `
 SELECT attname::text, can_query IS TRUE, can_read_role IS TRUE OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type 19 '
 FROM pg_catalog.pg_attribute,
@@ -60,7 +79,7 @@ FROM pg_catalog.pg_attribute,
     WHERE oid = ANY (ARRAY(SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid))
       AND provolatile <> 'i' AND (oid >= 16384 OR proname <> ALL (` + transactionIndependentFunctions + `))) calls(can_query, can_read_role)
 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND (atthasdef OR atttypid >= 16384)
-  AND (can_query IS NOT NULL OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type (?!1082 )')`
+  AND (can_query IS NOT NULL OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type (?!1082 )|\{COERCEVIAIO .* :resulttype (1083|1114|1184|1266) ')`
 
 type defaultRow struct {
 	ColumnName  string
@@ -96,22 +115,29 @@ func (t *Table) addSubscriberCode(d *definition) error {
 	t.IsolatedKinds |= t.QueryKinds
 	t.BarrierKinds |= t.QueryKinds
 	t.IsSequential = t.IsSequential || t.QueryKinds != 0
-	t.MayDeferTriggers = t.QueryKinds != 0 && d.hasDeferrableTriggers
+	t.MayDeferTriggers = t.QueryKinds != 0 && d.database.hasDeferrableTriggers
 	if !canReadRole {
 		return nil
 	}
-	return t.chooseRole(&d.relation)
+	return t.chooseRole(d)
 }
 
 // chooseRole lets the subscriber's code run as the table's owner, if the connection's role may assume that role.
-func (t *Table) chooseRole(relation *relationRow) error {
+func (t *Table) chooseRole(d *definition) error {
+	relation := &d.relation
 	if relation.AssumableOwner == "" {
 		return nil
 	}
 	name := t.Source.Name
 	owner := pg.QuoteIdentifier(relation.AssumableOwner)
+	var typeNamespaces string // that the statements name, and the owner cannot use
+	for _, row := range d.columns {
+		if !row.CanOwnerNameType && t.Source.FindColumn(row.Name) >= 0 {
+			typeNamespaces += ", " + pg.QuoteIdentifier(row.TypeNamespace)
+		}
+	}
 	switch {
-	case relation.IsWritableByOwner && !relation.HasRowSecurityForOwner:
+	case relation.IsWritableByOwner && typeNamespaces == "" && !relation.HasRowSecurityForOwner:
 		t.ownerRole = owner
 	case t.QueryKinds == 0: // only built-in functions run
 	case relation.HasRowSecurityForOwner:
@@ -119,7 +145,7 @@ func (t *Table) chooseRole(relation *relationRow) error {
 			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")
 	default:
 		return failure.New(failure.CodeSubscriberPrivilege, "its owner, as whom its triggers and defaults run, lacks privileges on it").WithTable(name).
-			WithRepairSQL("GRANT USAGE ON SCHEMA " + pg.QuoteIdentifier(name.Namespace) + " TO " + owner + "; GRANT ALL ON " + name.Quote() + " TO " + owner)
+			WithRepairSQL("GRANT USAGE ON SCHEMA " + pg.QuoteIdentifier(name.Namespace) + typeNamespaces + " TO " + owner + "; GRANT ALL ON " + name.Quote() + " TO " + owner)
 	}
 	return nil
 }

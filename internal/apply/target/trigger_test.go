@@ -35,7 +35,7 @@ func TestDefaultsAreClassifiedByCatalog(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if actual := (classification{table.IsolatedKinds == Insert, table.getRole(Insert) != "", table.QueryKinds == Insert}); actual != expected {
+				if actual := (classification{table.IsolatedKinds == Insert, table.getCodeContext(Insert).role != "", table.QueryKinds == Insert}); actual != expected {
 					t.Errorf("column %s: expected %+v, actual %+v", column, expected, actual)
 				}
 			}

@@ -14,15 +14,18 @@ type Truncation struct {
 	IsRepeated bool
 }
 
-// getRole returns the role for the triggers. One statement has one role, so tables of several owners leave it unchanged.
-func (t *Truncation) getRole() (role string) {
+// getCodeContext returns the context for the triggers. One statement has one role, so tables of several owners leave it unchanged.
+func (t *Truncation) getCodeContext() (codeContext CodeContext) {
+	hasOneRole := true
 	for _, table := range t.Tables {
-		if relation := &table.definition.relation; relation.AssumableOwner != t.Tables[0].definition.relation.AssumableOwner || !relation.IsWritableByOwner {
-			return ""
-		}
-		role = cmp.Or(role, table.getRole(Truncate))
+		relation := &table.definition.relation
+		hasOneRole = hasOneRole && relation.AssumableOwner == t.Tables[0].definition.relation.AssumableOwner && relation.IsWritableByOwner
+		codeContext = cmp.Or(codeContext, table.getCodeContext(Truncate))
 	}
-	return role
+	if !hasOneRole {
+		codeContext.role = ""
+	}
+	return codeContext
 }
 
 // WriteTruncation queues the statements that empty the tables. A repeated TRUNCATE becomes a DELETE of the
@@ -41,10 +44,11 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		}
 		return
 	}
-	if slices.ContainsFunc(truncation.Tables, func(table *Table) bool { return table.QueryKinds&Truncate != 0 }) {
+	codeContext := truncation.getCodeContext()
+	if codeContext.canQuery {
 		w.setPlannerMode(plannerDefault)
 	}
-	_ = w.queueAsRole(truncation.getRole(), func() error {
+	_ = w.queueInContext(codeContext, func() error {
 		w.Conn.Queue("TRUNCATE " + strings.Join(names, ", "))
 		return nil
 	})

@@ -53,7 +53,11 @@ func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error 
 	switch first := &operations[0]; {
 	case first.Kind == FireDeferredTriggers:
 		w.setPlannerMode(plannerDefault)
-		return w.queueAsRole(t.getRole(first.Kind), func() error {
+		codeContext := t.getCodeContext(first.Kind)
+		if first.HasSeveralRoles {
+			codeContext.role = ""
+		}
+		return w.queueInContext(codeContext, func() error {
 			w.Conn.Queue(fireDeferredTriggersSQL)
 			w.Conn.Queue("SET CONSTRAINTS ALL DEFERRED") // for the further transactions of a copy
 			return nil
@@ -154,7 +158,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if err != nil {
 		return err
 	}
-	return w.queueAsRole(t.getRole(s.kinds), func() error {
+	return w.queueInContext(t.getCodeContext(s.kinds), func() error {
 		if s.kinds == Insert && t.canCopy && len(operations) >= minCopyRowCount {
 			return w.writeCopy(t, operations)
 		}
@@ -238,7 +242,11 @@ func (w *Writer) addPlanSize(s shape) {
 }
 
 func (w *Writer) writeCopy(t *Table, operations []Operation) error {
-	w.StartCopy(t)
+	sql := t.formatCopy()
+	if guard := t.formatTriggerGuard(&shape{partition: t.root, kinds: Insert}); guard != "" {
+		sql += " WHERE " + guard
+	}
+	w.Conn.StartCopy(sql)
 	err := w.AppendCopyRows(t, operations)
 	if err == nil {
 		w.Conn.FinishCopy()
@@ -250,8 +258,10 @@ func (w *Writer) writeCopy(t *Table, operations []Operation) error {
 func (t *Table) CanCopy() bool { return t.canCopy }
 
 // StartCopy queues the start of a COPY of the published columns, which pipeline.Conn.FinishCopy ends.
-func (w *Writer) StartCopy(t *Table) {
-	w.Conn.StartCopy("COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)")
+func (w *Writer) StartCopy(t *Table) { w.Conn.StartCopy(t.formatCopy()) }
+
+func (t *Table) formatCopy() string {
+	return "COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)"
 }
 
 // AppendCopyRows appends the new tuples of operations to the open COPY.

@@ -3,10 +3,15 @@
 CREATE OR REPLACE FUNCTION pgfanout.execute_bulk(statement text) RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = on SET enable_hashjoin = on SET enable_sort = on SET enable_mergejoin = on SET enable_material = on SET enable_nestloop = off
 SET enable_bitmapscan = off SET enable_memoize = off SET enable_incremental_sort = off SET max_parallel_workers_per_gather = 0 SET jit = off
-SET plan_cache_mode = force_generic_plan SET work_mem = '32MB' AS $$
+SET plan_cache_mode = force_generic_plan SET work_mem = '32MB' SET row_security = off AS $$
+DECLARE
+    replication_role text := pg_catalog.current_setting('session_replication_role');
 BEGIN
     EXECUTE statement;
     RESET ROLE;
+    IF pg_catalog.current_setting('session_replication_role') <> replication_role THEN
+        PERFORM pg_catalog.set_config('session_replication_role', replication_role, false);
+    END IF;
 END $$;
 
 -- The indexes of a table that can be created again exactly. definition is the text after the table's name.

@@ -1,0 +1,85 @@
+package target
+
+import (
+	"strings"
+
+	"pgfanout/internal/base/pg"
+)
+
+// CodeContext is the session state in which a statement runs the subscriber's triggers and defaults. The
+// zero value is the connection's own.
+type CodeContext struct {
+	role            string // as SQL, or empty for the connection's
+	canQuery        bool
+	appliesPolicies bool // with row_security = off, a query that a policy affects would fail
+}
+
+// getCodeContext returns the context for operations of the given kinds.
+func (t *Table) getCodeContext(kinds OperationKind) CodeContext {
+	if (t.IsolatedKinds|FireDeferredTriggers)&kinds == 0 {
+		return CodeContext{}
+	}
+	canQuery := (t.QueryKinds|FireDeferredTriggers)&kinds != 0
+	return CodeContext{role: t.ownerRole, canQuery: canQuery, appliesPolicies: canQuery && t.definition.database.hasPolicies}
+}
+
+// GetChangeContext returns the context for any INSERT, UPDATE or DELETE of the table.
+func (t *Table) GetChangeContext() CodeContext { return t.getCodeContext(Insert | Update | Delete) }
+
+// HasSameRole reports whether the triggers of both tables run as one role.
+func (t *Table) HasSameRole(other *Table) bool { return t.ownerRole == other.ownerRole }
+
+// ListSetupStatements returns the statements that enter the context.
+func (c CodeContext) ListSetupStatements() (statements []string) {
+	if c.role != "" {
+		statements = append(statements, "SET ROLE "+c.role)
+	}
+	if c.appliesPolicies {
+		statements = append(statements, "SET row_security = on")
+	}
+	return statements
+}
+
+// ListRestoreStatements returns the statements that leave the context. A trigger that sets session_replication_role to
+// prevent recursion ends by resetting it, which would enable ordinary triggers and foreign keys for all later rows.
+func (c CodeContext) ListRestoreStatements() (statements []string) {
+	if c.role != "" {
+		statements = append(statements, "RESET ROLE")
+	}
+	if c.appliesPolicies {
+		statements = append(statements, "SET row_security = off")
+	}
+	if c.canQuery {
+		statements = append(statements, "SET session_replication_role = replica")
+	}
+	return statements
+}
+
+// queueInContext lets the statements of queueStatements run in codeContext.
+func (w *Writer) queueInContext(codeContext CodeContext, queueStatements func() error) error {
+	for _, sql := range codeContext.ListSetupStatements() {
+		w.Conn.Queue(sql)
+	}
+	err := queueStatements()
+	for _, sql := range codeContext.ListRestoreStatements() {
+		w.Conn.Queue(sql)
+	}
+	return err
+}
+
+// formatContextClause returns a WHERE clause for the rows that pgfanout.execute_bulk writes to the table, or nothing. It
+// sets the planner mode and the CodeContext. By then the statement itself has its plan, and has
+// passed the privilege checks for a staging table, which the owner cannot read.
+func (t *Table) formatContextClause() string {
+	if !t.IsolatedKinds.IsChange() {
+		return ""
+	}
+	calls := strings.TrimPrefix(formatTransition(plannerLookup, plannerDefault, "true"), "SELECT ") + ", pg_catalog.set_config('enable_nestloop', NULL, true)"
+	if t.ownerRole != "" {
+		calls += ", pg_catalog.set_config('role', " + pg.QuoteLiteral(t.definition.relation.AssumableOwner) + ", true)"
+	}
+	if t.GetChangeContext().appliesPolicies {
+		calls += ", pg_catalog.set_config('row_security', 'on', true)"
+	}
+	return " WHERE (SELECT pg_catalog.concat(" + calls + ") <> '')"
+}
