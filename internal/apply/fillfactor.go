@@ -46,11 +46,12 @@ func (s *updateSample) shouldBeLowered(current store.UpdateCounts) bool {
 	if current.IsLowered {
 		sampleSize *= 4 // each row must first move once
 	}
-	if updateCount < 0 || updateCount >= sampleSize {
+	isGrowing := insertCount >= max(minSampleUpdateCount, updateCount)/10 // each inserted row takes ten times its space
+	if updateCount < 0 || updateCount >= sampleSize || isGrowing {
 		s.start = current
 	}
 	switch {
-	case s.isIneffective:
+	case s.isIneffective, isGrowing:
 		return false
 	case updateCount < sampleSize:
 		return current.IsLowered
@@ -58,11 +59,19 @@ func (s *updateSample) shouldBeLowered(current store.UpdateCounts) bool {
 		s.isIneffective = movedCount > updateCount/2
 		return !s.isIneffective
 	}
-	return insertCount < updateCount/10 && movedCount > updateCount/20 && movedCount < updateCount-updateCount/50
+	// A succession of short prepared transactions also counts as blocked pruning, but leaves few versions.
+	return current.DeadRowCount >= current.RowCount && movedCount > updateCount/20 && movedCount < updateCount-updateCount/50
 }
 
 func newFillfactorAdjuster(id store.ID, logger *slog.Logger) *fillfactorAdjuster {
 	return &fillfactorAdjuster{id: id, logger: logger, samples: map[pg.OID]*updateSample{}, restoreTime: time.Now().Add(fillfactorRestoreDelay)}
+}
+
+// cancelRestoreDelay makes the next adjustTables without isPruningBlocked restore all fillfactors.
+func (a *fillfactorAdjuster) cancelRestoreDelay() {
+	if !a.restoreTime.IsZero() {
+		a.restoreTime = time.Now()
+	}
 }
 
 func (a *fillfactorAdjuster) adjustTables(ctx context.Context, conn *pgx.Conn, isPruningBlocked bool, now time.Time) error {

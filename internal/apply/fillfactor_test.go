@@ -23,6 +23,22 @@ func TestFillfactorIsRestoredIfUpdatesStillLeaveTheirPages(t *testing.T) {
 	}
 }
 
+func TestFillfactorIsLowOnlyIfDeadVersionsOutweighRows(t *testing.T) {
+	for name, c := range map[string]struct {
+		counts   store.UpdateCounts
+		expected bool
+	}{
+		"versions accumulate":     {store.UpdateCounts{RowCount: 20_000, DeadRowCount: 20_000, UpdateCount: 20_000, HOTUpdateCount: 15_000}, true},
+		"versions are pruned":     {store.UpdateCounts{RowCount: 20_000, DeadRowCount: 5000, UpdateCount: 20_000, HOTUpdateCount: 15_000}, false},
+		"a few rows are inserted": {store.UpdateCounts{RowCount: 20_000, InsertCount: 10, IsLowered: true}, true},
+		"a bulk load starts":      {store.UpdateCounts{RowCount: 20_000, InsertCount: 5000, IsLowered: true}, false},
+	} {
+		if actual := new(updateSample).shouldBeLowered(c.counts); actual != c.expected {
+			t.Errorf("%s: expected %t, actual %t", name, c.expected, actual)
+		}
+	}
+}
+
 func TestFillfactorOfHotTablesIsLowWhilePruningIsBlocked(t *testing.T) {
 	t.Parallel()
 	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
@@ -54,6 +70,9 @@ func TestFillfactorOfHotTablesIsLowWhilePruningIsBlocked(t *testing.T) {
 		}
 		pgserver.MustExec(t, conn, "SELECT pg_stat_force_next_flush()")
 		requireOptions(true, 0, expected)
+	}
+	if pgserver.MustQueryValue[bool](t, conn, "SELECT pgfanout.is_swappable('plain'::regclass) OR NOT pgfanout.is_swappable('local'::regclass)") {
+		t.Error("expected that only the table with its own fillfactor is swappable")
 	}
 	pgserver.MustExec(t, conn, "ALTER TABLE edited SET (fillfactor = 20)")
 	requireOptions(false, 0, "edited{fillfactor=20} plain{fillfactor=10} tuned %s{fillfactor=10}")

@@ -48,14 +48,14 @@ func openFollower(c *connector, client *protocol.Client, logger *slog.Logger) (*
 	return f, nil
 }
 
-func (f *follower) followPublisher() error {
+func (f *follower) followPublisher(isCopying func() bool) error {
 	defer sqlconn.Close(f.conn)
 	for interval := minFollowInterval; task.Sleep(f.ctx, interval) == nil; {
 		start := time.Now()
 		if err := f.checkCycle(); err != nil {
 			return err
 		}
-		if err := errors.Join(f.adjustFillfactors(), f.advanceSequences()); f.ctx.Err() == nil {
+		if err := errors.Join(f.adjustFillfactors(isCopying()), f.advanceSequences()); f.ctx.Err() == nil {
 			f.failures.Record(err)
 		}
 		interval = min(max(minFollowInterval, followPauseFactor*time.Since(start)), maxFollowInterval)
@@ -80,10 +80,13 @@ func (f *follower) checkCycle() error {
 	return errors.Join(cycleErr, cycle.RecordOrigins(ctx, f.conn, f.store.ID, tables))
 }
 
-func (f *follower) adjustFillfactors() error {
+func (f *follower) adjustFillfactors(isCopying bool) error {
 	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
 	defer cancel()
-	mayLower := f.activity.isPruningBlocked.Load() && f.subscription.GetSchemaChanges() != config.SchemaChangesNone
+	if isCopying {
+		f.fillfactors.cancelRestoreDelay() // the copied rows would take ten times their space
+	}
+	mayLower := !isCopying && f.activity.isPruningBlocked.Load() && f.subscription.GetSchemaChanges() != config.SchemaChangesNone
 	if err := f.fillfactors.adjustTables(ctx, f.conn, mayLower, time.Now()); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
 	}

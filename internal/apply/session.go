@@ -166,7 +166,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	if err != nil {
 		return err
 	}
-	s.group.startTask(follower.followPublisher)
+	s.group.startTask(func() error { return follower.followPublisher(s.progress.isCopying) })
 	s.progress.startStream(*info)
 
 	if s.subscription.GetSchemaChanges() == config.SchemaChangesAll {

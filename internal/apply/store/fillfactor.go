@@ -16,9 +16,10 @@ const fillfactorSQL = "(SELECT option_value::numeric::int FROM pg_catalog.pg_opt
 
 // UpdateCounts is the subscriber's cumulative statistics of one table.
 type UpdateCounts struct {
-	OID                                                pg.OID
-	RowCount, InsertCount, UpdateCount, HOTUpdateCount int64
-	IsLowered                                          bool
+	OID                                      pg.OID
+	RowCount, DeadRowCount                   int64
+	InsertCount, UpdateCount, HOTUpdateCount int64
+	IsLowered                                bool
 }
 
 // ListUpdateCounts returns the statistics of the replicated tables and partitions that the role may alter, and
@@ -26,7 +27,7 @@ type UpdateCounts struct {
 func (id ID) ListUpdateCounts(ctx context.Context, conn *pgx.Conn) ([]UpdateCounts, error) {
 	rows, _ := conn.Query(ctx, `WITH RECURSIVE tree(oid) AS (SELECT oid FROM `+ReplicatedTablesSQL+`
 			UNION SELECT inhrelid FROM tree JOIN pg_catalog.pg_inherits ON inhparent = oid)
-		SELECT oid, greatest(reltuples::int8, pg_catalog.pg_stat_get_live_tuples(oid)), pg_catalog.pg_stat_get_tuples_inserted(oid),
+		SELECT oid, greatest(reltuples::int8, pg_catalog.pg_stat_get_live_tuples(oid)), pg_catalog.pg_stat_get_dead_tuples(oid), pg_catalog.pg_stat_get_tuples_inserted(oid),
 			pg_catalog.pg_stat_get_tuples_updated(oid), pg_catalog.pg_stat_get_tuples_hot_updated(oid), l.table_oid IS NOT NULL
 		FROM tree JOIN pg_catalog.pg_class c USING (oid) LEFT JOIN pgfanout.lowered_fillfactors l ON table_oid = oid
 		WHERE pg_catalog.pg_stat_get_tuples_updated(oid) > 0 AND relkind = 'r' AND pg_catalog.pg_has_role(relowner, 'USAGE')

@@ -10,6 +10,7 @@ CREATE OR REPLACE FUNCTION pgfanout.is_swappable(table_oid oid) RETURNS boolean 
         AND NOT EXISTS (SELECT FROM pg_publication_namespace WHERE pnnspid = t.relnamespace)
         AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = t.oid)
         AND NOT EXISTS (SELECT FROM pg_seclabel WHERE objoid = t.oid)
+        AND NOT EXISTS (SELECT FROM pgfanout.lowered_fillfactors l WHERE l.table_oid = t.oid) -- the new table would keep it
         AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = t.oid AND objsubid = 0
             AND refclassid <> 'pg_namespace'::regclass)
         AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype <> 'i'
