@@ -59,7 +59,7 @@ type Decoder struct {
 	consistentLSN  pg.LSN
 	gap            gapCause
 	logEndLSN      pg.LSN // see CompleteDefinitions
-	version1EndLSN pg.LSN // the end of the entries that version 1 wrote, or 0
+	version1EndLSN pg.LSN // the end of the entries that version 1 may have sent, or 0
 	standbyRedoLSN pg.LSN
 	maxRowSize     int    // entry.MaxRowSize, except in tests
 	limits         limits // defaultLimits, except in tests

@@ -16,7 +16,6 @@ import (
 // entries up to there.
 func (d *Decoder) CompleteDefinitions(ctx context.Context, logEndLSN pg.LSN, connect func() (*pgx.Conn, error)) error {
 	d.logEndLSN = logEndLSN
-	d.version1EndLSN = min(d.version1EndLSN, logEndLSN)
 	if !d.mirror.LacksDefinitions() {
 		return nil
 	}
@@ -25,6 +24,12 @@ func (d *Decoder) CompleteDefinitions(ctx context.Context, logEndLSN pg.LSN, con
 		return err
 	}
 	defer sqlconn.Close(conn)
+	// Version 1 may have sent entries beyond the end of the log, which it had not synced or which its peer had.
+	var publisherLSN pg.LSN
+	if err := conn.QueryRow(ctx, "SELECT (pg_catalog.pg_current_wal_lsn() - '0/0')::int8").Scan((*uint64)(&publisherLSN)); err != nil {
+		return err
+	}
+	d.version1EndLSN = min(d.version1EndLSN, publisherLSN)
 	return d.mirror.CompleteDefinitions(ctx, conn)
 }
 
@@ -36,7 +41,7 @@ func (d *Decoder) announceDefinitions(header *entry.Header, change *schema.Chang
 	return d.mirror.AnnounceDefinitions(change)
 }
 
-// adaptToVersion1Prepare makes subscribers copy the tables that t created or refilled if version 1 wrote
+// adaptToVersion1Prepare makes subscribers copy the tables that t created or refilled if version 1 may have sent
 // its Prepare entry. That has no PreparedSchema message, so streams omitted the rows of those tables.
 func (d *Decoder) adaptToVersion1Prepare(t *transaction, change *schema.Change) {
 	if change != nil && t.prepareLSN < d.version1EndLSN {

@@ -1,8 +1,13 @@
 package upgradetest
 
 import (
+	"errors"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
+
+	"pgfanout/testbed/topology"
 )
 
 // testSchemaChangesAcrossUpgrade needs the definitions that the previous release did not store.
@@ -49,5 +54,21 @@ func testPreparedDDLAcrossUpgrade(t *testing.T, c *cluster) {
 	for gid := range statements {
 		c.Publisher.MustExec(t, "COMMIT PREPARED '"+gid+"'")
 	}
+	c.RequireConverged(t)
+}
+
+// testUnsyncedPrepareAcrossUpgrade lets the new release decode a PREPARE that the previous applier has passed.
+func testUnsyncedPrepareAcrossUpgrade(t *testing.T, c *cluster) {
+	for _, relay := range c.Relays {
+		topology.RequireNoError(t, errors.Join(relay.Stop(t.Context()), exec.Command("cp", "-a", relay.DataDirectory, relay.DataDirectory+".synced").Run(), relay.Start()))
+	}
+	c.Publisher.MustExec(t, `BEGIN; CREATE TABLE journal_1 PARTITION OF journal FOR VALUES IN (1); INSERT INTO journal VALUES (1); PREPARE TRANSACTION 'partition'`)
+	topology.RequireNoError(t, c.WaitUntilApplied(t.Context()))
+	for _, relay := range c.Relays {
+		relay.Kill()
+		topology.RequireNoError(t, errors.Join(os.RemoveAll(relay.DataDirectory), os.Rename(relay.DataDirectory+".synced", relay.DataDirectory)))
+	}
+	c.upgradeDaemons(t)
+	c.Publisher.MustExec(t, "COMMIT PREPARED 'partition'")
 	c.RequireConverged(t)
 }

@@ -14,6 +14,8 @@ import (
 const schemaSQL = `CREATE TYPE stage AS ENUM ('new', 'paid');
 	DO $$ BEGIN EXECUTE (SELECT format('CREATE TYPE port AS ENUM (%s)', string_agg(quote_literal('port ' || n), ', ')) FROM generate_series(1, 100) n); END $$;
 	CREATE TABLE orders (id int PRIMARY KEY, stage stage, tags text[], note text, origin port DEFAULT 'port 1', destination port DEFAULT 'port 2');
+	CREATE TABLE journal (day int) PARTITION BY LIST (day);
+	CREATE TABLE journal_0 PARTITION OF journal FOR VALUES IN (0);
 	CREATE TABLE events (id int, region int, PRIMARY KEY (id, region)) PARTITION BY LIST (region);
 	CREATE TABLE events_all PARTITION OF events DEFAULT`
 
@@ -49,7 +51,7 @@ func startCluster(t *testing.T, previousBinary string) *cluster {
 	top := topology.StartForTest(t, topology.Options{
 		Binary: previousBinary, RelayCount: 2, Schema: schemaSQL,
 		PublisherSQL: `INSERT INTO orders VALUES (0); INSERT INTO events VALUES (0, 1);
-			CREATE PUBLICATION slice FOR TABLE orders, events WHERE (region = 1) WITH (publish_via_partition_root)`,
+			CREATE PUBLICATION slice FOR TABLE orders, journal, events WHERE (region = 1) WITH (publish_via_partition_root)`,
 		Subscriptions: []topology.Subscription{{Name: "warehouse", Publications: []string{"slice"}}},
 	})
 	subscriber := top.Subscribers[0]
@@ -123,7 +125,7 @@ func TestUpgrade(t *testing.T) {
 func testUpgradeFrom(t *testing.T, previousBinary string) {
 	for name, run := range map[string]func(*testing.T, *cluster){
 		"rolling": testRollingUpgrade, "backlog": testUpgradeWithBacklog, "schema changes": testSchemaChangesAcrossUpgrade,
-		"pending copy": testUpgradeWithPendingCopy, "prepared DDL": testPreparedDDLAcrossUpgrade, "constraints and types": testConstraintsAndTypesAcrossUpgrade,
+		"pending copy": testUpgradeWithPendingCopy, "prepared DDL": testPreparedDDLAcrossUpgrade, "unsynced PREPARE": testUnsyncedPrepareAcrossUpgrade, "constraints and types": testConstraintsAndTypesAcrossUpgrade,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
