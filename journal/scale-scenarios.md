@@ -204,3 +204,17 @@ These figures are not from a `testbed scale` scenario. The publisher had 2,000 t
   that is spread evenly over more than about 1,000 tables is planned repeatedly, and catches up more slowly.
 - A statement on a subscriber's table costs about 17 µs for each partition if it updates several rows. Above 64 partitions, hot rows
   also become slower while an old transaction prevents pruning.
+
+## The largest backlog
+
+`testbed scale backlog --size 48GiB`, in one run with all servers on 8 cores. The change log held the 48 GiB of WAL in 5.62 GiB
+(11.7%) and 90 segments. The late subscriber applied it in 229 s and then equaled its slice, while the current one had a p99 lag of 21 ms.
+
+| | 12 GiB | 48 GiB |
+|---|---|---|
+| Relay peak RSS | 103 MiB | 103 MiB |
+| Relay restart, longest | 0.25 s | 0.22 s |
+| Seek in an uncached log, longest | 0.19 s | 0.18 s |
+
+The limit was the test's: its publisher needed 12 minutes to write that WAL, and the volume had 24 GB free. 500 GB has not been
+run. At these rates it would need 59 GB of change log, two hours to write and 37 minutes to apply.
