@@ -10,7 +10,7 @@ their source, which could not see what the transaction means to them.
 
 No catalog field tells whether a volatile function observes its transaction. So every transaction that fires a trigger is a batch of
 its own. So is one that evaluates a default which calls anything but immutable functions and a list of built-in ones. `now()` is the start of
-the transaction, so it is not on that list, although most users would not notice. The events of a trigger are in the catalog, so a table
+the transaction, so it is not on that list, but [its value can be computed](time-defaults.md). The events of a trigger are in the catalog, so a table
 with an UPDATE trigger still batches its INSERTs.
 
 The connection changes its planner settings only when the next statement needs others. The waits of the commit protocol then cached a
@@ -63,6 +63,33 @@ With them (0c1ee1a), on 8 cores:
 
 A trigger can write a row that a later batch has already locked. Making all later batches wait, on one worker, halved `replica_trigger` (50 against 104, one run), so
 they do so only after a failure.
+
+## Why neither fewer statements nor more connections reach the target
+
+In a profile of `subscriber_audit`, the backend took 44 µs of CPU for a transaction and the built-in worker 28 µs. Both profiles are flat.
+A client then sent the applier's messages for one UPDATE of a uniformly random row with that trigger, without relay or planner. Microseconds for a
+transaction on 8 cores: the median and the quartiles of 21 alternating runs of 600 transactions.
+
+| On one connection | µs |
+|---|---|
+| BEGIN, record with its advisory lock, MERGE, COMMIT | 53.5 (48 to 59) |
+| `COMMIT AND CHAIN` | 52.2 (50 to 56) |
+| ... and no advisory lock | 52.5 (49 to 57) |
+| ... and the record as a CTE of the MERGE | 49.8 (45 to 55) |
+| ... and no record at all, which violates P1 | 43.1 (39 to 46) |
+| ... and an UPDATE that ignores a missing row, which violates P4 | 40.9 (36 to 42) |
+
+Even the last saves 24%, where equality needs 45% (20,100 against 36,800 txn/s on that machine). A table of records without an index saved
+about 2 of 45 µs on the other machine. No safe step exceeds the spread of the runs, so none was kept.
+
+| Transactions alternate between connections, and poll | 2 | 3 | 4 |
+|---|---|---|---|
+| Only the record and the wait | 22.9 | 28.7 | 30.4 |
+| The wait precedes the MERGE | 66.8 | 76.0 | 87.4 |
+| The wait is inside the statement, between the UPDATE and its AFTER trigger | 46.5 | 42.3 | 57.1 |
+
+The guess was 5 µs for a handover. It takes 23 µs, nearly a whole transaction of built-in replication, and polling the advisory lock was slower in every case.
+So small transactions gain nothing from parallel writes, even where only defaults run. The last design occupies three cores for a fifth less time, and was not built.
 
 ## Generator
 

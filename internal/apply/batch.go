@@ -84,11 +84,21 @@ func (b *batcher) getMaxWorkerCount() int {
 	return count
 }
 
-func (b *batcher) NeedsOwnBatch() bool { return b.open.size > 0 && b.buffered.isIsolated() }
+func (b *batcher) NeedsOwnBatch() bool { return b.open.size > 0 && b.isEntryIsolated() }
+
+// isEntryIsolated gives up time offsets after repeated failures, such as those of a CHECK that compares the column with now().
+func (b *batcher) isEntryIsolated() bool {
+	return b.buffered.isIsolated(b.planner.UniqueOrder != plan.UniqueOrderByStream)
+}
 
 func (b *batcher) IsFull() bool { return b.open.size >= b.fullSize || b.open.rows.IsFull() }
 
-func (b *batcher) PlanCommit() error { return b.planBuffered(&b.planner, b.open.rows) }
+func (b *batcher) PlanCommit() error {
+	if !b.isEntryIsolated() && b.buffered.setTimeOffset(b.open.lastTimeOffset+1) {
+		b.open.lastTimeOffset++
+	}
+	return b.planBuffered(&b.planner, b.open.rows)
+}
 
 func (b *batcher) planBuffered(planner *plan.Planner, rows *plan.Batch) error {
 	b.open.size += b.buffered.size

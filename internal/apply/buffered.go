@@ -40,13 +40,28 @@ func (e *bufferedEntry) clearChanges() {
 }
 
 // isIsolated reports whether the entry must start a batch; see target.Table.IsolatedKinds.
-func (e *bufferedEntry) isIsolated() bool {
+func (e *bufferedEntry) isIsolated(usesTimeOffsets bool) bool {
 	for index := range e.changes {
-		if e.changes[index].isIsolated() {
+		if next := &e.changes[index]; next.isIsolated() && (!usesTimeOffsets || !next.acceptsTimeOffset()) {
 			return true
 		}
 	}
 	return false
+}
+
+// setTimeOffset reports whether a change has accepted offset.
+func (e *bufferedEntry) setTimeOffset(offset int32) (isAccepted bool) {
+	for index := range e.changes {
+		if next := &e.changes[index]; next.acceptsTimeOffset() {
+			next.TimeOffset = offset
+			isAccepted = true
+		}
+	}
+	return isAccepted
+}
+
+func (c *change) acceptsTimeOffset() bool {
+	return c.truncation == nil && c.table.AcceptsTimeOffset(c.Kind)
 }
 
 func (c *change) isIsolated() bool {

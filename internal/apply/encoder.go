@@ -82,6 +82,9 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 				e.writer.Conn.Send()
 			}
 		}
+		if len(boundaries) == 0 {
+			e.writer.FinishTimeOffsets()
+		}
 	}
 	return nil
 }

@@ -64,6 +64,9 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	}
 	operation.IsPrepared = p.IsPrepared || p.Earlier != nil
 	next := step{Operation: operation, table: table, dependency: max(p.tracker.barrier, p.getTruncationDependency(batch, table))}
+	if operation.TimeOffset != 0 { // its time must follow those of the previous batch
+		next.dependency = max(next.dependency, schedule.GetCommitIndex(batch.commitIndex.GetSequence()-1))
+	}
 	batch.orderAfterBarrier(&next)
 	p.addTable(table)
 	isBarrier := batch.needsBarrier(&next)

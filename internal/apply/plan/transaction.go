@@ -42,7 +42,9 @@ func (t *openTransaction) addSubscriberCode(table *target.Table, kind target.Ope
 // addChange sets next.MayMatchOwnRow.
 func (t *openTransaction) addChange(next *step) {
 	table := next.table
-	t.addSubscriberCode(table, next.Kind)
+	if next.TimeOffset == 0 {
+		t.addSubscriberCode(table, next.Kind)
+	}
 	if table.Key != nil {
 		return
 	}

@@ -23,6 +23,10 @@ type input struct {
 	elements    []byte
 }
 
+func (i *input) appendInt4(value int32) {
+	i.elements = binary.BigEndian.AppendUint32(append(i.elements, 0, 0, 0, 4), uint32(value))
+}
+
 func (w *Writer) addInput(elementType pg.OID) {
 	w.inputs = slices.Grow(w.inputs, 1)[:len(w.inputs)+1]
 	last := &w.inputs[len(w.inputs)-1]
@@ -45,6 +49,9 @@ func (w *Writer) resetInputs(t *Table, s *shape) {
 	if s.hasUnchanged {
 		w.addInput(datum.ByteaOID)
 	}
+	if s.hasTimeOffset {
+		w.addInput(datum.Int4OID)
+	}
 	if t.needsTag(s) {
 		w.addInput(datum.Int4OID)
 	}
@@ -55,8 +62,11 @@ var nullValue = entry.Value(entry.AppendNull(nil))
 func (w *Writer) appendOperation(t *Table, s *shape, operation *Operation) (err error) {
 	inputs := w.inputs
 	if t.needsTag(s) {
-		last := &inputs[len(inputs)-1]
-		last.elements = binary.BigEndian.AppendUint32(append(last.elements, 0, 0, 0, 4), uint32(operation.getTag()))
+		inputs[len(inputs)-1].appendInt4(operation.getTag())
+		inputs = inputs[:len(inputs)-1]
+	}
+	if s.hasTimeOffset {
+		inputs[len(inputs)-1].appendInt4(operation.TimeOffset)
 	}
 	if s.hasNew() {
 		if operation.Kind == Delete {

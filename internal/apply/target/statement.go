@@ -9,12 +9,12 @@ import (
 // builder generates the SQL of one shape.
 type builder struct {
 	*Table
-	shape     *shape
-	name      string   // of shape.partition, in place of the table's
-	inputs    []string // the select list of the row source
-	newValues []string // by column
-	oldValues []string // by column; only for match columns
-	mask, tag string
+	shape                 *shape
+	name                  string   // of shape.partition, in place of the table's
+	inputs                []string // the select list of the row source
+	newValues             []string // by column
+	oldValues             []string // by column; only for match columns
+	mask, tag, timeOffset string
 }
 
 func newBuilder(t *Table, s *shape) *builder {
@@ -32,6 +32,9 @@ func newBuilder(t *Table, s *shape) *builder {
 	}
 	if s.hasUnchanged {
 		b.mask = b.addInput("pg_catalog.bytea")
+	}
+	if s.hasTimeOffset {
+		b.timeOffset = b.addInput("pg_catalog.int4")
 	}
 	if t.needsTag(s) {
 		b.tag = b.addInput("pg_catalog.int4")
@@ -94,10 +97,10 @@ func (b *builder) getSource() string {
 func (b *builder) build() string {
 	switch {
 	case b.shape.kinds == Insert && b.shape.isSingleRow && len(b.Columns) > 0:
-		return fmt.Sprintf("INSERT INTO %s %s VALUES (%s)", b.Source.Name.Quote(), b.getInsertColumns(), strings.Join(b.newValues, ", "))
+		return fmt.Sprintf("INSERT INTO %s %s VALUES (%s)", b.Source.Name.Quote(), b.getInsertColumns(), b.getInsertValues())
 	case b.shape.kinds == Insert:
 		return fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s",
-			b.Source.Name.Quote(), b.getInsertColumns(), strings.Join(b.newValues, ", "), b.getSource())
+			b.Source.Name.Quote(), b.getInsertColumns(), b.getInsertValues(), b.getSource())
 	case b.shape.kinds == Validate || b.shape.kinds == ValidateIndexRow:
 		return b.buildValidate()
 	case b.shape.kinds == ProbeUnique:
@@ -126,10 +129,17 @@ func (t *Table) getColumnNames() []string {
 }
 
 func (b *builder) getInsertColumns() string {
-	if len(b.Columns) == 0 {
+	timeColumns, _ := b.listTimeDefaults()
+	names := append(b.getColumnNames(), timeColumns...)
+	if len(names) == 0 {
 		return ""
 	}
-	return "(" + strings.Join(b.getColumnNames(), ", ") + ") OVERRIDING SYSTEM VALUE"
+	return "(" + strings.Join(names, ", ") + ") OVERRIDING SYSTEM VALUE"
+}
+
+func (b *builder) getInsertValues() string {
+	_, timeValues := b.listTimeDefaults()
+	return strings.Join(slices.Concat(b.newValues, timeValues), ", ")
 }
 
 // getUpdatedValue returns the value of a column after an update of row t.
@@ -194,7 +204,7 @@ func (b *builder) buildMerge() string {
 		hasCondition = hasCondition || conditions != nil
 	}
 	addAction("MATCHED", Delete, nil, "DELETE")
-	addAction("NOT MATCHED", Insert, nil, fmt.Sprintf("INSERT %s VALUES (%s)", b.getInsertColumns(), strings.Join(b.newValues, ", ")))
+	addAction("NOT MATCHED", Insert, nil, fmt.Sprintf("INSERT %s VALUES (%s)", b.getInsertColumns(), b.getInsertValues()))
 	if hasCondition {
 		sql.WriteString(" WHEN MATCHED AND " + b.formatRaise(causeOwnStatement) + " THEN DO NOTHING")
 	}

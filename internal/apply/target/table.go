@@ -63,6 +63,7 @@ type Table struct {
 	statementMutex     sync.Mutex
 	statements         map[shape]string
 
+	timeDefaults         []defaultRow
 	triggerKinds         OperationKind
 	hasColumnTriggers    bool
 	hasBeforeRowTriggers bool
@@ -163,6 +164,8 @@ type Operation struct {
 	HasSeveralRoles bool
 	// Transaction numbers the publisher's transactions from 1, and is negated if the row loses the key. Only for CountKey.
 	Transaction int32
+	// TimeOffset, unless it is 0, gives an Insert the start time of its publisher's transaction, in microseconds; see timedefault.go.
+	TimeOffset int32
 }
 
 // getTag returns the number that tells a statement what to do with the row.

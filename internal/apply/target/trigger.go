@@ -70,7 +70,8 @@ const transactionIndependentFunctions = `'{nextval,clock_timestamp,statement_tim
 // in funcid, and keywords such as CURRENT_USER by SQLVALUEFUNCTION. Those of type name (19) can be a role, and
 // that of type date (1082) does not distinguish transactions. COERCEVIAIO to a time or timestamp can parse the text 'now'.
 const defaultsSQL = `
-SELECT attname::text, can_query IS TRUE, can_read_role IS TRUE OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type 19 '
+SELECT attname::text, can_query IS TRUE, can_read_role IS TRUE OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type 19 ',
+  ` + defaultOIDSQL + `, ` + defaultExpressionSQL + `
 FROM pg_catalog.pg_attribute,
   LATERAL (SELECT coalesce((SELECT adbin::text FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
     (SELECT typdefaultbin::text FROM pg_catalog.pg_type WHERE oid = atttypid)) OFFSET 0) expression(tree),
@@ -85,6 +86,8 @@ type defaultRow struct {
 	ColumnName  string
 	CanQuery    bool
 	CanReadRole bool
+	OID         pg.OID
+	Expression  string
 }
 
 // addSubscriberCode sets the fields that follow from the table's triggers and defaults.
@@ -112,6 +115,7 @@ func (t *Table) addSubscriberCode(d *definition) error {
 			}
 		}
 	}
+	t.addTimeDefaults(d)
 	t.IsolatedKinds |= t.QueryKinds
 	t.BarrierKinds |= t.QueryKinds
 	t.IsSequential = t.IsSequential || t.QueryKinds != 0

@@ -40,10 +40,11 @@ type Writer struct {
 	PlanSize    *atomic.Int64
 	LocalWrites *LocalWriteDetector
 
-	plannerMode plannerMode
-	values      []entry.Value
-	inputs      []input
-	types       []pg.OID
+	plannerMode   plannerMode
+	maxTimeOffset int32 // in the current transaction
+	values        []entry.Value
+	inputs        []input
+	types         []pg.OID
 }
 
 // Write queues the statements for operations on one table, in order. No two of them may affect the
@@ -159,7 +160,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 		return err
 	}
 	return w.queueInContext(t.getCodeContext(s.kinds), func() error {
-		if s.kinds == Insert && t.canCopy && len(operations) >= minCopyRowCount {
+		if s.kinds == Insert && t.canCopy && !s.hasTimeOffset && len(operations) >= minCopyRowCount {
 			return w.writeCopy(t, operations)
 		}
 		return w.queueStatement(t, s, operations)
@@ -172,6 +173,7 @@ func (w *Writer) resizeValues(t *Table) {
 
 func (w *Writer) addToShape(t *Table, s *shape, operation *Operation) (err error) {
 	s.kinds |= operation.Kind
+	w.addTimeOffset(s, operation.TimeOffset)
 	s.hasOld = s.hasOld || len(operation.Old) > 0
 	s.keepsDeferrableKeys = s.keepsDeferrableKeys || operation.KeepsDeferrableKeys
 	s.mayMatchOwnRow = s.mayMatchOwnRow || operation.MayMatchOwnRow && operation.Kind != Insert

@@ -1,0 +1,93 @@
+package target
+
+import (
+	"fmt"
+	"regexp"
+
+	"pgfanout/internal/base/pg"
+)
+
+// A default such as now() observes nothing of its transaction but the start time. Transactions with only such defaults
+// therefore share a batch, whose statements compute the default from a start time for each: the subscriber's clock after
+// the previous batch has committed, plus Operation.TimeOffset. Like those of separate transactions, these times
+// increase in commit order, and lie between the start and the commit of the transaction that writes them.
+
+const (
+	setBaseTimeSQL = "SELECT pg_catalog.set_config('pgfanout.base_time', pg_catalog.clock_timestamp()::pg_catalog.text, true)"
+	baseTimeSQL    = "pg_catalog.current_setting('pgfanout.base_time')::pg_catalog.timestamptz"
+	microsecondSQL = "interval '1 microsecond'"
+)
+
+// defaultExpressionSQL is the text of the default of a row of pg_attribute. It is empty if a default of the table reads the time in
+// a way that could contradict a computed start time: by CURRENT_DATE, timeofday, statement_timestamp or clock_timestamp.
+const defaultExpressionSQL = `coalesce((SELECT pg_catalog.pg_get_expr(adbin, 0) FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
+  AND NOT EXISTS (SELECT FROM pg_catalog.pg_attrdef other WHERE other.adrelid = attrelid
+    AND other.adbin::text ~ '\{SQLVALUEFUNCTION :op \d+ :type 1082 |:funcid (274|2648|2649) ')), '')`
+
+// defaultOIDSQL is the OID of that default, or 0.
+const defaultOIDSQL = `coalesce((SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum), 0)`
+
+// timeDefaultPattern matches the start time, alone or in a constant time zone. Its groups are the prefix, the
+// function or keyword, the precision and the suffix.
+var timeDefaultPattern = regexp.MustCompile(`^(|\(|timezone\('[\w/+-]+'::text, )` +
+	`(now\(\)|transaction_timestamp\(\)|CURRENT_TIMESTAMP|LOCALTIMESTAMP)(|\(\d\))(|\)| AT TIME ZONE '[\w/+-]+'::text\))$`)
+
+// addTimeDefaults sets timeDefaults, unless an INSERT runs other code that can observe its transaction.
+func (t *Table) addTimeDefaults(d *definition) {
+	var timeDefaults []defaultRow
+	for _, row := range d.defaults {
+		if t.Source.FindColumn(row.ColumnName) >= 0 {
+			continue
+		}
+		if t.QueryKinds&Insert != 0 || row.CanReadRole || !timeDefaultPattern.MatchString(row.Expression) {
+			return
+		}
+		timeDefaults = append(timeDefaults, row)
+	}
+	t.timeDefaults = timeDefaults
+}
+
+// AcceptsTimeOffset reports whether Operation.TimeOffset can exempt an operation of the kind from IsolatedKinds.
+func (t *Table) AcceptsTimeOffset(kind OperationKind) bool {
+	return kind == Insert && t.timeDefaults != nil
+}
+
+// listTimeDefaults returns the columns of timeDefaults and their values, if the shape has offsets. A value fails once its default has been replaced.
+func (b *builder) listTimeDefaults() (names, values []string) {
+	if !b.shape.hasTimeOffset {
+		return nil, nil
+	}
+	for _, row := range b.timeDefaults {
+		groups := timeDefaultPattern.FindStringSubmatch(row.Expression)
+		typeName := "pg_catalog.timestamptz"
+		if groups[2] == "LOCALTIMESTAMP" {
+			typeName = "pg_catalog.timestamp"
+		}
+		baseTime := fmt.Sprintf("(SELECT %s WHERE CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_attrdef d WHERE d.oid = '%d') THEN true ELSE %s END)",
+			baseTimeSQL, row.OID, b.formatRaise(causeOwnStatement))
+		names = append(names, pg.QuoteIdentifier(row.ColumnName))
+		values = append(values, fmt.Sprintf("%s(%s + %s * %s)::%s%s%s", groups[1], baseTime, b.timeOffset, microsecondSQL, typeName, groups[3], groups[4]))
+	}
+	return names, values
+}
+
+// addTimeOffset reads the clock before the first operation of the transaction that has an offset.
+func (w *Writer) addTimeOffset(s *shape, offset int32) {
+	if offset == 0 {
+		return
+	}
+	if w.maxTimeOffset == 0 {
+		w.Conn.Queue(setBaseTimeSQL)
+	}
+	s.hasTimeOffset = true
+	w.maxTimeOffset = max(w.maxTimeOffset, offset)
+}
+
+// FinishTimeOffsets must follow the last operation of a transaction if one has a TimeOffset. It waits until the clock has
+// passed all start times, which it has unless the rows took less than a microsecond each.
+func (w *Writer) FinishTimeOffsets() {
+	if w.maxTimeOffset > 0 {
+		w.Conn.Queue("SELECT pg_catalog.pg_sleep_until("+baseTimeSQL+" + $1::int8 * "+microsecondSQL+")", int64(w.maxTimeOffset))
+		w.maxTimeOffset = 0
+	}
+}
