@@ -10,6 +10,7 @@ The review compared `apply/order`, the handling of lock conflicts, the late PREP
 | Its author | Release 0.2.0 deleted the Prepare entry of a transaction that a lagging subscriber still held. If DDL rolled that back after the upgrade, the slot was lost. | The relay holds the stream for a copy, unless another relay may have the entry. Refusing the rollback was rejected: the verdict is behind the DDL, so that stop is permanent. |
 | Reading | A subscriber that had stopped at a PREPARE deferred it once the verdict arrived, and committed later transactions while it reported the same conflict. | The PREPARE of the last stop is not deferred. |
 | Listing the checks of I2 | The relay itself ended a copy's range that blocked DDL on the publisher. While it was paused in a range, that DDL and all writes behind it waited. | The loop runs on the publisher, as one PL/pgSQL statement, also for `verify`. `statement_timeout` was rejected: it also ends a slow range that blocks nobody. |
+| `report-stall` | A subscriber that was paused, or behind a silent proxy, stayed `streaming` for more than 10 s (I1). Its kernel acknowledges the queries, and they time out after 30 s. | After 7 s without an answer it is `disconnected`, with that cause. The session continues. |
 | The simulation with rewinds, seed 1389 | A PREPARE that ran ahead took the last slot of `max_prepared_transactions`, which a deferred one needed after a crash. The cost was a failed session. | Deferred transactions count as occupying a slot. |
 
 The first test of the deleted entry passed without the fix, because its `ALTER SCHEMA` no longer conflicts. It now requires the copy's reason in the log.

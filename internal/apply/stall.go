@@ -22,7 +22,12 @@ const (
 	stallCheckInterval = 500 * time.Millisecond
 	// minStallWaitDuration is the duration from which a wait counts as the cause.
 	minStallWaitDuration = 3 * time.Second
+	// silenceReportDelay is how long a subscriber may accept queries without answering one before that is reported.
+	// It lets a stallWatcher find a more specific cause first.
+	silenceReportDelay = 7 * time.Second
 )
+
+var errSubscriberSilent = fmt.Errorf("the subscriber has answered no query for more than %s", silenceReportDelay)
 
 // standbyWaitSQL returns the transactions of the backends $1 that wait for a synchronous standby.
 const standbyWaitSQL = `SELECT pg_catalog.current_setting('synchronous_standby_names'), ARRAY(

@@ -58,8 +58,10 @@ type statusTracker struct {
 	// subscription at a change, when a later session applies something.
 	problem *problem
 	// recurring outlasts problem until its recurrenceDeadline or the next progress.
-	recurring   *problem
-	stall       *problem // set by stallWatcher
+	recurring *problem
+	stall     *problem // set by stallWatcher
+	// answeredAt is when the subscriber last completed a batch or a check of the monitor.
+	answeredAt  time.Time
 	missingRows *problem // set by fileChecker
 	checkTimes  checkTimes
 	lossReport  error // a relay's answer that the slot is lost
@@ -116,6 +118,7 @@ func (p *statusTracker) getSessionID() protocol.SessionID {
 func (p *statusTracker) startStream(info protocol.StreamInfo) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.answeredAt = time.Now()
 	p.info = info
 	p.isStreaming = true
 	p.lossReport = nil
@@ -148,6 +151,7 @@ func (p *statusTracker) applyBatch(batch *order.Batch) {
 	record := &batch.Record
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.answeredAt = time.Now()
 	p.applied.Sequence = batch.Sequence
 	p.recurring = nil
 	wasCopying := p.applied.NeedsCopy()
@@ -204,6 +208,9 @@ func (p *statusTracker) getProblem() *problem {
 	if p.recurring != nil && time.Now().Before(p.recurring.recurrenceDeadline) {
 		return cmp.Or(p.stall, p.recurring)
 	}
+	if p.isStreaming && time.Since(p.answeredAt) > silenceReportDelay {
+		return cmp.Or(p.stall, p.problem, newProblem(errSubscriberSilent, p.subscription, ""))
+	}
 	if p.applied.NeedsCopy() {
 		return cmp.Or(p.stall, p.problem)
 	}
@@ -227,6 +234,7 @@ func (p *statusTracker) startCheck() {
 func (p *statusTracker) finishCheck(mark progressMark) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.answeredAt = time.Now()
 	if mark != p.confirmed {
 		p.stall = nil
 	}

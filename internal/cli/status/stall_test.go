@@ -34,6 +34,15 @@ func TestStatusNamesLockHolder(t *testing.T) {
 	top.RequireConverged(t)
 }
 
+func TestStatusNamesSilentSubscriber(t *testing.T) {
+	top, subscriber := startReplication(t)
+	subscriber.Server.Pause()
+	defer subscriber.Server.Resume()
+	requireSubstring(t, top.RequireState(t, subscriptionName, "disconnected").Error, "the subscriber has answered no query")
+	subscriber.Server.Resume()
+	top.RequireState(t, subscriptionName, "streaming")
+}
+
 func TestRecreatedSubscriberTableStops(t *testing.T) {
 	top, subscriber := startReplication(t)
 	// The row can arrive before or after the running session notices the new table.
