@@ -16,11 +16,11 @@ func TestSilentStreamIsAbandonedEarlyOnlyForAlternative(t *testing.T) {
 		hasAlternative                        bool
 		expected                              error
 	}{
-		"late keepalive":         {silence: 450 * millisecond, hasAlternative: true},
-		"paused relay":           {silence: 550 * millisecond, hasAlternative: true, expected: os.ErrDeadlineExceeded},
+		"late keepalive":         {silence: 250 * millisecond, hasAlternative: true},
+		"paused relay":           {silence: 350 * millisecond, hasAlternative: true, expected: os.ErrDeadlineExceeded},
 		"no alternative":         {silence: 1400 * millisecond},
 		"only relay has failed":  {silence: 1600 * millisecond, expected: os.ErrDeadlineExceeded},
-		"distant retransmission": {silence: 800 * millisecond, roundTripTime: 150 * millisecond, hasAlternative: true},
+		"distant retransmission": {silence: 650 * millisecond, roundTripTime: 150 * millisecond, hasAlternative: true},
 		"paused client":          {silence: 5 * time.Second, checkDuration: 5 * time.Second, hasAlternative: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
