@@ -114,13 +114,14 @@ func TestReplacedColumnStops(t *testing.T) {
 
 	subscriber.MustExec(t, replacePrice)
 	commitBacklog(t, top, "INSERT INTO item VALUES (2, 20)")
-	requireStop(t, top, "blocked", `column "price" of table public.item: it was replaced`, "resync the table")
+	requireStop(t, top, "blocked", `column "price" of table public.item: it was replaced`, "pgfanout resync copy --table public.item")
 	top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
 	requireEqualRows(t, top)
 
 	subscriber.MustExec(t, replacePrice+"; UPDATE item SET price = 10 * id")
 	commitBacklog(t, top, "INSERT INTO item VALUES (3, 30)")
 	_, remedy, _ := strings.Cut(requireStop(t, top, "blocked", "was replaced").Error, "on the subscriber: ")
+	remedy, _, _ = strings.Cut(remedy, "; otherwise")
 	subscriber.MustExec(t, remedy)
 	requireEqualRows(t, top)
 
