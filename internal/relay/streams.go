@@ -121,8 +121,9 @@ func (r *relay) checkStream(active *activeStream) error {
 	if err != nil {
 		return err
 	}
-	if err := checkDefinition(current, subscription); err != nil {
-		return err
+	// The applier's next request decides whether it stops: without a position, it only starts its copy again.
+	if checkDefinition(current, subscription) != nil {
+		return errors.New("the configuration of the subscription has changed")
 	}
 	if time.Since(active.startedAt) > reportTimeout && time.Since(r.slots.GetReport(name).ReceivedAt) > reportTimeout {
 		return fmt.Errorf("the applier has sent no report to relay %s for %s", r.name, reportTimeout)

@@ -17,8 +17,7 @@ const mistakenPublicationSQL = `DROP PUBLICATION IF EXISTS mistaken;
 	CREATE PUBLICATION mistaken FOR TABLE history.account WHERE (region = 1 AND id % 3 = 0), history.counter WHERE (1 / (region - region) = 0)`
 
 var (
-	// A relay ends an open stream when it reads the corrected configuration.
-	mistakenStopPattern = regexp.MustCompile(`division by zero|was created with publications = \[\\"mistaken|but the configuration has \[\\"mistaken`)
+	mistakenStopPattern = regexp.MustCompile("division by zero")
 	duplicateKeyPattern = regexp.MustCompile("several published rows have the same")
 )
 
@@ -43,7 +42,7 @@ func (a *actor) correctPublications() error {
 	})
 	if err == nil {
 		err = a.waitUntil(a.ctx, func(ctx context.Context) error {
-			if status, err := a.requireState(ctx, subscriber.Name, "blocked"); err != nil || !strings.Contains(status.Error, "division by zero") {
+			if status, err := a.requireState(ctx, subscriber.Name, "blocked"); err != nil || !mistakenStopPattern.MatchString(status.Error) {
 				return errors.Join(err, fmt.Errorf("expected a failure of the row filter, actual %q", status.Error))
 			}
 			return nil
