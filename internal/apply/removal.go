@@ -74,7 +74,8 @@ func (e *schemaEditor) requireRemovable(change *schema.TableChange, table *ddl.T
 	reason := fmt.Sprintf("%s was %s", removal.Partition, removalVerbs[removal.Kind])
 	if guard, err := e.findTableGuard(table); err != nil {
 		return err
-	} else if guard != nil && guard.Failure.Code == failure.CodeRoutedRows {
+	} else if guard != nil && (guard.Failure.Code == failure.CodeRoutedRows ||
+		guard.HasOtherWriter && removal.Kind != schema.RemovalTruncated && !e.isCopyRequested(table.Name)) {
 		return guard.Failure
 	}
 	if removal.Bound == nil {

@@ -206,14 +206,37 @@ func TestMergeHitsConcurrentlyUpdatedRows(t *testing.T) {
 }
 
 func TestAutomaticCopyKeepsRowsOfBuiltInSubscription(t *testing.T) {
-	top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: `INSERT INTO item VALUES (1), (101);
-		CREATE PUBLICATION items FOR TABLE item WHERE (id < 100); CREATE PUBLICATION rest FOR TABLE item WHERE (id >= 100)`}, topology.Subscription{})
-	startAndConverge(t, top)
-	subscriber.MustExec(t, "CREATE SUBSCRIPTION rest CONNECTION "+pg.QuoteLiteral(top.Publisher.GetDSN())+" PUBLICATION rest")
-	waitForRow(t, subscriber.Database, "item WHERE id = 101")
-	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item WHERE (id < 50)")
-	requireBlocked(t, top, "copy", `built-in subscription "rest"`)
-	requireText(t, subscriber.Database, "SELECT count(*) FROM item", "2")
+	const narrowFilterSQL = "ALTER PUBLICATION items SET TABLE item WHERE (id < 50)"
+	for name, test := range map[string]struct{ state, publisherSQL string }{
+		"enabled": {"ENABLE", narrowFilterSQL}, "disabled": {"DISABLE", narrowFilterSQL},
+		"rewrite": {"ENABLE", "ALTER TABLE item ALTER quantity TYPE int USING quantity + 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top, subscriber := createTopology(t, topology.Options{Schema: itemSchema, PublisherSQL: `INSERT INTO item VALUES (1), (101);
+				CREATE PUBLICATION items FOR TABLE item WHERE (id < 100); CREATE PUBLICATION rest FOR TABLE item WHERE (id >= 100)`}, topology.Subscription{})
+			startAndConverge(t, top)
+			subscriber.MustExec(t, "CREATE SUBSCRIPTION rest CONNECTION "+pg.QuoteLiteral(top.Publisher.GetDSN())+" PUBLICATION rest")
+			waitForRow(t, subscriber.Database, "item WHERE id = 101")
+			subscriber.MustExec(t, "ALTER SUBSCRIPTION rest "+test.state)
+			top.Publisher.MustExec(t, test.publisherSQL)
+			requireBlocked(t, top, "copy", `built-in subscription "rest"`)
+			requireText(t, subscriber.Database, "SELECT count(*) FROM item", "2")
+			top.MustRunCommand(t, "resync", "copy", "--table", "public.item")
+			top.RequireConverged(t)
+		})
+	}
+}
+
+// The other subscription's record names the root, and the refused table is a partition.
+func TestRepairOfSharedTableCoversItsRoot(t *testing.T) {
+	const schema = "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE event_rest PARTITION OF event DEFAULT;"
+	top, subscriber := createTopology(t, topology.Options{Schema: schema, PublisherSQL: "INSERT INTO event VALUES (1);" + publishAll}, topology.Subscription{})
+	other, err := store.Open(t.Context(), subscriber.ConnectForTest(t), "other")
+	topology.RequireNoError(t, err)
+	subscriber.MustExec(t, fmt.Sprintf("INSERT INTO pgfanout.replicated_tables VALUES (%d, 'event')", other.ID))
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	subscriber.MustExec(t, requireBlocked(t, top, "copy", `"other" also writes it`).Failure.RepairSQL)
+	top.RequireConverged(t)
 }
 
 // The restored server reaches the same LSNs on the same timeline, and the new change log has no commit below them.

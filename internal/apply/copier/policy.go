@@ -51,6 +51,8 @@ FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
 type Guard struct {
 	Condition string // SQL, which reads the table
 	Failure   *failure.Error
+	// HasOtherWriter reports that a built-in subscription also writes the table.
+	HasOtherWriter bool
 }
 
 // FindGuard returns the guard for replacing the rows of a table, or nil if there is none. It returns an
@@ -64,7 +66,7 @@ func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Ta
 	case err != nil:
 		return nil, err
 	case history.OtherWriter != "":
-		return nil, newSharedTableError(name, history.OtherWriter)
+		return nil, p.newSharedTableError(name, history.OtherWriter)
 	case history.HasInsertTrigger && history.HasChildren && (history.IsReplicated || p.IsRequested(name)):
 		guard.Condition = "EXISTS (SELECT FROM " + name.Quote() + ")"
 		guard.Failure = failure.New(failure.CodeRoutedRows, "a trigger may have moved its rows to inheritance children, where a copy would duplicate them")
@@ -77,15 +79,18 @@ func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Ta
 	case !isFullyPublished || history.HasRetainedRows:
 		guard.Failure = failure.New(failure.CodeCopyRequired, "it is not copied automatically, "+
 			"because not all of its changes were published and a copy would remove the rows that only the subscriber has")
-	case history.IsRetired:
-		return NewRetirementGuard(p.StoreID, table.OID, name), nil
 	default:
 		writers, err := p.StoreID.ListOtherWriters(ctx, conn, table.OID)
-		index := slices.IndexFunc(writers, func(writer store.Writer) bool { return writer.IsEnabled })
-		if index < 0 {
+		// A disabled subscription can continue as long as it names a slot.
+		switch index := slices.IndexFunc(writers, func(writer store.Writer) bool { return writer.HasSlot }); {
+		case index >= 0:
+			guard.HasOtherWriter = true
+			guard.Failure = failure.New(failure.CodeCopyRequired, "its rows are not replaced automatically, because some may be from the built-in subscription %q", writers[index].Name)
+		case err == nil && history.IsRetired:
+			return NewRetirementGuard(p.StoreID, table.OID, name), nil
+		default:
 			return nil, err
 		}
-		guard.Failure = failure.New(failure.CodeForeignRows, "it may have rows of the built-in subscription %q", writers[index].Name)
 	}
 	guard.Failure = guard.Failure.WithTable(name)
 	return guard, nil
@@ -108,7 +113,7 @@ func (p *Policy) newForeignRowsError(name schema.TableName) *failure.Error {
 }
 
 // newSharedTableError reports a table that another subscription writes.
-func newSharedTableError(name schema.TableName, otherWriter string) *failure.Error {
+func (p *Policy) newSharedTableError(name schema.TableName, otherWriter string) *failure.Error {
 	return failure.New(failure.CodeSharedTable, "subscription %q also writes it on the subscriber, and a copy or TRUNCATE of either would remove the other's rows",
-		otherWriter).WithTable(name).WithRepairSQL("DELETE FROM pgfanout.replicated_tables WHERE table_oid = " + getRegclassSQL(name))
+		otherWriter).WithTable(name).WithRepairSQL(p.StoreID.GetOtherWriterRemovalSQL(name))
 }

@@ -83,8 +83,8 @@ func (s *Store) RetainRows(ctx context.Context, table schema.TableName, conditio
 
 // Writer is a subscription that writes a table of the subscriber.
 type Writer struct {
-	Name                 string
-	IsBuiltIn, IsEnabled bool
+	Name                          string
+	IsBuiltIn, IsEnabled, HasSlot bool
 }
 
 // ListOtherWriters returns the other subscriptions, built-in ones included, that write a table, one of its
@@ -92,10 +92,17 @@ type Writer struct {
 func (id ID) ListOtherWriters(ctx context.Context, conn *pgx.Conn, table pg.OID) ([]Writer, error) {
 	rows, _ := conn.Query(ctx, `WITH RECURSIVE members (oid) AS (
 			SELECT $2::oid UNION ALL SELECT inhrelid FROM members JOIN pg_partitioned_table ON partrelid = oid JOIN pg_inherits ON inhparent = oid)
-		SELECT subname::text, true, subenabled FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid
+		SELECT subname::text, true, subenabled, subslotname IS NOT NULL FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid
 		WHERE srrelid = ANY (ARRAY(TABLE members UNION SELECT pg_partition_ancestors($2)::oid))
-		UNION SELECT name, false, true FROM pgfanout.find_other_writer($1, $2) name WHERE name IS NOT NULL`, id, table) // CollectRows returns the error
+		UNION SELECT name, false, true, true FROM pgfanout.find_other_writer($1, $2) name WHERE name IS NOT NULL`, id, table) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Writer])
+}
+
+// GetOtherWriterRemovalSQL returns the statement with which an operator declares that no other pgfanout subscription
+// writes a table, its partitions or its ancestors.
+func (id ID) GetOtherWriterRemovalSQL(table schema.TableName) string {
+	return fmt.Sprintf("DELETE FROM pgfanout.replicated_tables USING CAST(%s AS regclass) shared WHERE subscription_id <> %d AND (table_oid = shared "+
+		"OR table_oid IN (SELECT pg_partition_ancestors(shared)) OR shared IN (SELECT pg_partition_ancestors(table_oid)))", pg.QuoteLiteral(table.Quote()), id)
 }
 
 // ReadKeptCondition returns an SQL condition for the rows that a table may have although the publisher lacks them: those
