@@ -8,8 +8,11 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
@@ -38,6 +41,10 @@ func newProblem(err error, subscription, encoding string) *problem {
 	if errors.Is(err, codec.ErrMalformed) {
 		err = failure.New(failure.CodeFormatMismatch, "%v", err)
 	}
+	stop, isStop := errors.AsType[*stopError](err)
+	if isLockTableFull(err) {
+		err = failure.New(failure.CodeLockTableFull, "%v", err)
+	}
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	convertText := func(text string) string {
 		if !isRefusal {
@@ -51,7 +58,7 @@ func newProblem(err error, subscription, encoding string) *problem {
 	}
 	described.cause = toFailure(err, described.state).ConvertText(convertText)
 	described.limitSize()
-	if stop, isStop := errors.AsType[*stopError](err); isStop {
+	if isStop {
 		described.lsn = stop.lsn
 		described.isAtEntry = stop.isAtEntry
 		described.isCopy = stop.isCopy
@@ -60,6 +67,12 @@ func newProblem(err error, subscription, encoding string) *problem {
 		described.cause.LSN = described.lsn
 	}
 	return described
+}
+
+// isLockTableFull relies on the hint, which names the setting in every language.
+func isLockTableFull(err error) bool {
+	serverError, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && serverError.Code == sqlconn.CodeOutOfMemory && strings.Contains(serverError.Hint, "max_locks_per_transaction")
 }
 
 // toFailure returns the failure that err carries, or else one whose code follows from state.

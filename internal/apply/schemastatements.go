@@ -128,9 +128,9 @@ func (e *schemaEditor) logStatement(sql string, ignoredErr error) {
 	}
 }
 
-// isRefusal reports whether the subscriber has rejected a statement for another cause than a lock.
+// isRefusal reports whether the subscriber has rejected a statement for another cause than a lock or a lack of memory.
 func isRefusal(err error) bool {
-	return err != nil && isRejection(err) && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable)
+	return err != nil && isRejection(err) && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable, sqlconn.CodeOutOfMemory)
 }
 
 // describeRefusal turns the subscriber's rejection of one of statements into a failure with all of them.

@@ -35,6 +35,7 @@ type reportedStop struct {
 //	subscribe NAME OPTIONS               creates a built-in subscription of "p", and waits for its copy
 //	start_relay                          starts only the relay, and waits for its change log
 //	restart_publisher [NAME VALUE]       restarts the server with a setting; stop_publisher stops it
+//	restart_subscriber [NAME VALUE]      does the same for the subscriber
 //	failure CODE                         waits until status reports the code
 //	remedy_sql p>|s>                     runs the repair_sql of that failure on the publisher or the subscriber
 //	remedy COMMAND                       runs those of its next steps that use the command, in a shell
@@ -63,12 +64,16 @@ func (s *scenario) runCommandStep(ctx context.Context, verb, argument string) er
 	case "start_relay":
 		topology.RequireNoError(s.t, s.top.Relays[0].Start())
 		return topology.WaitUntil(ctx, func(ctx context.Context) error { return s.checkExit(ctx, "0 dump") })
-	case "restart_publisher":
-		if name, value, hasSetting := strings.Cut(argument, " "); hasSetting {
-			s.top.Publisher.Server.SetSetting(name, value)
+	case "restart_publisher", "restart_subscriber":
+		server, connName := s.top.Publisher.Server, "p>"
+		if verb == "restart_subscriber" {
+			server, connName = s.top.Subscribers[0].Server, "s>"
 		}
-		delete(s.conns, "p>")
-		return s.top.Publisher.Server.Restart(ctx)
+		if name, value, hasSetting := strings.Cut(argument, " "); hasSetting {
+			server.SetSetting(name, value)
+		}
+		delete(s.conns, connName)
+		return server.Restart(ctx)
 	case "stop_publisher":
 		return s.top.Publisher.Server.Stop(ctx)
 	case "failure":

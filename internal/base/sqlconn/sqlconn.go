@@ -84,6 +84,7 @@ const (
 	CodeUndefinedColumn       = "42703"
 	CodeInvalidSchemaName     = "3F000"
 	CodeUndefinedTable        = "42P01"
+	CodeOutOfMemory           = "53200"
 	CodeLockNotAvailable      = "55P03"
 	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
 	CodeUndefinedFile         = "58P01" // a WAL segment was removed

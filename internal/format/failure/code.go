@@ -54,6 +54,7 @@ const (
 	CodeSubscriberSchema    Code = "subscriber_schema"
 	CodeSubscriberPrivilege Code = "subscriber_privilege"
 	CodeLockWait            Code = "lock_wait"
+	CodeLockTableFull       Code = "lock_table_full"
 	CodePromoted            Code = "promoted"
 	CodeConnectionPool      Code = "connection_pool"
 )

@@ -60,6 +60,7 @@ var remedies = map[Code]remedy{
 	CodePromoted:            {advice: "stop its applier and remove its [[subscription]] table, after `pgfanout drop` if it still has a slot"},
 	CodeConflict:            {command: commandSkip},
 	CodeLockWait:            {advice: "end that transaction (see pg_stat_activity and pg_prepared_xacts)"},
+	CodeLockTableFull:       {advice: "raise max_locks_per_transaction on the subscriber and restart it"},
 	CodeConnectionPool:      {advice: "use pool_mode = session with at least 6 free connections in the pool, or connect directly"},
 	CodeReplacedColumn:      {"if the column has the values, run on the subscriber", commandResyncInstead},
 	CodeRetainedRows:        {advice: "move the kept rows to another table, then run on the subscriber"},
