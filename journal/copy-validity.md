@@ -40,7 +40,7 @@ table first, which needs an index on it. A copy without a position cannot go bac
 **Changed keys.** While the stream is paused, a copied table receives no changes. The first plan was to stop at any changed key if the
 table has subscriber-only values, but a column such as `received_at` and one moved order would then stop every such copy. The relay
 instead sends the key changes, and the applier repeats them before the merge. A rewritten key column, seen by the new OID of its index,
-still stops the copy. Deletes and truncations are not repeated, so a key that was deleted and inserted again keeps its values.
+still stops the copy.
 
 Pairing by the publisher's whole identity was also a wrong guess: with the identity `(id, region)` and the primary key `(id)`, a row that
 changed its region lost its values. The rest of the identity counts only if no unique index of the publisher implies the subscriber's key.
@@ -85,3 +85,34 @@ A refresh read the change log once for each 16 MiB of keys. They now spill as so
 |---|---|---|
 | While the keys are collected | 1.85, 1.30 | 0.57, 0.33 |
 | **Also in the plan, by the number of inserts** | 0.48, 0.45, 0.57 | 0.36, 0.40, 0.40 |
+
+## An independent review
+
+All of these cases were run on real servers. Except for the last three, they occur while the stream is paused, in a table with a subscriber-only column.
+
+| Case | Finding | Change |
+|---|---|---|
+| A key is deleted or truncated, and inserted again | The new row had the old row's values. | The deletion is repeated before the merge. |
+| One partition is truncated | Every later key change was lost, because the filter excluded the table. | The truncation is repeated by its bound. Without a bound, a later insert stops the copy. |
+| The last row filter cannot evaluate an earlier change | The failure was ignored, and values moved to another row. | A stop, if any change of the table has an old key. Columns that later DDL changes cause no failure. |
+| A key is unique only in its partition | With a bound, any key change stopped the copy. A hash partition has no bound, and its key counted as unique. | The change carries the bound, and stops without one. |
+| The operator converts a rewritten key, as the remedy permits | Earlier key changes were repeated on the converted keys. | A table with an unknown change receives no other. |
+| A trigger fires for a repeated key change | It ran as the applier's role, without sequential scans. | It has the context of a merge. |
+| A built-in subscription also writes the table | Its rows were deleted by a copy if it was disabled, and by any rewrite. | Both stop, as long as it names a slot. |
+| Another subscription has the root of a partition | The repair SQL had no effect. | It covers the same tables as the check. |
+| The skipped DDL fills the lock table | The status advised correcting the schema. | The failure `lock_table_full` names the setting. |
+
+**Deletions.** One statement for each would make a purge of millions of rows much slower than the merge. Sending a deletion at each insert of a
+probably deleted key needs one pass, but is wrong: a rewrite also inserts every row. A first pass therefore collects the reused keys in
+a Bloom filter, and a second sends their deletions. A false positive repeats a real deletion, or stops a table whose key is ambiguous.
+
+**The filter.** Changes are seen through the slice at the end of the pause. The slice of each moment would miss the rows that a filter
+excludes and later includes again, and no filter at all would send keys from outside the slice. A row that leaves and enters the last filter
+therefore loses its values, even if an earlier filter was then in force.
+
+**Unchanged.** A retired column counts as subscriber-only, as it does in a rewrite: its values exist nowhere else. A table that takes
+another's name during the pause is merged by key, even if it is new.
+
+**The campaign.** `correct-publications` had come to permit a brief `slot_definition` stop. The test had been right: the subscriber had no
+position, so the stop and its remedy were false. A relay now only ends the stream at a changed definition, and the next request decides.
+The scenario again permits nothing but its own division by zero.

@@ -147,12 +147,21 @@ func listPartitionColumns(parent schema.Relation) (columns []schema.Column) {
 
 // isKeyUniqueInTarget reports whether the key of input, a version of a leaf, includes every partition key above it.
 func (r *route) isKeyUniqueInTarget() bool {
-	t := r.target
-	for member := t.members[r.input.OID]; member.Table != nil && member.Table.OID != t.Table.OID; member = t.members[member.Parent] {
+	return r.target.includesPartitionKeys(r.input.OID, r.input, r.findInputIndex)
+}
+
+// IsKeyUnique reports whether the key of a published descriptor includes every partition key of the target.
+func (t *Table) IsKeyUnique(descriptor *schema.Table) bool {
+	return !slices.ContainsFunc(t.GetSourceOIDs(), func(leaf pg.OID) bool { return !t.includesPartitionKeys(leaf, descriptor, descriptor.FindColumn) })
+}
+
+// includesPartitionKeys reports whether the key of descriptor includes every partition key above leaf.
+func (t *Table) includesPartitionKeys(leaf pg.OID, descriptor *schema.Table, findColumn func(name string) int) bool {
+	for member := t.members[leaf]; member.Table != nil && member.Table.OID != t.Table.OID; member = t.members[member.Parent] {
 		columns := listPartitionColumns(t.members[member.Parent])
 		if columns == nil || slices.ContainsFunc(columns, func(column schema.Column) bool {
-			index := r.findInputIndex(column.Name)
-			return index < 0 || !r.input.Columns[index].IsKey
+			index := findColumn(column.Name)
+			return index < 0 || !descriptor.Columns[index].IsKey
 		}) {
 			return false
 		}

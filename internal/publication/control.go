@@ -129,7 +129,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 }
 
 func (f *Filter) canRemoveByBound(target *Table) bool {
-	return !f.isFixed && !f.isAwaitingCopy(target) && !f.lacksRefilledRows(target)
+	return (!f.isFixed || f.TracksRows) && !f.isAwaitingCopy(target) && !f.lacksRefilledRows(target)
 }
 
 func (f *Filter) appendPartialTruncate(dst []byte, target *Table, sourceOIDs []pg.OID) []byte {

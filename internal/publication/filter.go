@@ -19,6 +19,9 @@ type Filter struct {
 	// ReadEarlierState returns the state before the entry at an LSN. It must be set while, and only while, the
 	// input is Prepare entries that precede the filter's state.
 	ReadEarlierState func(pg.LSN) (*schema.State, error)
+	// TracksRows makes a fixed filter account for every change. It then describes a TRUNCATE of some partitions by their
+	// bounds instead of requiring a copy, passes rows whose columns later DDL has changed, and reports each failure of an entry.
+	TracksRows bool
 
 	publications []string
 	state        *schema.State
@@ -235,6 +238,9 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 	if isPublished && !f.excluded[member.target.Table.Name] && !isAwaited {
 		member = f.getMemberInForce(member)
 		r := member.target.newRoute(member.source, table, false)
+		if f.TracksRows {
+			r.ignoreColumnError()
+		}
 		if f.lacksRefilledRows(member.target) {
 			r.update.err = errInterleavedRefill
 			r.delete.err = errInterleavedRefill
@@ -279,7 +285,7 @@ func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	if errors.Is(cause, errInterleavedRefill) {
 		return f.requireCopy(dst, r.target, cause.Error(), true)
 	}
-	if f.details.hasFailed {
+	if f.details.hasFailed && !f.TracksRows {
 		return dst
 	}
 	f.details.isUsed = true

@@ -171,6 +171,14 @@ func (r *route) checkColumns() error {
 	return nil
 }
 
+// ignoreColumnError makes the route pass rows with the columns that they have.
+func (r *route) ignoreColumnError() {
+	r.columnErr = nil
+	for _, action := range []*rule{&r.insert, &r.update, &r.delete} {
+		action.err = cmp.Or(action.filterErr, action.identityErr)
+	}
+}
+
 func (r *route) newRule(action schema.Action) rule {
 	if r.source.Actions&action == 0 {
 		return rule{}

@@ -155,12 +155,13 @@ func (r *copyRound) requestResync(ctx context.Context) error {
 	})
 }
 
-// changeRows uses no key twice, so that the stream cannot violate the narrower one.
+// changeRows gives no id to a second region, so that the stream cannot violate the narrower one.
 func (r *copyRound) changeRows(ctx context.Context) {
 	for range r.random.IntN(4) {
 		condition := fmt.Sprintf(" WHERE token %% 101 = %d", r.random.IntN(101))
 		r.executeSQL(ctx, r.top.Publisher, chooseItem(r.random,
 			"UPDATE $name SET amount = amount + 1"+condition, "UPDATE $name SET id = nextval('unused_id')"+condition, "DELETE FROM $name"+condition,
+			"WITH deleted AS (DELETE FROM $name"+condition+" RETURNING region, id) INSERT INTO $name SELECT *, nextval('unused_id') FROM deleted",
 			"INSERT INTO $name SELECT g % 3, nextval('unused_id'), nextval('unused_id') FROM generate_series(1, 9) g"))
 	}
 }

@@ -155,7 +155,7 @@ func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
 
 // GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL.
 func (r *Result) GetKeyChangeSQL(change entry.KeyChange, destination *target.Table) string {
-	return destination.GetKeyChangeSQL(change.Columns, r.policy.IsRequested(change.Table))
+	return destination.GetKeyChangeSQL(change, r.policy.IsRequested(change.Table))
 }
 
 // GetInstallSQL returns the statement that makes a table equal to its staging table.

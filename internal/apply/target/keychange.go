@@ -1,6 +1,7 @@
 package target
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -25,10 +26,10 @@ func ListTrackedColumns(source *schema.Table, definition *schema.Definition, des
 	return indexes
 }
 
-// GetKeyChangeSQL returns a statement that gives a stored row its new key, if the row exists, so that a merge pairs it
-// with its later version. Any row that has that key is outdated. If columns is empty or the subscriber rejects the key,
-// the statement fails unless isForced is true or all unpublished values are NULL. It is "" if there is nothing to do.
-func (t *Table) GetKeyChangeSQL(columns []entry.KeyColumn, isForced bool) string {
+// GetKeyChangeSQL returns a statement that repeats a change on the stored rows, so that a merge pairs each with its own
+// later version. Any row that has an updated row's new key is outdated. For entry.KeyUnknown, or if the subscriber rejects the
+// key, the statement fails unless isForced is true or all unpublished values are NULL. It is "" if there is nothing to do.
+func (t *Table) GetKeyChangeSQL(change entry.KeyChange, isForced bool) string {
 	if len(t.unpublishedColumns) == 0 {
 		return ""
 	}
@@ -36,27 +37,31 @@ func (t *Table) GetKeyChangeSQL(columns []entry.KeyColumn, isForced bool) string
 		"changed on the publisher; a requested copy pairs the rows by their present keys").WithTable(t.Source.Name)
 	refusal := fmt.Sprintf("SELECT %s FROM %s WHERE NOT %t AND num_nonnulls(%s) > 0",
 		GetRaiseSQL(cause), t.name, isForced, strings.Join(t.unpublishedColumns, ") + num_nonnulls("))
-	if len(columns) == 0 {
+	if change.Kind == entry.KeyUnknown {
 		return refusal
 	}
-	var hasOldKey, hasNewKey, assignments []string
-	for _, value := range columns {
+	hasOldKey, hasNewKey := "true", "true"
+	var assignments []string
+	for _, value := range change.Columns {
 		index := t.Source.FindColumn(value.Name)
 		if index < 0 {
 			return refusal
 		}
 		column := &t.Columns[index]
 		formatComparison := func(text string) string {
-			return column.name + " " + column.equalityOperator + " " + pg.QuoteLiteral(text) + "::" + column.storedType
+			return " AND " + column.name + " " + column.equalityOperator + " " + pg.QuoteLiteral(text) + "::" + column.storedType
 		}
-		hasOldKey = append(hasOldKey, formatComparison(value.Old))
-		hasNewKey = append(hasNewKey, formatComparison(value.New))
+		hasOldKey += formatComparison(value.Old)
+		hasNewKey += formatComparison(value.New)
 		if value.Old != value.New {
 			assignments = append(assignments, column.name+" = "+pg.QuoteLiteral(value.New))
 		}
 	}
-	oldCondition := strings.Join(hasOldKey, " AND ")
-	change := fmt.Sprintf("DELETE FROM %s WHERE %s AND NOT (%s); UPDATE %[1]s SET %[4]s WHERE %[3]s",
-		t.name, strings.Join(hasNewKey, " AND "), oldCondition, strings.Join(assignments, ", "))
-	return "SELECT pgfanout.change_key(" + pg.QuoteLiteral(change) + ", " + pg.QuoteLiteral(refusal) + ")"
+	whereClause := cmp.Or(t.formatContextClause(), " WHERE true") + " AND " + change.Bound.FormatCondition("") + " AND "
+	statements := pg.QuoteLiteral("DELETE FROM " + t.name + whereClause + hasOldKey)
+	if change.Kind == entry.KeyUpdated {
+		statements = pg.QuoteLiteral("DELETE FROM "+t.name+whereClause+hasNewKey+" AND NOT ("+hasOldKey+")") + ", " +
+			pg.QuoteLiteral("UPDATE "+t.name+" SET "+strings.Join(assignments, ", ")+whereClause+hasOldKey)
+	}
+	return "SELECT pgfanout.change_key(ARRAY[" + statements + "], " + pg.QuoteLiteral(refusal) + ")"
 }

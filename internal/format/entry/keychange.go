@@ -8,10 +8,23 @@ import (
 // MessageKeyChange is the kind of a KeyChange. It occurs only in a Copy entry, just before CopyInstall.
 const MessageKeyChange MessageKind = 'k'
 
-// KeyChange states that a transaction whose rows a copy replaces has changed the key of a row.
+// KeyChangeKind tells how a KeyChange affects the stored rows.
+type KeyChangeKind uint8
+
+const (
+	// KeyUnknown means that any key may now belong to another row.
+	KeyUnknown KeyChangeKind = iota
+	// KeyUpdated means that the row with the old values of Columns has received the new ones.
+	KeyUpdated
+	// KeyDeleted means that the rows with the old values of Columns were deleted. A TRUNCATE has no Columns.
+	KeyDeleted
+)
+
+// KeyChange states that a transaction whose rows a copy replaces has separated rows from their keys.
 type KeyChange struct {
-	Table schema.TableName
-	// Columns is empty if any row's key may have changed in an unknown way.
+	Table   schema.TableName
+	Kind    KeyChangeKind
+	Bound   schema.Bound // limits the change to the rows of a partition
 	Columns []KeyColumn
 }
 
@@ -20,7 +33,8 @@ type KeyColumn struct{ Name, Old, New string }
 
 // AppendKeyChange appends a KeyChange message.
 func AppendKeyChange(dst []byte, change KeyChange) []byte {
-	message := codec.AppendList(schema.AppendTableName(StartMessage(dst, MessageKeyChange), change.Table), change.Columns, func(dst []byte, column KeyColumn) []byte {
+	message := codec.AppendInteger(schema.AppendTableName(StartMessage(dst, MessageKeyChange), change.Table), change.Kind)
+	message = codec.AppendList(schema.AppendBound(message, &change.Bound), change.Columns, func(dst []byte, column KeyColumn) []byte {
 		return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, column.Name), column.Old), column.New)
 	})
 	return FinishMessage(message, len(dst))
@@ -29,8 +43,11 @@ func AppendKeyChange(dst []byte, change KeyChange) []byte {
 // ParseKeyChange decodes a KeyChange message.
 func ParseKeyChange(message Message) (KeyChange, error) {
 	return parseBody(message, func(r *codec.Reader) KeyChange {
-		return KeyChange{Table: schema.ReadTableName(r), Columns: codec.ReadList(r, func(r *codec.Reader) KeyColumn {
-			return KeyColumn{Name: r.ReadString(), Old: r.ReadString(), New: r.ReadString()}
-		})}
+		return KeyChange{
+			Table: schema.ReadTableName(r), Kind: codec.ReadInteger[KeyChangeKind](r), Bound: *schema.ReadBound(r),
+			Columns: codec.ReadList(r, func(r *codec.Reader) KeyColumn {
+				return KeyColumn{Name: r.ReadString(), Old: r.ReadString(), New: r.ReadString()}
+			}),
+		}
 	})
 }

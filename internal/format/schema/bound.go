@@ -156,7 +156,8 @@ func readPartitionValues(r *codec.Reader) PartitionValues {
 	}
 }
 
-func appendBound(dst []byte, bound *Bound) []byte {
+// AppendBound appends the encoding of bound.
+func AppendBound(dst []byte, bound *Bound) []byte {
 	return codec.AppendList(dst, bound.Terms, func(dst []byte, term BoundTerm) []byte {
 		dst = codec.AppendList(dst, term.Columns, func(dst []byte, column BoundColumn) []byte {
 			return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, column.Name), column.TypeName), column.Encoding)
@@ -165,7 +166,8 @@ func appendBound(dst []byte, bound *Bound) []byte {
 	})
 }
 
-func readBound(r *codec.Reader) *Bound {
+// ReadBound decodes the result of AppendBound.
+func ReadBound(r *codec.Reader) *Bound {
 	return &Bound{Terms: codec.ReadList(r, func(r *codec.Reader) BoundTerm {
 		term := BoundTerm{
 			Columns: codec.ReadList(r, func(r *codec.Reader) BoundColumn {

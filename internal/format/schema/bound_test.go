@@ -30,7 +30,7 @@ func TestBoundSelectsTheRowsThatPostgreSQLRoutes(t *testing.T) {
 		defer pgserver.MustExec(t, conn, "ROLLBACK")
 		for partition, isNegated := range map[string]bool{"bounded": false, "remainder": true} {
 			term.IsNegated = isNegated
-			condition := readBound(codec.NewReader(appendBound(nil, &Bound{Terms: []BoundTerm{term}}))).FormatCondition("t.")
+			condition := ReadBound(codec.NewReader(AppendBound(nil, &Bound{Terms: []BoundTerm{term}}))).FormatCondition("t.")
 			query := "SELECT ARRAY(SELECT t::text FROM items t WHERE (" + condition + " IS TRUE) <> (tableoid = $1::text::regclass))"
 			if rows := pgserver.MustQueryValue[[]string](t, conn, query, partition); len(rows) > 0 {
 				t.Errorf("%s: %s is wrong for the rows %v", clause, condition, rows)

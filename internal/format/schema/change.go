@@ -153,7 +153,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendInteger(dst, change.Rows), change.IsFullyPublished)
 	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
 		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
-		return codec.AppendBool(appendOptional(dst, removal.Bound, appendBound), removal.IsUnpublished)
+		return codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished)
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
 	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
@@ -176,7 +176,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
 			return Removal{
 				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r),
-				Bound: readOptional(r, readBound), IsUnpublished: r.ReadBool(),
+				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
 			}
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(),

@@ -31,7 +31,7 @@ func (e *typeEncoder) appendTable(dst []byte, t *Table) []byte {
 	if t.Bound == nil {
 		dst = codec.AppendInteger(dst, t.Identity)
 	} else {
-		dst = appendBound(codec.AppendInteger(dst, t.Identity|hasBoundFlag), t.Bound)
+		dst = AppendBound(codec.AppendInteger(dst, t.Identity|hasBoundFlag), t.Bound)
 	}
 	return codec.AppendList(dst, t.Columns, func(dst []byte, column Column) []byte {
 		dst = codec.AppendInteger(codec.AppendBytes(dst, column.Name), column.Number)
@@ -55,7 +55,7 @@ func (d typeDecoder) readTable(r *codec.Reader) *Table {
 	t := &Table{OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), Identity: codec.ReadInteger[Identity](r)}
 	if t.Identity&hasBoundFlag != 0 {
 		t.Identity &^= hasBoundFlag
-		t.Bound = readBound(r)
+		t.Bound = ReadBound(r)
 	}
 	t.Columns = codec.ReadList(r, func(r *codec.Reader) Column {
 		column := Column{

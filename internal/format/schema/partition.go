@@ -62,14 +62,14 @@ func appendPartition(dst []byte, partition Partition) []byte {
 	dst = codec.AppendInteger(dst, partition.OID)
 	dst = AppendTableName(AppendTableName(AppendTableName(dst, partition.Name), partition.FormerName), partition.Parent)
 	dst = appendPartitionValues(codec.AppendList(dst, partition.KeyColumns, codec.AppendBytes), partition.Values)
-	return appendOptional(codec.AppendBool(dst, partition.HasNewBound), partition.Bound, appendBound)
+	return appendOptional(codec.AppendBool(dst, partition.HasNewBound), partition.Bound, AppendBound)
 }
 
 func readPartition(r *codec.Reader) Partition {
 	return Partition{
 		OID: codec.ReadInteger[pg.OID](r), Name: ReadTableName(r), FormerName: ReadTableName(r), Parent: ReadTableName(r),
 		KeyColumns: codec.ReadList(r, (*codec.Reader).ReadString), Values: readPartitionValues(r), HasNewBound: r.ReadBool(),
-		Bound: readOptional(r, readBound),
+		Bound: readOptional(r, ReadBound),
 	}
 }
 

@@ -1,9 +1,8 @@
 package stream
 
 import (
-	"bytes"
 	"context"
-	"errors"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -14,50 +13,83 @@ import (
 )
 
 // sendKeyChanges sends a KeyChange for each key that the commits between the position of a held stream and endLSN
-// change in a table with protocol.StagedTable.TrackedColumns. A merge pairs rows by key, so without them it would
+// change or reuse in a table with protocol.StagedTable.TrackedColumns. A merge pairs rows by key, so without them it would
 // lose the values of subscriber-only columns, or give them to other rows.
+//
+// The merge itself removes most deleted rows, and much faster. A first pass over the commits therefore finds the reused
+// keys, and the tables whose keys cannot be followed. A second sends the changes, if there are any.
 func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next stage) error {
-	tracker := &keyTracker{state: selected.state, columnNames: map[schema.TableName][][]byte{}, tables: map[schema.TableID]*schema.Table{}, next: next}
-	var names []schema.TableName
-	for _, staged := range o.Staged {
-		for _, table := range staged.Tables {
-			if len(table.TrackedColumns) > 0 {
-				tracker.columnNames[table.ToSchema()] = table.TrackedColumns
-				names = append(names, table.ToSchema())
-			}
-		}
-	}
-	if len(names) == 0 {
+	tracker := newKeyTracker(selected, o.Staged)
+	if len(tracker.tables) == 0 {
 		return nil
 	}
-	isRefilled := map[pg.OID]bool{} // has a key for each rewritten relation
-	observeRewrites := func(message entry.Message) (bool, error) {
-		if message.GetKind() != entry.MessageSchema {
-			return true, nil
-		}
-		change, err := entry.ParseSchema(message)
-		for index := 0; err == nil && index < len(change.Rewritten); index++ {
-			oid := change.Rewritten[index]
-			isRefilled[oid] = isRefilled[oid] || slices.ContainsFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
-		}
-		return true, err
+	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}}
+	visitChanges := func(visit func(entry.KeyChange) error) error {
+		tracker.visit = visit
+		filter := publication.NewFixedFilter(o.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
+		filter.TracksRows = true
+		filtered := newFilterStage(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
+		return readRange(ctx, o.getLogSource(), o.Position, endLSN, newMessageFilter(history.observeMessage, newResolver(ctx, o.getLogSource(), filtered)))
 	}
-	filtered := newFilterStage(publication.NewFixedFilter(o.Publications, selected.state, names),
-		func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
-	if err := readRange(ctx, o.getLogSource(), o.Position, endLSN, newMessageFilter(observeRewrites, newResolver(ctx, o.getLogSource(), filtered))); err != nil {
+	hasChanges := false
+	if err := visitChanges(func(entry.KeyChange) error { hasChanges = true; return nil }); err != nil {
 		return err
 	}
 	earlier, err := readState(ctx, o.Log, o.Position)
+	hasRewrittenKey := func(oid pg.OID) bool {
+		before, after := earlier.Relations.Get(oid), selected.state.Relations.Get(oid)
+		hasNewRows, isRewritten := history.isRefilled[oid]
+		return isRewritten && !hasSameKeyIndex(before, after) && (hasNewRows || !hasZoneConversion(before.Table, after.Table))
+	}
 	for _, target := range selected.targets {
-		if err == nil && tracker.columnNames[target.Table.Name] != nil && slices.ContainsFunc(target.GetSourceOIDs(), func(oid pg.OID) bool {
-			before, after := earlier.Relations.Get(oid), selected.state.Relations.Get(oid)
-			hasNewRows, isRewritten := isRefilled[oid]
-			return isRewritten && !hasSameKeyIndex(before, after) && (hasNewRows || !hasZoneConversion(before.Table, after.Table))
-		}) {
-			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: target.Table.Name}))
+		name := target.Table.Name
+		hasUnknownKeys := func(oid pg.OID) bool {
+			return hasRewrittenKey(oid) || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid]
+		}
+		if table := tracker.tables[name]; err == nil && table != nil && (table.isUnknown || slices.ContainsFunc(target.GetSourceOIDs(), hasUnknownKeys)) {
+			// The operator may set the keys by hand, so none of its other changes is repeated.
+			delete(tracker.tables, name)
+			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: name, Kind: entry.KeyUnknown}))
 		}
 	}
-	return err
+	if err != nil || !hasChanges && tracker.reusedKeys == nil {
+		return err
+	}
+	return visitChanges(func(change entry.KeyChange) error { return next(entry.AppendKeyChange(nil, change)) })
+}
+
+// relationHistory is what the unfiltered log shows of each relation.
+type relationHistory struct {
+	oids       map[schema.TableID]pg.OID
+	isRefilled map[pg.OID]bool // has a key for each rewritten relation
+	hasOldKeys map[pg.OID]bool // a change has an old tuple, so it may have released a key
+}
+
+// observeMessage selects every message for newMessageFilter.
+func (h *relationHistory) observeMessage(message entry.Message) (bool, error) {
+	switch message.GetKind() {
+	case entry.MessageTable:
+		table, err := entry.ParseTable(message)
+		if err == nil {
+			h.oids[table.ID] = table.OID
+		}
+		return true, err
+	case entry.MessageUpdate, entry.MessageDelete:
+		row, err := entry.ParseRow(message)
+		if len(row.Old) > 0 {
+			h.hasOldKeys[h.oids[row.Table]] = true
+		}
+		return true, err
+	case entry.MessageSchema:
+		change, err := entry.ParseSchema(message)
+		for index := 0; err == nil && index < len(change.Rewritten); index++ {
+			oid := change.Rewritten[index]
+			h.isRefilled[oid] = h.isRefilled[oid] || slices.ContainsFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
+		}
+		return true, err
+	default:
+		return true, nil
+	}
 }
 
 // hasSameKeyIndex reports whether no DDL has converted a key column between two versions of a relation.
@@ -85,68 +117,4 @@ func hasZoneConversion(earlier, later *schema.Table) bool {
 		before, after := earlier.Columns[index].Type.GetBaseType().OID, column.Type.GetBaseType().OID
 		return min(before, after) == datum.TimestampOID && max(before, after) == datum.TimestamptzOID
 	})
-}
-
-// keyTracker converts the updates of a filtered stream to KeyChange messages.
-type keyTracker struct {
-	state       *schema.State
-	columnNames map[schema.TableName][][]byte
-	tables      map[schema.TableID]*schema.Table
-	next        stage
-}
-
-func (t *keyTracker) observeMessage(message entry.Message) error {
-	switch message.GetKind() {
-	case entry.MessageTable:
-		table, err := entry.ParseTable(message)
-		if err == nil {
-			t.tables[table.ID] = table
-		}
-		return err
-	case entry.MessageUpdate:
-		row, err := entry.ParseRow(message)
-		if err != nil || len(row.Old) == 0 {
-			return err
-		}
-		return t.observeUpdate(t.tables[row.Table], row)
-	default:
-		return nil
-	}
-}
-
-func (t *keyTracker) observeUpdate(table *schema.Table, row entry.Row) error {
-	oldValues, newValues := make([]entry.Value, len(table.Columns)), make([]entry.Value, len(table.Columns))
-	if err := errors.Join(row.Old.Split(oldValues), row.New.Split(newValues)); err != nil {
-		return err
-	}
-	change := entry.KeyChange{Table: table.Name}
-	hasChanged := false
-	// A key that is unique only in its partition, or only at the commit, does not identify the row.
-	definition := t.state.Relations.Get(table.OID).Definition
-	isKnown := table.Bound == nil && (definition == nil || table.Identity == schema.IdentityKey ||
-		!slices.ContainsFunc(definition.Indexes, func(index schema.Index) bool {
-			return index.Has(schema.IndexPrimary) && index.Has(schema.IndexDeferrable)
-		}))
-	for _, name := range t.columnNames[table.Name] {
-		index := table.FindColumn(string(name))
-		if index < 0 || oldValues[index].IsNull() || oldValues[index].IsUnchanged() || newValues[index].IsNull() {
-			isKnown = false
-			continue
-		}
-		if newValues[index].IsUnchanged() {
-			newValues[index] = oldValues[index]
-		}
-		hasChanged = hasChanged || !bytes.Equal(oldValues[index], newValues[index])
-		oldText, oldErr := datum.AppendText(nil, table.Columns[index].Type, oldValues[index].GetData())
-		newText, newErr := datum.AppendText(nil, table.Columns[index].Type, newValues[index].GetData())
-		isKnown = isKnown && oldErr == nil && newErr == nil
-		change.Columns = append(change.Columns, entry.KeyColumn{Name: string(name), Old: string(oldText), New: string(newText)})
-	}
-	if !hasChanged {
-		return nil
-	}
-	if !isKnown {
-		change.Columns = nil
-	}
-	return t.next(entry.AppendKeyChange(nil, change))
 }

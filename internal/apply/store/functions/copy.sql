@@ -146,10 +146,10 @@ BEGIN
     END LOOP;
 END $$;
 
--- Runs refusal in place of a change that the table rejects.
-CREATE OR REPLACE FUNCTION pgfanout.change_key(change text, refusal text) RETURNS void LANGUAGE plpgsql AS $$
+-- Runs refusal in place of statements that the table rejects.
+CREATE OR REPLACE FUNCTION pgfanout.change_key(statements text[], refusal text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE change;
+    PERFORM pgfanout.execute_bulk(statement) FROM unnest(statements) statement;
 EXCEPTION WHEN integrity_constraint_violation OR data_exception OR generated_always OR undefined_function THEN
     EXECUTE refusal;
 END $$;

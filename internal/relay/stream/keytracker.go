@@ -1,0 +1,256 @@
+package stream
+
+import (
+	"bytes"
+	"errors"
+	"hash/maphash"
+	"slices"
+
+	"pgfanout/internal/base/codec"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+)
+
+// A bloomFilter takes 16 MiB, and has about one false positive in 10^10 with a million elements.
+const (
+	bloomBitCount   = 1 << 27
+	bloomProbeCount = 8
+)
+
+// bloomFilter is a set of hashes with false positives. It is nil while it is empty.
+type bloomFilter []byte
+
+func getBloomBit(hash uint64, probe uint32) (index uint32, mask byte) {
+	bit := (uint32(hash) + probe*uint32(hash>>32)) % bloomBitCount
+	return bit / 8, 1 << (bit % 8)
+}
+
+func (f *bloomFilter) addHash(hash uint64) {
+	if *f == nil {
+		*f = make(bloomFilter, bloomBitCount/8)
+	}
+	for probe := range uint32(bloomProbeCount) {
+		index, mask := getBloomBit(hash, probe)
+		(*f)[index] |= mask
+	}
+}
+
+func (f *bloomFilter) mayContainHash(hash uint64) bool {
+	for probe := range uint32(bloomProbeCount) {
+		if index, mask := getBloomBit(hash, probe); *f == nil || (*f)[index]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// trackedTable is the state of a keyTracker for one table.
+type trackedTable struct {
+	target      *publication.Table
+	definition  *schema.Definition // may be nil
+	columnNames [][]byte
+	// hasUnboundedRemoval reports a truncated partition whose rows no condition selects.
+	hasUnboundedRemoval bool
+	isUnknown           bool // see entry.KeyUnknown
+}
+
+// isKeyUnique reports whether the key and the Bound of a descriptor identify a row after every change. A key
+// can be unique only in its partition, or only at the commit.
+func (t *trackedTable) isKeyUnique(descriptor *schema.Table) bool {
+	if t.definition == nil {
+		return true
+	}
+	if descriptor.Identity != schema.IdentityKey {
+		return !slices.ContainsFunc(t.definition.Indexes, func(index schema.Index) bool {
+			return index.Has(schema.IndexPrimary) && index.Has(schema.IndexDeferrable)
+		})
+	}
+	return !t.target.IsPartitioned || descriptor.Bound != nil || t.target.IsKeyUnique(descriptor)
+}
+
+// keyTracker finds the key changes in a filtered stream.
+type keyTracker struct {
+	tables      map[schema.TableName]*trackedTable
+	descriptors map[schema.TableID]*schema.Table
+	// hasFailedChange has the targets of the changes that the filter, which is of a later time, cannot evaluate.
+	hasFailedChange map[pg.OID]bool
+	// visit receives the deletion of a row only if its key is in reusedKeys, which takes a second pass.
+	visit                   func(entry.KeyChange) error
+	seed                    maphash.Seed
+	deletedKeys, reusedKeys bloomFilter
+}
+
+func newKeyTracker(selected *selection, allStaged []protocol.StagedTables) *keyTracker {
+	columnNames := map[schema.TableName][][]byte{}
+	for _, staged := range allStaged {
+		for _, table := range staged.Tables {
+			columnNames[table.ToSchema()] = table.TrackedColumns
+		}
+	}
+	tracker := &keyTracker{
+		tables: map[schema.TableName]*trackedTable{}, descriptors: map[schema.TableID]*schema.Table{}, hasFailedChange: map[pg.OID]bool{}, seed: maphash.MakeSeed(),
+	}
+	for index := range selected.targets {
+		target := &selected.targets[index]
+		if names := columnNames[target.Table.Name]; len(names) > 0 {
+			tracker.tables[target.Table.Name] = &trackedTable{target: target, definition: selected.state.Relations.Get(target.Table.OID).Definition, columnNames: names}
+		}
+	}
+	return tracker
+}
+
+func (t *keyTracker) observeMessage(message entry.Message) error {
+	switch kind := message.GetKind(); kind {
+	case entry.MessageTable:
+		descriptor, err := entry.ParseTable(message)
+		if err == nil {
+			t.descriptors[descriptor.ID] = descriptor
+		}
+		return err
+	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+		row, err := entry.ParseRow(message)
+		if err != nil || kind == entry.MessageUpdate && len(row.Old) == 0 {
+			return err
+		}
+		return t.observeRow(kind, row)
+	case entry.MessageTruncate:
+		truncate, err := entry.ParseTruncate(message)
+		for index := 0; err == nil && index < len(truncate.Tables); index++ {
+			err = t.visit(entry.KeyChange{Table: t.descriptors[truncate.Tables[index]].Name, Kind: entry.KeyDeleted})
+		}
+		return err
+	case entry.MessageSchemaChange:
+		changes, err := entry.ParseSchemaChange(message)
+		for index := 0; err == nil && index < len(changes); index++ {
+			err = t.observeRemovals(&changes[index])
+		}
+		return err
+	case entry.MessageCopyRequired: // the filter omits the table's later changes
+		required, err := entry.ParseCopyRequired(message)
+		if table := t.tables[required.Table]; table != nil {
+			table.isUnknown = true
+		}
+		return err
+	case entry.MessageFailure:
+		failed, err := entry.ParseFailure(message)
+		t.hasFailedChange[failed.Table] = true
+		return err
+	default:
+		return nil
+	}
+}
+
+func (t *keyTracker) observeRemovals(change *schema.TableChange) error {
+	for _, removal := range change.Removals {
+		name := change.After.Table.Name
+		if removal.Bound == nil {
+			t.tables[name].hasUnboundedRemoval = true
+		} else if err := t.visit(entry.KeyChange{Table: name, Kind: entry.KeyDeleted, Bound: *removal.Bound}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *keyTracker) observeRow(kind entry.MessageKind, row entry.Row) error {
+	descriptor := t.descriptors[row.Table]
+	table := t.tables[descriptor.Name]
+	switch kind {
+	case entry.MessageInsert:
+		if table.isUnknown = table.isUnknown || table.hasUnboundedRemoval; t.deletedKeys == nil {
+			return nil
+		}
+		row.Old = row.New
+	case entry.MessageDelete:
+		row.New = row.Old
+	default:
+	}
+	columns, isComplete, err := table.formatKeys(descriptor, row)
+	if len(columns) == 0 {
+		return err
+	}
+	change := entry.KeyChange{Table: descriptor.Name, Kind: entry.KeyUpdated, Columns: columns}
+	switch kind {
+	case entry.MessageInsert:
+		if hash := t.hashOldKey(&change); t.deletedKeys.mayContainHash(hash) {
+			t.reusedKeys.addHash(hash)
+			table.isUnknown = table.isUnknown || !isComplete || !table.isKeyUnique(descriptor)
+		}
+		return nil
+	case entry.MessageDelete:
+		hash := t.hashOldKey(&change)
+		if t.deletedKeys.addHash(hash); !t.reusedKeys.mayContainHash(hash) {
+			return nil
+		}
+		change.Kind = entry.KeyDeleted
+	default:
+		if !slices.ContainsFunc(columns, func(column entry.KeyColumn) bool { return column.Old != column.New }) {
+			return nil
+		}
+	}
+	if !isComplete || !table.isKeyUnique(descriptor) {
+		table.isUnknown = true
+		return nil
+	}
+	if descriptor.Bound != nil {
+		change.Bound = *descriptor.Bound
+	}
+	return t.visit(change)
+}
+
+func (t *keyTracker) hashOldKey(change *entry.KeyChange) uint64 {
+	key := schema.AppendTableName(nil, change.Table)
+	for _, column := range change.Columns {
+		key = codec.AppendBytes(key, column.Old)
+	}
+	return maphash.Bytes(t.seed, key)
+}
+
+// listKeyColumns returns the indexes of the replica identity of descriptor if that is a key, and otherwise those of
+// columnNames, with -1 for a missing column.
+func (t *trackedTable) listKeyColumns(descriptor *schema.Table) (indexes []int) {
+	if descriptor.Identity == schema.IdentityKey {
+		for _, number := range descriptor.ListKeyNumbers() {
+			indexes = append(indexes, descriptor.FindColumnByNumber(number))
+		}
+		return indexes
+	}
+	for _, name := range t.columnNames {
+		indexes = append(indexes, descriptor.FindColumn(string(name)))
+	}
+	return indexes
+}
+
+// formatKeys returns the key columns that both tuples of row have. isComplete is false if one is missing, or if
+// a value has no text and is returned as bytes.
+func (t *trackedTable) formatKeys(descriptor *schema.Table, row entry.Row) (columns []entry.KeyColumn, isComplete bool, err error) {
+	oldValues, newValues := make([]entry.Value, len(descriptor.Columns)), make([]entry.Value, len(descriptor.Columns))
+	if err = errors.Join(row.Old.Split(oldValues), row.New.Split(newValues)); err != nil {
+		return nil, false, err
+	}
+	isComplete = true
+	for _, index := range t.listKeyColumns(descriptor) {
+		if index < 0 || oldValues[index].IsNull() || oldValues[index].IsUnchanged() || newValues[index].IsNull() {
+			isComplete = false
+			continue
+		}
+		formatValue := func(value entry.Value) string {
+			text, err := datum.AppendText(nil, descriptor.Columns[index].Type, value.GetData())
+			if err != nil {
+				isComplete = false
+				return string(value)
+			}
+			return string(text)
+		}
+		column := entry.KeyColumn{Name: descriptor.Columns[index].Name, Old: formatValue(oldValues[index])}
+		if column.New = column.Old; !newValues[index].IsUnchanged() && !bytes.Equal(oldValues[index], newValues[index]) {
+			column.New = formatValue(newValues[index])
+		}
+		columns = append(columns, column)
+	}
+	return columns, isComplete, nil
+}
