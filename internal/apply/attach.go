@@ -23,11 +23,21 @@ func (w *entryWriter) finishParents() error {
 	}
 	return w.queryTransaction(func() error {
 		w.tables.discardModels(w.schema.isInChangedTree)
+		editor := newSchemaEditor(w)
+		var detaches, drops, attaches []func() error
+		for _, oid := range w.schema.referencedPartitions {
+			detaches = append(detaches, func() error { return editor.finishDetach(oid) })
+		}
+		for _, oid := range w.schema.droppedPartitions {
+			drops = append(drops, func() error { return editor.finishDrop(oid) })
+		}
 		for _, oid := range slices.Sorted(maps.Keys(w.schema.parents)) {
-			if above, _ := w.schema.findParent(oid); above != nil {
-				continue
+			if above, _ := w.schema.findParent(oid); above == nil {
+				attaches = append(attaches, func() error { return editor.completeTree(w.schema.parents[oid], nil) })
 			}
-			if err := newSchemaEditor(w).completeTree(w.schema.parents[oid], nil); err != nil {
+		}
+		for _, steps := range [][]func() error{detaches, drops, attaches} {
+			if err := editor.runInAnyOrder(steps); err != nil {
 				return err
 			}
 		}
@@ -254,8 +264,8 @@ func (e *schemaEditor) attachOverRetired(parent *ddl.Table, child schema.TableNa
 		if hasRows, err := e.hasMatchingRows(overlapped, "true"); hasRows || err != nil {
 			return rangeErr, overlapped, err
 		}
-		if err = e.runSQL(overlapped.GetDetachSQL()); err != nil {
-			return nil, nil, err
+		if isDetached, err := e.tryDetach(overlapped); err != nil || !isDetached {
+			return rangeErr, nil, err
 		}
 	}
 }

@@ -100,7 +100,12 @@ func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *dd
 		return err
 	}
 	// Such a column counts as created even if an operator has run the statement, so that it hands over no type.
-	for _, column := range e.catalog.ListColumnsWithNewTypes(change) {
+	// A table that was prepared, or has taken the columns of its parent, has needed no statement.
+	var newColumns []*ddl.Column
+	if change.Before != nil || previous == nil || previous.IsReplicated {
+		newColumns = e.catalog.ListColumnsWithNewTypes(change)
+	}
+	for _, column := range newColumns {
 		if err = e.store.AddCreatedColumns(e.sessionContext, column.OwnerOID, column.OwnerNumber-1, column.OwnerNumber); err != nil {
 			return err
 		}

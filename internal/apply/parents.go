@@ -21,7 +21,7 @@ import (
 type parentTable struct {
 	change     *schema.TableChange // without Partitions, so that its catalog does not include them
 	partitions []schema.Partition  // sorted by OID
-	isNew      bool                // the entry has created it on the publisher
+	isNew      bool                // the entry has created it on the publisher, or has published it without leaves
 }
 
 // trackParent takes the partitions from a change that has a Parent and an After.
@@ -32,7 +32,7 @@ func (s *schemaState) trackParent(change *schema.TableChange) {
 	earlier := s.parents[change.GetTableOID()]
 	withoutPartitions := *change
 	withoutPartitions.Partitions = nil
-	s.parents[change.GetTableOID()] = &parentTable{&withoutPartitions, change.Partitions, change.Parent.IsNew || earlier != nil && earlier.isNew}
+	s.parents[change.GetTableOID()] = &parentTable{&withoutPartitions, change.Partitions, change.Parent.IsNew || change.Parent.EntersEmpty || earlier != nil && earlier.isNew}
 }
 
 // findParent returns the parent that lists a table of the publisher, or nil.
@@ -212,9 +212,9 @@ func (e *schemaEditor) keepsPartitions() bool {
 	return e.schema.subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
 }
 
-// isKeptByParent reports whether a table that the publisher has dropped stays below a parent that still exists.
-func (e *schemaEditor) isKeptByParent(table *ddl.Table) bool {
-	return e.keepsPartitions() && slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
+// hasRemainingParent reports whether a table that the publisher has dropped is below a parent that still exists.
+func (e *schemaEditor) hasRemainingParent(table *ddl.Table) bool {
+	return slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
 		if change.Parent == nil || change.Before == nil || change.After == nil {
 			return false
 		}
@@ -295,7 +295,7 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 	for index := 0; err == nil && index < len(names); index++ {
 		partition, isListed := listed[names[index]]
 		if child := children[names[index]]; isListed && !partition.HasNewBound { // it returns to the slice, most often with the same bound
-			err = e.runSQL(child.GetDetachSQL(), sqlconn.CodeInsufficientPrivilege)
+			err = e.runSQL(child.GetDetachSQL(), sqlconn.CodeInsufficientPrivilege, codeForeignKeyViolation)
 		} else {
 			err = e.detachFormerPartition(child, !isListed && !parent.change.Parent.IsNew)
 		}
@@ -333,7 +333,11 @@ func (e *schemaEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool) e
 		return e.store.MarkPartiallyPublished(e.sessionContext, child.AncestorOIDs[len(child.AncestorOIDs)-1])
 	}
 	e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
-	return e.runSQL(child.GetDetachSQL())
+	isDetached, err := e.tryDetach(child)
+	if !isDetached {
+		e.schema.referencedPartitions = append(e.schema.referencedPartitions, child.OID)
+	}
+	return err
 }
 
 // isListedPartition reports whether any parent lists a table.

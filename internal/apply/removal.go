@@ -139,8 +139,10 @@ func (e *schemaEditor) moveRows(former, change *schema.TableChange, condition st
 		if !table.IsPartitionOf(root) {
 			return e.requestCopy(change, "it was detached, and is a partition of another table on the subscriber")
 		}
-		if err = e.runSQL(table.GetDetachSQL()); err != nil {
+		if isDetached, err := e.tryDetach(table); err != nil {
 			return err
+		} else if !isDetached {
+			return e.requestCopy(change, "it was detached, and a foreign key references its rows on the subscriber")
 		}
 		// The subscriber's partition may have other bounds than the publisher's.
 		err = e.executeSQL(fmt.Sprintf("WITH outside AS (DELETE FROM %s WHERE %s IS NOT TRUE RETURNING *) ", table.GetSQLName(), condition) +

@@ -21,6 +21,9 @@ type schemaState struct {
 	inheritance   map[pg.OID][]schema.Inheritance // the links that changedTables have on the publisher
 	detachedNames []schema.TableName
 	messageTables map[schema.TableName]bool // those of the current message
+	// referencedPartitions and droppedPartitions have the subscriber's tables that a foreign key keeps from being
+	// detached and dropped before the end of the entry.
+	referencedPartitions, droppedPartitions []pg.OID
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName map[schema.TableName]*changedTable
 }

@@ -99,12 +99,16 @@ func (e *schemaEditor) retireTables() error {
 			return err
 		}
 		switch {
-		case e.mode != config.SchemaChangesAll || change.StillExists || change.Parent != nil && !change.Parent.IsPublished || e.isKeptByParent(table):
+		case e.mode != config.SchemaChangesAll || change.StillExists || change.Parent != nil && !change.Parent.IsPublished || e.keepsPartitions() && e.hasRemainingParent(table):
 		case change.Parent != nil:
 			droppedParents = append(droppedParents, table)
 		case change.IsFullyPublished:
 			e.schema.omitConstraints(table.Name)
-			dropped = append(dropped, table)
+			if table.IsPartition && table.IsReferenced && e.hasRemainingParent(table) {
+				e.schema.droppedPartitions = append(e.schema.droppedPartitions, table.OID)
+			} else {
+				dropped = append(dropped, table)
+			}
 		}
 	}
 	// DROP TABLE of a parent would also drop the partitions that the subscriber keeps, or has added.

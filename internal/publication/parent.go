@@ -93,6 +93,16 @@ func (p *parentTable) describe() *schema.SliceTable {
 	return asTarget.Describe()
 }
 
+// hasLeaf reports whether a target is below the table. parents has those of its tree.
+func (p *parentTable) hasLeaf(parents map[pg.OID]*parentTable) bool {
+	for oid := range p.children {
+		if below := parents[oid]; below == nil || below.hasLeaf(parents) {
+			return true
+		}
+	}
+	return false
+}
+
 // hasSameState reports whether earlier, which may be nil, has the same definition, partitions and bounds.
 func (p *parentTable) hasSameState(earlier *parentTable) bool {
 	return earlier != nil && earlier.relation.Parent == p.relation.Parent && maps.EqualFunc(p.children, earlier.children, hasSameBound) &&
@@ -242,6 +252,7 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 		oid := change.GetTableOID()
 		change.Parent.IsNew = effect.previousState.Relations.Get(oid).Table == nil
 		earlier, later := effect.replaced.parents[oid], effect.parents[oid]
+		change.Parent.EntersEmpty = earlier == nil && !later.hasLeaf(effect.parents)
 		if earlier != nil {
 			change.Before = earlier.describe()
 			change.HasNewParent = earlier.relation.Parent != later.relation.Parent

@@ -35,7 +35,7 @@ type relation struct {
 	Name          string // qualified
 	Parent        string // qualified, or ""
 	IsPartitioned bool
-	IsDefault     bool
+	Bound         string // as SQL; DEFAULT unless it is a partition
 	Columns       []string
 }
 
@@ -46,6 +46,7 @@ type hierarchyCase struct {
 	namespace, outside string
 	localName          string // a key of localObjects, or ""
 	isPartitionedAlike bool   // the subscribers start with the publisher's tables
+	hasGrants          bool   // the subscribers grant access to every table, and so reuse retired ones
 	columnCount        int
 	log                []string
 }
@@ -57,6 +58,7 @@ func newHierarchyCase(seed uint64, index int) *hierarchyCase {
 	if drawPercent(c.random, 25) {
 		c.localName = chooseItem(c.random, slices.Sorted(maps.Keys(localObjects))...)
 	}
+	c.hasGrants = drawPercent(c.random, 40)
 	return c
 }
 
@@ -71,6 +73,9 @@ func (c *hierarchyCase) buildTables() string {
 
 func (c *hierarchyCase) buildSubscriberSchema() string {
 	sql := c.buildSchemas()
+	if c.hasGrants {
+		sql += fmt.Sprintf("ALTER DEFAULT PRIVILEGES IN SCHEMA %s, %s GRANT SELECT ON TABLES TO portal; ", c.namespace, c.outside)
+	}
 	if c.isPartitionedAlike {
 		sql += c.buildTables()
 	}
@@ -115,7 +120,7 @@ func (c *hierarchyCase) generateStatement(relations []relation) string {
 	parent := c.chooseRelation(relations, func(r relation) bool { return r.IsPartitioned })
 	partition := c.chooseRelation(relations, func(r relation) bool { return r.Parent != "" })
 	standalone := c.chooseRelation(relations, func(r relation) bool { return r.Parent == "" && r.Name != parent.Name })
-	fallback := c.chooseRelation(relations, func(r relation) bool { return r.IsDefault })
+	fallback := c.chooseRelation(relations, func(r relation) bool { return r.Parent != "" && r.Bound == "DEFAULT" })
 	rangeIndex := c.random.IntN(rangeCount)
 	bound := chooseItem(c.random, formatRange(rangeIndex), formatRange(rangeIndex), formatRange(rangeIndex), "DEFAULT")
 	createLike := func(name, template string) string {
@@ -125,6 +130,9 @@ func (c *hierarchyCase) generateStatement(relations []relation) string {
 		return fmt.Sprintf("DELETE FROM %s WHERE day / %d <> %d; ALTER TABLE %s ATTACH PARTITION %[1]s %[5]s", child, rangeWidth, rangeIndex, parent.Name, bound)
 	}
 	detach := fmt.Sprintf("ALTER TABLE %s DETACH PARTITION %s; ", cmp.Or(partition.Parent, parent.Name), partition.Name)
+	sibling := c.chooseRelation(relations, func(r relation) bool { return r.Parent == partition.Parent && r.Name != partition.Name })
+	exchangeRanges := detach + fmt.Sprintf("ALTER TABLE %[1]s DETACH PARTITION %[3]s; DELETE FROM %[2]s; DELETE FROM %[3]s; ALTER TABLE %[1]s ATTACH PARTITION %[2]s %[5]s; "+
+		"ALTER TABLE %[1]s ATTACH PARTITION %[3]s %[4]s", cmp.Or(partition.Parent, parent.Name), partition.Name, sibling.Name, partition.Bound, sibling.Bound)
 	createPartition := fmt.Sprintf("CREATE TABLE %s PARTITION OF %s %s", qualified, parent.Name, bound)
 	_, standaloneName, _ := strings.Cut(standalone.Name, ".")
 	switch percentile := c.random.IntN(100); {
@@ -134,12 +142,13 @@ func (c *hierarchyCase) generateStatement(relations []relation) string {
 	case percentile < 68:
 		return chooseItem(c.random, createPartition, createPartition+"; "+buildInsert(qualified, rangeIndex), createPartition+" PARTITION BY RANGE (day)",
 			createLike(qualified, parent.Name)+buildInsert(qualified, rangeIndex)+"; "+attach(qualified), attach(standalone.Name), attach(standalone.Name),
-			detach, detach+attach(partition.Name), "DROP TABLE "+partition.Name, "TRUNCATE "+partition.Name,
+			detach, detach+attach(partition.Name), exchangeRanges, "DROP TABLE "+partition.Name, "TRUNCATE "+partition.Name,
 			createLike(qualified, fallback.Name)+fmt.Sprintf("WITH moved AS (DELETE FROM %s WHERE day / %d = %d RETURNING *) INSERT INTO %s TABLE moved; "+
 				"ALTER TABLE %s ATTACH PARTITION %[4]s %[6]s", fallback.Name, rangeWidth, rangeIndex, qualified, cmp.Or(fallback.Parent, parent.Name), formatRange(rangeIndex)))
 	case percentile < 90:
 		return chooseItem(c.random, createRoot, createLike(qualified, parent.Name)+buildInsert(qualified, rangeIndex), "DROP TABLE "+table.Name,
 			fmt.Sprintf("ALTER TABLE %s RENAME TO %s", table.Name, name), fmt.Sprintf("ALTER TABLE %s RENAME TO %s", parent.Name, name),
+			fmt.Sprintf("DROP TABLE %s; ALTER TABLE %s RENAME TO %s", standalone.Name, table.Name, standaloneName),
 			fmt.Sprintf("ALTER TABLE %s SET SCHEMA %s", table.Name, chooseItem(c.random, c.namespace, c.outside)),
 			fmt.Sprintf("ALTER TABLE %s SET UNLOGGED; DELETE FROM %[1]s WHERE id %% 2 = 0; ALTER TABLE %[1]s SET LOGGED", table.Name),
 			createLike(c.outside+"."+standaloneName, standalone.Name)+buildInsert(c.outside+"."+standaloneName, rangeIndex)+

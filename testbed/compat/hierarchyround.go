@@ -131,7 +131,7 @@ func (r *hierarchyRound) runPhase(ctx context.Context) error {
 }
 
 const relationsSQL = `SELECT c.oid::regclass::text, coalesce((SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = c.oid), ''), relkind = 'p',
-		EXISTS (SELECT FROM pg_partitioned_table WHERE partdefid = c.oid),
+		coalesce(pg_get_expr(relpartbound, c.oid), 'DEFAULT'),
 		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
 	FROM pg_class c WHERE relkind IN ('r', 'p') AND relnamespace::regnamespace::text = ANY ($1) ORDER BY 1`
 
@@ -211,6 +211,12 @@ func (r *hierarchyRound) waitUntilApplied(ctx context.Context) error {
 func (r *hierarchyRound) compareSubscribers(ctx context.Context) error {
 	if err := r.waitUntilApplied(ctx); err != nil {
 		return errors.Join(r.checkLocalObjects(ctx), err)
+	}
+	for _, subscriber := range r.top.Subscribers {
+		if !subscriber.Applier.IsRunning() {
+			_, trace, _ := strings.Cut(subscriber.Applier.ReadLog(), "panic: ")
+			return fmt.Errorf("the applier of subscription %s has exited: %s", subscriber.Name, trace)
+		}
 	}
 	return errors.Join(r.checkLocalObjects(ctx), r.top.CompareSlices(ctx), r.compareParents(ctx))
 }

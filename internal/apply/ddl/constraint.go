@@ -71,6 +71,7 @@ func (g *Generator) followConstraint(change *schema.TableChange, table *Table, b
 	}
 	switch existing := findElement(constraints, func(existing Constraint) bool { return existing.Name == before.Name && existing.Kind == before.Kind }); {
 	case existing == nil:
+	case existing.IsInherited && change.After == nil: // the parent keeps it
 	case after == nil:
 		g.dropConstraint(table, existing)
 	case existing.IsInherited: // the change of the parent renames it

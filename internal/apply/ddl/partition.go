@@ -42,6 +42,17 @@ func (t *Table) GetDetachSQL() string {
 	return fmt.Sprintf("ALTER TABLE %s DETACH PARTITION %s", t.Ancestors[0], t.Name.Quote())
 }
 
+// DropInheritedForeignKeys follows the DETACH PARTITION of a table. A key's constraints for the partitions that it
+// references cannot be dropped separately, and go with it.
+func (g *Generator) DropInheritedForeignKeys(table *Table) {
+	for _, constraint := range table.Constraints {
+		if constraint.Kind == schema.ConstraintForeignKey && constraint.IsInherited {
+			g.addStatement("ALTER TABLE %s DROP CONSTRAINT IF EXISTS %s", table.Name.Quote(), pg.QuoteIdentifier(constraint.Name)).
+				IgnoredStates = []string{classAccessRuleViolation}
+		}
+	}
+}
+
 // GetChildCreationSQL returns the statement that creates a table which can be attached to this one.
 func (t *Table) GetChildCreationSQL(name schema.TableName) string {
 	return fmt.Sprintf("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE)", name.Quote(), t.Name.Quote())

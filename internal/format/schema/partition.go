@@ -23,6 +23,7 @@ type Parent struct {
 	// IsPublished is false if only partitions of the table are. Its descriptors then have no columns.
 	IsPublished bool
 	IsNew       bool // the change has created the table
+	EntersEmpty bool // the change adds the table to the slice, and no leaf is below it
 	// KeySQL follows PARTITION BY. It is "" unless every key of the partition tree consists of columns with
 	// built-in operator classes and collations, which assign a row to the same partition on every server.
 	KeySQL string
@@ -74,14 +75,16 @@ func readPartition(r *codec.Reader) Partition {
 }
 
 func appendParent(dst []byte, parent *Parent) []byte {
-	dst = codec.AppendBytes(codec.AppendBool(codec.AppendBool(dst, parent.IsPublished), parent.IsNew), parent.KeySQL)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, parent.IsPublished), parent.IsNew), parent.EntersEmpty)
+	dst = codec.AppendBytes(dst, parent.KeySQL)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, parent.RequiredEncoding), parent.RequiredCollation)
 	return codec.AppendList(dst, parent.FormerPartitions, appendPartition)
 }
 
 func readParent(r *codec.Reader) *Parent {
 	return &Parent{
-		IsPublished: r.ReadBool(), IsNew: r.ReadBool(), KeySQL: r.ReadString(), RequiredEncoding: r.ReadString(), RequiredCollation: r.ReadString(),
+		IsPublished: r.ReadBool(), IsNew: r.ReadBool(), EntersEmpty: r.ReadBool(),
+		KeySQL: r.ReadString(), RequiredEncoding: r.ReadString(), RequiredCollation: r.ReadString(),
 		FormerPartitions: codec.ReadList(r, readPartition),
 	}
 }

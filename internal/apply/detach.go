@@ -1,0 +1,88 @@
+package apply
+
+import (
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// ATTACH PARTITION and DETACH PARTITION check foreign keys even in a replica session. An entry does not tell the order of
+// its DDL, so a statement that violates one is repeated after the entry's rows and its other statements.
+
+const codeForeignKeyViolation = "23503"
+
+// tryDetach reports false if a foreign key references rows of child. A retired table loses the foreign keys of its
+// parent, with which its outdated rows would restrict other tables.
+func (e *schemaEditor) tryDetach(child *ddl.Table) (isDetached bool, err error) {
+	executedCount := len(e.executedStatements)
+	if err = e.runSQL(child.GetDetachSQL(), codeForeignKeyViolation); err != nil || len(e.executedStatements) == executedCount {
+		return false, err
+	}
+	if child.Ownership.State != store.ObjectRetired {
+		return true, nil
+	}
+	return true, e.runRequired(func(g *ddl.Generator) { g.DropInheritedForeignKeys(child) })
+}
+
+// readTableByOID returns nil for a table that has been dropped.
+func (e *schemaEditor) readTableByOID(oid pg.OID) (*ddl.Table, error) {
+	var name schema.TableName
+	err := e.store.Conn.QueryRow(e.sessionContext, "SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class WHERE oid = $1", oid).
+		Scan(&name.Namespace, &name.Name)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	tables, err := e.readTables(name)
+	return tables[name], err
+}
+
+// finishDetach detaches an element of schemaState.referencedPartitions.
+func (e *schemaEditor) finishDetach(oid pg.OID) error {
+	child, err := e.readTableByOID(oid)
+	if child == nil || !child.IsPartition {
+		return err
+	}
+	if isDetached, err := e.tryDetach(child); isDetached || err != nil {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has removed it from %s, and a foreign key of the subscriber still references its rows; "+
+		`delete the referencing rows, drop that key, or set removed_partitions = "keep"`, child.Ancestors[0]).WithTable(child.Name)
+}
+
+// finishDrop drops an element of schemaState.droppedPartitions, unless its parent keeps it.
+func (e *schemaEditor) finishDrop(oid pg.OID) error {
+	table, err := e.readTableByOID(oid)
+	if table == nil || table.IsPartition {
+		return err
+	}
+	return e.runRequired(func(g *ddl.Generator) { g.DropTables(table) })
+}
+
+// runInAnyOrder repeats the steps that the subscriber refuses without aborting the transaction, as long as another one succeeds.
+func (e *schemaEditor) runInAnyOrder(steps []func() error) error {
+	const statusInTransaction = 'T'
+	for len(steps) > 0 {
+		var refusals []error
+		var refused []func() error
+		for _, step := range steps {
+			if err := step(); failure.HasCode(err, failure.CodeSubscriberSchema) && e.store.Conn.PgConn().TxStatus() == statusInTransaction {
+				refusals, refused = append(refusals, err), append(refused, step)
+			} else if err != nil {
+				return err
+			}
+		}
+		if len(refused) == len(steps) {
+			return refusals[0]
+		}
+		steps = refused
+	}
+	return nil
+}
