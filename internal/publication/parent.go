@@ -134,7 +134,8 @@ func describeTrees(database *schema.Database, parents, earlierParents map[pg.OID
 			for _, oid := range slices.Sorted(maps.Keys(parent.children)) {
 				partition := describePartition(parent.relation, parent.children[oid])
 				target := findTarget(oid)
-				if parent.isPublished || target != nil && target.publishesKey(partition) && !target.rejectsPartOfBound(parent.relation) {
+				isWhole := parent.isPublished || parents[oid] != nil && parents[oid].isPublished
+				if isWhole || target != nil && target.publishesKey(partition) && !target.rejectsPartOfBound(parent.relation) {
 					partition.Values = parent.parseBound(oid, earlierParents[parent.relation.Table.OID])
 				} else {
 					partition.KeyColumns = nil

@@ -113,9 +113,15 @@ func (g *Generator) alterColumn(column *Column, action string) *Statement {
 func (g *Generator) dropNotNull(table *Table, column *Column) {
 	if column.IsNotNull {
 		g.alterColumn(column, "DROP NOT NULL")
-		// From PostgreSQL 18 a partition can also have a constraint of its own.
-		if column.OwnerOID != table.OID {
-			g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL", table.Name.Quote(), column.quoteName())
+		// From PostgreSQL 18 a partition at any level can also have a constraint of its own.
+		levels := []string{table.Name.Quote()}
+		if table.IsPartition {
+			levels = append(levels, table.Ancestors[:len(table.Ancestors)-1]...)
+		}
+		for _, level := range slices.Backward(levels) {
+			if column.OwnerOID != table.OID {
+				g.addStatement("ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL", level, column.quoteName())
+			}
 		}
 		column.IsNotNull = false
 	}
