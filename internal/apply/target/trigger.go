@@ -39,7 +39,7 @@ var kindsByTriggerEvent = map[int16]OperationKind{triggerOnInsert: Insert, trigg
 // was loaded, because that would miss the changes which the batch has merged. It returns "" for a statement that
 // is not merged, is planned for each row, or runs as the owner, who has no access to the schema pgfanout.
 func (t *Table) formatTriggerGuard(s *shape) string {
-	if s.isRowByRow || s.plannerMode == plannerPruning || t.getCodeContext(s.kinds).role != "" {
+	if s.partition == nil || s.isRowByRow || s.plannerMode == plannerPruning || t.getCodeContext(s.kinds).role != "" {
 		return ""
 	}
 	var events int16
