@@ -35,3 +35,30 @@ reconnected. The figures are from a second run with a timeout of 15 min. A copy'
 In seven pairs of `BenchmarkFreight` under the same load, the new code decoded 6% to 12% fewer transactions for each CPU
 second, and once 29% fewer. Profiles put 4% more time in the decoder, and 28% more in the unchanged checksum routine, so the
 comparison is mostly noise. `frontCache` removed the map lookups of `Resolve` from the profile; its gain was below that noise.
+
+## Many subscriptions, tables and types
+
+`testbed scale subscriptions` pauses 500 protocol clients at 500 positions and schema versions, half of them without two-phase
+commit, and then lets all read to the end, which has three rows of 3 MiB. The changes below were made with `--tables 10000`. Each
+figure is the relay's peak RSS in one run on a loaded machine, so differences of 50 MiB mean little.
+
+| Change | Before the streams | With them |
+|---|---|---|
+| Types encoded once, states shared by address, results of 32 KiB, a soft memory limit | 613 MiB | 925 MiB |
+| States shared by the hash of their history, shards as slices, one copy of each descriptor | 377 MiB | 753 MiB |
+| Above 32 readers, blocks stay in a shared cache and each reader copies 16 KiB; a budget of 64 MiB for large rows | 453 MiB | 629 MiB |
+| A limit of the live heap plus an eighth instead of a third. Reverted: the reads took 215 s instead of about 50 | 346 MiB | 613 MiB |
+| A limit that ignores garbage which one collection counts as live | 404 MiB | 673 MiB |
+| Allocations of wide rows wait for a collection | 344 MiB | 666 MiB |
+| Wide rows of the tail take a reservation; the checkpoint's buffer is reused | 363 MiB | 667 MiB |
+
+The last three were guesses at a spike in heap profiles, and none lowered the peak measurably.
+
+On 8 idle cores the final code peaks at 338 MiB with 1,000 tables, and at 629 MiB with 10,000, which misses the target of 512.
+With 10,000 new tables the live heap is about 200 MiB before any stream, of which 70 are catalog pages that the publisher's
+checkpoints have yet to release. With 1,000 clients and 1,000 tables the peak was 334 MiB, but at a load average of 170 a stream timed
+out before that run ended. While all 500 caught up at once, a current subscriber had a p99 lag of 0.47 s.
+
+Alone, a catalog of 10,000 tables needs 355 MiB, a table with 800 columns of an enum of 2,000 labels 47 MiB, and 60 concurrent
+requests of 15 MB 61 MiB. Each exceeded 512 MiB in 59b1c9e. Each subscription still has its own index of its slice and its own
+routes; 500 subscriptions to thousands of tables were not measured.
