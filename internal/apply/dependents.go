@@ -37,6 +37,20 @@ func (e *schemaEditor) explainRefusal(err error, refused ddl.Statement, statemen
 
 // finishDependents follows the last row of a table, when its columns have their final names, types and values.
 func (e *schemaEditor) finishDependents(changed *changedTable) error {
+	objects, err := e.store.LockDroppedObjects(e.sessionContext, changed.change.After.Table.Name)
+	for _, object := range objects {
+		if err == nil {
+			err = e.restoreObject(object)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return e.requireNoReaders(changed)
+}
+
+// requireNoReaders refuses the objects that read a column which the entry has retired.
+func (e *schemaEditor) requireNoReaders(changed *changedTable) error {
 	for _, column := range changed.retiredColumns {
 		name, readers, err := e.store.ListColumnReaders(e.sessionContext, column)
 		if err != nil {
@@ -48,13 +62,7 @@ func (e *schemaEditor) finishDependents(changed *changedTable) error {
 				WithTable(changed.change.After.Table.Name).WithColumn(name).WithRepairSQL(store.GetReaderConsentSQL(column))
 		}
 	}
-	objects, err := e.store.LockDroppedObjects(e.sessionContext, changed.change.After.Table.Name)
-	for _, object := range objects {
-		if err == nil {
-			err = e.restoreObject(object)
-		}
-	}
-	return err
+	return nil
 }
 
 func (e *schemaEditor) restoreObject(object store.DroppedObject) error {
