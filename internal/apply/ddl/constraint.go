@@ -48,11 +48,12 @@ func findSuccessor(change *schema.TableChange, before schema.Constraint) *schema
 	if same := findElement(constraints, func(after schema.Constraint) bool { return after.OID == before.OID && after.Kind == before.Kind }); same != nil {
 		return same
 	}
+	hasIndex := before.Kind == schema.ConstraintUniqueIndex || before.Kind == schema.ConstraintExclusion
 	// ALTER COLUMN TYPE creates the constraint again, with other casts and operators.
 	isConverted := slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool {
-		return (before.Kind == schema.ConstraintUniqueIndex || slices.Contains(before.Columns, after.Number)) && hasChangedType(change, after)
+		return (hasIndex || slices.Contains(before.Columns, after.Number)) && hasChangedType(change, after)
 	})
-	isUnknownIndex := before.Kind == schema.ConstraintUniqueIndex && before.ExpressionDigest == 0 // REINDEX may have replaced it
+	isUnknownIndex := hasIndex && before.ExpressionDigest == 0 // REINDEX may have replaced it
 	return findElement(constraints, func(after schema.Constraint) bool {
 		hasSameExpression := (before.Kind != schema.ConstraintCheck || before.ExpressionDigest != 0) && after.ExpressionDigest == before.ExpressionDigest
 		return after.Name == before.Name && after.Kind == before.Kind && after.Domain == before.Domain && slices.Equal(after.Columns, before.Columns) &&

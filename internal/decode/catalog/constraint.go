@@ -60,6 +60,12 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 	}
 	for _, source := range d.listRows(pgIndex, table.OID) {
 		class, _ := d.getObject(pgClass, source.getOID(indexOID))
+		// An exclusion constraint always has the name of its index.
+		if index := slices.IndexFunc(constraints, func(constraint schema.Constraint) bool {
+			return constraint.Kind == schema.ConstraintExclusion && constraint.Name == class.getString(className)
+		}); index >= 0 {
+			constraints[index].ExpressionDigest, constraints[index].ConstantsDigest = digestIndex(&source, 0), digestIndex(&source, 4)
+		}
 		if source.getBool(indexIsUnique) && source.getBool(indexIsValid) && !source.getBool(indexIsPrimary) && !isPlainIndex(&source) {
 			constraints = append(constraints, schema.Constraint{
 				OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintUniqueIndex,
