@@ -28,7 +28,7 @@ A table in `replicated_tables` counts as provided, so existing subscriptions nee
 |---|---|
 | Always reuse it | Its constraints reject rows, and its rows are deleted. |
 | Always rename it | A nightly `DROP` and `CREATE` would lose the subscriber's grants, and views would read the old rows. |
-| Reuse it only if the subscriber has built on it and no column is new | Chosen. Such a table keeps its constraints. |
+| Reuse it only if the subscriber has built on it and no column is new | Chosen. Such a table at first kept its constraints; see the review below. |
 
 A retired table may be written locally. Stopping at every return to the slice would break `DROP TABLE` and `ADD TABLE` on a
 publication, and a row count at retirement would scan each dropped partition. The record has the retiring XID instead, and the
@@ -64,6 +64,43 @@ PostGIS would stop. The repair SQL creates the extension and moves the rows inst
 
 ## The generator
 
-`testbed compat --hierarchies` failed in 8 of 8 rounds on 59b1c9e, each at a missing parent. Its last 16 fresh rounds had two failures, of which one
-remains: a partition gets a new bound in the transaction that moves its published root out of the slice, and a later row is a conflict (seed 7004).
-Seed 5000 once stopped in a copy at a row without a partition, and passed when it was run again; the cause was not found.
+`testbed compat --hierarchies` failed in 8 of 8 rounds on 59b1c9e, each at a missing parent.
+
+## An independent review
+
+It ran fresh seeds, and scenarios modeled on pg_partman, pgslice, blue-green swaps and a schema for each tenant. Of the first
+11 fresh rounds of `--hierarchies`, 8 failed. The scenarios are in `table_swaps.txt` and `partition_references.txt`.
+
+| Finding | Cause and correction |
+|---|---|
+| Dropping a partition silently dropped the foreign keys of its root | A dropped table loses its keys, and an inherited one was dropped where it is defined. The partition now loses it after the `DETACH`. |
+| Rotating partitions that a foreign key connects stopped permanently | `ATTACH` and `DETACH` check keys in a replica session too. Refused statements are repeated after the rows, until none succeeds. |
+| A view silently read the table that a swap had renamed | A rename records the former name if the table has a reader, and the next table of that name stops. |
+| A reused table kept the constraints, defaults and some types of the dropped one | They are removed at the reuse. Removing them at the `DROP` would identify them by name, but would harm a subscriber that takes the table over. So a local `CHECK` on replicated columns goes too. |
+| Partitions kept old bounds after their root left the slice (seed 7004), or at a switch of `publish_via_partition_root` | Targets and parents were each compared only with their own kind. |
+| A row sometimes found no partition; probably also seed 5000 | The overlap error names two partitions, and map order chose one. |
+| Two partitions could not exchange their ranges below a root | All moving members are detached together, in a savepoint. |
+| A table that became the first partition of its successor had no root if it had a local or generated column | A new parent takes such columns. |
+| `ADD VALUE` stopped at a type "of the subscriber's own" | Inherited columns counted as local, and a new partition marked its root's column as created. |
+
+The generator had taken an applier that panicked for one that it had stopped, and reported only the differences that followed.
+
+Cases that passed unchanged: tenants that are renamed, dropped and created again; a retention schema; repeated swaps under default
+privileges; a swap and its reversal with listed tables; a subscriber that rotates the same partitions itself.
+
+Not corrected: `TRUNCATE` of leaves that a partitioned table's foreign key references stops, because the root is not in the statement.
+
+### The cost of a new partition
+
+CPU seconds to catch up 200 new partitions beside 1,000, with two inserts each. One run each on a loaded machine, so they locate
+the cost and are no benchmark.
+
+| | Relay | Applier | Subscriber |
+|---|---|---|---|
+| 59b1c9e | 2.0 | 1.2 | 6.0 |
+| Parents as state | 6.6 | 4.0 | 12.6 |
+| With cached bounds, and one read of the siblings instead of three | 3.3 | 1.9 | 6.9 |
+
+A message with only the changed partitions was rejected, because it gives up the check of the whole parent. The remaining read takes
+4 ms, and PostgreSQL's own `ATTACH PARTITION`, which also grows with the siblings, takes 8 ms. Below a published root, the subscriber
+used 16.4 s against 14.5 s for 59b1c9e; most of the statement time reloads the root's model.

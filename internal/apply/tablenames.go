@@ -164,6 +164,15 @@ func (e *schemaEditor) acquireName(change *schema.TableChange, occupant, renamed
 	if !change.IsFullyPublished && change.Parent == nil && len(occupant.Ancestors) == 0 {
 		return nil
 	}
+	// Ranges that have followed the former table's need not cover the rows of one that is partitioned otherwise.
+	mayHaveSameKey := change.IsPartitioned && len(change.Partitions) == 0 || slices.ContainsFunc(change.Partitions, occupant.HasKeyOf)
+	if change.Parent == nil && occupant.PartitionStrategy != 0 && !mayHaveSameKey {
+		if hasFollowed, err := e.hasOwnedDescendant(occupant.OID); err != nil {
+			return err
+		} else if hasFollowed {
+			return e.vacateName(occupant)
+		}
+	}
 	usage, err := e.readUsage(occupant.OID)
 	if err != nil {
 		return err

@@ -50,7 +50,7 @@ func (t *Table) listMembers() []schema.Relation {
 
 // newTableChange compares two versions of a target. previous may be nil.
 func newTableChange(previous, target *Table) schema.TableChange {
-	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished, IsListed: target.isListed}
+	change := schema.TableChange{After: target.Describe(), IsFullyPublished: target.IsFullyPublished, IsListed: target.isListed, IsPartitioned: target.IsPartitioned}
 	if previous != nil {
 		change.Before = previous.Describe()
 		change.HasNewParent = previous.members[target.Table.OID].Parent != target.members[target.Table.OID].Parent

@@ -69,6 +69,8 @@ type TableChange struct {
 	IsListed bool
 	// HasNewParent reports that the table was attached, detached or both.
 	HasNewParent bool
+	// IsPartitioned reports that the table receives the rows of partitions.
+	IsPartitioned bool
 	// Partitions has all direct partitions of a parent that are in the slice. For another table it has the
 	// partitions at any level that are new, renamed or have a new bound.
 	Partitions []Partition
@@ -156,6 +158,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 		return codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished)
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
+	dst = codec.AppendBool(dst, change.IsPartitioned)
 	dst = appendOptional(codec.AppendList(dst, change.Partitions, appendPartition), change.Parent, appendParent)
 	dst = codec.AppendList(dst, change.Inheritance, appendInheritance)
 	dst = codec.AppendList(dst, change.Members, func(dst []byte, member TableChange) []byte {
@@ -179,7 +182,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
 			}
 		}),
-		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(),
+		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(), IsPartitioned: r.ReadBool(),
 		Partitions: codec.ReadList(r, readPartition), Parent: readOptional(r, readParent), Inheritance: codec.ReadList(r, readInheritance),
 		Members: codec.ReadList(r, func(r *codec.Reader) TableChange {
 			return TableChange{Before: readSliceTable(r), After: readSliceTable(r), Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool()}
