@@ -88,7 +88,7 @@ A refresh read the change log once for each 16 MiB of keys. They now spill as so
 
 ## An independent review
 
-All of these cases were run on real servers. Except for the last three, they occur while the stream is paused, in a table with a subscriber-only column.
+All of these cases were run on real servers. Except for the last four, they occur while the stream is paused, in a table with a subscriber-only column.
 
 | Case | Finding | Change |
 |---|---|---|
@@ -100,6 +100,7 @@ All of these cases were run on real servers. Except for the last three, they occ
 | A trigger fires for a repeated key change | It ran as the applier's role, without sequential scans. | It has the context of a merge. |
 | A built-in subscription also writes the table | Its rows were deleted by a copy if it was disabled, and by any rewrite. | Both stop, as long as it names a slot. |
 | Another subscription has the root of a partition | The repair SQL had no effect. | It covers the same tables as the check. |
+| A trigger has moved rows to children | The copy continued once they were emptied, so the advised `resync` stopped again. | Only a stop in the stream advises it. |
 | The skipped DDL fills the lock table | The status advised correcting the schema. | The failure `lock_table_full` names the setting. |
 
 **Deletions.** One statement for each would make a purge of millions of rows much slower than the merge. Sending a deletion at each insert of a

@@ -74,8 +74,10 @@ func (e *schemaEditor) requireRemovable(change *schema.TableChange, table *ddl.T
 	reason := fmt.Sprintf("%s was %s", removal.Partition, removalVerbs[removal.Kind])
 	if guard, err := e.findTableGuard(table); err != nil {
 		return err
-	} else if guard != nil && (guard.Failure.Code == failure.CodeRoutedRows ||
-		guard.HasOtherWriter && removal.Kind != schema.RemovalTruncated && !e.isCopyRequested(table.Name)) {
+	} else if guard != nil && guard.Failure.Code == failure.CodeRoutedRows {
+		return failure.New(failure.CodeCopyRequired, "%s, and a trigger may have moved its rows to inheritance children; "+
+			"first empty the table and its children on the subscriber", reason).WithTable(table.Name)
+	} else if guard != nil && guard.HasOtherWriter && removal.Kind != schema.RemovalTruncated && !e.isCopyRequested(table.Name) {
 		return guard.Failure
 	}
 	if removal.Bound == nil {

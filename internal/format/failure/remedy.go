@@ -45,7 +45,7 @@ var remedies = map[Code]remedy{
 
 	CodeForeignRows: {"empty it; if its rows may be replaced", commandResync},
 	CodeSharedTable: {advice: "give each subscription a table of its own; if the other one no longer receives this table, run on the subscriber"},
-	CodeRoutedRows:  {"empty the table and its children on the subscriber", commandResync},
+	CodeRoutedRows:  {advice: "empty the table and its children on the subscriber; the copy then continues by itself"},
 	CodeCopyWaiting: {advice: "the copy continues by itself once that has changed"},
 
 	CodeSlotLost:           {command: commandResync},
