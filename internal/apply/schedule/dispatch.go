@@ -5,9 +5,9 @@ type cost int64
 
 const (
 	// flushCost is the cost of a flush on a fast disk. On a slower one, batches only start earlier than they must.
-	flushCost cost = 30
+	flushCost cost = 18
 	// handoverCost is the cost of filling another backend's CPU caches, and wakeUpCost that of waking it if it does not poll.
-	handoverCost cost = 10
+	handoverCost cost = 3
 	wakeUpCost   cost = 40
 	// sizePerCost is the number of bytes of large rows that cost as much as one operation.
 	sizePerCost = 400
@@ -85,6 +85,9 @@ func (s *Scheduler) chooseOrdered(batch *queuedBatch) *worker {
 		return &s.workers.ordered[0]
 	case canOverlap(batch.Dependencies, s.batches[s.sentCount-1]):
 		startTime := s.sentEndTime + handoverCost - batch.getWriteCost()
+		if batch.hasUnsentPrepare() {
+			startTime += 2 * flushCost // for its rows and its flush
+		}
 		if !batch.isPolling {
 			startTime += wakeUpCost
 		}

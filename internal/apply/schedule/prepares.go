@@ -4,7 +4,7 @@ import "slices"
 
 const (
 	// prepareLead is the number of batches by which a group of PREPAREs precedes the first batch that needs it.
-	prepareLead = 4
+	prepareLead = 6
 	// maxPrepareLead bounds the number of batches by which a PREPARE runs ahead, and so delays pruning.
 	maxPrepareLead = 32
 	// defaultMinGroupSize is the number of PREPAREs below which a group's wake-ups cost more than the flushes that it saves.
@@ -29,10 +29,10 @@ func (s *Scheduler) assignPrepares(batch *queuedBatch, flushWorker *worker) {
 			continue
 		}
 		w := flushWorker
-		if prepare.getWriteCost() > flushCost {
+		if prepare.getWriteCost() > wakeUpCost {
 			w = s.workers.chooseOpen(&s.workers.ahead[0], w)
 		}
-		s.sentEndTime += flushCost
+		s.sentEndTime += 2 * flushCost
 		s.assignPrepare(w, prepare, batch.isPolling)
 	}
 }
@@ -41,7 +41,11 @@ func (s *Scheduler) assignPrepares(batch *queuedBatch, flushWorker *worker) {
 // subscriber must have other work meanwhile.
 func (s *Scheduler) shouldCollectPrepares(batch *queuedBatch) bool {
 	return s.sentCount > prepareLead && len(s.batches)-s.sentCount < roundLength && len(s.waitingPrepares) < s.limits.MinGroupSize &&
-		slices.ContainsFunc(batch.prepares, func(prepare *queuedPrepare) bool { return prepare.worker == nil })
+		batch.hasUnsentPrepare()
+}
+
+func (b *queuedBatch) hasUnsentPrepare() bool {
+	return slices.ContainsFunc(b.prepares, func(prepare *queuedPrepare) bool { return prepare.worker == nil })
 }
 
 // assignGroup reports false, and assigns nothing, if too few PREPAREs can join leader.
