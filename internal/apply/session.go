@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -121,7 +122,7 @@ type sessionLimits struct {
 }
 
 func (s *session) readLimits(ctx context.Context, conn *pgx.Conn) (limits sessionLimits, err error) {
-	limits.IsPollingAllowed = s.subscription.BusyWait == nil || *s.subscription.BusyWait
+	limits.IsPollingAllowed = isPollingAllowed(s.subscription.BusyWait, conn.PgConn().Conn().RemoteAddr(), runtime.NumCPU())
 	limits.MaxWorkerCount, err = limitConnections(ctx, conn, s.poolLimit.getMaxConnections(conn, s.subscription))
 	if err == nil {
 		err = conn.QueryRow(ctx, "SELECT pg_catalog.current_setting('max_prepared_transactions')::int - count(*) + $1 FROM pg_catalog.pg_prepared_xacts",

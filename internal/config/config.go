@@ -64,7 +64,7 @@ type Subscription struct {
 	RemovedPartitions RemovedPartitions `toml:"removed_partitions"`
 	// CoalesceResolvedPrepares applies a prepared transaction as an ordinary one if its verdict is in the change log.
 	CoalesceResolvedPrepares *bool `toml:"coalesce_resolved_prepares"`
-	// BusyWait forbids polling on the subscriber if it is false. Otherwise the applier measures whether polling helps.
+	// BusyWait allows or forbids polling on the subscriber. If it is nil, the applier decides by the number of cores.
 	BusyWait *bool `toml:"busy_wait"`
 	// MaxConnections limits the connections that write to the subscriber; 0 selects the default.
 	MaxConnections int `toml:"max_connections"`

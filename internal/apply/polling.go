@@ -1,0 +1,20 @@
+package apply
+
+import (
+	"net"
+
+	"pgfanout/internal/config"
+)
+
+// minPollingCoreCount is the number of cores below which polling backends delay those that write (journal/verdict-cycle.md).
+const minPollingCoreCount = 6
+
+// isPollingAllowed implements busy_wait. No query returns a server's number of cores, so the default forbids polling
+// only for a subscriber on the applier's machine, which has coreCount.
+func isPollingAllowed(busyWait *bool, subscriberAddress net.Addr, coreCount int) bool {
+	if busyWait != nil {
+		return *busyWait
+	}
+	isLocal := subscriberAddress.Network() == "unix" || config.IsLoopbackAddress(subscriberAddress.String())
+	return !isLocal || coreCount >= minPollingCoreCount
+}
