@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
@@ -27,7 +28,7 @@ type schemaEditor struct {
 
 	discardModels     func(...*schema.TableChange)
 	recordPendingCopy func(entry.CopyRequired) error
-	getSettings       func() store.Settings
+	getSettings       func() order.Settings
 	listSliceTables   func() ([]protocol.TableOrigins, error)
 
 	changes []*schema.TableChange

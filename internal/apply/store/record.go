@@ -80,6 +80,3 @@ func parseRecord(src []byte) (*order.Record, error) {
 	}
 	return record, r.Finish()
 }
-
-// Settings is the part of the stored state that changes rarely.
-type Settings = order.Settings
