@@ -32,14 +32,15 @@ type entryWriter struct {
 
 func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error {
 	kind := message.GetKind()
+	if w.speculation != nil && !kind.IsRow() {
+		return errSpeculationUnusable
+	}
 	if kind == entry.MessageSchemaChange || kind == entry.MessageTruncate || kind == entry.MessageCopyChanges {
 		if err := w.lockFirstTables(); err != nil {
 			return err
 		}
 	}
 	switch {
-	case w.speculation.isPending() && !kind.IsRow():
-		return errWrongSpeculation
 	case kind == entry.MessageCopyRequired:
 		required, err := entry.ParseCopyRequired(message)
 		if err != nil {

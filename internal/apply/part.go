@@ -59,6 +59,9 @@ func (w *partWriter) addOperation(table *target.Table, operation target.Operatio
 	if w.speculation.isPending() {
 		return w.speculation.omitOperation(getModelID(table), &operation)
 	}
+	if w.speculation != nil && runsSubscriberCode(table, &operation) {
+		return errSpeculationUnusable
+	}
 	inserts := &w.leadingInserts
 	if operation.Kind != target.Insert || w.isRowByRow || table.IsSequential || w.part.GetOperationCount() > 0 ||
 		len(inserts.Operations) > 0 && inserts.Table != table {

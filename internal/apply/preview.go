@@ -193,7 +193,10 @@ func (w *previewWriter) writeRow(message entry.Message) error {
 		return err
 	}
 	operation := newOperation(message, row)
-	// A trigger must see all earlier commits, and without a key it is unknown which rows later commits will match.
+	if runsSubscriberCode(table, &operation) {
+		return errSpeculationUnusable
+	}
+	// A deferred check must see all earlier commits, and without a key it is unknown which rows later commits will match.
 	if table.IsSequential || table.IsolatedKinds|table.BarrierKinds != 0 || table.Key == nil && operation.Kind != target.Insert {
 		return errPreviewStopped
 	}

@@ -24,7 +24,7 @@ import (
 //  2. If any backend waits for that transaction nevertheless, or anything fails, it is rolled back, and the
 //     entry is applied like any other.
 //  3. The entry takes over the transaction at its position in commit order. It omits its first rows if they
-//     equal those that were written, and otherwise restarts the session.
+//     equal those that were written. Otherwise, or if it has more than rows without subscriber code, it restarts the session.
 //
 // Only step 3 commits, so a wrong preview costs time and nothing else.
 type speculator struct {
@@ -124,7 +124,16 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 	return taken
 }
 
-var errWrongSpeculation = fmt.Errorf("the rows that were written ahead of a commit differ from those of its entry, so %w", errRestart)
+var (
+	errWrongSpeculation    = fmt.Errorf("the rows that were written ahead of a commit differ from those of its entry, so %w", errRestart)
+	errSpeculationUnusable = fmt.Errorf("a transaction that started ahead of its position cannot run DDL, TRUNCATE, triggers or defaults, so %w", errRestart)
+)
+
+// runsSubscriberCode reports whether an operation can observe the start time or the XID of its transaction, which
+// must then follow those of all earlier commits.
+func runsSubscriberCode(table *target.Table, operation *target.Operation) bool {
+	return table.IsolatedKinds&operation.Kind != 0
+}
 
 // isPending reports whether the entry has yet to match rows that were written. s may be nil.
 func (s *speculation) isPending() bool { return s != nil && s.omitted.count < s.written.count }

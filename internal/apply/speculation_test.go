@@ -91,3 +91,33 @@ func waitForItemSize(t *testing.T, subscriber *topology.Subscriber) {
 		return err
 	}))
 }
+
+// A default or a trigger must observe a transaction that started after the preceding commit.
+func TestSubscriberCodeDoesNotRunInTransactionWrittenAhead(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, topology.Options{
+		Schema:        "CREATE TABLE job (id int PRIMARY KEY); CREATE TABLE item (id int PRIMARY KEY, body text); ALTER TABLE item ALTER body SET STORAGE PLAIN",
+		PublisherSQL:  "CREATE PUBLICATION items FOR TABLE job, item",
+		Subscriptions: []topology.Subscription{{Name: "copy", Publications: []string{"items"}}},
+	})
+	subscriber := top.Subscribers[0]
+	subscriber.MustExec(t, `CREATE TABLE audit (number serial, started_at timestamptz DEFAULT now(), xid xid8 DEFAULT pg_current_xact_id());
+		CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit DEFAULT VALUES; RETURN NULL; END';
+		CREATE TRIGGER audit AFTER INSERT OR TRUNCATE ON job EXECUTE FUNCTION write_audit(); ALTER TABLE job ENABLE ALWAYS TRIGGER audit`)
+	large := top.Publisher.ConnectForTest(t)
+	for index, endSQL := range []string{"INSERT INTO job VALUES (-1)", "TRUNCATE job"} {
+		top.Publisher.MustExec(t, "TRUNCATE item")
+		top.RequireConverged(t)
+		pgserver.MustExec(t, large, "BEGIN; INSERT INTO item SELECT n, repeat('x', 4000) FROM generate_series(1, 5000) n")
+		waitForItemSize(t, subscriber)
+		top.Publisher.MustExec(t, "INSERT INTO job VALUES ($1)", index)
+		top.RequireConverged(t)
+		pgserver.MustExec(t, large, endSQL+"; COMMIT")
+		top.RequireConverged(t)
+		actual := subscriber.MustQueryText(t, `SELECT concat_ws(' ', count(*), bool_and(later.started_at > earlier.started_at AND later.xid > earlier.xid))
+			FROM audit earlier JOIN audit later ON later.number > earlier.number`)
+		if expected := fmt.Sprintf("%d t", (index+1)*(2*index+1)); actual != expected {
+			t.Errorf("%s: number of pairs of audit rows, and whether all are in commit order: expected %q, actual %q", endSQL, expected, actual)
+		}
+	}
+}
