@@ -35,6 +35,7 @@ type subscriber struct {
 	isRowByRow  bool
 	uniqueOrder plan.UniqueOrder
 
+	hasManyTables    bool
 	isPruningBlocked atomic.Bool
 	writer           *target.Writer // nil after an error
 }
@@ -98,6 +99,9 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 		s.writer.IsPruningBlocked = &s.isPruningBlocked
 	}
 	planner := plan.Planner{UniqueOrder: s.uniqueOrder}
+	if s.hasManyTables {
+		planner.AddManyTables()
+	}
 	for sequence := int64(1); len(transactions) > 0; sequence++ {
 		batch := plan.NewBatch(sequence, s.isRowByRow, 0)
 		for ; len(transactions) > 0 && !batch.IsFull(); transactions = transactions[1:] {
@@ -234,7 +238,8 @@ func TestBatchEqualsRowByRow(t *testing.T) {
 					c.reference.loadPartitions()
 					c.batched.loadPartitions()
 				}
-				for range *batchCountFlag {
+				for number := range *batchCountFlag {
+					c.batched.hasManyTables = number >= *batchCountFlag*2/3
 					c.compareBatch(t)
 				}
 				if c.acceptedCount < *batchCountFlag || definition.acceptsAll != (c.conflictCount == 0) {
