@@ -94,3 +94,16 @@ subscriber, the forward scan held 5,000 txn/s at a lag of 0.07 to 0.12 s, after 
 Each schema change visited all cached models, and the first change of a table searched all recorded tables and columns. Both now use
 an index. The subscriber's statistics then showed two further scans for each schema change, of `pg_index` and of the schema's rows in
 `pg_depend`: 5.4 and 2.2 million index entries for creating and altering 600 tables. The first is gone, and the second remains outside the schema `public`.
+
+## One statement for a table's INSERTs and UPDATEs
+
+`tables_2500` reads definitions for 0.7 of its 3.4 s. For the rest, the two backends that the memory limit permits execute one statement for each row.
+A MERGE with arrays for both kinds should have needed a fourteenth of the statements and one plan instead of two, and was expected to gain a third.
+
+| 8 cores, alternating runs | Thousands of txn/s | Private memory of the backends, MiB |
+|---|---|---|
+| A statement for each row | 20.6, 23.7, 22.5, 23.9 | 376 |
+| One MERGE for each table | 24.8, 23.2, 23.8, 27.4 | 423 |
+
+The medians differ by 5% and the ranges overlap, which does not justify the memory. It is the commit "Mix a table's INSERTs and UPDATEs among thousands of
+tables", and the next commit removes it.

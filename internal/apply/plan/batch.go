@@ -48,11 +48,10 @@ type bound struct {
 
 // Batch is the operations of one subscriber transaction, or of a part of one.
 type Batch struct {
-	commitIndex   schedule.CommitIndex
-	isRowByRow    bool
-	isFull        bool
-	hasManyTables bool // see minMixedTableCount
-	isIsolated    bool // see target.Table.IsolatedKinds; such a batch tells nothing about the next
+	commitIndex schedule.CommitIndex
+	isRowByRow  bool
+	isFull      bool
+	isIsolated  bool // see target.Table.IsolatedKinds; such a batch tells nothing about the next
 
 	steps       []step
 	bounds      map[Key]bound

@@ -35,7 +35,6 @@ type subscriber struct {
 	isRowByRow  bool
 	uniqueOrder plan.UniqueOrder
 
-	hasManyTables    bool
 	isPruningBlocked atomic.Bool
 	writer           *target.Writer // nil after an error
 }
@@ -99,9 +98,6 @@ func (s *subscriber) applyTransactions(source *publisher, transactions ...[]chan
 		s.writer.IsPruningBlocked = &s.isPruningBlocked
 	}
 	planner := plan.Planner{UniqueOrder: s.uniqueOrder}
-	if s.hasManyTables {
-		planner.AddManyTables()
-	}
 	for sequence := int64(1); len(transactions) > 0; sequence++ {
 		batch := plan.NewBatch(sequence, s.isRowByRow, 0)
 		for ; len(transactions) > 0 && !batch.IsFull(); transactions = transactions[1:] {
@@ -238,8 +234,7 @@ func TestBatchEqualsRowByRow(t *testing.T) {
 					c.reference.loadPartitions()
 					c.batched.loadPartitions()
 				}
-				for number := range *batchCountFlag {
-					c.batched.hasManyTables = number >= *batchCountFlag*2/3
+				for range *batchCountFlag {
 					c.compareBatch(t)
 				}
 				if c.acceptedCount < *batchCountFlag || definition.acceptsAll != (c.conflictCount == 0) {

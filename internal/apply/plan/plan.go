@@ -69,7 +69,6 @@ func (p *Planner) Add(batch *Batch, table *target.Table, operation target.Operat
 	}
 	batch.orderAfterBarrier(&next)
 	p.addTable(table)
-	batch.hasManyTables = len(p.tables) >= minMixedTableCount
 	isBarrier := batch.needsBarrier(&next)
 	if isBarrier {
 		p.SplitTransaction(batch)

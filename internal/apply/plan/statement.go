@@ -8,9 +8,6 @@ import (
 	"pgfanout/internal/apply/target"
 )
 
-// minMixedTableCount is the number of tables from which a table's few INSERTs and UPDATEs share a statement, to save plans.
-const minMixedTableCount = 450
-
 // Statement is operations on one table that can run as one SQL statement, or a TRUNCATE.
 type Statement struct {
 	// After is the commit index that must be complete before the statement runs.
@@ -54,7 +51,7 @@ type statementKey struct {
 	after schedule.CommitIndex
 	table *target.Table
 	round int32
-	kind  target.OperationKind // 0 if the statement mixes kinds
+	kind  target.OperationKind // 0 if the statement mixes kinds to keep their order
 }
 
 func (s *step) getStatementKey(boundaries []schedule.CommitIndex) statementKey {
@@ -66,24 +63,6 @@ func (s *step) getStatementKey(boundaries []schedule.CommitIndex) statementKey {
 		key.kind = 0
 	}
 	return key
-}
-
-// countMixableRows returns the number of INSERTs and UPDATEs of each table that may mix them, or nil if the tables are few.
-func (b *Batch) countMixableRows() map[*target.Table]int {
-	if !b.hasManyTables {
-		return nil
-	}
-	counts := map[*target.Table]int{}
-	for index := range b.steps {
-		if next := &b.steps[index]; next.isMixable() {
-			counts[next.table]++
-		}
-	}
-	return counts
-}
-
-func (s *step) isMixable() bool {
-	return s.Kind&(target.Insert|target.Update) != 0 && s.table.CanMixKinds()
 }
 
 // GetStatements returns the batch's statements in execution order. Each operation is postponed to the
@@ -98,12 +77,8 @@ func (b *Batch) GetStatements(boundaries []schedule.CommitIndex) []Statement {
 	var groups []group
 	groupIndexes := map[statementKey]int32{}
 	stepGroups := make([]int32, len(steps))
-	mixableCounts := b.countMixableRows()
 	for index := range steps {
 		key := steps[index].getStatementKey(boundaries)
-		if mixableCounts != nil && steps[index].isMixable() && mixableCounts[key.table] <= target.MaxMixedRowCount {
-			key.kind = 0
-		}
 		groupIndex, exists := groupIndexes[key]
 		if !exists {
 			groupIndex = int32(len(groups))

@@ -48,9 +48,6 @@ func (w *Writer) lockRows(t *Table, s shape, kind OperationKind, operations []Op
 			locks = append(locks, Operation{Kind: kind, Old: operations[index].GetIdentity()})
 		}
 	}
-	if len(locks) == 0 {
-		return nil
-	}
 	s.kinds = kind
 	s.hasOld = true
 	s.hasUnchanged = false

@@ -135,16 +135,16 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 	return dst, t.checkLength(index, dst[start+4:])
 }
 
-func (w *Writer) queueInputs(sql string, rowCount int, usesArrays bool) {
+func (w *Writer) queueInputs(sql string, rowCount int) {
 	conn := w.Conn
 	w.types = w.types[:0]
-	for index := 0; !usesArrays && index < len(w.inputs); index++ {
+	for index := 0; rowCount == 1 && index < len(w.inputs); index++ {
 		w.types = append(w.types, w.inputs[index].elementType)
 	}
 	conn.StartStatement(sql, len(w.inputs), w.types...)
 	for index := range w.inputs {
 		input := &w.inputs[index]
-		if usesArrays {
+		if rowCount > 1 {
 			// Length; dimensions, NULL flag, element type; size and lower bound of the dimension.
 			for _, word := range [...]uint32{uint32(20 + len(input.elements)), 1, 1, uint32(input.elementType), uint32(rowCount), 1} {
 				conn.Buffer = binary.BigEndian.AppendUint32(conn.Buffer, word)

@@ -59,7 +59,6 @@ type Table struct {
 	canCopy            bool
 	root               *partition
 	keyIndex           keyIndex
-	hasMixedStatement  atomic.Bool
 	insertedCount      atomic.Uint64
 	statementMutex     sync.Mutex
 	statements         map[shape]string

@@ -110,10 +110,6 @@ func (w *Writer) findNullMatches(t *Table, old entry.Tuple) (columns string, err
 
 // writeRows queues one statement, or one for each of a few changes.
 func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
-	if !s.isRowByRow && w.usesMixedStatement(t, operations) {
-		s.kinds = Insert | Update
-		return w.writeStatement(t, s, operations)
-	}
 	minArrayLength := s.partition.getMinArrayLength()
 	if planSize := w.PlanSize.Load(); planSize > largePlanSize && !t.needsScan() {
 		minArrayLength = minRareArrayLength
@@ -134,21 +130,16 @@ func (w *Writer) writeRows(t *Table, s shape, operations []Operation) error {
 	return nil
 }
 
-// writeStatement adds the kinds of operations to s.kinds. If that already has some, even one row is sent as arrays.
 func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err error) {
-	s.isSingleRow = len(operations) == 1 && s.kinds == 0
+	s.isSingleRow = len(operations) == 1
 	s.isSubscripted = t.Key != nil && len(t.Columns) >= minSubscriptColumnCount && len(operations) <= maxSubscriptRowCount
-	var insertCount uint64
 	for index := range operations {
 		if err := w.addToShape(t, &s, &operations[index]); err != nil {
 			return err
 		}
-		if operations[index].Kind == Insert {
-			insertCount++
-		}
 	}
-	if insertCount > 0 {
-		t.insertedCount.Add(insertCount)
+	if s.kinds&Insert != 0 {
+		t.insertedCount.Add(uint64(len(operations)))
 	}
 	if s.kinds != Insert {
 		s.sizeClass = t.getSizeClass()
@@ -237,7 +228,7 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 			return err
 		}
 	}
-	w.queueInputs(t.getStatement(s, w.addPlanSize), len(operations), !s.isSingleRow)
+	w.queueInputs(t.getStatement(s, w.addPlanSize), len(operations))
 	return nil
 }
 
