@@ -40,3 +40,5 @@ privileges limits what a table's owner gains.
 - Logs of a copy that fails on `NOT NULL`, a range or a `CHECK`.
 - Rows that are written and deleted in one batch, against a local key, a domain, a generated column and a missing partition.
 - Two levels of hash partitions with mixed moduli, negative and widened integers, dates, a domain, non-ASCII text, and moving rows.
+- Two fault campaigns (seeds 7101 and 7102) with 202 faults, of which 114 terminated single backends of an applier, and 135,501 prepared
+  transactions. How often their backlogs used the flush worker and groups of PREPAREs was not counted.
