@@ -48,3 +48,7 @@ The verdict of an adopted transaction runs before its record. If the applier cra
 that verdict, the subscriber keeps the outcome and its slot is not lost. The simulation found this (seed 2846), and now excludes it.
 
 The campaign does not measure the publisher's lock waits, because its ranges are too short for a fault to hit one.
+
+With two migrations a second, of which a quarter are prepared, the applier is slower than 59b1c9e. Both ran side by side, once, at about 1,300 commits a
+second and a load average of 130. After a pause of 15 s, the lag fell to about a second in 22 s, against 11 s. The cause was not isolated. One suspect is that
+each prepared partition now costs new sessions, because it is prepared again with its parent's lock.
