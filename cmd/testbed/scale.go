@@ -52,7 +52,7 @@ func newScaleCommand() *cobra.Command {
 		},
 	}
 	for _, scenario := range scale.Scenarios {
-		command.Long += fmt.Sprintf("\n  %-10s%s", scenario.Name, scenario.Description)
+		command.Long += fmt.Sprintf("\n  %-15s%s", scenario.Name, scenario.Description)
 		if scenario.DefaultSize != 0 {
 			command.Long += fmt.Sprintf(" (%s)", scenario.DefaultSize)
 		}
