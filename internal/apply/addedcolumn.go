@@ -22,7 +22,7 @@ const maxDefaultSize = 500
 func (w *entryWriter) applyAddedColumn(change *schema.TableChange) error {
 	var source *schema.Table
 	err := w.queryTransaction(func() (err error) {
-		source, err = newSchemaEditor(w, change).addColumn(change)
+		source, err = schemaEditor{newDDLRunner(w, change)}.addColumn(change)
 		return err
 	})
 	if source == nil || err != nil {
@@ -37,18 +37,18 @@ func (w *entryWriter) applyAddedColumn(change *schema.TableChange) error {
 }
 
 // addColumn returns a descriptor if the subscriber already has the column and rows may lack its value.
-func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, error) {
+func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, error) {
 	after := change.After.Table
 	changed := e.schema.trackChange(change)
-	table, err := e.findOwnTable(change)
+	table, err := tableClaimer(e).findOwnTable(change)
 	if table == nil || err != nil {
 		return after, err
 	}
 	changed.isEditable = true
-	if err = e.commitLabels(); err != nil {
+	if err = typeEditor(e).commitLabels(); err != nil {
 		return nil, err
 	}
-	if err = e.renameTypes(); err != nil {
+	if err = typeEditor(e).renameTypes(); err != nil {
 		return nil, err
 	}
 	added := after.Columns[after.FindColumn(change.AddedValue.Column)]
@@ -73,7 +73,7 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {
 		var existing columnDefault
-		existing, err = e.checkExistingColumn(table, added, text != nil, text)
+		existing, err = columnEditor(e).checkExistingColumn(table, added, text != nil, text)
 		hasValue = existing.IsNew && (text == nil && len(existing.MissingValues) == 0 || text != nil && slices.Equal(existing.MissingValues, []string{*text}))
 		if err == nil && !hasValue && text != nil && table.FindColumn(added.Name).HasTypeOf(added) {
 			// An UPDATE would fire statement triggers even if it changed no row.
@@ -87,7 +87,7 @@ func (e *schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, err
 		err = target.CheckColumnType(e.sessionContext, e.store.Conn, after, after.FindColumn(added.Name))
 	}
 	if err == nil {
-		err = e.recordNewColumns(change, table)
+		err = columnEditor(e).recordNewColumns(change, table)
 	}
 	if err != nil || hasValue {
 		return nil, err
@@ -125,7 +125,7 @@ FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = att
 // checkExistingColumn refuses a column that has values of the subscriber's own, which are all that its default cannot have
 // given it. hasValues is false if the publisher's rows have NULL, so that its column has no default like the subscriber's.
 // value is the text that all of the publisher's rows have, or nil.
-func (e *schemaEditor) checkExistingColumn(table *ddl.Table, added schema.Column, hasValues bool, value *string) (existing columnDefault, err error) {
+func (e columnEditor) checkExistingColumn(table *ddl.Table, added schema.Column, hasValues bool, value *string) (existing columnDefault, err error) {
 	column := table.FindColumn(added.Name)
 	if table.IsColumnReplicated(column) || column.IsGenerated {
 		return existing, nil

@@ -9,6 +9,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
@@ -23,7 +24,7 @@ func (w *entryWriter) finishParents() error {
 	}
 	return w.queryTransaction(func() error {
 		w.tables.discardModels(w.schema.isInChangedTree)
-		editor := newSchemaEditor(w)
+		editor := tableDetacher{newDDLRunner(w)}
 		var detaches, drops, attaches []func() error
 		for _, oid := range w.schema.referencedPartitions {
 			detaches = append(detaches, func() error { return editor.finishDetach(oid) })
@@ -33,7 +34,7 @@ func (w *entryWriter) finishParents() error {
 		}
 		for _, oid := range slices.Sorted(maps.Keys(w.schema.parents)) {
 			if above, _ := w.schema.findParent(oid); above == nil {
-				attaches = append(attaches, func() error { return editor.completeTree(w.schema.parents[oid], nil) })
+				attaches = append(attaches, func() error { return partitionEditor(editor).completeTree(w.schema.parents[oid], nil) })
 			}
 		}
 		for _, steps := range [][]func() error{detaches, drops, attaches} {
@@ -43,7 +44,7 @@ func (w *entryWriter) finishParents() error {
 		}
 		for _, oid := range slices.Sorted(maps.Keys(w.schema.inheritance)) {
 			for _, link := range w.schema.inheritance[oid] {
-				if err := newSchemaEditor(w).addInheritance(w.schema.changedTables[oid], link); err != nil {
+				if err := (partitionEditor{newDDLRunner(w)}).addInheritance(w.schema.changedTables[oid], link); err != nil {
 					return err
 				}
 			}
@@ -57,10 +58,13 @@ func newOtherPartitioningError(parent *ddl.Table, child schema.TableName) error 
 		"create or attach it as a partition there", parent.Name).WithTable(child)
 }
 
+// partitionEditor gives the subscriber's partition trees and inheritance the publisher's structure.
+type partitionEditor struct{ *ddlRunner }
+
 // completeTree creates a parent if necessary, and attaches its partitions. ancestor is the subscriber's table of
 // the nearest published parent above it that has one, or nil.
-func (e *schemaEditor) completeTree(parent *parentTable, ancestor *ddl.Table) error {
-	e = e.selectChanges(parent.change)
+func (e partitionEditor) completeTree(parent *parentTable, ancestor *ddl.Table) error {
+	e.ddlRunner = e.selectChanges(parent.change)
 	constraints := &changedTable{change: *parent.change}
 	table, err := e.readParent(parent)
 	if err == nil && table == nil && parent.change.Parent.IsPublished {
@@ -100,13 +104,13 @@ func (e *schemaEditor) completeTree(parent *parentTable, ancestor *ddl.Table) er
 	}
 	e.catalog = nil
 	if table.PartitionStrategy != 0 {
-		return e.addConstraints(constraints)
+		return dependentEditor(e).addConstraints(constraints)
 	}
 	return e.runOptional(func(g *ddl.Generator) { g.AddInheritedColumns(parent.change) })
 }
 
 // visitMissingPartitions calls visit for each table of the subscription that parent lists and that is not below table.
-func (e *schemaEditor) visitMissingPartitions(parent *parentTable, table *ddl.Table, visit func(schema.Partition, *ddl.Table) error) error {
+func (e partitionEditor) visitMissingPartitions(parent *parentTable, table *ddl.Table, visit func(schema.Partition, *ddl.Table) error) error {
 	descendants, err := e.readDescendants(table.OID)
 	missing := slices.DeleteFunc(slices.Clone(parent.partitions), func(partition schema.Partition) bool { return descendants[partition.Name].OID != 0 })
 	if err != nil || len(missing) == 0 {
@@ -122,7 +126,7 @@ func (e *schemaEditor) visitMissingPartitions(parent *parentTable, table *ddl.Ta
 }
 
 // createParent returns nil if the subscriber's owner has arranged the partitions without this parent.
-func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*ddl.Table, error) {
+func (e partitionEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*ddl.Table, error) {
 	change := parent.change
 	if e.mode == config.SchemaChangesNone {
 		return nil, nil
@@ -131,7 +135,7 @@ func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*
 	if err != nil || !isUniform || !hasCreatedTable && !parent.isNew && ancestor == nil {
 		return nil, err
 	}
-	if err = e.requireFreeName(change.After.Table.Name); err != nil {
+	if err = tableNamer(e).requireFreeName(change.After.Table.Name); err != nil {
 		return nil, err
 	}
 	isPartitioned, err := ddl.CanReproduceKey(e.sessionContext, e.store.Conn, change.Parent)
@@ -141,13 +145,13 @@ func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*
 	}
 	isPartitioned = isPartitioned && (ancestor == nil || ancestor.PartitionStrategy != 0)
 	if err = e.runRequired(func(g *ddl.Generator) { g.CreateParent(change, ancestor, isPartitioned) }); err != nil {
-		return nil, e.addConstraintsToRepair(err, change)
+		return nil, dependentEditor(e).addConstraintsToRepair(err, change)
 	}
 	table, err := e.readTable(change)
 	if err != nil {
 		return nil, err
 	}
-	if err = e.recordOwnership(table, store.ObjectCreated, change.GetTableOID()); err != nil {
+	if err = tableClaimer(e).recordOwnership(table, store.ObjectCreated, change.GetTableOID()); err != nil {
 		return nil, err
 	}
 	children, err := e.readPartitions(parent.partitions)
@@ -162,7 +166,7 @@ func (e *schemaEditor) createParent(parent *parentTable, ancestor *ddl.Table) (*
 
 // surveyPartitions examines the subscriber's tables below a missing parent. isUniform reports that none has another
 // parent, and that those of an operator have the publisher's columns, and no others unless parent is new.
-func (e *schemaEditor) surveyPartitions(parent *parentTable) (hasCreatedTable, isUniform bool, err error) {
+func (e partitionEditor) surveyPartitions(parent *parentTable) (hasCreatedTable, isUniform bool, err error) {
 	children, err := e.readPartitions(parent.partitions)
 	if err != nil {
 		return false, false, err
@@ -184,7 +188,7 @@ func (e *schemaEditor) surveyPartitions(parent *parentTable) (hasCreatedTable, i
 
 // createPartitionTable creates a table of the slice with the columns of its parent, and reports whether the
 // subscriber has such a parent.
-func (e *schemaEditor) createPartitionTable(change *schema.TableChange) (isCreated bool, err error) {
+func (e partitionEditor) createPartitionTable(change *schema.TableChange) (isCreated bool, err error) {
 	listing, partition := e.schema.findParent(change.GetTableOID())
 	parent, err := e.readParent(listing)
 	if !parent.HasKeyOf(partition) {
@@ -205,7 +209,7 @@ func (e *schemaEditor) createPartitionTable(change *schema.TableChange) (isCreat
 
 // tryAttach runs statements that end with an ATTACH PARTITION, all or none. rangeErr is an error with one of
 // ddl.RangeConflictStates or ignoredStates.
-func (e *schemaEditor) tryAttach(parent *ddl.Table, statements []string, ignoredStates ...string) (rangeErr, err error) {
+func (e partitionEditor) tryAttach(parent *ddl.Table, statements []string, ignoredStates ...string) (rangeErr, err error) {
 	e.catalog = nil
 	sql := strings.Join(statements, "; ")
 	rangeErr, err = ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(ddl.RangeConflictStates, ignoredStates)})
@@ -220,7 +224,7 @@ func (e *schemaEditor) tryAttach(parent *ddl.Table, statements []string, ignored
 }
 
 // attachPartition attaches a table of the slice to its parent, or returns the statements that an operator must run.
-func (e *schemaEditor) attachPartition(parent *ddl.Table, partition schema.Partition, child *ddl.Table) error {
+func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Partition, child *ddl.Table) error {
 	statements, isLossy, err := ddl.ListAlignmentStatements(e.sessionContext, e.store.Conn, child, parent)
 	if err != nil {
 		return err
@@ -253,7 +257,7 @@ func (e *schemaEditor) attachPartition(parent *ddl.Table, partition schema.Parti
 
 // attachOverRetired is tryAttach for the table child, and detaches the empty retired partitions that occupy the range.
 // overlapped is another partition that does.
-func (e *schemaEditor) attachOverRetired(parent *ddl.Table, child schema.TableName, statements []string, ignoredStates ...string) (rangeErr error, overlapped *ddl.Table, err error) {
+func (e partitionEditor) attachOverRetired(parent *ddl.Table, child schema.TableName, statements []string, ignoredStates ...string) (rangeErr error, overlapped *ddl.Table, err error) {
 	for {
 		if rangeErr, err = e.tryAttach(parent, statements, ignoredStates...); rangeErr == nil {
 			return nil, nil, err
@@ -264,7 +268,7 @@ func (e *schemaEditor) attachOverRetired(parent *ddl.Table, child schema.TableNa
 		if hasRows, err := e.hasMatchingRows(overlapped, "true"); hasRows || err != nil {
 			return rangeErr, overlapped, err
 		}
-		if isDetached, err := e.tryDetach(overlapped); err != nil || !isDetached {
+		if isDetached, err := tableDetacher(e).tryDetach(overlapped); err != nil || !isDetached {
 			return rangeErr, nil, err
 		}
 	}
@@ -272,7 +276,7 @@ func (e *schemaEditor) attachOverRetired(parent *ddl.Table, child schema.TableNa
 
 // findOverlappedPartition returns the partition of parent that an error of ATTACH PARTITION names besides child, or nil.
 // The error has no field for it and omits its schema, and the quotation marks depend on lc_messages.
-func (e *schemaEditor) findOverlappedPartition(parent *ddl.Table, child schema.TableName, rangeErr error) (*ddl.Table, error) {
+func (e partitionEditor) findOverlappedPartition(parent *ddl.Table, child schema.TableName, rangeErr error) (*ddl.Table, error) {
 	if !sqlconn.HasErrorCode(rangeErr, ddl.RangeConflictStates[0]) {
 		return nil, nil
 	}
@@ -297,4 +301,9 @@ func (e *schemaEditor) findOverlappedPartition(parent *ddl.Table, child schema.T
 		}
 	}
 	return overlapped, err
+}
+
+// getOwnerSQL returns the statement that gives the applier's role a table that an operator creates.
+func (e partitionEditor) getOwnerSQL(name schema.TableName) string {
+	return "ALTER TABLE " + name.Quote() + " OWNER TO " + pg.QuoteIdentifier(e.store.Conn.Config().User)
 }

@@ -16,9 +16,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+// tableClaimer decides and records which tables the subscription owns.
+type tableClaimer struct{ *ddlRunner }
+
 // findOwnTable returns the subscriber's table, or nil if it is missing or has rows from elsewhere; a row
 // change or the copy then reports that. It empties the table of one whose rows all follow.
-func (e *schemaEditor) findOwnTable(change *schema.TableChange) (*ddl.Table, error) {
+func (e tableClaimer) findOwnTable(change *schema.TableChange) (*ddl.Table, error) {
 	table, err := e.readTable(change)
 	switch {
 	case table == nil && err == nil && change.Rows == schema.RowsDetached:
@@ -51,7 +54,7 @@ func (e *schemaEditor) findOwnTable(change *schema.TableChange) (*ddl.Table, err
 
 // isClaimable reports whether the subscription may take a local table. It returns an error unless a later row
 // change or copy will report the cause.
-func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table, needsEmptyTable bool) (bool, error) {
+func (e tableClaimer) isClaimable(change *schema.TableChange, table *ddl.Table, needsEmptyTable bool) (bool, error) {
 	// The copy would first advise adding the missing columns to the local table.
 	if needsEmptyTable || e.header.Kind == entry.Copy && !e.isHandedOver(table.Name) && !table.HasAllColumns(change.After.Table) {
 		located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
@@ -80,7 +83,7 @@ func (e *schemaEditor) isClaimable(change *schema.TableChange, table *ddl.Table,
 
 // claimMember takes a partition whose rows have arrived through an ancestor so far. A copy may replace them if it
 // may replace the ancestor's, even once the partition is detached.
-func (e *schemaEditor) claimMember(table *ddl.Table, publisherOID pg.OID) error {
+func (e tableClaimer) claimMember(table *ddl.Table, publisherOID pg.OID) error {
 	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
 	if err != nil {
 		return err
@@ -95,18 +98,18 @@ func (e *schemaEditor) claimMember(table *ddl.Table, publisherOID pg.OID) error 
 	return e.recordClaim(table, publisherOID)
 }
 
-func (e *schemaEditor) isCopyRequested(name schema.TableName) bool {
+func (e *ddlRunner) isCopyRequested(name schema.TableName) bool {
 	return slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
 }
 
 // isHandedOver reports whether an operator has started the copy into the subscriber's table of a name.
-func (e *schemaEditor) isHandedOver(name schema.TableName) bool {
+func (e *ddlRunner) isHandedOver(name schema.TableName) bool {
 	return e.getSettings().Generation == 0 || e.isCopyRequested(name)
 }
 
 // findClaimRefusal returns nil if an operator has evidently prepared a local table for that of a change. Any role
 // of the publisher that can create a table can choose its name, so the name is no evidence.
-func (e *schemaEditor) findClaimRefusal(change *schema.TableChange, table *ddl.Table) (*failure.Error, error) {
+func (e tableClaimer) findClaimRefusal(change *schema.TableChange, table *ddl.Table) (*failure.Error, error) {
 	refuse := func(cause string) *failure.Error {
 		if change.Parent == nil {
 			cause += "; `pgfanout resync " + e.subscriptionName + " --table` hands it to the subscription"
@@ -139,7 +142,7 @@ func (e *schemaEditor) findClaimRefusal(change *schema.TableChange, table *ddl.T
 
 // isInLocalHierarchy reports whether the topmost ancestor of a table, or the table itself, has rows and no table
 // of the subscription below it.
-func (e *schemaEditor) isInLocalHierarchy(table *ddl.Table) (hasRows bool, err error) {
+func (e tableClaimer) isInLocalHierarchy(table *ddl.Table) (hasRows bool, err error) {
 	rootSQL, rootOID := table.Name.Quote(), table.OID
 	if count := len(table.Ancestors); count > 0 {
 		rootSQL, rootOID = table.Ancestors[count-1], table.AncestorOIDs[count-1]
@@ -160,20 +163,20 @@ func (e *schemaEditor) isInLocalHierarchy(table *ddl.Table) (hasRows bool, err e
 }
 
 // recordClaim makes an existing table the counterpart of a table of the publisher.
-func (e *schemaEditor) recordClaim(table *ddl.Table, publisherOID pg.OID) error {
+func (e tableClaimer) recordClaim(table *ddl.Table, publisherOID pg.OID) error {
 	if table.Ownership.IsOwned() && table.Ownership.PublisherOID == publisherOID {
 		return nil
 	}
 	return e.recordOwnership(table, store.ObjectProvided, publisherOID)
 }
 
-func (e *schemaEditor) recordOwnership(table *ddl.Table, state store.ObjectState, publisherOID pg.OID) error {
+func (e tableClaimer) recordOwnership(table *ddl.Table, state store.ObjectState, publisherOID pg.OID) error {
 	table.Ownership = store.Ownership{State: state, PublisherOID: publisherOID}
 	return e.store.RecordOwnership(e.sessionContext, store.ClassRelation, table.OID, table.Ownership)
 }
 
 // findTableGuard returns nil if the stream may replace all rows that it has written to a fully published table.
-func (e *schemaEditor) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
+func (e tableClaimer) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
 	located, err := target.Locate(e.sessionContext, e.store.Conn, table.Name)
 	if err != nil {
 		return nil, err
@@ -186,7 +189,7 @@ func (e *schemaEditor) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
 }
 
 // requireNoLaterRows refuses a retired table that the subscriber has written since.
-func (e *schemaEditor) requireNoLaterRows(table *ddl.Table) error {
+func (e tableClaimer) requireNoLaterRows(table *ddl.Table) error {
 	// The applier itself can route rows to a retired partition.
 	if table.Ownership.State != store.ObjectRetired || table.IsPartition {
 		return nil
@@ -200,7 +203,7 @@ func (e *schemaEditor) requireNoLaterRows(table *ddl.Table) error {
 }
 
 // emptyTable removes the rows that a table has from an earlier time in the slice, or from its predecessor.
-func (e *schemaEditor) emptyTable(change *schema.TableChange, table *ddl.Table) error {
+func (e tableClaimer) emptyTable(change *schema.TableChange, table *ddl.Table) error {
 	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
 		return err
 	}

@@ -11,9 +11,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+// columnEditor renames, converts and records the columns of a table.
+type columnEditor struct{ *ddlRunner }
+
 // nameColumns retires the columns that have left the slice, gives the others their new names, and adds the new ones.
 // It precedes the removal of rows, whose bounds use those names.
-func (e *schemaEditor) nameColumns(change *schema.TableChange, changed *changedTable) error {
+func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTable) error {
 	if err := e.requireNoReplacedColumn(change); err != nil {
 		return err
 	}
@@ -39,7 +42,7 @@ func (e *schemaEditor) nameColumns(change *schema.TableChange, changed *changedT
 }
 
 // requireNoReplacedColumn refuses the result of ddl.Table.FindReplacedColumn.
-func (e *schemaEditor) requireNoReplacedColumn(change *schema.TableChange) error {
+func (e columnEditor) requireNoReplacedColumn(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	if err != nil || e.mode == config.SchemaChangesNone {
 		return err
@@ -58,7 +61,7 @@ func (e *schemaEditor) requireNoReplacedColumn(change *schema.TableChange) error
 }
 
 // requireNoOverwrittenValues checks the existing columns that a rewrite or a copy is about to fill for the first time.
-func (e *schemaEditor) requireNoOverwrittenValues(change *schema.TableChange) error {
+func (e columnEditor) requireNoOverwrittenValues(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	for _, after := range change.After.Table.Columns {
 		if err == nil && change.Before != nil && change.IsColumnNew(after.Number) && table.FindColumn(after.Name) != nil {
@@ -69,7 +72,7 @@ func (e *schemaEditor) requireNoOverwrittenValues(change *schema.TableChange) er
 }
 
 // readColumnHistories completes the columns of catalog.
-func (e *schemaEditor) readColumnHistories(catalog *ddl.Catalog) error {
+func (e *ddlRunner) readColumnHistories(catalog *ddl.Catalog) error {
 	var oids []pg.OID
 	for _, table := range catalog.Tables {
 		oids = append(append(oids, table.OID), table.AncestorOIDs...)
@@ -89,7 +92,7 @@ func (e *schemaEditor) readColumnHistories(catalog *ddl.Catalog) error {
 
 // recordNewColumns records the columns that the change has added, and the table that it has created.
 // previous is the subscriber's table before the change, or nil.
-func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *ddl.Table) error {
+func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl.Table) error {
 	table, err := e.readTable(change)
 	if err == nil && table.GetLastColumnNumber() > previous.GetLastColumnNumber() {
 		// The new columns of a partition are the last ones of its root.
@@ -126,7 +129,7 @@ func (e *schemaEditor) recordNewColumns(change *schema.TableChange, previous *dd
 }
 
 // requireNoLocalValues refuses a column that has a value other than NULL and the given ones, which are in text form.
-func (e *schemaEditor) requireNoLocalValues(table *ddl.Table, column string, expectedValues []string) error {
+func (e *ddlRunner) requireNoLocalValues(table *ddl.Table, column string, expectedValues []string) error {
 	name := pg.QuoteIdentifier(column)
 	hasValues, err := e.hasMatchingRows(table, fmt.Sprintf(`%s IS DISTINCT FROM NULL AND concat(%[1]s) COLLATE "C" <> ALL ($1::text[])`, name), append([]string{}, expectedValues...))
 	if !hasValues {

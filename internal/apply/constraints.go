@@ -83,12 +83,12 @@ func (s *schemaState) isNameReused(changed *changedTable) bool {
 // finishSchemaChanges follows the entry's last row.
 func (w *entryWriter) finishSchemaChanges() error {
 	// A view or a foreign key can need the rows and the keys of several tables.
-	for _, step := range []func(*schemaEditor, *changedTable) error{(*schemaEditor).addConstraints, (*schemaEditor).finishDependents} {
+	for _, step := range []func(dependentEditor, *changedTable) error{dependentEditor.addConstraints, dependentEditor.finishDependents} {
 		for _, oid := range slices.Sorted(maps.Keys(w.schema.changedTables)) {
 			changed := w.schema.changedTables[oid]
 			err := w.finishRefill(changed)
 			if err == nil && changed.isEditable && !w.schema.isNameReused(changed) {
-				err = w.queryTransaction(func() error { return step(newSchemaEditor(w, &changed.change), changed) })
+				err = w.queryTransaction(func() error { return step(dependentEditor{newDDLRunner(w, &changed.change)}, changed) })
 			}
 			if err != nil {
 				return err
@@ -103,7 +103,7 @@ func (w *entryWriter) finishSchemaChanges() error {
 }
 
 // addConstraints follows the last row of a table.
-func (e *schemaEditor) addConstraints(changed *changedTable) error {
+func (e dependentEditor) addConstraints(changed *changedTable) error {
 	err := e.runOptional(func(g *ddl.Generator) { g.AddConstraints(&changed.change, changed.relaxedColumns) })
 	if err == nil && (changed.needsIdentity || changed.change.Before == nil) {
 		err = e.runOptional(func(g *ddl.Generator) { g.SetIdentity(&changed.change) })
@@ -120,7 +120,7 @@ func (e *schemaEditor) addConstraints(changed *changedTable) error {
 }
 
 // addConstraintsToRepair completes the script with which an operator creates a table.
-func (e *schemaEditor) addConstraintsToRepair(err error, change *schema.TableChange) error {
+func (e dependentEditor) addConstraintsToRepair(err error, change *schema.TableChange) error {
 	refusal, isRefusal := errors.AsType[*failure.Error](err)
 	if !isRefusal {
 		return err

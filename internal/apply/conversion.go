@@ -17,7 +17,7 @@ const manualConversionRemedy = "run the publisher's ALTER TABLE on the subscribe
 
 // convertLosslessly converts the columns whose values the new type preserves, and notes whether others remain.
 // It follows the removal of rows.
-func (e *schemaEditor) convertLosslessly(change *schema.TableChange, changed *changedTable) error {
+func (e columnEditor) convertLosslessly(change *schema.TableChange, changed *changedTable) error {
 	err := e.runOptional(func(g *ddl.Generator) { g.ConvertLosslessly(change) })
 	if err == nil {
 		err = e.readCatalog()
@@ -28,21 +28,21 @@ func (e *schemaEditor) convertLosslessly(change *schema.TableChange, changed *ch
 
 // finishConversions follows the other changes of a message. Until then a foreign key finds the rows that it
 // references, and only then are all partitions of a rewritten hierarchy empty.
-func (e *schemaEditor) finishConversions(changes []*schema.TableChange) (err error) {
+func (e columnEditor) finishConversions(changes []*schema.TableChange) (err error) {
 	for _, change := range changes {
 		if changed := e.schema.changedTables[change.GetTableOID()]; err == nil && changed != nil && changed.refill != nil {
-			err = e.selectChanges(change).startRefill(change, changed)
+			err = columnEditor{e.selectChanges(change)}.startRefill(change, changed)
 		}
 	}
 	for _, change := range changes {
 		if changed := e.schema.changedTables[change.GetTableOID()]; err == nil && changed != nil && change.Rows == schema.RowsCopied &&
 			(changed.needsConversion || e.header.Kind == entry.Copy && hasDroppedKey(change)) {
-			err = e.selectChanges(change).emptyBeforeCopy(change)
+			err = columnEditor{e.selectChanges(change)}.emptyBeforeCopy(change)
 		}
 	}
 	for _, change := range changes {
 		if changed := e.schema.changedTables[change.GetTableOID()]; err == nil && changed != nil && changed.needsConversion {
-			err = e.selectChanges(change).convertRemainingColumns(change)
+			err = columnEditor{e.selectChanges(change)}.convertRemainingColumns(change)
 		}
 	}
 	return err
@@ -54,7 +54,7 @@ func hasDroppedKey(change *schema.TableChange) bool {
 }
 
 // emptyBeforeCopy deletes the rows of a table if its copy restores everything that they hold.
-func (e *schemaEditor) emptyBeforeCopy(change *schema.TableChange) error {
+func (e columnEditor) emptyBeforeCopy(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	if err != nil || !change.IsFullyPublished || table.HasLocalValues(change) {
 		return err
@@ -62,7 +62,7 @@ func (e *schemaEditor) emptyBeforeCopy(change *schema.TableChange) error {
 	return e.executeSQL("DELETE FROM " + table.GetSQLName())
 }
 
-func (e *schemaEditor) convertRemainingColumns(change *schema.TableChange) error {
+func (e columnEditor) convertRemainingColumns(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	if err != nil || e.mode == config.SchemaChangesNone {
 		return err
@@ -85,7 +85,7 @@ SELECT coalesce(string_agg(format('ALTER TABLE %s.%I OWNER TO %I', relnamespace:
 FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree)) AND NOT pg_has_role(relowner, 'USAGE')`
 
 // convertColumn performs a conversion that could change values.
-func (e *schemaEditor) convertColumn(change *schema.TableChange, table *ddl.Table, conversion ddl.Conversion) error {
+func (e columnEditor) convertColumn(change *schema.TableChange, table *ddl.Table, conversion ddl.Conversion) error {
 	column := conversion.Column
 	var ownerRepair string
 	var hasRows bool

@@ -13,7 +13,7 @@ import (
 
 // explainRefusal is describeRefusal for the failure of one statement. If objects of the subscriber's own prevent that,
 // it rolls back the entry, and returns a failure whose repair SQL creates them anew.
-func (e *schemaEditor) explainRefusal(err error, refused ddl.Statement, statements []ddl.Statement) error {
+func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements []ddl.Statement) error {
 	if !isRefusal(err) || refused.Subject.Relation == 0 || sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return describeRefusal(err, statements)
 	}
@@ -35,8 +35,11 @@ func (e *schemaEditor) explainRefusal(err error, refused ddl.Statement, statemen
 		WithRepairSQL(ddl.FormatRebuildScript(cmp.Or(refused.Subject.IndexedTable, refused.Subject.Relation), dependents, slices.Concat(e.typeStatements, statements)))
 }
 
+// dependentEditor creates the indexes, constraints and saved objects that depend on a table.
+type dependentEditor struct{ *ddlRunner }
+
 // finishDependents follows the last row of a table, when its columns have their final names, types and values.
-func (e *schemaEditor) finishDependents(changed *changedTable) error {
+func (e dependentEditor) finishDependents(changed *changedTable) error {
 	objects, err := e.store.LockDroppedObjects(e.sessionContext, changed.change.After.Table.Name)
 	for _, object := range objects {
 		if err == nil {
@@ -50,7 +53,7 @@ func (e *schemaEditor) finishDependents(changed *changedTable) error {
 }
 
 // requireNoReaders refuses the objects that read a column which the entry has retired.
-func (e *schemaEditor) requireNoReaders(changed *changedTable) error {
+func (e dependentEditor) requireNoReaders(changed *changedTable) error {
 	for _, column := range changed.retiredColumns {
 		name, readers, err := e.store.ListColumnReaders(e.sessionContext, column)
 		if err != nil {
@@ -65,7 +68,7 @@ func (e *schemaEditor) requireNoReaders(changed *changedTable) error {
 	return nil
 }
 
-func (e *schemaEditor) restoreObject(object store.DroppedObject) error {
+func (e dependentEditor) restoreObject(object store.DroppedObject) error {
 	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, ddl.NewRestoration(object))
 	if isRefusal(err) {
 		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused to create %s again: %s; change or delete its row in pgfanout.dropped_objects",

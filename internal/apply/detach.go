@@ -17,9 +17,12 @@ import (
 
 const codeForeignKeyViolation = "23503"
 
+// tableDetacher separates partitions and inheritance children from their parents.
+type tableDetacher struct{ *ddlRunner }
+
 // tryDetach reports false if a foreign key references rows of child. A retired table loses the foreign keys of its
 // parent, with which its outdated rows would restrict other tables.
-func (e *schemaEditor) tryDetach(child *ddl.Table) (isDetached bool, err error) {
+func (e tableDetacher) tryDetach(child *ddl.Table) (isDetached bool, err error) {
 	executedCount := len(e.executedStatements)
 	if err = e.runSQL(child.GetDetachSQL(), codeForeignKeyViolation); err != nil || len(e.executedStatements) == executedCount {
 		return false, err
@@ -31,7 +34,7 @@ func (e *schemaEditor) tryDetach(child *ddl.Table) (isDetached bool, err error) 
 }
 
 // readTableByOID returns nil for a table that has been dropped.
-func (e *schemaEditor) readTableByOID(oid pg.OID) (*ddl.Table, error) {
+func (e tableDetacher) readTableByOID(oid pg.OID) (*ddl.Table, error) {
 	var name schema.TableName
 	err := e.store.Conn.QueryRow(e.sessionContext, "SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = relnamespace), relname::text FROM pg_class WHERE oid = $1", oid).
 		Scan(&name.Namespace, &name.Name)
@@ -45,7 +48,7 @@ func (e *schemaEditor) readTableByOID(oid pg.OID) (*ddl.Table, error) {
 }
 
 // finishDetach detaches an element of schemaState.referencedPartitions.
-func (e *schemaEditor) finishDetach(oid pg.OID) error {
+func (e tableDetacher) finishDetach(oid pg.OID) error {
 	child, err := e.readTableByOID(oid)
 	if child == nil || !child.IsPartition {
 		return err
@@ -58,7 +61,7 @@ func (e *schemaEditor) finishDetach(oid pg.OID) error {
 }
 
 // finishDrop drops an element of schemaState.droppedPartitions, unless its parent keeps it.
-func (e *schemaEditor) finishDrop(oid pg.OID) error {
+func (e tableDetacher) finishDrop(oid pg.OID) error {
 	table, err := e.readTableByOID(oid)
 	if table == nil || table.IsPartition {
 		return err
@@ -67,7 +70,7 @@ func (e *schemaEditor) finishDrop(oid pg.OID) error {
 }
 
 // runInAnyOrder repeats the steps that the subscriber refuses without aborting the transaction, as long as another one succeeds.
-func (e *schemaEditor) runInAnyOrder(steps []func() error) error {
+func (e tableDetacher) runInAnyOrder(steps []func() error) error {
 	const statusInTransaction = 'T'
 	for len(steps) > 0 {
 		var refusals []error

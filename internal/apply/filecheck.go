@@ -65,7 +65,7 @@ func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.
 }
 
 // acceptVacatedNames keeps the fileChecker from reporting the tables that the publisher has dropped or renamed.
-func (e *schemaEditor) acceptVacatedNames() error {
+func (e tableNamer) acceptVacatedNames() error {
 	err := e.readCatalog()
 	for _, change := range e.changes {
 		if err != nil || change.Before == nil || change.After != nil && change.After.Table.Name == change.Before.Table.Name {

@@ -10,7 +10,7 @@ import (
 
 // requireWholeHierarchy refuses to drop, rename or convert a column of rootSQL if that would also change a table of
 // the slice that the publisher has left as it was, such as a partition that the subscriber keeps after DETACH PARTITION.
-func (e *schemaEditor) requireWholeHierarchy(rootSQL string) error {
+func (e *ddlRunner) requireWholeHierarchy(rootSQL string) error {
 	// The partitions of a table that receives rows are not tables of the slice, though they may have been.
 	if len(e.changes) == 1 && e.changes[0].Parent == nil && e.changes[0].After != nil {
 		table, err := e.selectChanges(e.changes...).readTable(e.changes[0])

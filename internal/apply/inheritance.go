@@ -14,7 +14,7 @@ import (
 // and column changes, and added after them.
 
 // removeInheritance separates child from the parents that change has removed, and remembers its other links.
-func (e *schemaEditor) removeInheritance(change *schema.TableChange, child *ddl.Table) error {
+func (e tableDetacher) removeInheritance(change *schema.TableChange, child *ddl.Table) error {
 	if e.schema.inheritance == nil {
 		e.schema.inheritance = map[pg.OID][]schema.Inheritance{}
 	}
@@ -48,7 +48,7 @@ func (e *schemaEditor) removeInheritance(change *schema.TableChange, child *ddl.
 }
 
 // removeAllInheritance is removeInheritance for changes whose tables have their new names.
-func (e *schemaEditor) removeAllInheritance(changes []*schema.TableChange) error {
+func (e tableDetacher) removeAllInheritance(changes []*schema.TableChange) error {
 	for _, change := range changes {
 		if len(change.Inheritance) == 0 {
 			continue
@@ -65,7 +65,7 @@ func (e *schemaEditor) removeAllInheritance(changes []*schema.TableChange) error
 }
 
 // addInheritance adds a link of a changed table, unless the subscriber's owner has prepared both tables as independent ones.
-func (e *schemaEditor) addInheritance(changed *changedTable, link schema.Inheritance) error {
+func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inheritance) error {
 	name := changed.change.After.Table.Name
 	if renamed := e.schema.changedTables[link.ParentOID]; renamed != nil {
 		link.Parent = renamed.change.After.Table.Name

@@ -14,7 +14,7 @@ import (
 )
 
 // commitLabels adds enum labels outside the entry's transaction, which could not use them otherwise.
-func (e *schemaEditor) commitLabels() error {
+func (e typeEditor) commitLabels() error {
 	if e.mode == config.SchemaChangesNone {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (e *schemaEditor) commitLabels() error {
 
 // commitLabel rolls back the entry and returns errRestart if an earlier transaction of a Copy entry has created the
 // type, or has locked it by renaming a label.
-func (e *schemaEditor) commitLabel(label ddl.MissingLabel) error {
+func (e typeEditor) commitLabel(label ddl.MissingLabel) error {
 	var addition ddl.Statement
 	err := e.outerConnection.runWithTimeout(func(ctx context.Context) (err error) {
 		addition, err = label.BuildAddition(ctx, e.outerConnection.store.Conn)
@@ -69,7 +69,7 @@ func (e *schemaEditor) commitLabel(label ddl.MissingLabel) error {
 }
 
 // commitSQL runs statements in a transaction of their own.
-func (e *schemaEditor) commitSQL(sql string) error {
+func (e typeEditor) commitSQL(sql string) error {
 	control := e.outerConnection
 	return control.runWithTimeout(func(ctx context.Context) error {
 		_, err := control.store.Conn.Exec(ctx, sql)

@@ -18,7 +18,7 @@ import (
 // that table's rows itself, so a member whose range is occupied is omitted: a row finds another partition, or is a conflict.
 
 // followMembers gives the publisher's partitions to the subscriber's tables that have the publisher's partition key.
-func (e *schemaEditor) followMembers(change *schema.TableChange) error {
+func (e partitionEditor) followMembers(change *schema.TableChange) error {
 	if len(change.Partitions) == 0 || e.mode == config.SchemaChangesNone {
 		return nil
 	}
@@ -49,7 +49,7 @@ func (e *schemaEditor) followMembers(change *schema.TableChange) error {
 }
 
 // exchangeRanges attaches members that need each other's ranges: all of them, or none.
-func (e *schemaEditor) exchangeRanges(change *schema.TableChange, root *ddl.Table, partitions []schema.Partition) error {
+func (e partitionEditor) exchangeRanges(change *schema.TableChange, root *ddl.Table, partitions []schema.Partition) error {
 	tables, err := e.readPartitions(partitions)
 	isMoved := func(partition schema.Partition) bool {
 		return partition.HasNewBound && tables[partition.Name] != nil && tables[partition.Name].IsPartitionOf(root)
@@ -60,7 +60,7 @@ func (e *schemaEditor) exchangeRanges(change *schema.TableChange, root *ddl.Tabl
 	err = e.executeSQL("SAVEPOINT exchange")
 	for _, partition := range partitions {
 		if err == nil && isMoved(partition) {
-			err = cmp.Or(e.recordClaim(tables[partition.Name], partition.OID), e.runSQL(tables[partition.Name].GetDetachSQL()))
+			err = cmp.Or(tableClaimer(e).recordClaim(tables[partition.Name], partition.OID), e.runSQL(tables[partition.Name].GetDetachSQL()))
 		}
 	}
 	if err != nil {
@@ -77,7 +77,7 @@ func (e *schemaEditor) exchangeRanges(change *schema.TableChange, root *ddl.Tabl
 }
 
 // attachMembers returns those of partitions whose ranges are occupied.
-func (e *schemaEditor) attachMembers(change *schema.TableChange, root *ddl.Table, partitions []schema.Partition, ignoredStates []string) ([]schema.Partition, error) {
+func (e partitionEditor) attachMembers(change *schema.TableChange, root *ddl.Table, partitions []schema.Partition, ignoredStates []string) ([]schema.Partition, error) {
 	tables, err := e.readPartitions(partitions)
 	// A member that leaves a range can precede or follow the one that takes it.
 	omitted := slices.Clone(partitions)
@@ -97,7 +97,7 @@ func (e *schemaEditor) attachMembers(change *schema.TableChange, root *ddl.Table
 }
 
 // renameMembers frees the names that retired tables have, and gives the members of root their new names.
-func (e *schemaEditor) renameMembers(change *schema.TableChange, root *ddl.Table) error {
+func (e partitionEditor) renameMembers(change *schema.TableChange, root *ddl.Table) error {
 	tables := e.catalog.Tables
 	for _, partition := range change.Partitions {
 		occupant, renamed := tables[partition.Name], tables[partition.FormerName]
@@ -105,12 +105,12 @@ func (e *schemaEditor) renameMembers(change *schema.TableChange, root *ddl.Table
 		var err error
 		switch {
 		case occupant != nil && occupant.Ownership.State == store.ObjectRetired && (isRenamed || occupant.Ownership.PublisherOID != partition.OID):
-			err = e.vacateName(occupant)
+			err = tableNamer(e).vacateName(occupant)
 		case !isRenamed || occupant != nil && occupant.IsPartitionOf(root):
 		case occupant != nil && occupant.Ownership.State != store.ObjectLocal:
-			err = e.vacateName(occupant)
+			err = tableNamer(e).vacateName(occupant)
 		default:
-			err = e.requireFreeName(partition.Name)
+			err = tableNamer(e).requireFreeName(partition.Name)
 		}
 		if err != nil {
 			return err
@@ -121,7 +121,7 @@ func (e *schemaEditor) renameMembers(change *schema.TableChange, root *ddl.Table
 
 // memberAttacher adds one member to its parent.
 type memberAttacher struct {
-	editor        *schemaEditor
+	editor        partitionEditor
 	change        *schema.TableChange // of the table that publishes the member's rows
 	parent        *ddl.Table
 	partition     schema.Partition
@@ -141,7 +141,7 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 	if isAttached || existing.Follows(a.partition.OID) && len(existing.Ancestors) == 0 && a.change.Rows == schema.RowsCopied {
 		if isDone, err = a.attachExisting(existing); isDone || isAttached && err == nil {
 			e.schema.omitConstraints(existing.Name)
-			err = e.recordClaim(existing, a.partition.OID)
+			err = tableClaimer(e).recordClaim(existing, a.partition.OID)
 		}
 		if isDone || isAttached || err != nil {
 			return isDone, err
@@ -149,11 +149,11 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 	}
 	isOwned := existing.Ownership.State != store.ObjectLocal
 	if !isOwned {
-		isOwned, err = e.isMember(existing)
+		isOwned, err = tableClaimer(e).isMember(existing)
 	}
 	if isOwned {
 		delete(tables, existing.Name)
-		err = e.vacateName(existing)
+		err = tableNamer(e).vacateName(existing)
 	}
 	if err != nil {
 		return false, err
@@ -191,7 +191,7 @@ func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err 
 // createMember needs the member's name only if its range is free.
 func (a *memberAttacher) createMember() (isAttached bool, err error) {
 	e, name := a.editor, a.partition.Name
-	occupant, err := e.findNameOccupant(name)
+	occupant, err := tableNamer(e).findNameOccupant(name)
 	if err == nil {
 		err = e.runRequired(func(g *ddl.Generator) { g.CreateSchema(name) })
 	}
@@ -202,7 +202,7 @@ func (a *memberAttacher) createMember() (isAttached bool, err error) {
 		a.partition.Name.Name = fmt.Sprintf("pgfanout_partition_%d", a.partition.OID)
 	}
 	if isAttached, err = a.runAttach([]string{a.parent.GetChildCreationSQL(a.partition.Name)}); isAttached && occupant != "" {
-		err = e.requireFreeName(name)
+		err = tableNamer(e).requireFreeName(name)
 	}
 	return isAttached, err
 }
@@ -233,7 +233,7 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 }
 
 // isMember reports whether a table is a partition below one that receives rows.
-func (e *schemaEditor) isMember(table *ddl.Table) (bool, error) {
+func (e tableClaimer) isMember(table *ddl.Table) (bool, error) {
 	if !table.IsPartition {
 		return false, nil
 	}
@@ -243,7 +243,7 @@ func (e *schemaEditor) isMember(table *ddl.Table) (bool, error) {
 
 // retireMembers retires the partitions of a table that leaves the slice, so that they give way when it returns or
 // has a successor.
-func (e *schemaEditor) retireMembers(root *ddl.Table, members []schema.Partition) error {
+func (e tableClaimer) retireMembers(root *ddl.Table, members []schema.Partition) error {
 	for _, member := range members {
 		if table := e.catalog.Tables[member.Name]; table != nil && table.IsPartitionOf(root) {
 			if err := e.recordOwnership(table, store.ObjectRetired, member.OID); err != nil {
@@ -256,7 +256,7 @@ func (e *schemaEditor) retireMembers(root *ddl.Table, members []schema.Partition
 
 // retireMember retires the subscriber's partition that has the name of a removed one. Under schema_changes = "all"
 // it drops it if it is empty.
-func (e *schemaEditor) retireMember(root *ddl.Table, removal schema.Removal) error {
+func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}

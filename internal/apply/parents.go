@@ -60,7 +60,7 @@ func (s *schemaState) isInChangedTree(source *schema.Table) bool {
 }
 
 // readParent returns the subscriber's table that follows a parent. Either may be nil.
-func (e *schemaEditor) readParent(parent *parentTable) (*ddl.Table, error) {
+func (e partitionEditor) readParent(parent *parentTable) (*ddl.Table, error) {
 	if parent == nil {
 		return nil, nil
 	}
@@ -71,12 +71,12 @@ func (e *schemaEditor) readParent(parent *parentTable) (*ddl.Table, error) {
 	return table, nil
 }
 
-func (e *schemaEditor) readDescendants(table pg.OID) (map[schema.TableName]ddl.Descendant, error) {
+func (e *ddlRunner) readDescendants(table pg.OID) (map[schema.TableName]ddl.Descendant, error) {
 	return ddl.ReadDescendants(e.sessionContext, e.store.Conn, table)
 }
 
 // readOwnerships returns the records of those descendants that are not local.
-func (e *schemaEditor) readOwnerships(descendants map[schema.TableName]ddl.Descendant) (map[pg.OID]store.Ownership, error) {
+func (e tableClaimer) readOwnerships(descendants map[schema.TableName]ddl.Descendant) (map[pg.OID]store.Ownership, error) {
 	var oids []pg.OID
 	for _, descendant := range descendants {
 		oids = append(oids, descendant.OID)
@@ -84,7 +84,7 @@ func (e *schemaEditor) readOwnerships(descendants map[schema.TableName]ddl.Desce
 	return e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
 }
 
-func (e *schemaEditor) hasOwnedDescendant(table pg.OID) (bool, error) {
+func (e tableClaimer) hasOwnedDescendant(table pg.OID) (bool, error) {
 	descendants, err := e.readDescendants(table)
 	if err != nil {
 		return false, err
@@ -94,7 +94,7 @@ func (e *schemaEditor) hasOwnedDescendant(table pg.OID) (bool, error) {
 }
 
 // adoptParents records the existing parents to which an operator has attached tables of the subscription.
-func (e *schemaEditor) adoptParents() error {
+func (e tableClaimer) adoptParents() error {
 	for _, change := range e.changes {
 		if change.Parent == nil || change.Before == nil {
 			continue
@@ -115,7 +115,7 @@ func (e *schemaEditor) adoptParents() error {
 }
 
 // applyParentChange precedes the changes of the partitions.
-func (e *schemaEditor) applyParentChange(parent *parentTable) error {
+func (e partitionEditor) applyParentChange(parent *parentTable) error {
 	change := parent.change
 	table, err := e.readTable(change)
 	if table == nil {
@@ -140,17 +140,17 @@ func (e *schemaEditor) applyParentChange(parent *parentTable) error {
 	if hasLeaf || len(table.Ancestors) > 0 {
 		return e.runOptional(func(g *ddl.Generator) { g.RetireParentConstraints(change) })
 	}
-	if err = e.nameColumns(change, &changedTable{}); err != nil {
+	if err = columnEditor(e).nameColumns(change, &changedTable{}); err != nil {
 		return err
 	}
-	if err = e.convertRemainingColumns(change); err != nil {
+	if err = columnEditor(e).convertRemainingColumns(change); err != nil {
 		return err
 	}
 	return e.recordParentColumns(change)
 }
 
 // recordParentColumns marks the columns of a parent as replicated, so that they are retired like those of a leaf.
-func (e *schemaEditor) recordParentColumns(change *schema.TableChange) error {
+func (e partitionEditor) recordParentColumns(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	if err != nil {
 		return err
@@ -169,18 +169,18 @@ func (e *schemaEditor) recordParentColumns(change *schema.TableChange) error {
 
 // claimParent takes a local table only if it has tables of the subscription below it, or could be claimed as a leaf.
 // If it is empty but cannot take the partitions, it gives way to a new parent.
-func (e *schemaEditor) claimParent(parent *parentTable, table *ddl.Table) (isOwned bool, err error) {
+func (e partitionEditor) claimParent(parent *parentTable, table *ddl.Table) (isOwned bool, err error) {
 	change := parent.change
 	if !change.Parent.IsPublished && table.PartitionStrategy == 0 {
 		return false, nil
 	}
 	if isOwned = table.Ownership.State != store.ObjectLocal; !isOwned {
-		if isOwned, err = e.hasOwnedDescendant(table.OID); err != nil {
+		if isOwned, err = tableClaimer(e).hasOwnedDescendant(table.OID); err != nil {
 			return false, err
 		}
 	}
 	if !isOwned {
-		refusal, err := e.findClaimRefusal(change, table)
+		refusal, err := tableClaimer(e).findClaimRefusal(change, table)
 		if refusal != nil && change.Parent.IsPublished {
 			return false, refusal
 		} else if refusal != nil || err != nil {
@@ -189,17 +189,17 @@ func (e *schemaEditor) claimParent(parent *parentTable, table *ddl.Table) (isOwn
 		if isSuitable, err := e.canTakePartitions(parent, table); err != nil {
 			return false, err
 		} else if !isSuitable && change.Parent.IsPublished && len(parent.partitions) > 0 {
-			return false, e.vacateName(table)
+			return false, tableNamer(e).vacateName(table)
 		} else if !isSuitable {
 			return false, nil
 		}
 	}
-	err = e.recordClaim(table, change.GetTableOID())
+	err = tableClaimer(e).recordClaim(table, change.GetTableOID())
 	return err == nil, err
 }
 
 // canTakePartitions reports whether a table has the key of parent, and either one of its partitions or no range of its own.
-func (e *schemaEditor) canTakePartitions(parent *parentTable, table *ddl.Table) (bool, error) {
+func (e partitionEditor) canTakePartitions(parent *parentTable, table *ddl.Table) (bool, error) {
 	descendants, err := e.readDescendants(table.OID)
 	if slices.ContainsFunc(slices.Collect(maps.Keys(descendants)), e.schema.isListedPartition) {
 		return true, nil
@@ -208,12 +208,12 @@ func (e *schemaEditor) canTakePartitions(parent *parentTable, table *ddl.Table) 
 	return hasNoRange && table.PartitionStrategy != 0 && (len(parent.partitions) == 0 || table.HasKeyOf(parent.partitions[0])), err
 }
 
-func (e *schemaEditor) keepsPartitions() bool {
+func (e *ddlRunner) keepsPartitions() bool {
 	return e.schema.subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
 }
 
 // hasRemainingParent reports whether a table that the publisher has dropped is below a parent that still exists.
-func (e *schemaEditor) hasRemainingParent(table *ddl.Table) bool {
+func (e tableNamer) hasRemainingParent(table *ddl.Table) bool {
 	return slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
 		if change.Parent == nil || change.Before == nil || change.After == nil {
 			return false
@@ -224,10 +224,10 @@ func (e *schemaEditor) hasRemainingParent(table *ddl.Table) bool {
 }
 
 // onlyAddsTables reports whether the message changes no partition of parent that the subscriber has.
-func (e *schemaEditor) onlyAddsTables(parent *parentTable) (bool, error) {
+func (e partitionEditor) onlyAddsTables(parent *parentTable) (bool, error) {
 	for _, partition := range parent.partitions {
 		if partition.HasNewBound || e.schema.messageTables[partition.Name] {
-			if occupant, err := e.findNameOccupant(partition.Name); occupant != "" || err != nil {
+			if occupant, err := tableNamer(e).findNameOccupant(partition.Name); occupant != "" || err != nil {
 				return false, err
 			}
 		}
@@ -236,7 +236,7 @@ func (e *schemaEditor) onlyAddsTables(parent *parentTable) (bool, error) {
 }
 
 // claimMovedMembers takes the partitions that leave their ranges just as table ceases to receive their rows.
-func (e *schemaEditor) claimMovedMembers(parent *parentTable, table *ddl.Table) error {
+func (e partitionEditor) claimMovedMembers(parent *parentTable, table *ddl.Table) error {
 	if parent.change.Before != nil {
 		return nil
 	}
@@ -249,16 +249,16 @@ func (e *schemaEditor) claimMovedMembers(parent *parentTable, table *ddl.Table) 
 			continue
 		}
 		if e.schema.parents[partition.OID] != nil {
-			err = e.recordClaim(member, partition.OID)
-		} else if err = e.claimMember(member, partition.OID); err == nil && !e.schema.messageTables[member.Name] {
-			err = e.recordOwnership(member, store.ObjectRetired, partition.OID)
+			err = tableClaimer(e).recordClaim(member, partition.OID)
+		} else if err = tableClaimer(e).claimMember(member, partition.OID); err == nil && !e.schema.messageTables[member.Name] {
+			err = tableClaimer(e).recordOwnership(member, store.ObjectRetired, partition.OID)
 		}
 	}
 	return err
 }
 
 // detachFormerPartitions detaches the tables that have left a parent or have a new bound.
-func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) error {
+func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) error {
 	if onlyAdds, err := e.onlyAddsTables(parent); err != nil || onlyAdds && !isHistoryUnknown {
 		return err
 	}
@@ -273,7 +273,7 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 	for _, partition := range parent.partitions {
 		listed[partition.Name] = partition
 	}
-	ownerships, err := e.readOwnerships(descendants)
+	ownerships, err := tableClaimer(e).readOwnerships(descendants)
 	names := slices.DeleteFunc(slices.Collect(maps.Keys(descendants)), func(name schema.TableName) bool {
 		descendant := descendants[name]
 		ownership, isOwned := ownerships[descendant.OID]
@@ -305,7 +305,7 @@ func (e *schemaEditor) detachFormerPartitions(parent *parentTable, table *ddl.Ta
 
 // leaveFormerParent detaches a table from a parent that it no longer has on the publisher, and returns its new state.
 // That parent may have left the slice, and then has no change that lists its former partitions.
-func (e *schemaEditor) leaveFormerParent(change *schema.TableChange, table *ddl.Table, isHistoryUnknown bool) (*ddl.Table, error) {
+func (e partitionEditor) leaveFormerParent(change *schema.TableChange, table *ddl.Table, isHistoryUnknown bool) (*ddl.Table, error) {
 	if !table.Follows(change.GetTableOID()) || len(table.Ancestors) == 0 || !change.HasNewParent && !isHistoryUnknown || change.Rows == schema.RowsDetached {
 		return table, nil
 	}
@@ -323,8 +323,8 @@ func (e *schemaEditor) leaveFormerParent(change *schema.TableChange, table *ddl.
 }
 
 // detachFormerPartition leaves child attached if mayBeKept is set and the subscription does not follow its deletes.
-func (e *schemaEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool) error {
-	guard, err := e.findTableGuard(child)
+func (e partitionEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool) error {
+	guard, err := tableClaimer(e).findTableGuard(child)
 	if err != nil {
 		return err
 	}
@@ -333,7 +333,7 @@ func (e *schemaEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool) e
 		return e.store.MarkPartiallyPublished(e.sessionContext, child.AncestorOIDs[len(child.AncestorOIDs)-1])
 	}
 	e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
-	isDetached, err := e.tryDetach(child)
+	isDetached, err := tableDetacher(e).tryDetach(child)
 	if !isDetached {
 		e.schema.referencedPartitions = append(e.schema.referencedPartitions, child.OID)
 	}

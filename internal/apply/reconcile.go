@@ -39,7 +39,7 @@ func (w *entryWriter) reconcileTables() error {
 func (w *entryWriter) reconcileExistingTable(change schema.TableChange) error {
 	var table *ddl.Table
 	err := w.queryTransaction(func() (err error) {
-		table, err = newSchemaEditor(w, &change).readTable(&change)
+		table, err = newDDLRunner(w, &change).readTable(&change)
 		return err
 	})
 	if table == nil {

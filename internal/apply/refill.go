@@ -32,7 +32,7 @@ type refill struct {
 
 // startRefill removes the rows to replace. It creates no temporary table, which a prepared transaction cannot
 // use; an unlogged one is in no publication either.
-func (e *schemaEditor) startRefill(change *schema.TableChange, changed *changedTable) error {
+func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTable) error {
 	table, err := e.readTable(change)
 	if err != nil {
 		return err

@@ -16,8 +16,11 @@ var removalVerbs = map[schema.RemovalKind]string{
 	schema.RemovalDropped: "dropped", schema.RemovalDetached: "detached", schema.RemovalTruncated: "truncated", schema.RemovalRewritten: "rewritten",
 }
 
+// rowRemover deletes or moves the rows that leave a table without a DELETE.
+type rowRemover struct{ *ddlRunner }
+
 // removeRows applies the removals of a change.
-func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTable) error {
+func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable) error {
 	table, err := e.readTable(change)
 	if err != nil {
 		return err
@@ -34,7 +37,7 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 		isPartitionGone := removal.Kind == schema.RemovalDropped || removal.Kind == schema.RemovalDetached
 		if removal.IsUnpublished || isPartitionGone && e.keepsPartitions() {
 			if err = e.retainRows(change, table, condition); err == nil {
-				err = e.retireMember(table, removal)
+				err = tableClaimer(e).retireMember(table, removal)
 			}
 			if err != nil {
 				return err
@@ -42,7 +45,7 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 			continue
 		}
 		if change.Rows == schema.RowsCopied && removal.Bound == nil { // the copy removes the rows
-			if err = e.retireMember(table, removal); err != nil {
+			if err = tableClaimer(e).retireMember(table, removal); err != nil {
 				return err
 			}
 			continue
@@ -57,7 +60,7 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 		}
 		err = e.executeSQL("DELETE FROM " + table.GetSQLName() + " WHERE " + condition)
 		if err == nil && isPartitionGone {
-			err = e.retireMember(table, removal)
+			err = tableClaimer(e).retireMember(table, removal)
 		}
 		if err != nil {
 			return err
@@ -70,9 +73,9 @@ func (e *schemaEditor) removeRows(change *schema.TableChange, changed *changedTa
 }
 
 // requireRemovable succeeds if condition selects no rows but those of the removal.
-func (e *schemaEditor) requireRemovable(change *schema.TableChange, table *ddl.Table, removal schema.Removal, condition string) error {
+func (e rowRemover) requireRemovable(change *schema.TableChange, table *ddl.Table, removal schema.Removal, condition string) error {
 	reason := fmt.Sprintf("%s was %s", removal.Partition, removalVerbs[removal.Kind])
-	if guard, err := e.findTableGuard(table); err != nil {
+	if guard, err := tableClaimer(e).findTableGuard(table); err != nil {
 		return err
 	} else if guard != nil && guard.Failure.Code == failure.CodeRoutedRows {
 		return failure.New(failure.CodeCopyRequired, "%s, and a trigger may have moved its rows to inheritance children; "+
@@ -101,7 +104,7 @@ func (e *schemaEditor) requireRemovable(change *schema.TableChange, table *ddl.T
 }
 
 // retainRows protects the rows that satisfy condition from automatic copies and later removals.
-func (e *schemaEditor) retainRows(change *schema.TableChange, table *ddl.Table, condition string) error {
+func (e rowRemover) retainRows(change *schema.TableChange, table *ddl.Table, condition string) error {
 	if hasRows, err := e.hasMatchingRows(table, condition); !hasRows {
 		return err
 	}
@@ -112,20 +115,20 @@ func (e *schemaEditor) retainRows(change *schema.TableChange, table *ddl.Table, 
 }
 
 // moveDetachedRows fills a table that was a partition of another published one.
-func (e *schemaEditor) moveDetachedRows(change *schema.TableChange, allChanges []*schema.TableChange) error {
+func (e rowRemover) moveDetachedRows(change *schema.TableChange, allChanges []*schema.TableChange) error {
 	name := change.After.Table.Name
 	for _, former := range allChanges {
 		index := slices.IndexFunc(former.Removals, func(removal schema.Removal) bool {
 			return removal.Kind == schema.RemovalDetached && removal.Partition == name && removal.Bound != nil
 		})
 		if index >= 0 {
-			return e.selectChanges(change, former).moveRows(former, change, former.Removals[index].Bound.FormatCondition(""))
+			return rowRemover{e.selectChanges(change, former)}.moveRows(former, change, former.Removals[index].Bound.FormatCondition(""))
 		}
 	}
 	return newSequenceError("the detached table %s without its former root", name)
 }
 
-func (e *schemaEditor) moveRows(former, change *schema.TableChange, condition string) error {
+func (e rowRemover) moveRows(former, change *schema.TableChange, condition string) error {
 	root, err := e.readTable(former)
 	if err != nil {
 		return err
@@ -141,7 +144,7 @@ func (e *schemaEditor) moveRows(former, change *schema.TableChange, condition st
 		if !table.IsPartitionOf(root) {
 			return e.requestCopy(change, "it was detached, and is a partition of another table on the subscriber")
 		}
-		if isDetached, err := e.tryDetach(table); err != nil {
+		if isDetached, err := tableDetacher(e).tryDetach(table); err != nil {
 			return err
 		} else if !isDetached {
 			return e.requestCopy(change, "it was detached, and a foreign key references its rows on the subscriber")

@@ -104,7 +104,7 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 		// The message starts a transaction. In a Copy entry, the deferred checks of earlier ones use the old names.
 		w.partPlanner.FinishTransaction(w.part)
 	}
-	return w.queryTransaction(func() error { return newSchemaEditor(w, changes...).applyChanges() })
+	return w.queryTransaction(func() error { return schemaEditor{newDDLRunner(w, changes...)}.applyChanges() })
 }
 
 // discardModels forgets the tables of changes, and those whose names they take.

@@ -16,7 +16,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-func (e *schemaEditor) generateStatements(generate func(*ddl.Generator)) (*ddl.Generator, error) {
+func (e *ddlRunner) generateStatements(generate func(*ddl.Generator)) (*ddl.Generator, error) {
 	if err := e.readCatalog(); err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func (e *schemaEditor) generateStatements(generate func(*ddl.Generator)) (*ddl.G
 }
 
 // runOptional does nothing under schema_changes = "none", where the first row that needs a statement stops.
-func (e *schemaEditor) runOptional(generate func(*ddl.Generator)) error {
+func (e *ddlRunner) runOptional(generate func(*ddl.Generator)) error {
 	if e.mode == config.SchemaChangesNone {
 		return nil
 	}
@@ -37,7 +37,7 @@ func (e *schemaEditor) runOptional(generate func(*ddl.Generator)) error {
 }
 
 // runRequired executes statements without which later rows could reach the wrong table or column.
-func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
+func (e *ddlRunner) runRequired(generate func(*ddl.Generator)) error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (e *schemaEditor) runRequired(generate func(*ddl.Generator)) error {
 }
 
 // runSQL is runRequired for one statement.
-func (e *schemaEditor) runSQL(sql string, ignoredStates ...string) error {
+func (e *ddlRunner) runSQL(sql string, ignoredStates ...string) error {
 	return e.runRequired(func(g *ddl.Generator) { g.Statements = []ddl.Statement{{SQL: sql, IgnoredStates: ignoredStates}} })
 }
 
@@ -84,7 +84,7 @@ func (e *schemaEditor) runSQL(sql string, ignoredStates ...string) error {
 var typeExtensions = map[string]string{"geometry": "postgis", "geography": "postgis", "halfvec": "vector", "sparsevec": "vector"}
 
 // getMissingExtensionSQL returns the start of a repair script, which creates the extensions whose types the catalog lacks.
-func (e *schemaEditor) getMissingExtensionSQL() (sql string) {
+func (e *ddlRunner) getMissingExtensionSQL() (sql string) {
 	if len(e.changes) != 1 || e.changes[0].After == nil {
 		return ""
 	}
@@ -97,14 +97,14 @@ func (e *schemaEditor) getMissingExtensionSQL() (sql string) {
 }
 
 // addTableToRefusal names the editor's table in a failure.
-func (e *schemaEditor) addTableToRefusal(err error) error {
+func (e *ddlRunner) addTableToRefusal(err error) error {
 	if refusal, isFailure := errors.AsType[*failure.Error](err); isFailure && len(e.changes) == 1 && e.changes[0].After != nil {
 		return refusal.WithTable(e.changes[0].After.Table.Name)
 	}
 	return err
 }
 
-func (e *schemaEditor) executeStatement(statement ddl.Statement) error {
+func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if statement.ConcurrentIndex != "" {
 		return e.executeSQL("INSERT INTO pgfanout.pending_statements (subscription_id, index_name, statement) VALUES ($1, $2, $3)",
 			e.store.ID, statement.ConcurrentIndex, statement.SQL)
@@ -120,7 +120,7 @@ func (e *schemaEditor) executeStatement(statement ddl.Statement) error {
 }
 
 // logStatement reports a statement that has succeeded, or has failed with ignoredErr.
-func (e *schemaEditor) logStatement(sql string, ignoredErr error) {
+func (e *ddlRunner) logStatement(sql string, ignoredErr error) {
 	if ignoredErr != nil {
 		e.logger.Warn("omitted a schema change", "statement", toUTF8(e.info.Encoding, sql), "cause", toUTF8(e.info.Encoding, describeCause(ignoredErr)))
 	} else {
@@ -142,7 +142,7 @@ func describeRefusal(err error, statements []ddl.Statement) error {
 }
 
 // reportObstacle requests a copy, unless that would overwrite the subscriber's own values.
-func (e *schemaEditor) reportObstacle(obstacle ddl.Obstacle) error {
+func (e *ddlRunner) reportObstacle(obstacle ddl.Obstacle) error {
 	if obstacle.LocalColumn != "" {
 		table, err := e.readTable(obstacle.Change)
 		if err == nil {
@@ -155,13 +155,13 @@ func (e *schemaEditor) reportObstacle(obstacle ddl.Obstacle) error {
 	return e.requestCopy(obstacle.Change, obstacle.Reason)
 }
 
-func (e *schemaEditor) hasMatchingRows(table *ddl.Table, condition string, arguments ...any) (hasRows bool, err error) {
+func (e *ddlRunner) hasMatchingRows(table *ddl.Table, condition string, arguments ...any) (hasRows bool, err error) {
 	arguments = slices.Insert(arguments, 0, any(pgx.QueryExecModeDescribeExec))
 	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM "+table.GetSQLName()+" WHERE "+condition+")", arguments...).Scan(&hasRows)
 	return hasRows, err
 }
 
-func (e *schemaEditor) executeSQL(sql string, arguments ...any) error {
+func (e *ddlRunner) executeSQL(sql string, arguments ...any) error {
 	_, err := e.store.Conn.Exec(e.sessionContext, sql, arguments...)
 	return err
 }

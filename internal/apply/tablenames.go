@@ -14,9 +14,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+// tableNamer gives the subscriber's tables the publisher's names, and retires those that leave the slice.
+type tableNamer struct{ *ddlRunner }
+
 // assignTableNames leaves each name of the message either free, or with the table that is to receive its rows,
 // or with a local table.
-func (e *schemaEditor) assignTableNames() error {
+func (e tableNamer) assignTableNames() error {
 	if err := e.retireTables(); err != nil {
 		return err
 	}
@@ -59,7 +62,7 @@ func (e *schemaEditor) assignTableNames() error {
 }
 
 // renameCollidingIndexes renames the indexes of a table whose names are in use in the schema to which it moves.
-func (e *schemaEditor) renameCollidingIndexes(table *ddl.Table, namespace string) error {
+func (e tableNamer) renameCollidingIndexes(table *ddl.Table, namespace string) error {
 	if namespace == table.Name.Namespace {
 		return nil
 	}
@@ -76,7 +79,7 @@ func (e *schemaEditor) renameCollidingIndexes(table *ddl.Table, namespace string
 }
 
 // retireTables records the tables that leave the slice, and under schema_changes = "all" drops those that no longer exist.
-func (e *schemaEditor) retireTables() error {
+func (e tableNamer) retireTables() error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
@@ -89,13 +92,13 @@ func (e *schemaEditor) retireTables() error {
 		if !table.Follows(change.GetTableOID()) {
 			continue
 		}
-		if err := e.recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
+		if err := tableClaimer(e).recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
 			return err
 		}
-		if err := e.removeInheritance(change, table); err != nil {
+		if err := tableDetacher(e).removeInheritance(change, table); err != nil {
 			return err
 		}
-		if err := e.retireMembers(table, change.Partitions); err != nil {
+		if err := tableClaimer(e).retireMembers(table, change.Partitions); err != nil {
 			return err
 		}
 		switch {
@@ -129,12 +132,12 @@ func (e *schemaEditor) retireTables() error {
 
 // acquireName renames occupant if it has the name of change's table only as a remnant of another table.
 // It may become the counterpart of change's table instead. renamed is the counterpart under the former name, or nil.
-func (e *schemaEditor) acquireName(change *schema.TableChange, occupant, renamed *ddl.Table) error {
+func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *ddl.Table) error {
 	oid := change.GetTableOID()
 	// A copy can replace the rename of an independent table only.
 	needsFreeName := renamed != nil && (change.Parent != nil || len(renamed.Ancestors) > 0 || renamed.PartitionStrategy != 0)
 	if needsFreeName && occupant.Ownership.State != store.ObjectLocal {
-		if err := e.requireNoLaterRows(occupant); err != nil && !e.isHandedOver(occupant.Name) {
+		if err := tableClaimer(e).requireNoLaterRows(occupant); err != nil && !e.isHandedOver(occupant.Name) {
 			return err
 		}
 		return e.vacateName(occupant)
@@ -157,7 +160,7 @@ func (e *schemaEditor) acquireName(change *schema.TableChange, occupant, renamed
 	if occupant.Ownership.State == store.ObjectLocal || change.Parent != nil && occupant.Follows(oid) {
 		return nil
 	}
-	if err := e.requireNoLaterRows(occupant); err != nil || occupant.Follows(oid) && !isNew || e.mode == config.SchemaChangesNone {
+	if err := tableClaimer(e).requireNoLaterRows(occupant); err != nil || occupant.Follows(oid) && !isNew || e.mode == config.SchemaChangesNone {
 		return err
 	}
 	// The rows of an archive leave its name only on an operator's command.
@@ -167,7 +170,7 @@ func (e *schemaEditor) acquireName(change *schema.TableChange, occupant, renamed
 	// Ranges that have followed the former table's need not cover the rows of one that is partitioned otherwise.
 	mayHaveSameKey := change.IsPartitioned && len(change.Partitions) == 0 || slices.ContainsFunc(change.Partitions, occupant.HasKeyOf)
 	if change.Parent == nil && occupant.PartitionStrategy != 0 && !mayHaveSameKey {
-		if hasFollowed, err := e.hasOwnedDescendant(occupant.OID); err != nil {
+		if hasFollowed, err := tableClaimer(e).hasOwnedDescendant(occupant.OID); err != nil {
 			return err
 		} else if hasFollowed {
 			return e.vacateName(occupant)
@@ -185,11 +188,11 @@ func (e *schemaEditor) acquireName(change *schema.TableChange, occupant, renamed
 
 // reuseTable prepares a retired table for the rows of change's table. If a copy brings those in place of a rename,
 // the table enters the slice anew, and renamed, which may be nil, is retired.
-func (e *schemaEditor) reuseTable(change *schema.TableChange, table, renamed *ddl.Table) error {
+func (e tableNamer) reuseTable(change *schema.TableChange, table, renamed *ddl.Table) error {
 	if change.Before != nil && change.Rows == schema.RowsCopied {
 		change.Before, change.Removals, change.DroppedColumns = nil, nil, nil
 		if renamed != nil {
-			if err := e.recordOwnership(renamed, store.ObjectRetired, change.GetTableOID()); err != nil {
+			if err := tableClaimer(e).recordOwnership(renamed, store.ObjectRetired, change.GetTableOID()); err != nil {
 				return err
 			}
 		}
@@ -208,11 +211,11 @@ func hasOtherRole(change *schema.TableChange, table *ddl.Table) bool {
 
 // isMemberOfOtherTable reports whether occupant is a partition of a table that has received its rows, and that does
 // not become a parent of change's table. The rows of the two would mix, and no change would correct the bound.
-func (e *schemaEditor) isMemberOfOtherTable(change *schema.TableChange, occupant *ddl.Table) (bool, error) {
+func (e tableNamer) isMemberOfOtherTable(change *schema.TableChange, occupant *ddl.Table) (bool, error) {
 	if change.Rows == schema.RowsDetached && !e.keepsPartitions() {
 		return false, nil // moveDetachedRows detaches it
 	}
-	if isMember, err := e.isMember(occupant); !isMember {
+	if isMember, err := tableClaimer(e).isMember(occupant); !isMember {
 		return false, err
 	}
 	for _, parent := range e.schema.listAncestors(change.GetTableOID()) {
@@ -243,13 +246,13 @@ SELECT coalesce((SELECT min(description) FROM dependents), ''), coalesce((SELECT
 		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
 FROM pg_class WHERE oid = $1`
 
-func (e *schemaEditor) readUsage(table pg.OID) (tableUsage, error) {
+func (e tableNamer) readUsage(table pg.OID) (tableUsage, error) {
 	rows, _ := e.store.Conn.Query(e.sessionContext, tableUsageSQL, table) // CollectOneRow returns the error
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[tableUsage])
 }
 
 // vacateName renames a table of the subscription whose name another table needs. It keeps its rows and its parent.
-func (e *schemaEditor) vacateName(table *ddl.Table) error {
+func (e tableNamer) vacateName(table *ddl.Table) error {
 	usage, err := e.readUsage(table.OID)
 	if err != nil {
 		return err
@@ -258,7 +261,7 @@ func (e *schemaEditor) vacateName(table *ddl.Table) error {
 		return newFollowingDependentError(table.Name, usage.Dependent).WithRepairSQL(getVacateSQL(table))
 	}
 	e.schema.omitConstraints(table.Name)
-	if err = e.recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
+	if err = tableClaimer(e).recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
 		return err
 	}
 	if err = e.store.AcceptTable(e.sessionContext, table.OID); err != nil {
@@ -286,7 +289,7 @@ func getVacateSQL(table *ddl.Table) string {
 }
 
 // findNameOccupant returns TABLE or TYPE, the kind by which ALTER addresses an object that prevents a new table, or "".
-func (e *schemaEditor) findNameOccupant(name schema.TableName) (kind string, err error) {
+func (e tableNamer) findNameOccupant(name schema.TableName) (kind string, err error) {
 	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT coalesce(
 		(SELECT 'TABLE' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = ($1, $2) AND relkind <> 'c'),
 		(SELECT 'TYPE' FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE (nspname, typname) = ($1, $2) AND typelem = 0), '')`,
@@ -295,7 +298,7 @@ func (e *schemaEditor) findNameOccupant(name schema.TableName) (kind string, err
 }
 
 // requireFreeName refuses a name that a local object has.
-func (e *schemaEditor) requireFreeName(name schema.TableName) error {
+func (e tableNamer) requireFreeName(name schema.TableName) error {
 	kind, err := e.findNameOccupant(name)
 	if kind == "" {
 		return err

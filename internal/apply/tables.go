@@ -235,7 +235,7 @@ func (w *entryWriter) activateChangedTable(descriptor *cachedDescriptor, changed
 	change := &changed.change
 	if len(changed.addedColumns) > 0 {
 		// The publisher may have set NOT NULL only after the rows that follow.
-		err := newSchemaEditor(w, change).runOptional(func(g *ddl.Generator) {
+		err := newDDLRunner(w, change).runOptional(func(g *ddl.Generator) {
 			changed.relaxedColumns = append(changed.relaxedColumns, g.RelaxColumns(change, changed.addedColumns)...)
 		})
 		if err != nil {
@@ -245,7 +245,7 @@ func (w *entryWriter) activateChangedTable(descriptor *cachedDescriptor, changed
 	}
 	keyNumbers := descriptor.source.ListKeyNumbers()
 	if changed.isEditable && keyNumbers != nil && slices.Equal(keyNumbers, change.After.Table.ListKeyNumbers()) {
-		if err := newSchemaEditor(w, change).runOptional(func(g *ddl.Generator) { g.AddKeys(change) }); err != nil {
+		if err := newDDLRunner(w, change).runOptional(func(g *ddl.Generator) { g.AddKeys(change) }); err != nil {
 			return err
 		}
 	}

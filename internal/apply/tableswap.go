@@ -13,7 +13,7 @@ import (
 // was most likely written for that name, and would silently return outdated rows.
 
 // recordFormerNames precedes the renames of tables and schemas.
-func (e *schemaEditor) recordFormerNames() error {
+func (e tableNamer) recordFormerNames() error {
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (e *schemaEditor) recordFormerNames() error {
 }
 
 // requireNoStaleReaders follows the renames. It refuses a name under which a view reads another table.
-func (e *schemaEditor) requireNoStaleReaders() error {
+func (e tableNamer) requireNoStaleReaders() error {
 	var refusal *failure.Error
 	repair := slices.Clone(e.executedStatements)
 	for _, change := range e.changes {

@@ -12,7 +12,7 @@ import (
 )
 
 // bindTypes decides which types of catalog follow those of the publisher, and which of them the subscription owns.
-func (e *schemaEditor) bindTypes(catalog *ddl.Catalog) error {
+func (e *ddlRunner) bindTypes(catalog *ddl.Catalog) error {
 	var oids []pg.OID
 	for _, existing := range catalog.Types {
 		if existing.Kind != schema.KindPseudo {
@@ -36,8 +36,11 @@ func (e *schemaEditor) bindTypes(catalog *ddl.Catalog) error {
 	return nil
 }
 
+// typeEditor renames types and adds enum labels.
+type typeEditor struct{ *ddlRunner }
+
 // renameTypes leaves the types as they are under schema_changes = "none", where a renamed label needs a copy.
-func (e *schemaEditor) renameTypes() error {
+func (e typeEditor) renameTypes() error {
 	if e.mode != config.SchemaChangesNone {
 		return e.runRequired(func(g *ddl.Generator) {
 			g.RenameTypes(e.changes...)
@@ -60,7 +63,7 @@ func (e *schemaEditor) renameTypes() error {
 }
 
 // requireOwnTypes refuses statements that depend on a type of the subscriber's own.
-func (e *schemaEditor) requireOwnTypes(generator *ddl.Generator) error {
+func (e *ddlRunner) requireOwnTypes(generator *ddl.Generator) error {
 	if len(generator.ConflictingTypes) > 0 {
 		occupant := generator.ConflictingTypes[0]
 		kind := "TYPE"

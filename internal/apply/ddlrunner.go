@@ -1,0 +1,128 @@
+package apply
+
+import (
+	"log/slog"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+// ddlRunner reads the subscriber's catalog for some changes and runs their statements, within
+// entryWriter.queryTransaction. The editors that embed it decide which statements run.
+type ddlRunner struct {
+	*controlConnection // that of the entry's transaction
+	// outerConnection is outside the entry's transaction, so its statements commit at once.
+	outerConnection *controlConnection
+	header          *entry.Header
+	info            *protocol.StreamInfo
+	schema          *schemaState
+	logger          *slog.Logger
+	mode            config.SchemaChanges
+
+	discardModels     func(...*schema.TableChange)
+	recordPendingCopy func(entry.CopyRequired) error
+	getSettings       func() order.Settings
+	listSliceTables   func() ([]protocol.TableOrigins, error)
+
+	changes []*schema.TableChange
+	catalog *ddl.Catalog // of changes; nil after a statement
+	// typeStatements holds those of renameTypes, with which a script that repeats later statements must start.
+	typeStatements []ddl.Statement
+	// executedStatements holds those that this runner has run successfully.
+	executedStatements []ddl.Statement
+}
+
+func newDDLRunner(w *entryWriter, changes ...*schema.TableChange) *ddlRunner {
+	return &ddlRunner{
+		controlConnection: w.controlConnection, outerConnection: w.tables.controlConnection,
+		header: w.header, info: w.info, schema: &w.schema, logger: w.logger, mode: w.schema.subscription.GetSchemaChanges(),
+		discardModels: w.discardModels, recordPendingCopy: w.recordPendingCopy, getSettings: w.sequencer.GetSettings,
+		listSliceTables: func() ([]protocol.TableOrigins, error) {
+			return w.relay.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
+		},
+		changes: changes,
+	}
+}
+
+// selectChanges returns a runner whose catalog has only the objects of changes.
+func (e *ddlRunner) selectChanges(changes ...*schema.TableChange) *ddlRunner {
+	selected := *e
+	selected.changes = changes
+	selected.catalog = nil
+	selected.executedStatements = nil
+	return &selected
+}
+
+// requestCopy holds the stream before the current entry until a table is copied.
+func (e *ddlRunner) requestCopy(change *schema.TableChange, reason string) error {
+	name := change.After.Table.Name
+	if !change.IsFullyPublished {
+		return failure.NewUnsafeCopy(reason).WithTable(name)
+	}
+	return e.recordPendingCopy(entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModeHold})
+}
+
+// readPartitions returns the subscriber's tables that have the names of partitions and of their parents.
+func (e *ddlRunner) readPartitions(partitions []schema.Partition) (map[schema.TableName]*ddl.Table, error) {
+	selected := e.selectChanges(&schema.TableChange{Partitions: partitions})
+	if err := selected.readCatalog(); err != nil {
+		return nil, err
+	}
+	return selected.catalog.Tables, nil
+}
+
+// readTables returns those of the named tables that the subscriber has.
+func (e *ddlRunner) readTables(names ...schema.TableName) (map[schema.TableName]*ddl.Table, error) {
+	partitions := make([]schema.Partition, len(names))
+	for index, name := range names {
+		partitions[index].Name = name
+	}
+	return e.readPartitions(partitions)
+}
+
+// readTable returns the subscriber's table of the change's new name, or nil.
+func (e *ddlRunner) readTable(change *schema.TableChange) (*ddl.Table, error) {
+	if err := e.readCatalog(); err != nil {
+		return nil, err
+	}
+	return e.catalog.Tables[change.After.Table.Name], nil
+}
+
+func (e *ddlRunner) readCatalog() error {
+	if e.catalog != nil {
+		return nil
+	}
+	catalog, err := ddl.ReadCatalog(e.sessionContext, e.store.Conn, e.changes...)
+	if err != nil {
+		return err
+	}
+	var oids []pg.OID
+	for _, table := range catalog.Tables {
+		oids = append(oids, table.OID)
+	}
+	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
+	if err != nil {
+		return err
+	}
+	records, err := e.store.ReadTableRecords(e.sessionContext, oids...)
+	for _, table := range catalog.Tables {
+		table.IsReplicated = records[table.OID].IsReplicated
+		table.Records = records[table.OID].Columns
+		table.Ownership = ownerships[table.OID]
+	}
+	e.catalog = catalog
+	if err != nil {
+		return err
+	}
+	if err = e.readColumnHistories(catalog); err != nil {
+		return err
+	}
+	return e.bindTypes(catalog)
+}
