@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
+	"sync/atomic"
 
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
@@ -78,6 +78,8 @@ type Decoder struct {
 	compressor    blockCompressor
 	previews      previewList
 	endedRowFiles []*spillFile // see retireRowFiles
+
+	unpublishedFloor atomic.Uint64 // see SetUnpublishedFloor
 
 	// The remaining fields are reused for each record.
 	transactionEnd wal.TransactionEnd
@@ -252,7 +254,7 @@ func (d *Decoder) reclaimSpillSpace() error {
 // ListUnresolved returns the LSNs of the Prepare entries that have no verdict at the current position.
 func (d *Decoder) ListUnresolved() (lsns []pg.LSN) {
 	for _, t := range d.transactions.list {
-		if t.prepareLSN != 0 && !t.isIncomplete {
+		if t.hasPrepareEntry() {
 			lsns = append(lsns, t.prepareLSN)
 		}
 	}
@@ -266,9 +268,7 @@ func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
 	}
 	position := d.GetPosition()
 	header := entry.Header{Kind: entry.Heartbeat, Timeline: position.Timeline, LSN: position.LSN, EndLSN: position.LSN, Time: now}
-	if lsns := d.ListUnresolved(); len(lsns) > 0 {
-		header.PrepareLSN = slices.Min(lsns)
-	}
+	header.PrepareLSN = d.findOldestRetainedPrepare()
 	d.output.pending = entry.AppendEnd(entry.AppendBegin(d.output.pending, &header))
 	return d.recordFailure(d.output.flush())
 }

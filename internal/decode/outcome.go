@@ -72,6 +72,9 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
 	t.isIncomplete = d.gap != noGap
 	err = d.bufferSchemaEffects(t, t.xid)
+	if err == nil {
+		err = d.recordUnpublishedPrepare(t)
+	}
 	if err == nil && !t.isIncomplete {
 		err = d.releaseTransaction(t, header, nil)
 	}
@@ -101,6 +104,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 		return nil
 	}
 	header.PrepareLSN = t.prepareLSN
+	header.IsUnpublished = d.isUnpublishedPrepare(t)
 	if err := d.output.beginEntry(header, gid, change, nil); err != nil {
 		return err
 	}

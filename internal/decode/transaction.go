@@ -35,6 +35,8 @@ type transaction struct {
 	isIncomplete bool
 }
 
+func (t *transaction) hasPrepareEntry() bool { return t.prepareLSN != 0 && !t.isIncomplete }
+
 func (t *transaction) listBuffers() [4]*buffer {
 	return [...]*buffer{&t.changes, &t.toastData, &t.speculative, &t.block}
 }

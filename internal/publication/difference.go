@@ -30,7 +30,7 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 		_, isRefilled := findRefill(change, oid)
 		return slices.Contains(existingOIDs, oid) && (!isRefilled || !target.IsFullyPublished)
 	}):
-		return "a schema change modified its values"
+		return "a schema change modified its values, or a large transaction wrote rows before it was published"
 	case previous.findNonHeapSource() != nil:
 		return "its table access method was not heap"
 	case !areFiltersEqual(previous.CopyFilters, target.CopyFilters):

@@ -175,6 +175,7 @@ func (f *Filter) startVerdict(dst []byte) ([]byte, error) {
 		return dst, err
 	}
 	header.GID = ""
+	header.IsUnpublished = false
 	f.isStarted = true
 	return entry.AppendBegin(dst, &header), nil
 }

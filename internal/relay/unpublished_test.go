@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"pgfanout/internal/protocol"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -49,4 +50,36 @@ func TestTableIsPublishedWhileItsWritersArePending(t *testing.T) {
 	pgserver.MustExec(t, open, "COMMIT")
 	top.RequireConverged(t)
 	requireFirstGeneration(t, top, top.Subscribers...)
+}
+
+func TestOldPrepareOfUnpublishedTableLosesNoSlot(t *testing.T) {
+	t.Parallel()
+	for key, value := range map[string]string{"max_slot_lag": "8MiB", "max_log_size": "1MiB"} {
+		t.Run(key, func(t *testing.T) {
+			t.Parallel()
+			options := newItemOptions("two_phase", "one_phase")
+			options.Keys = topology.Keys{key: value}
+			options.Subscriptions[1].Keys = topology.Keys{"two_phase": false}
+			top := topology.StartForTest(t, options)
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra VALUES (0); PREPARE TRANSACTION 'inline'")
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra SELECT generate_series(1, 1000); PREPARE TRANSACTION 'row file'")
+			preparedLSN := markPosition(t, top)
+			waitForCheckpoint(t, top, top.Relays...)
+			top.Relays[0].Kill()
+			requireNoError(t, top.Relays[0].Start())
+			for range 8 {
+				insertItems(t, top.Publisher, 10)
+				for _, subscriber := range top.Subscribers {
+					waitForConfirmation(t, top, subscriber)
+				}
+			}
+			waitForStatus(t, top.Relays[0], "a freed log", func(status *protocol.Status) bool {
+				return key == "max_slot_lag" || status.Relay.FloorLSN > preparedLSN
+			})
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'inline'")
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'row file'")
+			top.RequireConverged(t)
+			requireFirstGeneration(t, top, top.Subscribers...)
+		})
+	}
 }

@@ -3,9 +3,11 @@ package stream
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
 )
 
@@ -115,7 +117,12 @@ func (r *resolver) writePreparedContents() error {
 	if r.header.PrepareLSN == 0 {
 		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.header.LSN)
 	}
-	return readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, r.output.write)))
+	err := readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, r.output.write)))
+	// No slot retains such an entry indefinitely. A copy of a table that is published later starts only above the floor.
+	if r.header.IsUnpublished && errors.Is(err, changelog.ErrBelowFloor) {
+		return nil
+	}
+	return err
 }
 
 // isNewMessage spares the filter from parsing all descriptors in force after each reread.
