@@ -106,7 +106,7 @@ four cores; the committed test has 16 of those 60 seeds.
 
 The tests passed at their first run, so I checked them with 11 planted defects in the log, the peer
 copy and retention (omitted syncs, the wrong manifest copy, a lost flag). They found 9. One of the
-other two was a real bug that I had found by reading: after Open, the tail started at the restored
+other two was a real bug, found earlier by reading: after Open, the tail started at the restored
 heartbeat's LSN while the next segment was named after the last entry, so a seek between the two
 got no schema. Both now have a test of their own.
 
