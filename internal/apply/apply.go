@@ -37,7 +37,7 @@ const (
 	// DefaultMaxConnections is the default of max_connections.
 	DefaultMaxConnections = 32
 	// ExtraConnectionCount is the number of connections that an applier opens besides its writers:
-	// those of the session, monitor, follower, indexBuilder and stager, and of the lock, stall and promotion watchers.
+	// those of the session, monitor, follower, indexBuilder and stagingLoader, and of the lock, stall and promotion watchers.
 	ExtraConnectionCount = 8
 
 	// lostTimeout is how long a slot must stay lost before the applier exits. resync replaces the slot

@@ -94,7 +94,7 @@ func TestPreparedTransactionEndedExternallyIsConflict(t *testing.T) {
 	subscriber.MustExec(t, `ROLLBACK PREPARED 'it''s \ pending'`)
 	top.Publisher.MustExec(t, `COMMIT PREPARED 'it''s \ pending'`)
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2)")
-	status := requireStop(t, top, "conflict", "by hand")
+	status := requireStop(t, top, "conflict", "manually")
 	requireText(t, subscriber.Database, "SELECT count(*) FROM item", "0")
 	top.MustRunCommand(t, "skip", "copy", "--lsn", status.ErrorLSN.String())
 	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))

@@ -93,14 +93,14 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	preparedCount, err := w.prepareEarly(start.Prepares)
+	preparedCount, err := w.prepareBeforePosition(start.Prepares)
 	w.shouldSwap = w.staged.ShouldSwap && preparedCount == 0
 	return err
 }
 
-// prepareEarly prepares transactions ahead of the position, on another connection. The next session adopts
+// prepareBeforePosition prepares transactions ahead of the position, on another connection. The next session adopts
 // them. One that fails here is tried again then.
-func (w *copyWriter) prepareEarly(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
+func (w *copyWriter) prepareBeforePosition(prepares []entry.UnresolvedPrepare) (preparedCount int, err error) {
 	var writer *target.Writer
 	for _, prepare := range prepares {
 		if _, needsResend := slices.BinarySearch(w.preparesToResend, prepare.LSN); !needsResend || len(prepare.Messages) == 0 || w.sequencer.WasCopyBlocked() {

@@ -17,9 +17,9 @@ import (
 // directApplier applies one entry at a time through an entryWriter. It implements order.EntryWriter.
 type directApplier struct {
 	*entryBuffer
-	borrowWriter func() (*target.Writer, error)
-	lockWatcher  *lockWatcher
-	newWriter    func(order.Entry) *entryWriter
+	acquireIdleWriter func() (*target.Writer, error)
+	lockWatcher       *lockWatcher
+	newWriter         func(order.Entry) *entryWriter
 
 	current *entryWriter
 	hasDDL  bool // the current entry changes the schema or truncates
@@ -120,7 +120,7 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 }
 
 func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
-	writer, err := d.borrowWriter()
+	writer, err := d.acquireIdleWriter()
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ var (
 
 	errRestart = order.ErrRestart
 	// errExternallyCommitted is the conflict at a PREPARE whose rows the subscriber already has.
-	errExternallyCommitted = &stopError{state: protocol.StateConflict, text: "it was committed by hand on the subscriber; " +
+	errExternallyCommitted = &stopError{state: protocol.StateConflict, text: "it was committed manually on the subscriber; " +
 		"skip it, and then resync its tables if the publisher rolls it back or they were copied in the meantime"}
 )
 

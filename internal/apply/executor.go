@@ -109,9 +109,9 @@ func (e *executor) waitUntil(condition func(*schedule.Scheduler) bool) error {
 	return e.group.waitUntilClosed(waitEnded)
 }
 
-// borrowWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
+// acquireIdleWriter returns the connection of the first worker, whose caches are the warmest. The scheduler must be
 // drained for as long as the caller uses it.
-func (e *executor) borrowWriter() (*target.Writer, error) {
+func (e *executor) acquireIdleWriter() (*target.Writer, error) {
 	e.reserveWorker()
 	select {
 	case writer := <-e.workers[0].idleWriter:

@@ -72,7 +72,7 @@ func (e tableNamer) acceptVacatedNames() error {
 			continue
 		}
 		if table := e.catalog.Tables[change.Before.Table.Name]; table != nil {
-			err = e.executeSQL("SELECT pgfanout.accept_table($1::oid)", table.OID)
+			err = e.store.AcceptTable(e.sessionContext, table.OID)
 		}
 	}
 	return err

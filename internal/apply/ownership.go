@@ -10,16 +10,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// isReplacedSQL tells whether the rows of the publisher's table $3 went to a table other than $2, which
-// the subscription has never written.
-const isReplacedSQL = `SELECT NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::oid)
-	AND EXISTS (SELECT FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND publisher_oid = $3 AND table_oid <> $2::oid)`
-
 // requireOriginalTable refuses a table that has taken the name of the one with the replicated rows.
 func (c *controlConnection) requireOriginalTable(table *target.Table) error {
 	var isReplaced bool
-	err := c.runWithTimeout(func(ctx context.Context) error {
-		return c.store.Conn.QueryRow(ctx, isReplacedSQL, c.store.ID, table.OID, table.Source.OID).Scan(&isReplaced)
+	err := c.runWithTimeout(func(ctx context.Context) (err error) {
+		isReplaced, err = c.store.IsTableReplaced(ctx, table.OID, table.Source.OID)
+		return err
 	})
 	if err != nil || !isReplaced {
 		return err

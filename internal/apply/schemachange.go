@@ -42,7 +42,7 @@ func (w *entryWriter) queryTransaction(run func() error) error {
 	w.sent = queued
 	w.activity.awaitCount.Add(1)
 	defer w.activity.awaitCount.Add(-1)
-	return w.writer.Conn.Borrow(w.sessionContext, func(conn *pgx.Conn) error {
+	return w.writer.Conn.RunQueries(w.sessionContext, func(conn *pgx.Conn) error {
 		original := w.controlConnection
 		defer func() { w.controlConnection = original }()
 		w.controlConnection = new(*original)
@@ -116,29 +116,23 @@ func (w *entryWriter) discardModels(changes ...*schema.TableChange) {
 
 // recordPreparedChanges precedes the PREPARE, and removes the records of the transactions that have ended.
 func (w *entryWriter) recordPreparedChanges(changes []*schema.TableChange) error {
-	batch := &pgx.Batch{}
-	if w.schema.changedTables == nil {
-		batch.Queue("DELETE FROM pgfanout.prepared_changes WHERE subscription_id = $1 AND gid NOT IN (SELECT gid FROM pg_prepared_xacts)", w.store.ID)
-	}
-	for _, change := range changes {
-		batch.Queue("INSERT INTO pgfanout.prepared_changes VALUES ($1, $2, $3, $4, $5)",
-			w.store.ID, int64(w.header.LSN), w.header.GID, change.GetTableOID(), change.Rows)
-	}
-	return w.runWithTimeout(func(ctx context.Context) error { return w.store.Conn.SendBatch(ctx, batch).Close() })
+	isFirstMessage := w.schema.changedTables == nil
+	return w.runWithTimeout(func(ctx context.Context) error {
+		return w.store.RecordPreparedChanges(ctx, w.header.LSN, w.header.GID, changes, isFirstMessage)
+	})
 }
 
 // requirePreparedChanges checks the changes of a verdict. The prepared transaction lacks one if it was
 // skipped, if version 1 logged it, or if the slice was different at that time.
 func (w *entryWriter) requirePreparedChanges(changes []*schema.TableChange) error {
-	const query = `SELECT EXISTS (SELECT FROM pgfanout.prepared_changes
-		WHERE subscription_id = $1 AND prepare_lsn = $2 AND gid = $3 AND publisher_oid = $4 AND row_source = $5)`
 	for _, change := range changes {
 		if !change.AffectsRows() {
 			continue
 		}
 		var isPrepared bool
-		err := w.runWithTimeout(func(ctx context.Context) error {
-			return w.store.Conn.QueryRow(ctx, query, w.store.ID, int64(w.header.PrepareLSN), w.header.GID, change.GetTableOID(), change.Rows).Scan(&isPrepared)
+		err := w.runWithTimeout(func(ctx context.Context) (err error) {
+			isPrepared, err = w.store.HasPreparedChange(ctx, w.header.PrepareLSN, w.header.GID, change)
+			return err
 		})
 		if err != nil {
 			return err

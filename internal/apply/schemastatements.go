@@ -49,8 +49,8 @@ func (e *ddlRunner) runRequired(generate func(*ddl.Generator)) error {
 	if err = e.requireOwnTypes(generator); err != nil {
 		return e.addTableToRefusal(err)
 	}
-	if len(generator.Obstacles) > 0 {
-		return e.reportObstacle(generator.Obstacles[0])
+	if len(generator.CopyReasons) > 0 {
+		return e.reportCopyReason(generator.CopyReasons[0])
 	}
 	for _, check := range generator.Checks {
 		if err = e.explainRefusal(e.executeSQL(check.SQL), check, generator.Statements); err != nil {
@@ -106,8 +106,7 @@ func (e *ddlRunner) addTableToRefusal(err error) error {
 
 func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if statement.ConcurrentIndex != "" {
-		return e.executeSQL("INSERT INTO pgfanout.pending_statements (subscription_id, index_name, statement) VALUES ($1, $2, $3)",
-			e.store.ID, statement.ConcurrentIndex, statement.SQL)
+		return e.store.AddPendingStatement(e.sessionContext, statement.ConcurrentIndex, statement.SQL)
 	}
 	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, statement)
 	if err == nil && !statement.IsInternal {
@@ -141,18 +140,18 @@ func describeRefusal(err error, statements []ddl.Statement) error {
 	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s", describeCause(err)).WithRepairSQL(ddl.FormatScript(statements))
 }
 
-// reportObstacle requests a copy, unless that would overwrite the subscriber's own values.
-func (e *ddlRunner) reportObstacle(obstacle ddl.Obstacle) error {
-	if obstacle.LocalColumn != "" {
-		table, err := e.readTable(obstacle.Change)
+// reportCopyReason requests a copy, unless that would overwrite the subscriber's own values.
+func (e *ddlRunner) reportCopyReason(copyReason ddl.CopyReason) error {
+	if copyReason.LocalColumn != "" {
+		table, err := e.readTable(copyReason.Change)
 		if err == nil {
-			err = e.requireNoLocalValues(table, obstacle.LocalColumn, nil)
+			err = e.requireNoLocalValues(table, copyReason.LocalColumn, nil)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return e.requestCopy(obstacle.Change, obstacle.Reason)
+	return e.requestCopy(copyReason.Change, copyReason.Text)
 }
 
 func (e *ddlRunner) hasMatchingRows(table *ddl.Table, condition string, arguments ...any) (hasRows bool, err error) {

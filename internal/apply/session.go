@@ -189,7 +189,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
-	direct := &directApplier{entryBuffer: buffer, borrowWriter: executor.borrowWriter, lockWatcher: lockWatcher}
+	direct := &directApplier{entryBuffer: buffer, acquireIdleWriter: executor.acquireIdleWriter, lockWatcher: lockWatcher}
 	speculator := &speculator{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger}
 	if !sqlconn.IsPooled(s.control.store.Conn.PgConn()) && limits.MaxWorkerCount > minWriterCount {
 		s.group.tasks.Go(speculator.followPreviews)
@@ -205,8 +205,8 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	if err != nil {
 		return err
 	}
-	stager := &stager{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}
-	return s.startStager(stager)
+	loader := &stagingLoader{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger, settings: recovered.state.Settings, maxConnectionCount: limits.MaxWorkerCount}
+	return s.startCopyStep(loader)
 }
 
 func (s *session) newEntryWriter(current order.Entry, tables *tableCache, connector *connector, info *protocol.StreamInfo) *entryWriter {
@@ -223,29 +223,29 @@ func (s *session) newEntryWriter(current order.Entry, tables *tableCache, connec
 	return w
 }
 
-// startStager starts the step of a copy that is due, unless that is the Copy entry.
-func (s *session) startStager(stager *stager) error {
-	s.group.startTask(stager.awaitPendingChange)
+// startCopyStep starts the step of a copy that is due, unless that is the Copy entry.
+func (s *session) startCopyStep(loader *stagingLoader) error {
+	s.group.startTask(loader.awaitPendingChange)
 	return s.control.runWithTimeout(func(ctx context.Context) error {
 		switch {
 		case s.attempt.phase == copySwitching:
 			return nil
-		case stager.settings.IsHeld():
+		case loader.settings.IsHeld():
 			// Such a transaction has ended by the time of the snapshot, or else it is prepared again.
 			lsns, err := s.control.store.ListExclusivePrepares(ctx)
 			if err = cmp.Or(err, s.sequencer.ReleasePrepares(lsns)); err != nil {
 				return err
 			}
-		case len(stager.settings.CopyTables) == 0:
+		case len(loader.settings.CopyTables) == 0:
 			hasStaging, err := s.control.store.HasStaging(ctx)
 			if hasStaging {
-				s.group.startTask(stager.dropStaging)
+				s.group.startTask(loader.dropStaging)
 			} else {
 				s.progress.hasManyStagingTables.Store(false)
 			}
 			return err
 		}
-		s.group.startTask(func() error { return stager.stageTables(&s.copy) })
+		s.group.startTask(func() error { return loader.stageTables(&s.copy) })
 		return nil
 	})
 }

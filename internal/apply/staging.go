@@ -40,8 +40,8 @@ func getCopyLSN(state *order.State) pg.LSN {
 	return state.Position.LSN
 }
 
-// stager does a session's work on staging tables. It implements copier.Subscriber.
-type stager struct {
+// stagingLoader does a session's work on staging tables. It implements copier.Subscriber.
+type stagingLoader struct {
 	*connector
 	relay              *relayClient
 	progress           *statusTracker
@@ -50,15 +50,15 @@ type stager struct {
 	maxConnectionCount int
 }
 
-func (s *stager) OpenWriter() (*target.Writer, error) { return s.openWriter() }
+func (s *stagingLoader) OpenWriter() (*target.Writer, error) { return s.openWriter() }
 
-func (s *stager) StartWait() func() {
+func (s *stagingLoader) StartWait() func() {
 	s.activity.awaitCount.Add(1)
 	return func() { s.activity.awaitCount.Add(-1) }
 }
 
 // stageTables stores its result in attempt, and returns errRestart.
-func (s *stager) stageTables(attempt *copyAttempt) error {
+func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	conn, err := s.joinSession(stagingSettings)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		_, err = s.openWriter() // names the remedy
@@ -116,7 +116,7 @@ func (s *stager) stageTables(attempt *copyAttempt) error {
 
 // dropStaging removes the staging tables of a copy that has committed. If an event trigger or a lock prevents
 // that, the stream continues.
-func (s *stager) dropStaging() error {
+func (s *stagingLoader) dropStaging() error {
 	conn, err := s.joinSession(stagingSettings)
 	if err != nil {
 		return err
@@ -136,7 +136,7 @@ func (s *stager) dropStaging() error {
 }
 
 // awaitPendingChange ends the session once a record has committed that adds or settles a pending copy.
-func (s *stager) awaitPendingChange() error {
+func (s *stagingLoader) awaitPendingChange() error {
 	for {
 		select {
 		case <-s.progress.settingsApplied:

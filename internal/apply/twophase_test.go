@@ -130,11 +130,11 @@ func TestExternalCommitOfTransactionPreparedAheadIsConflict(t *testing.T) {
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1); PREPARE TRANSACTION 'ahead'")
 	top.RequireConverged(t)
 	topology.RequireNoError(t, subscriber.Applier.Stop(t.Context()))
-	// This is the state after a PREPARE that ran ahead of the position.
+	// This is the state after a PREPARE that ran before its position.
 	subscriber.MustExec(t, "TRUNCATE pgfanout.positions; INSERT INTO pgfanout.positions TABLE earlier_positions")
 	subscriber.MustExec(t, "COMMIT PREPARED 'ahead'")
 	commitBacklog(t, top, "COMMIT PREPARED 'ahead'", "INSERT INTO item VALUES (2)")
-	status := requireStop(t, top, "conflict", `GID "ahead"`, "committed by hand")
+	status := requireStop(t, top, "conflict", `GID "ahead"`, "committed manually")
 	top.MustRunCommand(t, "skip", "copy", "--lsn", status.ErrorLSN.String())
 	top.RequireConverged(t)
 }

@@ -55,7 +55,7 @@ func (e typeEditor) renameTypes() error {
 		if err != nil {
 			return err
 		}
-		if len(generator.Statements)+len(generator.Obstacles) > 0 {
+		if len(generator.Statements)+len(generator.CopyReasons) > 0 {
 			return e.requestCopy(change, "an enum label was renamed")
 		}
 	}

@@ -89,7 +89,7 @@ func TestAsynchronousFailoverLosesOnlySubscribersAhead(t *testing.T) {
 	ahead := top.Subscribers[1]
 	stoppedAhead := top.Subscribers[2]
 	stopApplier(t, top, behind)
-	// This stands for a PREPARE of the erased timeline that ran ahead: it holds the lock of a later LSN.
+	// This stands for a PREPARE of the erased timeline that ran before its position: it holds the lock of a later LSN.
 	behind.MustExec(t, `BEGIN; INSERT INTO pgfanout.markers VALUES (1, 1::int8 << 43);
 		SELECT pg_advisory_xact_lock((1::int8 << 56) | (2::int8 << 53) | (1::int8 << 40)); PREPARE TRANSACTION 'erased'`)
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'pending'")

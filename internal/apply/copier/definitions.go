@@ -8,19 +8,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
-
-// mayReconcileSQL tells whether the role can create table $1, or owns it while it lacks one of the columns $2 or
-// has been replicated before.
-const mayReconcileSQL = `SELECT coalesce((
-		SELECT pg_has_role(relowner, 'USAGE') AND (NOT $2::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid)
-			OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = c.oid))
-		FROM pg_class c WHERE oid = to_regclass($1)),
-	(SELECT has_schema_privilege(oid, 'CREATE') FROM pg_namespace WHERE nspname = $3), has_database_privilege(current_database(), 'CREATE'))`
 
 // requireRepairable returns mappingErr unless DDL before or in the Copy entry may let the subscriber's table receive source.
 // The copy then stops before it transfers a row.
@@ -35,8 +28,7 @@ func (l *loader) requireRepairable(ctx context.Context, source *schema.Table, ma
 	for index, column := range source.Columns {
 		names[index] = column.Name
 	}
-	var mayReconcile bool
-	err := l.Conn.QueryRow(ctx, mayReconcileSQL, source.Name.Quote(), names, source.Name.Namespace).Scan(&mayReconcile)
+	mayReconcile, err := store.MayReconcileTable(ctx, l.Conn, source.Name, names)
 	if err != nil || mayReconcile {
 		return err
 	}

@@ -107,14 +107,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if err != nil {
 		return "", err
 	}
-	record := fmt.Sprintf("%d, %s", r.policy.StoreID, getRegclassSQL(table.source.Name))
-	// The claim serializes the copies of two subscriptions, neither of which FindGuard could see.
-	body := fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY['table ' || %s::oid]), pgfanout.accept_table(%[1]s);
-		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
-		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
-		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);
-		DELETE FROM pgfanout.partially_published_tables WHERE (subscription_id, table_oid) = (%[2]s);
-		INSERT INTO pgfanout.partially_published_tables SELECT %[2]s WHERE NOT %t;`, getRegclassSQL(table.source.Name), record, table.plan.IsFullyPublished)
+	body := r.policy.StoreID.GetCopyRecordSQL(getRegclassSQL(table.source.Name), table.plan.IsFullyPublished)
 	if guard != nil {
 		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
 	}

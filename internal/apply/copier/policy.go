@@ -21,32 +21,6 @@ type Policy struct {
 	IsRequested func(schema.TableName) bool
 }
 
-// tableHistory is what the subscriber knows about the origin of a table's rows.
-type tableHistory struct {
-	OtherWriter      string
-	IsReplicated     bool
-	IsRetired        bool
-	HasRetainedRows  bool
-	HasInsertTrigger bool
-	HasChildren      bool // by inheritance
-	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
-	UserRowCondition string
-}
-
-// Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
-const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
-	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)
-		OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
-			AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired')
-		OR state = 'created' AND (SELECT relkind = 'p' FROM pg_class WHERE oid = $2), state = 'retired',
-	EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = ANY ($2::regclass
-		|| ARRAY(SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
-			AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)))),
-	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),
-	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
-	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), '')
-FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
-
 // Guard is a condition under which a table's rows must not be replaced.
 type Guard struct {
 	Condition string // SQL, which reads the table
@@ -58,8 +32,7 @@ type Guard struct {
 // FindGuard returns the guard for replacing the rows of a table, or nil if there is none. It returns an
 // error if the subscription must not write the table at all. It takes no lock on the table.
 func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Table, isFullyPublished bool) (*Guard, error) {
-	rows, _ := conn.Query(ctx, tableHistorySQL, p.StoreID, table.OID)
-	history, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[tableHistory])
+	history, err := p.StoreID.ReadTableHistory(ctx, conn, table.OID)
 	name := table.Source.Name
 	guard := &Guard{Condition: "EXISTS (SELECT FROM " + table.GetSQLName() + ")"}
 	switch {

@@ -139,18 +139,18 @@ func (g *Generator) RenameColumns(change *schema.TableChange) {
 		if before == nil || before.Name == after.Name {
 			continue
 		}
-		obstacle := Obstacle{Change: change, Reason: fmt.Sprintf("a column was renamed to %q, which may lack its values on the subscriber", after.Name)}
+		copyReason := CopyReason{Change: change, Text: fmt.Sprintf("a column was renamed to %q, which may lack its values on the subscriber", after.Name)}
 		column := table.findCounterpart(change.GetTableOID(), before.Number, before.Name)
 		_, isRecorded := table.Records[change.GetTableOID()][before.Number]
 		switch occupant := table.FindColumn(after.Name); {
 		case column == nil, !isRecorded && occupant != nil && !occupant.IsDropped:
-			g.addObstacle(obstacle)
+			g.addCopyReason(copyReason)
 			continue
 		case column == occupant:
 			continue
 		case occupant == nil:
 		case !table.IsColumnReplicated(occupant):
-			obstacle.LocalColumn = after.Name
+			copyReason.LocalColumn = after.Name
 		case isLeftover(change, table, occupant):
 			g.vacateColumnName(table, occupant)
 		}
@@ -158,7 +158,7 @@ func (g *Generator) RenameColumns(change *schema.TableChange) {
 		moves = append(moves, move[string]{
 			from: column.Name, to: after.Name, temporary: getTemporaryName(column.Number),
 			rename:         func(from, to string) { g.renameColumn(column, from, to) },
-			reportOccupied: func() { g.addObstacle(obstacle) },
+			reportOccupied: func() { g.addCopyReason(copyReason) },
 		})
 	}
 	performMoves(moves, func(name string) bool { return table.FindColumn(name) != nil })

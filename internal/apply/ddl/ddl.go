@@ -37,10 +37,10 @@ type Statement struct {
 	IsInternal bool
 }
 
-// Obstacle is a reason why DDL cannot give a table the publisher's values.
-type Obstacle struct {
+// CopyReason is a reason why DDL cannot give a table the publisher's values.
+type CopyReason struct {
 	Change *schema.TableChange
-	Reason string
+	Text   string
 	// LocalColumn is a column of the subscriber's own whose values a copy would overwrite, or "".
 	LocalColumn string
 }
@@ -59,9 +59,9 @@ type Generator struct {
 	Extensions map[pg.OID]Extension
 
 	// Checks must succeed before Statements run, or are shown to an operator.
-	Checks     []Statement
-	Statements []Statement
-	Obstacles  []Obstacle
+	Checks      []Statement
+	Statements  []Statement
+	CopyReasons []CopyReason
 	// RetiredColumns lists the columns that Statements retire.
 	RetiredColumns []store.ColumnID
 	// LocalTypes lists the types that would have to change, and that the subscription does not own.
@@ -89,9 +89,9 @@ func (g *Generator) addStatement(format string, arguments ...any) *Statement {
 	return &g.Statements[len(g.Statements)-1]
 }
 
-func (g *Generator) addObstacle(obstacle Obstacle) {
-	if obstacle.Change.Rows == schema.RowsKept {
-		g.Obstacles = append(g.Obstacles, obstacle)
+func (g *Generator) addCopyReason(copyReason CopyReason) {
+	if copyReason.Change.Rows == schema.RowsKept {
+		g.CopyReasons = append(g.CopyReasons, copyReason)
 	}
 }
 

@@ -40,10 +40,10 @@ func newGenerator(versions ...*schema.SliceTable) *Generator {
 	return &Generator{Catalog: catalog}
 }
 
-func requireScript(t *testing.T, g *Generator, expectedObstacleCount int, expected string) {
+func requireScript(t *testing.T, g *Generator, expectedCopyReasonCount int, expected string) {
 	t.Helper()
-	if actual := strings.ReplaceAll(FormatScript(g.Statements), `"`, ""); actual != expected || len(g.Obstacles) != expectedObstacleCount {
-		t.Errorf("expected %q and %d obstacles, actual %q and %+v", expected, expectedObstacleCount, actual, g.Obstacles)
+	if actual := strings.ReplaceAll(FormatScript(g.Statements), `"`, ""); actual != expected || len(g.CopyReasons) != expectedCopyReasonCount {
+		t.Errorf("expected %q and %d copy reasons, actual %q and %+v", expected, expectedCopyReasonCount, actual, g.CopyReasons)
 	}
 }
 

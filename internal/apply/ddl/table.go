@@ -173,11 +173,11 @@ func (g *Generator) RenameTables(changes ...*schema.TableChange) {
 			continue
 		}
 		before := change.Before.Table
-		obstacle := Obstacle{Change: change, Reason: fmt.Sprintf("it was renamed from %s, and the subscriber's table of the new name may lack its rows", before.Name)}
+		copyReason := CopyReason{Change: change, Text: fmt.Sprintf("it was renamed from %s, and the subscriber's table of the new name may lack its rows", before.Name)}
 		if table := tables[before.Name]; table.Follows(before.OID) {
-			moves = append(moves, g.newTableMove(table, change.After.Table.Name, func() { g.addObstacle(obstacle) }))
+			moves = append(moves, g.newTableMove(table, change.After.Table.Name, func() { g.addCopyReason(copyReason) }))
 		} else if !tables[change.After.Table.Name].Follows(before.OID) {
-			g.addObstacle(obstacle)
+			g.addCopyReason(copyReason)
 		}
 	}
 	performMoves(moves, func(name schema.TableName) bool { return tables[name] != nil })

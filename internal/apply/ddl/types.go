@@ -53,9 +53,9 @@ func (g *Generator) RenameTypes(changes ...*schema.TableChange) {
 				return
 			}
 			if _, otherTypeCount := g.Catalog.countColumnsOfType(change, after); otherTypeCount > 0 {
-				g.addObstacle(Obstacle{Change: change, Reason: "an enum label was renamed, and the subscriber stores it in another type"})
+				g.addCopyReason(CopyReason{Change: change, Text: "an enum label was renamed, and the subscriber stores it in another type"})
 			} else if !hasNewLabels[after.OID] {
-				g.addObstacle(Obstacle{Change: change, Reason: "an enum label was renamed, and the subscriber's type cannot follow"})
+				g.addCopyReason(CopyReason{Change: change, Text: "an enum label was renamed, and the subscriber's type cannot follow"})
 			}
 		})
 	}

@@ -12,7 +12,7 @@ import (
 // An entry that waits for a prepared transaction would wait forever, since the verdict is later in the stream.
 // The wait ends the session, and the next one does one of the following. Each keeps P3.
 //
-//   - If the transaction ran ahead of the entry, it is rolled back.
+//   - If the transaction was prepared before the entry, out of order, it is rolled back.
 //   - If the entry commits DDL, the transaction is released and withheld: the session applies only that entry. The
 //     session after it begins by preparing the transaction again.
 //   - Otherwise the transaction is contended, and so is the entry if it is a PREPARE. Every later change can

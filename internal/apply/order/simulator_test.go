@@ -272,7 +272,7 @@ func (s *simulation) injectCrash() (err error) {
 	return err
 }
 
-// endManually gives the wrong outcome to a transaction that ran ahead, or whose verdict is next.
+// endManually gives the wrong outcome to a transaction prepared before its position, or whose verdict is next.
 func (s *simulation) endManually() error {
 	subscriber := s.subscriber
 	for _, lsn := range subscriber.listPreparedLSNs() {
@@ -291,7 +291,7 @@ func (s *simulation) endManually() error {
 	return nil
 }
 
-// replaceHistory replaces each transaction that ran ahead: by another at the same LSN, or by an ordinary one.
+// replaceHistory replaces each transaction prepared before its position: by another at the same LSN, or by an ordinary one.
 func (s *simulation) replaceHistory() {
 	for _, lsn := range s.subscriber.listPreparedLSNs() {
 		switch prepare := s.log.getEntry(lsn); {

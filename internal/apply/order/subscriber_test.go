@@ -63,7 +63,7 @@ type subscriberSettings struct {
 	log              *modelLog
 	maxPreparedCount int
 	isCoalescing     bool
-	// canAheadConflict reports transactions that ran ahead of a PREPARE which their session had coalesced.
+	// canAheadConflict reports transactions that were prepared before a PREPARE which their session had coalesced.
 	canAheadConflict bool
 	isSkipped        map[pg.LSN]bool
 	manuallyEndedLSN pg.LSN // of the transaction that an operator has ended, or 0

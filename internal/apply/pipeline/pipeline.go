@@ -58,8 +58,8 @@ type Conn struct {
 
 	source         *pgx.Conn // set by NewShared
 	hasDeallocated bool      // the prepared statements of source no longer exist
-	// loan makes the receiving goroutine pause after the next Sync, until the channel is closed.
-	loan atomic.Pointer[chan struct{}]
+	// resumeSignal makes the receiving goroutine pause after the next Sync, until the channel is closed.
+	resumeSignal atomic.Pointer[chan struct{}]
 
 	// The receiving goroutine sends one acknowledgment for each mark and Sync. It sets err, then
 	// closes acknowledgments.
@@ -104,9 +104,9 @@ func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
 		case *pgproto3.CommandComplete:
 			completedCount++
 		case *pgproto3.CloseComplete, *pgproto3.ReadyForQuery:
-			var loan *chan struct{}
+			var resumeSignal *chan struct{}
 			if _, isSync := message.(*pgproto3.ReadyForQuery); isSync {
-				loan = c.loan.Swap(nil)
+				resumeSignal = c.resumeSignal.Swap(nil)
 				completedCount = 0
 			}
 			select {
@@ -114,8 +114,8 @@ func (c *Conn) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
 			case <-ctx.Done():
 				return fmt.Errorf("%w: %w", ErrConnection, ctx.Err())
 			}
-			if loan != nil {
-				<-*loan
+			if resumeSignal != nil {
+				<-*resumeSignal
 			}
 		case *pgproto3.ErrorResponse:
 			return &StatementError{PgError: pgconn.ErrorResponseToPgError(message), Index: completedCount}

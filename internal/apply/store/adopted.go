@@ -41,7 +41,7 @@ func (s *Store) EndAdopted(ctx context.Context, adopted order.Adopted, isCommit 
 	if status := statuses[adopted.LocalXID]; status == "in progress" {
 		err = s.EndPrepared(ctx, adopted.GID, isCommit)
 	} else if (status == "committed") != isCommit {
-		err = failure.New(failure.CodeConflict, "the adopted transaction was ended by hand on the subscriber, where its status is %q", status)
+		err = failure.New(failure.CodeConflict, "the adopted transaction was ended manually on the subscriber, where its status is %q", status)
 	}
 	if err != nil {
 		return err

@@ -127,7 +127,7 @@ func (s *Store) ListPrepared(ctx context.Context) (map[pg.LSN]string, error) {
 }
 
 // RollBackPrepared rolls back the subscription's transactions whose prepare LSN is selected, and returns their
-// GIDs. It lists them anew, because an application can reuse the GID of one that was ended by hand.
+// GIDs. It lists them anew, because an application can reuse the GID of one that was ended manually.
 func (s *Store) RollBackPrepared(ctx context.Context, isSelected func(pg.LSN) bool) (gids []string, err error) {
 	prepared, err := s.ListPrepared(ctx)
 	if err != nil {

@@ -13,6 +13,12 @@ type PendingStatement struct {
 	SQL       string
 }
 
+// AddPendingStatement records a statement that builds an index after the transaction has committed.
+func (s *Store) AddPendingStatement(ctx context.Context, indexName, sql string) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.pending_statements (subscription_id, index_name, statement) VALUES ($1, $2, $3)", s.ID, indexName, sql)
+	return err
+}
+
 // ReadPendingStatement returns the subscription's oldest one, or pgx.ErrNoRows.
 func (id ID) ReadPendingStatement(ctx context.Context, conn *pgx.Conn) (pending PendingStatement, err error) {
 	err = conn.QueryRow(ctx, "SELECT id, index_name, statement FROM pgfanout.pending_statements WHERE subscription_id = $1 ORDER BY id LIMIT 1",

@@ -39,7 +39,7 @@ func (s *Store) LoadState(ctx context.Context) (*order.State, []order.Verdict, e
 }
 
 // ReadVisibleState returns the state for display, without changing anything. Its Prepared also has the
-// transactions that ran ahead of the position, with the subscriber's time of their PREPARE.
+// transactions that were prepared before their position, with the subscriber's time of their PREPARE.
 func (s *Store) ReadVisibleState(ctx context.Context) (*order.State, error) {
 	state, verdicts, err := s.LoadState(ctx)
 	if err != nil {
@@ -92,7 +92,7 @@ func (s *Store) Recover(ctx context.Context) (*order.State, map[pg.LSN]order.Own
 }
 
 // ListCommitted returns the prepare LSNs that have a marker. After Recover, these transactions were
-// committed by hand.
+// committed manually.
 func (s *Store) ListCommitted(ctx context.Context) ([]pg.LSN, error) {
 	rows, _ := s.Conn.Query(ctx, "SELECT prepare_lsn FROM pgfanout.markers WHERE subscription_id = $1", s.ID)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (pg.LSN, error) {

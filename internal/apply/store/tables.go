@@ -70,3 +70,12 @@ func (s *Store) LockParent(ctx context.Context, parent pg.OID) error {
 	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.lock_partition_parent($1::oid)", parent)
 	return err
 }
+
+// IsTableReplaced reports whether the rows of the publisher's table went to another table than the given one,
+// which the subscription has never written.
+func (s *Store) IsTableReplaced(ctx context.Context, table, publisherOID pg.OID) (isReplaced bool, err error) {
+	err = s.Conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::oid)
+		AND EXISTS (SELECT FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND publisher_oid = $3 AND table_oid <> $2::oid)`,
+		s.ID, table, publisherOID).Scan(&isReplaced)
+	return isReplaced, err
+}

@@ -102,6 +102,6 @@ func (w *Waits) AddVerdict(lsn pg.LSN, isCommit bool, pollTime time.Duration) {
 // RequirePrepared fails unless the transaction is still prepared.
 func (w *Waits) RequirePrepared(lsn pg.LSN) {
 	w.addCall(`CASE WHEN pg_catalog.pg_try_advisory_xact_lock_shared(?::int8)
-		THEN pgfanout.raise_conflict('the prepared transaction was committed or rolled back by hand on the subscriber') END`,
+		THEN pgfanout.raise_conflict('the prepared transaction was committed or rolled back manually on the subscriber') END`,
 		w.ID.getPrepareLockKey(lsn))
 }

@@ -47,7 +47,7 @@ func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLS
 			return hasRewrittenKey(oid) || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid]
 		}
 		if table := tracker.tables[name]; err == nil && table != nil && (table.isUnknown || slices.ContainsFunc(target.GetSourceOIDs(), hasUnknownKeys)) {
-			// The operator may set the keys by hand, so none of its other changes is repeated.
+			// The operator may set the keys manually, so none of its other changes is repeated.
 			delete(tracker.tables, name)
 			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: name, Kind: entry.KeyUnknown}))
 		}

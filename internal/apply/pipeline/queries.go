@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// NewShared is like New, and lets Borrow use source.
+// NewShared is like New, and lets RunQueries use source.
 func NewShared(ctx context.Context, source *pgx.Conn, errorHooks ...func(*pgconn.PgError)) (*Conn, error) {
 	conn, err := New(ctx, source.PgConn(), errorHooks...)
 	if err == nil {
@@ -17,12 +17,12 @@ func NewShared(ctx context.Context, source *pgx.Conn, errorHooks ...func(*pgconn
 	return conn, err
 }
 
-// Borrow ends the sequence, but not its transaction, and calls run with the connection, so that queries can
+// RunQueries ends the sequence, but not its transaction, and calls run with the connection, so that queries can
 // see the transaction's changes. Every mark must have been awaited.
-func (c *Conn) Borrow(ctx context.Context, run func(*pgx.Conn) error) error {
+func (c *Conn) RunQueries(ctx context.Context, run func(*pgx.Conn) error) error {
 	returned := make(chan struct{})
 	defer close(returned)
-	c.loan.Store(&returned)
+	c.resumeSignal.Store(&returned)
 	c.SendSync()
 	if err := c.Await(); err != nil {
 		return err

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// TableHistory is what the subscriber knows about the origin of a table's rows.
+type TableHistory struct {
+	OtherWriter      string
+	IsReplicated     bool
+	IsRetired        bool
+	HasRetainedRows  bool
+	HasInsertTrigger bool
+	HasChildren      bool // by inheritance
+	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
+	UserRowCondition string
+}
+
+// Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
+const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), ''),
+	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)
+		OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
+			AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired')
+		OR state = 'created' AND (SELECT relkind = 'p' FROM pg_class WHERE oid = $2), state = 'retired',
+	EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = ANY ($2::regclass
+		|| ARRAY(SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
+			AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)))),
+	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),
+	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
+	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), '')
+FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
+
+// ReadTableHistory takes no lock on the table.
+func (id ID) ReadTableHistory(ctx context.Context, conn *pgx.Conn, table pg.OID) (TableHistory, error) {
+	rows, _ := conn.Query(ctx, tableHistorySQL, id, table) // CollectOneRow returns the error
+	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[TableHistory])
+}
+
+// GetCopyRecordSQL returns the PL/pgSQL statements that record a copied table as the subscription's.
+func (id ID) GetCopyRecordSQL(regclassSQL string, isFullyPublished bool) string {
+	record := fmt.Sprintf("%d, %s", id, regclassSQL)
+	// The claim serializes the copies of two subscriptions, neither of which ReadTableHistory could see.
+	return fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY['table ' || %s::oid]), pgfanout.accept_table(%[1]s);
+		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
+		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
+		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);
+		DELETE FROM pgfanout.partially_published_tables WHERE (subscription_id, table_oid) = (%[2]s);
+		INSERT INTO pgfanout.partially_published_tables SELECT %[2]s WHERE NOT %t;`, regclassSQL, record, isFullyPublished)
+}
+
+// MayReconcileTable reports whether the role can create a table, or owns it while it lacks one of columnNames or
+// has been replicated before.
+func MayReconcileTable(ctx context.Context, conn *pgx.Conn, name schema.TableName, columnNames []string) (mayReconcile bool, err error) {
+	const query = `SELECT coalesce((
+		SELECT pg_has_role(relowner, 'USAGE') AND (NOT $2::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid)
+			OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = c.oid))
+		FROM pg_class c WHERE oid = to_regclass($1)),
+	(SELECT has_schema_privilege(oid, 'CREATE') FROM pg_namespace WHERE nspname = $3), has_database_privilege(current_database(), 'CREATE'))`
+	err = conn.QueryRow(ctx, query, name.Quote(), columnNames, name.Namespace).Scan(&mayReconcile)
+	return mayReconcile, err
+}
