@@ -79,6 +79,7 @@ It ran fresh seeds, and scenarios modeled on pg_partman, pgslice, blue-green swa
 | A reused table kept the constraints, defaults and some types of the dropped one | They are removed at the reuse. Removing them at the `DROP` would identify them by name, but would harm a subscriber that takes the table over. So a local `CHECK` on replicated columns goes too. |
 | Partitions kept old bounds after their root left the slice (seed 7004), or at a switch of `publish_via_partition_root` | Targets and parents were each compared only with their own kind. |
 | A row sometimes found no partition; probably also seed 5000 | The overlap error names two partitions, and map order chose one. |
+| A partition that was renamed and detached together kept its name and range below a root (seed 9301) | It was retired under its new name. |
 | Two partitions could not exchange their ranges below a root | All moving members are detached together, in a savepoint. |
 | A table that became the first partition of its successor had no root if it had a local or generated column | A new parent takes such columns. |
 | `ADD VALUE` stopped at a type "of the subscriber's own" | Inherited columns counted as local, and a new partition marked its root's column as created. |
@@ -89,6 +90,7 @@ Cases that passed unchanged: tenants that are renamed, dropped and created again
 privileges; a swap and its reversal with listed tables; a subscriber that rotates the same partitions itself.
 
 Not corrected: `TRUNCATE` of leaves that a partitioned table's foreign key references stops, because the root is not in the statement.
+Plain seed 9106 stops at the hand-over of an enum, whose existing column enters a column list after `ADD VALUE`.
 
 ### The cost of a new partition
 

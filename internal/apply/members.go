@@ -260,7 +260,7 @@ func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) erro
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
-	partition := e.catalog.Tables[removal.Partition]
+	partition := e.catalog.Tables[removal.FormerName]
 	if partition == nil || !partition.IsPartitionOf(root) {
 		return nil
 	}

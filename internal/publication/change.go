@@ -165,7 +165,7 @@ func (f *Filter) listRemovedPartitions(previous, target *Table) (removals []sche
 		}
 		removal := schema.Removal{
 			OID: oid, Partition: source.Table.Name, Bound: renameBound(previous.findBound(oid), previous.Table, target.Table),
-			IsUnpublished: source.Actions&schema.ActionDelete == 0,
+			IsUnpublished: source.Actions&schema.ActionDelete == 0, FormerName: source.Table.Name,
 		}
 		if _, exists := f.state.Relations.Find(oid); exists {
 			removal.Kind = schema.RemovalDetached

@@ -96,7 +96,7 @@ func ReadCatalog(ctx context.Context, conn *pgx.Conn, changes ...*schema.TableCh
 			}
 		}
 		for _, removal := range change.Removals {
-			reader.queueTable(removal.Partition)
+			reader.queueTable(removal.FormerName)
 		}
 	}
 	return reader.catalog, conn.SendBatch(ctx, &reader.batch).Close()

@@ -47,6 +47,8 @@ type Removal struct {
 	Bound     *Bound // nil if no condition provably selects the rows; without terms if it selects all
 	// IsUnpublished is true if the subscription receives no deletes of the partition, and so keeps the rows.
 	IsUnpublished bool
+	// FormerName is the name that a dropped or detached partition had before its transaction.
+	FormerName TableName
 }
 
 // AddedValue is the value that ADD COLUMN gave to the existing rows.
@@ -155,6 +157,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendInteger(dst, change.Rows), change.IsFullyPublished)
 	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
 		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
+		dst = AppendTableName(dst, removal.FormerName)
 		return codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished)
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
@@ -178,7 +181,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool(),
 		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
 			return Removal{
-				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r),
+				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r), FormerName: ReadTableName(r),
 				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
 			}
 		}),
