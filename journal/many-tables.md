@@ -105,5 +105,7 @@ A MERGE with arrays for both kinds should have needed a fourteenth of the statem
 | A statement for each row | 20.6, 23.7, 22.5, 23.9 | 376 |
 | One MERGE for each table | 24.8, 23.2, 23.8, 27.4 | 423 |
 
-The medians differ by 5% and the ranges overlap, which does not justify the memory. It is the commit "Mix a table's INSERTs and UPDATEs among thousands of
+A second machine gave 27.8, 31.7, 30.6 and 32.5 against 30.0, 34.2, 32.9 and 33.2, and 17.4 to 22.3 for built-in replication, which had reached 30.4 in a single
+earlier run. The medians gain 5% to 6% and the ranges overlap, which does not justify an eighth more memory.
+It is the commit "Mix a table's INSERTs and UPDATEs among thousands of
 tables", and the next commit removes it.
