@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -19,9 +18,8 @@ import (
 // columnRound runs columnCases. The subscriber "restored" starts with the publisher's defaults, constraints and
 // publication, and the applier of "created" creates its tables. Both have a column, a view and a type of their own.
 type columnRound struct {
-	seed       uint64
+	roundIdentity
 	random     *rand.Rand
-	versions   [2]int // of the publisher and the subscribers
 	cases      []*columnCase
 	statistics *Statistics
 
@@ -37,19 +35,13 @@ const columnStepCount = 6
 
 func newColumnRound(seed uint64, options *Options, statistics *Statistics) *columnRound {
 	r := &columnRound{
-		seed: seed, random: rand.New(rand.NewPCG(seed, 0)), versions: chooseVersionPair(seed), statistics: statistics,
+		roundIdentity: newRoundIdentity(seed), random: rand.New(rand.NewPCG(seed, 0)), statistics: statistics,
 		isHandedOver: map[[2]string]bool{}, lacksRemarks: map[[2]string]bool{},
 	}
-	for index := range options.CasesPerRound {
-		if len(options.CaseIndexes) == 0 || slices.Contains(options.CaseIndexes, index) {
-			r.cases = append(r.cases, newColumnCase(seed, index))
-		}
+	for _, index := range options.listCaseIndexes() {
+		r.cases = append(r.cases, newColumnCase(seed, index))
 	}
 	return r
-}
-
-func (r *columnRound) String() string {
-	return fmt.Sprintf("seed %d, PostgreSQL %d to %d", r.seed, r.versions[0], r.versions[1])
 }
 
 func (r *columnRound) run(ctx context.Context) (err error) {
@@ -70,9 +62,7 @@ func (r *columnRound) run(ctx context.Context) (err error) {
 		return r.describeFailure(err)
 	}
 	r.statistics.CaseCount.Add(int64(len(r.cases)))
-	for _, subscriber := range r.top.Subscribers {
-		r.statistics.CopyCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "copying tables")))
-	}
+	r.statistics.countCopies(r.top.Subscribers...)
 	return nil
 }
 
@@ -136,27 +126,16 @@ func readItemColumns(ctx context.Context, conn *pgx.Conn, c *columnCase) (column
 
 // runTransaction rolls back each statement that the publisher refuses, and logs the others.
 func (r *columnRound) runTransaction(ctx context.Context, conn *pgx.Conn, c *columnCase) error {
-	execute := func(sql string) error { return conn.PgConn().Exec(ctx, sql).Close() }
-	err := execute("BEGIN; SET LOCAL search_path = " + c.namespace)
+	transaction := &generatedTransaction{conn: conn, statistics: r.statistics, log: &c.log}
+	err := transaction.executeSQL(ctx, "BEGIN; SET LOCAL search_path = "+c.namespace)
 	for remaining := chooseItem(c.random, 1, 1, 2, 3); err == nil && remaining > 0; remaining-- {
 		var columns []string
 		if columns, err = readItemColumns(ctx, conn, c); err != nil {
 			return err
 		}
-		sql := c.generateStatement(columns)
-		r.statistics.StatementCount.Add(1)
-		if err = execute("SAVEPOINT step; " + sql + "; RELEASE step"); err == nil {
-			c.log = append(c.log, sql+";")
-		} else if !sqlconn.HasErrorCode(err, syntaxError) {
-			r.statistics.FailedStatementCount.Add(1)
-			err = execute("ROLLBACK TO step")
-		}
+		err = transaction.tryStatement(ctx, c.generateStatement(columns))
 	}
-	for _, sql := range chooseItem(c.random, []string{"COMMIT"}, []string{"COMMIT"}, []string{"PREPARE TRANSACTION 'step'", "COMMIT PREPARED 'step'"}) {
-		c.log = append(c.log, sql+";")
-		err = errors.Join(err, execute(sql))
-	}
-	return err
+	return errors.Join(err, transaction.runFinalStatements(ctx, chooseItem(c.random, []string{"COMMIT"}, []string{"COMMIT"}, []string{"PREPARE TRANSACTION 'step'", "COMMIT PREPARED 'step'"})))
 }
 
 // waitUntilApplied follows the remedy of each stop that a local object explains, and fails at any other.

@@ -15,12 +15,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
 )
 
 // Options describes a run.
@@ -72,10 +75,35 @@ func (s *Statistics) String() string {
 		s.PgoutputFailureCount.Load(), s.CopyCount.Load(), s.ResyncCount.Load(), s.CollisionCount.Load(), s.RepairCount.Load(), s.RollbackCount.Load())
 }
 
-// chooseVersionPair returns the versions of a publisher and its subscribers.
-func chooseVersionPair(seed uint64) [2]int {
+// listCaseIndexes returns the cases of each round.
+func (o *Options) listCaseIndexes() (indexes []int) {
+	for index := range o.CasesPerRound {
+		if len(o.CaseIndexes) == 0 || slices.Contains(o.CaseIndexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (s *Statistics) countCopies(subscribers ...*topology.Subscriber) {
+	for _, subscriber := range subscribers {
+		s.CopyCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "copying tables")))
+	}
+}
+
+// roundIdentity identifies a round whose subscribers have one version.
+type roundIdentity struct {
+	seed     uint64
+	versions [2]int // of the publisher and the subscribers
+}
+
+func newRoundIdentity(seed uint64) roundIdentity {
 	versionCount := uint64(len(pgserver.Versions))
-	return [2]int{pgserver.Versions[seed%versionCount], pgserver.Versions[(seed+seed/versionCount)%versionCount]}
+	return roundIdentity{seed, [2]int{pgserver.Versions[seed%versionCount], pgserver.Versions[(seed+seed/versionCount)%versionCount]}}
+}
+
+func (r roundIdentity) String() string {
+	return fmt.Sprintf("seed %d, PostgreSQL %d to %d", r.seed, r.versions[0], r.versions[1])
 }
 
 // runner is one round.

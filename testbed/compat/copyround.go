@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 
 	"pgfanout/internal/format/failure"
@@ -22,8 +21,7 @@ const (
 // copyRound causes copies of a table whose key and columns differ on the subscriber, and edits the configuration
 // inside the first. The immutable column token identifies a row, and the subscriber's column note repeats it.
 type copyRound struct {
-	seed       uint64
-	versions   [2]int // of the publisher and the subscriber
+	roundIdentity
 	options    *Options
 	statistics *Statistics
 
@@ -38,11 +36,7 @@ type copyRound struct {
 }
 
 func newCopyRound(seed uint64, options *Options, statistics *Statistics) *copyRound {
-	return &copyRound{seed: seed, versions: chooseVersionPair(seed), options: options, statistics: statistics}
-}
-
-func (r *copyRound) String() string {
-	return fmt.Sprintf("seed %d, PostgreSQL %d to %d", r.seed, r.versions[0], r.versions[1])
+	return &copyRound{roundIdentity: newRoundIdentity(seed), options: options, statistics: statistics}
 }
 
 func (r *copyRound) run(ctx context.Context) (err error) {
@@ -55,17 +49,14 @@ func (r *copyRound) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, r.top.Close()) }()
 	r.subscriber = r.top.Subscribers[0]
-	for index := range r.options.CasesPerRound {
-		if len(r.options.CaseIndexes) > 0 && !slices.Contains(r.options.CaseIndexes, index) {
-			continue
-		}
+	for _, index := range r.options.listCaseIndexes() {
 		if r.runCase(ctx, index); r.err != nil {
 			return fmt.Errorf("%w\n-- to run this case alone: testbed compat --copies --seed %d --rounds 1 --case %d\n%s\n%s",
 				r.err, r.seed, index, strings.Join(r.log, "\n"), r.subscriber.Applier.ReadLogTail())
 		}
 		r.statistics.CaseCount.Add(1)
 	}
-	r.statistics.CopyCount.Add(int64(strings.Count(r.subscriber.Applier.ReadLog(), "copying tables")))
+	r.statistics.countCopies(r.subscriber)
 	return nil
 }
 

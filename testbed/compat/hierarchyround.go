@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -27,9 +26,8 @@ func isSchemaPublication(name string) bool { return strings.HasPrefix(name, "sch
 // hierarchyRound runs hierarchyCases. Besides the slices, it compares the partitioned tables above them, and checks
 // that the subscribers' local objects stay as they were.
 type hierarchyRound struct {
-	seed       uint64
+	roundIdentity
 	random     *rand.Rand
-	versions   [2]int // of the publisher and the subscribers
 	cases      []*hierarchyCase
 	statistics *Statistics
 
@@ -41,19 +39,12 @@ type hierarchyRound struct {
 
 func newHierarchyRound(seed uint64, options *Options, statistics *Statistics) *hierarchyRound {
 	r := &hierarchyRound{
-		seed: seed, random: rand.New(rand.NewPCG(seed, 0)), statistics: statistics, localOIDs: map[string][]uint32{}, localStates: map[string][]string{},
-		versions: chooseVersionPair(seed),
+		roundIdentity: newRoundIdentity(seed), random: rand.New(rand.NewPCG(seed, 0)), statistics: statistics, localOIDs: map[string][]uint32{}, localStates: map[string][]string{},
 	}
-	for index := range options.CasesPerRound {
-		if len(options.CaseIndexes) == 0 || slices.Contains(options.CaseIndexes, index) {
-			r.cases = append(r.cases, newHierarchyCase(seed, index))
-		}
+	for _, index := range options.listCaseIndexes() {
+		r.cases = append(r.cases, newHierarchyCase(seed, index))
 	}
 	return r
-}
-
-func (r *hierarchyRound) String() string {
-	return fmt.Sprintf("seed %d, PostgreSQL %d to %d", r.seed, r.versions[0], r.versions[1])
 }
 
 func (r *hierarchyRound) run(ctx context.Context) (err error) {
@@ -69,9 +60,7 @@ func (r *hierarchyRound) run(ctx context.Context) (err error) {
 		return r.describeFailure(err)
 	}
 	r.statistics.CaseCount.Add(int64(len(r.cases)))
-	for _, subscriber := range r.top.Subscribers {
-		r.statistics.CopyCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "copying tables")))
-	}
+	r.statistics.countCopies(r.top.Subscribers...)
 	return nil
 }
 
@@ -142,27 +131,16 @@ func readRelations(ctx context.Context, conn *pgx.Conn, namespaces ...string) ([
 
 // runTransaction rolls back each statement that the publisher refuses, and logs the others.
 func (r *hierarchyRound) runTransaction(ctx context.Context, conn *pgx.Conn, c *hierarchyCase) error {
-	execute := func(sql string) error { return conn.PgConn().Exec(ctx, sql).Close() }
-	err := execute("BEGIN")
+	transaction := &generatedTransaction{conn: conn, statistics: r.statistics, log: &c.log}
+	err := transaction.executeSQL(ctx, "BEGIN")
 	for remaining := chooseItem(c.random, 1, 1, 2, 4); err == nil && remaining > 0; remaining-- {
 		var relations []relation
 		if relations, err = readRelations(ctx, conn, c.namespace, c.outside); err != nil {
 			return err
 		}
-		sql := c.generateStatement(relations)
-		r.statistics.StatementCount.Add(1)
-		if err = execute("SAVEPOINT step; " + sql + "; RELEASE step"); err == nil {
-			c.log = append(c.log, sql+";")
-		} else if !sqlconn.HasErrorCode(err, syntaxError) {
-			r.statistics.FailedStatementCount.Add(1)
-			err = execute("ROLLBACK TO step")
-		}
+		err = transaction.tryStatement(ctx, c.generateStatement(relations))
 	}
-	for _, sql := range chooseItem(c.random, []string{"COMMIT"}, []string{"COMMIT"}, []string{"COMMIT"}, []string{"PREPARE TRANSACTION 'step'", "COMMIT PREPARED 'step'"}) {
-		c.log = append(c.log, sql+";")
-		err = errors.Join(err, execute(sql))
-	}
-	return err
+	return errors.Join(err, transaction.runFinalStatements(ctx, chooseItem(c.random, []string{"COMMIT"}, []string{"COMMIT"}, []string{"COMMIT"}, []string{"PREPARE TRANSACTION 'step'", "COMMIT PREPARED 'step'"})))
 }
 
 // waitUntilApplied waits for the running appliers. It follows the remedy of a stop at a local object or at a

@@ -22,8 +22,7 @@ const (
 // pendingRound changes schemas and publications while transactions are prepared on their tables and partitions.
 // Unlike other rounds, it compares the subscribers, and their prepared transactions, before the verdicts.
 type pendingRound struct {
-	seed       uint64
-	versions   [2]int // of the publisher and the subscribers
+	roundIdentity
 	options    *Options
 	statistics *Statistics
 
@@ -34,11 +33,7 @@ type pendingRound struct {
 }
 
 func newPendingRound(seed uint64, options *Options, statistics *Statistics) *pendingRound {
-	return &pendingRound{seed: seed, versions: chooseVersionPair(seed), options: options, statistics: statistics}
-}
-
-func (r *pendingRound) String() string {
-	return fmt.Sprintf("seed %d, PostgreSQL %d to %d", r.seed, r.versions[0], r.versions[1])
+	return &pendingRound{roundIdentity: newRoundIdentity(seed), options: options, statistics: statistics}
 }
 
 func (r *pendingRound) generateOptions() topology.Options {
@@ -68,10 +63,7 @@ func (r *pendingRound) run(ctx context.Context) (err error) {
 	if err = errors.Join(r.top.StartDaemons(ctx), r.compareSubscribers(ctx)); err != nil {
 		return err
 	}
-	for index := range r.options.CasesPerRound {
-		if len(r.options.CaseIndexes) > 0 && !slices.Contains(r.options.CaseIndexes, index) {
-			continue
-		}
+	for _, index := range r.options.listCaseIndexes() {
 		r.current = newPendingCase(r.seed, index)
 		if err = r.runCase(ctx); err != nil {
 			return r.describeFailure(index, err)
@@ -79,7 +71,7 @@ func (r *pendingRound) run(ctx context.Context) (err error) {
 		r.statistics.CaseCount.Add(1)
 	}
 	for _, subscriber := range r.top.Subscribers {
-		r.statistics.CopyCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "copying tables")))
+		r.statistics.countCopies(subscriber)
 		r.statistics.RollbackCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "rolling back prepared transactions")))
 	}
 	return nil

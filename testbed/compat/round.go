@@ -47,10 +47,8 @@ func newRound(seed uint64, options *Options, statistics *Statistics) *round {
 		r.versions[index] = pgserver.Versions[position%versionCount]
 	}
 	r.types = listTypes(slices.Min(r.versions[:]))
-	for index := range options.CasesPerRound {
-		if len(options.CaseIndexes) == 0 || slices.Contains(options.CaseIndexes, index) {
-			r.scripts = append(r.scripts, newScript(r, index))
-		}
+	for _, index := range options.listCaseIndexes() {
+		r.scripts = append(r.scripts, newScript(r, index))
 	}
 	return r
 }
@@ -79,9 +77,7 @@ func (r *round) run(ctx context.Context) (err error) {
 		return r.describeFailure(err)
 	}
 	r.statistics.CaseCount.Add(int64(len(r.scripts)))
-	for _, subscriber := range r.top.Subscribers {
-		r.statistics.CopyCount.Add(int64(strings.Count(subscriber.Applier.ReadLog(), "copying tables")))
-	}
+	r.statistics.countCopies(r.top.Subscribers...)
 	return nil
 }
 
