@@ -77,7 +77,7 @@ func (f *follower) checkCycle() error {
 	if cycleErr != nil {
 		tables = nil
 	}
-	return errors.Join(cycleErr, cycle.RecordOrigins(ctx, f.conn, f.store.ID, tables))
+	return errors.Join(cycleErr, f.store.ID.RecordOrigins(ctx, f.conn, tables))
 }
 
 func (f *follower) adjustFillfactors(isCopying bool) error {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
@@ -130,7 +129,7 @@ func (m *Maintenance) ClearState(ctx context.Context, isDropped bool) error {
 	if _, err := m.Store.ID.RestoreFillfactors(ctx, m.Store.Conn, 0); err != nil {
 		return err
 	}
-	return cycle.RecordOrigins(ctx, m.Store.Conn, m.Store.ID, nil)
+	return m.Store.ID.RecordOrigins(ctx, m.Store.Conn, nil)
 }
 
 // ErrPendingSkip reports that the applier has yet to pass a transaction that an operator has skipped.

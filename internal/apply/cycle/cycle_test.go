@@ -43,7 +43,7 @@ func TestCycleThroughThreeDatabases(t *testing.T) {
 		if err := CheckOrigins(ctx, subscriber.Conn, origins); err != nil {
 			t.Fatal(err)
 		}
-		if err := RecordOrigins(ctx, subscriber.Conn, subscriber.ID, origins); err != nil {
+		if err := subscriber.ID.RecordOrigins(ctx, subscriber.Conn, origins); err != nil {
 			t.Fatal(err)
 		}
 	}

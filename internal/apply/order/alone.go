@@ -32,13 +32,13 @@ func (s *Sequencer) writeEntry() error {
 	header := &s.header
 	isAhead := header.Kind == entry.Prepare && s.table.getTransaction(header.LSN).isAhead()
 	current := Entry{
-		Header: s.describeHeader(), HasTransaction: !s.isSkipped() && !isVerdict(header) && !isAhead,
+		Header: s.describeHeader(), HasTransaction: !s.isSkipped() && !header.IsVerdict() && !isAhead,
 		IsSkipped: s.isSkipped(), IsRowByRow: s.isReplayed(), IsInDoubt: header.Kind == entry.Prepare && !s.isDue(header.LSN),
 	}
 	switch err := s.session.Writer.WriteChanges(current); {
 	case err != nil:
 		return err
-	case isVerdict(header):
+	case header.IsVerdict():
 		return s.finishVerdict()
 	case current.IsSkipped:
 		s.removeTransaction(header.LSN)

@@ -35,7 +35,7 @@ func (s *Sequencer) GetOpenBatch() OpenBatch {
 // planEntry adds the current entry, whose changes are all buffered, to the open batch.
 func (s *Sequencer) planEntry() (err error) {
 	batcher := s.session.Batcher
-	if isVerdict(&s.header) {
+	if s.header.IsVerdict() {
 		if t := s.table.getTransaction(s.header.PrepareLSN); t.recorded == tracked {
 			return s.planVerdict(t)
 		}

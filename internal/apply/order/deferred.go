@@ -133,7 +133,7 @@ func (s *Sequencer) restoreDuePrepares(begin entry.Message) (isRestored bool, er
 	switch {
 	case !isRowChange(first) && first.GetKind() != entry.MessageEnd:
 		lsns = s.table.listLSNs(func(t *transaction) bool { return t.buffered != nil })
-	case !isVerdict(header) || s.findBuffered(header.PrepareLSN) == nil:
+	case !header.IsVerdict() || s.findBuffered(header.PrepareLSN) == nil:
 		return false, nil
 	case s.hasFailedBefore(header) || !s.isBatchable(header.PrepareLSN):
 		lsns = []pg.LSN{header.PrepareLSN}
@@ -168,7 +168,7 @@ func (s *Sequencer) appendAdjacentPrepares(lsns []pg.LSN) []pg.LSN {
 		switch {
 		case err == nil && message.GetKind() == entry.MessageEnd:
 		case err != nil || message.GetKind() != entry.MessageBegin || entry.ParseBegin(message, &header) != nil,
-			!isVerdict(&header) || !s.isBatchable(header.PrepareLSN):
+			!header.IsVerdict() || !s.isBatchable(header.PrepareLSN):
 			return lsns
 		default:
 			lsns = append(lsns, header.PrepareLSN)

@@ -64,7 +64,7 @@ func (s *subscriberState) checkEntries(actualLSNs []pg.LSN, endLSN pg.LSN) error
 		case passed.Kind == entry.Commit && !s.isSkipped[passed.LSN]:
 			expectedLSNs = append(expectedLSNs, passed.LSN)
 			last = passed
-		case !isVerdict(&passed.Header) || s.isSkipped[lsn] || s.isEnded[lsn]:
+		case !passed.IsVerdict() || s.isSkipped[lsn] || s.isEnded[lsn]:
 		case !s.isCoalescing || s.prepared[lsn] != nil || s.markers[lsn]:
 			return newViolation("P2", "a commit passes verdict %d, which has not run", passed.LSN)
 		case passed.Kind == entry.CommitPrepared:
@@ -100,7 +100,7 @@ func (s *subscriberState) checkInDoubt(lsn pg.LSN, isDDL bool) error {
 func (s *subscriberState) installCopy(endLSN pg.LSN) error {
 	for _, passed := range s.log.listEntries(s.position, endLSN) {
 		switch {
-		case isVerdict(&passed.Header) && s.prepared[passed.PrepareLSN] != nil:
+		case passed.IsVerdict() && s.prepared[passed.PrepareLSN] != nil:
 			return newViolation("P3", "transaction %d stays prepared after a copy of its outcome", passed.PrepareLSN)
 		case passed.Kind == entry.Commit:
 			s.publishWrites(passed.writes)

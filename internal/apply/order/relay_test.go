@@ -135,7 +135,7 @@ func (s *modelStream) appendEntry(next *streamEntry) {
 	case header.Kind == entry.Prepare:
 		s.isAwaited[header.LSN] = true
 		header.IsResolved = s.log.hasVerdict(header.LSN) && s.random.Float64() < s.deferralShare
-	case header.Kind == entry.Heartbeat, isVerdict(&header) && !s.isAwaited[header.PrepareLSN]:
+	case header.Kind == entry.Heartbeat, header.IsVerdict() && !s.isAwaited[header.PrepareLSN]:
 		header = entry.Header{Kind: entry.Heartbeat, Timeline: 1, LSN: header.EndLSN, EndLSN: header.EndLSN}
 	case header.Kind == entry.CommitPrepared:
 		hasDDL = s.log.getEntry(header.PrepareLSN).ddlLocks != 0

@@ -135,10 +135,6 @@ func (s *Sequencer) readHeader() error {
 	}
 }
 
-func isVerdict(header *entry.Header) bool {
-	return header.Kind == entry.CommitPrepared || header.Kind == entry.RollbackPrepared
-}
-
 func isTransaction(header *entry.Header) bool {
 	return header.Kind != entry.Copy && header.Kind != entry.Heartbeat
 }
@@ -174,7 +170,7 @@ func (s *Sequencer) startEntry() error {
 		return err
 	case s.header.Kind == entry.Prepare:
 		return s.startPrepare(s.table.getTransaction(s.header.LSN))
-	case isVerdict(&s.header):
+	case s.header.IsVerdict():
 		return s.startVerdict(s.table.getTransaction(s.header.PrepareLSN))
 	}
 	return nil
@@ -267,9 +263,9 @@ func (s *Sequencer) startVerdict(t *transaction) error {
 // describeHeader returns a copy of the current header with the GID of a verdict, which the relay omits.
 func (s *Sequencer) describeHeader() *entry.Header {
 	header := s.header
-	if t := s.table.getTransaction(header.PrepareLSN); isVerdict(&header) && t.actual == adopted {
+	if t := s.table.getTransaction(header.PrepareLSN); header.IsVerdict() && t.actual == adopted {
 		header.GID = t.adoption.GID
-	} else if isVerdict(&header) {
+	} else if header.IsVerdict() {
 		header.GID = t.GID
 	}
 	return &header

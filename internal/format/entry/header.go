@@ -54,6 +54,9 @@ type Header struct {
 	Anchor pg.Anchor
 }
 
+// IsVerdict reports whether the entry commits or rolls back a prepared transaction.
+func (h *Header) IsVerdict() bool { return h.Kind == CommitPrepared || h.Kind == RollbackPrepared }
+
 // GetAnchor returns the anchor of an entry other than a heartbeat.
 func (h *Header) GetAnchor() pg.Anchor {
 	if h.Kind == Copy {

@@ -79,16 +79,12 @@ func FindVerdicts(ctx context.Context, log *changelog.Log, headers map[pg.LSN]en
 	}
 	firstLSN := slices.Min(slices.Collect(maps.Keys(headers)))
 	err := scanHeaders(ctx, log, firstLSN, log.GetEnd().LSN, func(header *entry.Header) bool {
-		if _, isRequested := headers[header.PrepareLSN]; isRequested && isVerdict(header) {
+		if _, isRequested := headers[header.PrepareLSN]; isRequested && header.IsVerdict() {
 			kinds[header.PrepareLSN] = header.Kind
 		}
 		return len(kinds) < len(headers)
 	})
 	return kinds, err
-}
-
-func isVerdict(header *entry.Header) bool {
-	return header.Kind == entry.CommitPrepared || header.Kind == entry.RollbackPrepared
 }
 
 // ListUnresolved returns the Prepare entries up to position whose verdicts follow it, in LSN order. It
@@ -102,7 +98,7 @@ func ListUnresolved(ctx context.Context, log *changelog.Log, position pg.LSN) ([
 	err = scanHeaders(ctx, log, startLSN, position, func(header *entry.Header) bool {
 		if header.Kind == entry.Prepare {
 			unresolved[header.LSN] = *header
-		} else if isVerdict(header) {
+		} else if header.IsVerdict() {
 			delete(unresolved, header.PrepareLSN)
 		}
 		return true
@@ -117,7 +113,7 @@ func findOldestUnresolvedLSN(ctx context.Context, log *changelog.Log, position p
 	// A heartbeat may end at position itself.
 	err := scanHeaders(ctx, log, max(position-1, log.GetFloor()), ^pg.LSN(0), func(header *entry.Header) bool {
 		isHeartbeat := header.Kind == entry.Heartbeat
-		if isVerdict(header) && header.EndLSN > position || isHeartbeat && header.PrepareLSN != 0 {
+		if header.IsVerdict() && header.EndLSN > position || isHeartbeat && header.PrepareLSN != 0 {
 			oldestLSN = min(oldestLSN, header.PrepareLSN)
 		}
 		return !isHeartbeat

@@ -127,7 +127,7 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 
 // sendMissingChanges sends the changes that the tables of one snapshot lack. A snapshot whose tables were all
 // staged again no longer retains the log.
-func (o *Options) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, state *schema.State, next stage) error {
+func (o *Options) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, state *schema.State, next messageHandler) error {
 	if len(staged.Tables) == 0 {
 		return nil
 	}
@@ -175,7 +175,7 @@ func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selectio
 		default:
 		}
 		return false
-	}, newFilterStage(newSourceFilter(selected), markOverlapping))
+	}, newFilterHandler(newSourceFilter(selected), markOverlapping))
 	if err := readRange(ctx, o.getLogSource(), oldestActiveLSN, endLSN, trackPrepares); err != nil {
 		return nil, err
 	}
@@ -232,5 +232,5 @@ func (o *Options) attachEarlyPrepares(ctx context.Context, selected *selection, 
 	}
 	filter := publication.NewFilter(o.Publications, selected.state, nil)
 	return readPrepares(ctx, o.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
-		newFilterStage(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
+		newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
 }

@@ -125,7 +125,7 @@ func (c *cursor) scanMessages(limit pg.LSN) (size int, err error) {
 }
 
 // readUntil passes all entries up to limit to next.
-func (c *cursor) readUntil(ctx context.Context, limit pg.LSN, next stage) error {
+func (c *cursor) readUntil(ctx context.Context, limit pg.LSN, next messageHandler) error {
 	for {
 		messages, err := c.read(ctx, limit)
 		if messages == nil {
@@ -138,7 +138,7 @@ func (c *cursor) readUntil(ctx context.Context, limit pg.LSN, next stage) error 
 }
 
 // readRange passes the entries with after < EndLSN <= limit to next.
-func readRange(ctx context.Context, log logSource, after, limit pg.LSN, next stage) error {
+func readRange(ctx context.Context, log logSource, after, limit pg.LSN, next messageHandler) error {
 	source, err := openCursor(ctx, log, after)
 	if err != nil {
 		return err
@@ -148,7 +148,7 @@ func readRange(ctx context.Context, log logSource, after, limit pg.LSN, next sta
 }
 
 // readPrepares passes the Prepare entries at the ascending lsns to next.
-func readPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next stage) error {
+func readPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next messageHandler) error {
 	for len(lsns) > 0 {
 		count := 1
 		for count < len(lsns) && lsns[count]-lsns[count-1] <= changelog.MaxScanDistance {
@@ -162,7 +162,7 @@ func readPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next stage)
 	return nil
 }
 
-func readNearbyPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next stage) error {
+func readNearbyPrepares(ctx context.Context, log logSource, lsns []pg.LSN, next messageHandler) error {
 	source, err := openCursor(ctx, log, lsns[0])
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ import (
 //
 // The merge itself removes most deleted rows, and much faster. A first pass over the commits therefore finds the reused
 // keys, and the tables whose keys cannot be followed. A second sends the changes, if there are any.
-func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next stage) error {
+func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next messageHandler) error {
 	tracker := newKeyTracker(selected, o.Staged)
 	if len(tracker.tables) == 0 {
 		return nil
@@ -28,7 +28,7 @@ func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLS
 		tracker.visit = visit
 		filter := publication.NewFixedFilter(o.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
-		filtered := newFilterStage(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
+		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
 		return readRange(ctx, o.getLogSource(), o.Position, endLSN, newMessageFilter(history.observeMessage, newResolver(ctx, o.getLogSource(), filtered)))
 	}
 	hasChanges := false

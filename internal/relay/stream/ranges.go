@@ -60,7 +60,7 @@ func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange
 
 // readRows passes an Insert message to next for each row of the scan that satisfies condition. It holds
 // locks only until it returns.
-func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next stage) error {
+func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next messageHandler) error {
 	err := publisher.ImportSnapshot(ctx, r.conn, r.snapshot.name, scan.Scan)
 	if err == nil {
 		err = publisher.CopyRows(ctx, r.conn, scan.query+" AND "+condition, newRowWriter(r.table.target.Table, next))

@@ -41,7 +41,7 @@ type resolver struct {
 	rereadTables map[[sha256.Size]byte]bool
 }
 
-func newResolver(ctx context.Context, log logSource, next stage) stage {
+func newResolver(ctx context.Context, log logSource, next messageHandler) messageHandler {
 	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, rereadTables: map[[sha256.Size]byte]bool{}}
 	return func(messages []byte) error {
 		if err := entry.ForEachMessage(messages, r.processMessage); err != nil {

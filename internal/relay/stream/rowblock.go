@@ -6,9 +6,9 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// newSkippingFilterStage is newFilterStage for a source that keeps RowBlock messages. It reads only the
+// newSkippingFilterHandler is newFilterHandler for a source that keeps RowBlock messages. It reads only the
 // blocks that have a table of the slice.
-func newSkippingFilterStage(log *changelog.Log, filter *publication.Filter, next stage) stage {
+func newSkippingFilterHandler(log *changelog.Log, filter *publication.Filter, next messageHandler) messageHandler {
 	rows := log.NewRowReader()
 	filter.SetRowBlockHandler(func(dst []byte, block entry.RowBlock) ([]byte, error) {
 		for {
@@ -26,7 +26,7 @@ func newSkippingFilterStage(log *changelog.Log, filter *publication.Filter, next
 			}
 		}
 	})
-	filterMessages := newFilterStage(filter, next)
+	filterMessages := newFilterHandler(filter, next)
 	return func(messages []byte) error {
 		defer rows.ReleaseBuffer()
 		return filterMessages(messages)

@@ -17,14 +17,14 @@ import (
 // format. Each Write must receive whole rows.
 type rowWriter struct {
 	table     *schema.Table
-	next      stage
+	next      messageHandler
 	message   []byte
 	hasHeader bool
 	// unsupported has, for each column, the reason why only NULL can be replicated, or nil.
 	unsupported []error
 }
 
-func newRowWriter(table *schema.Table, next stage) *rowWriter {
+func newRowWriter(table *schema.Table, next messageHandler) *rowWriter {
 	w := &rowWriter{table: table, next: next, unsupported: make([]error, len(table.Columns))}
 	for index, column := range table.Columns {
 		if err := datum.CheckSupported(column.Type); err != nil {

@@ -78,7 +78,7 @@ func (o *Options) listExcluded(ctx context.Context, endLSN pg.LSN, transient *tr
 
 // readSkippedEntries passes to next the contents of the transactions that commit after the position of
 // a held stream, without the rows of the excluded tables. It returns the tables that await a copy at endLSN.
-func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, excluded nameSet, next stage) ([]schema.TableName, error) {
+func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, excluded nameSet, next messageHandler) ([]schema.TableName, error) {
 	source, err := openCursor(ctx, o.getLogSource(), o.Position)
 	if err != nil {
 		return nil, err
@@ -96,13 +96,13 @@ func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exclude
 			isSkipped[header.LSN] = true
 		}
 		return true
-	}, o.newForeignVerdictStage(newResolver(ctx, o.getLogSource(), newFilterStage(filter, unskipped)))))
+	}, o.newForeignVerdictHandler(newResolver(ctx, o.getLogSource(), newFilterHandler(filter, unskipped)))))
 	return filter.ListAwaitingCopy(), err
 }
 
-// newForeignVerdictStage converts a CommitPrepared entry to a Commit entry without rows if the log no longer has its
+// newForeignVerdictHandler converts a CommitPrepared entry to a Commit entry without rows if the log no longer has its
 // Prepare entry, and the subscriber has passed that entry without preparing it. It then had no row of the slice.
-func (o *Options) newForeignVerdictStage(next stage) stage {
+func (o *Options) newForeignVerdictHandler(next messageHandler) messageHandler {
 	output := outputBuffer{next: next}
 	var header entry.Header
 	convertMessage := func(message entry.Message) error {
@@ -134,10 +134,10 @@ func lacksEntry(snapshot *protocol.CopySnapshot, header *entry.Header) bool {
 // readMissingChanges passes to next the changes to the named targets of state from the commits up to
 // endLSN that the snapshot lacks.
 func (o *Options) readMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN,
-	state *schema.State, names []schema.TableName, next stage,
+	state *schema.State, names []schema.TableName, next messageHandler,
 ) error {
 	filter := publication.NewFixedFilter(o.Publications, state, names)
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
-		newResolver(ctx, o.getLogSource(), newFilterStage(filter, newUnwrapper(next))))
+		newResolver(ctx, o.getLogSource(), newFilterHandler(filter, newUnwrapper(next))))
 	return readRange(ctx, o.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)
 }

@@ -115,9 +115,9 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if err != nil {
 		return err
 	}
-	output := newSkippingFilterStage(o.Log, filter, o.newTwoPhaseStage(o.Send))
+	output := newSkippingFilterHandler(o.Log, filter, o.newTwoPhaseHandler(o.Send))
 	if !o.IsTwoPhase {
-		output = newResolver(ctx, log, newSkippingFilterStage(o.Log, filter, o.Send))
+		output = newResolver(ctx, log, newSkippingFilterHandler(o.Log, filter, o.Send))
 	}
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return readState(ctx, o.Log, lsn) }
 	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {

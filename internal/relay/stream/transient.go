@@ -14,9 +14,9 @@ type transientTables struct {
 	isDropped map[pg.OID]bool // has a key for each created table
 }
 
-// newCollector returns the stage that finds the tables in the contents of the skipped entries. It disregards
+// newCollector returns the messageHandler that finds the tables in the contents of the skipped entries. It disregards
 // partitions and tables that are not fully published, whose rows a subscriber may be meant to keep.
-func (t *transientTables) newCollector() stage {
+func (t *transientTables) newCollector() messageHandler {
 	t.isDropped = map[pg.OID]bool{}
 	observeMessage := func(message entry.Message) error {
 		if message.GetKind() != entry.MessageSchemaChange {
@@ -38,8 +38,8 @@ func (t *transientTables) newCollector() stage {
 	return func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) }
 }
 
-// newRemover returns a stage that passes those contents without the tables.
-func (t *transientTables) newRemover(next stage) stage {
+// newRemover returns a messageHandler that passes those contents without the tables.
+func (t *transientTables) newRemover(next messageHandler) messageHandler {
 	isOmitted := map[schema.TableID]bool{}
 	return newTransform(func(dst, messages []byte) ([]byte, error) {
 		err := entry.ForEachMessage(messages, func(message entry.Message) error {

@@ -19,7 +19,7 @@ type twoPhaseEditor struct {
 	heldBegin        []byte                   // of a verdict that is not awaited, if the last buffer ended with it
 }
 
-func (o *Options) newTwoPhaseStage(next stage) stage {
+func (o *Options) newTwoPhaseHandler(next messageHandler) messageHandler {
 	editor := &twoPhaseEditor{
 		isResolved: o.Log.HasVerdict, marksAllResolved: o.MarksAllResolved, isAwaited: map[pg.LSN]bool{}, unmarkedBegins: map[pg.LSN]entry.Message{},
 	}

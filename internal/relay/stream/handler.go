@@ -5,11 +5,11 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// stage consumes whole messages, which are valid only during the call.
-type stage func(messages []byte) error
+// messageHandler consumes whole messages, which are valid only during the call.
+type messageHandler func(messages []byte) error
 
-// newTransform returns a stage that passes the output of transform, if there is any, to next.
-func newTransform(transform func(dst, messages []byte) ([]byte, error), next stage) stage {
+// newTransform returns a messageHandler that passes the output of transform, if there is any, to next.
+func newTransform(transform func(dst, messages []byte) ([]byte, error), next messageHandler) messageHandler {
 	var buffer []byte
 	return func(messages []byte) error {
 		output, err := transform(buffer[:0], messages)
@@ -26,13 +26,13 @@ func newTransform(transform func(dst, messages []byte) ([]byte, error), next sta
 // maxRetainedBufferSize prevents one large row from enlarging a buffer permanently.
 const maxRetainedBufferSize = 1 << 20
 
-// newFilterStage returns a stage that converts log messages to a subscription's messages.
-func newFilterStage(filter *publication.Filter, next stage) stage {
+// newFilterHandler returns a messageHandler that converts log messages to a subscription's messages.
+func newFilterHandler(filter *publication.Filter, next messageHandler) messageHandler {
 	return newTransform(filter.Process, next)
 }
 
-// newMessageFilter returns a stage that passes the messages for which isSelected returns true.
-func newMessageFilter(isSelected func(entry.Message) (bool, error), next stage) stage {
+// newMessageFilter returns a messageHandler that passes the messages for which isSelected returns true.
+func newMessageFilter(isSelected func(entry.Message) (bool, error), next messageHandler) messageHandler {
 	return newTransform(func(dst, messages []byte) ([]byte, error) {
 		err := entry.ForEachMessage(messages, func(message entry.Message) error {
 			shouldPass, err := isSelected(message)
@@ -45,9 +45,9 @@ func newMessageFilter(isSelected func(entry.Message) (bool, error), next stage) 
 	}, next)
 }
 
-// newSelector returns a stage that passes the entries for which isSelected returns true, and the
+// newSelector returns a messageHandler that passes the entries for which isSelected returns true, and the
 // Table messages of all other entries, to which later rows may refer.
-func newSelector(isSelected func(*entry.Header) bool, next stage) stage {
+func newSelector(isSelected func(*entry.Header) bool, next messageHandler) messageHandler {
 	var header entry.Header
 	isPassing := false
 	return newMessageFilter(func(message entry.Message) (bool, error) {
@@ -61,9 +61,9 @@ func newSelector(isSelected func(*entry.Header) bool, next stage) stage {
 	}, next)
 }
 
-// newUnwrapper returns a stage that removes Begin and End messages, so that the contents of entries
+// newUnwrapper returns a messageHandler that removes Begin and End messages, so that the contents of entries
 // become part of an enclosing entry.
-func newUnwrapper(next stage) stage {
+func newUnwrapper(next messageHandler) messageHandler {
 	return newMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageBegin && message.GetKind() != entry.MessageEnd, nil
 	}, next)
@@ -72,9 +72,9 @@ func newUnwrapper(next stage) stage {
 // outputBufferSize is the size up to which an outputBuffer collects messages.
 const outputBufferSize = 256 << 10
 
-// outputBuffer collects small writes for the next stage.
+// outputBuffer collects small writes for the next messageHandler.
 type outputBuffer struct {
-	next     stage
+	next     messageHandler
 	messages []byte
 }
 
