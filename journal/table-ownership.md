@@ -91,6 +91,8 @@ privileges; a swap and its reversal with listed tables; a subscriber that rotate
 
 Not corrected: `TRUNCATE` of leaves that a partitioned table's foreign key references stops, because the root is not in the statement.
 Plain seed 9106 stops at the hand-over of an enum, whose existing column enters a column list after `ADD VALUE`.
+Seeds 9403 and 9406 of `--hierarchies` stop at an overlap: below an unpublished parent, a partition takes the range of one that is outside
+the slice. In 9406 the printed `DETACH PARTITION` uses a name that the stopped transaction has not yet committed.
 
 ### The cost of a new partition
 
