@@ -98,15 +98,6 @@ func (e tableClaimer) claimMember(table *ddl.Table, publisherOID pg.OID) error {
 	return e.recordClaim(table, publisherOID)
 }
 
-func (e *ddlRunner) isCopyRequested(name schema.TableName) bool {
-	return slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
-}
-
-// isHandedOver reports whether an operator has started the copy into the subscriber's table of a name.
-func (e *ddlRunner) isHandedOver(name schema.TableName) bool {
-	return e.getSettings().Generation == 0 || e.isCopyRequested(name)
-}
-
 // findClaimRefusal returns nil if an operator has evidently prepared a local table for that of a change. Any role
 // of the publisher that can create a table can choose its name, so the name is no evidence.
 func (e tableClaimer) findClaimRefusal(change *schema.TableChange, table *ddl.Table) (*failure.Error, error) {
@@ -219,4 +210,84 @@ func (e tableClaimer) emptyTable(change *schema.TableChange, table *ddl.Table) e
 		return e.requestCopy(change, "it was detached, and its rows have subscriber-only columns")
 	}
 	return e.executeSQL("DELETE FROM " + table.GetSQLName())
+}
+
+// readOwnerships returns the records of those descendants that are not local.
+func (e tableClaimer) readOwnerships(descendants map[schema.TableName]ddl.Descendant) (map[pg.OID]store.Ownership, error) {
+	var oids []pg.OID
+	for _, descendant := range descendants {
+		oids = append(oids, descendant.OID)
+	}
+	return e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
+}
+
+func (e tableClaimer) hasOwnedDescendant(table pg.OID) (bool, error) {
+	descendants, err := e.readDescendants(table)
+	if err != nil {
+		return false, err
+	}
+	owned, err := e.readOwnerships(descendants)
+	return len(owned) > 0, err
+}
+
+// adoptParents records the existing parents to which an operator has attached tables of the subscription.
+func (e tableClaimer) adoptParents() error {
+	for _, change := range e.changes {
+		if change.Parent == nil || change.Before == nil {
+			continue
+		}
+		table := e.catalog.Tables[change.Before.Table.Name]
+		if table == nil || table.Ownership.State != store.ObjectLocal {
+			continue
+		}
+		isProvided, err := e.hasOwnedDescendant(table.OID)
+		if isProvided {
+			err = e.recordOwnership(table, store.ObjectProvided, change.GetTableOID())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isMember reports whether a table is a partition below one that receives rows.
+func (e tableClaimer) isMember(table *ddl.Table) (bool, error) {
+	if !table.IsPartition {
+		return false, nil
+	}
+	records, err := e.store.ReadTableRecords(e.sessionContext, table.AncestorOIDs...)
+	return slices.ContainsFunc(table.AncestorOIDs, func(oid pg.OID) bool { return records[oid].IsReplicated }), err
+}
+
+// retireMembers retires the partitions of a table that leaves the slice, so that they give way when it returns or
+// has a successor.
+func (e tableClaimer) retireMembers(root *ddl.Table, members []schema.Partition) error {
+	for _, member := range members {
+		if table := e.catalog.Tables[member.Name]; table != nil && table.IsPartitionOf(root) {
+			if err := e.recordOwnership(table, store.ObjectRetired, member.OID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// retireMember retires the subscriber's partition that has the name of a removed one. Under schema_changes = "all"
+// it drops it if it is empty.
+func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) error {
+	if err := e.readCatalog(); err != nil {
+		return err
+	}
+	partition := e.catalog.Tables[removal.FormerName]
+	if partition == nil || !partition.IsPartitionOf(root) {
+		return nil
+	}
+	if err := e.recordOwnership(partition, store.ObjectRetired, removal.OID); err != nil || e.mode != config.SchemaChangesAll {
+		return err
+	}
+	if hasRows, err := e.hasMatchingRows(partition, "true"); hasRows || err != nil {
+		return err
+	}
+	return e.runOptional(func(g *ddl.Generator) { g.DropPartition(partition) })
 }

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"log/slog"
+	"slices"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/order"
@@ -125,4 +126,21 @@ func (e *ddlRunner) readCatalog() error {
 		return err
 	}
 	return e.bindTypes(catalog)
+}
+
+func (e *ddlRunner) readDescendants(table pg.OID) (map[schema.TableName]ddl.Descendant, error) {
+	return ddl.ReadDescendants(e.sessionContext, e.store.Conn, table)
+}
+
+func (e *ddlRunner) keepsPartitions() bool {
+	return e.schema.subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
+}
+
+func (e *ddlRunner) isCopyRequested(name schema.TableName) bool {
+	return slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == name && pending.IsRequested })
+}
+
+// isHandedOver reports whether an operator has started the copy into the subscriber's table of a name.
+func (e *ddlRunner) isHandedOver(name schema.TableName) bool {
+	return e.getSettings().Generation == 0 || e.isCopyRequested(name)
 }

@@ -71,49 +71,6 @@ func (e partitionEditor) readParent(parent *parentTable) (*ddl.Table, error) {
 	return table, nil
 }
 
-func (e *ddlRunner) readDescendants(table pg.OID) (map[schema.TableName]ddl.Descendant, error) {
-	return ddl.ReadDescendants(e.sessionContext, e.store.Conn, table)
-}
-
-// readOwnerships returns the records of those descendants that are not local.
-func (e tableClaimer) readOwnerships(descendants map[schema.TableName]ddl.Descendant) (map[pg.OID]store.Ownership, error) {
-	var oids []pg.OID
-	for _, descendant := range descendants {
-		oids = append(oids, descendant.OID)
-	}
-	return e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
-}
-
-func (e tableClaimer) hasOwnedDescendant(table pg.OID) (bool, error) {
-	descendants, err := e.readDescendants(table)
-	if err != nil {
-		return false, err
-	}
-	owned, err := e.readOwnerships(descendants)
-	return len(owned) > 0, err
-}
-
-// adoptParents records the existing parents to which an operator has attached tables of the subscription.
-func (e tableClaimer) adoptParents() error {
-	for _, change := range e.changes {
-		if change.Parent == nil || change.Before == nil {
-			continue
-		}
-		table := e.catalog.Tables[change.Before.Table.Name]
-		if table == nil || table.Ownership.State != store.ObjectLocal {
-			continue
-		}
-		isProvided, err := e.hasOwnedDescendant(table.OID)
-		if isProvided {
-			err = e.recordOwnership(table, store.ObjectProvided, change.GetTableOID())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // applyParentChange precedes the changes of the partitions.
 func (e partitionEditor) applyParentChange(parent *parentTable) error {
 	change := parent.change
@@ -206,21 +163,6 @@ func (e partitionEditor) canTakePartitions(parent *parentTable, table *ddl.Table
 	}
 	hasNoRange := len(descendants) == 0 || len(descendants) == 1 && table.HasDefaultPartition
 	return hasNoRange && table.PartitionStrategy != 0 && (len(parent.partitions) == 0 || table.HasKeyOf(parent.partitions[0])), err
-}
-
-func (e *ddlRunner) keepsPartitions() bool {
-	return e.schema.subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep
-}
-
-// hasRemainingParent reports whether a table that the publisher has dropped is below a parent that still exists.
-func (e tableNamer) hasRemainingParent(table *ddl.Table) bool {
-	return slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
-		if change.Parent == nil || change.Before == nil || change.After == nil {
-			return false
-		}
-		parent := e.catalog.Tables[change.Before.Table.Name]
-		return parent != nil && slices.Contains(table.AncestorOIDs, parent.OID)
-	})
 }
 
 // onlyAddsTables reports whether the message changes no partition of parent that the subscriber has.

@@ -311,3 +311,14 @@ func newOccupiedNameError(kind string, name schema.TableName, cause string) *fai
 	return failure.New(failure.CodeSubscriberSchema, "its name belongs to an object of the subscriber's own, %s", cause).WithTable(name).
 		WithRepairSQL(fmt.Sprintf("ALTER %s %s RENAME TO %s", kind, name.Quote(), pg.QuoteIdentifier("local_"+name.Name)))
 }
+
+// hasRemainingParent reports whether a table that the publisher has dropped is below a parent that still exists.
+func (e tableNamer) hasRemainingParent(table *ddl.Table) bool {
+	return slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool {
+		if change.Parent == nil || change.Before == nil || change.After == nil {
+			return false
+		}
+		parent := e.catalog.Tables[change.Before.Table.Name]
+		return parent != nil && slices.Contains(table.AncestorOIDs, parent.OID)
+	})
+}
