@@ -131,7 +131,7 @@ func (e partitionEditor) createParent(parent *parentTable, ancestor *ddl.Table) 
 	if e.mode == config.SchemaChangesNone {
 		return nil, nil
 	}
-	hasCreatedTable, isUniform, err := e.surveyPartitions(parent)
+	hasCreatedTable, isUniform, err := e.inspectPartitions(parent)
 	if err != nil || !isUniform || !hasCreatedTable && !parent.isNew && ancestor == nil {
 		return nil, err
 	}
@@ -164,9 +164,9 @@ func (e partitionEditor) createParent(parent *parentTable, ancestor *ddl.Table) 
 	return table, e.recordParentColumns(change)
 }
 
-// surveyPartitions examines the subscriber's tables below a missing parent. isUniform reports that none has another
+// inspectPartitions examines the subscriber's tables below a missing parent. isUniform reports that none has another
 // parent, and that those of an operator have the publisher's columns, and no others unless parent is new.
-func (e partitionEditor) surveyPartitions(parent *parentTable) (hasCreatedTable, isUniform bool, err error) {
+func (e partitionEditor) inspectPartitions(parent *parentTable) (hasCreatedTable, isUniform bool, err error) {
 	children, err := e.readPartitions(parent.partitions)
 	if err != nil {
 		return false, false, err
@@ -175,7 +175,7 @@ func (e partitionEditor) surveyPartitions(parent *parentTable) (hasCreatedTable,
 		child := children[partition.Name]
 		isCreated := child != nil && child.Ownership.State == store.ObjectCreated
 		if below := e.schema.parents[partition.OID]; child == nil && below != nil {
-			if isCreated, isUniform, err = e.surveyPartitions(below); !isUniform {
+			if isCreated, isUniform, err = e.inspectPartitions(below); !isUniform {
 				return false, false, err
 			}
 		} else if child != nil && (len(child.Ancestors) > 0 || !isCreated && !child.CanShareColumns(parent.change.After.Table, parent.isNew)) {

@@ -165,8 +165,8 @@ func (e partitionEditor) canTakePartitions(parent *parentTable, table *ddl.Table
 	return hasNoRange && table.PartitionStrategy != 0 && (len(parent.partitions) == 0 || table.HasKeyOf(parent.partitions[0])), err
 }
 
-// onlyAddsTables reports whether the message changes no partition of parent that the subscriber has.
-func (e partitionEditor) onlyAddsTables(parent *parentTable) (bool, error) {
+// addsOnlyTables reports whether the message changes no partition of parent that the subscriber has.
+func (e partitionEditor) addsOnlyTables(parent *parentTable) (bool, error) {
 	for _, partition := range parent.partitions {
 		if partition.HasNewBound || e.schema.messageTables[partition.Name] {
 			if occupant, err := tableNamer(e).findNameOccupant(partition.Name); occupant != "" || err != nil {
@@ -201,7 +201,7 @@ func (e partitionEditor) claimMovedMembers(parent *parentTable, table *ddl.Table
 
 // detachFormerPartitions detaches the tables that have left a parent or have a new bound.
 func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) error {
-	if onlyAdds, err := e.onlyAddsTables(parent); err != nil || onlyAdds && !isHistoryUnknown {
+	if onlyAdds, err := e.addsOnlyTables(parent); err != nil || onlyAdds && !isHistoryUnknown {
 		return err
 	}
 	if err := e.claimMovedMembers(parent, table); err != nil {

@@ -274,7 +274,9 @@ func (p *Planner) AddVerdict(keys []Key, commitIndex schedule.CommitIndex) {
 }
 
 // Forget allows the planner to discard what it knows about the commit indexes up to and including completedIndex.
-func (p *Planner) Forget(completedIndex schedule.CommitIndex) { p.tracker.forget(completedIndex) }
+func (p *Planner) Forget(completedIndex schedule.CommitIndex) {
+	p.tracker.pruneCompleted(completedIndex)
+}
 
 // TakeKeys appends every key that the planner has seen, and resets it.
 func (p *Planner) TakeKeys(dst []Key) []Key { return p.tracker.takeKeys(dst) }

@@ -85,8 +85,8 @@ func (t *tracker) rebuildSlots() {
 	}
 }
 
-// forget does not affect the writes after the call.
-func (t *tracker) forget(completedIndex schedule.CommitIndex) {
+// pruneCompleted does not affect the writes after the call.
+func (t *tracker) pruneCompleted(completedIndex schedule.CommitIndex) {
 	t.completedIndex = min(completedIndex, t.latestIndex)
 }
 

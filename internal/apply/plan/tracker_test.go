@@ -14,7 +14,7 @@ func TestTrackerKeepsIncompleteWritesInBoundedMemory(t *testing.T) {
 	latest := map[Key]write{}
 	for commitIndex := schedule.CommitIndex(incompleteCount); commitIndex < 300; commitIndex++ {
 		completedIndex := commitIndex - incompleteCount
-		keys.forget(completedIndex)
+		keys.pruneCompleted(completedIndex)
 		for index := range int32(batchLength) {
 			key := Key(random.Uint64N(200_000) * 0x9e3779b97f4a7c15)
 			expected := latest[key]

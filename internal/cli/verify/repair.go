@@ -117,13 +117,13 @@ func (r *tableRepair) findLockedKeys(ctx context.Context, mismatches []mismatch)
 	var key []byte
 	_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
 		r.lockedKeys[string(key)] = true
-		r.leaveRow("a prepared transaction locks a row that differs; run the command again after the applier has passed its verdict")
+		r.skipRow("a prepared transaction locks a row that differs; run the command again after the applier has passed its verdict")
 		return nil
 	})
 	return err
 }
 
-func (r *tableRepair) leaveRow(reason string) {
+func (r *tableRepair) skipRow(reason string) {
 	r.result.UnrepairedReasons = append(r.result.UnrepairedReasons, "table "+r.result.Table+": "+reason)
 }
 
@@ -262,7 +262,7 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 		if found.isOmitted() {
 			r.omissions = append(r.omissions, *found.restoration.omission)
 			if lsn := r.rolledBackLSNs[found.key]; lsn != 0 {
-				r.leaveRow(fmt.Sprintf("the transaction at %s needs a row that the publisher no longer has; it was rolled back, so "+
+				r.skipRow(fmt.Sprintf("the transaction at %s needs a row that the publisher no longer has; it was rolled back, so "+
 					"`pgfanout skip %s --lsn %[1]s` loses nothing when the applier stops there", lsn, r.Subscription.Name))
 			}
 			continue
