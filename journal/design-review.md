@@ -135,3 +135,54 @@ the SQL condition of 31 partition bounds with the rows that PostgreSQL routes. `
 | `prepares` and `stream.readPrepares` each group nearby LSNs into one scan. | One reads headers, and the other filters whole entries. |
 | `hosts.UsePrimary` and `hosts.WaitForPrimary` keep their own polling loops. | They are on the failover path, and `task.Poll` would not shorten them. |
 | `testbed/process`, `testbed/values` and `testbed/logcheck` have no tests of their own. | They are not the product, and its tests run them. |
+
+## After release 0.2.0
+
+### Method
+
+The change since 59b1c9e, about 36,000 added lines in 721 files, was searched with `golangci-lint`, with `deadcode` (with and
+without tests), for repeated runs of five and six lines, for functions with similar token sequences, and by the number of methods
+of each type. The main candidates were read; the change was not read in full. The linter found nothing. `deadcode` found no function
+without a caller, and no product function that only tests call. Most repeated lines were imports, and the comparison of tokens
+found the duplicates that were shorter than five lines.
+
+### A god object
+
+`apply.schemaEditor` had grown from 38 methods to 120 in 20 files. Its call graph had layers, which are now types:
+
+| Layer | Types, with their method counts |
+|---|---|
+| The order of steps | `schemaEditor` 6 |
+| Structure | `partitionEditor` 25, `rowRemover` 5 |
+| Names | `tableNamer` 14 |
+| Single objects | `tableClaimer` 16, `columnEditor` 11, `tableDetacher` 7, `dependentEditor` 5, `typeEditor` 4 |
+| Catalog and statements | `ddlRunner` 27 |
+
+Calls go only downward, and a call to another editor names its type. The editors share one `ddlRunner`, because each statement
+invalidates the catalog for all of them. Separate packages would let the compiler enforce the direction. They were not tried, since
+`schemaState` and `controlConnection` would have to be exported first.
+
+### Also fixed
+
+| Finding | Now |
+|---|---|
+| `order` and `prepares` each defined `isVerdict` | `entry.Header.IsVerdict` |
+| `filecheck.go` repeated the statement of `Store.AcceptTable` | It calls that method |
+| Five generators repeated the selection of cases and the count of copies, four their description, and two the savepoint around a statement | `listCaseIndexes`, `countCopies`, `roundIdentity`, `generatedTransaction` |
+| Seven files of `apply`, `copier` and `cycle` queried the applier's own tables | The queries are in `store` |
+| `parents.go` and `members.go` also decided ownership and names | `claim.go`, `tablenames.go` |
+| `store/ownership.go` was about prepared transactions, not the ownership of objects | `store/prepared.go` |
+| `compression`, `weakcache`, `rowfile`, `vfs`, `process`, `values` and `logcheck` had no tests of their own | Each has some. They found no defect |
+| `Obstacle`, `stager`, `stream.stage`, `Borrow`, `loan`, `prepareEarly`, `SettleVerdicts`, "by hand" | `CopyReason`, `stagingLoader`, `messageHandler`, `RunQueries`, `resumeSignal`, `prepareBeforePosition`, `RunRecordedVerdicts`, "manually" |
+
+### Remaining
+
+| Finding | Why it remains |
+|---|---|
+| `decode.Decoder` has 92 methods (68 in 59b1c9e), and `publication.Filter` 66 (56). | Each is a state machine that runs for every row, so a split needs a measurement. The decoder's row files (`rowblock.go`, `retention.go`, `preview.go`) are the part to extract; they and `release.go` call each other. |
+| `ddl.Generator` has 75 methods, `store.Store` about 70, and `relay.relay` 50. | The first only appends statements, and the second is a list of queries. The third still mixes HTTP handlers with maintenance. |
+| `target`, `copier` and `apply/refill.go` call functions of the schema `pgfanout`. `slicequery` reads `table_origins`, and `publisher` has its own tables there. | The calls are parts of generated statements. The other two run on the publisher. |
+| `stream.Options` has 29 methods. | Renaming it `Sender` was tried and reverted: in `relay`, that word already means a request's caller and `protocol.Sender`. |
+| `Fill`, `refill`, "vacate" and "held stream" are not standard terms. | The first two run through the log format, the decoder and the applier, where `rewrite` is taken. The glossary defines the last. "Vacate" is open. |
+| `chooseItem` and `MustExec` are each in two packages of the testbed. `monitor.runQueries` resembles `runWithTimeout`, and two generators describe failures alike. | They are short, or differ in their context or output. |
+| The packages under `cmd`, `entrytest` and `targettest` have no tests of their own. | They connect flags to other packages, or serve tests. |
