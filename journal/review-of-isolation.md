@@ -12,7 +12,7 @@ pending PREPARE of any table. With limits of 1 MiB of log or 8 MiB of WAL, 80,00
 | Heartbeats omit it from half of either limit, and its verdict says whether it is still unpublished | Chosen. |
 
 What remains with `two_phase = false`: the slot still retains a PREPARE that has DDL, or a table of any publication, also outside its
-own slice. If the table is published after the entry was deleted, the stream cannot pass the verdict; that was not run.
+own slice. If the table is published after the entry was deleted, that slot is lost explicitly at the verdict, while one with `two_phase` copies the table.
 
 **Subscriber code saw a transaction that started too early.** The preview stopped at the first table with a trigger or a default, but
 the entry then ran that code in the same transaction. Its `now()` and XID were below those of the commits before it. Such an entry,
