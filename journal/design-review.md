@@ -136,7 +136,7 @@ the SQL condition of 31 partition bounds with the rows that PostgreSQL routes. `
 | `hosts.UsePrimary` and `hosts.WaitForPrimary` keep their own polling loops. | They are on the failover path, and `task.Poll` would not shorten them. |
 | `testbed/process`, `testbed/values` and `testbed/logcheck` have no tests of their own. | They are not the product, and its tests run them. |
 
-## After release 0.2.0
+## Release 0.3.0
 
 ### Method
 
@@ -148,7 +148,7 @@ found the duplicates that were shorter than five lines.
 
 ### A god object
 
-`apply.schemaEditor` had grown from 38 methods to 120 in 20 files. Its call graph had layers, which are now types:
+`apply.schemaEditor` had grown from 38 methods to 120 in 21 files. Its call graph had layers, which are now types:
 
 | Layer | Types, with their method counts |
 |---|---|
@@ -173,7 +173,7 @@ invalidates the catalog for all of them. Separate packages would let the compile
 | `parents.go` and `members.go` also decided ownership and names | `claim.go`, `tablenames.go` |
 | `store/ownership.go` was about prepared transactions, not the ownership of objects | `store/prepared.go` |
 | `compression`, `weakcache`, `rowfile`, `vfs`, `process`, `values` and `logcheck` had no tests of their own | Each has some. They found no defect |
-| `Obstacle`, `stager`, `stream.stage`, `Borrow`, `loan`, `prepareEarly`, `SettleVerdicts`, "by hand" | `CopyReason`, `stagingLoader`, `messageHandler`, `RunQueries`, `resumeSignal`, `prepareBeforePosition`, `RunRecordedVerdicts`, "manually" |
+| `Obstacle`, `stager`, `stream.stage`, `Borrow`, `loan`, `prepareEarly`, "by hand" | `CopyReason`, `stagingLoader`, `messageHandler`, `RunQueries`, `resumeSignal`, `prepareBeforePosition`, "manually" |
 
 ### Remaining
 
@@ -183,6 +183,6 @@ invalidates the catalog for all of them. Separate packages would let the compile
 | `ddl.Generator` has 75 methods, `store.Store` about 70, and `relay.relay` 50. | The first only appends statements, and the second is a list of queries. The third still mixes HTTP handlers with maintenance. |
 | `target`, `copier` and `apply/refill.go` call functions of the schema `pgfanout`. `slicequery` reads `table_origins`, and `publisher` has its own tables there. | The calls are parts of generated statements. The other two run on the publisher. |
 | `stream.Options` has 29 methods. | Renaming it `Sender` was tried and reverted: in `relay`, that word already means a request's caller and `protocol.Sender`. |
-| `Fill`, `refill`, "vacate" and "held stream" are not standard terms. | The first two run through the log format, the decoder and the applier, where `rewrite` is taken. The glossary defines the last. "Vacate" is open. |
+| `Fill`, `refill`, "vacate" and "held stream" are not standard terms. | The first two run through the log format, the decoder and the applier, where `rewrite` is taken. The glossary defines the last. "Vacate" and `SettleVerdicts` are open. |
 | `chooseItem` and `MustExec` are each in two packages of the testbed. `monitor.runQueries` resembles `runWithTimeout`, and two generators describe failures alike. | They are short, or differ in their context or output. |
 | The packages under `cmd`, `entrytest` and `targettest` have no tests of their own. | They connect flags to other packages, or serve tests. |
