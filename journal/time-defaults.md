@@ -30,3 +30,9 @@ batches disable the offsets. The test now sends several batches to one session.
 
 A transaction that is prepared, is large or also fires a trigger evaluates the default itself, so that all its code sees one `now()`. If it starts ahead
 of its turn, its time is not in commit order, as before, and can equal that of another transaction.
+
+## An independent review
+
+The defaults of domains, and `'today'::text::date`, were not searched for other readings of the clock, so a `statement_timestamp()` there
+could precede the row's `now()`. They now disable the offsets. By reading, no fault was found in merged row versions, in a DELETE and INSERT
+of one key, or in a transaction with a trigger next to one with an offset.

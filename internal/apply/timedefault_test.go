@@ -72,3 +72,12 @@ func TestTimeDefaultEqualsNowInTriggersAndChecks(t *testing.T) {
 		})
 	}
 }
+
+func TestTimeDefaultPrecedesStatementTimeOfDomainDefault(t *testing.T) {
+	top, subscriber := start(t, timedTableSQL, timedTableSQL+`; CREATE DOMAIN statement_time AS timestamptz DEFAULT statement_timestamp();
+		ALTER TABLE item ADD loaded_at timestamptz DEFAULT now(), ADD written_at statement_time`)
+	commitBacklog(t, top, formatTimedTransactions(1, 300))
+	topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+	requireText(t, subscriber.Database, "SELECT count(*) FROM item WHERE loaded_at <= written_at", "750")
+	requireText(t, subscriber.Database, "SELECT count(DISTINCT xmin::text) FROM item", "300")
+}

@@ -18,11 +18,13 @@ const (
 	microsecondSQL = "interval '1 microsecond'"
 )
 
-// defaultExpressionSQL is the text of the default of a row of pg_attribute. It is empty if a default of the table reads the time in
-// a way that could contradict a computed start time: by CURRENT_DATE, timeofday, statement_timestamp or clock_timestamp.
+// defaultExpressionSQL is the text of the default of a row of pg_attribute. It is empty if a default of the table or of a column's domain
+// reads the time in a way that could contradict a computed start time: by CURRENT_DATE, a cast of 'today', timeofday, statement_timestamp or clock_timestamp.
 const defaultExpressionSQL = `coalesce((SELECT pg_catalog.pg_get_expr(adbin, 0) FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
-  AND NOT EXISTS (SELECT FROM pg_catalog.pg_attrdef other WHERE other.adrelid = attrelid
-    AND other.adbin::text ~ '\{SQLVALUEFUNCTION :op \d+ :type 1082 |:funcid (274|2648|2649) ')), '')`
+  AND NOT EXISTS (SELECT FROM (SELECT other.adbin::text FROM pg_catalog.pg_attrdef other WHERE other.adrelid = attrelid
+      UNION ALL SELECT typdefaultbin::text FROM pg_catalog.pg_attribute other JOIN pg_catalog.pg_type t ON t.oid = other.atttypid
+      WHERE other.attrelid = adrelid AND NOT other.atthasdef) defaults(other_tree)
+    WHERE other_tree ~ '\{SQLVALUEFUNCTION :op \d+ :type 1082 |\{COERCEVIAIO .* :resulttype 1082 |:funcid (274|2648|2649) ')), '')`
 
 // defaultOIDSQL is the OID of that default, or 0.
 const defaultOIDSQL = `coalesce((SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum), 0)`
