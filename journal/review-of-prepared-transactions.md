@@ -42,10 +42,16 @@ a PREPARE that is late only by the relay's lag.
 | No transaction was large enough to be written ahead of its commit. | The feature `open-transactions`. |
 | I1 was checked only for `wait` and `streaming`, and I2 not at all. | `verify-and-repair`, `report-stall`, and a local prepared transaction beside each copy. |
 
+## An erased verdict of an adopted transaction
+
+Such a verdict runs before its record. If the applier crashed in between and an asynchronous failover erased the verdict, the subscriber
+kept the outcome and its slot was not lost (seed 2846 of the simulation). Announcing it like other verdicts needs the marker that an adopted
+transaction lacks. The applier instead stores the verdict's anchor first, ahead of the position, at the cost of one flush.
+
 ## Not fixed
 
-The verdict of an adopted transaction runs before its record. If the applier crashes in between and an asynchronous failover erases
-that verdict, the subscriber keeps the outcome and its slot is not lost. The simulation found this (seed 2846), and now excludes it.
+If a failover erases the verdict of prepared DDL for which transactions are withheld, and a resent PREPARE then stops the subscription, they stay
+unprepared during the stop (seed 6779 of the simulation).
 
 The campaign does not measure the publisher's lock waits, because its ranges are too short for a fault to hit one.
 

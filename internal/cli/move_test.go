@@ -440,6 +440,29 @@ func TestACopyReplacesAnAdoptedTransactionThatLocksADifferingRow(t *testing.T) {
 	top.RequireConverged(t)
 }
 
+func TestAdoptedVerdictSurvivesACrashBeforeItsRecord(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	subscriber := top.Subscribers[0]
+	createBuiltInSubscription(t, top, true)
+	startRelay(t, top)
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'payment'")
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM pg_prepared_xacts", "1")
+	requireCommand(t, top, "adopt replica --from-subscription builtin", 0, "pg_gid_")
+	subscriber.MustExec(t, `CREATE FUNCTION reject_deletion() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'rejected'; END $$;
+		CREATE TRIGGER reject_deletion BEFORE DELETE ON pgfanout.adopted_transactions FOR EACH ROW EXECUTE FUNCTION reject_deletion();
+		ALTER TABLE pgfanout.adopted_transactions ENABLE ALWAYS TRIGGER reject_deletion`)
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM pg_prepared_xacts", "0")
+	subscriber.Applier.Kill()
+	subscriber.MustExec(t, "DROP FUNCTION reject_deletion CASCADE")
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.Publisher.MustExec(t, "INSERT INTO item DEFAULT VALUES")
+	top.RequireConverged(t)
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM pgfanout.adopted_transactions", "0")
+}
+
 func TestAdoptLeavesTheSlotOfTheSubscriberThatWasCloned(t *testing.T) {
 	t.Parallel()
 	top := topology.CreateForTest(t, newOptions(moveSchema))

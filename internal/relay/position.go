@@ -104,7 +104,7 @@ func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.O
 	if s.store.GetMetadata().History.Contains(position) {
 		waitCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		_ = s.log.WaitForLSN(waitCtx, position.LSN) // the following checks handle a log that is behind
+		_ = s.log.WaitForLSN(waitCtx, max(position.LSN, anchor.LSN)) // the following checks handle a log that is behind
 	}
 	if err := s.checkAnchor(ctx, s.log, anchor, requestedAt); errors.Is(err, errAnchorErased) {
 		return s.markErased(ctx, s.log, s.subscription.Name, s.generation, anchor)
@@ -135,10 +135,11 @@ func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.O
 func (s *subscriptionStream) checkTimeline() error {
 	metadata := s.store.GetMetadata()
 	timeline := metadata.History.GetTimeline()
-	if s.request.Position.Timeline <= timeline || metadata.AcceptedIncarnation.Timeline == timeline {
+	subscriberTimeline := max(s.request.Position.Timeline, s.request.Position.Anchor.Timeline)
+	if subscriberTimeline <= timeline || metadata.AcceptedIncarnation.Timeline == timeline {
 		return nil
 	}
-	err := fmt.Errorf("the subscriber is on timeline %d, but the primary of relay %s is on timeline %d", s.request.Position.Timeline, s.name, timeline)
+	err := fmt.Errorf("the subscriber is on timeline %d, but the primary of relay %s is on timeline %d", subscriberTimeline, s.name, timeline)
 	if s.isCurrent(s.log) {
 		return unknownTimelineError{err}
 	}
@@ -164,5 +165,5 @@ func (s *subscriptionStream) findSharedLSN() (pg.LSN, error) {
 	if s.slots.GetIncarnation() == metadata.Incarnation && current.ConfirmedLSN <= position.LSN {
 		confirmedLSN = min(current.ConfirmedLSN, metadata.History.GetEndLSN(position.Timeline))
 	}
-	return max(anchor.LSN, floor, confirmedLSN), nil
+	return max(min(anchor.LSN, position.LSN), floor, confirmedLSN), nil
 }

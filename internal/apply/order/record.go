@@ -110,9 +110,17 @@ func (b *recordBuilder) AddPendingCopy(pending entry.PendingCopy) {
 // the position itself moves the anchor.
 func (b *recordBuilder) advancePosition(header *entry.Header) {
 	if header.EndLSN > b.position.LSN || header.Kind == entry.Copy {
-		b.position = header.GetEndPosition(b.position)
+		b.setEndPosition(header)
 		b.progress.Time = header.Time
 		b.hasChanges = true
+	}
+}
+
+// setEndPosition keeps an anchor that is beyond the entry; see startVerdict.
+func (b *recordBuilder) setEndPosition(header *entry.Header) {
+	anchor := b.position.Anchor
+	if b.position = header.GetEndPosition(b.position); anchor.LSN > header.EndLSN {
+		b.position.Anchor = anchor
 	}
 }
 
@@ -173,7 +181,7 @@ func (b *recordBuilder) finishRecord() *Batch {
 
 // addVerdict announces a verdict in the last record. No other entry may have been added since finishRecord.
 func (b *recordBuilder) addVerdict(last *Batch, header *entry.Header, t *transaction) {
-	b.position = header.GetEndPosition(b.position)
+	b.setEndPosition(header)
 	b.startLSN = b.position.LSN
 	b.table.addVerdict(t, schedule.GetVerdictIndex(last.Sequence))
 	verdict := Verdict{PrepareLSN: t.LSN, IsCommit: header.Kind == entry.CommitPrepared, Position: b.position}

@@ -253,6 +253,11 @@ func (s *Sequencer) startVerdict(t *transaction) error {
 	if err := s.drainBatches(); err != nil {
 		return err
 	}
+	// The outcome is visible before its record commits, so a history that lacks the verdict must already be refused.
+	s.position.Anchor = s.header.GetAnchor()
+	if err := s.StoreState(); err != nil {
+		return err
+	}
 	described := s.describeHeader()
 	if err := s.endAdopted(t, s.header.Kind == entry.CommitPrepared, s.isSkipped()); err != nil {
 		return &EntryError{Header: *described, Cause: err}

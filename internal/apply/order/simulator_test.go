@@ -268,8 +268,19 @@ func (s *simulation) injectCrash() (err error) {
 		s.replaceHistory()
 	case 3, 4, 5:
 		s.eraseLogTail()
+		return cmp.Or(err, s.checkEndedVerdicts())
 	}
 	return err
+}
+
+// checkEndedVerdicts requires that a history with the subscriber's anchor has every verdict that has run.
+func (s *simulation) checkEndedVerdicts() error {
+	for lsn := range s.subscriber.isEnded {
+		if !s.log.hasVerdict(lsn) {
+			return newViolation("P5", "the verdict of transaction %d has run, but is beyond the anchor", lsn)
+		}
+	}
+	return nil
 }
 
 // endManually gives the wrong outcome to a transaction prepared before its position, or whose verdict is next.
@@ -324,9 +335,5 @@ func (s *simulation) eraseLogTail() {
 	}
 	s.log.maxErasedLSN = max(s.log.maxErasedLSN, s.log.endLSN)
 	minLSN := max(state.Position.GetAnchor().LSN, s.log.floorLSN)
-	// The verdict of an adopted transaction precedes its record, and so can be above the anchor.
-	for lsn := range s.subscriber.isEnded {
-		minLSN = max(minLSN, s.log.getEntry(lsn).verdictLSN+1)
-	}
 	s.log.endLSN = min(s.log.endLSN, minLSN+pg.LSN(s.random.IntN(2)))
 }

@@ -5,8 +5,8 @@ type Position struct {
 	SystemID SystemID   `json:"system_id,string"`
 	Timeline TimelineID `json:"timeline"`
 	LSN      LSN        `json:"lsn"`
-	// Anchor is set in a subscriber's position. Anchor.LSN <= LSN, and the subscriber has received only
-	// heartbeats between the two.
+	// Anchor is set in a subscriber's position. The subscriber has received only heartbeats between the two.
+	// Anchor.LSN exceeds LSN only for the verdict of an adopted transaction, which runs before the position passes it.
 	Anchor Anchor `json:"anchor,omitzero"`
 }
 
