@@ -47,17 +47,33 @@ func (e columnEditor) requireNoReplacedColumn(change *schema.TableChange) error 
 	if err != nil || e.mode == config.SchemaChangesNone {
 		return err
 	}
-	column, sourceNumber := table.FindReplacedColumn(change)
+	column, source := table.FindReplacedColumn(change)
 	if column == nil {
 		return nil
 	}
-	remedy, sql := "if that differs, and then confirm it", store.GetExpressionConsentSQL(column.OwnerOID, sourceNumber)
+	remedy, sql := "if that differs, and then confirm it", e.getExpressionConsentSQL(column, source)
 	if !column.IsGenerated {
 		remedy, sql = "on the subscriber, or rename the old column", fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s",
 			column.Owner, pg.QuoteIdentifier(column.Name), pg.QuoteIdentifier(ddl.GetVacatedName(column.Name, "dropped", column.Number)))
 	}
-	return failure.New(failure.CodeSubscriberSchema, "the publisher has replaced it by a generated column, which is not published; replace it by one with the same expression %s", remedy).
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has changed its expression or replaced it by a generated column, which is not published; replace it by one with the same expression %s", remedy).
 		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(sql)
+}
+
+// getExpressionConsentSQL confirms the expression of source, and its copies in the other partitions that the message changes.
+func (e columnEditor) getExpressionConsentSQL(column *ddl.Column, source schema.GeneratedColumn) string {
+	sql := store.GetExpressionConsentSQL(column.OwnerOID, source)
+	for _, change := range e.messageChanges {
+		if change.After == nil || change.After.Definition == nil {
+			continue
+		}
+		for _, other := range change.After.Definition.GeneratedColumns {
+			if other != source && other.Name == source.Name && other.ExpressionDigest == source.ExpressionDigest {
+				sql += "; " + store.GetExpressionConsentSQL(column.OwnerOID, other)
+			}
+		}
+	}
+	return sql
 }
 
 // requireNoOverwrittenValues checks the existing columns that a rewrite or a copy is about to fill for the first time.
@@ -82,7 +98,7 @@ func (e *ddlRunner) readColumnHistories(catalog *ddl.Catalog) error {
 		for index := range table.Columns {
 			column := &table.Columns[index]
 			column.ColumnHistory = histories[store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber}]
-			column.SourceNumbers = histories[store.ColumnID{Table: column.OwnerOID}].SourceNumbers
+			column.ConfirmedExpressions = histories[store.ColumnID{Table: column.OwnerOID}].ConfirmedExpressions
 			column.IsCreatedInOwner = column.IsCreated
 			column.IsCreated = histories[store.ColumnID{Table: table.OID, Number: column.Number}].IsCreated
 		}

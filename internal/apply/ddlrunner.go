@@ -26,6 +26,7 @@ type ddlRunner struct {
 	schema          *schemaState
 	logger          *slog.Logger
 	mode            config.SchemaChanges
+	messageChanges  []*schema.TableChange // unaffected by selectChanges
 
 	discardModels     func(...*schema.TableChange)
 	recordPendingCopy func(entry.CopyRequired) error
@@ -48,7 +49,7 @@ func newDDLRunner(w *entryWriter, changes ...*schema.TableChange) *ddlRunner {
 		listSliceTables: func() ([]protocol.TableOrigins, error) {
 			return w.relay.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
 		},
-		changes: changes,
+		changes: changes, messageChanges: changes,
 	}
 }
 

@@ -22,7 +22,11 @@ func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 	var generatedColumns []schema.GeneratedColumn
 	for _, column := range t.relation.Columns {
 		if column.Generated != 0 && isUnpublished(column.Number) && !t.hasColumnList && table.OID == t.Table.OID {
-			generatedColumns = append(generatedColumns, schema.GeneratedColumn{Number: column.Number, Name: column.Name})
+			generated := schema.GeneratedColumn{Number: column.Number, Name: column.Name} // all that a version 2 change log has
+			if index := slices.IndexFunc(definition.GeneratedColumns, func(other schema.GeneratedColumn) bool { return other.Number == column.Number }); index >= 0 {
+				generated = definition.GeneratedColumns[index]
+			}
+			generatedColumns = append(generatedColumns, generated)
 		}
 	}
 	return &schema.SliceTable{Table: table, Definition: &schema.Definition{
@@ -41,6 +45,11 @@ func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 			return table.IndexTypes()[enum.Type] == nil
 		}),
 	}}
+}
+
+// HasSameFilters reports whether another version of the target has the same row filters.
+func (t *Table) HasSameFilters(other *Table) bool {
+	return areFiltersEqual(t.CopyFilters, other.CopyFilters)
 }
 
 // listMembers returns the target's relation and the partitions below it, sorted by OID.

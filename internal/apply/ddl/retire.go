@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -85,19 +86,35 @@ func listNewGeneratedColumns(change *schema.TableChange) []schema.GeneratedColum
 	})
 }
 
-// FindReplacedColumn returns a column that the publisher has dropped, and whose name now belongs to its unpublished generated
-// column sourceNumber, or nil. Queries would take it for that one, whose expression is unknown. It precedes RetireColumns.
-func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, sourceNumber int16) {
+// FindReplacedColumn returns a column that queries would take for the publisher's unpublished generated column source, although
+// the publisher has dropped its counterpart or changed the expression, or nil. It precedes RetireColumns.
+func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, source schema.GeneratedColumn) {
+	if change.Before == nil || change.Before.Definition == nil || change.After.Definition == nil {
+		return nil, source
+	}
+	for _, before := range change.Before.Definition.GeneratedColumns {
+		after := findElement(change.After.Definition.GeneratedColumns, func(after schema.GeneratedColumn) bool { return after.Number == before.Number })
+		if after == nil || !before.HasNewExpression(*after) {
+			continue
+		}
+		if column := cmp.Or(t.FindColumn(before.Name), t.FindColumn(after.Name)); column != nil && column.needsConfirmation(*after) {
+			return column, *after
+		}
+	}
 	for _, added := range listNewGeneratedColumns(change) {
 		column, index := t.FindColumn(added.Name), change.Before.Table.FindColumn(added.Name)
 		wasPublished := index >= 0 && slices.Contains(change.DroppedColumns, change.Before.Table.Columns[index].Number)
 		wasGenerated := slices.ContainsFunc(change.Before.Definition.GeneratedColumns, func(before schema.GeneratedColumn) bool { return before.Name == added.Name })
 		if column != nil && (column.IsDropped || wasPublished && !column.IsGenerated ||
-			wasGenerated && column.IsGenerated && !slices.Contains(column.SourceNumbers, added.Number)) {
-			return column, added.Number
+			wasGenerated && column.needsConfirmation(added)) {
+			return column, added
 		}
 	}
-	return nil, 0
+	return nil, source
+}
+
+func (c *Column) needsConfirmation(source schema.GeneratedColumn) bool {
+	return c.IsGenerated && !slices.Contains(c.ConfirmedExpressions, store.SourceExpression{Number: source.Number, OID: source.ExpressionOID})
 }
 
 func (g *Generator) followDrop(table *Table, column *Column) {

@@ -17,26 +17,32 @@ type ColumnID struct {
 	Number int16
 }
 
+// SourceExpression identifies one expression of a generated column of the publisher.
+type SourceExpression struct {
+	Number int16
+	OID    pg.OID
+}
+
 // ColumnHistory is what appliers have done to a column.
 type ColumnHistory struct {
-	IsCreated     bool
-	IsDropped     bool     // on the publisher; the subscriber keeps its values
-	IsDiscardable bool     // an operator has accepted the loss of its values
-	FormerNames   []string // those under which a view may have read it
-	SourceNumbers []int16  // those of GetExpressionConsentSQL
+	IsCreated            bool
+	IsDropped            bool               // on the publisher; the subscriber keeps its values
+	IsDiscardable        bool               // an operator has accepted the loss of its values
+	FormerNames          []string           // those under which a view may have read it
+	ConfirmedExpressions []SourceExpression // those of GetExpressionConsentSQL
 }
 
 // ReadColumnHistories returns the histories of those columns of tables that have one.
 func (s *Store) ReadColumnHistories(ctx context.Context, tables []pg.OID) (map[ColumnID]ColumnHistory, error) {
-	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, false, NULL, 0::int2 FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
-		UNION ALL SELECT table_oid, attnum, false, is_dropped, is_discardable, name, coalesce(source_attnum, 0::int2)
+	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, false, NULL, 0::int2, 0::oid FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
+		UNION ALL SELECT table_oid, attnum, false, is_dropped, is_discardable, name, coalesce(source_attnum, 0::int2), coalesce(source_attrdef, 0::oid)
 		FROM pgfanout.former_columns WHERE table_oid = ANY ($1)`, tables) // ForEachRow returns the error
 	histories := map[ColumnID]ColumnHistory{}
 	var id ColumnID
 	var isCreated, isDropped, isDiscardable bool
 	var name *string
-	var sourceNumber int16
-	_, err := pgx.ForEachRow(rows, []any{&id.Table, &id.Number, &isCreated, &isDropped, &isDiscardable, &name, &sourceNumber}, func() error {
+	var source SourceExpression
+	_, err := pgx.ForEachRow(rows, []any{&id.Table, &id.Number, &isCreated, &isDropped, &isDiscardable, &name, &source.Number, &source.OID}, func() error {
 		history := histories[id]
 		history.IsCreated = history.IsCreated || isCreated
 		history.IsDropped = history.IsDropped || isDropped
@@ -44,8 +50,8 @@ func (s *Store) ReadColumnHistories(ctx context.Context, tables []pg.OID) (map[C
 		if name != nil {
 			history.FormerNames = append(history.FormerNames, *name)
 		}
-		if sourceNumber != 0 {
-			history.SourceNumbers = append(history.SourceNumbers, sourceNumber)
+		if source.Number != 0 {
+			history.ConfirmedExpressions = append(history.ConfirmedExpressions, source)
 		}
 		histories[id] = history
 		return nil
@@ -96,9 +102,9 @@ func GetReaderConsentSQL(column ColumnID) string {
 }
 
 // GetExpressionConsentSQL returns the statement with which an operator confirms that table computes the publisher's generated
-// column sourceNumber. The record has the column number 0, since repair SQL can create the column anew.
-func GetExpressionConsentSQL(table pg.OID, sourceNumber int16) string {
-	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum) VALUES (%d, 0, %d)", table, sourceNumber)
+// column source. The record has the column number 0, since repair SQL can create the column anew.
+func GetExpressionConsentSQL(table pg.OID, source schema.GeneratedColumn) string {
+	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum, source_attrdef) VALUES (%d, 0, %d, %d)", table, source.Number, source.ExpressionOID)
 }
 
 // GetRefillTableNames returns the names of the tables that hold the previous and the new rows of a table during its rewrite.

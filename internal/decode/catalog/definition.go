@@ -21,6 +21,7 @@ const (
 	filterChunks // the TOAST relation of pg_publication_rel; its rows are never committed
 	pgPartitionedTable
 	pgConstraint
+	pgAttrdef
 
 	// Secondary indexes.
 	classesByFile       // file node, class OID: the pg_class row
@@ -220,6 +221,14 @@ const (
 	constraintReferencedColumns
 )
 
+// The fields of a pg_attrdef row.
+const (
+	defaultOID = iota
+	defaultClass
+	defaultNumber
+	defaultExpression
+)
+
 // The fields of a TOAST chunk.
 const (
 	chunkValue = iota
@@ -296,6 +305,9 @@ var definitions = [...]definition{
 		constraintClass: {name: "conrelid"}, constraintDomain: {name: "contypid"}, constraintColumns: {name: "conkey", kind: kindVector},
 		constraintExpression:      {name: "conbin", kind: kindExpression},
 		constraintReferencedClass: {name: "confrelid"}, constraintReferencedColumns: {name: "confkey", kind: kindVector},
+	}},
+	pgAttrdef: {name: "pg_attrdef", oid: 2604, groupField: defaultClass, keyField: defaultNumber, columns: []columnDefinition{
+		defaultOID: {name: "oid"}, defaultClass: {name: "adrelid"}, defaultNumber: {name: "adnum"}, defaultExpression: {name: "adbin", kind: kindExpression},
 	}},
 	filterChunks: {name: "pg_toast_6106", oid: 6228, groupField: chunkValue, keyField: chunkSequence, columns: []columnDefinition{
 		chunkValue: {name: "chunk_id"}, chunkSequence: {name: "chunk_seq"}, chunkData: {name: "chunk_data", kind: kindBytes},

@@ -14,7 +14,7 @@ func newDependencyGraph() *dependencyGraph {
 // getOwner returns the node that a group of rows describes, if there is one.
 func getOwner(group groupKey) (groupKey, bool) {
 	switch group.catalog {
-	case pgClass, pgAttribute, pgIndex, pgInherits, pgConstraint:
+	case pgClass, pgAttribute, pgIndex, pgInherits, pgConstraint, pgAttrdef:
 		return groupKey{pgClass, group.oid}, true
 	case pgType, pgEnum, pgRange, rangesByMultirange, constraintsByDomain:
 		return groupKey{pgType, group.oid}, true

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -27,6 +28,11 @@ func (d *descriptors) buildDefinition(class *fields, relation *schema.Relation) 
 			definition.NotNullColumns = append(definition.NotNullColumns, attribute.getInt16(attributeNumber))
 		}
 	}
+	for _, column := range relation.Table.Columns {
+		if column.Generated != 0 {
+			definition.GeneratedColumns = append(definition.GeneratedColumns, d.describeGeneratedColumn(oid, column))
+		}
+	}
 	for _, contained := range relation.Table.ListTypes() {
 		if contained.Kind == schema.KindEnum {
 			definition.Enums = append(definition.Enums, d.describeEnum(contained.OID))
@@ -43,6 +49,18 @@ func (d *descriptors) buildDefinition(class *fields, relation *schema.Relation) 
 		}
 	}
 	return definition
+}
+
+func (v view) describeGeneratedColumn(table pg.OID, column schema.Column) schema.GeneratedColumn {
+	generated := schema.GeneratedColumn{Number: column.Number, Name: column.Name}
+	if stored := v.getRow(makeKey(pgAttrdef, table, pg.OID(column.Number))); stored != nil {
+		source := stored.split()
+		generated.ExpressionOID = source.getOID(defaultOID)
+		if digests := source[defaultExpression]; len(digests) == 8 {
+			generated.ExpressionDigest = binary.LittleEndian.Uint32(digests)
+		}
+	}
+	return generated
 }
 
 func (v view) describeEnum(oid pg.OID) schema.Enum {

@@ -47,8 +47,8 @@ func (m *Mirror) observeBlocks(record *wal.Record, topLevelXID pg.XID) error {
 		return nil
 	}
 	err := (heapChange{m, file, record, topLevelXID}).applyRecord()
-	if file.catalog == pgConstraint && errors.Is(err, ErrMissingTuple) {
-		// A checkpoint before version 3 has no pages of pg_constraint. The mirror keeps the row as it was, and so
+	if (file.catalog == pgConstraint || file.catalog == pgAttrdef) && errors.Is(err, ErrMissingTuple) {
+		// A checkpoint before version 3 has no pages of these catalogs. The mirror keeps the row as it was, and so
 		// do subscribers. The record may have reused a line pointer, so the cached tuples are no longer reliable.
 		for _, block := range record.Blocks {
 			delete(file.pages, block.Number)

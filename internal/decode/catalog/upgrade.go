@@ -56,7 +56,7 @@ func (m *Mirror) LacksDefinitions() bool {
 	return m.committed.getRow(incompleteKey) != nil
 }
 
-// CompleteDefinitions reads by SQL the fields that a version 1 checkpoint lacks, and the constraints that version 2 lacks.
+// CompleteDefinitions reads by SQL the fields that a version 1 checkpoint lacks, and the constraints and expressions that version 2 lacks.
 // The publisher may be ahead of the mirror, so a table stays without a
 // definition if it no longer exists or has another parent.
 func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error {
@@ -89,7 +89,7 @@ func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error 
 func (m *Mirror) completeRow(key rowKey, source row) {
 	rows := m.committed.committed
 	stored, exists := rows.getRow(key)
-	if !exists && slices.Contains([]catalogID{pgPartitionedTable, pgConstraint, constraintsByDomain}, key.group.catalog) {
+	if !exists && slices.Contains([]catalogID{pgPartitionedTable, pgConstraint, constraintsByDomain, pgAttrdef}, key.group.catalog) {
 		rows.putRow(key, source)
 	}
 	if fieldCount, hasNewFields := earlierFieldCounts[key.group.catalog]; exists && hasNewFields && lacksFields(stored, key.group.catalog) {

@@ -17,7 +17,7 @@ type Definition struct {
 
 	Constraints   []Constraint
 	InheritedOIDs []pg.OID // the parents of a table that is not a partition; not set in a SliceTable
-	// GeneratedColumns is set only in a SliceTable. It lists those that are unpublished only because they are generated.
+	// GeneratedColumns has, in a SliceTable, only those that are unpublished because they are generated.
 	GeneratedColumns []GeneratedColumn
 	// IsVersion2 reports that the definition comes from a version 2 change log, and so lacks Constraints, InheritedOIDs and Index.OID.
 	IsVersion2 bool
@@ -27,6 +27,14 @@ type Definition struct {
 type GeneratedColumn struct {
 	Number int16
 	Name   string
+	// ExpressionOID is that of its pg_attrdef row, which SET EXPRESSION and ALTER COLUMN TYPE replace. It is 0 if unknown.
+	ExpressionOID    pg.OID
+	ExpressionDigest uint32 // as in a Constraint; 0 if unknown
+}
+
+// HasNewExpression reports whether later, a version of the same column, may compute other values.
+func (c GeneratedColumn) HasNewExpression(later GeneratedColumn) bool {
+	return c.ExpressionOID != 0 && later.ExpressionOID != c.ExpressionOID && (c.ExpressionDigest == 0 || later.ExpressionDigest != c.ExpressionDigest)
 }
 
 // IsEquivalent reports whether later, which may be nil, has the same value in each field that the receiver has.
@@ -101,7 +109,8 @@ func appendDefinition(dst []byte, definition *Definition) []byte {
 	}
 	dst = codec.AppendList(dst, definition.Constraints, appendConstraint)
 	dst = codec.AppendList(dst, definition.GeneratedColumns, func(dst []byte, column GeneratedColumn) []byte {
-		return codec.AppendBytes(codec.AppendInteger(dst, column.Number), column.Name)
+		dst = codec.AppendBytes(codec.AppendInteger(dst, column.Number), column.Name)
+		return codec.AppendInteger(codec.AppendInteger(dst, column.ExpressionOID), column.ExpressionDigest)
 	})
 	return codec.AppendBool(codec.AppendList(dst, definition.InheritedOIDs, codec.AppendInteger), definition.IsVersion2)
 }
@@ -113,7 +122,9 @@ func readDefinition(r *codec.Reader) *Definition {
 	}
 	definition.Constraints = codec.ReadList(r, readConstraint)
 	definition.GeneratedColumns = codec.ReadList(r, func(r *codec.Reader) GeneratedColumn {
-		return GeneratedColumn{Number: codec.ReadInteger[int16](r), Name: r.ReadString()}
+		return GeneratedColumn{
+			Number: codec.ReadInteger[int16](r), Name: r.ReadString(), ExpressionOID: codec.ReadInteger[pg.OID](r), ExpressionDigest: codec.ReadInteger[uint32](r),
+		}
 	})
 	definition.InheritedOIDs = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	definition.IsVersion2 = r.ReadBool()

@@ -7,7 +7,8 @@ CREATE TABLE pgfanout.former_columns (
     is_dropped     boolean NOT NULL DEFAULT false,
     is_discardable boolean NOT NULL DEFAULT false, -- an operator has accepted the loss of its values
     is_readable    boolean NOT NULL DEFAULT false, -- an operator has accepted that objects go on reading it
-    source_attnum  smallint -- with attnum 0: an operator has confirmed that the table computes this generated column of the publisher
+    source_attnum  smallint, -- with attnum 0: an operator has confirmed that the table computes this generated column of the publisher
+    source_attrdef oid       -- the publisher's pg_attrdef row with the confirmed expression
 );
 CREATE INDEX ON pgfanout.former_columns (table_oid);
 ALTER TABLE pgfanout.former_columns REPLICA IDENTITY FULL;
