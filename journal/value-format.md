@@ -36,7 +36,7 @@ send output, and the text must read back to the same value under `DateStyle = 'S
   `oidvector` (seen on 15 and 18). `IsReceivable` sends those types, and `xml`, as text.
 - The server prints `a & (b & c)` without parentheses, which is another `tsquery`, and prints the
   `jsonpath` `$ ? ((@ - $.b).abs() > 1)` without the inner ones. Both keep them here. The send format of
-  `jsonpath` is that text, so an initial copy still has the server's defect.
+  `jsonpath` is that text, and SQL cannot read the stored bytes. A copy therefore parses each text again, and stops if the result differs.
 - `xml_send` rewrites the XML declaration. The converter does the same; otherwise a copied row and a
   streamed old row of a table with `REPLICA IDENTITY FULL` would differ.
 - No text for `money` is independent of `lc_monetary`. It is written for the C locale, which

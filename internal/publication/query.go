@@ -59,6 +59,9 @@ func (t *Table) buildSelect(ctx context.Context, conn *pgx.Conn) (string, error)
 		if err != nil {
 			return "", err
 		}
+		if check := buildPathCheck(pg.QuoteIdentifier(column.Name), column.Type); check != "" {
+			columns[index] = "CASE WHEN " + check + " THEN " + columns[index] + " END"
+		}
 	}
 	return "SELECT " + strings.Join(columns, ", ") + " FROM ", nil
 }

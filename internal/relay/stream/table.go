@@ -89,6 +89,9 @@ func (t *copiedTable) listIdentityColumns() (indexes []int) {
 
 // describeError names the table, and the holders of a lock that was not available. conn must accept queries.
 func (t *copiedTable) describeError(ctx context.Context, conn *pgx.Conn, err error) error {
+	if cause := t.target.FindPathFailure(err); cause != nil {
+		return cause
+	}
 	name := t.target.Table.Name
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		if holders, _ := publisher.DescribeLockHolders(ctx, conn, append(t.target.GetSourceOIDs(), t.target.Table.OID)); holders != "" {

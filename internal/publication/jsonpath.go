@@ -1,0 +1,56 @@
+package publication
+
+import (
+	"fmt"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// SQL can read a jsonpath only as the server's text, which omits some parentheses, as in $ ? ((@ - $.b).abs() > 1).
+// A copy therefore fails at a value whose text parses as another path, or not at all.
+
+const codeSyntaxError = "42601"
+
+// buildPathCheck returns a condition that is true, or raises codeSyntaxError if value contains such a path.
+// It returns "" if valueType contains no jsonpath.
+func buildPathCheck(value string, valueType *schema.Type) string {
+	var checks []string
+	switch base := valueType.GetBaseType(); {
+	case base.OID == datum.JSONPathOID:
+		return fmt.Sprintf("(CASE WHEN record_image_eq(ROW(%[1]s::jsonpath), ROW(%[1]s::text::jsonpath)) THEN '$' ELSE '(' END)::jsonpath IS NOT NULL", value)
+	case base.Kind == schema.KindArray:
+		if check := buildPathCheck("pgfanout_element", base.Element); check != "" {
+			return fmt.Sprintf("(SELECT bool_and(%s) IS NOT FALSE FROM (SELECT unnest(%s)) elements (pgfanout_element))", check, value)
+		}
+	case base.Kind == schema.KindComposite:
+		for _, field := range base.Fields {
+			if field.Type == nil {
+				continue
+			}
+			if check := buildPathCheck("("+value+")."+pg.QuoteIdentifier(field.Name), field.Type); check != "" {
+				checks = append(checks, check)
+			}
+		}
+	}
+	return strings.Join(checks, " AND ")
+}
+
+// FindPathFailure returns the failure for an error that buildPathCheck has caused in a query of the table, or nil.
+func (t *Table) FindPathFailure(err error) error {
+	var names []string
+	for _, column := range t.Table.Columns {
+		if buildPathCheck("", column.Type) != "" {
+			names = append(names, pg.QuoteIdentifier(column.Name))
+		}
+	}
+	if len(names) == 0 || !sqlconn.HasErrorCode(err, codeSyntaxError) {
+		return nil
+	}
+	return failure.New(failure.CodeUnsupportedType, "column %s has a jsonpath value that the publisher prints without necessary parentheses, "+
+		"so it arrives unchanged only if it is written after the copy", strings.Join(names, " or ")).WithTable(t.Table.Name)
+}
