@@ -109,10 +109,11 @@ a Bloom filter, and a second sends their deletions. A false positive repeats a r
 
 **The filter.** Changes are seen through the slice at the end of the pause. The slice of each moment would miss the rows that a filter
 excludes and later includes again, and no filter at all would send keys from outside the slice. A row that leaves and enters the last filter
-therefore loses its values, even if an earlier filter was then in force.
+therefore looks deleted. That is right if the filter was already in force, and stops the copy if it changed after the row left.
 
 **Unchanged.** A retired column counts as subscriber-only, as it does in a rewrite: its values exist nowhere else. A table that takes
-another's name during the pause is merged by key, even if it is new.
+another's name by a rename, or enters the slice after its creation, is merged by key, and so is a recreated partition of a published root.
+One that is created in the slice under an earlier table's name is emptied first, as in the stream.
 
 **The campaign.** `correct-publications` had come to permit a brief `slot_definition` stop. The test had been right: the subscriber had no
 position, so the stop and its remedy were false. A relay now only ends the stream at a changed definition, and the next request decides.

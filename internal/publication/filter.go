@@ -22,6 +22,8 @@ type Filter struct {
 	// TracksRows makes a fixed filter account for every change. It then describes a TRUNCATE of some partitions by their
 	// bounds instead of requiring a copy, passes rows whose columns later DDL has changed, and reports each failure of an entry.
 	TracksRows bool
+	// OnFilterCrossing, unless nil, is called for each UPDATE that moves a row into or out of the row filter.
+	OnFilterCrossing func(target schema.TableName, entryLSN pg.LSN, isEntering bool)
 
 	publications []string
 	state        *schema.State

@@ -78,6 +78,11 @@ func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Messa
 			isMatch, err = predicate.Evaluate(f.mergedTuple)
 		}
 	}
+	if f.OnFilterCrossing != nil && err == nil && wasMatch != isMatch {
+		var header entry.Header
+		err = entry.ParseBegin(f.begin, &header)
+		f.OnFilterCrossing(r.target.Table.Name, header.LSN, isMatch)
+	}
 	switch {
 	case err != nil:
 		return f.failEvaluation(dst, r, err)

@@ -24,18 +24,25 @@ func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLS
 		return nil
 	}
 	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}}
+	earlier, err := readState(ctx, o.Log, o.Position)
+	if err != nil {
+		return err
+	}
+	var slice *sliceHistory
 	visitChanges := func(visit func(entry.KeyChange) error) error {
+		slice = newSliceHistory(o.Publications, tracker.tables, earlier)
 		tracker.visit = visit
 		filter := publication.NewFixedFilter(o.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
+		filter.OnFilterCrossing = tracker.observeFilterCrossing
 		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
-		return readRange(ctx, o.getLogSource(), o.Position, endLSN, newMessageFilter(history.observeMessage, newResolver(ctx, o.getLogSource(), filtered)))
+		observed := newMessageFilter(slice.observeMessage, newMessageFilter(history.observeMessage, newResolver(ctx, o.getLogSource(), filtered)))
+		return readRange(ctx, o.getLogSource(), o.Position, endLSN, observed)
 	}
 	hasChanges := false
 	if err := visitChanges(func(entry.KeyChange) error { hasChanges = true; return nil }); err != nil {
 		return err
 	}
-	earlier, err := readState(ctx, o.Log, o.Position)
 	hasRewrittenKey := func(oid pg.OID) bool {
 		before, after := earlier.Relations.Get(oid), selected.state.Relations.Get(oid)
 		hasNewRows, isRewritten := history.isRefilled[oid]
@@ -46,7 +53,12 @@ func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLS
 		hasUnknownKeys := func(oid pg.OID) bool {
 			return hasRewrittenKey(oid) || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid]
 		}
-		if table := tracker.tables[name]; err == nil && table != nil && (table.isUnknown || slices.ContainsFunc(target.GetSourceOIDs(), hasUnknownKeys)) {
+		switch table := tracker.tables[name]; {
+		case err != nil || table == nil:
+		case slice.isRecreated[target.Table.OID]:
+			delete(tracker.tables, name)
+			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: name, Kind: entry.KeyDeleted}))
+		case table.isUnknown || slice.hasAmbiguousReentry(table) || slices.ContainsFunc(target.GetSourceOIDs(), hasUnknownKeys):
 			// The operator may set the keys manually, so none of its other changes is repeated.
 			delete(tracker.tables, name)
 			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: name, Kind: entry.KeyUnknown}))

@@ -56,6 +56,9 @@ type trackedTable struct {
 	// hasUnboundedRemoval reports a truncated partition whose rows no condition selects.
 	hasUnboundedRemoval bool
 	isUnknown           bool // see entry.KeyUnknown
+	// firstExitLSN is the first entry that updates a row out of the last row filter, and hasReentry reports a later update into it.
+	firstExitLSN pg.LSN
+	hasReentry   bool
 }
 
 // isKeyUnique reports whether the key and the Bound of a descriptor identify a row after every change. A key
@@ -141,6 +144,14 @@ func (t *keyTracker) observeMessage(message entry.Message) error {
 		return err
 	default:
 		return nil
+	}
+}
+
+func (t *keyTracker) observeFilterCrossing(name schema.TableName, entryLSN pg.LSN, isEntering bool) {
+	if table := t.tables[name]; isEntering {
+		table.hasReentry = table.firstExitLSN != 0
+	} else if table.firstExitLSN == 0 {
+		table.firstExitLSN = entryLSN
 	}
 }
 
