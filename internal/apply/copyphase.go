@@ -10,8 +10,8 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// copyPhase tells what a session does for the pending copies. Each phase takes one session, and all but
-// copySwitching run copier.Load beside the stream.
+// copyPhase tells what a session does for the pending copies. All phases but copySwitching run copier.Load
+// beside the stream. copySwitching outlasts the restarts that the entries before the Copy entry cause.
 //
 //	copyStarting ---> copySwitching ---> committed; the next session drops the staging tables
 //	                    |      ^
@@ -59,10 +59,13 @@ type copyFallbacks struct {
 
 // finishSession takes the error of a session in copySwitching, and returns the error to report. A failure
 // is reported only after the fallbacks, which need no new snapshot, and one copyReloading.
-func (a *copyAttempt) finishSession(err error) error {
+func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 	stop, isStop := errors.AsType[*stopError](err)
 	_, isLockTimeout := errors.AsType[*lockTimeoutError](err)
+	_, needsReplay := errors.AsType[*replayError](err)
 	switch {
+	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || errors.Is(err, errRestart) && !errors.Is(err, errStreamHeld)):
+		// A new snapshot would move the Copy entry to the end of the backlog, which can have further restarts.
 	case isLockTimeout && a.settings.IsHeld(): // no other table could stream before the next attempt
 	case errors.Is(err, copier.ErrStagingLost) || protocol.HasCode(err, protocol.CodeCopyOutdated):
 		a.phase = copyRepairing

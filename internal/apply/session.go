@@ -32,7 +32,8 @@ type session struct {
 	sequencer *order.Sequencer // nil until the state is recovered
 	encoding  string           // of the stream
 
-	hasRelayFailed atomic.Bool
+	hasRelayFailed      atomic.Bool
+	hasReachedCopyEntry bool
 }
 
 func (a *applier) runSession(ctx context.Context) error {
@@ -57,7 +58,7 @@ func (a *applier) runSession(ctx context.Context) error {
 	err = s.recordStop(context.Cause(group.ctx))
 	if s.attempt.phase == copySwitching {
 		a.files.nextCheckTime = time.Time{}
-		return a.copy.finishSession(err)
+		return a.copy.finishSession(err, s.hasReachedCopyEntry)
 	}
 	return err
 }
@@ -195,6 +196,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 		s.group.tasks.Go(speculator.followPreviews)
 	}
 	direct.newWriter = func(current order.Entry) *entryWriter {
+		s.hasReachedCopyEntry = s.hasReachedCopyEntry || current.Header.Kind == entry.Copy
 		w := s.newEntryWriter(current, tables, connector, info)
 		w.speculation = speculator.takeSpeculation(current)
 		return w

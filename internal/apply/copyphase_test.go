@@ -1,0 +1,33 @@
+package apply
+
+import (
+	"io"
+	"testing"
+
+	"pgfanout/internal/apply/copier"
+	"pgfanout/internal/protocol"
+)
+
+func TestRestartBeforeTheCopyEntryKeepsTheSnapshot(t *testing.T) {
+	for name, test := range map[string]struct {
+		cause               error
+		hasReachedCopyEntry bool
+		expected            copyPhase
+	}{
+		"restart":                        {errRestart, false, copySwitching},
+		"failed batch":                   {&replayError{cause: io.EOF}, false, copySwitching},
+		"lock timeout":                   {&lockTimeoutError{}, false, copySwitching},
+		"restart at the Copy entry":      {errRestart, true, copyRefreshing},
+		"lock timeout of the Copy entry": {&lockTimeoutError{}, true, copyRefreshing},
+		"failed connection":              {io.EOF, false, copyRefreshing},
+		"held stream":                    {errStreamHeld, false, copyReloading},
+		"outdated table":                 {protocol.NewError(protocol.CodeCopyOutdated, "DDL"), false, copyRepairing},
+		"lost rows":                      {copier.ErrStagingLost, true, copyRepairing},
+	} {
+		attempt := copyAttempt{phase: copySwitching}
+		attempt.settings.Generation = 1
+		if attempt.finishSession(test.cause, test.hasReachedCopyEntry) == nil || attempt.phase != test.expected {
+			t.Errorf("%s: expected an error and phase %d, actual phase %d", name, test.expected, attempt.phase)
+		}
+	}
+}
