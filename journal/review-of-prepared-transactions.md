@@ -56,5 +56,4 @@ unprepared during the stop (seed 6779 of the simulation).
 The campaign does not measure the publisher's lock waits, because its ranges are too short for a fault to hit one.
 
 With two migrations a second, of which a quarter are prepared, the applier is slower than 59b1c9e. Both ran side by side, once, at about 1,300 commits a
-second and a load average of 130. After a pause of 15 s, the lag fell to about a second in 22 s, against 11 s. The cause was not isolated. One suspect is that
-each prepared partition now costs new sessions, because it is prepared again with its parent's lock.
+second and a load average of 130. After a pause of 15 s, the lag fell to about a second in 22 s, against 11 s. [Migrations and copies in a backlog](migrations-in-a-backlog.md) has the counts and a partial fix.

@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"pgfanout/internal/apply/order"
@@ -33,6 +34,8 @@ type streamReader struct {
 	buffer    []byte // the unread part of the current buffer
 	// unread is a stack of buffers that precede buffer. Their descriptors and omissions are processed.
 	unread [][]byte
+	// peeked has the buffers that follow buffer and have been taken from buffers.
+	peeked [][]byte
 	timer  *time.Timer
 
 	isBufferLarge   bool
@@ -110,6 +113,19 @@ func (r *streamReader) UnreadMessages(messages []byte) {
 // PeekMessages returns the unread part of the current buffer.
 func (r *streamReader) PeekMessages() []byte { return r.buffer }
 
+// PeekLaterBuffers returns up to receiveQueueLength buffers.
+func (r *streamReader) PeekLaterBuffers() [][]byte {
+	for len(r.buffers) > 0 && len(r.peeked) < receiveQueueLength {
+		r.peeked = append(r.peeked, <-r.buffers)
+	}
+	return r.peeked
+}
+
+func (r *streamReader) setBuffer(buffer []byte) {
+	r.buffer = buffer
+	r.isBufferLarge = len(buffer) > maxQueuedBufferSize
+}
+
 func (r *streamReader) waitForBuffer() error {
 	if r.isBufferLarge {
 		r.isBufferLarge = false
@@ -117,6 +133,11 @@ func (r *streamReader) waitForBuffer() error {
 		// Otherwise the next large row is allocated before the copies of this one are collected.
 		debug.FreeOSMemory()
 		r.largeBufferRead <- struct{}{}
+	}
+	if len(r.peeked) > 0 {
+		r.setBuffer(r.peeked[0])
+		r.peeked = slices.Delete(r.peeked, 0, 1)
+		return nil
 	}
 	var expired <-chan time.Time
 	if len(r.buffers) == 0 {
@@ -135,8 +156,7 @@ func (r *streamReader) waitForBuffer() error {
 			r.hasFailed = true
 			return r.err
 		}
-		r.buffer = buffer
-		r.isBufferLarge = len(buffer) > maxQueuedBufferSize
+		r.setBuffer(buffer)
 	case <-expired:
 	}
 	return nil

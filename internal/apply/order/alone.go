@@ -35,6 +35,13 @@ func (s *Sequencer) writeEntry() error {
 		Header: s.describeHeader(), HasTransaction: !s.isSkipped() && !header.IsVerdict() && !isAhead,
 		IsSkipped: s.isSkipped(), IsRowByRow: s.isReplayed(), IsInDoubt: header.Kind == entry.Prepare && !s.isDue(header.LSN),
 	}
+	if current.IsInDoubt && current.HasTransaction {
+		hasEarlyLocks, err := s.selectEarlyLocks()
+		if err != nil {
+			return err
+		}
+		current.IsInDoubt = !hasEarlyLocks
+	}
 	switch err := s.session.Writer.WriteChanges(current); {
 	case err != nil:
 		return err

@@ -36,6 +36,9 @@ type Memory struct {
 	dueVerdict     entry.Header
 	isContended    map[pg.LSN]bool // by prepare LSN
 	wasCopyBlocked bool
+
+	earlyLockedLSNs    []pg.LSN // see earlylock.go
+	hasEarlyLockFailed bool
 }
 
 // hasSeenContention reports that any two transactions may conflict, so each is prepared as late as possible.
@@ -85,6 +88,8 @@ func (s *Sequencer) resolveConflict(conflict *LockConflict) error {
 		s.withholdPrepares(s.header, conflict.BlockingLSNs)
 	case s.header.Kind == entry.Prepare && conflict.HasDDL && s.isDue(s.header.LSN):
 		s.withholdPrepares(m.dueVerdict, conflict.BlockingLSNs)
+	case s.involvesEarlyLocks(conflict):
+		s.releaseEarlyLocks()
 	case s.header.Kind == entry.Copy || !s.addContended(conflict.BlockingLSNs):
 		return conflict.Cause
 	}
@@ -158,9 +163,13 @@ func (s *Sequencer) requireLockedParents() error {
 }
 
 // ShouldRetryStop reports whether the next session may avoid the stop that has ended this one: by a copy that an
-// operator has requested, or without the transactions that were prepared ahead.
+// operator has requested, or without early locks and the transactions that were prepared ahead.
 func (s *Sequencer) ShouldRetryStop() bool {
 	settings := s.settings
 	s.memory.hasStopped = settings.HoldForRequestedCopies() || len(s.table.listLSNs((*transaction).isAhead)) > 0
+	if len(s.listEarlyLocked()) > 0 {
+		s.releaseEarlyLocks()
+		return true
+	}
 	return s.memory.hasStopped
 }

@@ -119,16 +119,24 @@ func (s *Sequencer) bufferEntry() (*bufferedEntry, error) {
 	}
 }
 
+// peekMessage returns the next message without consuming it.
+func (s *Sequencer) peekMessage() (entry.Message, error) {
+	message, err := s.session.Stream.ReadMessage()
+	if err == nil {
+		s.session.Stream.UnreadMessages(message)
+	}
+	return message, err
+}
+
 // restoreDuePrepares returns to the stream the buffered entries that must precede the current one, and then the
 // current one's Begin message. isRestored is false if there are none.
 func (s *Sequencer) restoreDuePrepares(begin entry.Message) (isRestored bool, err error) {
 	header := &s.header
 	stream := s.session.Stream
-	first, err := stream.ReadMessage()
+	first, err := s.peekMessage()
 	if err != nil {
 		return false, err
 	}
-	stream.UnreadMessages(first)
 	var lsns []pg.LSN
 	switch {
 	case !isRowChange(first) && first.GetKind() != entry.MessageEnd:

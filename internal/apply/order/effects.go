@@ -41,8 +41,10 @@ type Stream interface {
 	ReadMessage() (entry.Message, error)
 	// UnreadMessages makes messages the next ones that ReadMessage returns.
 	UnreadMessages(messages []byte)
-	// PeekMessages returns the messages that have been received and never read.
+	// PeekMessages returns the messages of the current buffer that have never been read.
 	PeekMessages() []byte
+	// PeekLaterBuffers returns the received buffers that follow those messages. It does not wait.
+	PeekLaterBuffers() [][]byte
 }
 
 // Batcher plans the rows of entries, and passes them to a schedule.Scheduler.
@@ -87,7 +89,7 @@ type Entry struct {
 	HasTransaction bool
 	IsSkipped      bool // on an operator's request
 	IsRowByRow     bool
-	// IsInDoubt reports a PREPARE that other entries may follow before its verdict, so it should not block readers.
+	// IsInDoubt reports a PREPARE whose verdict may be far ahead, so it should not block readers.
 	IsInDoubt bool
 }
 

@@ -104,6 +104,8 @@ func (s *modelStream) UnreadMessages(messages []byte) {
 
 func (s *modelStream) PeekMessages() []byte { return s.buffer }
 
+func (s *modelStream) PeekLaterBuffers() [][]byte { return nil }
+
 func (s *modelStream) receiveBuffer() error {
 	if s.position == s.log.endLSN {
 		s.log.appendEntries(1 + s.random.IntN(s.maxLag))
