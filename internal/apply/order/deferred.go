@@ -21,7 +21,8 @@ const (
 //   - before its verdict. The publisher has kept its rows locked until then, so no entry in between depends on it.
 //   - before an entry that does more than change rows, since it was written under the earlier schema.
 //
-// A contended transaction is deferred without a bufferedEntry. Its verdict ends the session, and the relay sends it again.
+// A contended transaction is deferred without a bufferedEntry. Its verdict ends the session, and the relay sends it again,
+// unless that verdict is a rollback and the subscriber has already prepared it once.
 type bufferedEntry struct {
 	header entry.Header
 	rows   []byte

@@ -244,6 +244,10 @@ func (s *Sequencer) startPrepare(t *transaction) error {
 func (s *Sequencer) startVerdict(t *transaction) error {
 	switch {
 	case t.recorded == deferred && t.buffered == nil && !t.isCoalesced:
+		// A second PREPARE could conflict with the entries that have committed since the first was rolled back.
+		if s.header.Kind == entry.RollbackPrepared && s.memory.wasPrepared[t.LSN] {
+			return nil
+		}
 		return s.requestDuePrepare()
 	case t.actual != adopted:
 		return nil

@@ -91,6 +91,7 @@ func (s modelStore) EndPrepared(_ context.Context, gid string, isCommit bool) er
 func newRollback(lsn pg.LSN) walRecord {
 	return func(s *subscriberState) error {
 		s.removePrepared(lsn)
+		s.wasRolledBack[lsn] = true
 		return nil
 	}
 }
