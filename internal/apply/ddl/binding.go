@@ -94,7 +94,19 @@ func (c *Catalog) BindTypes(changes []*schema.TableChange, isProvided func(*sche
 				named.Ownership.State = store.ObjectProvided
 			}
 		}
+		if c.bindings[t.OID] == named && named.Ownership.State == store.ObjectLocal && version == change.After && table.publishesAllUsers(change, t, named) {
+			named.Ownership.State = store.ObjectProvided
+		}
 	})
+}
+
+// publishesAllUsers reports whether change copies into every local column that contains existing, as a wider column list can.
+func (t *Table) publishesAllUsers(change *schema.TableChange, source *schema.Type, existing *Type) bool {
+	if change.Rows != schema.RowsCopied || !t.Follows(change.GetTableOID()) || t.Ownership.State != store.ObjectProvided {
+		return false
+	}
+	users := slices.DeleteFunc(t.listUsers(change.After.Table, source, existing), func(column *Column) bool { return column.IsCreatedInOwner })
+	return len(users) > 0 && len(users) == existing.Record.LocalColumnCount
 }
 
 func containsType(column schema.Column, t *schema.Type) bool {

@@ -13,9 +13,10 @@ import (
 type TypeRecord struct {
 	Ownership
 	Sequence int64 // larger for a later record; 0 without one
-	// IsUnused reports that the type has no record, and that no column contains it, apart from
+	// LocalColumnCount is -1 if the type has a record. Otherwise it counts the columns that contain the type, apart from
 	// those that an applier has created and those of retired tables. An inherited column counts as its parent's.
-	IsUnused bool
+	LocalColumnCount int
+	IsUnused         bool // the columns were counted, and LocalColumnCount is 0
 }
 
 const typeRecordsSQL = `
@@ -24,11 +25,11 @@ SELECT (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typnam
 		WITH RECURSIVE containers (container) AS (SELECT t.oid UNION SELECT unnest(ARRAY(
 				SELECT CASE classid WHEN 'pg_type'::regclass THEN objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = objid AND relkind = 'c') END
 				FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = container)) FROM containers)
-		SELECT NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers))
+		SELECT count(DISTINCT (objid, objsubid)) FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers))
 			AND classid = 'pg_class'::regclass AND (SELECT relkind <> 'c' FROM pg_class WHERE oid = objid)
 			AND (SELECT attislocal FROM pg_attribute WHERE attrelid = objid AND attnum = objsubid) IS NOT FALSE
 			AND (SELECT count(*) = 0 FROM pgfanout.owned_objects WHERE subscription_id = $1 AND table_oid = objid AND state IN ('created', 'retired'))
-			AND (SELECT count(*) = 0 FROM pgfanout.created_columns WHERE table_oid = objid AND attnum = objsubid))) ELSE false END
+			AND (SELECT count(*) = 0 FROM pgfanout.created_columns WHERE table_oid = objid AND attnum = objsubid)) ELSE -1 END
 FROM pg_type t LEFT JOIN LATERAL (SELECT * FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid = t.oid ORDER BY id + 0 DESC LIMIT 1) latest ON true
 WHERE t.oid = ANY ($2::oid[] || ARRAY(SELECT type_oid::oid FROM pgfanout.owned_objects WHERE subscription_id = $1 AND type_oid IS NOT NULL AND publisher_oid = ANY ($3)))`
 
@@ -38,7 +39,8 @@ func (s *Store) ReadTypeRecords(ctx context.Context, oids, publisherOIDs []pg.OI
 	records := map[schema.TableName]TypeRecord{}
 	var name schema.TableName
 	var record TypeRecord
-	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &record.State, &record.PublisherOID, &record.Sequence, &record.IsUnused}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&name.Namespace, &name.Name, &record.State, &record.PublisherOID, &record.Sequence, &record.LocalColumnCount}, func() error {
+		record.IsUnused = record.LocalColumnCount == 0
 		records[name] = record
 		return nil
 	})
