@@ -90,9 +90,13 @@ Cases that passed unchanged: tenants that are renamed, dropped and created again
 privileges; a swap and its reversal with listed tables; a subscriber that rotates the same partitions itself.
 
 Not corrected: `TRUNCATE` of leaves that a partitioned table's foreign key references stops, because the root is not in the statement.
-Plain seed 9106 stops at the hand-over of an enum, whose existing column enters a column list after `ADD VALUE`.
-Seeds 9403 and 9406 of `--hierarchies` stop at an overlap: below an unpublished parent, a partition takes the range of one that is outside
-the slice. In 9406 the printed `DETACH PARTITION` uses a name that the stopped transaction has not yet committed.
+
+Plain seed 9106 stopped at the hand-over of an enum, whose existing column enters a column list after `ADD VALUE`.
+A copy into all columns that contain a type now hands it over, if they are in one table.
+Seeds 9403 and 9406 of `--hierarchies` stopped at an overlap: below an unpublished parent, a partition takes the range of one that is outside
+the slice. In 9406 the printed `DETACH PARTITION` used a name that the stopped transaction had not yet committed.
+The relay sends no bound outside the slice, so the overlap itself now detaches such a partition. Where the stop remains, its SQL
+takes the names from another connection.
 
 ### The cost of a new partition
 

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -239,8 +240,7 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 	} else if !isLossy {
 		rangeErr, overlapped, err := e.attachOverRetired(parent, partition.Name, statements)
 		if overlapped != nil {
-			return failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there", parent.Name, overlapped.Name).
-				WithTable(child.Name).WithRepairSQL(overlapped.GetDetachSQL())
+			return e.newOverlapError(parent, child, overlapped)
 		}
 		if err = cmp.Or(err, rangeErr); !isRefusal(err) {
 			return err
@@ -255,23 +255,53 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 		WithTable(child.Name).WithRepairSQL(strings.Join(statements, "; "))
 }
 
-// attachOverRetired is tryAttach for the table child, and detaches the empty retired partitions that occupy the range.
-// overlapped is another partition that does.
+// attachOverRetired is tryAttach for the table child, and detaches the former partitions that occupy the range.
+// overlapped is a partition that occupies it and must stay attached.
 func (e partitionEditor) attachOverRetired(parent *ddl.Table, child schema.TableName, statements []string, ignoredStates ...string) (rangeErr error, overlapped *ddl.Table, err error) {
 	for {
 		if rangeErr, err = e.tryAttach(parent, statements, ignoredStates...); rangeErr == nil {
 			return nil, nil, err
 		}
-		if overlapped, err = e.findOverlappedPartition(parent, child, rangeErr); overlapped == nil || overlapped.Ownership.State != store.ObjectRetired {
+		if overlapped, err = e.findOverlappedPartition(parent, child, rangeErr); overlapped == nil {
 			return rangeErr, overlapped, err
 		}
-		if hasRows, err := e.hasMatchingRows(overlapped, "true"); hasRows || err != nil {
+		if isKept, err := e.mustKeepAttached(parent, overlapped); isKept || err != nil {
 			return rangeErr, overlapped, err
 		}
 		if isDetached, err := tableDetacher(e).tryDetach(overlapped); err != nil || !isDetached {
 			return rangeErr, nil, err
 		}
 	}
+}
+
+// mustKeepAttached reports whether overlapped may not be detached to free its range. Below an unpublished parent,
+// a partition can leave the slice before it leaves its range, and then no change lists it as a former partition.
+func (e partitionEditor) mustKeepAttached(parent, overlapped *ddl.Table) (bool, error) {
+	listing := e.schema.parents[parent.Ownership.PublisherOID]
+	isUnlisted := overlapped.Ownership.State != store.ObjectLocal && !e.schema.isListedPartition(overlapped.Name)
+	if listing != nil && !listing.change.Parent.IsPublished && isUnlisted && !e.keepsPartitions() {
+		if guard, err := tableClaimer(e).findTableGuard(overlapped); guard == nil {
+			return false, err
+		}
+	}
+	if overlapped.Ownership.State != store.ObjectRetired {
+		return true, nil
+	}
+	return e.hasMatchingRows(overlapped, "true")
+}
+
+// newOverlapError names the tables in its repair SQL as an operator sees them, without the entry's renames.
+func (e partitionEditor) newOverlapError(parent, child, overlapped *ddl.Table) error {
+	var detachSQL string
+	err := e.outerConnection.runWithTimeout(func(ctx context.Context) (err error) {
+		detachSQL, err = overlapped.ReadDetachSQL(ctx, e.outerConnection.store.Conn)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "its range in %s overlaps that of %s, which the publisher does not have there", parent.Name, overlapped.Name).
+		WithTable(child.Name).WithRepairSQL(detachSQL)
 }
 
 // findOverlappedPartition returns the partition of parent that an error of ATTACH PARTITION names besides child, or nil.

@@ -268,8 +268,9 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 		for _, childOID := range slices.Sorted(maps.Keys(earlierChildren)) {
 			child := f.state.Relations.Get(childOID)
 			isInSlice := f.slice.byOID[childOID] != nil || f.slice.parents[childOID] != nil
+			hasUnlistedBound := later.children[childOID].Table == nil && !hasSameBound(earlierChildren[childOID], child)
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
-			if child.Parent == oid && (isInSlice || !hasDefault) {
+			if child.Parent == oid && !hasUnlistedBound && (isInSlice || !hasDefault) {
 				continue
 			}
 			if !isInSlice { // its new name is outside the slice too

@@ -42,6 +42,13 @@ func (t *Table) GetDetachSQL() string {
 	return fmt.Sprintf("ALTER TABLE %s DETACH PARTITION %s", t.Ancestors[0], t.Name.Quote())
 }
 
+// ReadDetachSQL is GetDetachSQL for a partition, with the names that conn sees if it sees the partition as attached.
+func (t *Table) ReadDetachSQL(ctx context.Context, conn *pgx.Conn) (sql string, err error) {
+	err = conn.QueryRow(ctx, `SELECT coalesce(min(format('ALTER TABLE %s DETACH PARTITION %s', inhparent::regclass, inhrelid::regclass)), $2)
+		FROM pg_inherits WHERE inhrelid = $1`, t.OID, t.GetDetachSQL()).Scan(&sql)
+	return sql, err
+}
+
 // DropInheritedForeignKeys follows the DETACH PARTITION of a table. A key's constraints for the partitions that it
 // references cannot be dropped separately, and go with it.
 func (g *Generator) DropInheritedForeignKeys(table *Table) {
