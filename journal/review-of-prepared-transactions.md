@@ -48,10 +48,10 @@ Such a verdict runs before its record. If the applier crashed in between and an 
 kept the outcome and its slot was not lost (seed 2846 of the simulation). Announcing it like other verdicts needs the marker that an adopted
 transaction lacks. The applier instead stores the verdict's anchor first, ahead of the position, at the cost of one flush.
 
-## Not fixed
+Two of 30,000 simulations failed after a due verdict was outdated while transactions were withheld for it. In seed 6779 a failover had erased it, and they stayed unprepared during a
+stop. In seed 14148 a crash had moved the position back, and the sessions restarted without end. Both now end the withholding.
 
-If a failover erases the verdict of prepared DDL for which transactions are withheld, and a resent PREPARE then stops the subscription, they stay
-unprepared during the stop (seed 6779 of the simulation).
+## Not fixed
 
 The campaign does not measure the publisher's lock waits, because its ranges are too short for a fault to hit one.
 

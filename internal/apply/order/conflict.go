@@ -73,6 +73,7 @@ func (s *Sequencer) isDue(prepareLSN pg.LSN) bool {
 func (s *Sequencer) requireWithheldPrepares() error {
 	if ddl := &s.memory.ddl; s.isWithholding() && s.header != *ddl && (s.header.Kind != entry.Heartbeat || s.header.EndLSN > ddl.LSN) {
 		*ddl = entry.Header{}
+		s.memory.dueVerdict = entry.Header{} // a crash has moved the position back from it, or a failover has erased it
 		return ErrRestart
 	}
 	return nil
@@ -172,11 +173,16 @@ func (s *Sequencer) requireLockedParents() error {
 
 // ShouldRetryStop reports whether the next session may avoid the stop that has ended this one: by a copy that an
 // operator has requested, or without early locks and the transactions that were prepared ahead.
+// It is also true if a PREPARE other than the due one has stopped while others are withheld, which come first.
 func (s *Sequencer) ShouldRetryStop() bool {
 	settings := s.settings
 	s.memory.hasStopped = settings.HoldForRequestedCopies() || len(s.table.listLSNs((*transaction).isAhead)) > 0
 	if len(s.listEarlyLocked()) > 0 {
 		s.releaseEarlyLocks()
+		return true
+	}
+	if s.isWithholding() && s.header.Kind == entry.Prepare && !s.isDue(s.header.LSN) {
+		s.memory.ddl = entry.Header{}
 		return true
 	}
 	return s.memory.hasStopped

@@ -20,6 +20,15 @@ func TestSimulationKeepsPromises(t *testing.T) {
 	}
 }
 
+// In these seeds, a failover or a crash outdates the verdict for which transactions are withheld.
+func TestSimulationOfOutdatedDueVerdict(t *testing.T) {
+	for _, seed := range []uint64{6779, 14148} {
+		if err := runSimulation(seed, plantedBug{}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // changeSteps returns a bug that rewrites the steps of the PREPAREs or of the batches.
 func changeSteps(isPrepare bool, change func([]schedule.Step) []schedule.Step) plantedBug {
 	return plantedBug{changeRun: func(run *schedule.Run) {
