@@ -28,8 +28,9 @@ const (
 
 var selectDeltasSQL = "SELECT pg_current_xact_id()::xid, " + buildDeltaSQL()
 
-// expectedSQLStates are lock_not_available, deadlock_detected, unique_violation and query_canceled.
-var expectedSQLStates = []string{"55P03", "40P01", "23505", "57014"}
+// expectedSQLStates are lock_not_available, deadlock_detected, unique_violation, query_canceled, and the admin_shutdown
+// of a parallel worker, which its leader reports as an ERROR.
+var expectedSQLStates = []string{"55P03", "40P01", "23505", "57014", "57P01"}
 
 // client runs transactions on one connection to the publisher.
 type client struct {
