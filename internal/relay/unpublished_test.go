@@ -67,7 +67,11 @@ func TestOldPrepareOfUnpublishedTableLosesNoSlot(t *testing.T) {
 			waitForCheckpoint(t, top, top.Relays...)
 			top.Relays[0].Kill()
 			requireNoError(t, top.Relays[0].Start())
-			for range 8 {
+			for step := range 8 {
+				// Three steps exceed half of either limit. The release takes several rounds of maintenance, which two more can outrun.
+				if step == 3 {
+					waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT min(restart_lsn) > '%s' FROM pgfanout.slots", preparedLSN))
+				}
 				insertItems(t, top.Publisher, 10)
 				for _, subscriber := range top.Subscribers {
 					waitForConfirmation(t, top, subscriber)

@@ -91,7 +91,6 @@ func (s modelStore) EndPrepared(_ context.Context, gid string, isCommit bool) er
 func newRollback(lsn pg.LSN) walRecord {
 	return func(s *subscriberState) error {
 		s.removePrepared(lsn)
-		s.wasRolledBack[lsn] = true
 		return nil
 	}
 }
@@ -100,7 +99,13 @@ func (s modelStore) RollBackPrepared(_ context.Context, isSelected func(pg.LSN) 
 	for _, lsn := range s.subscriber.listPreparedLSNs() {
 		if t := s.subscriber.prepared[lsn]; err == nil && isSelected(lsn) && !t.isAdopted {
 			gids = append(gids, t.prepare.GID)
-			err = s.changeDurably(newRollback(lsn))
+			isContended := s.sequencer != nil && s.sequencer.memory.isContended[lsn]
+			err = s.changeDurably(func(s *subscriberState) error {
+				if isContended {
+					s.contendedRollbacks[t.prepare.GetAnchor()] = true
+				}
+				return newRollback(lsn)(s)
+			})
 		}
 	}
 	return gids, err

@@ -50,8 +50,8 @@ type subscriberState struct {
 	prepared map[pg.LSN]*modelTransaction
 	// isEnded has the transactions whose verdict has run, and hasMissedDDL those that were not prepared at a commit of DDL.
 	isEnded, hasMissedDDL map[pg.LSN]bool
-	// wasRolledBack has the transactions that were prepared, and rolled back before their verdicts.
-	wasRolledBack map[pg.LSN]bool
+	// contendedRollbacks has the PREPAREs that were rolled back while they were contended.
+	contendedRollbacks map[pg.Anchor]bool
 
 	records   map[int64]*Record
 	markers   map[pg.LSN]bool
@@ -87,7 +87,7 @@ func (s *modelSubscriber) recoverWAL(recordCount int) error {
 	s.subscriberState = subscriberState{
 		subscriberSettings: s.subscriberSettings, position: 1, versions: map[int]pg.LSN{}, prepared: map[pg.LSN]*modelTransaction{},
 		isEnded: map[pg.LSN]bool{}, hasMissedDDL: map[pg.LSN]bool{}, records: map[int64]*Record{}, markers: map[pg.LSN]bool{},
-		adoptions: map[pg.LSN]Adopted{}, rowLocks: map[int]*modelTransaction{}, wasRolledBack: map[pg.LSN]bool{},
+		adoptions: map[pg.LSN]Adopted{}, rowLocks: map[int]*modelTransaction{}, contendedRollbacks: map[pg.Anchor]bool{},
 	}
 	for _, record := range s.wal {
 		if err := record(&s.subscriberState); err != nil {
