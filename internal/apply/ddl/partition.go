@@ -37,7 +37,9 @@ func (t *Table) GetAttachSQL(partition schema.Partition) string {
 // GetDetachSQL returns the statement that separates the table from its parent.
 func (t *Table) GetDetachSQL() string {
 	if !t.IsPartition {
-		return fmt.Sprintf("ALTER TABLE %s NO INHERIT %s", t.Name.Quote(), t.Ancestors[0])
+		// NO INHERIT does not wait for a query that is being planned, whose cached plan would keep reading the table.
+		return fmt.Sprintf("SELECT pgfanout.lock_partition_parent(%s::pg_catalog.regclass); ALTER TABLE %s NO INHERIT %s",
+			pg.QuoteLiteral(t.Ancestors[0]), t.Name.Quote(), t.Ancestors[0])
 	}
 	return fmt.Sprintf("ALTER TABLE %s DETACH PARTITION %s", t.Ancestors[0], t.Name.Quote())
 }
