@@ -269,3 +269,20 @@ extended to the table with kept rows. 8c5c8f2 had retained the Prepare entries t
 outside its row filter, which no slot retains, and then fell back to a copy of all tables. It now passes such a verdict without rows.
 `TestVerdictOutsideSliceDoesNotExtendHeldCopy` produces the same stop without that change. Two shorter campaigns with these seeds did not reproduce it on
 59b1c9e, because the log's floor must pass the PREPARE during the copy.
+
+## Release 0.3.0
+
+| Commit | Campaigns | Commits a second | Faults | Result |
+|---|---|---|---|---|
+| c516fa9 | Seeds 2300 and 2301, on 32 cores | 24,700 and 26,000 | 298 | No violation |
+| c516fa9 | 12 on 8 cores each, with adoption, failovers of both sides, and upgrades from 199f98b and 59b1c9e | 550 to 800 | 1,483 | No violation |
+| c516fa9 | Eight machines, with power losses and partitions | 11,000 | 21 | No violation |
+| e39e0cc | 11 on 8 cores each, as above | Not recorded | 1,349 | Ten had no violation; seed 2405 failed |
+| e39e0cc | Eight machines | 11,900 | 18 | No violation |
+
+Seed 2405 ended in round 25, because an applier had reported `blocked` during a copy: it waited for a lock of a long-lived session, probably the campaign's reader, and
+continued within seven seconds. The campaign then stopped the daemons, so the checker reported the last transactions as missing, and the final state was not checked. The cause of the wait was not found.
+
+Seed 2308 ran twice. At first the load's client took the shutdown of a parallel worker, during a restart of the publisher, for its own defect. It now counts as a refused transaction.
+
+The tests found one further defect after c516fa9. `NO INHERIT` does not lock the parent, so a reader that was planning a query kept the detached partition in its cached plan (e39e0cc).

@@ -120,3 +120,23 @@ The 1% and 5% columns are weak evidence. A timeout ended both during the third r
 and the last run's comparison with the publisher may not have finished. Their rates are also 30 to 40% below those of
 the first table. The host was contended during the 1% column, and asynchronous commit puts more transactions between
 a PREPARE and its verdict; the two causes were not separated.
+
+## From 59b1c9e to 44c1e2a
+
+Medians and ranges of three alternating runs, in txn/s. Later commits of the release change only lock conflicts and DDL.
+
+| Scenario | Cores | 59b1c9e | 44c1e2a | Gain | Against built-in | Target |
+|---|---|---|---|---|---|---|
+| `long-prepares`, 5 million | 8 | 60,939 (52,343 to 71,508) | 110,554 (98,673 to 115,685) | 1.81 | | A gain of 2 |
+| `catchup-0` | 32 | 255,587 (248,907 to 272,041) | 309,323 (285,629 to 319,260) | 1.21 | 7.2x | 10x |
+| `catchup-1` | 32 | 119,872 (112,015 to 123,117) | 143,009 (135,135 to 145,793) | 1.19 | 4.1x | 6x |
+| `catchup-5` | 32 | 40,216 (39,788 to 42,128) | 42,061 (40,753 to 44,597) | none shown | 2.1x | 2.8x |
+| `catchup-30` | 32 | 8,678 (4,549 to 9,176) | 8,626 (8,220 to 9,164) | none shown | 1.3x | 1.6x |
+| `fanout-1` | 32 | 74,939 (69,614 to 83,898) | 79,375 (74,884 to 85,317) | none shown | 3.2x | 5x |
+| `slow-flush-1` | 32 | 39,437 (37,522 to 41,359) | 41,644 (41,532 to 42,057) | 1.06 | 2.3x | 4.2x |
+
+**Every one of these targets is missed**; [the verdict's cycle](verdict-cycle.md) has the designs that were tried. On another machine, 1.5 million transactions ran at
+114,284 txn/s with long PREPAREs and at 72,133 without. The two scenarios did not alternate and that machine's flush became slower in between, so this shows only that
+any remaining cost is below the noise. The private memory of freight's backends rose from 132 to 168 MiB.
+
+The first working version, 09b6133, ran `catchup-1 --scale 0.2` on 8 cores at 18,299, 20,418 and 19,105 txn/s, alternating with 48,444, 59,658 and 56,919.

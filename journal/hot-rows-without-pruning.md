@@ -42,3 +42,32 @@ cannot avoid that.
 
 At 9363fdb, `hot-rows --transactions 12000000` gave 51,374, 52,713 and 35,347 txn/s on three 8-core machines, on which `catchup-1` gave 92,733, 93,747 and
 77,203. That is 46% to 56% of the usual rate. The target of 80% is missed, and the hints neither help nor harm this case.
+
+## A low fillfactor
+
+[Late PREPAREs](late-prepare.md) do not help while the transactions are in doubt. One recording was released at 40,000 txn/s to four copies of analytics, on
+8 cores each, at 898eb38. On two, `fillfactor = 10` was set on `dock_capacity` manually. The first three columns are from the fifth minute.
+
+| Fillfactor | HOT updates | Idle CPU | Table, MiB | Lag p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 50, as in the schema | 63%, 62% | 32%, 35% | 179, 183 | 1,050, 2,032 | 14,326, 12,215 |
+| 10 | 93%, 93% | 63%, 56% | 223, 223 | 22, 20 | 446, 273 |
+
+An update that leaves its page goes to one with 90% free space, so the row's next hundred versions need no index entry.
+
+| Option | Result |
+|---|---|
+| Advise the setting in the manual | Rejected: the targets are for default settings. |
+| Lower it on every table with updates | Rejected: a large table with uniform updates, or with updates of an indexed column, could grow tenfold. |
+| **Lower it by the subscriber's statistics, only while pruning is blocked** (a1a4ba7) | Taken. It took effect 16 s after the load began. |
+| Roll the transactions back and prepare them again, to advance their XIDs | Not built: P3 allows that only for DDL and copies. |
+
+With the low fillfactor, the TID hints were suspected of costing more than they save. At a release of 80,000 txn/s, the WAL that remained at one moment was:
+
+| Hints | GiB behind |
+|---|---|
+| From scans of 60 µs, the default | 0.3 |
+| From scans of 400 µs | 2.5 |
+| None, two machines | 6.1, 6.4 |
+
+They stay. The statement on the docks remains serial: it occupied 0.8 backends with 1,000 prepared transactions and 1.1 with 5,000, while a third of the CPU time was idle.

@@ -67,3 +67,31 @@ in 1,241,802 snapshots, and all 14 subscribers equalled their slices. Without a 
 | Analytics killed for 120 s; its disk kept unsynced writes | 137, falling steadily to 9 when the load ended 165 s after its restart |
 
 The relay rows leave out subscribers that were catching up. The target for a relay's loss was 1 s; three of the six faults miss it.
+
+## Release 0.3.0
+
+A new recording has 3 million commits with 5,000 prepared transactions, and then 24.2 million as above. 59b1c9e wrote its state, so each run is also an upgrade.
+The publisher fell to 5,000 txn/s until `unpruned.sql` followed the update chain of hot rows, and then wrote 24,000.
+
+| Commit | Rate | Analytics, on four machines | Others |
+|---|---|---|---|
+| 898eb38 | 40,000 | p99 12 and 14 s; 0.3 and 0.4 s with a [low fillfactor](hot-rows-without-pruning.md#a-low-fillfactor) | Billing fell 40 s behind while its host took a third of its CPU time |
+| fdde342 | 40,000 | p99 184 to 1,569 ms | Not run |
+| c516fa9, with preallocated WAL | 40,000 | p99 104, 181, 663 and 1,264 ms | 12 of 13 meet both targets; the largest warehouse has 121 and 288 ms. Four subscribers were compared, and equal their slices |
+| 59b1c9e | 80,000 | 46,900 and 53,400 txn/s in the first five minutes; the other two stopped in the part with 5,000 prepared transactions | Not run |
+| 44c1e2a | 80,000 | 58,500, 61,000, 61,300 and 64,300 txn/s in the same time | Not run |
+
+**Analytics now follows the peak, but misses both lag targets and 80,000 txn/s.** A further run at c516fa9 was abandoned when a machine was lost.
+
+The stall of 20 s that all subscribers once shared did not recur, so its cause is unknown. Two other stalls were found, the first by sampling wait events whenever no probe row had arrived for 50 ms:
+
+- `WalInitWrite`, for 70 to 110 ms about once a second, while a new subscriber creates its WAL segments. The first guess, the compaction of position rows, was wrong.
+- A pause of 1.3 to 1.6 s that coincides with the end of each checkpoint on analytics. Its wait events were not sampled.
+
+The hosts took up to 35% of a machine's CPU time for seconds, also of the relays'.
+
+### The loss of a relay
+
+The keepalive interval fell from 250 to 100 ms, and the first reconnection has no delay. With 5,000 prepared transactions, one run had a pause, a partition and a power loss. The warehouses' highest
+lag was 0.4 to 0.6 s, and that of billing and analytics 2.7 to 4.2 s, so **the target of 1 s is missed**. These were already 0.4 to 0.8 s behind before the first fault, and the rest of their delay was not traced.
+The gain of the two changes by themselves was below the differences between machines. A second stream that is kept open, and a switch within the session, were not built.
