@@ -278,6 +278,7 @@ outside its row filter, which no slot retains, and then fell back to a copy of a
 | c516fa9 | 12 on 8 cores each, with adoption, failovers of both sides, and upgrades from 199f98b and 59b1c9e | 550 to 800 | 1,483 | No violation |
 | c516fa9 | Eight machines, with power losses and partitions | 11,000 | 21 | No violation |
 | e39e0cc | 11 on 8 cores each, as above | Not recorded | 1,349 | Ten had no violation; seed 2405 failed |
+| e39e0cc | Seed 2400, on 32 cores | 24,600 | 140 | No violation |
 | e39e0cc | Eight machines | 11,900 | 18 | No violation |
 
 Seed 2405 ended in round 25, because an applier had reported `blocked` during a copy: it waited for a lock of a long-lived session, probably the campaign's reader, and
