@@ -201,7 +201,7 @@ func (e tableClaimer) emptyTable(change *schema.TableChange, table *ddl.Table) e
 	switch isSameTable := table.Records[change.GetTableOID()] != nil; {
 	case !change.IsFullyPublished:
 		return failure.New(failure.CodeCopyRequired, "it is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
-			"because not all changes are published: move them to another table, or replace them").WithTable(table.Name).WithRepairSQL(getVacateSQL(table))
+			"because not all changes are published: move them to another table, or replace them").WithTable(table.Name).WithRepairSQL(getNameReleaseSQL(table))
 	case isSameTable && change.Rows == schema.RowsCreated:
 		// SET LOGGED is a rewrite, in which rows keep their subscriber-only columns.
 		change.Removals = []schema.Removal{{Kind: schema.RemovalRewritten, Partition: table.Name, Bound: &schema.Bound{}}}

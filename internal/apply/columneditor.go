@@ -54,7 +54,7 @@ func (e columnEditor) requireNoReplacedColumn(change *schema.TableChange) error 
 	remedy, sql := "if that differs, and then confirm it", e.getExpressionConsentSQL(column, source)
 	if !column.IsGenerated {
 		remedy, sql = "on the subscriber, or rename the old column", fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s",
-			column.Owner, pg.QuoteIdentifier(column.Name), pg.QuoteIdentifier(ddl.GetVacatedName(column.Name, "dropped", column.Number)))
+			column.Owner, pg.QuoteIdentifier(column.Name), pg.QuoteIdentifier(ddl.FormatSuffixedName(column.Name, "dropped", column.Number)))
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has changed its expression or replaced it by a generated column, which is not published; replace it by one with the same expression %s", remedy).
 		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(sql)
@@ -154,7 +154,7 @@ func (e *ddlRunner) requireNoLocalValues(table *ddl.Table, column string, expect
 	local := table.FindColumn(column)
 	newName := "local_" + column
 	if table.FindColumn(newName) != nil {
-		newName = ddl.GetVacatedName(column, "local", local.Number)
+		newName = ddl.FormatSuffixedName(column, "local", local.Number)
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher now has a column of this name, and the subscriber's has values of its own; "+
 		"rename that, or set it to NULL if they may be lost").

@@ -64,8 +64,8 @@ func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.
 	return nil, nil
 }
 
-// acceptVacatedNames keeps the fileChecker from reporting the tables that the publisher has dropped or renamed.
-func (e tableNamer) acceptVacatedNames() error {
+// acceptReleasedNames keeps the fileChecker from reporting the tables that the publisher has dropped or renamed.
+func (e tableNamer) acceptReleasedNames() error {
 	err := e.readCatalog()
 	for _, change := range e.changes {
 		if err != nil || change.Before == nil || change.After != nil && change.After.Table.Name == change.Before.Table.Name {

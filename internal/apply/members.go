@@ -105,10 +105,10 @@ func (e partitionEditor) renameMembers(change *schema.TableChange, root *ddl.Tab
 		var err error
 		switch {
 		case occupant != nil && occupant.Ownership.State == store.ObjectRetired && (isRenamed || occupant.Ownership.PublisherOID != partition.OID):
-			err = tableNamer(e).vacateName(occupant)
+			err = tableNamer(e).releaseName(occupant)
 		case !isRenamed || occupant != nil && occupant.IsPartitionOf(root):
 		case occupant != nil && occupant.Ownership.State != store.ObjectLocal:
-			err = tableNamer(e).vacateName(occupant)
+			err = tableNamer(e).releaseName(occupant)
 		default:
 			err = tableNamer(e).requireFreeName(partition.Name)
 		}
@@ -153,7 +153,7 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 	}
 	if isOwned {
 		delete(tables, existing.Name)
-		err = tableNamer(e).vacateName(existing)
+		err = tableNamer(e).releaseName(existing)
 	}
 	if err != nil {
 		return false, err

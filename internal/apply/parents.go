@@ -146,7 +146,7 @@ func (e partitionEditor) claimParent(parent *parentTable, table *ddl.Table) (isO
 		if isSuitable, err := e.canTakePartitions(parent, table); err != nil {
 			return false, err
 		} else if !isSuitable && change.Parent.IsPublished && len(parent.partitions) > 0 {
-			return false, tableNamer(e).vacateName(table)
+			return false, tableNamer(e).releaseName(table)
 		} else if !isSuitable {
 			return false, nil
 		}

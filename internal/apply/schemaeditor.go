@@ -33,7 +33,7 @@ func (e schemaEditor) applyChanges() error {
 		}
 	}
 	e.omitReadyTables()
-	for _, step := range []func() error{tableClaimer(e).adoptParents, typeEditor(e).commitLabels, tableNamer(e).acceptVacatedNames, tableNamer(e).recordFormerNames} {
+	for _, step := range []func() error{tableClaimer(e).adoptParents, typeEditor(e).commitLabels, tableNamer(e).acceptReleasedNames, tableNamer(e).recordFormerNames} {
 		if err := step(); err != nil {
 			return err
 		}

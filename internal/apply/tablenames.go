@@ -27,10 +27,10 @@ func (e tableNamer) assignTableNames() error {
 		return err
 	}
 	occupants := e.catalog.Tables
-	isVacated := map[schema.TableName]bool{}
+	isReleased := map[schema.TableName]bool{}
 	for _, change := range e.changes {
 		if change.IsRenamed() && occupants[change.Before.Table.Name].Follows(change.GetTableOID()) {
-			isVacated[change.Before.Table.Name] = true
+			isReleased[change.Before.Table.Name] = true
 		}
 	}
 	for _, change := range e.changes {
@@ -38,13 +38,13 @@ func (e tableNamer) assignTableNames() error {
 			continue
 		}
 		var renamed *ddl.Table
-		if change.Before != nil && isVacated[change.Before.Table.Name] {
+		if change.Before != nil && isReleased[change.Before.Table.Name] {
 			renamed = occupants[change.Before.Table.Name]
 		}
 		var err error
 		if occupant := occupants[change.After.Table.Name]; occupant == nil && renamed != nil {
 			err = e.requireFreeName(change.After.Table.Name)
-		} else if occupant != nil && !isVacated[occupant.Name] {
+		} else if occupant != nil && !isReleased[occupant.Name] {
 			err = e.acquireName(change, occupant, renamed)
 		}
 		if err != nil {
@@ -52,7 +52,7 @@ func (e tableNamer) assignTableNames() error {
 		}
 	}
 	for _, change := range e.changes {
-		if change.IsRenamed() && isVacated[change.Before.Table.Name] {
+		if change.IsRenamed() && isReleased[change.Before.Table.Name] {
 			if err := e.renameCollidingIndexes(occupants[change.Before.Table.Name], change.After.Table.Name.Namespace); err != nil {
 				return err
 			}
@@ -140,10 +140,10 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 		if err := tableClaimer(e).requireNoLaterRows(occupant); err != nil && !e.isHandedOver(occupant.Name) {
 			return err
 		}
-		return e.vacateName(occupant)
+		return e.releaseName(occupant)
 	}
 	if occupant.Follows(oid) && hasOtherRole(change, occupant) {
-		return e.vacateName(occupant)
+		return e.releaseName(occupant)
 	}
 	if e.isHandedOver(occupant.Name) && !needsFreeName {
 		return nil
@@ -151,7 +151,7 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 	if isMember, err := e.isMemberOfOtherTable(change, occupant); err != nil {
 		return err
 	} else if isMember {
-		return e.vacateName(occupant)
+		return e.releaseName(occupant)
 	} else if needsFreeName {
 		return e.requireFreeName(occupant.Name)
 	}
@@ -173,7 +173,7 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 		if hasFollowed, err := tableClaimer(e).hasOwnedDescendant(occupant.OID); err != nil {
 			return err
 		} else if hasFollowed {
-			return e.vacateName(occupant)
+			return e.releaseName(occupant)
 		}
 	}
 	usage, err := e.readUsage(occupant.OID)
@@ -183,7 +183,7 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 	if (usage.IsCustomized || occupant.HasLocalStructure(change)) && occupant.CanSucceed(change) {
 		return e.reuseTable(change, occupant, renamed)
 	}
-	return e.vacateName(occupant)
+	return e.releaseName(occupant)
 }
 
 // reuseTable prepares a retired table for the rows of change's table. If a copy brings those in place of a rename,
@@ -251,14 +251,14 @@ func (e tableNamer) readUsage(table pg.OID) (tableUsage, error) {
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[tableUsage])
 }
 
-// vacateName renames a table of the subscription whose name another table needs. It keeps its rows and its parent.
-func (e tableNamer) vacateName(table *ddl.Table) error {
+// releaseName renames a table of the subscription whose name another table needs. It keeps its rows and its parent.
+func (e tableNamer) releaseName(table *ddl.Table) error {
 	usage, err := e.readUsage(table.OID)
 	if err != nil {
 		return err
 	}
 	if usage.Dependent != "" {
-		return newFollowingDependentError(table.Name, usage.Dependent).WithRepairSQL(getVacateSQL(table))
+		return newFollowingDependentError(table.Name, usage.Dependent).WithRepairSQL(getNameReleaseSQL(table))
 	}
 	e.schema.omitConstraints(table.Name)
 	if err = tableClaimer(e).recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
@@ -267,7 +267,7 @@ func (e tableNamer) vacateName(table *ddl.Table) error {
 	if err = e.store.AcceptTable(e.sessionContext, table.OID); err != nil {
 		return err
 	}
-	return e.runRequired(func(g *ddl.Generator) { g.VacateName(table) })
+	return e.runRequired(func(g *ddl.Generator) { g.ReleaseName(table) })
 }
 
 func newFollowingDependentError(name schema.TableName, dependent string) *failure.Error {
@@ -282,9 +282,9 @@ func (s *schemaState) omitConstraints(name schema.TableName) {
 	}
 }
 
-func getVacateSQL(table *ddl.Table) string {
+func getNameReleaseSQL(table *ddl.Table) string {
 	generator := &ddl.Generator{}
-	generator.VacateName(table)
+	generator.ReleaseName(table)
 	return ddl.FormatScript(generator.Statements)
 }
 

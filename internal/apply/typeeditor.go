@@ -71,7 +71,7 @@ func (e *ddlRunner) requireOwnTypes(generator *ddl.Generator) error {
 			kind = "TABLE"
 		}
 		return failure.New(failure.CodeSubscriberSchema, "a column needs type %s, and the subscriber has a different type of that name", occupant.Name).
-			WithRepairSQL(fmt.Sprintf("ALTER %s %s RENAME TO %s", kind, occupant.Name.Quote(), pg.QuoteIdentifier(ddl.GetVacatedName(occupant.Name.Name, "local", occupant.OID))))
+			WithRepairSQL(fmt.Sprintf("ALTER %s %s RENAME TO %s", kind, occupant.Name.Quote(), pg.QuoteIdentifier(ddl.FormatSuffixedName(occupant.Name.Name, "local", occupant.OID))))
 	}
 	if len(generator.LocalTypes) == 0 {
 		return nil

@@ -45,8 +45,8 @@ func ListTypeOIDs(changes []*schema.TableChange) (oids []pg.OID) {
 // isAlterable is false for the type of a table or an extension.
 func (t *Type) isAlterable() bool { return t.Kind != schema.KindPseudo && t.Kind != schema.KindBase }
 
-// canVacateName is false for a range, whose constructor functions would keep the name.
-func (t *Type) canVacateName() bool {
+// canReleaseName is false for a range, whose constructor functions would keep the name.
+func (t *Type) canReleaseName() bool {
 	return t.Ownership.IsOwned() && (t.Kind == schema.KindEnum || t.Kind == schema.KindDomain || t.Kind == schema.KindComposite)
 }
 
@@ -84,7 +84,7 @@ func (c *Catalog) BindTypes(changes []*schema.TableChange, isProvided func(*sche
 		if table != nil && (version == change.Before || change.Before == nil && change.Rows == schema.RowsCopied) {
 			users = table.listUsers(version.Table, t, named)
 		}
-		if len(users) > 0 || c.bindings[t.OID] == nil && (boundOID == 0 || !named.canVacateName()) {
+		if len(users) > 0 || c.bindings[t.OID] == nil && (boundOID == 0 || !named.canReleaseName()) {
 			c.bindings[t.OID] = named
 			named.Ownership.PublisherOID = t.OID
 			// A column that the applier has added does not show that an operator meant the type for it.

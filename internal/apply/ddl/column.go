@@ -68,7 +68,7 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 	table := g.Catalog.Tables[change.After.Table.Name]
 	g.createTypes(change.After, column)
 	if leftover := table.FindColumn(column.Name); leftover != nil {
-		g.vacateColumnName(table, leftover)
+		g.releaseColumnName(table, leftover)
 	}
 	g.requireNoStaleReaders(table, column)
 	owner := table.Name.Quote()
@@ -152,7 +152,7 @@ func (g *Generator) RenameColumns(change *schema.TableChange) {
 		case !table.IsColumnReplicated(occupant):
 			copyReason.LocalColumn = after.Name
 		case isLeftover(change, table, occupant):
-			g.vacateColumnName(table, occupant)
+			g.releaseColumnName(table, occupant)
 		}
 		g.recordFormerName(column, false)
 		moves = append(moves, move[string]{

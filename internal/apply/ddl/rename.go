@@ -66,14 +66,14 @@ type move[Name comparable] struct {
 
 // performMoves renames the objects whose new name is free, or becomes free by another move.
 func performMoves[Name comparable](moves []move[Name], exists func(Name) bool) {
-	isVacated := map[Name]bool{}
+	isReleased := map[Name]bool{}
 	for _, planned := range moves {
-		isVacated[planned.from] = true
+		isReleased[planned.from] = true
 	}
-	isBlocked := func(planned move[Name]) bool { return exists(planned.to) && !isVacated[planned.to] }
+	isBlocked := func(planned move[Name]) bool { return exists(planned.to) && !isReleased[planned.to] }
 	for index := slices.IndexFunc(moves, isBlocked); index >= 0; index = slices.IndexFunc(moves, isBlocked) {
 		moves[index].reportOccupied()
-		delete(isVacated, moves[index].from)
+		delete(isReleased, moves[index].from)
 		moves = slices.Delete(moves, index, index+1)
 	}
 	for _, planned := range moves {

@@ -13,11 +13,11 @@ import (
 // A retired column is one that the subscriber keeps after the publisher has dropped it. It keeps its values, and
 // its name until another column needs that. It loses everything that computes or restricts a value.
 
-// GetVacatedName returns a name for an object that gives up its own, such as note_dropped_3.
-func GetVacatedName[T pg.OID | int16](name, cause string, id T) string {
+// FormatSuffixedName returns a name for an object that gives up its own, such as note_dropped_3.
+func FormatSuffixedName[T pg.OID | int16](name, cause string, id T) string {
 	const maxNameLength = 63
-	if vacated := fmt.Sprintf("%s_%s_%d", name, cause, id); len(vacated) <= maxNameLength {
-		return vacated
+	if suffixed := fmt.Sprintf("%s_%s_%d", name, cause, id); len(suffixed) <= maxNameLength {
+		return suffixed
 	}
 	return fmt.Sprintf("%s_%d", cause, id)
 }
@@ -163,13 +163,13 @@ func (g *Generator) dropIdentity(column *Column) {
 	}
 }
 
-// vacateColumnName retires and renames a column that is no longer published.
-func (g *Generator) vacateColumnName(table *Table, column *Column) {
+// releaseColumnName retires and renames a column that is no longer published.
+func (g *Generator) releaseColumnName(table *Table, column *Column) {
 	wasDropped := column.IsDropped
 	g.retireColumn(table, column)
 	g.requireNoReaders(column, nil)
 	name := column.Name
-	column.Name = GetVacatedName(name, "dropped", column.Number)
+	column.Name = FormatSuffixedName(name, "dropped", column.Number)
 	// A column that another table of the hierarchy still receives must keep its name.
 	if statement := g.renameColumn(column, name, column.Name); wasDropped && table.IsPartition {
 		statement.HierarchyRoot = ""

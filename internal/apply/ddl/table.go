@@ -144,8 +144,8 @@ func (t *Table) isConstraintOf(version *schema.SliceTable, constraint Constraint
 	})
 }
 
-// VacateName renames a table and its indexes, so that another table can take their names. It does not lock a parent.
-func (g *Generator) VacateName(table *Table) {
+// ReleaseName renames a table and its indexes, so that another table can take their names. It does not lock a parent.
+func (g *Generator) ReleaseName(table *Table) {
 	const maxPrefixLength = 38 // leaves room for the suffixes within NAMEDATALEN
 	name := fmt.Sprintf("%s_retired_%d", table.Name.Name, table.OID)
 	if len(table.Name.Name) > maxPrefixLength {

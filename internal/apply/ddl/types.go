@@ -46,7 +46,7 @@ func (g *Generator) RenameTypes(changes ...*schema.TableChange) {
 	})
 	for _, change := range changes {
 		if change.After != nil {
-			g.vacateTypeName(change.After.Table.Name)
+			g.releaseTypeName(change.After.Table.Name)
 		}
 		visitKeptTypes(change, func(before, after *schema.Type) {
 			if len(before.ListRenamedLabels(after)) == 0 {
@@ -71,7 +71,7 @@ func (g *Generator) renameType(change *schema.TableChange, t *schema.Type) {
 	if existing != nil && (existing.Name == t.GetName() || !existing.isAlterable() || !g.mayAlterType(change, t)) {
 		return
 	}
-	g.vacateTypeName(t.GetName())
+	g.releaseTypeName(t.GetName())
 	if occupant := g.Catalog.Types[t.GetName()]; occupant != nil {
 		g.ConflictingTypes = append(g.ConflictingTypes, occupant)
 	} else if existing != nil {
@@ -79,17 +79,17 @@ func (g *Generator) renameType(change *schema.TableChange, t *schema.Type) {
 	}
 }
 
-// vacateTypeName renames an owned type whose name the publisher has given to another object.
-func (g *Generator) vacateTypeName(name schema.TableName) {
+// releaseTypeName renames an owned type whose name the publisher has given to another object.
+func (g *Generator) releaseTypeName(name schema.TableName) {
 	occupant := g.Catalog.Types[name]
-	if occupant == nil || !occupant.canVacateName() {
+	if occupant == nil || !occupant.canReleaseName() {
 		return
 	}
 	// Only the record identifies the type afterwards, so an operator's script needs it too.
 	if record := g.recordType(occupant); record != nil {
 		record.IsInternal = false
 	}
-	g.moveType(occupant, schema.TableName{Namespace: name.Namespace, Name: GetVacatedName(name.Name, "dropped", occupant.OID)})
+	g.moveType(occupant, schema.TableName{Namespace: name.Namespace, Name: FormatSuffixedName(name.Name, "dropped", occupant.OID)})
 }
 
 func (g *Generator) moveType(existing *Type, name schema.TableName) {
