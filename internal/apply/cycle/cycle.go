@@ -1,14 +1,19 @@
-// Package cycle detects replication cycles, in which every row would be copied without end.
+// Package cycle detects replication cycles, in which every change would be repeated without end.
 //
 // Each applier records on its subscriber the databases whose changes reach each table. If that subscriber
 // publishes the table, its relay passes the list on with its own database added. An applier that finds
-// its own subscriber in a list closes a cycle, whatever its length. Built-in subscriptions count too, unless
-// two of them follow each other.
+// its own subscriber in a list closes a cycle, and stops before its first change.
+//
+// A built-in subscription adds the name of its slot to a list, but passes no list on. Between two built-in
+// subscriptions the lists therefore decide nothing, and a Detector examines the changes instead (detector.go).
 package cycle
 
 import (
 	"context"
+	"fmt"
+	"hash/fnv"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -16,6 +21,10 @@ import (
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
+
+// RouteID identifies the origins of a subscription's tables together with the logical slots of its subscriber.
+// It is 0 if they exclude a cycle.
+type RouteID uint64
 
 // IsPossible reports whether the subscriber publishes anything.
 func IsPossible(ctx context.Context, subscriber *pgx.Conn) (isPossible bool, err error) {
@@ -25,16 +34,31 @@ func IsPossible(ctx context.Context, subscriber *pgx.Conn) (isPossible bool, err
 
 // CheckOrigins returns a failure if the subscriber is among the origins of a table.
 func CheckOrigins(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) error {
+	_, err := FindRoute(ctx, subscriber, tables)
+	return err
+}
+
+// FindRoute is CheckOrigins that also returns the route for a Detector.
+func FindRoute(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) (RouteID, error) {
 	var own []protocol.DatabaseID
 	err := subscriber.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL+` || ARRAY(
-		SELECT concat('slot ', slot_name, ' ', pubname) FROM pg_replication_slots, pg_publication WHERE database = current_database())`).Scan(&own)
+		SELECT concat('slot ', slot_name, ' ', pubname) FROM pg_replication_slots, pg_publication WHERE database = current_database() ORDER BY 1)`).Scan(&own)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	hasBuiltInOrigin := false
 	for _, table := range tables {
 		if slices.ContainsFunc(table.Origins, func(origin protocol.DatabaseID) bool { return slices.Contains(own, origin) }) {
-			return failure.New(failure.CodeReplicationCycle, "replication cycle: the publisher receives table %s from this subscriber", table.Table)
+			return 0, failure.New(failure.CodeReplicationCycle, "replication cycle: the publisher receives table %s from this subscriber", table.Table)
 		}
+		hasBuiltInOrigin = hasBuiltInOrigin || slices.ContainsFunc(table.Origins, isSlot)
 	}
-	return nil
+	if !hasBuiltInOrigin || !slices.ContainsFunc(own, isSlot) {
+		return 0, nil
+	}
+	hash := fnv.New64a()
+	_, err = fmt.Fprint(hash, own, tables)
+	return RouteID(hash.Sum64() | 1), err
 }
+
+func isSlot(origin protocol.DatabaseID) bool { return strings.HasPrefix(string(origin), "slot ") }
