@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pgfanout/internal/apply/cycle"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
@@ -62,6 +63,7 @@ type applier struct {
 	relayIndex         int
 	copy               copyAttempt
 	localWrites        target.LocalWriteDetector
+	cycles             cycle.Detector
 	poolLimit          poolLimit
 	replays            replayPolicy
 }

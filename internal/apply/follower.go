@@ -31,15 +31,16 @@ type follower struct {
 	conn        *pgx.Conn
 	failures    *task.FailureLog
 	fillfactors *fillfactorAdjuster
+	cycles      *cycle.Detector
 }
 
-// openFollower returns once a cycle is excluded.
-func openFollower(c *connector, client *protocol.Client, logger *slog.Logger) (*follower, error) {
+// openFollower fails if the subscription is known to close a cycle.
+func openFollower(c *connector, client *protocol.Client, cycles *cycle.Detector, logger *slog.Logger) (*follower, error) {
 	conn, err := c.joinSession("SET client_encoding = UTF8; SET lock_timeout = '100ms'; SET synchronous_commit = local")
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{connector: c, client: client, conn: conn, failures: task.NewFailureLog(logger, "maintain the sequences and fillfactors")}
+	f := &follower{connector: c, client: client, conn: conn, cycles: cycles, failures: task.NewFailureLog(logger, "maintain the sequences and fillfactors")}
 	f.fillfactors = newFillfactorAdjuster(c.store.ID, logger)
 	if err := f.checkCycle(); err != nil {
 		sqlconn.Close(conn)
@@ -66,18 +67,29 @@ func (f *follower) followPublisher(isCopying func() bool) error {
 func (f *follower) checkCycle() error {
 	ctx, cancel := context.WithTimeout(f.ctx, controlTimeout)
 	defer cancel()
-	if isPossible, err := cycle.IsPossible(ctx, f.conn); !isPossible {
+	if isPossible, err := cycle.IsPossible(ctx, f.conn); err != nil {
 		return err
+	} else if !isPossible {
+		return f.cycles.SetRoute(0)
 	}
 	tables, err := f.client.GetOrigins(ctx, f.subscription.Name)
 	if err != nil {
 		return nil //nolint:nilerr // the change log must be applied while the publisher is down, when no row can circulate
 	}
-	cycleErr := cycle.CheckOrigins(ctx, f.conn, tables)
-	if cycleErr != nil {
-		tables = nil
+	route, err := cycle.FindRoute(ctx, f.conn, tables)
+	if err != nil {
+		return errors.Join(err, f.store.ID.RecordOrigins(ctx, f.conn, nil))
 	}
-	return errors.Join(cycleErr, f.store.ID.RecordOrigins(ctx, f.conn, tables))
+	return errors.Join(f.cycles.SetRoute(route), f.store.ID.RecordOrigins(ctx, f.conn, tables))
+}
+
+// probeCycle returns when the received messages may be applied.
+func (f *follower) probeCycle(messages []byte) error {
+	delay, err := f.cycles.ObserveMessages(messages, time.Now())
+	if err != nil || delay == 0 {
+		return err
+	}
+	return task.Sleep(f.ctx, delay)
 }
 
 func (f *follower) adjustFillfactors(isCopying bool) error {

@@ -164,7 +164,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
 		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites,
 	}
-	follower, err := openFollower(connector, s.relay.getClient(), s.logger)
+	follower, err := openFollower(connector, s.relay.getClient(), &s.cycles, s.logger)
 	if err != nil {
 		return err
 	}
@@ -188,6 +188,7 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	buffer.stream = messages
 	messages.omissions.pending = recovered.omissions
 	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
+	messages.admitBuffer = follower.probeCycle
 	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
 
 	direct := &directApplier{entryBuffer: buffer, acquireIdleWriter: executor.acquireIdleWriter, lockWatcher: lockWatcher}

@@ -27,6 +27,8 @@ type streamReader struct {
 	tables     *tableCache
 	handleIdle idleHandler
 	omissions  omissionFilter
+	// admitBuffer may delay a received buffer, or end the stream before it.
+	admitBuffer func([]byte) error
 
 	buffers   chan []byte
 	err       error  // set before buffers is closed
@@ -57,6 +59,9 @@ func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stre
 		if err != nil {
 			r.err = err
 			return ctx.Err() == nil
+		}
+		if r.err = r.admitBuffer(buffer); r.err != nil {
+			return false
 		}
 		observe(buffer)
 		isLarge := len(buffer) > maxQueuedBufferSize
