@@ -29,6 +29,8 @@ const (
 	// steadyRate is the transactions a second under which lag is measured.
 	steadyRate = 100
 	seekCount  = 16
+	// catchUpPartCount is the number of equal parts of the backlog whose apply rates are recorded.
+	catchUpPartCount = 10
 	// projectedGibibytes is the backlog to which the figures are extrapolated.
 	projectedGibibytes = 500
 	maxSeekSeconds     = 1
@@ -55,9 +57,10 @@ type backlogRun struct {
 func (r *runner) runBacklog(ctx context.Context) error {
 	options := topology.Options{
 		Schema: `CREATE TABLE stop (id int PRIMARY KEY, payload text NOT NULL) WITH (fillfactor = 45);
+			ALTER TABLE stop ALTER payload SET STORAGE PLAIN;
 			CREATE TABLE revision (id bigint PRIMARY KEY, route_id int NOT NULL)`,
 		PublisherSQL: fmt.Sprintf(`CREATE PUBLICATION routes FOR TABLE stop, revision; CREATE SEQUENCE revision_id;
-			INSERT INTO stop SELECT id, %s FROM generate_series(0, %d) id; ANALYZE stop`, getPayloadSQL("id"), routeCount*routeRowCount-1),
+			INSERT INTO stop SELECT id, %s FROM generate_series(0, %d) id; ANALYZE stop`, getRepeatedHashSQL("id", r.RowSize), routeCount*routeRowCount-1),
 	}
 	for _, name := range []string{"current", "late", "abandoned"} {
 		options.Subscriptions = append(options.Subscriptions, topology.Subscription{Name: name, Publications: []string{"routes"}})
@@ -81,7 +84,7 @@ func (r *runner) runBacklog(ctx context.Context) error {
 func (b *backlogRun) withLoad(ctx context.Context, rate float64, action func(context.Context) error) error {
 	sql := fmt.Sprintf(`WITH inserted AS (INSERT INTO revision VALUES (nextval('revision_id'), $1) RETURNING id)
 		UPDATE stop SET payload = %s WHERE id BETWEEN $1 * %[2]d AND $1 * %[2]d + %[2]d - 1`,
-		getPayloadSQL("((SELECT id FROM inserted) << 20) + id"), routeRowCount)
+		getRepeatedHashSQL("((SELECT id FROM inserted) << 20) + id", b.RowSize), routeRowCount)
 	script := &workload.Script{
 		Weight: 1, Statements: []workload.Statement{{SQL: sql, VariableIndexes: []int{0}}},
 		Variables: []workload.Distribution{func(random *rand.Rand) int64 { return random.Int64N(routeCount) }},
@@ -171,6 +174,7 @@ func (b *backlogRun) measureCurrentSize(ctx context.Context) error {
 	b.report.addValue("change log", "GiB", float64(files.logSize)/gibibyte, 0)
 	b.report.addValue("segments", "", float64(len(files.segmentPaths)), 0)
 	b.recordPeakMemory()
+	b.recordPeakFiles()
 	if err := b.recordCurrentLag(ctx, b.sleepForLagDuration); err != nil {
 		return err
 	}
@@ -251,10 +255,13 @@ func (b *backlogRun) catchUp(ctx context.Context) error {
 	err := b.recordCurrentLag(ctx, func(ctx context.Context) error {
 		return b.recordTimes("catch-up", 1, 0, func() (time.Duration, error) {
 			startTime := time.Now()
-			err := b.late.Applier.Start()
-			if err == nil {
-				err = b.waitUntilCurrent(ctx, b.late)
+			if err := b.late.Applier.Start(); err != nil {
+				return 0, err
 			}
+			if err := b.recordApplyRates(ctx); err != nil {
+				return 0, err
+			}
+			err := b.waitUntilCurrent(ctx, b.late)
 			return time.Since(startTime), err
 		})
 	})
@@ -262,7 +269,44 @@ func (b *backlogRun) catchUp(ctx context.Context) error {
 		return err
 	}
 	b.recordPeakMemory()
+	b.recordPeakFiles()
 	lags := b.report.GetFigure(currentLagFigure + ", p50").Values
 	b.report.addValue(currentLagFigure+", p50: highest increase", "ms", slices.Max(lags[1:])-lags[0], maxLagIncreaseMilliseconds)
 	return b.compareContents(ctx, b.current, b.late)
+}
+
+// recordApplyRates waits until the late subscriber has the revisions that the publisher has at the call.
+func (b *backlogRun) recordApplyRates(ctx context.Context) error {
+	const sql = "SELECT coalesce(max(id), 0) FROM revision"
+	lastID, err := topology.QueryValue[int64](ctx, b.Publisher.GetDSN(), sql)
+	if err != nil {
+		return err
+	}
+	conn, err := b.late.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	var appliedID int64
+	if err := conn.QueryRow(ctx, sql).Scan(&appliedID); err != nil {
+		return err
+	}
+	for remainingCount := int64(catchUpPartCount); appliedID < lastID; remainingCount-- {
+		startTime := time.Now()
+		startID := appliedID
+		endID := startID + (lastID-startID)/remainingCount
+		err := topology.WaitUntil(ctx, func(ctx context.Context) error {
+			if err := conn.QueryRow(ctx, sql).Scan(&appliedID); err != nil || appliedID >= endID {
+				return err
+			}
+			return fmt.Errorf("last revision of the late subscriber: expected %d, actual %d", endID, appliedID)
+		})
+		if err != nil {
+			return err
+		}
+		rate := float64(appliedID-startID) / time.Since(startTime).Seconds()
+		b.logf("applied revision %d of %d, at %.0f txn/s", appliedID, lastID, rate)
+		b.report.addValue("apply rate of each part of the backlog", "txn/s", rate, 0)
+	}
+	return nil
 }

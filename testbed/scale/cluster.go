@@ -25,7 +25,12 @@ type cluster struct {
 // getPayloadSQL returns an expression for 512 bytes of text that compress about as well as the rows of
 // the freight workload, and differ for each value of the bigint expression seed.
 func getPayloadSQL(seed string) string {
-	return "repeat(encode(sha512(int8send(" + seed + ")), 'hex'), 4)"
+	return getRepeatedHashSQL(seed, 512)
+}
+
+// getRepeatedHashSQL returns an expression for about size bytes of text, which compress to 64.
+func getRepeatedHashSQL(seed string, size int) string {
+	return fmt.Sprintf("repeat(encode(sha512(int8send(%s)), 'hex'), %d)", seed, max(1, size/128))
 }
 
 func newServerOptions(connectionCount int) pgserver.Options {
@@ -174,4 +179,13 @@ func (c *cluster) recordPeakMemory() {
 	peaks := c.monitor.getPeaks()
 	c.report.addValue("relay peak RSS", "MiB", float64(peaks.relayRSS)/mebibyte, maxRelayMebibytes)
 	c.report.addValue("applier peak RSS", "MiB", float64(peaks.applierRSS)/mebibyte, maxApplierMebibytes)
+}
+
+// recordPeakFiles records the peaks of the relay's files and of the WAL that it pins.
+func (c *cluster) recordPeakFiles() {
+	peaks := c.monitor.getPeaks()
+	c.report.addValue("relay files other than segments, peak", "", float64(peaks.otherFileCount), maxOtherFileCount)
+	c.report.addValue("size of those files, peak", "GiB", float64(peaks.otherSize)/gibibyte, 0)
+	c.report.addValue("relay file descriptors, peak", "", float64(peaks.descriptorCount), maxDescriptorCount)
+	c.report.addValue("WAL pinned on the publisher, peak", "MiB", float64(peaks.pinnedWAL)/mebibyte, 0)
 }

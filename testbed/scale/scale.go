@@ -23,6 +23,8 @@ type Options struct {
 	// Size is the larger of the two sizes: the bytes of rows in "open", "large" and "copy", and of WAL in
 	// "backlog". 0 selects the scenario's default.
 	Size config.ByteSize
+	// RowSize is the bytes of each updated row in "backlog".
+	RowSize int
 	// OpenCount is the number of transactions in "open".
 	OpenCount int
 	// SubscriberCount is the number of subscribers in "open" and "large".

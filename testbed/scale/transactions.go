@@ -162,11 +162,7 @@ func (t *transactionSet) recordResources(context.Context) error {
 	t.report.addValue(relayCPUFigure, "s", relayTime.Seconds(), 0)
 	t.report.addValue(applierCPUFigure, "s", applierTime.Seconds(), 0)
 	t.recordPeakMemory()
-	peaks := t.monitor.getPeaks()
-	t.report.addValue("relay files other than segments, peak", "", float64(peaks.otherFileCount), maxOtherFileCount)
-	t.report.addValue("size of those files, peak", "GiB", float64(peaks.otherSize)/gibibyte, 0)
-	t.report.addValue("relay file descriptors, peak", "", float64(peaks.descriptorCount), maxDescriptorCount)
-	t.report.addValue("WAL pinned on the publisher, peak", "MiB", float64(peaks.pinnedWAL)/mebibyte, 0)
+	t.recordPeakFiles()
 	return nil
 }
 
