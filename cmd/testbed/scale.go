@@ -65,7 +65,7 @@ func newScaleCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 500, "subscriptions: number of subscriptions")
 	flags.IntVar(&options.TableCount, "tables", 1000, "subscriptions: number of unpublished tables, of 40 columns each")
 	flags.StringVar(&options.Workload, "workload", "freight", "prepared: name of the workload")
-	flags.Float64Var(&options.Rate, "rate", 10_000, "prepared: offered transactions a second; 0 is unlimited")
+	flags.Float64Var(&options.Rate, "rate", 10_000, "prepared, backlog: offered transactions a second; 0 is unlimited")
 	flags.DurationVar(&options.PreparedDuration, "duration", 5*time.Minute, "prepared: least age of the transactions at the second restarts")
 	flags.Int64Var(&options.CommitCount, "commits", 2_000_000, "prepared: least number of commits before the second restarts")
 	flags.DurationVar(&options.LagDuration, "lag-duration", 10*time.Second, "duration of each measurement of lag")

@@ -109,7 +109,7 @@ func (b *backlogRun) withLoad(ctx context.Context, rate float64, action func(con
 // writeWAL runs the load until the publisher's WAL reaches endLSN, and waits for the current subscriber.
 func (b *backlogRun) writeWAL(ctx context.Context, endLSN pg.LSN) error {
 	b.logf("writing WAL up to %s", endLSN)
-	err := b.withLoad(ctx, 0, func(ctx context.Context) error {
+	err := b.withLoad(ctx, b.Rate, func(ctx context.Context) error {
 		return topology.WaitUntil(ctx, func(ctx context.Context) error {
 			lsn, err := b.readWALPosition(ctx)
 			if err == nil && lsn < endLSN {

@@ -61,6 +61,9 @@ func (r *runner) withCluster(ctx context.Context, options topology.Options, open
 		}
 		err = errors.Join(err, top.Close())
 	}()
+	if directory, isSet := r.RelayKeys["data_directory"].(string); isSet {
+		top.Relays[0].DataDirectory = directory
+	}
 	if err := top.StartDaemons(ctx); err != nil {
 		return err
 	}

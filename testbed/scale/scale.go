@@ -32,7 +32,7 @@ type Options struct {
 	// ClientCount and TableCount are the numbers of subscriptions and of unpublished tables in "subscriptions".
 	ClientCount, TableCount int
 	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
-	// passed and CommitCount transactions have committed.
+	// passed and CommitCount transactions have committed. Rate also limits the load that writes a backlog.
 	Workload         string
 	Rate             float64
 	PreparedDuration time.Duration
