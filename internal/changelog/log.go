@@ -45,7 +45,7 @@ type Log struct {
 	blockCache    blockCache
 	readerCount   atomic.Int64
 	seekSlots     chan struct{} // has an element for each running seek in a file
-	unresolved    atomic.Pointer[unresolvedPrepares]
+	unresolved    atomic.Pointer[UnresolvedPrepares]
 
 	syncMutex     sync.Mutex // serializes changes of the manifest
 	manifestErr   error      // guarded by syncMutex; one copy may be torn, so the other must stay

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync/atomic"
 
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
@@ -78,8 +77,6 @@ type Decoder struct {
 	compressor    blockCompressor
 	previews      previewList
 	endedRowFiles []*spillFile // see retireRowFiles
-
-	unpublishedFloor atomic.Uint64 // see SetUnpublishedFloor
 
 	// The remaining fields are reused for each record.
 	transactionEnd wal.TransactionEnd
@@ -251,14 +248,14 @@ func (d *Decoder) reclaimSpillSpace() error {
 	return d.buffers.compactFiles(d.transactions.listBuffers())
 }
 
-// ListUnresolved returns the LSNs of the Prepare entries that have no verdict at the current position.
-func (d *Decoder) ListUnresolved() (lsns []pg.LSN) {
+// ListUnresolved returns the Prepare entries that have no verdict at the current position.
+func (d *Decoder) ListUnresolved() (prepares []entry.PendingPrepare) {
 	for _, t := range d.transactions.list {
 		if t.hasPrepareEntry() {
-			lsns = append(lsns, t.prepareLSN)
+			prepares = append(prepares, entry.PendingPrepare{LSN: t.prepareLSN, Tables: t.changedTables})
 		}
 	}
-	return lsns
+	return prepares
 }
 
 // WriteHeartbeat outputs a Heartbeat entry at the current position.
@@ -268,7 +265,11 @@ func (d *Decoder) WriteHeartbeat(now pg.Timestamp) error {
 	}
 	position := d.GetPosition()
 	header := entry.Header{Kind: entry.Heartbeat, Timeline: position.Timeline, LSN: position.LSN, EndLSN: position.LSN, Time: now}
-	header.PrepareLSN = d.findOldestRetainedPrepare()
+	for _, t := range d.transactions.list {
+		if t.hasPrepareEntry() && (header.PrepareLSN == 0 || t.prepareLSN < header.PrepareLSN) {
+			header.PrepareLSN = t.prepareLSN
+		}
+	}
 	d.output.pending = entry.AppendEnd(entry.AppendBegin(d.output.pending, &header))
 	return d.recordFailure(d.output.flush())
 }

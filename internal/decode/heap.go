@@ -95,7 +95,7 @@ func (d *Decoder) decodeRow(t *transaction, record *wal.Record, change *rowChang
 	relation, err := d.mirror.Resolve(change.file, t.xid)
 	switch {
 	case err != nil:
-		err = d.bufferMessage(t, record.XID, d.encodeFailure(nil, err))
+		err = d.bufferMessage(t, record.XID, d.encodeFailure(t, nil, err))
 	case relation.Kind == catalog.KindToast:
 		return d.bufferToastChunk(t, relation, change.new)
 	case relation.Kind == catalog.KindTable:
@@ -134,7 +134,7 @@ func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalo
 		t.unpublished.discardTable(relation.OID)
 		return nil
 	default:
-		d.message = d.encodeFailure(relation.Table, err)
+		d.message = d.encodeFailure(t, relation.Table, err)
 	}
 	if !isPublished {
 		t.unpublished.size += int64(len(d.message))
@@ -169,7 +169,7 @@ func (d *Decoder) failUnmatchedConfirmation(t *transaction, record *wal.Record) 
 		return nil // decodeRow has reported an unknown relation
 	}
 	t.tables.add(relation.Table)
-	return d.bufferMessage(t, record.XID, d.encodeFailure(relation.Table, errors.New("an index expression ran INSERT ON CONFLICT inside another")))
+	return d.bufferMessage(t, record.XID, d.encodeFailure(t, relation.Table, errors.New("an index expression ran INSERT ON CONFLICT inside another")))
 }
 
 func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {
@@ -181,7 +181,7 @@ func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {
 	for _, oid := range parsed.Relations {
 		relation, err := d.mirror.ResolveOID(oid, t.xid)
 		if err != nil {
-			return d.bufferMessage(t, record.XID, d.encodeFailure(nil, err))
+			return d.bufferMessage(t, record.XID, d.encodeFailure(t, nil, err))
 		}
 		if relation.Kind == catalog.KindTable {
 			t.tables.add(relation.Table)
@@ -197,7 +197,7 @@ func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {
 
 // encodeFailure returns the Failure message that replaces a change of the current record. It has an
 // effect only if the change commits. The table is nil if it is unknown.
-func (d *Decoder) encodeFailure(table *schema.Table, cause error) []byte {
+func (d *Decoder) encodeFailure(t *transaction, table *schema.Table, cause error) []byte {
 	reason, isTyped := errors.AsType[*failure.Error](cause)
 	if !isTyped {
 		reason = failure.New(failure.CodeUndecodableChange, "cannot decode the change at %s: %v", d.cursor.PreviousLSN, cause)
@@ -206,6 +206,7 @@ func (d *Decoder) encodeFailure(table *schema.Table, cause error) []byte {
 	if table != nil {
 		message = entry.Failure{Table: table.OID, Error: message.Error.WithTable(table.Name)}
 	}
+	t.addChangedTable(message.Table)
 	return entry.AppendFailure(nil, message)
 }
 
@@ -217,13 +218,14 @@ func (d *Decoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
 		fill := entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: appendMissing(nil, added.Missing)}
 		message := entry.AppendFill(nil, fill)
 		if added.MissingErr != nil {
-			message = d.encodeFailure(added.Table, added.MissingErr)
+			message = d.encodeFailure(t, added.Table, added.MissingErr)
 		}
 		if err := d.bufferMessage(t, xid, message); err != nil {
 			return err
 		}
 	}
 	for _, refill := range d.mirror.TakeRefills(t.xid, xid) {
+		t.addChangedTable(refill.Table)
 		if err := d.bufferMessage(t, xid, entry.AppendRefill(nil, refill)); err != nil {
 			return err
 		}

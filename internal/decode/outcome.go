@@ -72,8 +72,9 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
 	t.isIncomplete = d.gap != noGap
 	err = d.bufferSchemaEffects(t, t.xid)
-	if err == nil {
-		err = d.recordUnpublishedPrepare(t)
+	t.changedTables = slices.Grow(t.changedTables, len(t.tables.list))
+	for _, table := range t.tables.list {
+		t.addChangedTable(table.OID)
 	}
 	if err == nil && !t.isIncomplete {
 		err = d.releaseTransaction(t, header, nil)
@@ -104,8 +105,11 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 		return nil
 	}
 	header.PrepareLSN = t.prepareLSN
-	header.IsUnpublished = d.isUnpublishedPrepare(t)
-	if err := d.output.beginEntry(header, gid, change, nil); err != nil {
+	err := d.output.beginEntry(header, gid, change, nil)
+	if err == nil && header.Kind == entry.CommitPrepared && t.prepareLSN != 0 {
+		err = d.output.writeMessages(entry.AppendChangedTables(make([]byte, 0, 32), t.changedTables))
+	}
+	if err != nil {
 		return err
 	}
 	return d.output.endEntry()

@@ -24,9 +24,6 @@ type unpublishedRows struct {
 	// fileOIDs holds the tables in the row file of the Prepare entry that ends at fileLSN, until one is published.
 	fileOIDs []pg.OID
 	fileLSN  pg.LSN
-	// hasNoOtherChange is true if a prepared transaction has changed only rows of preparedOIDs, none of which was published.
-	hasNoOtherChange bool
-	preparedOIDs     []pg.OID
 }
 
 func (u *unpublishedRows) isDiscarded(oid pg.OID) bool {
@@ -38,9 +35,7 @@ func (u *unpublishedRows) isDiscarded(oid pg.OID) bool {
 }
 
 func (u *unpublishedRows) discardTable(oid pg.OID) {
-	if index, isFound := slices.BinarySearch(u.discardedOIDs, oid); !isFound {
-		u.discardedOIDs = slices.Insert(u.discardedOIDs, index, oid)
-	}
+	u.discardedOIDs = insertOID(u.discardedOIDs, oid)
 }
 
 // markDiscardedTables adds to change, which may be nil, that the published tables of which t lacks rows need a copy.
@@ -136,43 +131,4 @@ func (d *Decoder) releaseUnpublishedRows(t *transaction, isCommitted bool) {
 			d.omitter.recentXIDs[oid] = append(d.omitter.recentXIDs[oid], t.xid)
 		}
 	}
-}
-
-// recordUnpublishedPrepare sets t.unpublished.hasNoOtherChange at the PREPARE of t.
-func (d *Decoder) recordUnpublishedPrepare(t *transaction) error {
-	if d.mirror.HasChanges(t.xid) || slices.ContainsFunc(t.tables.list, func(table *schema.Table) bool { return d.mirror.IsPublished(table.OID) }) {
-		return nil
-	}
-	for _, table := range t.tables.list {
-		t.unpublished.preparedOIDs = append(t.unpublished.preparedOIDs, table.OID)
-	}
-	t.unpublished.hasNoOtherChange = true
-	return d.visitCommittedMessages(t, func(message entry.Message) error {
-		if message.GetKind() != entry.MessageFailure {
-			return nil
-		}
-		failure, err := entry.ParseFailure(message)
-		t.unpublished.hasNoOtherChange = t.unpublished.hasNoOtherChange && failure.Table != 0
-		return err
-	})
-}
-
-// isUnpublishedPrepare reports whether no current publication contains a change of the prepared transaction t.
-func (d *Decoder) isUnpublishedPrepare(t *transaction) bool {
-	return t.unpublished.hasNoOtherChange && !slices.ContainsFunc(t.unpublished.preparedOIDs, d.mirror.IsPublished)
-}
-
-// SetUnpublishedFloor makes heartbeats omit the Prepare entries below lsn that have no published change, so that
-// slots without two-phase commit stop retaining them. It may run on any goroutine.
-func (d *Decoder) SetUnpublishedFloor(lsn pg.LSN) { d.unpublishedFloor.Store(uint64(lsn)) }
-
-// findOldestRetainedPrepare returns the PrepareLSN of a heartbeat.
-func (d *Decoder) findOldestRetainedPrepare() (oldestLSN pg.LSN) {
-	floor := pg.LSN(d.unpublishedFloor.Load())
-	for _, t := range d.transactions.list {
-		if t.hasPrepareEntry() && (oldestLSN == 0 || t.prepareLSN < oldestLSN) && (t.prepareLSN >= floor || !d.isUnpublishedPrepare(t)) {
-			oldestLSN = t.prepareLSN
-		}
-	}
-	return oldestLSN
 }

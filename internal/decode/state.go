@@ -134,7 +134,7 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 	dst = codec.AppendList(codec.AppendBool(dst, t.isLarge), t.rowFiles, appendSpillFile)
 	dst = codec.AppendList(codec.AppendInteger(dst, t.unpublished.size), t.unpublished.discardedOIDs, codec.AppendInteger)
 	dst = codec.AppendInteger(codec.AppendList(dst, t.unpublished.fileOIDs, codec.AppendInteger), t.unpublished.fileLSN)
-	dst = codec.AppendList(codec.AppendBool(dst, t.unpublished.hasNoOtherChange), t.unpublished.preparedOIDs, codec.AppendInteger)
+	dst = codec.AppendList(dst, t.changedTables, codec.AppendInteger)
 	return codec.AppendList(dst, t.toastValues, func(dst []byte, value toastValue) []byte {
 		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, value.oid), value.chunkCount), value.start), value.end)
 	})
@@ -172,8 +172,10 @@ func (d *Decoder) readTransaction(r *codec.Reader, version uint32, tables map[sc
 		t.unpublished = unpublishedRows{
 			size: readSize(r), discardedOIDs: codec.ReadList(r, codec.ReadInteger[pg.OID]),
 			fileOIDs: codec.ReadList(r, codec.ReadInteger[pg.OID]), fileLSN: codec.ReadInteger[pg.LSN](r),
-			hasNoOtherChange: r.ReadBool(), preparedOIDs: codec.ReadList(r, codec.ReadInteger[pg.OID]),
 		}
+		t.changedTables = codec.ReadList(r, codec.ReadInteger[pg.OID])
+	} else {
+		t.addChangedTable(0)
 	}
 	t.toastValues = codec.ReadList(r, func(r *codec.Reader) toastValue {
 		value := toastValue{oid: codec.ReadInteger[pg.OID](r), chunkCount: codec.ReadInteger[uint32](r), start: readSize(r), end: readSize(r)}

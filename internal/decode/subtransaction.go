@@ -52,10 +52,10 @@ func (d *Decoder) failOrphan(owner, orphan *transaction) error {
 	var failures []byte
 	for _, table := range orphan.tables.list {
 		owner.tables.add(table)
-		failures = append(failures, d.encodeFailure(table, cause)...)
+		failures = append(failures, d.encodeFailure(owner, table, cause)...)
 	}
 	if len(failures) == 0 && orphan.changes.getSize() > 0 {
-		failures = d.encodeFailure(nil, cause)
+		failures = d.encodeFailure(owner, nil, cause)
 	}
 	xid := orphan.xid
 	d.removeTransaction(orphan)

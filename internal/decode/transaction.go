@@ -1,7 +1,10 @@
 package decode
 
 import (
+	"slices"
+
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
@@ -31,11 +34,23 @@ type transaction struct {
 
 	prepareLSN pg.LSN // 0 until the transaction is prepared
 	gid        []byte
+	// changedTables is complete and immutable from the PREPARE on. Before that, it lacks the members of tables.
+	changedTables entry.ChangedTables
 	// isIncomplete is true if the transaction was prepared during a gap, so it has no Prepare entry.
 	isIncomplete bool
 }
 
 func (t *transaction) hasPrepareEntry() bool { return t.prepareLSN != 0 && !t.isIncomplete }
+
+func (t *transaction) addChangedTable(oid pg.OID) { t.changedTables = insertOID(t.changedTables, oid) }
+
+// insertOID adds oid to a sorted set.
+func insertOID(oids []pg.OID, oid pg.OID) []pg.OID {
+	if index, isFound := slices.BinarySearch(oids, oid); !isFound {
+		return slices.Insert(oids, index, oid)
+	}
+	return oids
+}
 
 func (t *transaction) listBuffers() [4]*buffer {
 	return [...]*buffer{&t.changes, &t.toastData, &t.speculative, &t.block}

@@ -60,6 +60,7 @@ func (t *transactionTable) findOrCreate(xid pg.XID) *transaction {
 	created.hasWriterMessages = false
 	created.prepareLSN = 0
 	created.gid = created.gid[:0]
+	created.changedTables = nil
 	created.isIncomplete = false
 	created.unpublished = unpublishedRows{}
 	t.list = append(t.list, created)

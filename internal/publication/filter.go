@@ -24,6 +24,8 @@ type Filter struct {
 	TracksRows bool
 	// OnFilterCrossing, unless nil, is called for each UPDATE that moves a row into or out of the row filter.
 	OnFilterCrossing func(target schema.TableName, entryLSN pg.LSN, isEntering bool)
+	// CanCopyMissingRows, unless nil, reports whether the filter requires a copy instead of returning ErrMissingRows.
+	CanCopyMissingRows func() bool
 
 	publications []string
 	state        *schema.State
@@ -132,6 +134,8 @@ func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
 			dst, err = f.processBegin(dst, message)
 		case kind == entry.MessageEnd:
 			dst = f.processEnd(dst)
+		case kind == entry.MessageChangedTables:
+			dst, err = f.processChangedTables(dst, message)
 		default:
 			dst, err = f.processControl(dst, message)
 		}
@@ -177,7 +181,6 @@ func (f *Filter) startVerdict(dst []byte) ([]byte, error) {
 		return dst, err
 	}
 	header.GID = ""
-	header.IsUnpublished = false
 	f.isStarted = true
 	return entry.AppendBegin(dst, &header), nil
 }

@@ -67,10 +67,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 			Name: peer.Name, Floor: peer.Status.FloorLSN, SyncedLSN: peer.Status.CheckpointLSN, MaxLogSize: peer.Status.MaxLogSize,
 		})
 	}
-	// Up to half of each limit, slots retain the PREPARE of an unpublished table, which may yet be published.
-	if decoder := m.store.GetDecoder(); decoder != nil {
-		decoder.SetUnpublishedFloor(max(log.GetFloorForSize(maxLogSize/2), input.EndLSN-min(input.EndLSN, pg.LSN(input.MaxSlotLag/2))))
-	}
+	m.foreignPrepareFloor.Store(uint64(max(log.GetFloorForSize(maxLogSize/2), input.EndLSN-min(input.EndLSN, pg.LSN(input.MaxSlotLag/2)))))
 	plan := slot.PlanRetention(input)
 	if len(plan.Lost) > 0 {
 		err = m.slots.WriteLosses(ctx, plan.Lost)

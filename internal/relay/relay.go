@@ -70,6 +70,8 @@ type relay struct {
 	// isClaimReplaced tells ingestion that the publisher records another bootstrap than the log's.
 	isClaimReplaced atomic.Bool
 	corruption      atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
+
+	foreignPrepareFloor atomic.Uint64 // at half of max_slot_lag or max_log_size; see stream.Relay
 }
 
 // Run runs the named relay until ctx is done, and then returns nil. It rereads cfg.Path when that

@@ -172,7 +172,7 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 	// A copy can replace a Prepare entry, but another relay that has it is faster.
 	floorLSN := s.log.GetFloor()
 	requiredLSN := position.LSN
-	if resent := options.PreparesToResend; len(resent) > 0 && !options.IsHeld() && s.mayPeerHave(resent[0]) {
+	if resent := options.PreparesToResend; len(resent) > 0 && !options.IsHeld() && s.MayPeerHave(resent[0]) {
 		requiredLSN = resent[0]
 	}
 	if requiredLSN < floorLSN {
@@ -214,14 +214,19 @@ func (s *subscriptionStream) HandleLogError(ctx context.Context, err error) erro
 	if !isUnreadable {
 		return err
 	}
-	if s.mayPeerHave(unreadable.LSN) {
+	if s.MayPeerHave(unreadable.LSN) {
 		return fmt.Errorf("relay %s: %w; another relay may have it", s.name, err)
 	}
 	return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, "no relay can serve it: "+unreadable.Error(), unreadable.LSN)
 }
 
-// mayPeerHave reports whether the change log of another relay can start at or below lsn.
-func (r *relay) mayPeerHave(lsn pg.LSN) bool {
-	bootstrapID := r.store.GetMetadata().BootstrapID
-	return slices.ContainsFunc(r.peers.ListPeers(), func(peer peers.Peer) bool { return !peer.HasLog(bootstrapID) || peer.Status.FloorLSN <= lsn })
+// GetForeignPrepareFloor implements stream.Relay.
+func (s *subscriptionStream) GetForeignPrepareFloor() pg.LSN {
+	return pg.LSN(s.foreignPrepareFloor.Load())
+}
+
+// MayPeerHave implements stream.Relay.
+func (s *subscriptionStream) MayPeerHave(lsn pg.LSN) bool {
+	bootstrapID := s.store.GetMetadata().BootstrapID
+	return slices.ContainsFunc(s.peers.ListPeers(), func(peer peers.Peer) bool { return !peer.HasLog(bootstrapID) || peer.Status.FloorLSN <= lsn })
 }

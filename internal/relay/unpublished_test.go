@@ -52,38 +52,93 @@ func TestTableIsPublishedWhileItsWritersArePending(t *testing.T) {
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
 
-func TestOldPrepareOfUnpublishedTableLosesNoSlot(t *testing.T) {
+// passRetentionLimits writes more than the limits of newForeignPrepareOptions, while the subscribers stay current.
+func passRetentionLimits(t *testing.T, top *topology.Topology) {
+	t.Helper()
+	preparedLSN := markPosition(t, top)
+	for step := range 8 {
+		// Three steps exceed half of either limit. The release takes several rounds of maintenance, which two more can outrun.
+		if step == 3 {
+			waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT min(restart_lsn) > '%s' FROM pgfanout.slots", preparedLSN))
+		}
+		insertItems(t, top.Publisher, 10)
+		for _, subscriber := range top.Subscribers {
+			waitForConfirmation(t, top, subscriber)
+		}
+	}
+	waitForStatus(t, top.Relays[0], "a freed log", func(status *protocol.Status) bool {
+		return top.Keys["max_log_size"] == nil || status.Relay.FloorLSN > preparedLSN
+	})
+}
+
+// newForeignPrepareOptions has a low value for limitKey, and a table that is only in another publication than the subscribers'.
+func newForeignPrepareOptions(limitKey string) topology.Options {
+	options := newItemOptions("two_phase", "one_phase")
+	options.Schema += "; CREATE SCHEMA shared; CREATE TABLE other (id int PRIMARY KEY)"
+	options.PublisherSQL = "CREATE PUBLICATION items FOR TABLE item, TABLES IN SCHEMA shared; CREATE TABLE altered (id int); CREATE PUBLICATION others FOR TABLE other, altered"
+	options.Keys = topology.Keys{limitKey: map[string]string{"max_slot_lag": "8MiB", "max_log_size": "1MiB"}[limitKey]}
+	options.Subscriptions[1].Keys = topology.Keys{"two_phase": false}
+	return options
+}
+
+func TestOldPrepareOutsideTheSliceLosesNoSlot(t *testing.T) {
 	t.Parallel()
-	for key, value := range map[string]string{"max_slot_lag": "8MiB", "max_log_size": "1MiB"} {
+	statements := []string{
+		"INSERT INTO extra VALUES (0)", "INSERT INTO extra SELECT generate_series(1, 1000)", "INSERT INTO other VALUES (0)", "SELECT pg_current_xact_id()",
+		"TRUNCATE altered; ALTER TABLE altered ADD weight float8 DEFAULT random()", "CREATE TABLE created AS SELECT 1 AS id",
+	}
+	for _, key := range []string{"max_slot_lag", "max_log_size"} {
 		t.Run(key, func(t *testing.T) {
 			t.Parallel()
-			options := newItemOptions("two_phase", "one_phase")
-			options.Keys = topology.Keys{key: value}
-			options.Subscriptions[1].Keys = topology.Keys{"two_phase": false}
-			top := topology.StartForTest(t, options)
-			top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra VALUES (0); PREPARE TRANSACTION 'inline'")
-			top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra SELECT generate_series(1, 1000); PREPARE TRANSACTION 'row file'")
-			preparedLSN := markPosition(t, top)
+			top := topology.StartForTest(t, newForeignPrepareOptions(key))
+			for index, statement := range statements {
+				top.Publisher.MustExec(t, fmt.Sprintf("BEGIN; %s; PREPARE TRANSACTION '%d'", statement, index))
+			}
 			waitForCheckpoint(t, top, top.Relays...)
 			top.Relays[0].Kill()
 			requireNoError(t, top.Relays[0].Start())
-			for step := range 8 {
-				// Three steps exceed half of either limit. The release takes several rounds of maintenance, which two more can outrun.
-				if step == 3 {
-					waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT min(restart_lsn) > '%s' FROM pgfanout.slots", preparedLSN))
-				}
-				insertItems(t, top.Publisher, 10)
-				for _, subscriber := range top.Subscribers {
-					waitForConfirmation(t, top, subscriber)
-				}
+			passRetentionLimits(t, top)
+			for index := range statements {
+				top.Publisher.MustExec(t, fmt.Sprintf("COMMIT PREPARED '%d'", index))
 			}
-			waitForStatus(t, top.Relays[0], "a freed log", func(status *protocol.Status) bool {
-				return key == "max_slot_lag" || status.Relay.FloorLSN > preparedLSN
-			})
-			top.Publisher.MustExec(t, "COMMIT PREPARED 'inline'")
-			top.Publisher.MustExec(t, "COMMIT PREPARED 'row file'")
 			top.RequireConverged(t)
 			requireFirstGeneration(t, top, top.Subscribers...)
 		})
 	}
+}
+
+func TestTableOfDeletedPrepareJoinsTheSlice(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ preparedSQL, laterSQL string }{
+		"added before the verdict": {"INSERT INTO other VALUES (1)", "ALTER PUBLICATION items ADD TABLE other"},
+		"added by the transaction": {"INSERT INTO extra VALUES (1); ALTER PUBLICATION items ADD TABLE extra", "SELECT"},
+		"created":                  {"CREATE TABLE shared.first AS SELECT 1 AS id; CREATE TABLE shared.second AS SELECT 2 AS id", "SELECT"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			top := topology.StartForTest(t, newForeignPrepareOptions("max_log_size"))
+			top.Publisher.MustExec(t, "BEGIN; "+test.preparedSQL+"; PREPARE TRANSACTION 'old'")
+			passRetentionLimits(t, top)
+			top.Publisher.MustExec(t, test.laterSQL)
+			top.Publisher.MustExec(t, "COMMIT PREPARED 'old'")
+			top.RequireConverged(t)
+			requireFirstGeneration(t, top, top.Subscribers...)
+		})
+	}
+}
+
+func TestOldPrepareInTheSliceIsRetained(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newForeignPrepareOptions("max_slot_lag"))
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO other VALUES (1); PREPARE TRANSACTION 'outside'")
+	lowerLSN := markPosition(t, top)
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (0); PREPARE TRANSACTION 'inside'")
+	upperLSN := markPosition(t, top)
+	top.Publisher.MustExec(t, "SELECT pg_logical_emit_message(true, 'padding', repeat('x', 5 << 20))")
+	waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT min(restart_lsn) > '%s' FROM pgfanout.slots, pg_logical_emit_message(true, 'padding', '')", lowerLSN))
+	waitForConfirmation(t, top, top.Subscribers[1])
+	waitForQuery(t, top.Publisher, "true", fmt.Sprintf("SELECT max(restart_lsn) < '%s' FROM pgfanout.slots", upperLSN))
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'inside'")
+	top.Publisher.MustExec(t, "ROLLBACK PREPARED 'outside'")
+	top.RequireConverged(t)
 }

@@ -64,7 +64,7 @@ func (p *entryParser) parseMessage(message entry.Message) (err error) {
 	switch kind {
 	case entry.MessageBegin:
 		return entry.ParseBegin(message, &transaction.Header)
-	case entry.MessageEnd, entry.MessageOmitted, entry.MessageCopyRequired, entry.MessagePreparedSchema:
+	case entry.MessageEnd, entry.MessageOmitted, entry.MessageChangedTables, entry.MessageCopyRequired, entry.MessagePreparedSchema:
 	case entry.MessageRefill:
 		p.refill, err = entry.ParseRefill(message)
 	case entry.MessageSchema:

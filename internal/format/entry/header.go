@@ -43,9 +43,6 @@ type Header struct {
 	// IsResolved reports that the relay has the verdict of a Prepare entry. It occurs only in a stream to an applier,
 	// and is encoded as a PrepareLSN of 1.
 	IsResolved bool
-	// IsUnpublished reports that no publication contains a change of a CommitPrepared entry's transaction. It occurs
-	// only in the change log, and is encoded as unpublishedFlag.
-	IsUnpublished bool
 	// Anchor is set in a Copy entry, in which it replaces the GID:
 	//
 	//	timeline u32 | XID u32 | LSN u64 | time i64
@@ -77,8 +74,6 @@ func (h *Header) GetEndPosition(previous pg.Position) pg.Position {
 const (
 	fixedHeaderSize = 29
 	anchorSize      = 24
-	// unpublishedFlag is added to EndLSN - LSN. A record that ends a transaction is shorter than 2 GiB.
-	unpublishedFlag = 1 << 31
 )
 
 // AppendBegin appends a Begin message.
@@ -88,11 +83,7 @@ func AppendBegin(dst []byte, header *Header) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(header.Timeline))
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(header.XID))
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(header.LSN))
-	length := uint32(header.EndLSN - header.LSN)
-	if header.IsUnpublished && header.Kind == CommitPrepared {
-		length |= unpublishedFlag
-	}
-	dst = binary.LittleEndian.AppendUint32(dst, length)
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(header.EndLSN-header.LSN))
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(header.Time))
 	if header.Kind != Commit {
 		dst = append(binary.LittleEndian.AppendUint64(dst, uint64(header.PrepareLSN)), header.GID...)
@@ -122,11 +113,7 @@ func ParseBegin(message Message, header *Header) error {
 	header.Timeline = pg.TimelineID(binary.LittleEndian.Uint32(body[1:]))
 	header.XID = pg.XID(binary.LittleEndian.Uint32(body[5:]))
 	header.LSN = pg.LSN(binary.LittleEndian.Uint64(body[9:]))
-	length := binary.LittleEndian.Uint32(body[17:])
-	if header.IsUnpublished = header.Kind == CommitPrepared && length&unpublishedFlag != 0; header.IsUnpublished {
-		length &^= unpublishedFlag
-	}
-	header.EndLSN = header.LSN + pg.LSN(length)
+	header.EndLSN = header.LSN + pg.LSN(binary.LittleEndian.Uint32(body[17:]))
 	header.Time = pg.Timestamp(binary.LittleEndian.Uint64(body[21:]))
 	header.PrepareLSN = 0
 	header.GID = ""

@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/publication"
 )
 
 const (
@@ -23,13 +24,15 @@ const (
 // resolver converts a Prepare entry and its CommitPrepared entry into one Commit entry at the
 // position of the latter, and omits rolled-back transactions. It works on log messages, so the
 // transaction is filtered by the schema at its commit. A Prepare entry that is not in the cache is
-// read from the log again.
+// read from the log again. If the log no longer has it, the verdict's ChangedTables message replaces its contents.
 type resolver struct {
-	ctx    context.Context
-	log    logSource
-	output outputBuffer
+	ctx       context.Context
+	log       logSource
+	output    outputBuffer
+	retention *prepareRetention // nil if the heartbeats reach no applier
 
-	header entry.Header // of the open entry
+	header        entry.Header // of the open entry
+	changedTables []byte       // its ChangedTables message; empty if it has none
 
 	// cache maps the LSN of a Prepare entry to its contents without Table messages. A Schema message
 	// empties it, because it discards the descriptors to which those contents refer.
@@ -42,13 +45,26 @@ type resolver struct {
 }
 
 func newResolver(ctx context.Context, log logSource, next messageHandler) messageHandler {
-	r := &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, rereadTables: map[[sha256.Size]byte]bool{}}
-	return func(messages []byte) error {
-		if err := entry.ForEachMessage(messages, r.processMessage); err != nil {
-			return err
-		}
-		return r.output.flush()
+	return buildResolver(ctx, log, next).processMessages
+}
+
+func buildResolver(ctx context.Context, log logSource, next messageHandler) *resolver {
+	return &resolver{ctx: ctx, log: log, output: outputBuffer{next: next}, cache: map[pg.LSN][]byte{}, rereadTables: map[[sha256.Size]byte]bool{}}
+}
+
+// newOnePhaseHandler returns a messageHandler that converts the log to the stream of a subscription without two-phase commit.
+func newOnePhaseHandler(ctx context.Context, log logSource, relay Relay, filter *publication.Filter, next messageHandler) messageHandler {
+	r := buildResolver(ctx, log, newSkippingFilterHandler(log.Log, filter, next))
+	r.retention = &prepareRetention{log: log.Log, relay: relay, filter: filter}
+	filter.CanCopyMissingRows = func() bool { return !relay.MayPeerHave(r.header.PrepareLSN) }
+	return r.processMessages
+}
+
+func (r *resolver) processMessages(messages []byte) error {
+	if err := entry.ForEachMessage(messages, r.processMessage); err != nil {
+		return err
 	}
+	return r.output.flush()
 }
 
 func (r *resolver) processMessage(message entry.Message) error {
@@ -64,6 +80,17 @@ func (r *resolver) processMessage(message entry.Message) error {
 		if err := entry.ParseBegin(message, &r.header); err != nil {
 			return err
 		}
+		r.changedTables = r.changedTables[:0]
+		if r.header.Kind == entry.Heartbeat && r.retention != nil && r.retention.isLimited(&r.header) {
+			if err := r.output.flush(); err != nil {
+				return err
+			}
+			r.header.PrepareLSN = r.retention.findRetainedLSN(&r.header)
+			message = entry.AppendBegin(nil, &r.header)
+		}
+	case entry.MessageChangedTables:
+		r.changedTables = append(r.changedTables, message...)
+		return nil
 	default:
 	}
 
@@ -118,9 +145,12 @@ func (r *resolver) writePreparedContents() error {
 		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.header.LSN)
 	}
 	err := readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, r.output.write)))
-	// No slot retains such an entry indefinitely. A copy of a table that is published later starts only above the floor.
-	if r.header.IsUnpublished && errors.Is(err, changelog.ErrBelowFloor) {
-		return nil
+	if !errors.Is(err, changelog.ErrBelowFloor) || len(r.changedTables) == 0 {
+		return err
+	}
+	r.output.messages = append(r.output.messages, r.changedTables...)
+	if filterErr := r.output.flush(); !errors.Is(filterErr, publication.ErrMissingRows) {
+		return filterErr
 	}
 	return err
 }

@@ -32,7 +32,7 @@ import (
 	"pgfanout/internal/publisher"
 )
 
-// Relay is what a copy needs from its relay.
+// Relay is what a stream needs from its relay.
 type Relay interface {
 	// GetPrimary returns the publisher's host that accepts writes.
 	GetPrimary() (*publisher.Host, error)
@@ -42,6 +42,11 @@ type Relay interface {
 	PinOldestActiveLSN(ctx context.Context, timeline pg.TimelineID) (pg.LSN, error)
 	// HandleLogError marks the slot as lost if err shows that no relay can serve it.
 	HandleLogError(ctx context.Context, err error) error
+	// MayPeerHave reports whether the change log of another relay can start at or below lsn.
+	MayPeerHave(lsn pg.LSN) bool
+	// GetForeignPrepareFloor returns the LSN below which a slot retains no Prepare entry outside its slice. It retains
+	// later ones, because a table that joins the slice at their verdict would otherwise need a copy.
+	GetForeignPrepareFloor() pg.LSN
 }
 
 // Options describes a stream.
@@ -117,7 +122,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	}
 	output := newSkippingFilterHandler(o.Log, filter, o.newTwoPhaseHandler(o.Send))
 	if !o.IsTwoPhase {
-		output = newResolver(ctx, log, newSkippingFilterHandler(o.Log, filter, o.Send))
+		output = newOnePhaseHandler(ctx, log, o.Relay, filter, o.Send)
 	}
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return readState(ctx, o.Log, lsn) }
 	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {

@@ -64,7 +64,7 @@ func createLog(t *testing.T) *changelog.Log {
 	if err != nil {
 		t.Fatal(err)
 	}
-	log.SetUnresolved(180, []pg.LSN{130})
+	log.SetUnresolved(180, []entry.PendingPrepare{{LSN: 130}})
 	return log
 }
 
