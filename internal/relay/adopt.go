@@ -18,7 +18,7 @@ func (o operation) adoptSlot(ctx context.Context, request protocol.AdoptRequest)
 	// The start of a new log lacks the transactions that ended before the catalog was loaded.
 	consistentLSN := o.statistics.Load().ConsistentLSN
 	if consistentLSN == 0 {
-		return protocol.Adoption{}, o.newNotReadyError()
+		return protocol.Adoption{}, o.health.newNotReadyError()
 	}
 	startLSN := max(o.log.GetFloor(), consistentLSN)
 	lsn := cmp.Or(request.LSN, startLSN)

@@ -27,14 +27,17 @@ func attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
+// authenticator checks credentials against the current configuration.
+type authenticator struct{ config *configWatcher }
+
 // authenticateRequest identifies the sender of a request. Removing a relay or a subscription from the
 // configuration revokes its credential.
-func (r *relay) authenticateRequest(request *http.Request) (caller, error) {
+func (a authenticator) authenticateRequest(request *http.Request) (caller, error) {
 	conn, _ := request.Context().Value(connectionKey{}).(*countedConn)
 	if conn.isLocal {
 		return caller{isLocal: true}, nil
 	}
-	identity, err := r.verifyCredential(request.TLS)
+	identity, err := a.verifyCredential(request.TLS)
 	if err != nil {
 		return caller{}, protocol.NewError(protocol.CodeForbidden, "%v", err)
 	}
@@ -44,22 +47,22 @@ func (r *relay) authenticateRequest(request *http.Request) (caller, error) {
 	}
 	switch identity.Role {
 	case credential.RoleRelay:
-		if _, err = r.config.getConfig().GetRelay(identity.Name); err != nil {
-			err = protocol.NewError(protocol.CodeForbidden, "relay %s is not in the configuration of relay %s", identity.Name, r.name)
+		if _, err = a.config.getConfig().GetRelay(identity.Name); err != nil {
+			err = protocol.NewError(protocol.CodeForbidden, "relay %s is not in the configuration of relay %s", identity.Name, a.config.relayName)
 		}
 	case credential.RoleSubscription:
-		_, err = r.findSubscription(identity.Name)
+		_, err = a.config.findSubscription(identity.Name)
 	default:
 	}
 	return caller{identity: identity}, err
 }
 
-func (r *relay) verifyCredential(state *tls.ConnectionState) (credential.Identity, error) {
+func (a authenticator) verifyCredential(state *tls.ConnectionState) (credential.Identity, error) {
 	identity, err := credential.GetPeerIdentity(state)
 	if err != nil {
 		return identity, fmt.Errorf("%w; run as the relay's user, or use a credential from `pgfanout credentials`", err)
 	}
-	revocations, err := credential.ReadRevocations(r.config.getConfig().CredentialsDirectory)
+	revocations, err := credential.ReadRevocations(a.config.getConfig().CredentialsDirectory)
 	if err != nil {
 		return identity, err
 	}

@@ -142,19 +142,12 @@ func (r *registrar) renewRegistration(ctx context.Context) error {
 	})
 }
 
-func (r *relay) scrubLog(ctx context.Context) error {
-	log := r.store.GetLog()
-	if log == nil || len(r.peers.ListPeers()) == 0 {
+func (m *maintainer) scrubLog(ctx context.Context) error {
+	log := m.store.GetLog()
+	if log == nil || len(m.peers.ListPeers()) == 0 {
 		return nil
 	}
 	err := log.Verify(ctx)
-	r.recordCorruption(err)
+	m.health.recordCorruption(err)
 	return err
-}
-
-// recordCorruption requests a repair if err reports a corrupt segment.
-func (r *relay) recordCorruption(err error) {
-	if corruption, isCorrupt := errors.AsType[*changelog.CorruptionError](err); isCorrupt {
-		r.corruption.Store(corruption)
-	}
 }

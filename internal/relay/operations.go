@@ -28,7 +28,7 @@ type operation struct {
 }
 
 // newOperationHandler returns a handler that responds with the result of run.
-func newOperationHandler[Request subscriptionRequest, Response any](r *relay, run func(operation, context.Context, Request) (Response, error)) handler {
+func newOperationHandler[Request subscriptionRequest, Response any](s *server, run func(operation, context.Context, Request) (Response, error)) handler {
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var body Request
 		if err := protocol.ReadRequest(request, protocol.MaxBodySize, &body); err != nil {
@@ -37,18 +37,18 @@ func newOperationHandler[Request subscriptionRequest, Response any](r *relay, ru
 		if err := sender.requireSlot(body.GetSubscription()); err != nil {
 			return err
 		}
-		subscription, err := r.findSubscription(body.GetSubscription())
+		subscription, err := s.config.findSubscription(body.GetSubscription())
 		if err != nil {
 			return err
 		}
-		log := r.waitForLog(request.Context())
+		log := s.waitForLog(request.Context())
 		if log == nil {
-			return r.newNotReadyError()
+			return s.health.newNotReadyError()
 		}
 		if err := http.NewResponseController(writer).SetReadDeadline(time.Time{}); err != nil {
 			return err
 		}
-		response, err := run(operation{relay: r, subscription: subscription, log: log}, request.Context(), body)
+		response, err := run(operation{relay: s.relay, subscription: subscription, log: log}, request.Context(), body)
 		if err == nil {
 			protocol.WriteResponse(writer, response, nil)
 		}

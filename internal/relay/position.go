@@ -10,27 +10,38 @@ import (
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/datastore"
+	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
 )
 
 // errAnchorErased reports that the history of a change log lacks the transaction of an anchor.
 var errAnchorErased = errors.New("a failover or a restore of the publisher erased it")
 
+// historyChecker compares the positions of subscribers with the history of the change log.
+type historyChecker struct {
+	store  *datastore.Store
+	slots  *slotstore.Store
+	hosts  *hosts.Monitor
+	health *health
+}
+
 // isCurrent reports whether log is open, and has been checked against the WAL of the reachable primary.
 // Any other log may itself be of an erased history, so it proves nothing against a subscriber.
-func (r *relay) isCurrent(log *changelog.Log) bool {
-	primary, err := r.hosts.GetPrimary()
-	return err == nil && r.store.IsFollowing(primary) && r.store.GetLog() == log
+func (c historyChecker) isCurrent(log *changelog.Log) bool {
+	primary, err := c.hosts.GetPrimary()
+	return err == nil && c.store.IsFollowing(primary) && c.store.GetLog() == log
 }
 
 // isBeyondPrimary reports whether the primary's WAL ended below lsn after a subscriber had received that LSN.
-func (r *relay) isBeyondPrimary(lsn pg.LSN, receivedAt time.Time) bool {
-	primary := r.hosts.GetLastPrimary()
+func (c historyChecker) isBeyondPrimary(lsn pg.LSN, receivedAt time.Time) bool {
+	primary := c.hosts.GetLastPrimary()
 	return primary.ObservedAt.After(receivedAt) && primary.Status.FlushLSN < lsn
 }
 
-func (r *relay) newBehindError(log *changelog.Log, lsn pg.LSN) error {
-	return fmt.Errorf("the change log of relay %s ends at %s, before the subscriber's position %s", r.name, log.GetEnd().LSN, lsn)
+func (c historyChecker) newBehindError(log *changelog.Log, lsn pg.LSN) error {
+	return fmt.Errorf("the change log of relay %s ends at %s, before the subscriber's position %s", c.health.relayName, log.GetEnd().LSN, lsn)
 }
 
 // checkAnchor returns nil if the history of log contains anchor, errAnchorErased if it does not, and
@@ -38,20 +49,20 @@ func (r *relay) newBehindError(log *changelog.Log, lsn pg.LSN) error {
 //
 // An anchor at or below the floor needs no entry. The floor does not pass a slot until a subscriber that
 // was admitted to this history has confirmed that position.
-func (r *relay) checkAnchor(ctx context.Context, log *changelog.Log, anchor pg.Anchor, receivedAt time.Time) error {
+func (c historyChecker) checkAnchor(ctx context.Context, log *changelog.Log, anchor pg.Anchor, receivedAt time.Time) error {
 	position := pg.Position{Timeline: anchor.Timeline, LSN: anchor.LSN}
-	switch history := r.store.GetMetadata().History; {
-	case anchor.Timeline >= history[0].Timeline && !history.Contains(position), r.isBeyondPrimary(anchor.LSN, receivedAt):
+	switch history := c.store.GetMetadata().History; {
+	case anchor.Timeline >= history[0].Timeline && !history.Contains(position), c.isBeyondPrimary(anchor.LSN, receivedAt):
 		return errAnchorErased
 	case anchor.LSN > log.GetEnd().LSN:
-		return r.newBehindError(log, anchor.LSN)
+		return c.newBehindError(log, anchor.LSN)
 	case anchor.Time == 0 || anchor.LSN <= log.GetFloor():
 		return nil
 	}
 	actual, err := log.FindAnchor(ctx, position)
 	switch {
 	case errors.Is(err, changelog.ErrCorrupt):
-		r.recordCorruption(err)
+		c.health.recordCorruption(err)
 	case err == nil && actual != anchor && anchor.LSN > log.GetFloor():
 		return errAnchorErased
 	}
@@ -59,11 +70,11 @@ func (r *relay) checkAnchor(ctx context.Context, log *changelog.Log, anchor pg.A
 }
 
 // markErased durably marks a slot as lost because log lacks anchor, and returns the *slot.LostError.
-func (r *relay) markErased(ctx context.Context, log *changelog.Log, name string, generation int64, anchor pg.Anchor) error {
+func (c historyChecker) markErased(ctx context.Context, log *changelog.Log, name string, generation int64, anchor pg.Anchor) error {
 	reason := fmt.Sprintf("the subscriber applied LSN %s of timeline %d, but %v", anchor.LSN, anchor.Timeline, errAnchorErased)
-	lost, err := r.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
-		if !r.isCurrent(log) {
-			return current, r.newNotReadyError()
+	lost, err := c.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
+		if !c.isCurrent(log) {
+			return current, c.health.newNotReadyError()
 		}
 		return current.MarkLost(reason, anchor.LSN), current.CheckGeneration(generation)
 	})
@@ -75,18 +86,18 @@ func (r *relay) markErased(ctx context.Context, log *changelog.Log, name string,
 
 // checkStoppedSubscribers finds the losses that a change of the primary has caused, without waiting for
 // the appliers to connect.
-func (r *relay) checkStoppedSubscribers(ctx context.Context, log *changelog.Log) error {
-	for name, confirmed := range r.slots.ListUncheckedAnchors() {
-		err := r.checkAnchor(ctx, log, confirmed.Anchor, time.Time{})
+func (c historyChecker) checkStoppedSubscribers(ctx context.Context, log *changelog.Log) error {
+	for name, confirmed := range c.slots.ListUncheckedAnchors() {
+		err := c.checkAnchor(ctx, log, confirmed.Anchor, time.Time{})
 		if errors.Is(err, errAnchorErased) {
-			err = r.markErased(ctx, log, name, confirmed.Generation, confirmed.Anchor)
+			err = c.markErased(ctx, log, name, confirmed.Generation, confirmed.Anchor)
 			if _, isLost := errors.AsType[*slot.LostError](err); !isLost {
 				return err
 			}
 		} else if err != nil {
 			continue // the log has not reached the anchor
 		}
-		r.slots.RemoveUncheckedAnchor(name)
+		c.slots.RemoveUncheckedAnchor(name)
 	}
 	return nil
 }
@@ -125,7 +136,7 @@ func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.O
 	case err != nil || rewindLSN == position.LSN:
 		return err
 	case !s.isCurrent(s.log):
-		return s.newNotReadyError()
+		return s.health.newNotReadyError()
 	}
 	message := fmt.Sprintf("the publisher's history lacks position %s, but has all of the subscriber's transactions; it continues at %s", position.LSN, rewindLSN)
 	return &protocol.Error{Code: protocol.CodeRewind, Message: message, LSN: rewindLSN}

@@ -22,22 +22,22 @@ const (
 
 var errNoPreview = errors.New("the relay has no preview of the transaction for this subscription")
 
-func (r *relay) listPreviews() []*decode.Preview {
-	if decoder := r.store.GetDecoder(); decoder != nil {
+func (s *server) listPreviews() []*decode.Preview {
+	if decoder := s.store.GetDecoder(); decoder != nil {
 		return decoder.ListPreviews()
 	}
 	return nil
 }
 
-func (r *relay) listPreviewXIDs() (xids []pg.XID) {
-	previews := r.listPreviews()
+func (s *server) listPreviewXIDs() (xids []pg.XID) {
+	previews := s.listPreviews()
 	for _, preview := range previews[:min(len(previews), maxPreviewXIDCount)] {
 		xids = append(xids, preview.XID)
 	}
 	return xids
 }
 
-func (r *relay) newPreviewHandler() handler {
+func (s *server) newPreviewHandler() handler {
 	streamSlots := semaphore.NewWeighted(maxPreviewStreamCount)
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var previewRequest protocol.PreviewRequest
@@ -47,8 +47,8 @@ func (r *relay) newPreviewHandler() handler {
 		if err := sender.requireSlot(previewRequest.Subscription); err != nil {
 			return err
 		}
-		active := r.streams.findStream(previewRequest.Subscription)
-		previews := r.listPreviews()
+		active := s.streams.findStream(previewRequest.Subscription)
+		previews := s.listPreviews()
 		index := slices.IndexFunc(previews, func(preview *decode.Preview) bool { return preview.XID == previewRequest.XID })
 		if index < 0 || active == nil || active.options.Load() == nil {
 			return errNoPreview
@@ -58,7 +58,7 @@ func (r *relay) newPreviewHandler() handler {
 			return errNoPreview
 		}
 		defer streamSlots.Release(1)
-		file, err := r.filesystem.Open(previews[index].Path)
+		file, err := s.filesystem.Open(previews[index].Path)
 		if err != nil {
 			return errNoPreview
 		}

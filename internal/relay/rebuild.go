@@ -77,7 +77,7 @@ func (p *replicator) requireNoUnknownRelay(ctx context.Context, polled []peers.P
 func (p *replicator) finishRebuild() error {
 	p.statistics.Store(&decode.Statistics{})
 	p.unusableErr = nil
-	p.corruption.Store(nil)
+	p.health.corruption.Store(nil)
 	return p.openStore()
 }
 
@@ -174,9 +174,9 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 }
 
 // getRequiredLSN returns the oldest position that any slot needs.
-func (r *relay) getRequiredLSN() pg.LSN {
+func (p *replicator) getRequiredLSN() pg.LSN {
 	requiredLSN := pg.LSN(math.MaxUint64)
-	for _, current := range r.slots.ListSlots() {
+	for _, current := range p.slots.ListSlots() {
 		if current.IsRetainingLog() {
 			requiredLSN = min(requiredLSN, current.RestartLSN)
 		}
@@ -187,7 +187,7 @@ func (r *relay) getRequiredLSN() pg.LSN {
 // repairLog replaces a log that has a corrupt segment with a peer's. If that is impossible it deletes
 // the log up to that segment; retention then finds the slots that no relay can serve.
 func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error {
-	corruption := p.corruption.Swap(nil)
+	corruption := p.health.corruption.Swap(nil)
 	p.logger.Error("the change log is corrupt", "error", corruption)
 	requiredLSN := max(p.getRequiredLSN(), p.store.GetLog().GetFloor())
 	for _, candidate := range p.peers.Poll(ctx) {
@@ -196,7 +196,7 @@ func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error
 		}
 		err := p.clonePeer(ctx, primary, candidate)
 		if errors.Is(err, errWaitingForPeer) {
-			p.corruption.Store(corruption)
+			p.health.corruption.Store(corruption)
 		}
 		if err == nil || ingest.IsStoreError(err) || errors.Is(err, errWaitingForPeer) {
 			return err

@@ -70,19 +70,19 @@ func (r *refusalRegistry) findLossReason(current slot.Slot, now time.Time) strin
 }
 
 // recordRefusal receives the error that ended a stream request, and stores a loss that persists.
-func (r *relay) recordRefusal(ctx context.Context, name string, cause error) {
-	current := r.slots.GetSlot(name)
+func (a slotAdministrator) recordRefusal(ctx context.Context, name string, cause error) {
+	current := a.slots.GetSlot(name)
 	if unknown, isUnknown := errors.AsType[unknownTimelineError](cause); isUnknown {
-		r.refusals.addRefusal(current, unknown.Error(), true, time.Now())
+		a.refusals.addRefusal(current, unknown.Error(), true, time.Now())
 	}
 	lost, isLost := errors.AsType[*slot.LostError](cause)
-	if !isLost || current.State == slot.StateLost || r.streams.hasStream(name) {
+	if !isLost || current.State == slot.StateLost || a.streams.hasStream(name) {
 		return
 	}
-	r.refusals.addRefusal(current, lost.Reason, false, time.Now())
+	a.refusals.addRefusal(current, lost.Reason, false, time.Now())
 	// A slot that awaits its copy stays usable, because a slow resync may still reset the subscriber.
-	if current.IsRetainingLog() && r.refusals.findLossReason(current, time.Now()) != "" {
-		_ = r.slots.MarkLost(ctx, name, current.Generation, lost.Reason, lost.LSN) // the next refusal repeats it
+	if current.IsRetainingLog() && a.refusals.findLossReason(current, time.Now()) != "" {
+		_ = a.slots.MarkLost(ctx, name, current.Generation, lost.Reason, lost.LSN) // the next refusal repeats it
 	}
 }
 

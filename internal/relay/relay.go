@@ -26,7 +26,6 @@ import (
 
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/base/vfs"
-	"pgfanout/internal/changelog"
 	"pgfanout/internal/config"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/publisher"
@@ -47,6 +46,7 @@ const (
 	primariesFile = "subscriber_primaries"
 )
 
+// relay holds the state that the activities share.
 type relay struct {
 	name       string
 	settings   config.Relay
@@ -63,13 +63,13 @@ type relay struct {
 
 	copyResources *stream.CopyResources
 
-	primariesMutex sync.Mutex // guards primariesFile
+	historyChecker
+	supervisor streamSupervisor
 
 	health     health
 	statistics atomic.Pointer[decode.Statistics]
 	// isClaimReplaced tells ingestion that the publisher records another bootstrap than the log's.
 	isClaimReplaced atomic.Bool
-	corruption      atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
 
 	foreignPrepareFloor atomic.Uint64 // at half of max_slot_lag or max_log_size; see stream.Relay
 }
@@ -103,7 +103,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	if err := cfg.RequireRelayKeys(settings); err != nil {
 		return nil, err
 	}
-	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher}
+	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher, health: health{relayName: name}}
 	r.peers = peers.NewSet(name, watcher.getConfig, r.getRelayStatus)
 	r.streams = streamRegistry{streams: map[string]*activeStream{}, failures: task.NewFailureLog(logger, "continue a stream")}
 	r.copyResources = stream.NewCopyResources(settings.DataDirectory)
@@ -121,6 +121,8 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 		return nil, err
 	}
 	r.slots = slotstore.New(r.hosts, r.store, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
+	r.historyChecker = historyChecker{store: r.store, slots: r.slots, hosts: r.hosts, health: &r.health}
+	r.supervisor = streamSupervisor{config: watcher, slots: r.slots, peers: r.peers, streams: &r.streams}
 	return r, nil
 }
 
@@ -145,6 +147,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	defer r.hosts.Close()
 	defer r.store.Close()
 	replication := newReplicator(r)
+	maintenance := &maintainer{relay: r}
 	r.logger.Info("relay started", "address", listener.Addr().String(), "data_directory", r.settings.DataDirectory)
 
 	runCtx, stop := context.WithCancelCause(ctx)
@@ -153,17 +156,19 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	repeat := func(interval time.Duration, description string, operation func(context.Context) error) {
 		goroutines.Go(func() { task.Repeat(runCtx, interval, r.logger, description, operation) })
 	}
-	goroutines.Go(func() { stop(r.serveRequests(runCtx, listener)) })
+	goroutines.Go(func() { stop(newServer(r).serveRequests(runCtx, listener)) })
 	goroutines.Go(func() { r.hosts.Run(runCtx) })
 	goroutines.Go(func() { replication.run(runCtx) })
-	repeat(pollInterval, "maintain the slots", (&maintainer{relay: r}).maintainSlots)
+	repeat(pollInterval, "maintain the slots", maintenance.maintainSlots)
 	repeat(registrationInterval, "register on the publisher", (&registrar{relay: r}).renewRegistration)
-	repeat(pollInterval, "supervise the streams", r.superviseStreams)
-	repeat(scrubInterval, "verify the change log", r.scrubLog)
+	repeat(pollInterval, "supervise the streams", r.supervisor.superviseStreams)
+	repeat(scrubInterval, "verify the change log", maintenance.scrubLog)
 	repeat(pollInterval, "enforce the revocations", func(context.Context) error {
 		return listener.closeRevokedConnections(startConfig.CredentialsDirectory)
 	})
-	repeat(pollInterval, "reach a peer", func(ctx context.Context) error { return errors.Join(r.pollPeers(ctx), r.superviseStreams(ctx)) })
+	repeat(pollInterval, "reach a peer", func(ctx context.Context) error {
+		return errors.Join(r.pollPeers(ctx), r.supervisor.superviseStreams(ctx))
+	})
 	repeat(pollInterval, "reload the configuration", func(context.Context) error {
 		err := r.config.reloadFile()
 		if changeErr := r.config.checkUnchanged(startConfig); changeErr != nil {

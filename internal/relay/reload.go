@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"pgfanout/internal/config"
+	"pgfanout/internal/protocol"
 )
 
 var errRestartRequired = errors.New("the configuration of the publisher or of this relay has changed")
@@ -73,4 +74,16 @@ func (w *configWatcher) checkUnchanged(start *config.Config) error {
 		return errRestartRequired
 	}
 	return nil
+}
+
+// findSubscription rereads the configuration before it refuses, so that a new applier need not retry.
+func (w *configWatcher) findSubscription(name string) (*config.Subscription, error) {
+	subscription, err := w.getConfig().GetSubscription(name)
+	if err != nil && w.reloadFile() == nil {
+		subscription, err = w.getConfig().GetSubscription(name)
+	}
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeBlocked, "subscription %q is not in the configuration file of relay %s; add it there", name, w.relayName)
+	}
+	return subscription, nil
 }

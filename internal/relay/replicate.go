@@ -145,7 +145,7 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 	} else if err != nil || storeErr != nil {
 		return cmp.Or(storeErr, err)
 	}
-	if p.corruption.Load() != nil {
+	if p.health.corruption.Load() != nil {
 		return p.repairLog(ctx, primary)
 	}
 	return p.ingestWAL(ctx, inspected)
@@ -237,7 +237,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	p.slots.RecordActivity(p.store.GetLog().GetEnd().LSN)
 	p.isClaimReplaced.Store(false)
 	ctx, stop := p.watchPrimary(ctx, primary, func() error {
-		if corruption := p.corruption.Load(); corruption != nil {
+		if corruption := p.health.corruption.Load(); corruption != nil {
 			return corruption
 		}
 		if p.isClaimReplaced.Load() {

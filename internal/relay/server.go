@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -29,31 +30,46 @@ const (
 // handler answers an authenticated request. If it returns an error, it has written nothing.
 type handler func(writer http.ResponseWriter, request *http.Request, sender caller) error
 
+// server answers the HTTP requests of appliers, commands and peers.
+type server struct {
+	*relay
+	authenticator authenticator
+	administrator slotAdministrator
+	primaries     primaryRegistry
+}
+
+func newServer(r *relay) *server {
+	return &server{
+		relay: r, authenticator: authenticator{config: r.config}, administrator: slotAdministrator{r},
+		primaries: primaryRegistry{filesystem: r.filesystem, path: filepath.Join(r.settings.DataDirectory, primariesFile)},
+	}
+}
+
 // serveRequests returns when ctx is done and all requests have ended.
-func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error {
+func (s *server) serveRequests(ctx context.Context, listener net.Listener) error {
 	var activeRequests sync.RWMutex // read-locked by each request; Server.Close waits for none
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
-		"POST " + protocol.PathStream:       r.handleStream,
-		"POST " + protocol.PathCopySnapshot: r.handleSnapshot,
-		"POST " + protocol.PathCopyRange:    r.handleRange,
-		"POST " + protocol.PathPreview:      r.newPreviewHandler(),
-		"POST " + protocol.PathLog:          r.handleLog,
-		"POST " + protocol.PathReport:       r.handleReport,
-		"POST " + protocol.PathResetSlot:    r.newSlotHandler(r.resetSlot),
-		"POST " + protocol.PathDropSlot:     r.newSlotHandler(r.dropSlot),
-		"POST " + protocol.PathAdoptSlot:    newOperationHandler(r, operation.adoptSlot),
-		"POST " + protocol.PathVerdicts:     newOperationHandler(r, operation.findVerdicts),
-		"POST " + protocol.PathOrigins:      newOperationHandler(r, operation.readOrigins),
-		"POST " + protocol.PathSequences:    newOperationHandler(r, operation.readSequences),
-		"POST " + protocol.PathPrimary:      r.handlePrimary,
-		"GET " + protocol.PathStatus:        r.handleStatus,
-		"GET " + protocol.PathData:          r.handleData,
+		"POST " + protocol.PathStream:       s.handleStream,
+		"POST " + protocol.PathCopySnapshot: s.handleSnapshot,
+		"POST " + protocol.PathCopyRange:    s.handleRange,
+		"POST " + protocol.PathPreview:      s.newPreviewHandler(),
+		"POST " + protocol.PathLog:          s.handleLog,
+		"POST " + protocol.PathReport:       s.handleReport,
+		"POST " + protocol.PathResetSlot:    s.newSlotHandler(s.administrator.resetSlot),
+		"POST " + protocol.PathDropSlot:     s.newSlotHandler(s.administrator.dropSlot),
+		"POST " + protocol.PathAdoptSlot:    newOperationHandler(s, operation.adoptSlot),
+		"POST " + protocol.PathVerdicts:     newOperationHandler(s, operation.findVerdicts),
+		"POST " + protocol.PathOrigins:      newOperationHandler(s, operation.readOrigins),
+		"POST " + protocol.PathSequences:    newOperationHandler(s, operation.readSequences),
+		"POST " + protocol.PathPrimary:      s.handlePrimary,
+		"GET " + protocol.PathStatus:        s.handleStatus,
+		"GET " + protocol.PathData:          s.handleData,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			activeRequests.RLock()
 			defer activeRequests.RUnlock()
-			sender, err := r.authenticateRequest(request)
+			sender, err := s.authenticator.authenticateRequest(request)
 			if err = errors.Join(err, ctx.Err()); err == nil {
 				err = handle(writer, request, sender)
 			}
@@ -63,15 +79,15 @@ func (r *relay) serveRequests(ctx context.Context, listener net.Listener) error 
 		})
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
-		protocol.WriteResponse(writer, nil, protocol.NewVersionError(r.name))
+		protocol.WriteResponse(writer, nil, protocol.NewVersionError(s.name))
 	})
-	server := &http.Server{
+	httpServer := &http.Server{
 		Handler: mux, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ConnContext: attachConnection,
-		ErrorLog: slog.NewLogLogger(r.logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err := server.Serve(listener)
+	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	err := httpServer.Serve(listener)
 	if ctx.Err() != nil {
 		activeRequests.Lock()
 		defer activeRequests.Unlock()
@@ -87,14 +103,14 @@ func convertLostError(err error) error {
 	return err
 }
 
-func (r *relay) handleStatus(writer http.ResponseWriter, _ *http.Request, sender caller) error {
-	status := r.getStatus()
+func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request, sender caller) error {
+	status := s.getStatus()
 	status.Slots = slices.DeleteFunc(status.Slots, func(current protocol.SlotStatus) bool { return sender.requireSlot(current.Name) != nil })
 	protocol.WriteResponse(writer, status, nil)
 	return nil
 }
 
-func (r *relay) handleData(writer http.ResponseWriter, request *http.Request, sender caller) error {
+func (s *server) handleData(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	if err := sender.requireRole(credential.RoleRelay); err != nil {
 		return err
 	}
@@ -102,11 +118,11 @@ func (r *relay) handleData(writer http.ResponseWriter, request *http.Request, se
 	if err := http.NewResponseController(writer).SetReadDeadline(time.Time{}); err != nil {
 		return err
 	}
-	transfer.NewHandler(r.store.OpenCheckpoint, r.logger).ServeHTTP(writer, request)
+	transfer.NewHandler(s.store.OpenCheckpoint, s.logger).ServeHTTP(writer, request)
 	return nil
 }
 
-func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, sender caller) error {
+func (s *server) handleReport(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var report protocol.Report
 	if err := protocol.ReadRequest(request, maxSmallRequestSize, &report); err != nil {
 		return err
@@ -114,11 +130,11 @@ func (r *relay) handleReport(writer http.ResponseWriter, request *http.Request, 
 	if err := sender.requireSlot(report.Subscription); err != nil {
 		return err
 	}
-	protocol.WriteResponse(writer, protocol.ReportReceipt{Time: readClock(), PreviewXIDs: r.listPreviewXIDs()}, convertLostError(r.acceptReport(request.Context(), report)))
+	protocol.WriteResponse(writer, protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs()}, convertLostError(s.administrator.acceptReport(request.Context(), report)))
 	return nil
 }
 
-func (r *relay) newSlotHandler(operation func(ctx context.Context, name string) error) handler {
+func (s *server) newSlotHandler(operation func(ctx context.Context, name string) error) handler {
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var slotRequest protocol.SlotRequest
 		if err := protocol.ReadRequest(request, maxSmallRequestSize, &slotRequest); err != nil {
@@ -132,7 +148,7 @@ func (r *relay) newSlotHandler(operation func(ctx context.Context, name string) 
 	}
 }
 
-func (r *relay) handleStream(writer http.ResponseWriter, request *http.Request, sender caller) error {
+func (s *server) handleStream(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var streamRequest protocol.StreamRequest
 	if err := protocol.ReadRequest(request, protocol.MaxBodySize, &streamRequest); err != nil {
 		return err
@@ -141,28 +157,28 @@ func (r *relay) handleStream(writer http.ResponseWriter, request *http.Request, 
 		return err
 	}
 	err := protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
-		err := r.serveSubscription(ctx, streamRequest, output)
-		r.recordRefusal(ctx, streamRequest.Subscription, err)
+		err := s.serveSubscription(ctx, streamRequest, output)
+		s.administrator.recordRefusal(ctx, streamRequest.Subscription, err)
 		return convertLostError(err)
 	})
-	r.streams.logEnd(r.logger, streamRequest.Subscription, err)
+	s.streams.logEnd(s.logger, streamRequest.Subscription, err)
 	return nil
 }
 
-func (r *relay) handleLog(writer http.ResponseWriter, request *http.Request, sender caller) error {
+func (s *server) handleLog(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var logRequest protocol.LogRequest
 	if err := errors.Join(sender.requireRole(credential.RoleOperator), protocol.ReadRequest(request, maxSmallRequestSize, &logRequest)); err != nil {
 		return err
 	}
-	log := r.store.GetLog()
+	log := s.store.GetLog()
 	if log == nil {
-		return r.newNotReadyError()
+		return s.health.newNotReadyError()
 	}
 	after := logRequest.After
 	if floor := log.GetFloor(); after == 0 {
 		after = floor
 	} else if after < floor {
-		return protocol.NewError(protocol.CodeUnavailable, "LSN %s is below the floor %s of the change log of relay %s", after, floor, r.name)
+		return protocol.NewError(protocol.CodeUnavailable, "LSN %s is below the floor %s of the change log of relay %s", after, floor, s.name)
 	}
 	// The client receives the error.
 	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {

@@ -3,7 +3,6 @@ package relay
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"pgfanout/internal/format/failure"
@@ -19,31 +18,6 @@ var clockOrigin = time.Now()
 
 func readClock() protocol.RelayTime {
 	return protocol.RelayTime(clockOrigin.UnixNano() + int64(time.Since(clockOrigin)))
-}
-
-// healthState is the state of ingestion.
-type healthState struct {
-	state        protocol.RelayState
-	err          error
-	needsRebuild bool
-}
-
-// health holds the healthState for concurrent use.
-type health struct {
-	mutex   sync.Mutex
-	current healthState
-}
-
-func (h *health) setState(state protocol.RelayState, err error, needsRebuild bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.current = healthState{state: state, err: err, needsRebuild: needsRebuild}
-}
-
-func (h *health) getState() healthState {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.current
 }
 
 func (r *relay) getRelayStatus() protocol.RelayStatus {

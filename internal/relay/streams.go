@@ -14,6 +14,8 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/relay/peers"
+	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
 )
 
@@ -94,30 +96,37 @@ func (r *streamRegistry) logEnd(logger *slog.Logger, name string, cause error) {
 	r.failures.Record(fmt.Errorf("subscription %s: %w", name, cause))
 }
 
-// superviseStreams ends the streams that must not continue.
-func (r *relay) superviseStreams(context.Context) error {
-	for _, active := range r.streams.listStreams() {
-		if err := r.checkStream(active); err != nil {
+// streamSupervisor ends the streams that must not continue.
+type streamSupervisor struct {
+	config  *configWatcher
+	slots   *slotstore.Store
+	peers   *peers.Set
+	streams *streamRegistry
+}
+
+func (s streamSupervisor) superviseStreams(context.Context) error {
+	for _, active := range s.streams.listStreams() {
+		if err := s.checkStream(active); err != nil {
 			active.cancel(convertLostError(err))
 		}
 	}
 	return nil
 }
 
-func (r *relay) checkStream(active *activeStream) error {
+func (s streamSupervisor) checkStream(active *activeStream) error {
 	name := active.subscription.Name
 	generation := active.generation.Load()
 	if generation == 0 {
 		return nil
 	}
-	current := r.slots.GetSlot(name)
+	current := s.slots.GetSlot(name)
 	if err := current.CheckGeneration(generation); err != nil {
 		return err
 	}
-	if !r.slots.HasAdmission(name) {
+	if !s.slots.HasAdmission(name) {
 		return errors.New("the slot has been replaced")
 	}
-	subscription, err := r.findSubscription(name)
+	subscription, err := s.config.findSubscription(name)
 	if err != nil {
 		return err
 	}
@@ -125,24 +134,24 @@ func (r *relay) checkStream(active *activeStream) error {
 	if checkDefinition(current, subscription) != nil {
 		return errors.New("the configuration of the subscription has changed")
 	}
-	if time.Since(active.startedAt) > reportTimeout && time.Since(r.slots.GetReport(name).ReceivedAt) > reportTimeout {
-		return fmt.Errorf("the applier has sent no report to relay %s for %s", r.name, reportTimeout)
+	if time.Since(active.startedAt) > reportTimeout && time.Since(s.slots.GetReport(name).ReceivedAt) > reportTimeout {
+		return fmt.Errorf("the applier has sent no report to relay %s for %s", s.config.relayName, reportTimeout)
 	}
 	// A held stream sends nothing, and another relay would need a new snapshot.
 	if active.options.Load().IsHeld() && active.snapshot.Load() != nil {
 		return nil
 	}
-	return r.checkPreferredRelay(name)
+	return s.checkPreferredRelay(name)
 }
 
 // checkPreferredRelay returns an error if this relay has fallen behind a peer that can serve the slot,
 // because it cannot reach the publisher or its disk is slow or full. Such a relay still answers, so
 // the applier would not leave it by itself.
-func (r *relay) checkPreferredRelay(name string) error {
-	restartLSN := r.slots.GetSlot(name).RestartLSN
-	for _, peer := range r.peers.ListPeers() {
+func (s streamSupervisor) checkPreferredRelay(name string) error {
+	restartLSN := s.slots.GetSlot(name).RestartLSN
+	for _, peer := range s.peers.ListPeers() {
 		if (peer.Lead > maxPeerLead || peer.IsLocalCutOff) && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
-			return fmt.Errorf("relay %s has fallen behind relay %s", r.name, peer.Name)
+			return fmt.Errorf("relay %s has fallen behind relay %s", s.config.relayName, peer.Name)
 		}
 	}
 	return nil

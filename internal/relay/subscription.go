@@ -36,83 +36,75 @@ type subscriptionStream struct {
 	generation   int64
 }
 
-var errNotReady = errors.New("is not ready")
-
-func (r *relay) newNotReadyError() error {
-	current := r.health.getState()
-	if current.err != nil {
-		return fmt.Errorf("relay %s %w: it is %s: %w", r.name, errNotReady, current.state, current.err)
-	}
-	return fmt.Errorf("relay %s %w: it is %s", r.name, errNotReady, current.state)
-}
+func (s *subscriptionStream) newNotReadyError() error { return s.health.newNotReadyError() }
 
 // waitForLog returns the log, or nil if it is still closed after startTimeout. The wait prevents
 // an error on the appliers while a relay starts.
-func (r *relay) waitForLog(ctx context.Context) *changelog.Log {
+func (s *server) waitForLog(ctx context.Context) *changelog.Log {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		if log := r.store.GetLog(); log != nil || r.health.getState().err != nil || task.Sleep(ctx, minRetryDelay) != nil {
+		if log := s.store.GetLog(); log != nil || s.health.getState().err != nil || task.Sleep(ctx, minRetryDelay) != nil {
 			return log
 		}
 	}
 }
 
-func (r *relay) serveSubscription(ctx context.Context, request protocol.StreamRequest, output *protocol.Sender) error {
-	subscription, err := r.findSubscription(request.Subscription)
+func (s *server) serveSubscription(ctx context.Context, request protocol.StreamRequest, output *protocol.Sender) error {
+	subscription, err := s.config.findSubscription(request.Subscription)
 	if err != nil {
 		return err
 	}
-	s := &subscriptionStream{relay: r, subscription: subscription, request: request, log: r.waitForLog(ctx), generation: int64(request.Generation)}
+	opened := &subscriptionStream{relay: s.relay, subscription: subscription, request: request, log: s.waitForLog(ctx), generation: int64(request.Generation)}
 	// A lost slot is reported even without a log, because a bootstrap can wait for minutes.
-	if s.generation != 0 {
-		if err := r.checkSlot(ctx, subscription.Name, s.generation, request.Position.LSN); err != nil {
+	if opened.generation != 0 {
+		if err := s.administrator.checkSlot(ctx, subscription.Name, opened.generation, request.Position.LSN); err != nil {
 			return err
 		}
 	}
-	if s.log == nil {
-		return r.newNotReadyError()
+	if opened.log == nil {
+		return s.health.newNotReadyError()
 	}
-	options, err := s.buildOptions(output)
+	options, err := opened.buildOptions(output)
 	if err == nil {
-		err = r.checkPreferredRelay(subscription.Name)
+		err = s.supervisor.checkPreferredRelay(subscription.Name)
 	}
 	if err != nil {
 		return err
 	}
 
-	registered := r.streams.registerStream(subscription, output.Cancel)
-	defer r.streams.unregisterStream(registered)
+	registered := s.streams.registerStream(subscription, output.Cancel)
+	defer s.streams.unregisterStream(registered)
 	if request.Generation == 0 {
-		err = s.createSlot(ctx)
+		err = opened.createSlot(ctx)
 	} else {
-		err = s.resumeSlot(ctx, options)
+		err = opened.resumeSlot(ctx, options)
 	}
 	if err == nil {
-		options.Generation = protocol.Generation(s.generation)
+		options.Generation = protocol.Generation(opened.generation)
 		registered.options.Store(&options)
-		r.slots.AdmitSession(subscription.Name, request.SessionID, s.log)
-		registered.generation.Store(s.generation)
-		r.refusals.removeRefusal(subscription.Name)
+		s.slots.AdmitSession(subscription.Name, request.SessionID, opened.log)
+		registered.generation.Store(opened.generation)
+		s.refusals.removeRefusal(subscription.Name)
 		err = output.SendInfo(protocol.StreamInfo{
-			Generation: protocol.Generation(s.generation), SystemID: s.log.GetEnd().SystemID,
-			Encoding: s.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
-			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !s.log.HasVerdict(lsn) }),
+			Generation: protocol.Generation(opened.generation), SystemID: opened.log.GetEnd().SystemID,
+			Encoding: opened.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
+			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !opened.log.HasVerdict(lsn) }),
 		})
 	}
 	if err == nil {
-		options.Logger.Info("stream started", "generation", s.generation, "lsn", options.Position)
+		options.Logger.Info("stream started", "generation", opened.generation, "lsn", options.Position)
 		spooled := options // snapshot requests read options, and have their own senders
-		spooled.BeginLargeRow = (&largeRowSpooler{output: output, directory: s.settings.DataDirectory}).beginRow
+		spooled.BeginLargeRow = (&largeRowSpooler{output: output, directory: opened.settings.DataDirectory}).beginRow
 		err = stream.Run(ctx, spooled)
 	}
-	return s.HandleLogError(ctx, err)
+	return opened.HandleLogError(ctx, err)
 }
 
 func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Options, error) {
 	options := stream.Options{
 		Log: s.log, Relay: s, Logger: s.logger.With("subscription", s.subscription.Name),
-		IsTwoPhase: s.subscription.IsTwoPhase(), Send: output.SendMessages, OnCorruption: s.recordCorruption,
+		IsTwoPhase: s.subscription.IsTwoPhase(), Send: output.SendMessages, OnCorruption: s.health.recordCorruption,
 	}
 	var err error
 	options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications)

@@ -76,7 +76,7 @@ func (o operation) useFollowedPrimary(ctx context.Context, run func(context.Cont
 	// A client that disconnects must not close the shared connection.
 	return o.hosts.UsePrimary(context.WithoutCancel(ctx), func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
 		if o.health.getState().state != protocol.RelayStreaming || primary.Status.Timeline != o.log.GetEnd().Timeline {
-			return o.newNotReadyError()
+			return o.health.newNotReadyError()
 		}
 		return run(ctx, conn)
 	})

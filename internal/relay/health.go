@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/protocol"
+)
+
+var errNotReady = errors.New("is not ready")
+
+// healthState is the state of ingestion.
+type healthState struct {
+	state        protocol.RelayState
+	err          error
+	needsRebuild bool
+}
+
+// health holds the healthState for concurrent use.
+type health struct {
+	relayName  string
+	corruption atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
+
+	mutex   sync.Mutex // guards current
+	current healthState
+}
+
+func (h *health) setState(state protocol.RelayState, err error, needsRebuild bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.current = healthState{state: state, err: err, needsRebuild: needsRebuild}
+}
+
+func (h *health) getState() healthState {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.current
+}
+
+func (h *health) newNotReadyError() error {
+	current := h.getState()
+	if current.err != nil {
+		return fmt.Errorf("relay %s %w: it is %s: %w", h.relayName, errNotReady, current.state, current.err)
+	}
+	return fmt.Errorf("relay %s %w: it is %s", h.relayName, errNotReady, current.state)
+}
+
+// recordCorruption requests a repair if err reports a corrupt segment.
+func (h *health) recordCorruption(err error) {
+	if corruption, isCorrupt := errors.AsType[*changelog.CorruptionError](err); isCorrupt {
+		h.corruption.Store(corruption)
+	}
+}
