@@ -26,19 +26,19 @@ func (d *Decoder) StartCheckpoint() (*Checkpoint, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	if err := d.recordFailure(errors.Join(d.reclaimSpillSpace(), d.compressor.writeBlocks(0))); err != nil {
+	if err := d.recordFailure(errors.Join(d.reclaimSpillSpace(), d.rowFiles.compressor.writeBlocks(0))); err != nil {
 		return nil, err
 	}
 	for _, b := range d.transactions.listBuffers() {
 		if b.memorySize > maxInlineSize {
-			if err := d.recordFailure(d.buffers.spillBuffer(b)); err != nil {
+			if err := d.recordFailure(d.transactions.buffers.spillBuffer(b)); err != nil {
 				return nil, err
 			}
 		}
 	}
 	contents := append(d.directory.takeSpareContents(), checkpointMagic...)
 	contents = codec.AppendChecksum(d.appendState(binary.LittleEndian.AppendUint32(contents, checkpointVersion)), 0)
-	return d.directory.newCheckpoint(d.GetPosition(), contents, d.listFiles()), nil
+	return d.directory.newCheckpoint(d.GetPosition(), contents, d.transactions.listFiles()), nil
 }
 
 // Restore returns a decoder at the position of the checkpoint that was last committed in the directory.
@@ -72,13 +72,13 @@ func (d *Decoder) restoreFiles() error {
 		return err
 	}
 	usedNames := []string{checkpointFileName}
-	for _, file := range d.listFiles() {
+	for _, file := range d.transactions.listFiles() {
 		if err := file.reopenFile(filesystem, path); err != nil {
 			return err
 		}
 		usedNames = append(usedNames, getSpillFileName(file.number))
 	}
-	d.directory.committed = d.directory.newCheckpoint(d.GetPosition(), nil, d.listFiles())
+	d.directory.committed = d.directory.newCheckpoint(d.GetPosition(), nil, d.transactions.listFiles())
 	return d.directory.removeUnusedFiles(usedNames)
 }
 

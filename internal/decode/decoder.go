@@ -2,12 +2,10 @@ package decode
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
 
-	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/decode/catalog"
@@ -60,33 +58,22 @@ type Decoder struct {
 	logEndLSN      pg.LSN // see CompleteDefinitions
 	version1EndLSN pg.LSN // the end of the entries that version 1 may have sent, or 0
 	standbyRedoLSN pg.LSN
-	maxRowSize     int    // entry.MaxRowSize, except in tests
 	limits         limits // defaultLimits, except in tests
 
-	reader       *wal.Reader // belongs to Parse, and may be ahead of cursor
-	cursor       wal.Cursor  // after the last decoded record
-	mirror       *catalog.Mirror
-	transactions transactionTable
-	buffers      bufferPool
-	directory    *directory
-	output       output
-	omitter      omitter
-	err          error
+	reader         *wal.Reader        // belongs to Parse, and may be ahead of cursor
+	cursor         wal.Cursor         // after the last decoded record
+	transactionEnd wal.TransactionEnd // reused for each record
+	mirror         *catalog.Mirror
+	directory      *directory
+	output         output
+	err            error
 
-	rowFileStore  RowFileStore
-	compressor    blockCompressor
-	previews      previewList
-	endedRowFiles []*spillFile // see retireRowFiles
-
-	// The remaining fields are reused for each record.
-	transactionEnd wal.TransactionEnd
-	multiInsert    wal.MultiInsert
-	rowSizeLimit   int
-	message        []byte
-	blockScratch   []byte
-	toastScratch   []byte
-	valueScratch   []byte
-	reservation    largerow.Reservation // covers these while they hold a large row
+	// Each part calls only those that precede it.
+	transactions transactionStore
+	rowFiles     rowFileWriter
+	encoder      rowEncoder
+	heap         heapDecoder
+	entries      entryWriter
 }
 
 // Statistics describes the transactions that a Decoder holds.
@@ -99,15 +86,24 @@ type Statistics struct {
 	ConsistentLSN pg.LSN
 }
 
+// newDecoder returns a decoder that needs setCatalog.
 func newDecoder(options Options) *Decoder {
-	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64, maxRowSize: entry.MaxRowSize}
-	d.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
-	d.omitter = newOmitter()
-	d.limits = defaultLimits
-	d.rowFileStore = options.RowFiles
-	d.transactions.pages = map[uint32]*xidPage{}
+	d := &Decoder{directory: &directory{filesystem: options.FS, path: options.Directory}, standbyRedoLSN: math.MaxUint64, limits: defaultLimits}
 	d.output = output{write: options.Output, definedTables: map[schema.TableID]struct{}{}}
+	d.transactions.pages = map[uint32]*xidPage{}
+	d.transactions.buffers = newBufferPool(d.directory, cmp.Or(options.BufferSize, DefaultBufferSize))
+	d.rowFiles = rowFileWriter{transactions: &d.transactions, cursor: &d.cursor, limits: &d.limits, directory: d.directory, rowFileStore: options.RowFiles}
+	d.encoder = rowEncoder{transactions: &d.transactions, cursor: &d.cursor}
+	d.heap = heapDecoder{transactions: &d.transactions, rowFiles: &d.rowFiles, encoder: &d.encoder, limits: &d.limits, maxRowSize: entry.MaxRowSize}
+	d.entries = entryWriter{
+		transactions: &d.transactions, rowFiles: &d.rowFiles, limits: &d.limits, transactionEnd: &d.transactionEnd, output: &d.output, omitter: newOmitter(),
+	}
 	return d
+}
+
+func (d *Decoder) setCatalog(database pg.OID, mirror *catalog.Mirror) {
+	d.database, d.heap.database = database, database
+	d.mirror, d.rowFiles.mirror, d.heap.mirror, d.entries.mirror = mirror, mirror, mirror, mirror
 }
 
 // New returns a decoder that starts at bootstrap.StartLSN and takes ownership of bootstrap.Mirror.
@@ -115,10 +111,9 @@ func newDecoder(options Options) *Decoder {
 func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) {
 	d := newDecoder(options)
 	d.cluster = bootstrap.GetCluster()
-	d.database = bootstrap.Database
 	d.snapshot = bootstrap.Snapshot
 	d.consistentLSN = bootstrap.ConsistentLSN
-	d.mirror = bootstrap.Mirror
+	d.setCatalog(bootstrap.Database, bootstrap.Mirror)
 	d.cursor = wal.Cursor{Timeline: bootstrap.Timeline, LSN: bootstrap.StartLSN}
 	d.reader, err = wal.NewReader(d.cluster, d.cursor)
 	if err != nil {
@@ -136,7 +131,7 @@ func New(bootstrap *catalog.Bootstrap, options Options) (_ *Decoder, err error) 
 // Close releases the decoder's files. A checkpoint that is not yet committed can no longer be.
 func (d *Decoder) Close() error {
 	d.err = errClosed
-	return d.directory.closeFiles(append(d.listFiles(), d.endedRowFiles...))
+	return d.directory.closeFiles(append(d.transactions.listFiles(), d.rowFiles.endedRowFiles...))
 }
 
 // GetPosition returns the end of the last decoded record.
@@ -146,14 +141,14 @@ func (d *Decoder) GetPosition() pg.Position {
 
 // GetStatistics returns the current counts and sizes.
 func (d *Decoder) GetStatistics() Statistics {
-	statistics := Statistics{BufferedBytes: d.buffers.memoryUsage, ConsistentLSN: d.consistentLSN}
+	statistics := Statistics{BufferedBytes: d.transactions.buffers.memoryUsage, ConsistentLSN: d.consistentLSN}
 	for _, t := range d.transactions.list {
 		if t.prepareLSN != 0 {
 			statistics.PreparedTransactionCount++
 		}
 	}
 	statistics.OpenTransactionCount = len(d.transactions.list) - statistics.PreparedTransactionCount
-	for _, file := range d.listFiles() {
+	for _, file := range d.transactions.listFiles() {
 		statistics.SpilledBytes += file.liveSize
 		statistics.SpillFileBytes += file.size
 	}
@@ -178,7 +173,7 @@ func (d *Decoder) Parse(batch *wal.Batch, timeline pg.TimelineID, start pg.LSN, 
 // Decode consumes the next batch of Parse, and outputs all entries that end in it.
 func (d *Decoder) Decode(batch *wal.Batch) error {
 	defer batch.Release()
-	defer d.releaseRowMemory()
+	defer d.encoder.releaseRowMemory()
 	if d.err != nil {
 		return d.err
 	}
@@ -191,8 +186,8 @@ func (d *Decoder) Decode(batch *wal.Batch) error {
 		if err := d.decodeRecord(record); err != nil {
 			return d.recordFailure(fmt.Errorf("decode the WAL record at %s: %w", record.LSN, err))
 		}
-		if d.reservation.IsHeld() {
-			d.releaseRowMemory()
+		if d.transactions.reservation.IsHeld() {
+			d.encoder.releaseRowMemory()
 		}
 	}
 	if d.cursor.LSN > d.consistentLSN {
@@ -215,23 +210,6 @@ func (d *Decoder) recordFailure(err error) error {
 	return err
 }
 
-// growRowBuffer makes room for count more bytes of a row. For a large row it waits for the memory budget.
-func (d *Decoder) growRowBuffer(buffer []byte, count int) []byte {
-	_ = d.reservation.Acquire(context.Background(), len(buffer)+count) // fails only if the context ends
-	return largerow.GrowBuffer(buffer, count)
-}
-
-func (d *Decoder) releaseRowMemory() {
-	d.message = trimScratch(d.message)
-	d.releaseValueMemory()
-	d.reservation.Release()
-}
-
-func (d *Decoder) releaseValueMemory() {
-	d.toastScratch = trimScratch(d.toastScratch)
-	d.valueScratch = trimScratch(d.valueScratch)
-}
-
 // trimScratch returns an empty slice, which reuses scratch unless a large record made that grow.
 func trimScratch[T any](scratch []T) []T {
 	const maxRetainedCount = 4 << 20
@@ -242,10 +220,10 @@ func trimScratch[T any](scratch []T) []T {
 }
 
 func (d *Decoder) reclaimSpillSpace() error {
-	if err := d.retireRowFiles(); err != nil || !d.buffers.needsCompaction() {
+	if err := d.rowFiles.retireRowFiles(); err != nil || !d.transactions.buffers.needsCompaction() {
 		return err
 	}
-	return d.buffers.compactFiles(d.transactions.listBuffers())
+	return d.transactions.buffers.compactFiles(d.transactions.listBuffers())
 }
 
 // ListUnresolved returns the Prepare entries that have no verdict at the current position.
@@ -296,11 +274,11 @@ func (d *Decoder) decodeRecord(record *wal.Record) error {
 		return d.decodeControlRecord(record)
 	case wal.ManagerStandby:
 		if record.GetOpcode() == wal.OpcodeRunningTransactions {
-			return d.omitter.removeVisibleXIDs(record)
+			return d.entries.omitter.removeVisibleXIDs(record)
 		}
 	case wal.ManagerHeap, wal.ManagerHeap2:
 		if owner != nil && d.gap == noGap {
-			return d.decodeHeapRecord(owner, record)
+			return d.heap.decodeHeapRecord(owner, record)
 		}
 	}
 	return nil

@@ -12,13 +12,25 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// encodeRow stores the message of a row in d.message.
-func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *rowChange) (err error) {
+// rowEncoder converts the logged tuples of a row change to its message.
+type rowEncoder struct {
+	transactions *transactionStore // has the TOAST values
+	cursor       *wal.Cursor       // read only
+
+	// The remaining fields are reused for each row.
+	rowSizeLimit int
+	message      []byte
+	toastScratch []byte
+	valueScratch []byte
+}
+
+// encodeRow stores the message of a row in e.message.
+func (e *rowEncoder) encodeRow(t *transaction, relation *catalog.Relation, change *rowChange) (err error) {
 	defer datum.RecoverPanic(&err)
-	message := entry.StartRow(d.message[:0], change.kind, relation.Table.ID)
+	message := entry.StartRow(e.message[:0], change.kind, relation.Table.ID)
 	switch {
 	case change.old != nil:
-		if message, err = d.appendTuple(message, t, relation, change.old, false); err != nil {
+		if message, err = e.appendTuple(message, t, relation, change.old, false); err != nil {
 			return err
 		}
 	case change.kind != entry.MessageDelete:
@@ -33,24 +45,24 @@ func (d *Decoder) encodeRow(t *transaction, relation *catalog.Relation, change *
 		entry.FinishOldTuple(message, 0)
 	}
 	if change.kind != entry.MessageDelete {
-		if message, err = d.appendTuple(message, t, relation, change.new, change.kind == entry.MessageUpdate); err != nil {
+		if message, err = e.appendTuple(message, t, relation, change.new, change.kind == entry.MessageUpdate); err != nil {
 			return err
 		}
 	}
-	if len(message) > d.rowSizeLimit {
-		return d.newRowSizeError(len(message))
+	if len(message) > e.rowSizeLimit {
+		return e.newRowSizeError(len(message))
 	}
-	d.message = entry.FinishMessage(message, 0)
+	e.message = entry.FinishMessage(message, 0)
 	return nil
 }
 
-func (d *Decoder) newRowSizeError(size int) error {
-	return failure.New(failure.CodeRowTooLarge, "the row change at %s has at least %d bytes: the limit is %d", d.cursor.PreviousLSN, size, d.rowSizeLimit)
+func (e *rowEncoder) newRowSizeError(size int) error {
+	return failure.New(failure.CodeRowTooLarge, "the row change at %s has at least %d bytes: the limit is %d", e.cursor.PreviousLSN, size, e.rowSizeLimit)
 }
 
 // appendTuple appends the entry.Tuple of a logged tuple. If allowsUnchanged, a TOAST pointer whose
 // chunks are not in the transaction stands for an unchanged value.
-func (d *Decoder) appendTuple(dst []byte, t *transaction, relation *catalog.Relation, tuple wal.Tuple, allowsUnchanged bool) ([]byte, error) {
+func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.Relation, tuple wal.Tuple, allowsUnchanged bool) ([]byte, error) {
 	var reader datum.TupleReader
 	if err := reader.ResetLogged(tuple); err != nil {
 		return nil, err
@@ -71,7 +83,7 @@ func (d *Decoder) appendTuple(dst []byte, t *transaction, relation *catalog.Rela
 			dst = appendMissing(dst, attribute.Missing)
 			err = attribute.MissingErr
 		default:
-			dst, err = d.appendToasted(dst, t, attribute, data, form, allowsUnchanged)
+			dst, err = e.appendToasted(dst, t, attribute, data, form, allowsUnchanged)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("attribute %d: %w", index+1, err)
@@ -101,9 +113,9 @@ func appendConverted(dst []byte, attribute *catalog.Attribute, data []byte) ([]b
 }
 
 // appendToasted appends a value that is compressed or stored out of line.
-func (d *Decoder) appendToasted(dst []byte, t *transaction, attribute *catalog.Attribute, data []byte, form datum.Form, allowsUnchanged bool) (_ []byte, err error) {
+func (e *rowEncoder) appendToasted(dst []byte, t *transaction, attribute *catalog.Attribute, data []byte, form datum.Form, allowsUnchanged bool) (_ []byte, err error) {
 	if form == datum.FormExternal {
-		if data, form, err = d.readToastValue(t, data); err != nil {
+		if data, form, err = e.readToastValue(t, data); err != nil {
 			return nil, err
 		}
 	}
@@ -112,15 +124,41 @@ func (d *Decoder) appendToasted(dst []byte, t *transaction, attribute *catalog.A
 		return entry.AppendUnchanged(dst), nil
 	case form == datum.FormExternal:
 		return nil, errors.New("WAL lacks the chunks of its TOAST value")
-	case len(dst)+datum.GetRawSize(data, form) > d.rowSizeLimit:
-		return nil, d.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
+	case len(dst)+datum.GetRawSize(data, form) > e.rowSizeLimit:
+		return nil, e.newRowSizeError(len(dst) + datum.GetRawSize(data, form))
 	case form == datum.FormCompressed:
-		d.valueScratch, err = datum.Decompress(d.growRowBuffer(d.valueScratch[:0], datum.GetRawSize(data, form)), data)
+		e.valueScratch, err = datum.Decompress(e.transactions.growRowBuffer(e.valueScratch[:0], datum.GetRawSize(data, form)), data)
 		if err != nil {
 			return nil, err
 		}
-		data = d.valueScratch
+		data = e.valueScratch
 	}
-	d.releaseValueMemory() // data is now the only reference to a large value
-	return appendConverted(d.growRowBuffer(dst, len(data)), attribute, data)
+	e.releaseValueMemory() // data is now the only reference to a large value
+	return appendConverted(e.transactions.growRowBuffer(dst, len(data)), attribute, data)
+}
+
+// encodeFailure returns the Failure message that replaces a change of the current record. It has an
+// effect only if the change commits. The table is nil if it is unknown.
+func (e *rowEncoder) encodeFailure(t *transaction, table *schema.Table, cause error) []byte {
+	reason, isTyped := errors.AsType[*failure.Error](cause)
+	if !isTyped {
+		reason = failure.New(failure.CodeUndecodableChange, "cannot decode the change at %s: %v", e.cursor.PreviousLSN, cause)
+	}
+	message := entry.Failure{Error: reason.WithLSN(e.cursor.PreviousLSN)}
+	if table != nil {
+		message = entry.Failure{Table: table.OID, Error: message.Error.WithTable(table.Name)}
+	}
+	t.addChangedTable(message.Table)
+	return entry.AppendFailure(nil, message)
+}
+
+func (e *rowEncoder) releaseRowMemory() {
+	e.message = trimScratch(e.message)
+	e.releaseValueMemory()
+	e.transactions.reservation.Release()
+}
+
+func (e *rowEncoder) releaseValueMemory() {
+	e.toastScratch = trimScratch(e.toastScratch)
+	e.valueScratch = trimScratch(e.valueScratch)
 }

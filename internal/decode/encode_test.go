@@ -14,7 +14,7 @@ func TestOversizedRowBecomesFailure(t *testing.T) {
 	f.runScript("INSERT INTO items VALUES (repeat('x', 600000), repeat('y', 600000)), ('small', NULL)")
 	f.readWAL()
 	r := f.startRun(vfstest.NewMemory(), 0)
-	r.maxRowSize = 1 << 20
+	r.heap.maxRowSize = 1 << 20
 	requireNoError(t, r.feedRemainder())
 	r.requireSummary(`c F I a="small" b=n`)
 	if text := r.parseOutput()[0].Changes[0].Text; !strings.Contains(text, "table public.items: the row change at 0/") {

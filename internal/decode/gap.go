@@ -30,20 +30,20 @@ func (d *Decoder) decodeParameterChange(record *wal.Record) error {
 		d.gap = noGap
 	case !isLogical && d.gap == noGap:
 		d.gap = gapLowLevel
-		return d.writeGap(d.newHeader(entry.Gap, record), nil)
+		return d.entries.writeGap(d.newHeader(entry.Gap, record), nil)
 	}
 	return nil
 }
 
 // writeGap outputs a Gap entry in the position of header. The schema change may be nil.
-func (d *Decoder) writeGap(header entry.Header, change *schema.Change) error {
+func (w *entryWriter) writeGap(header entry.Header, change *schema.Change) error {
 	header.Kind = entry.Gap
 	header.PrepareLSN = 0
-	if err := d.output.beginEntry(&header, nil, change, nil); err != nil {
+	if err := w.output.beginEntry(&header, nil, change, nil); err != nil {
 		return err
 	}
-	if err := d.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Error: errLowWALLevel})); err != nil {
+	if err := w.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Error: errLowWALLevel})); err != nil {
 		return err
 	}
-	return d.output.endEntry()
+	return w.output.endEntry()
 }

@@ -8,7 +8,6 @@ import (
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
-	"pgfanout/internal/format/schema"
 )
 
 // rowChange is one row of a heap record.
@@ -21,11 +20,23 @@ type rowChange struct {
 	isInBatch bool
 }
 
-func (d *Decoder) decodeHeapRecord(t *transaction, record *wal.Record) error {
+// heapDecoder adds the changes of heap records to their transactions.
+type heapDecoder struct {
+	database     pg.OID
+	mirror       *catalog.Mirror
+	transactions *transactionStore
+	rowFiles     *rowFileWriter
+	encoder      *rowEncoder
+	limits       *limits
+	maxRowSize   int             // entry.MaxRowSize, except in tests
+	multiInsert  wal.MultiInsert // reused for each record
+}
+
+func (h *heapDecoder) decodeHeapRecord(t *transaction, record *wal.Record) error {
 	opcode := record.GetOpcode()
 	if record.ResourceManager == wal.ManagerHeap2 {
 		if opcode == wal.OpcodeMultiInsert {
-			return d.decodeMultiInsert(t, record)
+			return h.decodeMultiInsert(t, record)
 		}
 		return nil
 	}
@@ -36,97 +47,97 @@ func (d *Decoder) decodeHeapRecord(t *transaction, record *wal.Record) error {
 			return err
 		}
 		if insert.IsSpeculative {
-			d.buffers.reset(&t.speculative) // an aborted subtransaction can have left one
+			h.transactions.buffers.reset(&t.speculative) // an aborted subtransaction can have left one
 		}
-		return d.decodeRow(t, record, &rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: insert.New, isSpeculative: insert.IsSpeculative})
+		return h.decodeRow(t, record, &rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: insert.New, isSpeculative: insert.IsSpeculative})
 	case wal.OpcodeUpdate, wal.OpcodeHotUpdate:
 		var update wal.Update
 		if err := update.Parse(record); err != nil || !update.IsLogical {
 			return err
 		}
-		return d.decodeRow(t, record, &rowChange{kind: entry.MessageUpdate, file: update.NewBlock.File, old: update.Old, new: update.New})
+		return h.decodeRow(t, record, &rowChange{kind: entry.MessageUpdate, file: update.NewBlock.File, old: update.Old, new: update.New})
 	case wal.OpcodeDelete:
-		return d.decodeDelete(t, record)
+		return h.decodeDelete(t, record)
 	case wal.OpcodeConfirm:
-		return d.confirmSpeculativeInsert(t, record)
+		return h.confirmSpeculativeInsert(t, record)
 	case wal.OpcodeTruncate:
-		return d.decodeTruncate(t, record)
+		return h.decodeTruncate(t, record)
 	}
 	return nil
 }
 
-func (d *Decoder) decodeMultiInsert(t *transaction, record *wal.Record) error {
-	insert := &d.multiInsert
+func (h *heapDecoder) decodeMultiInsert(t *transaction, record *wal.Record) error {
+	insert := &h.multiInsert
 	if err := insert.Parse(record); err != nil || !insert.IsLogical {
 		return err
 	}
 	for index, tuple := range insert.Tuples {
 		change := rowChange{kind: entry.MessageInsert, file: insert.Block.File, new: tuple, isInBatch: !insert.IsLast || index < len(insert.Tuples)-1}
-		if err := d.decodeRow(t, record, &change); err != nil {
+		if err := h.decodeRow(t, record, &change); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *Decoder) decodeDelete(t *transaction, record *wal.Record) error {
+func (h *heapDecoder) decodeDelete(t *transaction, record *wal.Record) error {
 	var deletion wal.Delete
-	if err := deletion.Parse(record); err != nil || deletion.Block.File.Database != d.database {
+	if err := deletion.Parse(record); err != nil || deletion.Block.File.Database != h.database {
 		return err
 	}
 	if deletion.IsSpeculative {
-		d.buffers.reset(&t.speculative)
+		h.transactions.buffers.reset(&t.speculative)
 		return nil
 	}
 	if deletion.Old == nil {
 		// No flag tells a catalog's record from that of a table without a replica identity.
-		if relation, err := d.mirror.Resolve(deletion.Block.File, t.xid); err != nil || relation.Kind != catalog.KindTable {
+		if relation, err := h.mirror.Resolve(deletion.Block.File, t.xid); err != nil || relation.Kind != catalog.KindTable {
 			return nil
 		}
 	}
-	return d.decodeRow(t, record, &rowChange{kind: entry.MessageDelete, file: deletion.Block.File, old: deletion.Old})
+	return h.decodeRow(t, record, &rowChange{kind: entry.MessageDelete, file: deletion.Block.File, old: deletion.Old})
 }
 
 // decodeRow buffers the message of a logically logged row, or a chunk of a TOAST value.
-func (d *Decoder) decodeRow(t *transaction, record *wal.Record, change *rowChange) error {
-	if change.file.Database != d.database {
+func (h *heapDecoder) decodeRow(t *transaction, record *wal.Record, change *rowChange) error {
+	if change.file.Database != h.database {
 		return nil
 	}
-	relation, err := d.mirror.Resolve(change.file, t.xid)
+	relation, err := h.mirror.Resolve(change.file, t.xid)
 	switch {
 	case err != nil:
-		err = d.bufferMessage(t, record.XID, d.encodeFailure(t, nil, err))
+		err = h.rowFiles.bufferMessage(t, record.XID, h.encoder.encodeFailure(t, nil, err))
 	case relation.Kind == catalog.KindToast:
-		return d.bufferToastChunk(t, relation, change.new)
+		return h.bufferToastChunk(t, relation, change.new)
 	case relation.Kind == catalog.KindTable:
-		err = d.bufferRow(t, record, relation, change)
+		err = h.bufferRow(t, record, relation, change)
 	}
 	if len(t.toastValues) > 0 && !change.isInBatch {
-		d.resetToastValues(t)
+		h.transactions.resetToastValues(t)
 	}
 	return err
 }
 
-func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalog.Relation, change *rowChange) error {
-	if err := d.bufferSchemaEffects(t, record.XID); err != nil {
+func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *catalog.Relation, change *rowChange) error {
+	if err := h.bufferSchemaEffects(t, record.XID); err != nil {
 		return err
 	}
 	t.tables.add(relation.Table)
 	if change.kind != entry.MessageInsert {
-		d.mirror.RecordOverwrite(t.xid, record.XID, relation.OID)
+		h.mirror.RecordOverwrite(t.xid, record.XID, relation.OID)
 	}
-	isPublished := d.mirror.IsPublishedFor(relation.OID, t.xid)
-	d.rowSizeLimit = d.maxRowSize
+	isPublished := h.mirror.IsPublishedFor(relation.OID, t.xid)
+	h.encoder.rowSizeLimit = h.maxRowSize
 	if !isPublished {
-		d.rowSizeLimit = maxUnpublishedRowSize
-		if t.unpublished.size >= d.limits.maxUnpublishedSize {
+		h.encoder.rowSizeLimit = maxUnpublishedRowSize
+		if t.unpublished.size >= h.limits.maxUnpublishedSize {
 			t.unpublished.discardTable(relation.OID)
 		}
 	}
 	if t.unpublished.isDiscarded(relation.OID) {
 		return nil
 	}
-	switch err := d.encodeRow(t, relation, change); {
+	switch err := h.encoder.encodeRow(t, relation, change); {
 	case err == nil:
 	case errors.Is(err, errStorage):
 		return err
@@ -134,99 +145,84 @@ func (d *Decoder) bufferRow(t *transaction, record *wal.Record, relation *catalo
 		t.unpublished.discardTable(relation.OID)
 		return nil
 	default:
-		d.message = d.encodeFailure(t, relation.Table, err)
+		h.encoder.message = h.encoder.encodeFailure(t, relation.Table, err)
 	}
 	if !isPublished {
-		t.unpublished.size += int64(len(d.message))
+		t.unpublished.size += int64(len(h.encoder.message))
 	}
 	if change.isSpeculative {
-		return d.writeBuffer(&t.speculative, d.message)
+		return h.transactions.writeBuffer(&t.speculative, h.encoder.message)
 	}
-	return d.bufferMessage(t, record.XID, d.message)
+	return h.rowFiles.bufferMessage(t, record.XID, h.encoder.message)
 }
 
-func (d *Decoder) confirmSpeculativeInsert(t *transaction, record *wal.Record) (err error) {
+func (h *heapDecoder) confirmSpeculativeInsert(t *transaction, record *wal.Record) (err error) {
 	if t.speculative.getSize() == 0 {
-		return d.failUnmatchedConfirmation(t, record)
+		return h.failUnmatchedConfirmation(t, record)
 	}
-	d.message, err = d.appendBufferRange(d.message[:0], &t.speculative, 0, t.speculative.getSize())
+	h.encoder.message, err = h.transactions.appendBufferRange(h.encoder.message[:0], &t.speculative, 0, t.speculative.getSize())
 	if err != nil {
 		return err
 	}
-	d.buffers.reset(&t.speculative)
-	return d.bufferMessage(t, record.XID, d.message)
+	h.transactions.buffers.reset(&t.speculative)
+	return h.rowFiles.bufferMessage(t, record.XID, h.encoder.message)
 }
 
 // failUnmatchedConfirmation buffers a Failure if the record confirms a table's row. That row's message was
 // replaced by a nested speculative insert, which only an index expression or predicate that writes can cause.
-func (d *Decoder) failUnmatchedConfirmation(t *transaction, record *wal.Record) error {
+func (h *heapDecoder) failUnmatchedConfirmation(t *transaction, record *wal.Record) error {
 	block, _, err := wal.ParseLinePointer(record)
-	if err != nil || block.File.Database != d.database {
+	if err != nil || block.File.Database != h.database {
 		return err
 	}
-	relation, err := d.mirror.Resolve(block.File, t.xid)
+	relation, err := h.mirror.Resolve(block.File, t.xid)
 	if err != nil || relation.Kind != catalog.KindTable || t.unpublished.isDiscarded(relation.OID) {
 		return nil // decodeRow has reported an unknown relation
 	}
 	t.tables.add(relation.Table)
-	return d.bufferMessage(t, record.XID, d.encodeFailure(t, relation.Table, errors.New("an index expression ran INSERT ON CONFLICT inside another")))
+	return h.rowFiles.bufferMessage(t, record.XID, h.encoder.encodeFailure(t, relation.Table, errors.New("an index expression ran INSERT ON CONFLICT inside another")))
 }
 
-func (d *Decoder) decodeTruncate(t *transaction, record *wal.Record) error {
+func (h *heapDecoder) decodeTruncate(t *transaction, record *wal.Record) error {
 	var parsed wal.Truncate
-	if err := parsed.Parse(record); err != nil || parsed.Database != d.database {
+	if err := parsed.Parse(record); err != nil || parsed.Database != h.database {
 		return err
 	}
 	truncate := entry.Truncate{RestartIdentity: parsed.RestartIdentity}
 	for _, oid := range parsed.Relations {
-		relation, err := d.mirror.ResolveOID(oid, t.xid)
+		relation, err := h.mirror.ResolveOID(oid, t.xid)
 		if err != nil {
-			return d.bufferMessage(t, record.XID, d.encodeFailure(t, nil, err))
+			return h.rowFiles.bufferMessage(t, record.XID, h.encoder.encodeFailure(t, nil, err))
 		}
 		if relation.Kind == catalog.KindTable {
 			t.tables.add(relation.Table)
-			d.mirror.RecordOverwrite(t.xid, record.XID, oid)
+			h.mirror.RecordOverwrite(t.xid, record.XID, oid)
 			truncate.Tables = append(truncate.Tables, relation.Table.ID)
 		}
 	}
-	if err := d.bufferSchemaEffects(t, record.XID); err != nil || len(truncate.Tables) == 0 {
+	if err := h.bufferSchemaEffects(t, record.XID); err != nil || len(truncate.Tables) == 0 {
 		return err
 	}
-	return d.bufferMessage(t, record.XID, entry.AppendTruncate(nil, truncate))
-}
-
-// encodeFailure returns the Failure message that replaces a change of the current record. It has an
-// effect only if the change commits. The table is nil if it is unknown.
-func (d *Decoder) encodeFailure(t *transaction, table *schema.Table, cause error) []byte {
-	reason, isTyped := errors.AsType[*failure.Error](cause)
-	if !isTyped {
-		reason = failure.New(failure.CodeUndecodableChange, "cannot decode the change at %s: %v", d.cursor.PreviousLSN, cause)
-	}
-	message := entry.Failure{Error: reason.WithLSN(d.cursor.PreviousLSN)}
-	if table != nil {
-		message = entry.Failure{Table: table.OID, Error: message.Error.WithTable(table.Name)}
-	}
-	t.addChangedTable(message.Table)
-	return entry.AppendFailure(nil, message)
+	return h.rowFiles.bufferMessage(t, record.XID, entry.AppendTruncate(nil, truncate))
 }
 
 // bufferSchemaEffects buffers a Fill message for each column that t added since the last call, and
 // a Refill message for each rewrite that it started.
-func (d *Decoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
-	for _, added := range d.mirror.TakeAddedColumns(t.xid, xid) {
+func (h *heapDecoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
+	for _, added := range h.mirror.TakeAddedColumns(t.xid, xid) {
 		t.tables.add(added.Table)
 		fill := entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: appendMissing(nil, added.Missing)}
 		message := entry.AppendFill(nil, fill)
 		if added.MissingErr != nil {
-			message = d.encodeFailure(t, added.Table, added.MissingErr)
+			message = h.encoder.encodeFailure(t, added.Table, added.MissingErr)
 		}
-		if err := d.bufferMessage(t, xid, message); err != nil {
+		if err := h.rowFiles.bufferMessage(t, xid, message); err != nil {
 			return err
 		}
 	}
-	for _, refill := range d.mirror.TakeRefills(t.xid, xid) {
+	for _, refill := range h.mirror.TakeRefills(t.xid, xid) {
 		t.addChangedTable(refill.Table)
-		if err := d.bufferMessage(t, xid, entry.AppendRefill(nil, refill)); err != nil {
+		if err := h.rowFiles.bufferMessage(t, xid, entry.AppendRefill(nil, refill)); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,7 @@ func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
 	header.XID = end.XID
 	header.Time = end.Time
 	t := d.transactions.findOrCreate(end.XID)
-	for _, orphan := range d.removeSubtransactions(t) {
+	for _, orphan := range d.transactions.removeSubtransactions(t, end.SubXIDs) {
 		if err := d.failOrphan(t, orphan); err != nil {
 			return err
 		}
@@ -53,16 +53,16 @@ func (d *Decoder) decodeTransactionRecord(record *wal.Record) error {
 }
 
 func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err error) {
-	if err = d.bufferSchemaEffects(t, t.xid); err != nil {
+	if err = d.heap.bufferSchemaEffects(t, t.xid); err != nil {
 		return err
 	}
-	change := d.announceDefinitions(header, d.commitCatalog(t))
+	change := d.announceDefinitions(header, d.entries.commitCatalog(t))
 	if d.gap != noGap {
-		err = d.writeGap(*header, change)
+		err = d.entries.writeGap(*header, change)
 	} else {
-		err = d.releaseTransaction(t, header, change)
+		err = d.entries.releaseTransaction(t, header, change)
 	}
-	d.omitter.finishCommit(t.xid)
+	d.entries.omitter.finishCommit(t.xid)
 	d.removeTransaction(t)
 	return err
 }
@@ -71,13 +71,13 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 	t.prepareLSN = header.LSN
 	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
 	t.isIncomplete = d.gap != noGap
-	err = d.bufferSchemaEffects(t, t.xid)
+	err = d.heap.bufferSchemaEffects(t, t.xid)
 	t.changedTables = slices.Grow(t.changedTables, len(t.tables.list))
 	for _, table := range t.tables.list {
 		t.addChangedTable(table.OID)
 	}
 	if err == nil && !t.isIncomplete {
-		err = d.releaseTransaction(t, header, nil)
+		err = d.entries.releaseTransaction(t, header, nil)
 	}
 	d.resetBuffers(t)
 	return err
@@ -87,19 +87,19 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 	defer d.removeTransaction(t)
 	var change *schema.Change
 	if header.Kind == entry.CommitPrepared {
-		change = d.commitCatalog(t)
+		change = d.entries.commitCatalog(t)
 		d.adaptToVersion1Prepare(t, change)
 	} else {
 		d.mirror.Discard(t.xid)
 	}
-	d.releaseUnpublishedRows(t, header.Kind == entry.CommitPrepared)
+	d.entries.releaseUnpublishedRows(t, header.Kind == entry.CommitPrepared)
 	gid := t.gid
 	if t.prepareLSN == 0 {
 		gid = d.transactionEnd.GID
 	}
 	switch {
 	case t.isIncomplete && header.Kind == entry.CommitPrepared:
-		return d.writeGap(*header, change)
+		return d.entries.writeGap(*header, change)
 	case t.isIncomplete || (t.prepareLSN == 0 && d.transactionEnd.Database == 0):
 		// No Prepare entry exists. Below wal_level logical, a verdict does not name its database.
 		return nil
@@ -118,18 +118,18 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 // abortTransaction discards the transaction or subtransaction that is in d.transactionEnd.
 func (d *Decoder) abortTransaction() {
 	end := &d.transactionEnd
-	t := d.findAbortedOwner()
+	t := d.transactions.findAbortedOwner(end)
 	if t != nil {
-		d.endPreview(t, true)
+		d.rowFiles.endPreview(t, true)
 	}
 	isSubtransaction := t != nil && t.xid != end.XID
 	if isSubtransaction {
 		// Its messages stay in the buffer, and are omitted on release. t.speculative may belong to its parent.
 		end.SubXIDs = append(end.SubXIDs, end.XID)
 		d.mirror.AbortSubtransaction(t.xid, end.SubXIDs)
-		d.resetToastValues(t)
+		d.transactions.resetToastValues(t)
 	}
-	for _, orphan := range d.removeSubtransactions(t) {
+	for _, orphan := range d.transactions.removeSubtransactions(t, end.SubXIDs) {
 		d.discardTransaction(orphan)
 	}
 	if t != nil && !isSubtransaction {
@@ -159,15 +159,14 @@ func (d *Decoder) removeTransaction(t *transaction) {
 }
 
 func (d *Decoder) resetBuffers(t *transaction) {
-	d.buffers.reset(&t.changes)
-	d.buffers.reset(&t.speculative)
-	d.resetToastValues(t)
+	d.transactions.buffers.reset(&t.changes)
+	d.transactions.buffers.reset(&t.speculative)
+	d.transactions.resetToastValues(t)
 	t.tables.reset()
-	d.buffers.reset(&t.block)
-	t.isLarge = false
-	if t.rowFiles != nil {
-		d.endPreview(t, false)
-		d.endedRowFiles = append(d.endedRowFiles, t.rowFiles...)
-		t.rowFiles = nil
-	}
+	d.transactions.buffers.reset(&t.block)
+	d.rowFiles.detachRowFiles(t)
+}
+
+func (d *Decoder) newHeader(kind entry.Kind, record *wal.Record) entry.Header {
+	return entry.Header{Kind: kind, Timeline: d.cursor.Timeline, LSN: record.LSN, EndLSN: record.EndLSN}
 }

@@ -19,7 +19,6 @@ type output struct {
 	// include it, so that every relay outputs the same messages.
 	definedTables   map[schema.TableID]struct{}
 	omittedMessages []byte // follow the next Schema message
-	assembly        []byte // a message that spans pieces of a buffer
 }
 
 func (o *output) flush() error {

@@ -55,42 +55,42 @@ type previewList struct {
 
 // ListPreviews returns the previews of the open transactions, oldest first. It may run on any goroutine.
 func (d *Decoder) ListPreviews() []*Preview {
-	d.previews.mutex.Lock()
-	defer d.previews.mutex.Unlock()
-	return slices.Clone(d.previews.previews)
+	d.rowFiles.previews.mutex.Lock()
+	defer d.rowFiles.previews.mutex.Unlock()
+	return slices.Clone(d.rowFiles.previews.previews)
 }
 
 // extendPreview adds the last block of t's first row file to its preview.
-func (d *Decoder) extendPreview(t *transaction, block entry.RowBlock) {
+func (w *rowFileWriter) extendPreview(t *transaction, block entry.RowBlock) {
 	// Catalog changes can remove the rows that follow them from a publication.
-	if t.isPreviewGrowing = t.isPreviewGrowing && !d.mirror.HasChanges(t.xid); !t.isPreviewGrowing {
+	if t.isPreviewGrowing = t.isPreviewGrowing && !w.mirror.HasChanges(t.xid); !t.isPreviewGrowing {
 		return
 	}
 	file := t.rowFiles[0]
 	if file.preview == nil {
 		file.preview = &Preview{XID: t.xid, Path: file.path}
 	}
-	added := PreviewBlock{LSN: d.cursor.LSN}
+	added := PreviewBlock{LSN: w.cursor.LSN}
 	for _, table := range block.Tables {
 		added.Tables = append(added.Tables, t.tables.find(table.ID))
 	}
 	file.preview.update(func() { file.preview.blocks = append(file.preview.blocks, added) })
 	if file.blockCount == minPreviewBlockCount {
-		d.previews.mutex.Lock()
-		defer d.previews.mutex.Unlock()
-		d.previews.previews = append(d.previews.previews, file.preview)
+		w.previews.mutex.Lock()
+		defer w.previews.mutex.Unlock()
+		w.previews.previews = append(w.previews.previews, file.preview)
 	}
 }
 
 // endPreview follows the end of t, or the rollback of a part of it.
-func (d *Decoder) endPreview(t *transaction, isAborted bool) {
+func (w *rowFileWriter) endPreview(t *transaction, isAborted bool) {
 	t.isPreviewGrowing = false
 	if len(t.rowFiles) == 0 {
 		return
 	}
 	ended := t.rowFiles[0].preview
 	ended.update(func() { ended.isAborted = ended.isAborted || isAborted })
-	d.previews.mutex.Lock()
-	defer d.previews.mutex.Unlock()
-	d.previews.previews = slices.DeleteFunc(d.previews.previews, func(listed *Preview) bool { return listed == ended })
+	w.previews.mutex.Lock()
+	defer w.previews.mutex.Unlock()
+	w.previews.previews = slices.DeleteFunc(w.previews.previews, func(listed *Preview) bool { return listed == ended })
 }

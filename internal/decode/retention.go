@@ -39,13 +39,13 @@ func (u *unpublishedRows) discardTable(oid pg.OID) {
 }
 
 // markDiscardedTables adds to change, which may be nil, that the published tables of which t lacks rows need a copy.
-func (d *Decoder) markDiscardedTables(t *transaction, change *schema.Change) *schema.Change {
+func (w *entryWriter) markDiscardedTables(t *transaction, change *schema.Change) *schema.Change {
 	for _, oid := range t.unpublished.discardedOIDs {
-		if relation, err := d.mirror.ResolveOID(oid, t.xid); err != nil || relation.Table == nil || !d.mirror.IsPublishedFor(oid, t.xid) {
+		if relation, err := w.mirror.ResolveOID(oid, t.xid); err != nil || relation.Table == nil || !w.mirror.IsPublishedFor(oid, t.xid) {
 			continue
 		}
 		if change == nil {
-			change = &schema.Change{Publications: d.mirror.GetPublications()}
+			change = &schema.Change{Publications: w.mirror.GetPublications()}
 		}
 		change.Created = slices.DeleteFunc(change.Created, func(created pg.OID) bool { return created == oid })
 		change.Refills = slices.DeleteFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
@@ -58,49 +58,49 @@ func (d *Decoder) markDiscardedTables(t *transaction, change *schema.Change) *sc
 
 // separateUnpublishedRows prepares t.changes for the Prepare entry that ends at endLSN: it moves the rows of
 // unpublished tables to a row file, and removes the remaining rows of discarded tables.
-func (d *Decoder) separateUnpublishedRows(t *transaction, endLSN pg.LSN) error {
+func (w *rowFileWriter) separateUnpublishedRows(t *transaction, subXIDs []pg.XID, endLSN pg.LSN) error {
 	var separated buffer
 	var file *spillFile
 	var tables tableSet
 	id := entry.RowFile{EndLSN: endLSN, Number: entry.UnpublishedFileNumber}
-	d.blockScratch = d.blockScratch[:0]
+	w.blockScratch = w.blockScratch[:0]
 	finishBlock := func() (err error) {
-		if len(d.blockScratch) == 0 {
+		if len(w.blockScratch) == 0 {
 			return nil
 		}
 		if file == nil {
-			if file, err = d.addRowFile(t); err != nil {
+			if file, err = w.addRowFile(t); err != nil {
 				return err
 			}
 		}
-		block, err := d.writeBlock(t, file, id)
+		block, err := w.writeBlock(t, file, id)
 		if err != nil {
 			return err
 		}
-		return d.buffers.write(&separated, entry.AppendRowBlock(nil, block))
+		return w.transactions.buffers.write(&separated, entry.AppendRowBlock(nil, block))
 	}
-	err := d.visitCommittedMessages(t, func(message entry.Message) error {
+	err := w.transactions.visitCommittedMessages(t, subXIDs, func(message entry.Message) error {
 		table := t.findRowTable(message)
 		if table != nil && t.unpublished.isDiscarded(table.OID) {
 			return nil
 		}
-		isMoved := table != nil && d.rowFileStore != nil && len(message) <= maxUnpublishedRowSize && !d.mirror.IsPublishedFor(table.OID, t.xid)
-		if !isMoved || int64(len(d.blockScratch)) >= d.limits.blockSize {
+		isMoved := table != nil && w.rowFileStore != nil && len(message) <= maxUnpublishedRowSize && !w.mirror.IsPublishedFor(table.OID, t.xid)
+		if !isMoved || int64(len(w.blockScratch)) >= w.limits.blockSize {
 			if err := finishBlock(); err != nil {
 				return err
 			}
 		}
 		if !isMoved {
-			return d.buffers.write(&separated, message)
+			return w.transactions.buffers.write(&separated, message)
 		}
 		tables.add(table)
-		d.blockScratch = append(d.blockScratch, message...)
+		w.blockScratch = append(w.blockScratch, message...)
 		return nil
 	})
 	if err == nil {
 		err = finishBlock()
 	}
-	d.buffers.reset(&t.changes)
+	w.transactions.buffers.reset(&t.changes)
 	t.changes = separated
 	if err != nil || file == nil {
 		return err
@@ -109,26 +109,26 @@ func (d *Decoder) separateUnpublishedRows(t *transaction, endLSN pg.LSN) error {
 	for _, table := range tables.list {
 		t.unpublished.fileOIDs = append(t.unpublished.fileOIDs, table.OID)
 	}
-	return d.linkRowFile(file, id)
+	return w.linkRowFile(file, id)
 }
 
 // retainPublishedRows keeps the row files of prepared transactions whose tables a schema change has published.
-func (d *Decoder) retainPublishedRows() {
-	for _, t := range d.transactions.list {
-		if slices.ContainsFunc(t.unpublished.fileOIDs, d.mirror.IsPublished) {
+func (w *entryWriter) retainPublishedRows() {
+	for _, t := range w.transactions.list {
+		if slices.ContainsFunc(t.unpublished.fileOIDs, w.mirror.IsPublished) {
 			t.unpublished.fileOIDs = nil
 		}
 	}
 }
 
 // releaseUnpublishedRows follows the verdict of t. From then on the log lacks its changes of unpublished tables.
-func (d *Decoder) releaseUnpublishedRows(t *transaction, isCommitted bool) {
+func (w *entryWriter) releaseUnpublishedRows(t *transaction, isCommitted bool) {
 	if len(t.unpublished.fileOIDs) > 0 {
-		d.rowFileStore.ReleaseUnpublishedRows(t.unpublished.fileLSN)
+		w.rowFiles.rowFileStore.ReleaseUnpublishedRows(t.unpublished.fileLSN)
 	}
 	for _, oid := range slices.Concat(t.unpublished.fileOIDs, t.unpublished.discardedOIDs) {
-		if isCommitted && !d.mirror.IsPublished(oid) {
-			d.omitter.recentXIDs[oid] = append(d.omitter.recentXIDs[oid], t.xid)
+		if isCommitted && !w.mirror.IsPublished(oid) {
+			w.omitter.recentXIDs[oid] = append(w.omitter.recentXIDs[oid], t.xid)
 		}
 	}
 }

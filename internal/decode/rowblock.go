@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/decode/catalog"
+	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/rowfile"
 	"pgfanout/internal/format/schema"
@@ -34,42 +36,73 @@ var defaultLimits = limits{
 // maxBlockRowSize is the size of the largest row of a published table that enters a block.
 const maxBlockRowSize = 1 << 20
 
+// rowFileWriter adds messages to transactions, and moves the rows of large ones to row files.
+type rowFileWriter struct {
+	transactions *transactionStore
+	mirror       *catalog.Mirror
+	cursor       *wal.Cursor // read only
+	limits       *limits
+	directory    *directory
+	rowFileStore RowFileStore
+
+	compressor    blockCompressor
+	previews      previewList
+	endedRowFiles []*spillFile // see retireRowFiles
+	blockScratch  []byte
+}
+
+// bufferMessage adds a message of the (sub)transaction xid to t.
+func (w *rowFileWriter) bufferMessage(t *transaction, xid pg.XID, message []byte) error {
+	if t.changes.getSize() >= w.limits.largeTransactionSize && !t.isLarge && w.rowFileStore != nil {
+		if err := w.convertToLarge(t); err != nil {
+			return err
+		}
+	}
+	if t.isLarge {
+		return w.bufferInLargeTransaction(t, xid, message)
+	}
+	if err := w.transactions.switchWriter(t, xid); err != nil {
+		return err
+	}
+	return w.transactions.writeBuffer(&t.changes, message)
+}
+
 // convertToLarge buffers the messages of t again, as those of a large transaction.
-func (d *Decoder) convertToLarge(t *transaction) error {
+func (w *rowFileWriter) convertToLarge(t *transaction) error {
 	messages := t.changes
-	defer d.buffers.reset(&messages)
+	defer w.transactions.buffers.reset(&messages)
 	t.changes = buffer{}
 	t.writerXID = t.xid
 	t.isLarge = true
 	t.isPreviewGrowing = true
 	writerXID := t.xid
-	return d.visitMessages(&messages, func(xid pg.XID) { writerXID = xid }, func(message entry.Message) error {
-		if d.transactions.find(writerXID) != t {
+	return w.transactions.visitMessages(&messages, func(xid pg.XID) { writerXID = xid }, func(message entry.Message) error {
+		if w.transactions.find(writerXID) != t {
 			t.isPreviewGrowing = false // the subtransaction has rolled back
 		}
-		return d.bufferInLargeTransaction(t, writerXID, message)
+		return w.bufferInLargeTransaction(t, writerXID, message)
 	})
 }
 
 // bufferInLargeTransaction is bufferMessage for a large transaction. It collects consecutive rows of one
 // writer in t.block. Large rows stay in t.changes, because readers need a memory reservation for each.
-func (d *Decoder) bufferInLargeTransaction(t *transaction, xid pg.XID, message entry.Message) error {
+func (w *rowFileWriter) bufferInLargeTransaction(t *transaction, xid pg.XID, message entry.Message) error {
 	table := t.findRowTable(message)
-	isUnpublished := table != nil && !d.mirror.IsPublishedFor(table.OID, t.xid)
+	isUnpublished := table != nil && !w.mirror.IsPublishedFor(table.OID, t.xid)
 	isBlockRow := table != nil && !isUnpublished && len(message) <= maxBlockRowSize
-	if !isBlockRow || xid != t.writerXID || t.block.getSize() >= d.limits.blockSize {
-		if err := d.finishBlock(t); err != nil {
+	if !isBlockRow || xid != t.writerXID || t.block.getSize() >= w.limits.blockSize {
+		if err := w.finishBlock(t); err != nil {
 			return err
 		}
 	}
-	if err := d.switchWriter(t, xid); err != nil {
+	if err := w.transactions.switchWriter(t, xid); err != nil {
 		return err
 	}
 	if isBlockRow {
-		return d.writeBuffer(&t.block, message)
+		return w.transactions.writeBuffer(&t.block, message)
 	}
 	t.isPreviewGrowing = t.isPreviewGrowing && isUnpublished
-	return d.writeBuffer(&t.changes, message)
+	return w.transactions.writeBuffer(&t.changes, message)
 }
 
 // findRowTable returns the descriptor of a row message, or nil for any other message.
@@ -82,44 +115,44 @@ func (t *transaction) findRowTable(message entry.Message) *schema.Table {
 }
 
 // finishBlock moves the rows of t.block to t.changes, as a RowBlock message unless they are few.
-func (d *Decoder) finishBlock(t *transaction) (err error) {
+func (w *rowFileWriter) finishBlock(t *transaction) (err error) {
 	if t.block.getSize() == 0 {
 		return nil
 	}
-	if d.blockScratch, err = d.appendBufferRange(d.blockScratch[:0], &t.block, 0, t.block.getSize()); err != nil {
+	if w.blockScratch, err = w.transactions.appendBufferRange(w.blockScratch[:0], &t.block, 0, t.block.getSize()); err != nil {
 		return err
 	}
-	d.buffers.reset(&t.block)
-	if int64(len(d.blockScratch)) < d.limits.minBlockSize {
+	w.transactions.buffers.reset(&t.block)
+	if int64(len(w.blockScratch)) < w.limits.minBlockSize {
 		t.isPreviewGrowing = false
-		return d.writeBuffer(&t.changes, d.blockScratch)
+		return w.transactions.writeBuffer(&t.changes, w.blockScratch)
 	}
 	if len(t.rowFiles) == 0 || t.rowFiles[len(t.rowFiles)-1].isSealed {
-		if _, err := d.addRowFile(t); err != nil {
+		if _, err := w.addRowFile(t); err != nil {
 			return err
 		}
 	}
-	block, err := d.writeBlock(t, t.rowFiles[len(t.rowFiles)-1], entry.RowFile{Number: len(t.rowFiles)})
+	block, err := w.writeBlock(t, t.rowFiles[len(t.rowFiles)-1], entry.RowFile{Number: len(t.rowFiles)})
 	if err != nil {
 		return err
 	}
-	d.extendPreview(t, block)
-	return d.writeBuffer(&t.changes, entry.AppendRowBlock(nil, block))
+	w.extendPreview(t, block)
+	return w.transactions.writeBuffer(&t.changes, entry.AppendRowBlock(nil, block))
 }
 
-func (d *Decoder) addRowFile(t *transaction) (*spillFile, error) {
-	file, err := d.buffers.createFile()
+func (w *rowFileWriter) addRowFile(t *transaction) (*spillFile, error) {
+	file, err := w.transactions.buffers.createFile()
 	if err == nil {
 		t.rowFiles = append(t.rowFiles, file)
 	}
 	return file, err
 }
 
-// writeBlock moves the rows in d.blockScratch to a file.
-func (d *Decoder) writeBlock(t *transaction, file *spillFile, id entry.RowFile) (entry.RowBlock, error) {
+// writeBlock moves the rows in w.blockScratch to a file.
+func (w *rowFileWriter) writeBlock(t *transaction, file *spillFile, id entry.RowFile) (entry.RowBlock, error) {
 	block := entry.RowBlock{File: id, Index: file.blockCount}
 	var tables tableSet
-	err := entry.ForEachMessage(d.blockScratch, func(message entry.Message) error {
+	err := entry.ForEachMessage(w.blockScratch, func(message entry.Message) error {
 		table := t.findRowTable(message)
 		if table == nil {
 			return ErrCorrupt
@@ -133,57 +166,58 @@ func (d *Decoder) writeBlock(t *transaction, file *spillFile, id entry.RowFile) 
 	for _, table := range tables.list {
 		block.Tables = append(block.Tables, entry.BlockTable{ID: table.ID, OID: table.OID})
 	}
-	d.blockScratch, err = d.compressor.startBlock(file, d.blockScratch)
+	w.blockScratch, err = w.compressor.startBlock(file, w.blockScratch)
 	return block, err
 }
 
 // releaseRowBlock outputs a buffered RowBlock message as part of the entry that ends at endLSN.
-func (d *Decoder) releaseRowBlock(t *transaction, message entry.Message, endLSN pg.LSN) error {
+func (w *rowFileWriter) releaseRowBlock(t *transaction, message entry.Message, endLSN pg.LSN, output *output) error {
 	block, err := entry.ParseRowBlock(message)
 	if err == nil && block.File.Number == entry.UnpublishedFileNumber {
-		return d.output.writeMessages(message)
+		return output.writeMessages(message)
 	}
 	if err != nil || block.File.Number < 1 || block.File.Number > len(t.rowFiles) {
 		return ErrCorrupt
 	}
 	block.File.EndLSN = endLSN
-	if err := d.linkRowFile(t.rowFiles[block.File.Number-1], block.File); err != nil {
+	if err := w.linkRowFile(t.rowFiles[block.File.Number-1], block.File); err != nil {
 		return err
 	}
-	return d.output.writeMessages(entry.AppendRowBlock(nil, block))
+	return output.writeMessages(entry.AppendRowBlock(nil, block))
 }
 
 // linkRowFile passes a complete file to the store, once.
-func (d *Decoder) linkRowFile(file *spillFile, id entry.RowFile) error {
+func (w *rowFileWriter) linkRowFile(file *spillFile, id entry.RowFile) error {
 	if file.isLinked {
 		return nil
 	}
 	file.isLinked = true
-	if err := d.compressor.writeBlocks(0); err != nil {
+	if err := w.compressor.writeBlocks(0); err != nil {
 		return err
 	}
-	return d.rowFileStore.LinkRowFile(id, file.path, file.size)
+	return w.rowFileStore.LinkRowFile(id, file.path, file.size)
+}
+
+// detachRowFiles follows the release or the abort of t.
+func (w *rowFileWriter) detachRowFiles(t *transaction) {
+	t.isLarge = false
+	if t.rowFiles != nil {
+		w.endPreview(t, false)
+		w.endedRowFiles = append(w.endedRowFiles, t.rowFiles...)
+		t.rowFiles = nil
+	}
 }
 
 // retireRowFiles gives up the row files of the transactions that have been released or aborted.
-func (d *Decoder) retireRowFiles() error {
-	if len(d.endedRowFiles) == 0 {
+func (w *rowFileWriter) retireRowFiles() error {
+	if len(w.endedRowFiles) == 0 {
 		return nil
 	}
-	err := d.compressor.writeBlocks(0)
-	for ; len(d.endedRowFiles) > 0 && err == nil; d.endedRowFiles = d.endedRowFiles[1:] {
-		err = d.directory.retireFile(d.endedRowFiles[0])
+	err := w.compressor.writeBlocks(0)
+	for ; len(w.endedRowFiles) > 0 && err == nil; w.endedRowFiles = w.endedRowFiles[1:] {
+		err = w.directory.retireFile(w.endedRowFiles[0])
 	}
 	return err
-}
-
-// listFiles returns the spill files and row files of the open transactions.
-func (d *Decoder) listFiles() []*spillFile {
-	files := d.buffers.listFiles()
-	for _, t := range d.transactions.list {
-		files = append(files, t.rowFiles...)
-	}
-	return files
 }
 
 // maxQueuedBlockCount limits the blocks that are being compressed.

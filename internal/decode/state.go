@@ -22,7 +22,7 @@ func (d *Decoder) appendState(dst []byte) []byte {
 	dst = codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, d.database), d.consistentLSN), d.gap)
 	dst = codec.AppendInteger(dst, d.version1EndLSN)
 	dst = codec.AppendList(dst, slices.Sorted(maps.Keys(d.output.definedTables)), codec.AppendInteger)
-	dst = codec.AppendInteger(appendSpillFile(appendSpillFile(dst, d.buffers.previousFile), d.buffers.currentFile), d.buffers.nextFileNumber)
+	dst = codec.AppendInteger(appendSpillFile(appendSpillFile(dst, d.transactions.buffers.previousFile), d.transactions.buffers.currentFile), d.transactions.buffers.nextFileNumber)
 
 	var tables tableSet
 	for _, t := range d.transactions.list {
@@ -31,7 +31,7 @@ func (d *Decoder) appendState(dst []byte) []byte {
 		}
 	}
 	dst = codec.AppendList(codec.AppendList(dst, tables.list, schema.AppendTable), d.transactions.list, appendTransaction)
-	return d.omitter.appendState(d.appendMirror(d.appendSubtransactions(dst)))
+	return d.entries.omitter.appendState(d.appendMirror(d.transactions.appendSubtransactions(dst)))
 }
 
 // appendMirror is codec.AppendBytes of the mirror's checkpoint, without a second copy of it.
@@ -45,7 +45,7 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	d.cluster = wal.Cluster{SystemID: codec.ReadInteger[pg.SystemID](r), MajorVersion: codec.ReadInteger[int](r), SegmentSize: codec.ReadInteger[int64](r)}
 	cursor := wal.Cursor{Timeline: codec.ReadInteger[pg.TimelineID](r), LSN: codec.ReadInteger[pg.LSN](r), PreviousLSN: codec.ReadInteger[pg.LSN](r)}
 	d.snapshot = pg.Snapshot{Xmin: codec.ReadInteger[pg.XID](r), Xmax: codec.ReadInteger[pg.XID](r), InProgress: codec.ReadList(r, codec.ReadInteger[pg.XID])}
-	d.database = codec.ReadInteger[pg.OID](r)
+	database := codec.ReadInteger[pg.OID](r)
 	d.consistentLSN = codec.ReadInteger[pg.LSN](r)
 	d.gap = codec.ReadInteger[gapCause](r)
 	if version == 1 {
@@ -56,21 +56,21 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	for _, id := range codec.ReadList(r, codec.ReadInteger[schema.TableID]) {
 		d.output.definedTables[id] = struct{}{}
 	}
-	d.buffers.previousFile = readSpillFile(r)
-	d.buffers.currentFile = readSpillFile(r)
-	d.buffers.nextFileNumber = codec.ReadInteger[int64](r)
+	d.transactions.buffers.previousFile = readSpillFile(r)
+	d.transactions.buffers.currentFile = readSpillFile(r)
+	d.transactions.buffers.nextFileNumber = codec.ReadInteger[int64](r)
 
 	tables := map[schema.TableID]*schema.Table{}
 	for _, table := range codec.ReadList(r, schema.ReadTable) {
 		tables[table.ID] = table
 	}
-	for count := r.ReadCount(); count > 0 && d.readTransaction(r, version, tables); {
+	for count := r.ReadCount(); count > 0 && d.transactions.readTransaction(r, version, tables); {
 		count--
 	}
-	d.readSubtransactions(r)
+	d.transactions.readSubtransactions(r)
 	encodedMirror := r.ReadBytes()
 	if version >= 2 {
-		d.omitter.readState(r)
+		d.entries.omitter.readState(r)
 	}
 	if err := r.Finish(); err != nil {
 		return err
@@ -83,7 +83,8 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	if err != nil {
 		return err
 	}
-	d.mirror, err = catalog.ReadCheckpoint(encodedMirror)
+	mirror, err := catalog.ReadCheckpoint(encodedMirror)
+	d.setCatalog(database, mirror)
 	return err
 }
 
@@ -142,13 +143,13 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 
 // readTransaction adds a transaction that appendTransaction wrote. It returns false for a duplicate,
 // which is also what a failed reader yields.
-func (d *Decoder) readTransaction(r *codec.Reader, version uint32, tables map[schema.TableID]*schema.Table) bool {
+func (s *transactionStore) readTransaction(r *codec.Reader, version uint32, tables map[schema.TableID]*schema.Table) bool {
 	xid := codec.ReadInteger[pg.XID](r)
-	if d.transactions.find(xid) != nil {
+	if s.find(xid) != nil {
 		r.Fail()
 		return false
 	}
-	t := d.transactions.findOrCreate(xid)
+	t := s.findOrCreate(xid)
 	t.writerXID = codec.ReadInteger[pg.XID](r)
 	t.hasWriterMessages = r.ReadBool()
 	t.prepareLSN = codec.ReadInteger[pg.LSN](r)
@@ -163,7 +164,7 @@ func (d *Decoder) readTransaction(r *codec.Reader, version uint32, tables map[sc
 	}
 	for _, b := range t.listBuffers() {
 		if b != &t.block || version >= 3 {
-			d.readBuffer(r, b)
+			s.readBuffer(r, b)
 		}
 	}
 	if version >= 3 {
@@ -187,11 +188,11 @@ func (d *Decoder) readTransaction(r *codec.Reader, version uint32, tables map[sc
 	return true
 }
 
-func (d *Decoder) readBuffer(r *codec.Reader, b *buffer) {
+func (s *transactionStore) readBuffer(r *codec.Reader, b *buffer) {
 	b.spilledSize = readSize(r)
 	if b.spilledSize > 0 {
 		number := codec.ReadInteger[int64](r)
-		files := d.buffers.listFiles()
+		files := s.buffers.listFiles()
 		index := slices.IndexFunc(files, func(file *spillFile) bool { return file.number == number })
 		b.lastOffset = readSize(r)
 		if index < 0 || b.spilledSize > files[index].size {
@@ -201,14 +202,14 @@ func (d *Decoder) readBuffer(r *codec.Reader, b *buffer) {
 		b.file = files[index]
 		b.file.liveSize += b.spilledSize
 	}
-	d.buffers.writeMemory(b, r.ReadBytes())
+	s.buffers.writeMemory(b, r.ReadBytes())
 }
 
 // appendSubtransactions appends, for each subtransaction, the differences of its XID and of its
 // top-level XID from the previous ones: typically two bytes. A difference of 0 for the XID ends the list.
-func (d *Decoder) appendSubtransactions(dst []byte) []byte {
+func (s *transactionStore) appendSubtransactions(dst []byte) []byte {
 	var previousXID, previousOwnerXID pg.XID
-	d.transactions.visitSubtransactions(func(xid pg.XID, owner *transaction) {
+	s.visitSubtransactions(func(xid pg.XID, owner *transaction) {
 		dst = codec.AppendInteger(codec.AppendInteger(dst, xid-previousXID), owner.xid-previousOwnerXID)
 		previousXID = xid
 		previousOwnerXID = owner.xid
@@ -216,13 +217,13 @@ func (d *Decoder) appendSubtransactions(dst []byte) []byte {
 	return codec.AppendInteger(dst, 0)
 }
 
-func (d *Decoder) readSubtransactions(r *codec.Reader) {
+func (s *transactionStore) readSubtransactions(r *codec.Reader) {
 	var xid, ownerXID pg.XID
 	for difference := codec.ReadInteger[pg.XID](r); difference != 0; difference = codec.ReadInteger[pg.XID](r) {
 		xid = xid + difference
 		ownerXID = ownerXID + codec.ReadInteger[pg.XID](r)
-		if owner := d.transactions.find(ownerXID); owner != nil && d.transactions.find(xid) == nil {
-			d.transactions.addXID(xid, owner)
+		if owner := s.find(ownerXID); owner != nil && s.find(xid) == nil {
+			s.addXID(xid, owner)
 		} else {
 			r.Fail()
 		}

@@ -52,27 +52,27 @@ func (d *Decoder) failOrphan(owner, orphan *transaction) error {
 	var failures []byte
 	for _, table := range orphan.tables.list {
 		owner.tables.add(table)
-		failures = append(failures, d.encodeFailure(owner, table, cause)...)
+		failures = append(failures, d.encoder.encodeFailure(owner, table, cause)...)
 	}
 	if len(failures) == 0 && orphan.changes.getSize() > 0 {
-		failures = d.encodeFailure(owner, nil, cause)
+		failures = d.encoder.encodeFailure(owner, nil, cause)
 	}
 	xid := orphan.xid
 	d.removeTransaction(orphan)
 	if len(failures) == 0 {
 		return nil
 	}
-	return d.bufferMessage(owner, xid, failures)
+	return d.rowFiles.bufferMessage(owner, xid, failures)
 }
 
-// removeSubtransactions forgets the subtransactions of t that d.transactionEnd lists, and returns those
+// removeSubtransactions forgets the subtransactions of t in subXIDs, and returns those
 // that were taken for top-level transactions.
-func (d *Decoder) removeSubtransactions(t *transaction) (orphans []*transaction) {
-	for _, xid := range d.transactionEnd.SubXIDs {
-		switch owner := d.transactions.find(xid); {
+func (s *transactionStore) removeSubtransactions(t *transaction, subXIDs []pg.XID) (orphans []*transaction) {
+	for _, xid := range subXIDs {
+		switch owner := s.find(xid); {
 		case owner == nil:
 		case owner.xid != xid:
-			d.transactions.removeXID(xid)
+			s.removeXID(xid)
 		case owner != t && !slices.Contains(orphans, owner):
 			orphans = append(orphans, owner)
 		}
@@ -80,13 +80,13 @@ func (d *Decoder) removeSubtransactions(t *transaction) (orphans []*transaction)
 	return orphans
 }
 
-// findAbortedOwner returns the top-level transaction of the ABORT record in d.transactionEnd, or nil. A
+// findAbortedOwner returns the top-level transaction of an ABORT record, or nil. A
 // subtransaction that wrote no record itself is unknown, but its children identify the top level.
-func (d *Decoder) findAbortedOwner() *transaction {
-	for _, xid := range d.transactionEnd.SubXIDs {
-		if owner := d.transactions.find(xid); owner != nil && owner.xid != xid {
+func (s *transactionStore) findAbortedOwner(end *wal.TransactionEnd) *transaction {
+	for _, xid := range end.SubXIDs {
+		if owner := s.find(xid); owner != nil && owner.xid != xid {
 			return owner
 		}
 	}
-	return d.transactions.find(d.transactionEnd.XID)
+	return s.find(end.XID)
 }

@@ -25,7 +25,7 @@ type toastValue struct {
 }
 
 // bufferToastChunk buffers a tuple (chunk_id, chunk_seq, chunk_data) of a TOAST relation.
-func (d *Decoder) bufferToastChunk(t *transaction, toast *catalog.Relation, tuple wal.Tuple) error {
+func (h *heapDecoder) bufferToastChunk(t *transaction, toast *catalog.Relation, tuple wal.Tuple) error {
 	oid, sequence, data, err := parseToastChunk(tuple)
 	if err != nil {
 		return err
@@ -39,14 +39,14 @@ func (d *Decoder) bufferToastChunk(t *transaction, toast *catalog.Relation, tupl
 		return nil
 	}
 	if value.end+int64(len(data)) > maxUnpublishedRowSize {
-		if owner := d.mirror.FindToastOwner(toast.OID, t.xid); owner != 0 && !d.mirror.IsPublishedFor(owner, t.xid) {
+		if owner := h.mirror.FindToastOwner(toast.OID, t.xid); owner != 0 && !h.mirror.IsPublishedFor(owner, t.xid) {
 			t.unpublished.discardTable(owner)
 			return nil
 		}
 	}
 	value.chunkCount++
 	value.end += int64(len(data))
-	return d.writeBuffer(&t.toastData, data)
+	return h.transactions.writeBuffer(&t.toastData, data)
 }
 
 func parseToastChunk(tuple wal.Tuple) (oid pg.OID, sequence uint32, data []byte, err error) {
@@ -67,7 +67,7 @@ func parseToastChunk(tuple wal.Tuple) (oid pg.OID, sequence uint32, data []byte,
 
 // readToastValue returns the stored form of the value that a TOAST pointer refers to, which is valid
 // until the next call. The form is FormExternal if the value's chunks do not precede the row.
-func (d *Decoder) readToastValue(t *transaction, encodedPointer []byte) ([]byte, datum.Form, error) {
+func (e *rowEncoder) readToastValue(t *transaction, encodedPointer []byte) ([]byte, datum.Form, error) {
 	pointer, err := datum.ParseToastPointer(encodedPointer)
 	if err != nil {
 		return nil, 0, err
@@ -79,29 +79,11 @@ func (d *Decoder) readToastValue(t *transaction, encodedPointer []byte) ([]byte,
 		if size := value.end - value.start; size != int64(pointer.StoredSize) {
 			return nil, 0, fmt.Errorf("TOAST value %d has %d bytes: expected %d", value.oid, size, pointer.StoredSize)
 		}
-		d.toastScratch, err = d.appendBufferRange(d.toastScratch[:0], &t.toastData, value.start, value.end)
+		e.toastScratch, err = e.transactions.appendBufferRange(e.toastScratch[:0], &t.toastData, value.start, value.end)
 		if pointer.IsCompressed() {
-			return d.toastScratch, datum.FormCompressed, err
+			return e.toastScratch, datum.FormCompressed, err
 		}
-		return d.toastScratch, datum.FormPlain, err
+		return e.toastScratch, datum.FormPlain, err
 	}
 	return nil, datum.FormExternal, nil
-}
-
-// appendBufferRange appends the bytes of a buffer from start to end (exclusive) to dst.
-func (d *Decoder) appendBufferRange(dst []byte, b *buffer, start, end int64) ([]byte, error) {
-	dst = d.growRowBuffer(dst, int(end-start))
-	err := d.buffers.read(b, start, end, func(piece []byte) error {
-		dst = append(dst, piece...)
-		return nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errStorage, err)
-	}
-	return dst, nil
-}
-
-func (d *Decoder) resetToastValues(t *transaction) {
-	d.buffers.reset(&t.toastData)
-	t.toastValues = t.toastValues[:0]
 }

@@ -29,15 +29,15 @@ func newOmitter() omitter {
 	return omitter{recentXIDs: map[pg.OID][]pg.XID{}, selected: map[schema.TableID]pg.OID{}}
 }
 
-// commitCatalog applies the catalog changes of the commit in d.transactionEnd, and selects the tables
+// commitCatalog applies the catalog changes of the commit in w.transactionEnd, and selects the tables
 // whose changes its entry omits. The result is nil if the schema is unaffected.
-func (d *Decoder) commitCatalog(t *transaction) *schema.Change {
-	d.omitter.selectTables(d.mirror, t.tables.list)
-	previous := d.mirror.GetPublications()
-	change := d.markDiscardedTables(t, d.mirror.Commit(t.xid, d.transactionEnd.SubXIDs))
+func (w *entryWriter) commitCatalog(t *transaction) *schema.Change {
+	w.omitter.selectTables(w.mirror, t.tables.list)
+	previous := w.mirror.GetPublications()
+	change := w.markDiscardedTables(t, w.mirror.Commit(t.xid, w.transactionEnd.SubXIDs))
 	if change != nil {
-		d.retainPublishedRows()
-		d.output.omittedMessages = d.omitter.applySchemaChange(d.mirror, previous)
+		w.retainPublishedRows()
+		w.output.omittedMessages = w.omitter.applySchemaChange(w.mirror, previous)
 	}
 	return change
 }

@@ -116,7 +116,11 @@ func TestTableOfDeletedPrepareJoinsTheSlice(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			top := topology.StartForTest(t, newForeignPrepareOptions("max_log_size"))
+			options := newForeignPrepareOptions("max_log_size")
+			if name == "created" {
+				options.Subscriptions = options.Subscriptions[1:] // with two_phase, the subscriber has prepared the transaction
+			}
+			top := topology.StartForTest(t, options)
 			top.Publisher.MustExec(t, "BEGIN; "+test.preparedSQL+"; PREPARE TRANSACTION 'old'")
 			passRetentionLimits(t, top)
 			top.Publisher.MustExec(t, test.laterSQL)

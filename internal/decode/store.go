@@ -1,0 +1,126 @@
+package decode
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/base/largerow"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
+
+// messageWriter is a message that occurs only in buffers. Its body is the XID, as a u32, of the
+// (sub)transaction that wrote the messages that follow.
+const (
+	messageWriter     entry.MessageKind = 'w'
+	writerMessageSize                   = entry.MessageHeaderSize + 4
+)
+
+// transactionStore holds the open and prepared transactions, and their buffers.
+type transactionStore struct {
+	transactionTable
+	buffers     bufferPool
+	assembly    []byte               // a message that spans pieces of a buffer
+	reservation largerow.Reservation // covers the results of growRowBuffer while they hold a large row
+}
+
+// switchWriter makes xid the writer of the next messages in t.changes.
+func (s *transactionStore) switchWriter(t *transaction, xid pg.XID) error {
+	if xid == t.writerXID {
+		return nil
+	}
+	t.writerXID = xid
+	t.hasWriterMessages = true
+	message := binary.LittleEndian.AppendUint32(entry.StartMessage(make([]byte, 0, writerMessageSize), messageWriter), uint32(xid))
+	return s.writeBuffer(&t.changes, entry.FinishMessage(message, 0))
+}
+
+// writeBuffer appends data to a buffer, and enforces the memory budget.
+func (s *transactionStore) writeBuffer(b *buffer, data []byte) error {
+	if err := s.buffers.write(b, data); err != nil || !s.buffers.isOverBudget() {
+		return err
+	}
+	return s.buffers.evictBuffers(s.listBuffers())
+}
+
+// growRowBuffer makes room for count more bytes of a row. For a large row it waits for the memory budget.
+func (s *transactionStore) growRowBuffer(buffer []byte, count int) []byte {
+	_ = s.reservation.Acquire(context.Background(), len(buffer)+count) // fails only if the context ends
+	return largerow.GrowBuffer(buffer, count)
+}
+
+// appendBufferRange appends the bytes of a buffer from start to end (exclusive) to dst.
+func (s *transactionStore) appendBufferRange(dst []byte, b *buffer, start, end int64) ([]byte, error) {
+	dst = s.growRowBuffer(dst, int(end-start))
+	err := s.buffers.read(b, start, end, func(piece []byte) error {
+		dst = append(dst, piece...)
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errStorage, err)
+	}
+	return dst, nil
+}
+
+func (s *transactionStore) resetToastValues(t *transaction) {
+	s.buffers.reset(&t.toastData)
+	t.toastValues = t.toastValues[:0]
+}
+
+// visitCommittedMessages calls visit for each message that t itself wrote, or one of subXIDs.
+func (s *transactionStore) visitCommittedMessages(t *transaction, subXIDs []pg.XID, visit func(entry.Message) error) error {
+	isCommitted := true
+	return s.visitMessages(&t.changes, func(writerXID pg.XID) {
+		_, isListed := slices.BinarySearchFunc(subXIDs, writerXID, func(a, b pg.XID) int { return int(int32(a - b)) })
+		isCommitted = isListed || writerXID == t.xid
+	}, func(message entry.Message) error {
+		if !isCommitted {
+			return nil
+		}
+		return visit(message)
+	})
+}
+
+// visitMessages calls setWriter for each writer message of a buffer, and visit for each other message.
+func (s *transactionStore) visitMessages(b *buffer, setWriter func(pg.XID), visit func(entry.Message) error) error {
+	assembly := s.assembly
+	err := s.buffers.read(b, 0, b.getSize(), func(piece []byte) error {
+		assembly = append(assembly, piece...)
+		rest := assembly
+		for {
+			message, next, cutErr := entry.CutMessage(rest)
+			if cutErr != nil {
+				break // The next piece continues the message.
+			}
+			rest = next
+			if message.GetKind() == messageWriter && len(message) == writerMessageSize {
+				setWriter(pg.XID(binary.LittleEndian.Uint32(message.GetBody())))
+			} else if err := visit(message); err != nil {
+				return err
+			}
+		}
+		if len(rest) < len(assembly) {
+			assembly = append(trimScratch(assembly), rest...)
+		}
+		if size := entry.PeekMessageSize(assembly); size > cap(assembly) {
+			assembly = s.growRowBuffer(assembly, size+maxExtentLength)
+		}
+		return nil
+	})
+	s.assembly = trimScratch(assembly)
+	if err == nil && len(assembly) > 0 {
+		return fmt.Errorf("%w: the buffer of a transaction ends inside a message", ErrCorrupt)
+	}
+	return err
+}
+
+// listFiles returns the spill files and row files of the open transactions.
+func (s *transactionStore) listFiles() []*spillFile {
+	files := s.buffers.listFiles()
+	for _, t := range s.list {
+		files = append(files, t.rowFiles...)
+	}
+	return files
+}
