@@ -19,7 +19,7 @@ const (
 	gapStaleCatalog
 )
 
-var errLowWALLevel = failure.New(failure.CodeLowWALLevel, "the publisher ran with a wal_level below logical, so WAL lacks row changes")
+var errLowWALLevel = failure.New(failure.CodeSlotLost, "the publisher ran with a wal_level below logical, so WAL lacks row changes")
 
 func (d *Decoder) decodeParameterChange(record *wal.Record) error {
 	isLogical, err := wal.ParseParameterChange(record)
