@@ -1,7 +1,8 @@
 // Package apply is the applier: it writes one subscription's stream to its subscriber.
 //
 // The applier runs one session after another. A session fences the earlier ones, recovers the
-// stored position, opens the stream there, and ends at its first error of any kind.
+// stored position, opens the stream there, and ends at its first error, unless the next relay can replace a
+// failed stream (nextrelay.go).
 //
 // One goroutine runs an order.Sequencer, which has consecutive transactions merged into batches (batch.go).
 // Package schedule orders the batches, PREPAREs and verdicts, and several connections execute its runs
@@ -31,7 +32,6 @@ import (
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
-	"pgfanout/internal/protocol/credential"
 )
 
 const (
@@ -173,24 +173,4 @@ func (a *applier) recordFailure(err error, startTime time.Time, retries *retryPo
 		a.logger.Log(context.Background(), level, "the subscription is not streaming", "state", current.state, "error", current.text)
 	}
 	return current
-}
-
-func (a *applier) connectRelay() error {
-	relay := &a.config.Relays[a.relayIndex%len(a.config.Relays)]
-	client, err := protocol.NewClient(a.config, relay, credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name})
-	if err == nil {
-		a.relay.setClient(client)
-	}
-	return err
-}
-
-// switchRelay moves to the next relay. It rereads the file, in which relays come and go.
-func (a *applier) switchRelay() {
-	if cfg, err := config.Load(a.config.Path); err == nil {
-		a.config = cfg
-	}
-	a.relayIndex++
-	if err := a.connectRelay(); err != nil {
-		a.logger.Error("cannot use the next relay", "error", err)
-	}
 }

@@ -13,7 +13,6 @@ import (
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
-	"pgfanout/internal/protocol"
 )
 
 const (
@@ -27,7 +26,7 @@ const (
 // by which package cycle detects a cycle. Its connection also serves the fillfactorAdjuster.
 type follower struct {
 	*connector
-	client      *protocol.Client
+	relay       *relayClient
 	conn        *pgx.Conn
 	failures    *task.FailureLog
 	fillfactors *fillfactorAdjuster
@@ -35,12 +34,12 @@ type follower struct {
 }
 
 // openFollower fails if the subscription is known to close a cycle.
-func openFollower(c *connector, client *protocol.Client, cycles *cycle.Detector, logger *slog.Logger) (*follower, error) {
+func openFollower(c *connector, relay *relayClient, cycles *cycle.Detector, logger *slog.Logger) (*follower, error) {
 	conn, err := c.joinSession("SET client_encoding = UTF8; SET lock_timeout = '100ms'; SET synchronous_commit = local")
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{connector: c, client: client, conn: conn, cycles: cycles, failures: task.NewFailureLog(logger, "maintain the sequences and fillfactors")}
+	f := &follower{connector: c, relay: relay, conn: conn, cycles: cycles, failures: task.NewFailureLog(logger, "maintain the sequences and fillfactors")}
 	f.fillfactors = newFillfactorAdjuster(c.store.ID, logger)
 	if err := f.checkCycle(); err != nil {
 		sqlconn.Close(conn)
@@ -72,7 +71,7 @@ func (f *follower) checkCycle() error {
 	} else if !isPossible {
 		return f.cycles.SetRoute(0)
 	}
-	tables, err := f.client.GetOrigins(ctx, f.subscription.Name)
+	tables, err := f.relay.getClient().GetOrigins(ctx, f.subscription.Name)
 	if err != nil {
 		return nil //nolint:nilerr // the change log must be applied while the publisher is down, when no row can circulate
 	}
@@ -112,7 +111,7 @@ func (f *follower) advanceSequences() error {
 	if len(columns) == 0 {
 		return err
 	}
-	values, err := f.client.GetSequences(ctx, f.subscription.Name)
+	values, err := f.relay.getClient().GetSequences(ctx, f.subscription.Name)
 	if err != nil {
 		return err
 	}

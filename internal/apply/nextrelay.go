@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
 )
@@ -29,4 +30,52 @@ func (a *applier) isNextRelayAhead(ctx context.Context) bool {
 	status, err := client.GetStatus(ctx)
 	applied, _ := a.progress.getApplied()
 	return err == nil && status.Relay.FloorLSN <= applied.lsn && applied.lsn < status.Relay.EndLSN
+}
+
+func (a *applier) connectRelay() error {
+	relay := &a.config.Relays[a.relayIndex%len(a.config.Relays)]
+	client, err := protocol.NewClient(a.config, relay, credential.Identity{Role: credential.RoleSubscription, Name: a.subscription.Name})
+	if err == nil {
+		a.relay.setClient(client)
+	}
+	return err
+}
+
+// switchRelay moves to the next relay. It rereads the file, in which relays come and go.
+func (a *applier) switchRelay() {
+	if cfg, err := config.Load(a.config.Path); err == nil {
+		a.config = cfg
+	}
+	a.relayIndex++
+	if err := a.connectRelay(); err != nil {
+		a.logger.Error("cannot use the next relay", "error", err)
+	}
+}
+
+// continueStream replaces the stream that has failed with cause by one of the next relay, which checks the position as
+// it does for a new session. The subscriber's connections, their plans and the keys of the prepared transactions
+// remain. An error ends the session.
+func (s *session) continueStream(cause error) (*protocol.Stream, error) {
+	start := time.Now()
+	state := s.sequencer.GetState()
+	prepares, isPossible := s.sequencer.GetContinuationRequest()
+	// Failures without progress are left to retryPolicy.
+	if !isPossible || state.Position.LSN == s.streamStartLSN || s.attempt.phase == copySwitching || classifyError(cause) != protocol.StateDisconnected {
+		return nil, cause
+	}
+	s.switchRelay()
+	s.streamStartLSN = state.Position.LSN
+	stream, err := s.relay.getClient().OpenStream(s.group.ctx, newStreamRequest(s.subscription, state, prepares, s.progress.getSessionID()))
+	if err != nil && !protocol.HasCode(err, protocol.CodeRewind) {
+		return nil, err
+	}
+	s.hasRelayFailed.Store(false)
+	if err != nil {
+		return nil, errRestart
+	}
+	if err = s.sequencer.AcceptContinuation(stream.Info.ResolvedLSNs); err != nil {
+		return nil, err
+	}
+	s.logger.Warn("replaced a failed stream", "lsn", state.Position.LSN, "duration", time.Since(start), "error", cause)
+	return stream, nil
 }

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
@@ -31,7 +32,9 @@ type session struct {
 	attempt   copyAttempt
 	sequencer *order.Sequencer // nil until the state is recovered
 	encoding  string           // of the stream
+	buffer    *entryBuffer
 
+	streamStartLSN      pg.LSN
 	hasRelayFailed      atomic.Bool
 	hasReachedCopyEntry bool
 }
@@ -78,12 +81,39 @@ func (s *session) recoverAndApply(conn *pgx.Conn) error {
 	}
 	stream, err := s.openStream(recovered.state)
 	if err == nil {
-		err = s.startParts(stream, recovered, limits)
+		err = s.startParts(&stream.Info, recovered, limits)
 	}
 	if err == nil {
-		err = s.sequencer.Run()
+		err = s.applyStreams(stream)
 	}
 	return describeEntryError(err)
+}
+
+// applyStreams applies stream and those that replace it.
+func (s *session) applyStreams(stream *protocol.Stream) (err error) {
+	messages := s.buffer.stream
+	hasOmissions := len(messages.omissions.pending) > 0 // an incomplete entry may have consumed one
+	for err == nil {
+		s.startReceiver(stream)
+		err = s.sequencer.Run()
+		if !messages.hasFailed || !s.hasRelayFailed.Load() || s.group.ctx.Err() != nil || !errors.Is(err, messages.err) || hasOmissions {
+			return err
+		}
+		stream.Close()
+		s.buffer.buffered.clearChanges()
+		stream, err = s.continueStream(err)
+	}
+	return err
+}
+
+func (s *session) startReceiver(stream *protocol.Stream) {
+	messages := s.buffer.stream
+	messages.openQueue()
+	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
+	s.group.tasks.Go(func() {
+		defer close(messages.buffers)
+		s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer))
+	})
 }
 
 // describeEntryError turns the rejection of an entry by the sequencer into a stop.
@@ -142,6 +172,7 @@ func (s *session) openStream(state *order.State) (*protocol.Stream, error) {
 	if s.attempt.phase == copySwitching {
 		request.Staged = s.attempt.staged.Staged
 	}
+	s.streamStartLSN = state.Position.LSN
 	// The stream closes with the session. Closing it earlier would count as a failure of the relay.
 	stream, err := s.relay.getClient().OpenStream(s.group.ctx, request)
 	if err != nil {
@@ -157,14 +188,13 @@ func (s *session) openStream(state *order.State) (*protocol.Stream, error) {
 }
 
 // startParts starts the session's goroutines and the sequencer.
-func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState, limits sessionLimits) error {
-	info := &stream.Info
+func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredState, limits sessionLimits) error {
 	s.encoding = info.Encoding
 	connector := &connector{
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
 		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites,
 	}
-	follower, err := openFollower(connector, s.relay.getClient(), &s.cycles, s.logger)
+	follower, err := openFollower(connector, s.relay, &s.cycles, s.logger)
 	if err != nil {
 		return err
 	}
@@ -187,9 +217,8 @@ func (s *session) startParts(stream *protocol.Stream, recovered *recoveredState,
 	messages := newStreamReader(tables, func() (time.Duration, error) { return batcher.submitDueBatch(s.sequencer) })
 	buffer.stream = messages
 	messages.omissions.pending = recovered.omissions
-	stream.SetAlternative(func() bool { return s.isNextRelayAhead(s.group.ctx) })
 	messages.admitBuffer = follower.probeCycle
-	s.group.tasks.Go(func() { s.hasRelayFailed.Store(messages.receiveBuffers(s.group.ctx, stream, s.progress.observeBuffer)) })
+	s.buffer = buffer
 
 	direct := &directApplier{entryBuffer: buffer, acquireIdleWriter: executor.acquireIdleWriter, lockWatcher: lockWatcher}
 	speculator := &speculator{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger}

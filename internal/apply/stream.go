@@ -45,15 +45,17 @@ type streamReader struct {
 }
 
 func newStreamReader(tables *tableCache, handleIdle idleHandler) *streamReader {
-	return &streamReader{
-		tables: tables, handleIdle: handleIdle, buffers: make(chan []byte, receiveQueueLength), timer: time.NewTimer(time.Hour),
-		largeBufferRead: make(chan struct{}, 1),
-	}
+	return &streamReader{tables: tables, handleIdle: handleIdle, timer: time.NewTimer(time.Hour), largeBufferRead: make(chan struct{}, 1)}
+}
+
+// openQueue must precede each receiveBuffers, whose caller then closes buffers.
+func (r *streamReader) openQueue() {
+	r.buffers = make(chan []byte, receiveQueueLength)
+	r.hasFailed = false
 }
 
 // receiveBuffers runs in a goroutine of its own until the stream fails or ctx ends.
 func (r *streamReader) receiveBuffers(ctx context.Context, stream *protocol.Stream, observe func([]byte)) (hasRelayFailed bool) {
-	defer close(r.buffers)
 	for {
 		buffer, err := stream.Receive()
 		if err != nil {

@@ -8,6 +8,8 @@
 //	sequencer.go  Run routes each entry: into a batch (batch.go), alone (alone.go) or to its verdict (deferred.go).
 //	conflict.go   An error ends the session. Memory tells the next one what to do differently.
 //
+// Only a failed stream can be replaced within a session (continuation.go).
+//
 // Every prepared transaction is one row of a preparedTable (table.go), from which the stored records (state.go) are
 // derived. Package schedule orders the submitted batches on the subscriber. docs/commit-protocol.md has examples.
 package order

@@ -32,6 +32,10 @@ func (l *modelLog) hasVerdict(prepareLSN pg.LSN) bool {
 	return verdictLSN != 0 && verdictLSN < l.endLSN
 }
 
+func (l *modelLog) selectResolved(prepareLSNs []pg.LSN) []pg.LSN {
+	return slices.DeleteFunc(prepareLSNs, func(lsn pg.LSN) bool { return !l.hasVerdict(lsn) })
+}
+
 // listPending returns the transactions that the publisher has prepared at a position.
 func (l *modelLog) listPending(lsn pg.LSN) (pending []*streamEntry) {
 	for _, prepare := range l.listEntries(1, lsn) {
@@ -85,6 +89,9 @@ func (s *modelStream) ReadMessage() (entry.Message, error) {
 		if err := s.sequencer.SubmitBatch(); err != nil {
 			return nil, err
 		}
+	}
+	if s.takeFault(300) {
+		return nil, errRelayLost
 	}
 	for len(s.buffer) == 0 {
 		if err := s.receiveBuffer(); err != nil {

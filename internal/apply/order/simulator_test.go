@@ -20,6 +20,7 @@ var (
 	errFinished    = errors.New("the simulation is finished")
 	errEndOfStream = errors.New("the publisher has no further entry")
 	errInjected    = errors.New("injected failure")
+	errRelayLost   = errors.New("injected failure of the stream")
 )
 
 // modelReplay is the rejection of a batch.
@@ -160,13 +161,41 @@ func (s *simulation) runSession() (err error) {
 	writer := &modelWriter{modelExecutor: s.executor, stream: stream, open: &modelTransaction{}, writeIndexes: map[int]schedule.CommitIndex{}}
 	err = s.sequencer.Start(Session{
 		Stream: stream, Batcher: writer, Writer: writer,
-		ResolvedLSNs:     slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !s.log.hasVerdict(lsn) }),
+		ResolvedLSNs:     s.log.selectResolved(request.ContendedLSNs),
 		MaxPreparedCount: s.shape.maxPreparedCount - len(s.subscriber.prepared) + s.sequencer.GetPreparedCount() + s.bug.extraPreparedCount,
 	})
 	if err != nil {
 		return err
 	}
-	return s.sequencer.Run()
+	for err = s.sequencer.Run(); errors.Is(err, errRelayLost); err = s.sequencer.Run() {
+		if err = s.continueStream(writer); err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// continueStream replaces the stream by that of a relay which may have followed a failover.
+func (s *simulation) continueStream(writer *modelWriter) error {
+	request, isPossible := s.sequencer.GetContinuationRequest()
+	if !isPossible {
+		return errInjected
+	}
+	if s.random.IntN(2) == 0 {
+		s.eraseLogTail()
+	}
+	state := s.sequencer.GetState()
+	if state.Position.LSN > s.log.endLSN {
+		return ErrRestart
+	}
+	stream, err := s.openStream(state, request)
+	if err != nil {
+		return err
+	}
+	*writer.stream = *stream
+	writer.buffered = nil
+	s.sessionLogEndLSN = min(s.sessionLogEndLSN, s.log.endLSN)
+	return s.sequencer.AcceptContinuation(s.log.selectResolved(request.ContendedLSNs))
 }
 
 func (s *simulation) endSession(cause error) { s.sessionErr = cmp.Or(s.sessionErr, cause) }

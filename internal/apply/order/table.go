@@ -78,6 +78,9 @@ type transaction struct {
 // isAhead reports that the transaction is prepared although no record says so.
 func (t *transaction) isAhead() bool { return t.actual == prepared && t.recorded != tracked }
 
+// isDeferred reports that the transaction need not be prepared until its verdict.
+func (t *transaction) isDeferred() bool { return t.recorded == deferred }
+
 // isPending reports that the transaction holds locks, and must be sent again if it is rolled back.
 func (t *transaction) isPending() bool { return t.recorded == tracked || t.actual == adopted }
 
