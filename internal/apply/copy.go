@@ -179,18 +179,15 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 		return err
 	}
 	w.stagingIDs = nil
-	table := w.claimedTables[change.Table]
-	if table == nil {
-		sources := w.staged.ListSources()
-		index := slices.IndexFunc(sources, func(source *schema.Table) bool { return source.Name == change.Table })
-		if index < 0 {
-			return newSequenceError("a key change of a table that is not copied")
-		}
-		if table, err = w.claimTable(index, sources[index]); err != nil {
-			return err
-		}
+	index, source := w.staged.FindSource(change.Table)
+	if source == nil {
+		return newSequenceError("a key change of a table that is not copied")
 	}
-	if sql := w.staged.GetKeyChangeSQL(change, table); sql != "" {
+	table, err := w.claimTable(index, source)
+	if err != nil {
+		return err
+	}
+	if sql := w.staged.GetKeyChangeSQL(index, table, change); sql != "" {
 		w.queueTableSQL(table, sql)
 	}
 	if len(w.queued) < maxQueuedKeyChangeCount {

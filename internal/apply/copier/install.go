@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,6 +59,16 @@ func (r *Result) ListSources() []*schema.Table {
 	return sources
 }
 
+// FindSource returns the element of ListSources that has a name, or nil.
+func (r *Result) FindSource(name schema.TableName) (index int, source *schema.Table) {
+	for index, table := range r.tables {
+		if table.source.Name == name {
+			return index, table.source
+		}
+	}
+	return 0, nil
+}
+
 // CheckStaging returns ErrStagingLost unless the subscriber still has everything that Load committed.
 func (r *Result) CheckStaging(ctx context.Context, conn *pgx.Conn) error {
 	stored, err := r.policy.StoreID.ListStaging(ctx, conn)
@@ -91,10 +102,8 @@ func (r *Result) GetDestination(id schema.TableID) (*target.Table, error) {
 // GetStagingDescriptor returns the descriptor under which a change of source is written to its staging
 // table, or source if the table is not copied.
 func (r *Result) GetStagingDescriptor(source *schema.Table) *schema.Table {
-	for _, table := range r.tables {
-		if table.source.Name == source.Name {
-			return renameDescriptor(source, table.staging.GetTableName(), nil)
-		}
+	if index, copied := r.FindSource(source.Name); copied != nil {
+		return renameDescriptor(source, r.tables[index].staging.GetTableName(), nil)
 	}
 	return source
 }
@@ -103,7 +112,12 @@ func (r *Result) GetStagingDescriptor(source *schema.Table) *schema.Table {
 // records the table as the subscription's.
 func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, destination *target.Table) (string, error) {
 	table := r.tables[index]
-	guard, err := r.policy.FindGuard(ctx, conn, destination, table.plan.IsFullyPublished)
+	history, err := r.policy.StoreID.ReadTableHistory(ctx, conn, destination.OID)
+	if err != nil {
+		return "", err
+	}
+	table.isSuccessor = !r.policy.IsInitial && history.PublisherOID != 0 && history.PublisherOID != table.source.OID
+	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
 	if err != nil {
 		return "", err
 	}
@@ -146,9 +160,18 @@ func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
 	return changes[0].After.Definition
 }
 
-// GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL.
-func (r *Result) GetKeyChangeSQL(change entry.KeyChange, destination *target.Table) string {
-	return destination.GetKeyChangeSQL(change, r.policy.IsRequested(change.Table))
+// GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL, or "".
+func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change entry.KeyChange) string {
+	isForced := r.policy.IsRequested(change.Table)
+	switch isSuccessor := r.tables[index].isSuccessor; {
+	case isSuccessor && change.Kind == entry.KeyRecreated:
+		change.Kind = entry.KeyDeleted
+	case isSuccessor, change.Kind == entry.KeyRecreated: // SET LOGGED also counts as a creation
+		return ""
+	case change.Kind == entry.KeyReused:
+		return destination.GetKeyReuseSQL(change, isForced)
+	}
+	return destination.GetKeyChangeSQL(change, isForced)
 }
 
 // GetInstallSQL returns the statement that makes a table equal to its staging table.
@@ -158,8 +181,13 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	if table.destination == nil {
 		rows = destination.GetConversionSQL(rows)
 	}
+	isForced := r.policy.IsRequested(table.source.Name)
+	statements := destination.ListMergeStatements(rows, parseDefinition(table.plan), isForced)
+	if check := destination.GetSuccessionCheckSQL(rows); table.isSuccessor && !isForced && check != "" {
+		statements = slices.Insert(statements, 0, check)
+	}
 	var merge strings.Builder
-	for _, sql := range destination.ListMergeStatements(rows, parseDefinition(table.plan), r.policy.IsRequested(table.source.Name)) {
+	for _, sql := range statements {
 		merge.WriteString("PERFORM pgfanout.execute_bulk(" + pg.QuoteLiteral(sql) + ");")
 	}
 	insert := pg.QuoteLiteral(destination.GetInsertSQL(rows))

@@ -33,11 +33,16 @@ type Guard struct {
 // error if the subscription must not write the table at all. It takes no lock on the table.
 func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Table, isFullyPublished bool) (*Guard, error) {
 	history, err := p.StoreID.ReadTableHistory(ctx, conn, table.OID)
+	if err != nil {
+		return nil, err
+	}
+	return p.selectGuard(ctx, conn, table, history, isFullyPublished)
+}
+
+func (p *Policy) selectGuard(ctx context.Context, conn *pgx.Conn, table *target.Table, history store.TableHistory, isFullyPublished bool) (*Guard, error) {
 	name := table.Source.Name
 	guard := &Guard{Condition: "EXISTS (SELECT FROM " + table.GetSQLName() + ")"}
 	switch {
-	case err != nil:
-		return nil, err
 	case history.OtherWriter != "":
 		return nil, p.newSharedTableError(name, history.OtherWriter)
 	case history.HasInsertTrigger && history.HasChildren && (history.IsReplicated || p.IsRequested(name)):

@@ -46,6 +46,8 @@ type stagedTable struct {
 	needsStatistics bool
 	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
 	isReplacement bool
+	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
+	isSuccessor bool
 	// See protocol.StagedTable.
 	planLSN, readLSN pg.LSN
 	trackedColumns   [][]byte

@@ -20,6 +20,7 @@ type TableHistory struct {
 	HasChildren      bool // by inheritance
 	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
 	UserRowCondition string
+	PublisherOID     pg.OID // of the table from which the rows came, or 0
 }
 
 // Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
@@ -33,7 +34,8 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 			AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)))),
 	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),
 	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
-	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), '')
+	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), ''),
+	coalesce((pgfanout.get_ownership($1, $2)).publisher_oid, 0)
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
 
 // ReadTableHistory takes no lock on the table.

@@ -18,6 +18,11 @@ const (
 	KeyUpdated
 	// KeyDeleted means that the rows with the old values of Columns were deleted. A TRUNCATE has no Columns.
 	KeyDeleted
+	// KeyReused means that a row with the old values of Columns was inserted after a partition had lost all rows, which no
+	// condition selects. Another partition may have a row with the same values.
+	KeyReused
+	// KeyRecreated means that the table was created under its present name, so no row is one of an earlier table of that name.
+	KeyRecreated
 )
 
 // KeyChange states that a transaction whose rows a copy replaces has separated rows from their keys.

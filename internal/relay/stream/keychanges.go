@@ -51,13 +51,14 @@ func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLS
 	for _, target := range selected.targets {
 		name := target.Table.Name
 		hasUnknownKeys := func(oid pg.OID) bool {
-			return hasRewrittenKey(oid) || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid]
+			return hasRewrittenKey(oid) || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid] ||
+				tracker.tables[name].unboundedRemovalLSN != 0 && history.isRefilled[oid] // its inserts are not new rows
 		}
 		switch table := tracker.tables[name]; {
 		case err != nil || table == nil:
-		case slice.isRecreated[target.Table.OID]:
+		case slice.isRecreated(&target):
 			delete(tracker.tables, name)
-			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: name, Kind: entry.KeyDeleted}))
+			err = next(entry.AppendKeyChange(nil, entry.KeyChange{Table: name, Kind: entry.KeyRecreated}))
 		case table.isUnknown || slice.hasAmbiguousReentry(table) || slices.ContainsFunc(target.GetSourceOIDs(), hasUnknownKeys):
 			// The operator may set the keys manually, so none of its other changes is repeated.
 			delete(tracker.tables, name)

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"hash/maphash"
 	"slices"
@@ -53,12 +54,20 @@ type trackedTable struct {
 	target      *publication.Table
 	definition  *schema.Definition // may be nil
 	columnNames [][]byte
-	// hasUnboundedRemoval reports a truncated partition whose rows no condition selects.
-	hasUnboundedRemoval bool
+	// unboundedRemovalLSN is that of the first entry that truncates or removes a partition whose rows no condition selects, or 0.
+	unboundedRemovalLSN pg.LSN
 	isUnknown           bool // see entry.KeyUnknown
 	// firstExitLSN is the first entry that updates a row out of the last row filter, and hasReentry reports a later update into it.
 	firstExitLSN pg.LSN
 	hasReentry   bool
+}
+
+func (t *trackedTable) addUnboundedRemoval(lsn pg.LSN) {
+	t.unboundedRemovalLSN = min(cmp.Or(t.unboundedRemovalLSN, lsn), lsn)
+}
+
+func (t *trackedTable) followsUnboundedRemoval(lsn pg.LSN) bool {
+	return t.unboundedRemovalLSN != 0 && t.unboundedRemovalLSN <= lsn
 }
 
 // isKeyUnique reports whether the key and the Bound of a descriptor identify a row after every change. A key
@@ -79,6 +88,7 @@ func (t *trackedTable) isKeyUnique(descriptor *schema.Table) bool {
 type keyTracker struct {
 	tables      map[schema.TableName]*trackedTable
 	descriptors map[schema.TableID]*schema.Table
+	header      entry.Header // of the current entry
 	// hasFailedChange has the targets of the changes that the filter, which is of a later time, cannot evaluate.
 	hasFailedChange map[pg.OID]bool
 	// visit receives the deletion of a row only if its key is in reusedKeys, which takes a second pass.
@@ -108,6 +118,8 @@ func newKeyTracker(selected *selection, allStaged []protocol.StagedTables) *keyT
 
 func (t *keyTracker) observeMessage(message entry.Message) error {
 	switch kind := message.GetKind(); kind {
+	case entry.MessageBegin:
+		return entry.ParseBegin(message, &t.header)
 	case entry.MessageTable:
 		descriptor, err := entry.ParseTable(message)
 		if err == nil {
@@ -159,7 +171,7 @@ func (t *keyTracker) observeRemovals(change *schema.TableChange) error {
 	for _, removal := range change.Removals {
 		name := change.After.Table.Name
 		if removal.Bound == nil {
-			t.tables[name].hasUnboundedRemoval = true
+			t.tables[name].addUnboundedRemoval(t.header.LSN)
 		} else if err := t.visit(entry.KeyChange{Table: name, Kind: entry.KeyDeleted, Bound: *removal.Bound}); err != nil {
 			return err
 		}
@@ -170,9 +182,10 @@ func (t *keyTracker) observeRemovals(change *schema.TableChange) error {
 func (t *keyTracker) observeRow(kind entry.MessageKind, row entry.Row) error {
 	descriptor := t.descriptors[row.Table]
 	table := t.tables[descriptor.Name]
+	followsUnboundedRemoval := table.followsUnboundedRemoval(t.header.LSN)
 	switch kind {
 	case entry.MessageInsert:
-		if table.isUnknown = table.isUnknown || table.hasUnboundedRemoval; t.deletedKeys == nil {
+		if t.deletedKeys == nil && !followsUnboundedRemoval {
 			return nil
 		}
 		row.Old = row.New
@@ -185,14 +198,19 @@ func (t *keyTracker) observeRow(kind entry.MessageKind, row entry.Row) error {
 		return err
 	}
 	change := entry.KeyChange{Table: descriptor.Name, Kind: entry.KeyUpdated, Columns: columns}
-	switch kind {
-	case entry.MessageInsert:
+	switch {
+	case kind == entry.MessageInsert && followsUnboundedRemoval:
+		if change.Kind = entry.KeyDeleted; isComplete && !table.isKeyUnique(descriptor) {
+			change.Kind = entry.KeyReused
+			return t.visit(change)
+		}
+	case kind == entry.MessageInsert:
 		if hash := t.hashOldKey(&change); t.deletedKeys.mayContainHash(hash) {
 			t.reusedKeys.addHash(hash)
 			table.isUnknown = table.isUnknown || !isComplete || !table.isKeyUnique(descriptor)
 		}
 		return nil
-	case entry.MessageDelete:
+	case kind == entry.MessageDelete:
 		hash := t.hashOldKey(&change)
 		if t.deletedKeys.addHash(hash); !t.reusedKeys.mayContainHash(hash) {
 			return nil

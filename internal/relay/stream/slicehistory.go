@@ -13,21 +13,28 @@ import (
 // sliceHistory follows the slice through the commits that a held stream skips. A keyTracker sees only its last version.
 type sliceHistory struct {
 	publications []string
-	tables       map[schema.TableName]*trackedTable
+	targets      map[pg.OID]*targetVersions
 	state        *schema.State
 	header       entry.Header // of the current entry
-	// previous has the latest version of each of tables that has been in the slice, under any OID.
-	previous map[schema.TableName]*publication.Table
-	// filterChangeLSNs has the last entry that changes the row filter of a table.
-	filterChangeLSNs map[schema.TableName]pg.LSN
-	// isRecreated has the tables that were created in the slice under the name of an earlier one, whose rows a stream would have removed.
-	isRecreated map[pg.OID]bool
+	// firstNames has the tables that were created, in the slice or outside it.
+	firstNames      map[pg.OID]schema.TableName
+	comparisonCount int
+}
+
+// targetVersions is what a sliceHistory knows of one tracked table.
+type targetVersions struct {
+	*trackedTable
+	// latest is the last version that has been in the slice, or nil. comparisonCount is that of the sliceHistory at that time.
+	latest          *publication.Table
+	comparisonCount int
+	hasBeenSource   map[pg.OID]bool
+	filterChangeLSN pg.LSN // of the last entry that changes the row filter
 }
 
 func newSliceHistory(publications []string, tables map[schema.TableName]*trackedTable, state *schema.State) *sliceHistory {
-	h := &sliceHistory{
-		publications: publications, tables: tables, state: state,
-		previous: map[schema.TableName]*publication.Table{}, filterChangeLSNs: map[schema.TableName]pg.LSN{}, isRecreated: map[pg.OID]bool{},
+	h := &sliceHistory{publications: publications, targets: map[pg.OID]*targetVersions{}, state: state, firstNames: map[pg.OID]schema.TableName{}}
+	for _, table := range tables {
+		h.targets[table.target.Table.OID] = &targetVersions{trackedTable: table, hasBeenSource: map[pg.OID]bool{}}
 	}
 	h.compareSlice(nil)
 	return h
@@ -43,37 +50,69 @@ func (h *sliceHistory) observeMessage(message entry.Message) (bool, error) {
 		if err != nil {
 			return true, err
 		}
-		isRelevant := !reflect.DeepEqual(h.state.Publications, change.Publications) ||
-			slices.ContainsFunc(change.Relations, func(relation schema.Relation) bool { return h.tables[relation.Table.Name] != nil })
-		if h.state = h.state.Apply(change); isRelevant {
-			h.compareSlice(change.Created)
-		}
+		h.applyChange(change)
 	default:
 	}
 	return true, nil
 }
 
+func (h *sliceHistory) applyChange(change *schema.Change) {
+	earlier := h.state
+	h.state = earlier.Apply(change)
+	mayBeTracked := func(oid pg.OID) bool { return h.targets[oid] != nil || earlier.Relations.Get(oid).Parent != 0 }
+	isRelevant := !reflect.DeepEqual(earlier.Publications, change.Publications) || slices.ContainsFunc(change.Dropped, mayBeTracked)
+	for _, relation := range change.Relations {
+		isRelevant = isRelevant || relation.Parent != 0 || mayBeTracked(relation.Table.OID)
+		if slices.Contains(change.Created, relation.Table.OID) {
+			h.firstNames[relation.Table.OID] = relation.Table.Name
+		}
+	}
+	if isRelevant {
+		h.compareSlice(change.Created)
+	}
+}
+
 func (h *sliceHistory) compareSlice(createdOIDs []pg.OID) {
-	isOld := func(oid pg.OID) bool { return !slices.Contains(createdOIDs, oid) }
 	targets, _ := publication.ResolveSlice(h.state, h.publications) // a publication that is missing at this time has no tables
 	for _, target := range targets {
-		name := target.Table.Name
-		if h.tables[name] == nil {
+		versions := h.targets[target.Table.OID]
+		if versions == nil {
 			continue
 		}
-		switch previous := h.previous[name]; {
-		case previous == nil:
-		case target.IsFullyPublished && !isOld(target.Table.OID) && !slices.ContainsFunc(target.GetSourceOIDs(), isOld):
-			h.isRecreated[target.Table.OID] = true
-		case !target.HasSameFilters(previous):
-			h.filterChangeLSNs[name] = h.header.LSN
+		if versions.latest != nil {
+			h.compareVersion(versions, &target)
 		}
-		h.previous[name] = &target
+		for _, oid := range target.GetSourceOIDs() {
+			// The log need not have the rows of an attached table, which may reuse the keys of the removed partition.
+			isAttached := !versions.hasBeenSource[oid] && !slices.Contains(createdOIDs, oid)
+			versions.isUnknown = versions.isUnknown || isAttached && versions.followsUnboundedRemoval(h.header.LSN)
+			versions.hasBeenSource[oid] = true
+		}
+		versions.latest = &target
+		versions.comparisonCount = h.comparisonCount + 1
 	}
+	h.comparisonCount++
+}
+
+// compareVersion disregards a removed partition whose rows the applier deletes for a SchemaChange message.
+func (h *sliceHistory) compareVersion(versions *targetVersions, target *publication.Table) {
+	if !target.HasSameFilters(versions.latest) {
+		versions.filterChangeLSN = h.header.LSN
+	}
+	wasOutsideSlice := versions.comparisonCount != h.comparisonCount
+	if slices.ContainsFunc(target.DescribeRemovals(versions.latest).Removals, func(removal schema.Removal) bool { return removal.Bound == nil || wasOutsideSlice }) {
+		versions.addUnboundedRemoval(h.header.LSN)
+	}
+}
+
+// isRecreated reports whether entry.KeyRecreated applies to the last version of a target.
+func (h *sliceHistory) isRecreated(target *publication.Table) bool {
+	return target.IsFullyPublished && h.firstNames[target.Table.OID] == target.Table.Name &&
+		!slices.ContainsFunc(target.GetSourceOIDs(), func(oid pg.OID) bool { return h.firstNames[oid] == schema.TableName{} })
 }
 
 // hasAmbiguousReentry reports that a row may have left and entered the last row filter while another one was in force.
 // A stream may have kept that row, and its keys in between are not in the last slice.
 func (h *sliceHistory) hasAmbiguousReentry(table *trackedTable) bool {
-	return table.hasReentry && table.firstExitLSN < h.filterChangeLSNs[table.target.Table.Name]
+	return table.hasReentry && table.firstExitLSN < h.targets[table.target.Table.OID].filterChangeLSN
 }

@@ -1,0 +1,56 @@
+package target
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+)
+
+// The statements of this file precede a merge after the publisher has replaced a table or a partition. The same key
+// then does not prove that two rows are versions of one row.
+
+// formatLocalValueCondition selects the rows t that have an unpublished value.
+func (t *Table) formatLocalValueCondition() string {
+	return "num_nonnulls(t." + strings.Join(t.unpublishedColumns, ") + num_nonnulls(t.") + ") > 0"
+}
+
+// GetSuccessionCheckSQL returns a statement that fails unless rows, which are from another table of the publisher than
+// the stored ones, include every stored row that has an unpublished value. It is "" if there is nothing to check.
+func (t *Table) GetSuccessionCheckSQL(rows string) string {
+	if len(t.unpublishedColumns) == 0 {
+		return ""
+	}
+	cause := failure.New(failure.CodeCopyRequired, "another table of the publisher has taken its name, and its rows differ from those that have "+
+		"values in subscriber-only columns; delete the subscriber's rows to discard these values, or request a copy, which pairs the rows by their keys")
+	return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", GetRaiseSQL(cause.WithTable(t.Source.Name)),
+		formatDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), formatDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows)
+}
+
+// GetKeyReuseSQL is GetKeyChangeSQL for entry.KeyReused. If the columns are unique on the subscriber, a stored row with
+// their values is from the removed partition. Otherwise it may be from another one, so the statement fails if that row
+// has an unpublished value, unless isForced is true.
+func (t *Table) GetKeyReuseSQL(change entry.KeyChange, isForced bool) string {
+	lacksColumn := func(index int) bool {
+		return !slices.ContainsFunc(change.Columns, func(column entry.KeyColumn) bool { return column.Name == t.Source.Columns[index].Name })
+	}
+	if t.Key != nil && !slices.ContainsFunc(t.Key, lacksColumn) {
+		change.Kind = entry.KeyDeleted
+		return t.GetKeyChangeSQL(change, isForced)
+	}
+	if isForced || len(t.unpublishedColumns) == 0 {
+		return ""
+	}
+	condition := t.formatLocalValueCondition()
+	for _, value := range change.Columns {
+		if index := t.Source.FindColumn(value.Name); index >= 0 {
+			condition += t.formatColumns([]int{index}, " AND t.%[1]s %[3]s ", "") + pg.QuoteLiteral(value.Old) + "::" + t.Columns[index].storedType
+		}
+	}
+	cause := failure.New(failure.CodeCopyRequired, "a new row has the key of one that may be from a removed partition, and would receive the values of its "+
+		"subscriber-only columns; delete the subscriber's rows of that partition, and request a copy")
+	return "SELECT " + GetRaiseSQL(cause.WithTable(t.Source.Name)) + " FROM " + t.name + " t WHERE " + condition
+}
