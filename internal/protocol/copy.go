@@ -120,6 +120,16 @@ type TablePlan struct {
 	HasChanges bool `json:"has_changes,omitzero"`
 	// Removals is a SchemaChange message with the partitions that the table has lost since then, or empty.
 	Removals entry.Message `json:"removals,omitzero"`
+	// ColumnChangeCount is the number of commits since then that have changed the Descriptor, but no value of a remaining column.
+	ColumnChangeCount int `json:"column_change_count,omitzero"`
+	// AddedValues has the columns that those commits have added, by number. An element is nil if the value is unknown.
+	AddedValues map[int16]*AddedValue `json:"added_values,omitzero"`
+}
+
+// AddedValue is the value that ADD COLUMN gave to the existing rows.
+type AddedValue struct {
+	IsNull bool   `json:"null,omitzero"`
+	Text   []byte `json:"text,omitzero"` // in the server encoding
 }
 
 // ScanID identifies the files that a Scan reads. While it is the same, an unmodified row stays in its block.

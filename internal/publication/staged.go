@@ -3,6 +3,8 @@ package publication
 import (
 	"slices"
 
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -12,6 +14,8 @@ type TargetChange struct {
 	Name     schema.TableName
 	Kind     TargetChangeKind
 	Previous *Table // the target before the message; nil for TargetRedefined
+	// IsHiddenFromSnapshots reports for TargetRedefined that a query in an earlier snapshot either fails or has the same result.
+	IsHiddenFromSnapshots bool
 }
 
 // TargetChangeKind is the kind of a TargetChange.
@@ -25,6 +29,8 @@ const (
 	PartitionsAdded
 	// PartitionsRemoved means that it has lost the rows of some partitions, and may have new empty ones.
 	PartitionsRemoved
+	// ColumnsChanged means that it has another descriptor, in which each remaining column has kept its values.
+	ColumnsChanged
 )
 
 // ListTargetChanges advances the filter by a Schema message, without output.
@@ -43,8 +49,10 @@ func (f *Filter) ListTargetChanges(message entry.Message) (changes []TargetChang
 		name := target.Table.Name
 		previous := effect.replaced.byName[name]
 		switch {
+		case previous != nil && previous.Table.ID != target.Table.ID && hasSameValues(previous, target, change):
+			changes = append(changes, TargetChange{Name: name, Kind: ColumnsChanged, Previous: previous})
 		case previous == nil || !hasSameRows(omitRemovedSources(previous, target), target, change):
-			changes = append(changes, TargetChange{Name: name})
+			changes = append(changes, TargetChange{Name: name, IsHiddenFromSnapshots: previous != nil && keepsStoredValues(previous, target, change)})
 		case !hasSameRows(previous, target, change):
 			changes = append(changes, TargetChange{Name: name, Kind: PartitionsRemoved, Previous: previous})
 		case len(previous.members) != len(target.members):
@@ -52,6 +60,34 @@ func (f *Filter) ListTargetChanges(message entry.Message) (changes []TargetChang
 		}
 	}
 	return changes, nil
+}
+
+// keepsStoredValues reports whether the target has all sources of previous, and each remaining column has the same values.
+func keepsStoredValues(previous, target *Table, change *schema.Change) bool {
+	earlier, later := previous.Table, target.Table
+	isText := func(columnType *schema.Type) bool {
+		return columnType.OID == datum.TextOID || columnType.OID == datum.VarcharOID
+	}
+	hasOtherType := slices.ContainsFunc(later.Columns, func(column schema.Column) bool {
+		index := earlier.FindColumnByNumber(column.Number)
+		return index >= 0 && earlier.Columns[index].Type.OID != column.Type.OID && (!isText(earlier.Columns[index].Type) || !isText(column.Type))
+	})
+	hasOtherFields := earlier.HasChangedType(later, func(before, after *schema.Type) bool {
+		return !slices.Equal(datum.ListFieldIndexes(before), datum.ListFieldIndexes(after))
+	})
+	hasOtherSource := slices.ContainsFunc(previous.GetSourceOIDs(), func(oid pg.OID) bool {
+		return target.members[oid].Table == nil || slices.Contains(change.Rewritten, oid)
+	})
+	return earlier.OID == later.OID && !hasOtherType && !hasOtherFields && !hasOutdatedValues(earlier, later) && !hasOtherSource && !hasReattachedPartition(target, change)
+}
+
+// hasSameValues reports whether change has only added, dropped or renamed columns, or extended their types.
+func hasSameValues(previous, target *Table, change *schema.Change) bool {
+	earlier, later := previous.Table, target.Table
+	altered := *previous
+	altered.Table = later
+	return earlier.Identity == later.Identity && slices.Equal(earlier.ListKeyNumbers(), later.ListKeyNumbers()) &&
+		keepsStoredValues(previous, target, change) && !haveColumnsChanged(previous, target) && hasSameRows(&altered, target, change)
 }
 
 // omitRemovedSources returns previous without the sources that target lacks.
@@ -68,7 +104,7 @@ func (t *Table) DescribeRemovals(earlier *Table) schema.TableChange {
 	change := schema.TableChange{Before: table, After: table}
 	for _, oid := range earlier.GetSourceOIDs() {
 		if t.members[oid].Table == nil && !earlier.isOutsideSlice(oid) {
-			change.Removals = append(change.Removals, schema.Removal{Bound: earlier.findBound(oid)})
+			change.Removals = append(change.Removals, schema.Removal{Bound: renameBound(earlier.findBound(oid), earlier.Table, t.Table)})
 		}
 	}
 	return change

@@ -23,6 +23,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -83,6 +84,8 @@ type loader struct {
 	workers *workerPool
 	// finished has the tables on which the current pass has no more work.
 	finished map[schema.TableName]*stagedTable
+	// maxBlockCounts maps a protocol.ScanID to the int64 limit of one request, once one of that scan was interrupted.
+	maxBlockCounts sync.Map
 }
 
 // Load stages the tables that the subscription's open stream must copy, and keeps what an earlier call
@@ -227,10 +230,11 @@ func (l *loader) fillTables(ctx context.Context, tables []*stagedTable, snapshot
 	return cmp.Or(err, cmp.Or(refusals...))
 }
 
-// reportRestart tells the operator why the staged rows of a table are discarded.
-func (l *loader) reportRestart(name schema.TableName, reason string) {
+// reportRestart tells the operator why the staged rows of a table are discarded, and returns its Restart.Count.
+func (l *loader) reportRestart(name schema.TableName, reason string) int {
 	count := l.Progress.recordRestart(time.Now(), name, reason)
 	l.Logger.Warn("the copy of a table restarts", "table", name, "cause", reason, "restart_count", count)
+	return count
 }
 
 func (l *loader) groupBySnapshot(snapshots []protocol.CopySnapshot, stored map[schema.TableName]*store.Staging) []protocol.StagedTables {

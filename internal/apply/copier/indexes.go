@@ -63,6 +63,11 @@ func (t *stagedTable) listMissingIndexes(ctx context.Context, conn *pgx.Conn) ([
 // listLookupIndexes returns the statement that lets the changes of the Copy entry find their staged rows, if any can.
 func (t *stagedTable) listLookupIndexes() []string {
 	columns := target.ListLookupColumns(t.source, t.destination)
+	if len(columns) == 0 {
+		for _, index := range t.keyColumns {
+			columns = append(columns, pg.QuoteIdentifier(t.source.Columns[index].Name))
+		}
+	}
 	if len(columns) == 0 || t.model.Key != nil {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -75,14 +76,12 @@ func (r *Result) CheckStaging(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	snapshotIDs := map[string]protocol.SnapshotID{}
+	byName := map[string]*store.Staging{}
 	for _, staging := range stored {
-		if len(staging.Ranges) == 0 {
-			snapshotIDs[staging.Name] = staging.SnapshotID
-		}
+		byName[staging.Name] = staging
 	}
 	for _, table := range r.tables {
-		if snapshotIDs[table.staging.Name] != table.staging.SnapshotID {
+		if !table.isStoredAs(byName[table.staging.Name]) {
 			return ErrStagingLost
 		}
 	}

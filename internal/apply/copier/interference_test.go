@@ -82,9 +82,9 @@ func TestResumeKeepsUnchangedRowsAfterPublisherRestart(t *testing.T) {
 
 func TestDDLRestartsOnlyItsTable(t *testing.T) {
 	for name, sql := range map[string]string{
-		"added column": "ALTER TABLE other ADD added int DEFAULT 1",
-		"rewrite":      "ALTER TABLE other ALTER quantity TYPE int USING quantity + 1",
-		"replacement":  "ALTER TABLE other RENAME TO former; ALTER TABLE unpublished RENAME TO other; ALTER PUBLICATION items SET TABLE item, other WHERE (id > 5)",
+		"renamed column": "ALTER TABLE other RENAME quantity TO amount",
+		"rewrite":        "ALTER TABLE other ALTER quantity TYPE int USING quantity + 1",
+		"replacement":    "ALTER TABLE other RENAME TO former; ALTER TABLE unpublished RENAME TO other; ALTER PUBLICATION items SET TABLE item, other WHERE (id > 5)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			top, subscriber, resume := startPausedCopy(t, topology.Options{
@@ -127,7 +127,7 @@ func TestStatusNamesTheCauseOfRestart(t *testing.T) {
 	subscriber.Applier.Kill()
 	top.Publisher.MustExec(t, "VACUUM FULL item")
 	topology.RequireNoError(t, subscriber.Applier.Start())
-	waitForOutput(t, top, "restart 1 of the copy of table public.item: it was truncated, rewritten or altered on the publisher", "status")
+	waitForOutput(t, top, "restart 1 of the copy of table public.item: it was truncated or rewritten on the publisher", "status")
 	resume()
 	top.RequireConverged(t)
 }

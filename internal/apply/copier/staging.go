@@ -36,7 +36,7 @@ const (
 type stagedTable struct {
 	plan   *protocol.TablePlan
 	source *schema.Table
-	// destination is the subscriber's table, or nil if a schema change in the Copy entry may be needed to map it.
+	// destination is the subscriber's table, or nil if the staging table is unmapped, because schema changes may precede its installation.
 	destination *target.Table
 	keyColumns  []int // nil if the table cannot be refreshed
 
@@ -55,7 +55,8 @@ type stagedTable struct {
 
 // isStoredAs reports whether stored, which may be nil, has all that a finished table has committed.
 func (t *stagedTable) isStoredAs(stored *store.Staging) bool {
-	return stored != nil && stored.Name == t.staging.Name && stored.SnapshotID == t.staging.SnapshotID && len(stored.Ranges) == 0
+	return stored != nil && stored.Name == t.staging.Name && stored.SnapshotID == t.staging.SnapshotID && len(stored.Ranges) == 0 &&
+		slices.Equal(stored.Descriptor, t.staging.Descriptor)
 }
 
 func (t *stagedTable) getSize() (size int64) {
@@ -63,14 +64,6 @@ func (t *stagedTable) getSize() (size int64) {
 		size += scan.Size
 	}
 	return size
-}
-
-// getFingerprint includes the key, so that a table without one never has rows that await a refresh.
-func (t *stagedTable) getFingerprint() int64 {
-	if t.destination == nil {
-		return 0
-	}
-	return t.destination.GetFingerprint() + int64(len(t.keyColumns))
 }
 
 func (t *stagedTable) listScanIDs() []protocol.ScanID {
@@ -115,10 +108,11 @@ func renameDescriptor(source *schema.Table, name schema.TableName, columnIndexes
 	return renamed.Seal()
 }
 
-// splitScans returns ranges of about rangeSize bytes that cover the scans.
+// splitScans returns ranges of about rangeSize bytes that cover the scans. The smallest are first, because TRUNCATE
+// or VACUUM FULL invalidates only a partition that is not yet read, and can be frequent only for a small one.
 func splitScans(scans []protocol.Scan, rangeSize int64) []protocol.BlockRange {
 	ranges := []protocol.BlockRange{}
-	for _, scan := range scans {
+	for _, scan := range slices.SortedStableFunc(slices.Values(scans), func(left, right protocol.Scan) int { return cmp.Compare(left.Size, right.Size) }) {
 		count := min(scan.BlockCount, scan.Size/rangeSize+1)
 		for index := range count {
 			ranges = append(ranges, protocol.BlockRange{ScanID: scan.ID, FirstBlock: scan.BlockCount * index / count, EndBlock: scan.BlockCount * (index + 1) / count})
@@ -211,6 +205,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	for _, index := range target.ListTrackedColumns(source, parseDefinition(plan), destination) {
 		table.trackedColumns = append(table.trackedColumns, []byte(source.Columns[index].Name))
 	}
+	table.setDestination(nil)
 	if failure.HasCode(err, failure.CodeSubscriberSchema) {
 		return l.requireRepairable(ctx, source, err)
 	} else if err != nil {
@@ -218,10 +213,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	}
 	// Schema changes before the snapshot may still convert the table's columns.
 	if l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes() {
-		table.destination = destination
-		if !slices.ContainsFunc(destination.Key, func(index int) bool { return !slices.Contains(plan.IdentityColumns, index) }) {
-			table.keyColumns = destination.Key
-		}
+		table.setDestination(destination)
 	}
 	guard, err := l.Policy.FindGuard(ctx, l.Conn, destination, plan.IsFullyPublished)
 	if guard == nil {
@@ -235,47 +227,6 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		return guard.Failure
 	}
 	return err
-}
-
-// takeStaging moves the table's staging table out of stored if its rows can be kept.
-func (l *loader) takeStaging(table *stagedTable, stored map[schema.TableName]*store.Staging) {
-	name := table.source.Name
-	if stored[name] == nil {
-		return
-	}
-	if reason := l.findDiscardReason(table, stored[name]); reason != "" {
-		l.reportRestart(name, reason)
-		return
-	}
-	table.staging = stored[name]
-	delete(stored, name)
-}
-
-// findDiscardReason tells why the rows of staging cannot be kept for table, or returns "".
-func (l *loader) findDiscardReason(table *stagedTable, staging *store.Staging) string {
-	scanIDs := map[pg.OID]protocol.ScanID{}
-	for _, scan := range table.plan.Scans {
-		scanIDs[scan.ID.GetRelation()] = scan.ID
-	}
-	hasOtherFiles := slices.ContainsFunc(staging.ScanIDs, func(id protocol.ScanID) bool {
-		current, exists := scanIDs[id.GetRelation()]
-		isRemovedPartition := !exists && len(table.plan.Removals) > 0 && id.GetRelation() != table.source.OID && scanIDs[table.source.OID] == 0
-		return current != id && !isRemovedPartition
-	})
-	isIncomplete := slices.ContainsFunc(staging.Ranges, func(blocks protocol.BlockRange) bool { return scanIDs[blocks.ScanID.GetRelation()] != 0 })
-	switch {
-	case table.plan.DiscardReason != "":
-		return table.plan.DiscardReason
-	case staging.SnapshotID == 0:
-		return "its staging table was emptied by a crash, used by an earlier copy, or included in a publication of the subscriber"
-	case hasOtherFiles || !slices.Equal(staging.Descriptor, table.plan.Descriptor):
-		return "it was truncated, rewritten or altered on the publisher"
-	case staging.Fingerprint != table.getFingerprint():
-		return "its key or its definition on the subscriber changed"
-	case table.keyColumns == nil && table.plan.HasChanges && (isIncomplete || l.NeedsNewSnapshot):
-		return "the copy was interrupted, and the table has no key by which the rows that changed since could be read again"
-	}
-	return ""
 }
 
 func sumSizes(tables []*stagedTable) (size int64) {
@@ -312,6 +263,8 @@ func (l *loader) createStagingTables(ctx context.Context, result *Result, unfini
 			creations.Go(func() error {
 				return table.wrapError(l.createStaging(creationCtx, table, snapshot.ID, rangeSize, result.ShouldSwap))
 			})
+		} else if !slices.Equal(table.staging.Descriptor, table.plan.Descriptor) {
+			creations.Go(func() error { return table.wrapError(l.alterStaging(creationCtx, table)) })
 		}
 	}
 	if err = creations.Wait(); err != nil {

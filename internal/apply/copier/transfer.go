@@ -36,7 +36,10 @@ func (t *tableTransfer) transferRows(ctx context.Context) error {
 			if _, isRefused := refusedScans.Load(blocks.ScanID); isRefused {
 				return nil
 			}
-			err := t.runTransaction(rangeCtx, func(w *worker) error { return t.loadRange(rangeCtx, w, blocks) })
+			var err error
+			for err == nil && blocks.FirstBlock < blocks.EndBlock {
+				err = t.runTransaction(rangeCtx, func(w *worker) error { return t.loadRange(rangeCtx, w, &blocks) })
+			}
 			if isRetryable(err) {
 				refusedScans.Store(blocks.ScanID, true)
 				refusals[index], err = err, nil
@@ -137,7 +140,16 @@ func (t *tableTransfer) readRange(ctx context.Context, request protocol.RangeReq
 	return err
 }
 
-func (t *tableTransfer) loadRange(ctx context.Context, w *worker, blocks protocol.BlockRange) error {
+// rangeDivisor shortens the requests of a scan after an interruption. The relay ends a request that delays DDL, so
+// under frequent DDL only short ones succeed.
+const rangeDivisor = 4
+
+// loadRange commits the rows of the first blocks of remaining, and removes those blocks from it.
+func (t *tableTransfer) loadRange(ctx context.Context, w *worker, remaining *protocol.BlockRange) error {
+	blocks := *remaining
+	if maxBlockCount, isLimited := t.maxBlockCounts.Load(blocks.ScanID); isLimited {
+		blocks.EndBlock = min(blocks.EndBlock, blocks.FirstBlock+maxBlockCount.(int64))
+	}
 	var rowCount int64
 	err := t.readRange(ctx, protocol.RangeRequest{Blocks: blocks}, func(rows []entry.Message) error {
 		rowCount += int64(len(rows))
@@ -146,11 +158,15 @@ func (t *tableTransfer) loadRange(ctx context.Context, w *worker, blocks protoco
 	})
 	if err != nil {
 		t.Progress.addRows(t.table.source.Name, -rowCount)
+		if rowCount > 0 {
+			t.maxBlockCounts.Store(blocks.ScanID, (blocks.EndBlock-blocks.FirstBlock)/rangeDivisor+1)
+		}
 		return err
 	}
 	t.mutex.Lock()
 	t.table.staging.RowCount += rowCount
 	t.mutex.Unlock()
+	remaining.FirstBlock = blocks.EndBlock
 	return w.runStatements(t.table.staging.GetRangeLoadedSQL(blocks, rowCount), "COMMIT")
 }
 

@@ -95,10 +95,17 @@ func (s *Staging) RemoveOtherScans(keptIDs []protocol.ScanID) string {
 	return fmt.Sprintf("DELETE FROM pgfanout.copy_ranges WHERE name = %s AND scan_id <> ALL ('{%s}')", pg.QuoteLiteral(s.Name), joinScanIDs(keptIDs))
 }
 
-// GetRangeLoadedSQL returns the statement that commits with the rows of a range.
+// GetRangeLoadedSQL returns the statement that commits with the rows of a range, or of its first blocks.
 func (s *Staging) GetRangeLoadedSQL(blocks protocol.BlockRange, rowCount int64) string {
-	return fmt.Sprintf("UPDATE pgfanout.copy_ranges SET row_count = %d WHERE (name, scan_id, first_block) = (%s, '%d', %d)",
-		rowCount, pg.QuoteLiteral(s.Name), blocks.ScanID, blocks.FirstBlock)
+	return fmt.Sprintf(`WITH loaded AS (UPDATE pgfanout.copy_ranges SET row_count = %d, end_block = %d WHERE %s)
+		INSERT INTO pgfanout.copy_ranges SELECT name, scan_id, %[2]d, end_block FROM pgfanout.copy_ranges WHERE %s AND end_block > %[2]d`,
+		rowCount, blocks.EndBlock, fmt.Sprintf("(name, scan_id, first_block) = (%s, '%d', %d)", pg.QuoteLiteral(s.Name), blocks.ScanID, blocks.FirstBlock))
+}
+
+// SetDescriptor returns the statement that stores the new Descriptor.
+func (s *Staging) SetDescriptor(descriptor entry.Message) string {
+	s.Descriptor = descriptor
+	return fmt.Sprintf("UPDATE pgfanout.copy_tables SET descriptor = decode('%x', 'hex') WHERE name = %s", []byte(descriptor), pg.QuoteLiteral(s.Name))
 }
 
 // GetRefreshedSQL returns the statement that commits with the refresh to a later snapshot.

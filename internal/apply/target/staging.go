@@ -44,14 +44,19 @@ func (t *Table) GetStagingSQL(name string) string {
 func GetUnmappedStagingSQL(source *schema.Table, name string) string {
 	columns := make([]string, len(source.Columns))
 	for index, column := range source.Columns {
-		typeName := "text"
-		baseType := column.Type.GetBaseType()
-		if baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil && !containsTimestamptz(baseType) {
-			typeName = baseType.Name
-		}
-		columns[index] = pg.QuoteIdentifier(column.Name) + " " + pg.QuoteIdentifier("pg_catalog", typeName)
+		columns[index] = FormatUnmappedColumn(column)
 	}
 	return formatStagingCreation(name, "("+strings.Join(columns, ", ")+")")
+}
+
+// FormatUnmappedColumn returns the name and type that a column has in GetUnmappedStagingSQL.
+func FormatUnmappedColumn(column schema.Column) string {
+	typeName := "text"
+	baseType := column.Type.GetBaseType()
+	if baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil && !containsTimestamptz(baseType) {
+		typeName = baseType.Name
+	}
+	return pg.QuoteIdentifier(column.Name) + " " + pg.QuoteIdentifier("pg_catalog", typeName)
 }
 
 // containsTimestamptz reports whether a built-in type is timestamptz, or an array, range or multirange over it.

@@ -51,6 +51,18 @@ func (e *keyExtractor) extractKey(tuple entry.Tuple) (entry.Tuple, error) {
 	return e.key, nil
 }
 
+// convertTo returns the extractor of the same columns for another descriptor of the table.
+func (e *keyExtractor) convertTo(table *schema.Table) (*keyExtractor, error) {
+	converted := &keyExtractor{table: table, values: make([]entry.Value, len(table.Columns))}
+	for _, index := range e.columns {
+		converted.columns = append(converted.columns, table.FindColumnByNumber(e.table.Columns[index].Number))
+	}
+	if slices.Contains(converted.columns, -1) {
+		return nil, errNotRefreshable
+	}
+	return converted, nil
+}
+
 // buildCondition returns SQL that selects at least the rows with the given keys.
 func (e *keyExtractor) buildCondition(keys []string) (string, error) {
 	values := e.values[:len(e.columns)]
@@ -118,10 +130,15 @@ func (r *rangeReader) sendChangedRows(ctx context.Context, keyColumns []int) err
 
 // readChangedKeys visits the old and the new key of each change between two snapshots.
 func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtractor, visit func(entry.Tuple) error) error {
+	extractors := map[schema.TableID]*keyExtractor{} // a change lacks the columns that were added later
 	visitMessage := func(message entry.Message) error {
 		switch message.GetKind() {
 		case entry.MessageTable:
-			return nil
+			table, err := entry.ParseTable(message)
+			if err == nil {
+				extractors[table.ID], err = extractor.convertTo(table)
+			}
+			return err
 		case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 		default:
 			return errNotRefreshable
@@ -131,7 +148,7 @@ func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtract
 			if err != nil || len(tuple) == 0 {
 				continue
 			}
-			if tuple, err = extractor.extractKey(tuple); err == nil {
+			if tuple, err = extractors[row.Table].extractKey(tuple); err == nil {
 				err = visit(tuple)
 			}
 		}

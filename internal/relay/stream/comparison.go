@@ -23,6 +23,7 @@ type snapshotComparison struct {
 	written map[pg.OID]*tableWrites
 	// incomplete has the tables of which neither the snapshot nor the log has all commits.
 	incomplete map[pg.OID]bool
+	added      addedValues
 }
 
 type tableWrites struct{ insertCount int64 }
@@ -31,9 +32,13 @@ type tableWrites struct{ insertCount int64 }
 type targetHistory struct {
 	// redefinitionLSN is that of the first entry after which the snapshot's rows are of no use, or 0.
 	redefinitionLSN pg.LSN
+	// visibleLSNs are those of the entries that can change the result of a range, which is read with the current catalog.
+	visibleLSNs []pg.LSN
 	// removalLSNs are those of the entries that only dropped or detached partitions.
 	removalLSNs []pg.LSN
-	// original is the target in the snapshot, or nil if it still has the same partitions.
+	// columnChangeLSNs are those of publication.ColumnsChanged.
+	columnChangeLSNs []pg.LSN
+	// original is the target in the snapshot, or nil if it still has the same partitions and columns.
 	original *publication.Table
 }
 
@@ -45,8 +50,11 @@ func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySn
 	}
 	defer source.close()
 	filter := publication.NewFilter(o.Publications, source.reader.GetState(), nil)
-	comparison := &snapshotComparison{snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]*tableWrites{}, incomplete: map[pg.OID]bool{}}
+	comparison := &snapshotComparison{
+		snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]*tableWrites{}, incomplete: map[pg.OID]bool{}, added: addedValues{},
+	}
 	oids := map[schema.TableID]pg.OID{}
+	descriptors := map[schema.TableID]*schema.Table{} // since the last Schema message
 	var header entry.Header
 	var isMissing, lacksCommit bool
 	var lastID schema.TableID
@@ -62,9 +70,13 @@ func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySn
 			table, err := entry.ParseTable(message)
 			if err == nil {
 				oids[table.ID] = table.OID
+				descriptors[table.ID] = table.Intern()
 			}
 			return err
+		case entry.MessageFill:
+			return comparison.added.addFill(message, descriptors)
 		case entry.MessageSchema:
+			clear(descriptors)
 			changes, err := filter.ListTargetChanges(message)
 			for index := 0; lacksCommit && index < len(changes); index++ {
 				comparison.addChange(changes[index], header.LSN, isMissing)
@@ -108,10 +120,15 @@ func (c *snapshotComparison) markWritten(table pg.OID) *tableWrites {
 func (c *snapshotComparison) addChange(change publication.TargetChange, lsn pg.LSN, isMissing bool) {
 	history := c.targets[change.Name]
 	switch {
-	case change.Kind == publication.TargetRedefined, change.Kind == publication.PartitionsRemoved && !isMissing:
+	case change.Kind == publication.TargetRedefined, change.Kind != publication.PartitionsAdded && !isMissing:
 		history.redefinitionLSN = cmp.Or(history.redefinitionLSN, lsn)
 	case change.Kind == publication.PartitionsRemoved:
 		history.removalLSNs = append(history.removalLSNs, lsn)
+	case change.Kind == publication.ColumnsChanged:
+		history.columnChangeLSNs = append(history.columnChangeLSNs, lsn)
+	}
+	if change.Kind == publication.PartitionsRemoved || change.Kind == publication.TargetRedefined && !change.IsHiddenFromSnapshots {
+		history.visibleLSNs = append(history.visibleLSNs, lsn)
 	}
 	if isMissing {
 		history.original = cmp.Or(history.original, change.Previous)
@@ -125,10 +142,14 @@ func (c *snapshotComparison) canAdvance(target *publication.Table, endLSN pg.LSN
 	return (lsn == 0 || lsn >= endLSN) && !slices.ContainsFunc(target.Sources, func(source publication.Source) bool { return c.incomplete[source.Table.OID] })
 }
 
-// isUnchanged is canAdvance for a target that has lost no partition from startLSN on.
-func (c *snapshotComparison) isUnchanged(target *publication.Table, startLSN, endLSN pg.LSN) bool {
-	return c.canAdvance(target, endLSN) &&
-		!slices.ContainsFunc(c.targets[target.Table.Name].removalLSNs, func(lsn pg.LSN) bool { return startLSN <= lsn && lsn < endLSN })
+// isUnchanged is canAdvance for a target that has kept its partitions and columns from startLSN on, and whose
+// ranges no later DDL up to readLSN has affected.
+func (c *snapshotComparison) isUnchanged(target *publication.Table, startLSN, endLSN, readLSN pg.LSN) bool {
+	hasLSNBelow := func(lsns []pg.LSN, limit pg.LSN) bool {
+		return slices.ContainsFunc(lsns, func(lsn pg.LSN) bool { return startLSN <= lsn && lsn < limit })
+	}
+	history := c.targets[target.Table.Name]
+	return c.canAdvance(target, endLSN) && !hasLSNBelow(history.visibleLSNs, max(readLSN, endLSN)) && !hasLSNBelow(history.columnChangeLSNs, endLSN)
 }
 
 // hasChanges reports whether a transaction may have changed the target's rows. OID 0 is that of a
@@ -155,10 +176,9 @@ type stagedRows struct {
 	discardReason string
 }
 
-// isFinished reports whether a Copy entry at endLSN can install the rows. r may be nil. A range is read with the
-// current catalog, so DDL after endLSN matters too if it preceded the end of the last one.
+// isFinished reports whether a Copy entry at endLSN can install the rows. r may be nil.
 func (r *stagedRows) isFinished(target *publication.Table, endLSN pg.LSN) bool {
-	return r != nil && r.comparison != nil && r.PlanLSN != 0 && r.comparison.isUnchanged(target, r.PlanLSN, max(endLSN, r.ReadLSN))
+	return r != nil && r.comparison != nil && r.PlanLSN != 0 && r.comparison.isUnchanged(target, r.PlanLSN, endLSN, r.ReadLSN)
 }
 
 // describeReuse tells the applier through plan whether and how to bring the rows up to date.
@@ -168,7 +188,11 @@ func (r *stagedRows) describeReuse(plan *protocol.TablePlan, target *publication
 		return
 	}
 	plan.HasChanges = r.comparison.hasChanges(target)
-	if history := r.comparison.targets[target.Table.Name]; len(history.removalLSNs) > 0 {
+	history := r.comparison.targets[target.Table.Name]
+	if plan.ColumnChangeCount = len(history.columnChangeLSNs); plan.ColumnChangeCount > 0 {
+		plan.AddedValues = r.comparison.added.selectValues(target)
+	}
+	if len(history.removalLSNs) > 0 {
 		change := target.DescribeRemovals(history.original)
 		plan.Removals = entry.AppendSchemaChange(nil, []schema.TableChange{change})
 		if slices.ContainsFunc(change.Removals, func(removal schema.Removal) bool { return removal.Bound == nil }) {

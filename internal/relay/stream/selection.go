@@ -137,7 +137,11 @@ func (o *Options) readMissingChanges(ctx context.Context, snapshot *protocol.Cop
 	state *schema.State, names []schema.TableName, next messageHandler,
 ) error {
 	filter := publication.NewFixedFilter(o.Publications, state, names)
+	// The staged rows already have the added columns.
+	changes := newMessageFilter(func(message entry.Message) (bool, error) {
+		return message.GetKind() != entry.MessageFill, nil
+	}, newFilterHandler(filter, newUnwrapper(next)))
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
-		newResolver(ctx, o.getLogSource(), newFilterHandler(filter, newUnwrapper(next))))
+		newResolver(ctx, o.getLogSource(), changes))
 	return readRange(ctx, o.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)
 }

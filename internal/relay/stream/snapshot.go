@@ -185,7 +185,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 			table.staged = staged.comparison
 		}
 	}
-	if !current.isUnchanged(target, 0, endLSN) {
+	if !current.isUnchanged(target, 0, endLSN, 0) {
 		plan.OutdatedReason = s.options.decodeText(fmt.Sprintf(
 			"table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", target.Table.Name))
 		return plan, nil

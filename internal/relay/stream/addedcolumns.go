@@ -1,0 +1,57 @@
+package stream
+
+import (
+	"reflect"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+)
+
+type columnKey struct {
+	relation pg.OID
+	number   int16
+}
+
+// addedValues has the value that ADD COLUMN gave to the rows of a relation, or nil if that has no text. A later
+// Fill message replaces that of a prepared transaction which was rolled back.
+type addedValues map[columnKey]*protocol.AddedValue
+
+func (a addedValues) addFill(message entry.Message, descriptors map[schema.TableID]*schema.Table) error {
+	fill, err := entry.ParseFill(message)
+	table := descriptors[fill.Table]
+	if err != nil || table == nil || int(fill.ColumnIndex) >= len(table.Columns) {
+		return err
+	}
+	column := table.Columns[fill.ColumnIndex]
+	value := &protocol.AddedValue{IsNull: fill.Value.IsNull()}
+	if !value.IsNull {
+		if value.Text, err = datum.AppendText(nil, column.Type, fill.Value.GetData()); err != nil || datum.CheckSupported(column.Type) != nil {
+			value = nil
+		}
+	}
+	a[columnKey{table.OID, column.Number}] = value
+	return nil
+}
+
+// selectValues returns protocol.TablePlan.AddedValues. A source without a Fill message was created with the column.
+func (a addedValues) selectValues(target *publication.Table) map[int16]*protocol.AddedValue {
+	values := map[int16]*protocol.AddedValue{}
+	for _, source := range target.Sources {
+		for _, column := range source.Table.Columns {
+			value, isAdded := a[columnKey{source.Table.OID, column.Number}]
+			if !isAdded || target.Table.FindColumn(column.Name) < 0 {
+				continue
+			}
+			number := target.Table.Columns[target.Table.FindColumn(column.Name)].Number
+			if other, exists := values[number]; exists && !reflect.DeepEqual(other, value) {
+				value = nil
+			}
+			values[number] = value
+		}
+	}
+	return values
+}
