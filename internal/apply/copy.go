@@ -40,6 +40,7 @@ type copyWriter struct {
 	openWriter func() (*target.Writer, error)
 
 	preparesToResend []pg.LSN
+	alteredTables    []schema.TableName // see entry.CopyStart
 	shouldSwap       bool
 	isInstalled      bool
 	claimedTables    map[schema.TableName]*target.Table
@@ -79,6 +80,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	if err = w.runWithTimeout(func(ctx context.Context) error { return w.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err
 	}
+	w.alteredTables = start.AlteredTables
 	w.claimedTables = map[schema.TableName]*target.Table{}
 	var ids []schema.TableID
 	for _, source := range w.staged.ListSources() {

@@ -36,7 +36,7 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 		return errSpeculationUnusable
 	}
 	if kind == entry.MessageSchemaChange || kind == entry.MessageTruncate || kind == entry.MessageCopyChanges {
-		if err := w.lockFirstTables(); err != nil {
+		if err := w.lockFirstTables(message); err != nil {
 			return err
 		}
 	}

@@ -1,18 +1,23 @@
 package apply
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
 // lockOrder makes an entry that locks several tables exclusively follow the order of the subscriber's queries.
 //
 // In another order, a query holds one table and waits for a second that the entry has locked. If such queries
-// run constantly, every attempt ends in that deadlock. The next attempt therefore locks the query's table first.
+// run constantly, every attempt ends in that deadlock. The next attempt therefore locks the query's table first, together with
+// all others that it is known to alter, each of which could otherwise cost another attempt.
 type lockOrder struct {
 	mutex sync.Mutex
 	// next has the first tables of the next attempt, and taken those of the current one.
@@ -40,8 +45,8 @@ func (o *lockOrder) takeTables() []schema.TableName {
 	return o.taken
 }
 
-// lockFirstTables precedes the entry's first exclusive lock.
-func (w *entryWriter) lockFirstTables() error {
+// lockFirstTables precedes the entry's first exclusive lock, which message may take.
+func (w *entryWriter) lockFirstTables(message entry.Message) error {
 	if w.lockOrder == nil || w.writer == nil {
 		return nil
 	}
@@ -50,9 +55,17 @@ func (w *entryWriter) lockFirstTables() error {
 	if w.hasEarlyLocks = len(names) > 0; !w.hasEarlyLocks {
 		return nil
 	}
-	if err := w.sendPart(); err != nil {
+	altered, err := entry.ListAlteredTables(message, func(id schema.TableID) schema.TableName { return cmp.Or(w.tables.getSource(id), &schema.Table{}).Name })
+	if err = cmp.Or(err, w.sendPart()); err != nil {
 		return err
 	}
+	var rows []string
+	for index, name := range slices.Concat(names, altered, w.copy.alteredTables) {
+		rows = append(rows, fmt.Sprintf("(%d, %s, %s)", index, pg.QuoteLiteral(name.Namespace), pg.QuoteLiteral(name.Name)))
+	}
+	w.writer.Conn.ParseUnnamed(`SELECT pgfanout.lock_tables(ARRAY(SELECT c.oid::regclass FROM (VALUES ` + strings.Join(rows, ", ") + `) listed (ordinal, namespace, name)
+		JOIN pg_namespace n ON nspname = namespace::name JOIN pg_class c ON relname = name::name AND relnamespace = n.oid WHERE relkind IN ('r', 'p') ORDER BY ordinal))`)
+	w.writer.Conn.QueueUnnamed()
 	for _, name := range names {
 		w.writer.Conn.Queue("DO " + pg.QuoteLiteral("BEGIN LOCK TABLE ONLY "+name.Quote()+
 			"; EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN NULL; END"))

@@ -85,6 +85,8 @@ type UnresolvedPrepare struct {
 // CopyStart is the first message of a Copy entry. The entry settles every pending copy.
 type CopyStart struct {
 	Prepares []UnresolvedPrepare // in LSN order
+	// AlteredTables has the results of ListAlteredTables for the entries that a held stream has skipped.
+	AlteredTables []schema.TableName
 }
 
 // AppendCopyStart appends a CopyStart message.
@@ -92,7 +94,7 @@ func AppendCopyStart(dst []byte, start CopyStart) []byte {
 	message := codec.AppendList(StartMessage(dst, MessageCopyStart), start.Prepares, func(dst []byte, prepare UnresolvedPrepare) []byte {
 		return codec.AppendBytes(codec.AppendInteger(codec.AppendInteger(dst, prepare.LSN), prepare.Effect), prepare.Messages)
 	})
-	return FinishMessage(message, len(dst))
+	return FinishMessage(codec.AppendList(message, start.AlteredTables, schema.AppendTableName), len(dst))
 }
 
 // ParseCopyStart decodes a CopyStart message. The result aliases the message.
@@ -100,6 +102,6 @@ func ParseCopyStart(message Message) (CopyStart, error) {
 	return parseBody(message, func(r *codec.Reader) CopyStart {
 		return CopyStart{Prepares: codec.ReadList(r, func(r *codec.Reader) UnresolvedPrepare {
 			return UnresolvedPrepare{LSN: codec.ReadInteger[pg.LSN](r), Effect: codec.ReadInteger[PrepareEffect](r), Messages: r.ReadBytes()}
-		})}
+		}), AlteredTables: codec.ReadList(r, schema.ReadTableName)}
 	})
 }

@@ -94,7 +94,8 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 			return err
 		}
 	}
-	output := &outputBuffer{next: o.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), entry.CopyStart{Prepares: prepares})}
+	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames()}
+	output := &outputBuffer{next: o.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
 	if o.IsHeld() && selected.excluded != nil {
 		if _, err = o.readSkippedEntries(ctx, end.LSN, selected.excluded, selected.transient.newRemover(output.write)); err != nil {
 			return err

@@ -18,6 +18,25 @@ type nameSet map[schema.TableName]bool
 
 func (s nameSet) listNames() []schema.TableName { return slices.Collect(maps.Keys(s)) }
 
+// newAlteredCollector returns a messageHandler that adds the results of entry.ListAlteredTables, and passes all messages to next.
+func (s nameSet) newAlteredCollector(next messageHandler) messageHandler {
+	names := map[schema.TableID]schema.TableName{}
+	return newMessageFilter(func(message entry.Message) (bool, error) {
+		if message.GetKind() == entry.MessageTable {
+			table, err := entry.ParseTable(message)
+			if err == nil {
+				names[table.ID] = table.Name
+			}
+			return true, err
+		}
+		altered, err := entry.ListAlteredTables(message, func(id schema.TableID) schema.TableName { return names[id] })
+		for _, name := range altered {
+			s[name] = true
+		}
+		return true, err
+	}, next)
+}
+
 // selection is the tables that a copy at one LSN includes.
 type selection struct {
 	state   *schema.State
@@ -26,6 +45,7 @@ type selection struct {
 	// if the copy includes every table.
 	excluded  nameSet
 	transient *transientTables
+	altered   nameSet // see entry.CopyStart
 }
 
 // selectTargets returns the tables that a copy at endLSN must include.
@@ -35,7 +55,8 @@ func (o *Options) selectTargets(ctx context.Context, endLSN pg.LSN) (*selection,
 		return nil, err
 	}
 	transient := &transientTables{}
-	excluded, err := o.listExcluded(ctx, endLSN, transient)
+	altered := nameSet{}
+	excluded, err := o.listExcluded(ctx, endLSN, func() messageHandler { return altered.newAlteredCollector(transient.newCollector()) })
 	if err != nil {
 		return nil, err
 	}
@@ -47,12 +68,12 @@ func (o *Options) selectTargets(ctx context.Context, endLSN pg.LSN) (*selection,
 	if err != nil {
 		return nil, o.newBlockedError(err)
 	}
-	return &selection{state: state, targets: targets, excluded: excluded, transient: transient}, nil
+	return &selection{state: state, targets: targets, excluded: excluded, transient: transient, altered: altered}, nil
 }
 
-// listExcluded returns selection.excluded, and fills transient. The entries that a held stream skips can require further
+// listExcluded returns selection.excluded, and passes the entries that a held stream skips to a collector. They can require further
 // copies, and so can the absence of those tables from the start, so the search repeats.
-func (o *Options) listExcluded(ctx context.Context, endLSN pg.LSN, transient *transientTables) (nameSet, error) {
+func (o *Options) listExcluded(ctx context.Context, endLSN pg.LSN, newCollector func() messageHandler) (nameSet, error) {
 	if o.Position == 0 {
 		return nil, nil
 	}
@@ -62,7 +83,7 @@ func (o *Options) listExcluded(ctx context.Context, endLSN pg.LSN, transient *tr
 	}
 	for previousCount := 0; o.IsHeld() && len(excluded) > previousCount; {
 		previousCount = len(excluded)
-		required, err := o.readSkippedEntries(ctx, endLSN, excluded, transient.newCollector())
+		required, err := o.readSkippedEntries(ctx, endLSN, excluded, newCollector())
 		// The log may no longer have the Prepare entry of a verdict, which only a copy of all tables replaces.
 		if unreadable, isUnreadable := errors.AsType[*ReadError](err); isUnreadable && unreadable.LSN < o.Position {
 			return nil, nil

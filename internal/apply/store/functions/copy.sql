@@ -131,7 +131,7 @@ DECLARE
     writer_lock_timeout constant text := current_setting('lock_timeout');
     requested regclass;
 BEGIN
-    tables := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (tables) AND pg_has_role(relowner, 'USAGE'));
+    tables := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (tables) AND pg_has_role(relowner, 'USAGE') ORDER BY array_position(tables, oid::regclass));
     WHILE cardinality(tables) > 1 LOOP
         BEGIN
             FOREACH requested IN ARRAY tables LOOP
