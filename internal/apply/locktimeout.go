@@ -22,7 +22,7 @@ type lockTimeoutError struct {
 	cause    *failure.Error
 	wait     *store.LockWait
 	lsn      pg.LSN        // the applied position
-	duration time.Duration // of all attempts at that position
+	duration time.Duration // that lock waits have cost at that position
 }
 
 func (e *lockTimeoutError) Error() string { return e.cause.Error() }
@@ -41,10 +41,11 @@ type lockTimeoutPolicy struct {
 	getAppliedLSN func() pg.LSN
 
 	// The other fields describe the attempts at lsn.
-	lsn       pg.LSN
-	startTime time.Time
-	timeout   time.Duration
-	holders   []string // at the last timeout
+	lsn      pg.LSN
+	timeout  time.Duration
+	holders  []string // at the last timeout that has doubled
+	last     *lockTimeoutError
+	lastTime time.Time
 }
 
 // checkWaits returns nil unless the session must release its locks. sessionPIDs has all of its backends.
@@ -56,7 +57,7 @@ func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *l
 	if wait == nil || len(wait.Holders) == 0 {
 		return nil
 	}
-	isWaitFutile := graph.isInTableDeadlock(wait) || slices.ContainsFunc(wait.Holders, func(holder string) bool { return slices.Contains(p.holders, holder) })
+	isWaitFutile := graph.isInTableDeadlock(wait) || hasAnyHolder(wait, p.holders)
 	timeout := p.timeout
 	if isWaitFutile {
 		timeout = minLockTimeout
@@ -64,14 +65,27 @@ func (p *lockTimeoutPolicy) checkWaits(graph *waitGraph, sessionPIDs []int64) *l
 	if wait.Duration < timeout || !graph.delaysOthers(sessionPIDs, timeout) {
 		return nil
 	}
-	if p.startTime.IsZero() {
-		p.startTime = time.Now().Add(-wait.Duration)
+	// Only a holder that remains explains the time between two attempts, which can also be an outage or the staging of a copy.
+	duration := wait.Duration
+	if graph.isInTableDeadlock(wait) {
+		duration = timeout
+	}
+	if p.last != nil && hasAnyHolder(wait, p.last.wait.Holders) {
+		duration = p.last.duration + time.Since(p.lastTime)
+	} else if p.last != nil {
+		duration += p.last.duration + lockRetryDelay
 	}
 	if !isWaitFutile {
 		p.timeout = min(2*p.timeout, maxLockTimeout)
 		p.holders = wait.Holders
 	}
-	return &lockTimeoutError{cause: graph.describeWait(wait), wait: wait, lsn: p.lsn, duration: time.Since(p.startTime)}
+	p.last = &lockTimeoutError{cause: graph.describeWait(wait), wait: wait, lsn: p.lsn, duration: duration}
+	p.lastTime = time.Now()
+	return p.last
+}
+
+func hasAnyHolder(wait *store.LockWait, holders []string) bool {
+	return slices.ContainsFunc(wait.Holders, func(holder string) bool { return slices.Contains(holders, holder) })
 }
 
 // delaysOthers reports whether a process outside sessionPIDs has waited for minDuration for a table that an own

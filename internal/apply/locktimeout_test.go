@@ -37,3 +37,14 @@ func TestLockTimeoutGrowsOnlyForChangingHolders(t *testing.T) {
 		}
 	}
 }
+
+func TestOutageBetweenAttemptsCountsOnlyForRemainingHolder(t *testing.T) {
+	for holder, expectsReport := range map[string]bool{"first": true, "second": false} {
+		policy := &lockTimeoutPolicy{getAppliedLSN: func() pg.LSN { return 0 }}
+		measureTimeout(policy, "first")
+		policy.lastTime = policy.lastTime.Add(-time.Minute)
+		if measureTimeout(policy, holder); policy.last.duration >= stallReportDelay != expectsReport {
+			t.Errorf("holder %s: expected a report: %t, actual duration %s", holder, expectsReport, policy.last.duration)
+		}
+	}
+}
