@@ -81,6 +81,8 @@ type Result struct {
 	CommitRates Rates
 	// FaultCounts holds the number of injections by name, and EffectCounts that of their rarer effects.
 	FaultCounts, EffectCounts map[string]int
+	// IsFinalStateChecked is false if a failure prevented the comparison of the subscribers' rows.
+	IsFinalStateChecked bool
 }
 
 // injection is a fault or a scenario.
@@ -146,8 +148,24 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 	if err = errors.Join(err, c.startDaemons(options.HasAdoption)); err == nil {
 		err = c.runRounds(ctx, random)
 	}
-	err = errors.Join(err, c.background.stop(), c.checkHistory(ctx, err == nil))
+	isHealthy := err == nil || c.recoverAfterFailure(ctx)
+	err = errors.Join(err, c.background.stop(), c.checkHistory(ctx, isHealthy))
 	return c.result, err
+}
+
+// recoverAfterFailure restarts the daemons that dumpDiagnostics has ended, and reports whether the final state can be checked.
+func (c *campaign) recoverAfterFailure(ctx context.Context) bool {
+	if c.mayBeLost == nil { // no round has started
+		return false
+	}
+	c.logf("the campaign has failed; restarting the daemons to check the final state")
+	c.setRateDivisor(10)
+	c.permittedStops = slices.Repeat([]*regexp.Regexp{regexp.MustCompile("")}, len(c.Subscribers))
+	err := errors.Join(c.startDaemons(false), c.requireRecovery(ctx))
+	if err != nil {
+		c.logf("no recovery, so the check reports what the subscribers have not applied as missing: %v", err)
+	}
+	return err == nil
 }
 
 func (o *Options) resolveBinaries() (err error) {
@@ -258,7 +276,6 @@ func (c *campaign) checkHistory(ctx context.Context, isHealthy bool) error {
 	coordinatorErr := c.stopCoordinator(ctx)
 	catchUpTimeout := recoveryTimeout
 	if !isHealthy {
-		c.logf("the daemons are stopped, so the check reports what they have not applied as missing")
 		catchUpTimeout = 0
 	}
 	record, err := c.recorder.Finish(ctx, catchUpTimeout)
@@ -270,6 +287,7 @@ func (c *campaign) checkHistory(ctx context.Context, isHealthy bool) error {
 		os.WriteFile(filepath.Join(c.options.OutputDirectory, "lag.tsv"), []byte(history.FormatLag(record, 5*time.Second)), 0o644))
 	if isHealthy {
 		err = errors.Join(err, c.compareRows(ctx), c.comparePayments(ctx), c.checkLogs())
+		c.result.IsFinalStateChecked = true
 	}
 	return err
 }
@@ -347,6 +365,9 @@ func (r Result) String() string {
 		}
 	}
 	fmt.Fprintf(&text, "faults: %d\ncommits a second: %s\n", r.CountFaults(), r.CommitRates)
+	if !r.IsFinalStateChecked {
+		text.WriteString("the final state was not checked\n")
+	}
 	if r.History.CommittedCount == 0 {
 		return text.String() + "the history was not checked\n"
 	}

@@ -1,6 +1,9 @@
 package faults
 
 import (
+	"errors"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,5 +30,19 @@ func TestCampaignFindsNoViolation(t *testing.T) {
 	}
 	if result.CountFaults() == 0 || result.History.ChecksumCount == 0 || result.History.VerdictCount == 0 || result.History.ClaimCount == 0 {
 		t.Error("expected faults, checksums, verdicts and claims to be counted")
+	}
+}
+
+func TestFailedCampaignChecksFinalState(t *testing.T) {
+	pgserver.SkipIfShort(t)
+	injectedErr := errors.New("injected failure")
+	original := faultInjections
+	defer func() { faultInjections = original }()
+	faultInjections = append(slices.Clone(original), injection{"failing-fault", 1, func(*actor) error { return injectedErr }})
+	result, err := Run(t.Context(), Options{
+		Seed: 1, FaultCount: 1, RelayCount: 1, Rate: 100, ClientCount: 2, Only: regexp.MustCompile("failing-fault"), OutputDirectory: t.TempDir(), Log: t.Output(),
+	})
+	if !errors.Is(err, injectedErr) || !result.IsFinalStateChecked || result.History.GetError() != nil {
+		t.Fatalf("expected the injected failure and a checked final state without violations, actual %v and\n%s", err, result)
 	}
 }

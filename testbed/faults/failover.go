@@ -62,7 +62,7 @@ func (a *actor) failOverPublisherTwice() error {
 	}
 	err = a.waitUntil(a.ctx, func(ctx context.Context) error {
 		current, err := a.readStatus(ctx)
-		return errors.Join(err, current.requireRelaysAt(lsn))
+		return errors.Join(err, requireRelaysAt(&current, lsn))
 	})
 	if err != nil {
 		return err

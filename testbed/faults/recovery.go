@@ -25,24 +25,13 @@ const (
 // errFatal marks an error of a condition that waiting cannot remove.
 var errFatal = errors.New("violation")
 
-// status holds the fields of `pgfanout status --json` that the campaign reads.
-type status struct {
-	topology.Status
-	Relays []struct {
-		Name   string `json:"name"`
-		State  string `json:"state"`
-		EndLSN pg.LSN `json:"end_lsn"`
-		Error  string `json:"error"`
-	} `json:"relays"`
-}
-
-func (s status) requireRelaysAt(lsn pg.LSN) (err error) {
-	for _, relay := range s.Relays {
-		if relay.State != "streaming" || relay.EndLSN < lsn {
-			err = errors.Join(err, fmt.Errorf("expected a streaming relay with end_lsn >= %s, actual %+v", lsn, relay))
+func requireRelaysAt(current *topology.Status, lsn pg.LSN) error {
+	for _, relay := range current.Relays {
+		if relay.State != "streaming" {
+			return fmt.Errorf("expected a streaming relay, actual %+v", relay)
 		}
 	}
-	return err
+	return current.RequireDecoded(lsn)
 }
 
 func (c *campaign) waitUntil(ctx context.Context, check func(context.Context) error) error {
@@ -76,7 +65,7 @@ func (c *campaign) runCommand(ctx context.Context, arguments ...string) error {
 }
 
 // readStatus also records a claim for each streaming subscriber whose history the round cannot replace.
-func (c *campaign) readStatus(ctx context.Context) (current status, err error) {
+func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err error) {
 	if err := task.Sleep(ctx, statusPollInterval); err != nil {
 		return current, err
 	}
@@ -164,7 +153,7 @@ func (c *campaign) requireRecovery(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = current.requireRelaysAt(lsn)
+		err = requireRelaysAt(&current, lsn)
 		for index, subscriber := range c.Subscribers {
 			subscription := current.GetSubscription(subscriber.Name)
 			// A copy that waits for the migrations is not a stop, and must end within the timeout.

@@ -45,9 +45,25 @@ type SubscriptionStatus struct {
 // Status is the output of `pgfanout status --json`.
 type Status struct {
 	Subscriptions []SubscriptionStatus `json:"subscriptions"`
-	Relays        []struct {
-		EndLSN pg.LSN `json:"end_lsn"`
-	} `json:"relays"`
+	Relays        []RelayStatus        `json:"relays"`
+}
+
+// RelayStatus is an element of Status.Relays.
+type RelayStatus struct {
+	Name   string `json:"name"`
+	State  string `json:"state"`
+	EndLSN pg.LSN `json:"end_lsn"`
+	Error  string `json:"error"`
+}
+
+// RequireDecoded returns an error unless the change log of every relay has reached lsn.
+func (s *Status) RequireDecoded(lsn pg.LSN) error {
+	for _, relay := range s.Relays {
+		if relay.EndLSN < lsn {
+			return fmt.Errorf("expected a relay with end_lsn >= %s, actual %+v", lsn, relay)
+		}
+	}
+	return nil
 }
 
 // GetSubscription returns the status of a subscription, or the zero value if it is not listed.
@@ -152,12 +168,7 @@ func (t *Topology) WaitUntilDecoded(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, relay := range status.Relays {
-			if relay.EndLSN < lsn {
-				return fmt.Errorf("a change log ends at %s, expected %s", relay.EndLSN, lsn)
-			}
-		}
-		return nil
+		return status.RequireDecoded(lsn)
 	})
 }
 
