@@ -15,11 +15,12 @@ import (
 const (
 	copyStepCount = 5
 	// copyRowCount gives the table of a case several ranges.
-	copyRowCount = 3000
+	copyRowCount   = 3000
+	copyColumnsSQL = "region int NOT NULL, id int NOT NULL, token int, amount int, label text,"
 )
 
-// copyRound causes copies of a table whose key and columns differ on the subscriber, and edits the configuration
-// inside the first. The immutable column token identifies a row, and the subscriber's column note repeats it.
+// copyRound causes copies of a table whose key and columns differ on the subscriber, and edits the configuration or
+// repeats DDL inside the first. The immutable column token identifies a row, and the subscriber's column note repeats it.
 type copyRound struct {
 	roundIdentity
 	options    *Options
@@ -33,6 +34,11 @@ type copyRound struct {
 	replacer *strings.Replacer
 	log      []string
 	err      error // the first; later steps do nothing
+
+	layout         copyLayout
+	identity       string
+	partitionNames []string
+	hasSuccessor   bool // the current step has replaced the table, which permits a stop
 }
 
 func newCopyRound(seed uint64, options *Options, statistics *Statistics) *copyRound {
@@ -78,36 +84,47 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 	r.random = rand.New(rand.NewPCG(r.seed, uint64(index)+1))
 	r.replacer = strings.NewReplacer("$name", name)
 	r.log = nil
-	r.createTables(ctx)
-	r.runFirstCopy(ctx, name)
+	hasRecurringDDL := drawPercent(r.random, 25)
+	r.createTables(ctx, !hasRecurringDDL && drawPercent(r.random, 50))
+	r.runFirstCopy(ctx, name, hasRecurringDDL)
 	for range copyStepCount {
 		r.executeSQL(ctx, r.subscriber.Database, "UPDATE $name SET note = token; DROP TABLE IF EXISTS noted; CREATE TABLE noted AS SELECT token FROM $name")
 		if drawPercent(r.random, 50) {
 			r.runStep("-- kill the applier", func() error { r.subscriber.Applier.Kill(); return nil })
 		}
 		r.changeRows(ctx)
+		if drawPercent(r.random, 40) {
+			r.replaceRows(ctx)
+		}
 		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+
 			chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)"))
 		r.changeRows(ctx)
 		r.runStep("-- comparison", func() error { return r.compareSubscriber(ctx) })
 		r.executeSQL(ctx, r.subscriber.Database, `DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM $name t LEFT JOIN noted USING (token)
 			WHERE note IS DISTINCT FROM noted.token), 'a row has lost its note, or has that of another'; END $$`)
+		r.hasSuccessor = false
 	}
 }
 
 // createTables can give the subscriber a narrower key than the publisher's, which the rows of several regions may violate.
-func (r *copyRound) createTables(ctx context.Context) {
-	const createSQL = "CREATE TABLE $name (region int NOT NULL, id int NOT NULL, token int, amount int, label text, "
-	r.executeSQL(ctx, r.top.Publisher, createSQL+"PRIMARY KEY (region, id)); ALTER TABLE $name REPLICA IDENTITY "+chooseItem(r.random, "DEFAULT", "DEFAULT", "FULL"))
+func (r *copyRound) createTables(ctx context.Context, sharesIDs bool) {
+	r.layout = chooseItem(r.random, copyLayouts...)
+	r.identity = chooseItem(r.random, "DEFAULT", "DEFAULT", "FULL")
+	r.createPublisherTable(ctx, "$name")
+	idSQL := "g"
+	if sharesIDs {
+		idSQL = "g / 3"
+	}
 	r.executeSQL(ctx, r.top.Publisher, fmt.Sprintf(`INSERT INTO $name SELECT g %% 3, %s, g, 0, repeat('x', 900) FROM generate_series(1, %d) g;
-		CREATE PUBLICATION $name FOR TABLE $name WHERE (region = 1); CREATE PUBLICATION $name_mistaken FOR TABLE $name %s`,
-		chooseItem(r.random, "g", "g / 3"), copyRowCount, chooseItem(r.random, "WHERE (region = 2)", "WHERE (region = 1 AND id % 4 <> 0)")))
-	r.executeSQL(ctx, r.subscriber.Database, createSQL+"note int, "+
+		CREATE PUBLICATION $name FOR TABLE $name WHERE (region = 1) WITH (publish_via_partition_root);
+		CREATE PUBLICATION $name_mistaken FOR TABLE $name %s WITH (publish_via_partition_root)`,
+		idSQL, copyRowCount, chooseItem(r.random, "WHERE (region = 2)", "WHERE (region = 1 AND id % 4 <> 0)")))
+	r.executeSQL(ctx, r.subscriber.Database, "CREATE TABLE $name ("+copyColumnsSQL+" note int, "+
 		chooseItem(r.random, "PRIMARY KEY (region, id)", "PRIMARY KEY (id)", "PRIMARY KEY (id)", "UNIQUE (id)")+chooseItem(r.random, "", "", ", UNIQUE (token)")+")")
 }
 
 // runFirstCopy starts a slow copy, and changes the configuration once it has staged rows.
-func (r *copyRound) runFirstCopy(ctx context.Context, name string) {
+func (r *copyRound) runFirstCopy(ctx context.Context, name string, hasRecurringDDL bool) {
 	configure := func(publication string, keys topology.Keys, killed ...*topology.Daemon) {
 		r.runStep(fmt.Sprintf("-- configure %s and %v, and kill %d daemons", publication, keys, len(killed)), func() error {
 			for _, daemon := range killed {
@@ -119,8 +136,11 @@ func (r *copyRound) runFirstCopy(ctx context.Context, name string) {
 		})
 	}
 	daemons := []*topology.Daemon{r.subscriber.Applier, r.top.Relays[0].Daemon}
-	configure(name+chooseItem(r.random, "", "_mistaken", "_mistaken"),
-		topology.Keys{"max_copy_rate": "256KiB", "max_copy_connections": 2, "two_phase": drawPercent(r.random, 70)}, daemons...)
+	publication := name
+	if !hasRecurringDDL && drawPercent(r.random, 70) {
+		publication += "_mistaken"
+	}
+	configure(publication, topology.Keys{"max_copy_rate": "256KiB", "max_copy_connections": 2, "two_phase": drawPercent(r.random, 70)}, daemons...)
 	r.runStep("-- resync, and wait for staged rows", func() error {
 		err := errors.Join(r.requestResync(ctx), r.subscriber.Applier.Start())
 		return errors.Join(err, topology.WaitUntil(ctx, func(ctx context.Context) error {
@@ -129,6 +149,9 @@ func (r *copyRound) runFirstCopy(ctx context.Context, name string) {
 			return err
 		}))
 	})
+	if hasRecurringDDL {
+		r.repeatDDL(ctx)
+	}
 	configure(name, topology.Keys{"two_phase": drawPercent(r.random, 70)}, daemons[:r.random.IntN(len(daemons)+1)]...)
 	r.runStep("-- comparison", func() error {
 		// A running relay needs a moment to read the file.
@@ -157,7 +180,7 @@ func (r *copyRound) changeRows(ctx context.Context) {
 	}
 }
 
-// compareSubscriber follows the remedies for a duplicate key, and for a copy that committed before the configuration changed.
+// compareSubscriber follows the remedies for a duplicate key, for a replaced table, and for a copy that committed before the configuration changed.
 func (r *copyRound) compareSubscriber(ctx context.Context) error {
 	lsn, err := r.top.MarkPosition(ctx)
 	if err = errors.Join(err, r.subscriber.Applier.Start()); err != nil {
@@ -178,6 +201,9 @@ func (r *copyRound) compareSubscriber(ctx context.Context) error {
 		case code == failure.CodeSubscriberSchema:
 			r.log = append(r.log, "copy> "+actual.Failure.RepairSQL)
 			repairErr = r.subscriber.Exec(ctx, actual.Failure.RepairSQL)
+		case code == failure.CodeCopyRequired && r.hasSuccessor:
+			r.log = append(r.log, "-- delete the subscriber's rows")
+			repairErr = r.subscriber.Exec(ctx, r.replacer.Replace("DELETE FROM $name; DELETE FROM noted"))
 		case code == failure.CodeSlotDefinition:
 			r.statistics.ResyncCount.Add(1)
 			repairErr = r.requestResync(ctx)
