@@ -18,7 +18,7 @@ func (s *subscriptionStream) getOldestActiveLSN(timeline pg.TimelineID) (pg.LSN,
 	endLSN := s.log.GetEnd().LSN
 	switch oldestActiveLSN := metadata.OldestActive.LSN; {
 	case metadata.History.GetTimeline() != timeline || !s.isCurrent(s.log) || s.health.getState().needsRebuild:
-		return 0, s.newNotReadyError()
+		return 0, s.health.newNotReadyError()
 	case oldestActiveLSN < s.log.GetFloor() || (oldestActiveLSN < endLSN && uint64(endLSN-oldestActiveLSN) > uint64(s.config.getConfig().MaxSlotLag)):
 		return 0, stream.ErrOldestActiveLSNNotRetained
 	default:

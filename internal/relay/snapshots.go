@@ -24,7 +24,7 @@ func (r *streamRegistry) findStream(name string) *activeStream {
 	return r.streams[name]
 }
 
-func (r *relay) handleSnapshot(writer http.ResponseWriter, request *http.Request, sender caller) error {
+func (s *server) handleSnapshot(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var snapshotRequest protocol.SnapshotRequest
 	if err := protocol.ReadRequest(request, protocol.MaxBodySize, &snapshotRequest); err != nil {
 		return err
@@ -32,13 +32,13 @@ func (r *relay) handleSnapshot(writer http.ResponseWriter, request *http.Request
 	if err := sender.requireSlot(snapshotRequest.Subscription); err != nil {
 		return err
 	}
-	active := r.streams.findStream(snapshotRequest.Subscription)
+	active := s.streams.findStream(snapshotRequest.Subscription)
 	if active == nil || active.options.Load() == nil {
 		return errors.New("a snapshot needs an open stream")
 	}
 	// The client receives the error.
 	_ = protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
-		return active.serveSnapshot(ctx, r.copyResources, snapshotRequest.Staged, output)
+		return active.serveSnapshot(ctx, s.copyResources, snapshotRequest.Staged, output)
 	})
 	return nil
 }
@@ -64,7 +64,7 @@ func (a *activeStream) serveSnapshot(ctx context.Context, resources *stream.Copy
 	return snapshot.Hold(ctx)
 }
 
-func (r *relay) handleRange(writer http.ResponseWriter, request *http.Request, sender caller) error {
+func (s *server) handleRange(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var rangeRequest protocol.RangeRequest
 	if err := protocol.ReadRequest(request, maxSmallRequestSize, &rangeRequest); err != nil {
 		return err
@@ -73,7 +73,7 @@ func (r *relay) handleRange(writer http.ResponseWriter, request *http.Request, s
 		return err
 	}
 	var held *heldSnapshot
-	if active := r.streams.findStream(rangeRequest.Subscription); active != nil {
+	if active := s.streams.findStream(rangeRequest.Subscription); active != nil {
 		held = active.snapshot.Load()
 	}
 	if held == nil || held.Plan.Snapshot.ID != rangeRequest.SnapshotID {

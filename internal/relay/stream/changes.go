@@ -155,7 +155,7 @@ func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtract
 		return err
 	}
 	s := r.snapshot
-	return s.options.readMissingChanges(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, []schema.TableName{extractor.table.Name},
+	return s.planner.readMissingChanges(ctx, r.table.staged.snapshot, s.Plan.Snapshot.End.LSN, s.state, []schema.TableName{extractor.table.Name},
 		func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
 }
 

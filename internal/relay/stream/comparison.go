@@ -43,13 +43,13 @@ type targetHistory struct {
 }
 
 // compareSnapshot reads the log from the snapshot's oldest active LSN up to endLSN.
-func (o *Options) compareSnapshot(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN) (*snapshotComparison, error) {
-	source, err := openCursor(ctx, o.getLogSource(), snapshot.OldestActiveLSN)
+func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN) (*snapshotComparison, error) {
+	source, err := openCursor(ctx, p.getLogSource(), snapshot.OldestActiveLSN)
 	if err != nil {
 		return nil, err
 	}
 	defer source.close()
-	filter := publication.NewFilter(o.Publications, source.reader.GetState(), nil)
+	filter := publication.NewFilter(p.Publications, source.reader.GetState(), nil)
 	comparison := &snapshotComparison{
 		snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]*tableWrites{}, incomplete: map[pg.OID]bool{}, added: addedValues{},
 	}
@@ -202,8 +202,8 @@ func (r *stagedRows) describeReuse(plan *protocol.TablePlan, target *publication
 }
 
 // listPublications returns protocol.CopySnapshot.Publications.
-func (o *Options) listPublications() (names [][]byte) {
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(o.Publications))) {
+func (p *copyPlanner) listPublications() (names [][]byte) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(p.Publications))) {
 		names = append(names, []byte(name))
 	}
 	return names
@@ -211,22 +211,22 @@ func (o *Options) listPublications() (names [][]byte) {
 
 // findDiscardReason tells why no row that was read in snapshot belongs to the slice at end, or returns "".
 // history is that of the publisher at end.
-func (o *Options) findDiscardReason(ctx context.Context, snapshot *protocol.CopySnapshot, end pg.Position, history protocol.History) (string, error) {
+func (p *copyPlanner) findDiscardReason(ctx context.Context, snapshot *protocol.CopySnapshot, end pg.Position, history protocol.History) (string, error) {
 	const erasedReason = "a failover or a restore of the publisher may have erased commits that its staged rows contain"
 	switch {
-	case snapshot.Generation != o.Generation:
+	case snapshot.Generation != p.Generation:
 		return "the slot was created again", nil
-	case !slices.EqualFunc(snapshot.Publications, o.listPublications(), bytes.Equal):
+	case !slices.EqualFunc(snapshot.Publications, p.listPublications(), bytes.Equal):
 		return "its staged rows are not known to be from the configured publications", nil
 	case snapshot.End.SystemID != end.SystemID || snapshot.End.Timeline != end.Timeline || snapshot.End.LSN > end.LSN,
 		snapshot.History.BootstrapID != history.BootstrapID:
 		return erasedReason, nil
-	case snapshot.OldestActiveLSN < o.Log.GetFloor():
+	case snapshot.OldestActiveLSN < p.Log.GetFloor():
 		return missingLogReason, nil
 	case snapshot.History == history:
 		return "", nil
 	}
-	if anchor, err := o.Log.FindAnchor(ctx, snapshot.End); err != nil || anchor != snapshot.End.Anchor {
+	if anchor, err := p.Log.FindAnchor(ctx, snapshot.End); err != nil || anchor != snapshot.End.Anchor {
 		return erasedReason, err
 	}
 	return "", nil
@@ -235,18 +235,18 @@ func (o *Options) findDiscardReason(ctx context.Context, snapshot *protocol.Copy
 const missingLogReason = "the change log lacks changes since the snapshot of its staged rows"
 
 // compareStaged compares each staged table's snapshot with the log up to end.
-func (o *Options) compareStaged(ctx context.Context, end pg.Position, history protocol.History) (map[schema.TableName]*stagedRows, error) {
+func (p *copyPlanner) compareStaged(ctx context.Context, end pg.Position, history protocol.History) (map[schema.TableName]*stagedRows, error) {
 	tables := map[schema.TableName]*stagedRows{}
 	// Any table can have rows of the last snapshot.
 	var lastReason string
-	for index, staged := range slices.Backward(o.Staged) {
-		reason, err := o.findDiscardReason(ctx, &staged.Snapshot, end, history)
-		if index == len(o.Staged)-1 {
+	for index, staged := range slices.Backward(p.Staged) {
+		reason, err := p.findDiscardReason(ctx, &staged.Snapshot, end, history)
+		if index == len(p.Staged)-1 {
 			lastReason = reason
 		}
 		rows := stagedRows{discardReason: cmp.Or(reason, lastReason)}
 		if err == nil && rows.discardReason == "" && len(staged.Tables) > 0 {
-			rows.comparison, err = o.compareSnapshot(ctx, &staged.Snapshot, end.LSN)
+			rows.comparison, err = p.compareSnapshot(ctx, &staged.Snapshot, end.LSN)
 		}
 		if _, isGap := errors.AsType[*GapError](err); isGap {
 			rows = stagedRows{discardReason: missingLogReason}

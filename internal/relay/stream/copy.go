@@ -18,25 +18,32 @@ import (
 // maxEarlyPrepareSize limits the sum of entry.UnresolvedPrepare.Messages.
 const maxEarlyPrepareSize = 8 << 20
 
-// sendSwitch performs step 4. The last element of Staged has the latest snapshot.
+// switchWriter performs step 4.
+type switchWriter struct{ *copyPlanner }
+
 func (o *Options) sendSwitch(ctx context.Context) error {
-	latest := &o.Staged[len(o.Staged)-1].Snapshot
-	present, history, err := o.readPresentPosition(ctx)
+	return (&switchWriter{newCopyPlanner(o)}).writeSwitch(ctx)
+}
+
+// writeSwitch sends the entries up to the Copy entry. The last element of Staged has the latest snapshot.
+func (w *switchWriter) writeSwitch(ctx context.Context) error {
+	latest := &w.Staged[len(w.Staged)-1].Snapshot
+	present, history, err := w.readPresentPosition(ctx)
 	if err != nil {
-		return o.classifyAccessError(err)
+		return w.classifyAccessError(err)
 	}
-	if reason, err := o.findDiscardReason(ctx, latest, present, history); err != nil {
-		return o.classifyCopyError(err)
+	if reason, err := w.findDiscardReason(ctx, latest, present, history); err != nil {
+		return w.classifyCopyError(err)
 	} else if reason != "" {
 		return protocol.NewError(protocol.CodeCopyOutdated, "%s", reason)
 	}
-	staged, err := o.compareStaged(ctx, present, history)
+	staged, err := w.compareStaged(ctx, present, history)
 	if err != nil {
-		return o.classifyCopyError(err)
+		return w.classifyCopyError(err)
 	}
 	end := present
-	end.LSN = max(o.Position, latest.End.LSN)
-	selected, err := o.selectTargets(ctx, end.LSN)
+	end.LSN = max(w.Position, latest.End.LSN)
+	selected, err := w.selectTargets(ctx, end.LSN)
 	if err != nil {
 		return err
 	}
@@ -44,18 +51,18 @@ func (o *Options) sendSwitch(ctx context.Context) error {
 	if len(staged) != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the published tables changed during the copy")
 	}
-	if !o.IsHeld() {
-		if err = o.sendEntries(ctx, end.LSN); err != nil {
+	if !w.IsHeld() {
+		if err = w.sendEntries(ctx, end.LSN); err != nil {
 			return err
 		}
 	}
-	return o.sendCopyEntry(ctx, selected, latest.OldestActiveLSN, end)
+	return w.sendCopyEntry(ctx, selected, latest.OldestActiveLSN, end)
 }
 
-func (o *Options) readPresentPosition(ctx context.Context) (present pg.Position, history protocol.History, err error) {
+func (w *switchWriter) readPresentPosition(ctx context.Context) (present pg.Position, history protocol.History, err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	host, err := o.Relay.GetPrimary()
+	host, err := w.Relay.GetPrimary()
 	if err != nil {
 		return present, history, err
 	}
@@ -65,43 +72,43 @@ func (o *Options) readPresentPosition(ctx context.Context) (present pg.Position,
 	}
 	defer sqlconn.Close(conn)
 	if history, err = readHistory(ctx, conn); err == nil {
-		present, err = o.waitForPublisher(ctx, conn)
+		present, err = w.waitForPublisher(ctx, conn)
 	}
 	return present, history, err
 }
 
 // sendCopyEntry sends, in one entry: CopyStart, the entries that a held stream has skipped, CopyChanges,
 // the changes that the staged rows lack, the key changes that a held stream has skipped, and CopyInstall.
-func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldestActiveLSN pg.LSN, end pg.Position) error {
-	anchor, err := o.Log.FindAnchor(ctx, end)
+func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, oldestActiveLSN pg.LSN, end pg.Position) error {
+	anchor, err := w.Log.FindAnchor(ctx, end)
 	if err != nil {
 		return err
 	}
-	prepares, err := o.listUnresolvedPrepares(ctx, selected, oldestActiveLSN, end.LSN)
+	prepares, err := w.listUnresolvedPrepares(ctx, selected, oldestActiveLSN, end.LSN)
 	if err != nil {
-		return o.classifyCopyError(err)
+		return w.classifyCopyError(err)
 	}
 	header := entry.Header{Kind: entry.Copy, Timeline: end.Timeline, LSN: end.LSN, EndLSN: end.LSN, Time: pg.NewTimestamp(time.Now()), Anchor: anchor}
 	if len(prepares) > 0 {
 		header.PrepareLSN = prepares[0].LSN
 	}
-	if !o.IsTwoPhase {
+	if !w.IsTwoPhase {
 		prepares = nil
 	}
 	// If the copy failed, a stream with earlier targets would adopt a transaction that has the later ones' rows.
-	if !slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Mode == entry.CopyModeWiden && pending.LSN != 0 }) {
-		if err = o.attachEarlyPrepares(ctx, selected, prepares); err != nil {
+	if !slices.ContainsFunc(w.PendingCopies, func(pending entry.PendingCopy) bool { return pending.Mode == entry.CopyModeWiden && pending.LSN != 0 }) {
+		if err = w.attachEarlyPrepares(ctx, selected, prepares); err != nil {
 			return err
 		}
 	}
 	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames()}
-	output := &outputBuffer{next: o.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
-	if o.IsHeld() && selected.excluded != nil {
-		if _, err = o.readSkippedEntries(ctx, end.LSN, selected.excluded, selected.transient.newRemover(output.write)); err != nil {
+	output := &outputBuffer{next: w.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
+	if w.IsHeld() && selected.excluded != nil {
+		if _, err = w.readSkippedEntries(ctx, end.LSN, selected.excluded, selected.transient.newRemover(output.write)); err != nil {
 			return err
 		}
 	}
-	if parents := publication.DescribeParents(selected.state, o.Publications, selected.targets); len(parents) > 0 {
+	if parents := publication.DescribeParents(selected.state, w.Publications, selected.targets); len(parents) > 0 {
 		if err = output.write(entry.AppendSchemaChange(nil, parents)); err != nil {
 			return err
 		}
@@ -109,26 +116,26 @@ func (o *Options) sendCopyEntry(ctx context.Context, selected *selection, oldest
 	if err = output.write(entry.StartMessage(nil, entry.MessageCopyChanges)); err != nil {
 		return err
 	}
-	for _, staged := range o.Staged {
-		if err = o.sendMissingChanges(ctx, &staged, end.LSN, selected.state, output.write); err != nil {
+	for _, staged := range w.Staged {
+		if err = w.sendMissingChanges(ctx, &staged, end.LSN, selected.state, output.write); err != nil {
 			return err
 		}
 	}
-	if o.IsHeld() && selected.excluded != nil {
-		if err = o.sendKeyChanges(ctx, selected, end.LSN, output.write); err != nil {
+	if w.IsHeld() && selected.excluded != nil {
+		if err = w.sendKeyChanges(ctx, selected, end.LSN, output.write); err != nil {
 			return err
 		}
 	}
 	if err = output.write(entry.AppendEnd(entry.StartMessage(nil, entry.MessageCopyInstall))); err != nil {
 		return err
 	}
-	o.Logger.Info("copy sent", "lsn", end.LSN, "table_count", len(selected.targets), "unresolved_prepare_count", len(prepares))
+	w.Logger.Info("copy sent", "lsn", end.LSN, "table_count", len(selected.targets), "unresolved_prepare_count", len(prepares))
 	return output.flush()
 }
 
 // sendMissingChanges sends the changes that the tables of one snapshot lack. A snapshot whose tables were all
 // staged again no longer retains the log.
-func (o *Options) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, state *schema.State, next messageHandler) error {
+func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, state *schema.State, next messageHandler) error {
 	if len(staged.Tables) == 0 {
 		return nil
 	}
@@ -136,9 +143,9 @@ func (o *Options) sendMissingChanges(ctx context.Context, staged *protocol.Stage
 	for index, name := range staged.Tables {
 		names[index] = name.ToSchema()
 	}
-	err := o.readMissingChanges(ctx, &staged.Snapshot, endLSN, state, names, next)
+	err := w.readMissingChanges(ctx, &staged.Snapshot, endLSN, state, names, next)
 	if _, isUnreadable := errors.AsType[*ReadError](err); isUnreadable {
-		return o.classifyCopyError(err)
+		return w.classifyCopyError(err)
 	}
 	return err
 }
@@ -158,7 +165,7 @@ func newSourceFilter(selected *selection) *publication.Filter {
 }
 
 // listUnresolvedPrepares returns the Prepare entries that have no verdict at endLSN.
-func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selection, oldestActiveLSN, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
+func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *selection, oldestActiveLSN, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
 	isOverlapping := map[pg.LSN]bool{} // has a key for each unresolved Prepare entry
 	markOverlapping := newSelector(func(header *entry.Header) bool {
 		if _, isUnresolved := isOverlapping[header.LSN]; isUnresolved {
@@ -170,21 +177,21 @@ func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selectio
 		switch header.Kind {
 		case entry.Prepare:
 			isOverlapping[header.LSN] = false
-			return o.IsTwoPhase
+			return w.IsTwoPhase
 		case entry.CommitPrepared, entry.RollbackPrepared:
 			delete(isOverlapping, header.PrepareLSN)
 		default:
 		}
 		return false
 	}, newFilterHandler(newSourceFilter(selected), markOverlapping))
-	if err := readRange(ctx, o.getLogSource(), oldestActiveLSN, endLSN, trackPrepares); err != nil {
+	if err := readRange(ctx, w.getLogSource(), oldestActiveLSN, endLSN, trackPrepares); err != nil {
 		return nil, err
 	}
-	hasSliceChanged := slices.ContainsFunc(o.PendingCopies, func(pending entry.PendingCopy) bool { return pending.LSN != 0 }) ||
-		len(selected.excluded) != len(o.PendingCopies)
+	hasSliceChanged := slices.ContainsFunc(w.PendingCopies, func(pending entry.PendingCopy) bool { return pending.LSN != 0 }) ||
+		len(selected.excluded) != len(w.PendingCopies)
 	var prepares []entry.UnresolvedPrepare
 	for _, lsn := range slices.Sorted(maps.Keys(isOverlapping)) {
-		isUnsent := o.IsHeld() && (lsn >= o.Position || slices.Contains(o.PreparesToResend, lsn)) && !slices.Contains(o.SkippedLSNs, lsn)
+		isUnsent := w.IsHeld() && (lsn >= w.Position || slices.Contains(w.PreparesToResend, lsn)) && !slices.Contains(w.SkippedLSNs, lsn)
 		prepare := entry.UnresolvedPrepare{LSN: lsn}
 		switch {
 		case isUnsent, isOverlapping[lsn] && hasSliceChanged:
@@ -198,7 +205,7 @@ func (o *Options) listUnresolvedPrepares(ctx context.Context, selected *selectio
 }
 
 // attachEarlyPrepares sets the Messages of the prepared transactions that only insert into copied tables.
-func (o *Options) attachEarlyPrepares(ctx context.Context, selected *selection, prepares []entry.UnresolvedPrepare) error {
+func (w *switchWriter) attachEarlyPrepares(ctx context.Context, selected *selection, prepares []entry.UnresolvedPrepare) error {
 	isCopied := map[schema.TableID]bool{}
 	for _, target := range selected.targets {
 		isCopied[target.Table.ID] = true
@@ -231,7 +238,7 @@ func (o *Options) attachEarlyPrepares(ctx context.Context, selected *selection, 
 		}
 		return nil
 	}
-	filter := publication.NewFilter(o.Publications, selected.state, nil)
-	return readPrepares(ctx, o.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
+	filter := publication.NewFilter(w.Publications, selected.state, nil)
+	return readPrepares(ctx, w.getLogSource(), slices.Sorted(maps.Keys(byLSN)),
 		newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, collectMessage) }))
 }

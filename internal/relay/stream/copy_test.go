@@ -10,13 +10,14 @@ import (
 // A *ReadError would make the relay mark the slot as lost.
 func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 	options := Options{Log: createLog(t), Publications: []string{"items"}}
+	writer := switchWriter{newCopyPlanner(&options)}
 	staged := protocol.StagedTables{Snapshot: protocol.CopySnapshot{OldestActiveLSN: options.Log.GetFloor() - 1}}
 	discard := func([]byte) error { return nil }
-	if err := options.sendMissingChanges(t.Context(), &staged, 150, itemState, discard); err != nil {
+	if err := writer.sendMissingChanges(t.Context(), &staged, 150, itemState, discard); err != nil {
 		t.Errorf("snapshot without tables: expected no error, actual %v", err)
 	}
 	staged.Tables = []protocol.StagedTable{{TableName: protocol.NewTableName(itemTable.Name)}}
-	err := options.sendMissingChanges(t.Context(), &staged, 150, itemState, discard)
+	err := writer.sendMissingChanges(t.Context(), &staged, 150, itemState, discard)
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code != protocol.CodeCopyOutdated {
 		t.Errorf("snapshot with a table: expected the code %s, actual error %v", protocol.CodeCopyOutdated, err)
 	}

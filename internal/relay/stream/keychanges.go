@@ -18,26 +18,26 @@ import (
 //
 // The merge itself removes most deleted rows, and much faster. A first pass over the commits therefore finds the reused
 // keys, and the tables whose keys cannot be followed. A second sends the changes, if there are any.
-func (o *Options) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next messageHandler) error {
-	tracker := newKeyTracker(selected, o.Staged)
+func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, endLSN pg.LSN, next messageHandler) error {
+	tracker := newKeyTracker(selected, w.Staged)
 	if len(tracker.tables) == 0 {
 		return nil
 	}
 	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}}
-	earlier, err := readState(ctx, o.Log, o.Position)
+	earlier, err := readState(ctx, w.Log, w.Position)
 	if err != nil {
 		return err
 	}
 	var slice *sliceHistory
 	visitChanges := func(visit func(entry.KeyChange) error) error {
-		slice = newSliceHistory(o.Publications, tracker.tables, earlier)
+		slice = newSliceHistory(w.Publications, tracker.tables, earlier)
 		tracker.visit = visit
-		filter := publication.NewFixedFilter(o.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
+		filter := publication.NewFixedFilter(w.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
 		filter.OnFilterCrossing = tracker.observeFilterCrossing
 		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
-		observed := newMessageFilter(slice.observeMessage, newMessageFilter(history.observeMessage, newResolver(ctx, o.getLogSource(), filtered)))
-		return readRange(ctx, o.getLogSource(), o.Position, endLSN, observed)
+		observed := newMessageFilter(slice.observeMessage, newMessageFilter(history.observeMessage, newResolver(ctx, w.getLogSource(), filtered)))
+		return readRange(ctx, w.getLogSource(), w.Position, endLSN, observed)
 	}
 	hasChanges := false
 	if err := visitChanges(func(entry.KeyChange) error { hasChanges = true; return nil }); err != nil {

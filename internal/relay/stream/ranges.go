@@ -27,7 +27,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 	}
 	conn, err := s.connections.takeConnection(ctx)
 	if err != nil {
-		return result, s.options.classifyAccessError(err)
+		return result, s.planner.classifyAccessError(err)
 	}
 	defer s.connections.returnConnection(conn)
 
@@ -41,7 +41,7 @@ func (s *Snapshot) SendRange(ctx context.Context, request *protocol.RangeRequest
 		_, result.EndLSN, err = publisher.ReadInsertPosition(ctx, conn)
 	}
 	if err != nil {
-		return result, s.options.classifyCopyError(table.describeError(ctx, conn, err))
+		return result, s.planner.classifyCopyError(table.describeError(ctx, conn, err))
 	}
 	if err := reader.output.write(entry.AppendEnd(nil)); err != nil {
 		return result, err

@@ -48,44 +48,54 @@ type selection struct {
 	altered   nameSet // see entry.CopyStart
 }
 
+// copyPlanner finds in the change log which tables a copy includes, and what their staged rows lack. It sends nothing.
+type copyPlanner struct {
+	*Options
+	copyErrorClassifier
+}
+
+func newCopyPlanner(options *Options) *copyPlanner {
+	return &copyPlanner{Options: options, copyErrorClassifier: copyErrorClassifier{log: options.Log, observeError: options.reportCorruption}}
+}
+
 // selectTargets returns the tables that a copy at endLSN must include.
-func (o *Options) selectTargets(ctx context.Context, endLSN pg.LSN) (*selection, error) {
-	state, err := readState(ctx, o.Log, endLSN)
+func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*selection, error) {
+	state, err := readState(ctx, p.Log, endLSN)
 	if err != nil {
 		return nil, err
 	}
 	transient := &transientTables{}
 	altered := nameSet{}
-	excluded, err := o.listExcluded(ctx, endLSN, func() messageHandler { return altered.newAlteredCollector(transient.newCollector()) })
+	excluded, err := p.listExcluded(ctx, endLSN, func() messageHandler { return altered.newAlteredCollector(transient.newCollector()) })
 	if err != nil {
 		return nil, err
 	}
-	targets, err := publication.ResolveSlice(state, o.Publications)
+	targets, err := publication.ResolveSlice(state, p.Publications)
 	targets = slices.DeleteFunc(targets, func(target publication.Table) bool { return excluded != nil && !excluded[target.Table.Name] })
 	for index := 0; err == nil && index < len(targets); index++ {
 		err = targets[index].Check()
 	}
 	if err != nil {
-		return nil, o.newBlockedError(err)
+		return nil, p.newBlockedError(err)
 	}
 	return &selection{state: state, targets: targets, excluded: excluded, transient: transient, altered: altered}, nil
 }
 
 // listExcluded returns selection.excluded, and passes the entries that a held stream skips to a collector. They can require further
 // copies, and so can the absence of those tables from the start, so the search repeats.
-func (o *Options) listExcluded(ctx context.Context, endLSN pg.LSN, newCollector func() messageHandler) (nameSet, error) {
-	if o.Position == 0 {
+func (p *copyPlanner) listExcluded(ctx context.Context, endLSN pg.LSN, newCollector func() messageHandler) (nameSet, error) {
+	if p.Position == 0 {
 		return nil, nil
 	}
 	excluded := nameSet{}
-	for _, pending := range o.PendingCopies {
+	for _, pending := range p.PendingCopies {
 		excluded[pending.Table] = true
 	}
-	for previousCount := 0; o.IsHeld() && len(excluded) > previousCount; {
+	for previousCount := 0; p.IsHeld() && len(excluded) > previousCount; {
 		previousCount = len(excluded)
-		required, err := o.readSkippedEntries(ctx, endLSN, excluded, newCollector())
+		required, err := p.readSkippedEntries(ctx, endLSN, excluded, newCollector())
 		// The log may no longer have the Prepare entry of a verdict, which only a copy of all tables replaces.
-		if unreadable, isUnreadable := errors.AsType[*ReadError](err); isUnreadable && unreadable.LSN < o.Position {
+		if unreadable, isUnreadable := errors.AsType[*ReadError](err); isUnreadable && unreadable.LSN < p.Position {
 			return nil, nil
 		} else if err != nil {
 			return nil, err
@@ -99,13 +109,13 @@ func (o *Options) listExcluded(ctx context.Context, endLSN pg.LSN, newCollector 
 
 // readSkippedEntries passes to next the contents of the transactions that commit after the position of
 // a held stream, without the rows of the excluded tables. It returns the tables that await a copy at endLSN.
-func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, excluded nameSet, next messageHandler) ([]schema.TableName, error) {
-	source, err := openCursor(ctx, o.getLogSource(), o.Position)
+func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, excluded nameSet, next messageHandler) ([]schema.TableName, error) {
+	source, err := openCursor(ctx, p.getLogSource(), p.Position)
 	if err != nil {
 		return nil, err
 	}
 	defer source.close()
-	filter := publication.NewFilter(o.Publications, source.reader.GetState(), excluded.listNames())
+	filter := publication.NewFilter(p.Publications, source.reader.GetState(), excluded.listNames())
 	contents := newUnwrapper(newMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageCopyRequired, nil
 	}, next))
@@ -113,27 +123,27 @@ func (o *Options) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exclude
 	isSkipped := map[pg.LSN]bool{}
 	unskipped := newSelector(func(header *entry.Header) bool { return !isSkipped[header.LSN] }, contents)
 	err = source.readUntil(ctx, endLSN, newSelector(func(header *entry.Header) bool {
-		if header.Kind != entry.Heartbeat && (slices.Contains(o.SkippedLSNs, header.LSN) || slices.Contains(o.SkippedLSNs, header.PrepareLSN)) {
+		if header.Kind != entry.Heartbeat && (slices.Contains(p.SkippedLSNs, header.LSN) || slices.Contains(p.SkippedLSNs, header.PrepareLSN)) {
 			isSkipped[header.LSN] = true
 		}
 		return true
-	}, o.newForeignVerdictHandler(newResolver(ctx, o.getLogSource(), newFilterHandler(filter, unskipped)))))
+	}, p.newForeignVerdictHandler(newResolver(ctx, p.getLogSource(), newFilterHandler(filter, unskipped)))))
 	return filter.ListAwaitingCopy(), err
 }
 
 // newForeignVerdictHandler converts a CommitPrepared entry to a Commit entry without rows if the log no longer has its
 // Prepare entry, and the subscriber has passed that entry without preparing it. It then had no row of the slice.
-func (o *Options) newForeignVerdictHandler(next messageHandler) messageHandler {
+func (p *copyPlanner) newForeignVerdictHandler(next messageHandler) messageHandler {
 	output := outputBuffer{next: next}
 	var header entry.Header
 	convertMessage := func(message entry.Message) error {
-		if message.GetKind() != entry.MessageBegin || !o.IsTwoPhase {
+		if message.GetKind() != entry.MessageBegin || !p.IsTwoPhase {
 			return output.write(message)
 		}
 		if err := entry.ParseBegin(message, &header); err != nil {
 			return err
 		}
-		if lsn := header.PrepareLSN; header.Kind == entry.CommitPrepared && lsn != 0 && lsn < min(o.Position, o.Log.GetFloor()) && !slices.Contains(o.PreparedLSNs, lsn) {
+		if lsn := header.PrepareLSN; header.Kind == entry.CommitPrepared && lsn != 0 && lsn < min(p.Position, p.Log.GetFloor()) && !slices.Contains(p.PreparedLSNs, lsn) {
 			header.Kind = entry.Commit
 			message = entry.AppendBegin(nil, &header)
 		}
@@ -154,15 +164,15 @@ func lacksEntry(snapshot *protocol.CopySnapshot, header *entry.Header) bool {
 
 // readMissingChanges passes to next the changes to the named targets of state from the commits up to
 // endLSN that the snapshot lacks.
-func (o *Options) readMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN,
+func (p *copyPlanner) readMissingChanges(ctx context.Context, snapshot *protocol.CopySnapshot, endLSN pg.LSN,
 	state *schema.State, names []schema.TableName, next messageHandler,
 ) error {
-	filter := publication.NewFixedFilter(o.Publications, state, names)
+	filter := publication.NewFixedFilter(p.Publications, state, names)
 	// The staged rows already have the added columns.
 	changes := newMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageFill, nil
 	}, newFilterHandler(filter, newUnwrapper(next)))
 	selectMissing := newSelector(func(header *entry.Header) bool { return lacksEntry(snapshot, header) },
-		newResolver(ctx, o.getLogSource(), changes))
-	return readRange(ctx, o.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)
+		newResolver(ctx, p.getLogSource(), changes))
+	return readRange(ctx, p.getLogSource(), snapshot.OldestActiveLSN, endLSN, selectMissing)
 }

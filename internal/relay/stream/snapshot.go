@@ -26,7 +26,7 @@ const (
 type Snapshot struct {
 	Plan protocol.CopyPlan
 
-	options     *Options
+	planner     *copyPlanner
 	conn        *pgx.Conn // has the exporting transaction
 	name        string
 	state       *schema.State
@@ -36,10 +36,10 @@ type Snapshot struct {
 
 // TakeSnapshot performs step 1. The caller closes the result.
 func TakeSnapshot(ctx context.Context, options Options, resources *CopyResources) (*Snapshot, error) {
-	s := &Snapshot{options: &options, tables: map[schema.TableName]*copiedTable{}}
+	s := &Snapshot{planner: newCopyPlanner(&options), tables: map[schema.TableName]*copiedTable{}}
 	host, err := options.Relay.GetPrimary()
 	if err != nil {
-		return nil, options.classifyAccessError(err)
+		return nil, s.planner.classifyAccessError(err)
 	}
 	database := options.Log.GetState().Database
 	s.connections = newConnectionPool(resources, func(ctx context.Context) (*pgx.Conn, error) { return host.ConnectForCopy(ctx, database) })
@@ -47,7 +47,7 @@ func TakeSnapshot(ctx context.Context, options Options, resources *CopyResources
 		err = s.exportSnapshot(ctx)
 	}
 	if err != nil {
-		err = options.classifyAccessError(err)
+		err = s.planner.classifyAccessError(err)
 	} else {
 		err = s.planTables(ctx)
 	}
@@ -73,7 +73,7 @@ func (s *Snapshot) Hold(ctx context.Context) error { return publisher.GuardCopy(
 func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	o := s.options
+	p := s.planner
 	history, err := readHistory(ctx, s.conn)
 	if err != nil {
 		return err
@@ -83,13 +83,13 @@ func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 		return err
 	}
 	if len(findings) > 0 {
-		return o.newBlockedError(findings[0])
+		return p.newBlockedError(findings[0])
 	}
 	timeline, _, err := publisher.ReadInsertPosition(ctx, s.conn)
 	if err != nil {
 		return err
 	}
-	oldestActiveLSN, err := o.Relay.PinOldestActiveLSN(ctx, timeline)
+	oldestActiveLSN, err := p.Relay.PinOldestActiveLSN(ctx, timeline)
 	if err != nil {
 		return err
 	}
@@ -97,14 +97,14 @@ func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	end, err := o.waitForPublisher(ctx, s.conn)
+	end, err := p.waitForPublisher(ctx, s.conn)
 	if err != nil {
 		return err
 	}
-	end.Anchor, err = o.Log.FindAnchor(ctx, end)
+	end.Anchor, err = p.Log.FindAnchor(ctx, end)
 	s.name = exported.Name
 	s.Plan.Snapshot = protocol.CopySnapshot{
-		ID: protocol.SnapshotID(rand.Int64()), Generation: o.Generation, Publications: o.listPublications(), History: history,
+		ID: protocol.SnapshotID(rand.Int64()), Generation: p.Generation, Publications: p.listPublications(), History: history,
 		XIDs: exported.XIDs, OldestActiveLSN: oldestActiveLSN, End: end,
 	}
 	return err
@@ -120,18 +120,18 @@ func readHistory(ctx context.Context, conn *pgx.Conn) (protocol.History, error) 
 }
 
 // waitForPublisher returns the end of the log once that holds all WAL that existed at the call.
-func (o *Options) waitForPublisher(ctx context.Context, conn *pgx.Conn) (pg.Position, error) {
+func (p *copyPlanner) waitForPublisher(ctx context.Context, conn *pgx.Conn) (pg.Position, error) {
 	timeline, lsn, err := publisher.ReadInsertPosition(ctx, conn)
 	if err != nil {
 		return pg.Position{}, err
 	}
-	if err := o.Relay.FlushWAL(ctx); err != nil {
+	if err := p.Relay.FlushWAL(ctx); err != nil {
 		return pg.Position{}, err
 	}
-	if err := o.Log.WaitForLSN(ctx, lsn); err != nil {
+	if err := p.Log.WaitForLSN(ctx, lsn); err != nil {
 		return pg.Position{}, fmt.Errorf("wait for the change log to reach the publisher's LSN %s: %w", lsn, err)
 	}
-	end := o.Log.GetEnd()
+	end := p.Log.GetEnd()
 	if end.Timeline != timeline {
 		return pg.Position{}, fmt.Errorf("the change log is on timeline %d, but the publisher is on timeline %d", end.Timeline, timeline)
 	}
@@ -139,22 +139,22 @@ func (o *Options) waitForPublisher(ctx context.Context, conn *pgx.Conn) (pg.Posi
 }
 
 func (s *Snapshot) planTables(ctx context.Context) error {
-	o := s.options
+	p := s.planner
 	end := s.Plan.Snapshot.End
 	// An error of this step concerns the log after the subscriber's position, and so keeps its type.
-	selected, err := o.selectTargets(ctx, end.LSN)
+	selected, err := p.selectTargets(ctx, end.LSN)
 	if err != nil {
-		o.reportCorruption(err)
+		p.reportCorruption(err)
 		return err
 	}
 	s.state = selected.state
-	comparison, err := o.compareSnapshot(ctx, &s.Plan.Snapshot, end.LSN)
+	comparison, err := p.compareSnapshot(ctx, &s.Plan.Snapshot, end.LSN)
 	if err != nil {
-		return o.classifyCopyError(err)
+		return p.classifyCopyError(err)
 	}
-	staged, err := o.compareStaged(ctx, end, s.Plan.Snapshot.History)
+	staged, err := p.compareStaged(ctx, end, s.Plan.Snapshot.History)
 	if err != nil {
-		return o.classifyCopyError(err)
+		return p.classifyCopyError(err)
 	}
 	for index := range selected.targets {
 		table := &copiedTable{target: &selected.targets[index]}
@@ -186,7 +186,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 		}
 	}
 	if !current.isUnchanged(target, 0, endLSN, 0) {
-		plan.OutdatedReason = s.options.decodeText(fmt.Sprintf(
+		plan.OutdatedReason = s.planner.decodeText(fmt.Sprintf(
 			"table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", target.Table.Name))
 		return plan, nil
 	}
@@ -195,7 +195,7 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 		return err
 	})
 	if err != nil {
-		err = s.options.classifyCopyError(table.describeError(ctx, s.conn, err))
+		err = s.planner.classifyCopyError(table.describeError(ctx, s.conn, err))
 	}
 	if protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		plan.OutdatedReason = err.Error()
