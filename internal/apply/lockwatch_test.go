@@ -148,3 +148,20 @@ func TestConcurrentIndexDropPassesPreparedTransaction(t *testing.T) {
 	top.Publisher.MustExec(t, "INSERT INTO item VALUES (2, 1)")
 	top.RequireConverged(t)
 }
+
+// The subscriber's own index rejects a second PREPARE, after the commit for which the first was rolled back.
+func TestPreemptedTransactionIsNotPreparedForItsRollback(t *testing.T) {
+	const schema = "CREATE TABLE item (id int PRIMARY KEY, code int);"
+	top, subscriber := start(t, schema, schema+"CREATE UNIQUE INDEX ON item (code)")
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1, 1); PREPARE TRANSACTION 'pending'")
+	subscriber.RequirePreparedGIDs(t, "pending")
+	top.RequireConverged(t)
+	subscriber.MustExec(t, "INSERT INTO item VALUES (3)")
+	commitBacklog(t, top, "INSERT INTO item VALUES (2, 1)", "INSERT INTO item VALUES (3)", "ROLLBACK PREPARED 'pending'")
+	requireStop(t, top, "conflict", "key (id)=(3)")
+	subscriber.Applier.Kill()
+	subscriber.MustExec(t, "DELETE FROM item WHERE id = 3")
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+	subscriber.RequirePreparedGIDs(t)
+}

@@ -35,7 +35,6 @@ type Memory struct {
 	// dueVerdict is a verdict at the position whose transaction must be prepared first, unless its Kind is 0.
 	dueVerdict     entry.Header
 	isContended    map[pg.LSN]bool // by prepare LSN
-	wasPrepared    map[pg.LSN]bool // has the contended transactions that deferContended has rolled back
 	wasCopyBlocked bool
 
 	earlyLockedLSNs    []pg.LSN // see earlylock.go
@@ -56,7 +55,6 @@ func (s *Sequencer) pruneMemory() {
 	}
 	m.wasCopyBlocked = m.wasCopyBlocked && s.settings.NeedsCopy()
 	maps.DeleteFunc(m.isContended, func(lsn pg.LSN, _ bool) bool { return lsn < s.position.LSN && s.table.byLSN[lsn] == nil })
-	maps.DeleteFunc(m.wasPrepared, func(lsn pg.LSN, _ bool) bool { return !m.isContended[lsn] })
 }
 
 func (s *Sequencer) isWithholding() bool { return s.memory.ddl.Kind != 0 }
@@ -114,10 +112,6 @@ func (s *Sequencer) withholdPrepares(ddl entry.Header, blockingLSNs []pg.LSN) {
 // addContended reports whether the next session may be able to defer a transaction that this one did not.
 func (s *Sequencer) addContended(blockingLSNs []pg.LSN) (hasChanged bool) {
 	m := s.memory
-	if m.isContended == nil {
-		m.isContended = map[pg.LSN]bool{}
-		m.wasPrepared = map[pg.LSN]bool{}
-	}
 	lsns := slices.DeleteFunc(slices.Clone(blockingLSNs), func(lsn pg.LSN) bool { return lsn == s.header.PrepareLSN })
 	// A crash of the subscriber can have moved the position back from the verdict.
 	if slices.ContainsFunc(lsns, s.isDue) {
@@ -126,6 +120,13 @@ func (s *Sequencer) addContended(blockingLSNs []pg.LSN) (hasChanged bool) {
 	}
 	if s.header.Kind == entry.Prepare {
 		lsns = append(lsns, s.header.LSN)
+	}
+	return m.markContended(lsns...) || hasChanged
+}
+
+func (m *Memory) markContended(lsns ...pg.LSN) (hasChanged bool) {
+	if m.isContended == nil {
+		m.isContended = map[pg.LSN]bool{}
 	}
 	for _, lsn := range lsns {
 		hasChanged = hasChanged || !m.isContended[lsn]
@@ -137,12 +138,7 @@ func (s *Sequencer) addContended(blockingLSNs []pg.LSN) (hasChanged bool) {
 // deferContended rolls back the contended transactions whose verdicts the relay has.
 func (s *Sequencer) deferContended() error {
 	s.resolvedLSNs = slices.DeleteFunc(slices.Sorted(slices.Values(s.session.ResolvedLSNs)), s.isDue)
-	for _, lsn := range s.resolvedLSNs {
-		if s.table.getTransaction(lsn).isPending() {
-			s.memory.wasPrepared[lsn] = true
-		}
-	}
-	return s.rollBackPrepares(s.resolvedLSNs, deferred)
+	return s.rollBackPrepares(s.resolvedLSNs, preempted)
 }
 
 // requestDuePrepare returns ErrRestart once the current verdict is at the position.

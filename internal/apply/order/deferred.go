@@ -22,7 +22,7 @@ const (
 //   - before an entry that does more than change rows, since it was written under the earlier schema.
 //
 // A contended transaction is deferred without a bufferedEntry. Its verdict ends the session, and the relay sends it again,
-// unless that verdict is a rollback and the subscriber has already prepared it once.
+// unless that verdict is a rollback and the transaction is preempted.
 type bufferedEntry struct {
 	header entry.Header
 	rows   []byte
@@ -87,7 +87,9 @@ func (s *Sequencer) deferPrepare() (isDeferred bool, err error) {
 		return false, err
 	}
 	s.hasChanges = s.hasChanges || t.recorded == released
-	s.table.setRecorded(t, deferred)
+	if !t.isDeferred() {
+		s.table.setRecorded(t, deferred)
+	}
 	s.advancePosition(&s.header)
 	return true, nil
 }

@@ -43,7 +43,7 @@ type Cleanup struct {
 // recordBuilder holds the state after all entries read so far, and builds the record of each batch.
 type recordBuilder struct {
 	table    preparedTable
-	settings Settings // without PreparesToResend, which table has
+	settings Settings // without PreparesToResend and Preempted, which table has
 	sequence int64    // of the last record
 	position pg.Position
 
@@ -62,12 +62,17 @@ func newRecordBuilder(state *State, compactionInterval int) recordBuilder {
 		table: newPreparedTable(), settings: state.Settings, sequence: state.Sequence, position: state.Position, startLSN: state.Position.LSN,
 		compactionInterval: cmp.Or(compactionInterval, DefaultCompactionInterval), current: Cleanup{FirstSequence: state.Sequence},
 	}
-	b.settings.PreparesToResend = nil
+	b.settings.clearPrepares()
 	for _, lsn := range state.PreparesToResend {
 		b.table.putTransaction(&transaction{Prepared: Prepared{LSN: lsn}, recorded: released})
 	}
 	for lsn := range state.Deferred {
 		b.table.putTransaction(&transaction{Prepared: Prepared{LSN: lsn}, recorded: deferred})
+	}
+	for _, lsn := range state.Preempted {
+		if state.Deferred[lsn] {
+			b.table.byLSN[lsn].recorded = preempted
+		}
 	}
 	for _, stored := range state.Prepared {
 		b.table.setActual(&transaction{Prepared: stored, recorded: tracked}, prepared)
@@ -75,28 +80,34 @@ func newRecordBuilder(state *State, compactionInterval int) recordBuilder {
 	return b
 }
 
+func (s *Settings) clearPrepares() {
+	s.PreparesToResend = nil
+	s.Preempted = nil
+}
+
 // GetState returns a copy of the state after all entries read so far.
 func (b *recordBuilder) GetState() *State {
 	state := &State{Settings: b.settings, Sequence: b.sequence, Position: b.position, Prepared: make(map[pg.LSN]Prepared, b.table.preparedCount)}
 	state.PreparesToResend = b.table.listLSNs(func(t *transaction) bool { return t.recorded == released })
+	state.Preempted = b.table.listLSNs(func(t *transaction) bool { return t.recorded == preempted })
 	for lsn, t := range b.table.byLSN {
 		switch t.recorded {
 		case tracked:
 			state.Prepared[lsn] = t.Prepared
-		case deferred:
+		case deferred, preempted:
 			state.addDeferred(lsn)
 		}
 	}
 	return state
 }
 
-// GetSettings returns the settings without PreparesToResend. The caller must not modify their slices.
+// GetSettings returns the settings without their lists of PREPAREs. The caller must not modify their slices.
 func (b *recordBuilder) GetSettings() Settings { return b.settings }
 
-// SetSettings changes the settings other than PreparesToResend with the next record.
+// SetSettings changes the settings other than their lists of PREPAREs with the next record.
 func (b *recordBuilder) SetSettings(settings Settings) {
 	b.settings = settings
-	b.settings.PreparesToResend = nil
+	b.settings.clearPrepares()
 	b.table.needsCompleteRecord = true
 }
 

@@ -77,7 +77,10 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	memory.recoveredSequence = s.sequence
 	s.aheadLSNs = s.table.listLSNs((*transaction).isAhead)
 	for _, t := range s.table.byLSN {
-		t.isRequested = t.recorded == deferred || t.recorded == released && !s.isWithheld(t)
+		t.isRequested = t.isDeferred() || t.recorded == released && !s.isWithheld(t)
+		if t.recorded == preempted {
+			memory.markContended(t.LSN)
+		}
 	}
 	return s, nil
 }

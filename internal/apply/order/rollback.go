@@ -95,7 +95,7 @@ func (s *Sequencer) RollBackPreparesForCopy(unresolved []entry.UnresolvedPrepare
 		switch t := s.table.getTransaction(prepare.LSN); {
 		case t.isPending() && prepare.Effect != entry.PrepareChanged && !s.memory.wasCopyBlocked:
 			isKept[t.LSN] = true
-		case t.isPending(), prepare.Effect != entry.PrepareUnaffected, t.recorded == deferred && !t.isRequested:
+		case t.isPending(), prepare.Effect != entry.PrepareUnaffected, t.isDeferred() && !t.isRequested:
 			s.resentAfterCopy = append(s.resentAfterCopy, t.LSN)
 		}
 	}

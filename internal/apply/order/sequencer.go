@@ -188,7 +188,7 @@ func (s *Sequencer) checkOrder() (isNew bool, err error) {
 	case header.EndLSN > s.position.LSN, header.EndLSN == s.position.LSN && header.Kind == entry.Copy:
 		return true, nil
 	}
-	if recorded := s.table.getTransaction(header.LSN).recorded; header.Kind == entry.Prepare && (recorded == released || recorded == deferred) {
+	if t := s.table.getTransaction(header.LSN); header.Kind == entry.Prepare && (t.recorded == released || t.isDeferred()) {
 		return false, nil
 	}
 	return false, NewSequenceError("entry %s, which precedes the position %s", header.LSN, s.position.LSN)
@@ -243,9 +243,9 @@ func (s *Sequencer) startPrepare(t *transaction) error {
 // startVerdict ends an adopted transaction, directly before the verdict entry advances the position.
 func (s *Sequencer) startVerdict(t *transaction) error {
 	switch {
-	case t.recorded == deferred && t.buffered == nil && !t.isCoalesced:
+	case t.isDeferred() && t.buffered == nil && !t.isCoalesced:
 		// A second PREPARE could conflict with the entries that have committed since the first was rolled back.
-		if s.header.Kind == entry.RollbackPrepared && s.memory.wasPrepared[t.LSN] {
+		if s.header.Kind == entry.RollbackPrepared && t.recorded == preempted {
 			return nil
 		}
 		return s.requestDuePrepare()

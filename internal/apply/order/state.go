@@ -30,7 +30,10 @@ type Settings struct {
 	IsTwoPhase bool
 	// PreparesToResend lists Prepare entries below the position that the subscriber has yet to prepare.
 	PreparesToResend []pg.LSN
-	CopyTables       []entry.PendingCopy
+	// Preempted lists the members of State.Deferred that the subscriber has prepared once, and rolled back for a later entry.
+	// It can also list former members.
+	Preempted  []pg.LSN
+	CopyTables []entry.PendingCopy
 }
 
 // Record is one row of pgfanout.positions.

@@ -95,20 +95,28 @@ func newRollback(lsn pg.LSN) walRecord {
 	}
 }
 
-func (s modelStore) RollBackPrepared(_ context.Context, isSelected func(pg.LSN) bool) (gids []string, err error) {
+func (s modelStore) RollBackPrepared(ctx context.Context, isSelected func(pg.LSN) bool) (gids []string, err error) {
 	for _, lsn := range s.subscriber.listPreparedLSNs() {
 		if t := s.subscriber.prepared[lsn]; err == nil && isSelected(lsn) && !t.isAdopted {
 			gids = append(gids, t.prepare.GID)
-			isContended := s.sequencer != nil && s.sequencer.memory.isContended[lsn]
-			err = s.changeDurably(func(s *subscriberState) error {
-				if isContended {
-					s.contendedRollbacks[t.prepare.GetAnchor()] = true
-				}
-				return newRollback(lsn)(s)
-			})
+			err = s.rollBackEarly(ctx, lsn)
 		}
 	}
 	return gids, err
+}
+
+func (s modelStore) rollBackEarly(ctx context.Context, lsn pg.LSN) error {
+	state, _, err := s.LoadState(ctx)
+	if err != nil {
+		return err
+	}
+	anchor := s.log.getEntry(lsn).GetAnchor()
+	return s.changeDurably(func(s *subscriberState) error {
+		if state.Deferred[lsn] && slices.Contains(state.Preempted, lsn) {
+			s.contendedRollbacks[anchor] = true
+		}
+		return newRollback(lsn)(s)
+	})
 }
 
 func (s modelStore) ListAdopted(context.Context) (map[pg.LSN]Adopted, error) {
@@ -120,7 +128,7 @@ func (s modelStore) EndAdopted(ctx context.Context, adoption Adopted, isCommit b
 	switch {
 	case s.subscriber.prepared[adoption.LSN] == nil:
 	case slices.Contains(state.ListUnprepared(), adoption.LSN) && !isCommit:
-		err = s.changeDurably(newRollback(adoption.LSN))
+		err = s.rollBackEarly(ctx, adoption.LSN)
 	default:
 		err = s.EndPrepared(ctx, adoption.GID, isCommit)
 	}

@@ -37,8 +37,8 @@ type Adopted struct {
 //	unrecorded --> tracked     its PREPARE is applied
 //	unrecorded --> deferred    the relay has its verdict
 //	tracked    --> released    DDL or a copy needs its locks
-//	tracked    --> deferred    another entry needs its locks, and the relay has its verdict
-//	released, deferred --> tracked
+//	tracked    --> preempted   another entry needs its locks, and the relay has its verdict
+//	released, deferred, preempted --> tracked
 //	any        --> unrecorded  its verdict or a copy is applied, or it is skipped
 type recordedState uint8
 
@@ -47,6 +47,7 @@ const (
 	tracked                  // in State.Prepared
 	released                 // in Settings.PreparesToResend
 	deferred                 // in State.Deferred
+	preempted                // in State.Deferred and Settings.Preempted
 )
 
 // actualState is what the subscriber has of a transaction, once everything that was submitted is complete.
@@ -79,7 +80,7 @@ type transaction struct {
 func (t *transaction) isAhead() bool { return t.actual == prepared && t.recorded != tracked }
 
 // isDeferred reports that the transaction need not be prepared until its verdict.
-func (t *transaction) isDeferred() bool { return t.recorded == deferred }
+func (t *transaction) isDeferred() bool { return t.recorded == deferred || t.recorded == preempted }
 
 // isPending reports that the transaction holds locks, and must be sent again if it is rolled back.
 func (t *transaction) isPending() bool { return t.recorded == tracked || t.actual == adopted }

@@ -70,12 +70,25 @@ func (w *modelWriter) PlanCommit() error {
 }
 
 func (w *modelWriter) PlanPrepare(header *entry.Header, maxIndex schedule.CommitIndex) (schedule.Changes, Keys, error) {
+	if err := w.checkRepeatedPrepare(header); err != nil {
+		return schedule.Changes{}, nil, err
+	}
 	t := &modelTransaction{prepare: new(*header)}
 	w.planBuffered(t)
 	for index := range t.writes {
 		t.writes[index].dependency = min(t.writes[index].dependency, maxIndex)
 	}
 	return describeChanges(t), t.writes, nil
+}
+
+// checkRepeatedPrepare rejects a PREPARE that can only conflict with the entries which have passed the first one.
+func (w *modelWriter) checkRepeatedPrepare(header *entry.Header) error {
+	verdictLSN := w.log.getEntry(header.LSN).verdictLSN
+	// A transaction whose verdict was erased has been in doubt again.
+	if w.subscriber.contendedRollbacks[header.GetAnchor()] && verdictLSN >= w.log.maxErasedLSN && w.log.getEntry(verdictLSN).Kind == entry.RollbackPrepared {
+		return newViolation("false conflict", "transaction %d is prepared again for its rollback", header.LSN)
+	}
+	return nil
 }
 
 func (w *modelWriter) PlanVerdict(keys Keys, index schedule.CommitIndex) {
@@ -128,6 +141,9 @@ func (w *modelWriter) WriteChanges(current Entry) error {
 	w.alone = &modelTransaction{isCopy: header.Kind == entry.Copy}
 	if header.Kind == entry.Prepare {
 		w.alone.prepare = header
+		if err := w.checkRepeatedPrepare(header); err != nil {
+			return err
+		}
 	}
 	w.planBuffered(w.alone)
 	switch {

@@ -40,7 +40,11 @@ func appendRecord(dst []byte, record *order.Record) []byte {
 	if len(record.Deferred)+len(record.Undeferred) == 0 {
 		return dst
 	}
-	return codec.AppendList(codec.AppendList(dst, record.Deferred, codec.AppendInteger), record.Undeferred, codec.AppendInteger)
+	dst = codec.AppendList(codec.AppendList(dst, record.Deferred, codec.AppendInteger), record.Undeferred, codec.AppendInteger)
+	if record.Settings != nil && len(record.Settings.Preempted) > 0 {
+		dst = codec.AppendList(dst, record.Settings.Preempted, codec.AppendInteger)
+	}
+	return dst
 }
 
 func parseRecord(src []byte) (*order.Record, error) {
@@ -77,6 +81,9 @@ func parseRecord(src []byte) (*order.Record, error) {
 	if r.HasInput() { // from format version 3
 		record.Deferred = codec.ReadList(r, codec.ReadInteger[pg.LSN])
 		record.Undeferred = codec.ReadList(r, codec.ReadInteger[pg.LSN])
+	}
+	if r.HasInput() && record.Settings != nil {
+		record.Settings.Preempted = codec.ReadList(r, codec.ReadInteger[pg.LSN])
 	}
 	return record, r.Finish()
 }
