@@ -168,6 +168,7 @@ func (s *session) openStream(state *order.State) (*protocol.Stream, error) {
 	if !hasSamePendingCopies(&s.attempt.settings, &state.Settings) {
 		s.attempt = copyAttempt{settings: state.Settings}
 		s.copy = s.attempt
+		s.lockTimeouts = lockTimeoutPolicy{getAppliedLSN: s.lockTimeouts.getAppliedLSN} // all initial copies have the same position
 	}
 	if s.attempt.phase == copySwitching {
 		request.Staged = s.attempt.staged.Staged
