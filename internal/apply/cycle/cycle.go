@@ -32,13 +32,7 @@ func IsPossible(ctx context.Context, subscriber *pgx.Conn) (isPossible bool, err
 	return isPossible, err
 }
 
-// CheckOrigins returns a failure if the subscriber is among the origins of a table.
-func CheckOrigins(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) error {
-	_, err := FindRoute(ctx, subscriber, tables)
-	return err
-}
-
-// FindRoute is CheckOrigins that also returns the route for a Detector.
+// FindRoute returns the route for a Detector, or a failure if the subscriber is among the origins of a table.
 func FindRoute(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) (RouteID, error) {
 	var own []protocol.DatabaseID
 	err := subscriber.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL+` || ARRAY(

@@ -40,7 +40,7 @@ func TestCycleThroughThreeDatabases(t *testing.T) {
 	}
 	subscribe := func(subscriber *store.Store, origins []protocol.TableOrigins) {
 		t.Helper()
-		if err := CheckOrigins(ctx, subscriber.Conn, origins); err != nil {
+		if _, err := FindRoute(ctx, subscriber.Conn, origins); err != nil {
 			t.Fatal(err)
 		}
 		if err := subscriber.ID.RecordOrigins(ctx, subscriber.Conn, origins); err != nil {
@@ -54,7 +54,7 @@ func TestCycleThroughThreeDatabases(t *testing.T) {
 	subscribe(third, readOrigins(t, second.Conn, "items"))
 
 	for _, table := range []string{"items", "leaf"} {
-		if err := CheckOrigins(ctx, first.Conn, readOrigins(t, third.Conn, table)); !failure.HasCode(err, failure.CodeReplicationCycle) {
+		if _, err := FindRoute(ctx, first.Conn, readOrigins(t, third.Conn, table)); !failure.HasCode(err, failure.CodeReplicationCycle) {
 			t.Errorf("table %s returns to its origin: error %v", table, err)
 		}
 	}

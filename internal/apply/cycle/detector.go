@@ -18,6 +18,8 @@ const (
 	intervalCount = 3
 	minDelay      = 100 * time.Millisecond
 	maxDelay      = 2 * time.Second
+	// flushPeriod is the default wal_writer_delay. A built-in subscription commits asynchronously, and only flushed WAL is sent.
+	flushPeriod = 200 * time.Millisecond
 	// maxPauseFactor limits the delays of a cascade without a cycle to 0.1% of the time.
 	maxPauseFactor = 1024
 
@@ -162,7 +164,11 @@ func (s *sample) getJitter() time.Duration {
 	return slices.Max(s.intervals[:]) - slices.Min(s.intervals[:])
 }
 
-func (s *sample) computeDelay() time.Duration { return min(max(4*s.getJitter(), minDelay), maxDelay) }
+// computeDelay returns a delay that neither jitter nor a periodic flush can hide.
+func (s *sample) computeDelay() time.Duration {
+	noise := max(s.getJitter(), min(slices.Min(s.intervals[:]), flushPeriod))
+	return min(max(3*noise, minDelay), maxDelay)
+}
 
 func (p *probe) drawDelay() time.Duration {
 	p.delay = p.computeDelay() * rand.N[time.Duration](2)

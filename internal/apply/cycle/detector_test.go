@@ -32,14 +32,15 @@ func createDetector(t *testing.T) *Detector {
 
 func TestDetectorEndsCycle(t *testing.T) {
 	for name, test := range map[string]struct {
-		latency, jitter             time.Duration
+		latency, jitter, period     time.Duration
 		applierCount, addedRowCount int
 		maxRoundCount               int
 	}{
-		"fast":         {time.Millisecond, 20 * time.Millisecond, 1, 0, 40},
-		"slow":         {time.Minute, time.Second, 1, 0, 200},
-		"growing":      {time.Millisecond, 20 * time.Millisecond, 1, 10, 80},
-		"two appliers": {10 * time.Millisecond, 20 * time.Millisecond, 2, 0, 100000},
+		"fast":           {time.Millisecond, 20 * time.Millisecond, 0, 1, 0, 40},
+		"slow":           {time.Minute, time.Second, 0, 1, 0, 1000},
+		"periodic flush": {time.Millisecond, 20 * time.Millisecond, flushPeriod, 1, 0, 40},
+		"growing":        {time.Millisecond, 20 * time.Millisecond, 0, 1, 10, 80},
+		"two appliers":   {10 * time.Millisecond, 20 * time.Millisecond, 0, 2, 0, 100000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			detectors := []*Detector{createDetector(t), createDetector(t)}
@@ -54,7 +55,7 @@ func TestDetectorEndsCycle(t *testing.T) {
 					}
 					return
 				}
-				elapsed += delay + test.latency + rand.N(test.jitter)
+				elapsed = (elapsed + delay + test.latency + rand.N(test.jitter)).Truncate(test.period) + test.period
 			}
 			t.Errorf("expected a cycle within %d rounds", test.maxRoundCount)
 		})

@@ -21,7 +21,7 @@ func (c *checker) checkCycle(ctx context.Context, conn *pgx.Conn, s *subscriber)
 	if err != nil {
 		return err
 	}
-	if err := cycle.CheckOrigins(ctx, conn, origins); err != nil {
+	if _, err := cycle.FindRoute(ctx, conn, origins); err != nil {
 		c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
 	}
 	return nil
