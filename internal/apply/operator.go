@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -119,9 +120,21 @@ func explainLoss(ctx context.Context, subscription *config.Subscription, cause e
 	return cause
 }
 
-// CheckTable returns the reason why the subscriber cannot receive a table's rows, or nil. The
-// connection's client_encoding must be that of the table's names.
-func CheckTable(ctx context.Context, conn *pgx.Conn, table *schema.Table) error {
-	_, err := target.Load(ctx, conn, table)
-	return err
+// CheckTables returns for each table the reason why the subscriber cannot receive its rows, or nil. The
+// connection's client_encoding must be that of the tables' names.
+func CheckTables(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) (reasons []error) {
+	const maxLockedTableCount = 200
+	for chunk := range slices.Chunk(tables, maxLockedTableCount) {
+		accepted, _ := target.Prefetch(ctx, conn, chunk) // Load reports the error for its table
+		for _, table := range chunk {
+			var reason error
+			if len(accepted) > 0 && accepted[0].Source.Name == table.Name {
+				accepted = accepted[1:]
+			} else {
+				_, reason = target.Load(ctx, conn, table)
+			}
+			reasons = append(reasons, reason)
+		}
+	}
+	return reasons
 }

@@ -112,8 +112,8 @@ func (a *adopter) resolveTargets(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, target := range a.targets {
-		if err := errors.Join(target.Check(), apply.CheckTable(ctx, a.Store.Conn, target.Table)); err != nil {
+	for index, reason := range apply.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(a.targets)) {
+		if err := errors.Join(a.targets[index].Check(), reason); err != nil {
 			return err
 		}
 	}

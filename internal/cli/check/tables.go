@@ -27,6 +27,9 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 	} else if len(s.targets) == 0 {
 		c.addFinding(SeverityWarning, "its publications contain no table", "ALTER PUBLICATION NAME ADD TABLE TABLE_NAME;")
 	}
+	if _, err := c.publisher.Conn.Exec(ctx, "SET lock_timeout = '1s'"); err != nil {
+		return err
+	}
 	for index := range s.targets {
 		target := &s.targets[index]
 		if err := target.Check(); err != nil {
@@ -49,9 +52,6 @@ func (c *checker) checkSlice(ctx context.Context, s *subscriber) (err error) {
 
 // checkStoredRows runs the checks that lock the table, or reports who prevents that.
 func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table) error {
-	if _, err := c.publisher.Conn.Exec(ctx, "SET lock_timeout = '1s'"); err != nil {
-		return err
-	}
 	err := errors.Join(c.checkReadAccess(ctx, target), c.checkToastValues(ctx, target))
 	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return err
@@ -113,14 +113,12 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	if err != nil {
 		return err
 	}
-	for _, target := range s.targets {
-		if slices.Contains(plan.Tables, target.Table.Name) {
-			continue
-		}
-		if err := apply.CheckTable(ctx, conn, target.Table); err != nil {
-			c.addEncodedFinding(SeverityError, failure.DescribeError(err, s.Name), "")
+	existing := slices.DeleteFunc(published.ListDescriptors(s.targets), func(table *schema.Table) bool { return slices.Contains(plan.Tables, table.Name) })
+	for index, reason := range apply.CheckTables(ctx, conn, existing) {
+		if reason != nil {
+			c.addEncodedFinding(SeverityError, failure.DescribeError(reason, s.Name), "")
 		} else if progress.Generation == 0 {
-			if err := c.checkEmptiness(ctx, conn, target.Table.Name); err != nil {
+			if err := c.checkEmptiness(ctx, conn, existing[index].Name); err != nil {
 				return err
 			}
 		}

@@ -73,6 +73,15 @@ func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publica
 	return publication.ResolveSlice(p.State, names)
 }
 
+// ListDescriptors returns the published columns of each target.
+func ListDescriptors(targets []publication.Table) []*schema.Table {
+	tables := make([]*schema.Table, len(targets))
+	for index := range targets {
+		tables[index] = targets[index].Table
+	}
+	return tables
+}
+
 // DecodeText converts text from the publisher's encoding for display.
 func (p *Publisher) DecodeText(text string) string { return datum.DecodeText(p.State, text) }
 
