@@ -20,6 +20,9 @@ import (
 	"pgfanout/testbed/topology"
 )
 
+// failureTimeout allows for the delays with which a cycle is probed on a busy machine.
+const failureTimeout = 4 * stepTimeout
+
 // reportedStop is the part of `pgfanout status --json` that describes a stop.
 type reportedStop struct {
 	Error     string        `json:"error"`
@@ -36,6 +39,9 @@ type reportedStop struct {
 //	start_relay                          starts only the relay, and waits for its change log
 //	restart_publisher [NAME VALUE]       restarts the server with a setting; stop_publisher stops it
 //	restart_subscriber [NAME VALUE]      does the same for the subscriber
+//	create_database NAME                 adds a database to the subscriber's server, in which "NAME> SQL" runs SQL
+//	subscribe_built_in TO> FROM> NAME    creates the built-in subscription "to_TO" of a publication, without a copy
+//	start_pooler MODE                    configures a new PgBouncer as the subscriber
 //	failure CODE                         waits until status reports the code
 //	remedy_sql p>|s>                     runs the repair_sql of that failure on the publisher or the subscriber
 //	remedy COMMAND                       runs those of its next steps that use the command, in a shell
@@ -77,6 +83,8 @@ func (s *scenario) runCommandStep(ctx context.Context, verb, argument string) er
 	case "stop_publisher":
 		return s.top.Publisher.Server.Stop(ctx)
 	case "failure":
+		ctx, cancel := context.WithTimeout(s.t.Context(), failureTimeout)
+		defer cancel()
 		return topology.WaitUntil(ctx, func(ctx context.Context) error { return s.readStop(ctx, failure.Code(argument)) })
 	case "remedy_sql":
 		if sql := s.stop.Failure.RepairSQL; sql != "" && strings.Contains(s.stop.Error, sql) {
@@ -85,7 +93,28 @@ func (s *scenario) runCommandStep(ctx context.Context, verb, argument string) er
 		return fmt.Errorf("expected repair_sql, also in the error, actual %+v", s.stop)
 	case "remedy":
 		return s.runNextStep(ctx, argument)
+	case "create_database":
+		database, err := topology.CreateDatabase(ctx, s.top.Subscribers[0].Server, argument, "")
+		topology.RequireNoError(s.t, err)
+		s.conns[argument+">"] = database.ConnectForTest(s.t)
+		return nil
+	case "subscribe_built_in":
+		fields := strings.Fields(argument)
+		name := "to_" + strings.TrimSuffix(fields[0], ">")
+		// Within one server, CREATE SUBSCRIPTION would wait for itself to create the slot.
+		s.runSteps(fields[0]+" ALTER SYSTEM SET wal_retrieve_retry_interval = '50ms'", fields[0]+" SELECT pg_reload_conf()",
+			fmt.Sprintf("%s SELECT pg_create_logical_replication_slot('%s', 'pgoutput')", fields[1], name),
+			fmt.Sprintf("%s CREATE SUBSCRIPTION %s CONNECTION %s PUBLICATION %s WITH (create_slot = false, copy_data = false, synchronous_commit = local)",
+				fields[0], name, pg.QuoteLiteral(s.getConn(fields[1]).Config().ConnString()), fields[2]))
+		return nil
+	case "start_pooler":
+		dsn, err := s.top.StartPgBouncer(ctx, s.top.Subscribers[0].Database, "pool_mode = "+argument)
+		topology.RequireNoError(s.t, err)
+		return s.runStep(ctx, "key dsn "+dsn)
 	default:
+		if conn := s.conns[verb]; conn != nil {
+			return conn.PgConn().Exec(ctx, argument).Close()
+		}
 		return fmt.Errorf("unknown step %q", verb)
 	}
 }
@@ -136,20 +165,13 @@ func (s *scenario) runNextStep(ctx context.Context, command string) error {
 
 // TestEveryFailureCodeHasAScenario keeps a new code from having a remedy that nothing runs.
 func TestEveryFailureCodeHasAScenario(t *testing.T) {
-	// These need what a scenario lacks: a fault in WAL or in the program, a row of a gigabyte, further servers or releases.
-	exemptCodes := []failure.Code{
-		failure.CodeUnclassified, failure.CodeUndecodableChange, failure.CodeRowTooLarge,
-		failure.CodeFormatMismatch, failure.CodeConnectionPool, failure.CodeReplicationCycle,
-		failure.CodeIncompleteRow, failure.CodeOutdatedValue, // they need DDL at one instant of a copy
-		failure.CodeLowWALLevel, // status reports it as slot_lost
-	}
 	source, err := os.ReadFile("../../internal/format/failure/code.go")
 	topology.RequireNoError(t, err)
 	scenarios, err := os.ReadFile("testdata/remedies.txt")
 	topology.RequireNoError(t, err)
 	for _, match := range regexp.MustCompile(`Code += "(\w+)"`).FindAllStringSubmatch(string(source), -1) {
-		if isExempt := slices.Contains(exemptCodes, failure.Code(match[1])); strings.Contains(string(scenarios), "\nfailure "+match[1]+"\n") == isExempt {
-			t.Errorf("code %s: expected either a scenario in testdata/remedies.txt or an exemption", match[1])
+		if !strings.Contains(string(scenarios), "\nfailure "+match[1]+"\n") {
+			t.Errorf("code %s: expected a scenario in testdata/remedies.txt that provokes it and runs its remedy", match[1])
 		}
 	}
 }

@@ -9,7 +9,6 @@ const CodeUnclassified Code = "unclassified"
 // The failures of the decoder.
 const (
 	CodeUndecodableChange Code = "undecodable_change"
-	CodeLowWALLevel       Code = "low_wal_level"
 	CodeUnknownDefault    Code = "unknown_default"
 	CodeRowTooLarge       Code = "row_too_large"
 )

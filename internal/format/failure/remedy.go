@@ -30,7 +30,6 @@ var remedies = map[Code]remedy{
 	CodeUnclassified: {command: commandCheck},
 
 	CodeUndecodableChange: {command: commandResync},
-	CodeLowWALLevel:       {"set wal_level = logical and restart the publisher", commandResync},
 	CodeUnknownDefault:    {"run VACUUM FULL on the column's table on the publisher", commandResync},
 	CodeRowTooLarge:       {"delete the row or make it smaller on the publisher", commandResync},
 
