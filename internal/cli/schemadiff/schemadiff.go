@@ -49,8 +49,8 @@ func (d *Difference) Format() string {
 // Result is the outcome of Compare.
 type Result struct {
 	Differences []Difference
-	// SequenceValues holds the publisher's last value of each sequence that has the same name on both servers, and on one
-	// of them no owning column. It is nil if the publisher's role may not read it. Unused sequences are absent.
+	// SequenceValues holds the publisher's last value of each sequence that the applier may not follow: one without an owning
+	// column, or not called since a restart. It is nil if the publisher's role may not read it. Unused sequences are absent.
 	SequenceValues map[pg.OID]*int64 // by the subscriber's OID
 }
 
@@ -87,16 +87,11 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 		}
 		c.createTypes(plan)
 	}
-	result := &Result{Differences: c.differences, SequenceValues: map[pg.OID]*int64{}}
+	result := &Result{Differences: c.differences, SequenceValues: c.listSequenceValues()}
 	for position := range result.Differences {
 		difference := &result.Differences[position]
 		difference.Description = publisher.DecodeText(difference.Description)
 		difference.SQL = publisher.DecodeText(difference.SQL)
-	}
-	for name, value := range c.lastValues {
-		if actual := c.subscriber.sequences[name]; actual != nil && actual.OID != 0 {
-			result.SequenceValues[actual.OID] = value
-		}
 	}
 	return result, nil
 }
