@@ -59,7 +59,7 @@ func (a *application) repairRows(ctx context.Context, options verify.Options) er
 	}
 	a.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
 	if len(skippedTables) > 0 {
-		err = fmt.Errorf("the tables %q are unchanged and may differ; run the command again after the applier has passed their pending changes, "+
+		err = fmt.Errorf("the tables %q are unchanged and may differ; run the command again once the causes above have ended, "+
 			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)
 	}
 	return errors.Join(err, newListError("some rows are not repaired", slices.Compact(reasons), "the other rows of those tables are repaired"))

@@ -1,10 +1,12 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -42,33 +44,19 @@ type side struct {
 	canCompareKeyValues bool
 }
 
-func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (c *comparison, err error) {
-	c = &comparison{
+func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (*comparison, error) {
+	c := &comparison{
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, result: result,
 		publisherSide: side{conn: s.publisher.Conn, keptCondition: "false"}, subscriberSide: side{conn: s.subscriber},
 	}
-	c.publisherSide.source, err = target.BuildSource(ctx, c.publisherSide.conn)
-	if err != nil {
+	var subscriberErr error
+	var group sync.WaitGroup
+	group.Go(func() { subscriberErr = c.readSubscriberTable(ctx) })
+	keys, err := c.readPublisherTable(ctx, target)
+	group.Wait()
+	if err := cmp.Or(err, subscriberErr); err != nil {
 		return nil, err
 	}
-	c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisherSide.conn, c.table.OID, c.table)
-	if err != nil {
-		return nil, fmt.Errorf("publisher: %w", err)
-	}
-	oid, source, err := published.FindSubscriberTable(ctx, c.subscriberSide.conn, c.table.Name)
-	if err != nil {
-		return nil, err
-	}
-	c.subscriberTable = source
-	c.subscriberSide.source = source + " WHERE true"
-	c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriberSide.conn, oid, c.table)
-	if err != nil {
-		return nil, fmt.Errorf("subscriber: %w", err)
-	}
-	if c.subscriberSide.keptCondition, err = s.storeID.ReadKeptCondition(ctx, s.subscriber, oid, source); err != nil {
-		return nil, err
-	}
-	keys, err := s.publisher.ReadKeys(ctx, c.table)
 	for index, column := range c.publisherSide.columns {
 		c.publisherSide.expressions = append(c.publisherSide.expressions, buildConversion(column, c.subscriberSide.columns[index]))
 		c.subscriberSide.expressions = append(c.subscriberSide.expressions, pg.QuoteIdentifier(column.Name))
@@ -82,7 +70,31 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	}
 	c.publisherSide.canCompareKeyValues = c.publisherSide.hasKey() && !slices.ContainsFunc(c.publisherSide.keyIndexes, isConverted)
 	c.subscriberSide.canCompareKeyValues = c.publisherSide.canCompareKeyValues
-	return c, err
+	return c, nil
+}
+
+func (c *comparison) readPublisherTable(ctx context.Context, target *publication.Table) (keys [][]string, err error) {
+	if c.publisherSide.source, err = target.BuildSource(ctx, c.publisher.Conn); err != nil {
+		return nil, err
+	}
+	if c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisher.Conn, c.table.OID, c.table); err != nil {
+		return nil, fmt.Errorf("publisher: %w", err)
+	}
+	return c.publisher.ReadKeys(ctx, c.table)
+}
+
+func (c *comparison) readSubscriberTable(ctx context.Context) error {
+	oid, source, err := published.FindSubscriberTable(ctx, c.subscriber, c.table.Name)
+	if err != nil {
+		return err
+	}
+	c.subscriberTable = source
+	c.subscriberSide.source = source + " WHERE true"
+	if c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriber, oid, c.table); err != nil {
+		return fmt.Errorf("subscriber: %w", err)
+	}
+	c.subscriberSide.keptCondition, err = c.storeID.ReadKeptCondition(ctx, c.subscriber, oid, source)
+	return err
 }
 
 // buildConversion returns the publisher's value as the subscriber stores it: through its text form
@@ -93,6 +105,12 @@ func buildConversion(publisher, subscriber published.Column) string {
 		return name
 	}
 	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s)::%s END", name, subscriber.BaseType)
+}
+
+// queryRows prepares no statement, because only a custom plan hashes the array of `= ANY`. The rows have any error.
+func (s *side) queryRows(ctx context.Context, query string, arguments ...any) pgx.Rows {
+	rows, _ := s.conn.Query(ctx, query, append([]any{pgx.QueryExecModeDescribeExec}, arguments...)...)
+	return rows
 }
 
 func (s *side) hasKey() bool { return len(s.keyIndexes) > 0 }
@@ -117,7 +135,7 @@ func (s *side) buildKey() string {
 	return "textsend(ROW(" + s.joinKeyColumns(func(_, index int) string { return s.expressions[index] }) + ")::text)"
 }
 
-// buildQuery selects the columns that scanRow expects.
+// buildQuery selects the columns that parseRow expects.
 func (s *side) buildQuery(xmin, text, source string) string {
 	return fmt.Sprintf("SELECT %s, substr(%s, 1, 8), %s, %s FROM %s", s.buildKey(), s.buildHash(), xmin, text, source)
 }
@@ -231,7 +249,7 @@ func (s *side) readColumns(ctx context.Context, keys []string, format string) (m
 		texts = append(texts, fmt.Sprintf(format, text))
 	}
 	source, arguments := s.buildLookup(keys)
-	rows, _ := s.conn.Query(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", s.buildKey(), strings.Join(texts, ", "), source), arguments...)
+	rows := s.queryRows(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", s.buildKey(), strings.Join(texts, ", "), source), arguments...)
 	byKey := map[string][]*string{}
 	var key []byte
 	var values []*string

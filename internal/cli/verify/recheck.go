@@ -46,13 +46,12 @@ func (s *side) readVersions(ctx context.Context, keys []string) (map[string]vers
 }
 
 func (s *side) forEachRow(ctx context.Context, query string, arguments []any, visit func(row)) error {
-	rows, _ := s.conn.Query(ctx, query, arguments...) // advanceRow receives the error
+	rows := s.queryRows(ctx, query, append([]any{binaryFormat}, arguments...)...)
 	defer rows.Close()
-	reader := cursor{rows: rows}
-	for reader.advanceRow(); reader.current.count > 0; reader.advanceRow() {
-		visit(reader.current)
+	for rows.Next() {
+		visit(parseRow(rows.RawValues()))
 	}
-	return reader.err
+	return rows.Err()
 }
 
 // recheckRows decides a batch of candidates.

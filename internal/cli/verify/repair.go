@@ -12,6 +12,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/failure"
 )
@@ -53,6 +54,9 @@ func (b *backlog) repairTables(ctx context.Context) error {
 				}
 				return b.storeID.AddOmissions(ctx, b.subscriber, r.omissions, b.endLSN)
 			})
+			if sqlconn.GetErrorCode(err) != "" && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) && !b.subscriber.IsClosed() && !b.publisher.Conn.IsClosed() {
+				err = fmt.Errorf("%w: %s", errRefused, b.publisher.DecodeText(err.Error()))
+			}
 			if errors.Is(err, errRefused) {
 				b.skipTable(table.table.Name, err.Error())
 			} else if err != nil {
@@ -83,7 +87,7 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 			different = append(different, found)
 		}
 		if len(surplus)+len(different)+len(missing) > maxRepairedKeyCount {
-			return fmt.Errorf("more than %d rows differ", maxRepairedKeyCount)
+			return fmt.Errorf("%w: more than %d rows differ", errRefused, maxRepairedKeyCount)
 		}
 		return nil
 	})
@@ -112,8 +116,8 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 // that the correction of the other rows removes.
 func (r *tableRepair) findLockedKeys(ctx context.Context, mismatches []mismatch) error {
 	source, arguments := r.subscriberSide.buildLookup(listMismatchKeys(mismatches))
-	rows, _ := r.subscriber.Query(ctx, "SELECT DISTINCT key FROM (SELECT "+r.subscriberSide.buildKey()+", xmax FROM "+source+
-		") found (key, xid) WHERE xid IN (SELECT transaction FROM pg_prepared_xacts)", arguments...) // ForEachRow returns the error
+	rows := r.subscriberSide.queryRows(ctx, "SELECT DISTINCT key FROM (SELECT "+r.subscriberSide.buildKey()+", xmax FROM "+source+
+		") found (key, xid) WHERE xid IN (SELECT transaction FROM pg_prepared_xacts)", arguments...)
 	var key []byte
 	_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
 		r.lockedKeys[string(key)] = true
@@ -157,7 +161,7 @@ type rowLocation struct {
 // locateRows returns the subscriber's rows of the mismatches, by key.
 func (r *tableRepair) locateRows(ctx context.Context, mismatches []mismatch) (map[string][]rowLocation, error) {
 	source, arguments := r.subscriberSide.buildLookup(listMismatchKeys(mismatches))
-	rows, _ := r.subscriber.Query(ctx, "SELECT "+r.subscriberSide.buildKey()+", tableoid, ctid::text FROM "+source+" FOR UPDATE", arguments...)
+	rows := r.subscriberSide.queryRows(ctx, "SELECT "+r.subscriberSide.buildKey()+", tableoid, ctid::text FROM "+source+" FOR UPDATE", arguments...)
 	locations := map[string][]rowLocation{}
 	var key []byte
 	var location rowLocation
@@ -273,7 +277,7 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 			arguments = append(arguments, value)
 		}
 		if len(arguments) == 1 || found.hasMovedValues {
-			return fmt.Errorf("the publisher no longer has the values of the missing row %s", r.publisher.DecodeText(found.key))
+			return fmt.Errorf("%w: the publisher no longer has the values of the missing row %s", errRefused, r.publisher.DecodeText(found.key))
 		}
 		batch.Queue(sql, arguments...)
 	}

@@ -49,7 +49,7 @@ func (c *comparison) rescanRows(ctx context.Context, candidates, remaining *keyF
 // spoolVersions adds the current version of each candidate to output.
 func (s *side) spoolVersions(ctx context.Context, candidates, output *keyFile) error {
 	scan := s.openScan(ctx)
-	defer scan.rows.Close()
+	defer scan.close()
 	return candidates.forEachKey(func(key string) error {
 		for scan.current.count > 0 && scan.current.key < key {
 			scan.advanceRow()

@@ -7,7 +7,10 @@ import (
 	"errors"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
+
+var binaryFormat = pgx.QueryResultFormats{pgx.BinaryFormatCode}
 
 // content summarizes all rows with one key. The zero value means that there is none.
 type content struct {
@@ -36,17 +39,10 @@ type row struct {
 	version
 }
 
-func scanRow(rows pgx.CollectableRow) (r row, err error) {
-	var key, hash []byte
-	var xmin uint32
-	if err := rows.Scan(&key, &hash, &xmin, &r.text); err != nil {
-		return row{}, err
-	}
-	r.key = string(key)
-	r.count = 1
-	r.hashSum = binary.LittleEndian.Uint64(hash)
-	r.xminSum = uint64(xmin)
-	return r, nil
+// parseRow takes the values in binary format.
+func parseRow(values [][]byte) row {
+	hash, xmin := binary.LittleEndian.Uint64(values[1]), binary.BigEndian.Uint32(values[2])
+	return row{string(values[0]), version{content{1, hash}, uint64(xmin), string(values[3])}}
 }
 
 func (v version) add(other version) version {
@@ -55,18 +51,21 @@ func (v version) add(other version) version {
 
 // cursor reads rows in key order.
 type cursor struct {
-	rows    pgx.Rows
+	rows    *pgconn.ResultReader
 	current row // its count is 0 at the end
 	err     error
 }
 
 func (c *cursor) advanceRow() {
 	c.current = row{}
-	if c.rows.Next() {
-		c.current, c.err = scanRow(c.rows)
+	if c.rows.NextRow() {
+		c.current = parseRow(c.rows.Values())
+	} else {
+		c.close()
 	}
-	c.err = cmp.Or(c.err, c.rows.Err())
 }
+
+func (c *cursor) close() { _, c.err = c.rows.Close() }
 
 // takeRows consumes the rows that have the key.
 func (c *cursor) takeRows(key string) (sum version) {
@@ -79,8 +78,7 @@ func (c *cursor) takeRows(key string) (sum version) {
 
 // openScan returns with the first row, after the sort.
 func (s *side) openScan(ctx context.Context) *cursor {
-	rows, _ := s.conn.Query(ctx, s.buildScan()) // advanceRow receives the error
-	scan := &cursor{rows: rows}
+	scan := &cursor{rows: s.conn.PgConn().ExecParams(ctx, s.buildScan(), nil, nil, nil, binaryFormat)}
 	scan.advanceRow()
 	return scan
 }
@@ -96,8 +94,8 @@ func (c *comparison) mergeRows(ctx context.Context, visit func(key string, expec
 	}()
 	left := c.publisherSide.openScan(ctx)
 	<-started
-	defer left.rows.Close()
-	defer right.rows.Close()
+	defer left.close()
+	defer right.close()
 	for left.err == nil && right.err == nil && left.current.count+right.current.count > 0 {
 		key := left.current.key
 		if left.current.count == 0 || (right.current.count > 0 && right.current.key < key) {

@@ -41,9 +41,8 @@ import (
 )
 
 // sessionSettings add to those of sqlconn.Configure. TimeZone makes both servers print a value
-// identically, search_path supplies the equality operators of extension types, and only a custom plan
-// hashes the array of `= ANY`.
-const sessionSettings = "SET TimeZone = 'UTC'; SET plan_cache_mode = force_custom_plan;" +
+// identically, and search_path supplies the equality operators of extension types.
+const sessionSettings = "SET TimeZone = 'UTC';" +
 	" SELECT set_config('search_path', concat_ws(',', 'pg_catalog', string_agg(extnamespace::regnamespace::text, ',')), false) FROM pg_extension"
 
 // Kind is the way in which a row differs.
