@@ -44,6 +44,8 @@ func newProblem(err error, subscription, encoding string) *problem {
 	stop, isStop := errors.AsType[*stopError](err)
 	if isLockTableFull(err) {
 		err = failure.New(failure.CodeLockTableFull, "%v", err)
+	} else if isStop && stop.isCopy && sqlconn.GetErrorCode(stop.cause) != "" && classifyError(stop.cause) == protocol.StateConflict {
+		err = failure.New(failure.CodeCopyRejected, "%v", err)
 	}
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	convertText := func(text string) string {

@@ -38,10 +38,11 @@ const (
 
 // The failures of a copy.
 const (
-	CodeForeignRows Code = "foreign_rows"
-	CodeSharedTable Code = "shared_table"
-	CodeRoutedRows  Code = "routed_rows"
-	CodeCopyWaiting Code = "copy_waiting"
+	CodeForeignRows  Code = "foreign_rows"
+	CodeSharedTable  Code = "shared_table"
+	CodeRoutedRows   Code = "routed_rows"
+	CodeCopyRejected Code = "copy_rejected"
+	CodeCopyWaiting  Code = "copy_waiting"
 )
 
 // The failures on a subscriber.

@@ -42,10 +42,11 @@ var remedies = map[Code]remedy{
 	CodeOutdatedValue:      {"wait until the transaction has ended on the publisher", commandResync},
 	CodeCopyRequired:       {command: commandResync},
 
-	CodeForeignRows: {"empty it; if its rows may be replaced", commandResync},
-	CodeSharedTable: {advice: "give each subscription a table of its own; if the other one no longer receives this table, run on the subscriber"},
-	CodeRoutedRows:  {advice: "empty the table and its children on the subscriber; the copy then continues by itself"},
-	CodeCopyWaiting: {advice: "the copy continues by itself once that has changed"},
+	CodeForeignRows:  {"empty it; if its rows may be replaced", commandResync},
+	CodeSharedTable:  {advice: "give each subscription a table of its own; if the other one no longer receives this table, run on the subscriber"},
+	CodeRoutedRows:   {advice: "empty the table and its children on the subscriber; the copy then continues by itself"},
+	CodeCopyRejected: {advice: "correct the row, or the subscriber's type, constraint or trigger that rejects it; the copy then continues by itself"},
+	CodeCopyWaiting:  {advice: "the copy continues by itself once that has changed"},
 
 	CodeSlotLost:           {command: commandResync},
 	CodeSlotDefinition:     {"restore the configuration if the change was a mistake; if it was intended", commandResync},
