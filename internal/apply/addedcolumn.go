@@ -73,7 +73,7 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {
 		var existing columnDefault
-		existing, err = columnEditor(e).checkExistingColumn(table, added, text != nil, text)
+		existing, err = columnEditor(e).checkExistingColumn(change, table, added, text != nil, text)
 		hasValue = existing.IsNew && (text == nil && len(existing.MissingValues) == 0 || text != nil && slices.Equal(existing.MissingValues, []string{*text}))
 		if err == nil && !hasValue && text != nil && table.FindColumn(added.Name).HasTypeOf(added) {
 			// An UPDATE would fire statement triggers even if it changed no row.
@@ -125,9 +125,13 @@ FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = att
 // checkExistingColumn refuses a column that has values of the subscriber's own, which are all that its default cannot have
 // given it. hasValues is false if the publisher's rows have NULL, so that its column has no default like the subscriber's.
 // value is the text that all of the publisher's rows have, or nil.
-func (e columnEditor) checkExistingColumn(table *ddl.Table, added schema.Column, hasValues bool, value *string) (existing columnDefault, err error) {
+func (e columnEditor) checkExistingColumn(change *schema.TableChange, table *ddl.Table, added schema.Column, hasValues bool, value *string) (existing columnDefault, err error) {
 	column := table.FindColumn(added.Name)
 	if table.IsColumnReplicated(column) || column.IsGenerated {
+		return existing, nil
+	}
+	if first := e.schema.changedTables[change.GetTableOID()]; first != nil && first.change.Before.HasColumnName(added.Name) {
+		// The subscriber has computed the values until DROP EXPRESSION, or repair SQL has replaced the column before the entry's earlier rows.
 		return existing, nil
 	}
 	rows, _ := e.store.Conn.Query(e.sessionContext, columnDefaultSQL, table.OID, column.Name, column.OwnerOID)

@@ -166,12 +166,13 @@ func (e partitionEditor) createParent(parent *parentTable, ancestor *ddl.Table) 
 }
 
 // inspectPartitions examines the subscriber's tables below a missing parent. isUniform reports that none has another
-// parent, and that those of an operator have the publisher's columns, and no others unless parent is new.
+// parent, and that those of an operator have the publisher's columns, and no others unless the stream introduces parent.
 func (e partitionEditor) inspectPartitions(parent *parentTable) (hasCreatedTable, isUniform bool, err error) {
 	children, err := e.readPartitions(parent.partitions)
 	if err != nil {
 		return false, false, err
 	}
+	allowsLocalColumns := parent.isNew || parent.change.Before == nil && e.getSettings().Generation > 0
 	for _, partition := range parent.partitions {
 		child := children[partition.Name]
 		isCreated := child != nil && child.Ownership.State == store.ObjectCreated
@@ -179,7 +180,7 @@ func (e partitionEditor) inspectPartitions(parent *parentTable) (hasCreatedTable
 			if isCreated, isUniform, err = e.inspectPartitions(below); !isUniform {
 				return false, false, err
 			}
-		} else if child != nil && (len(child.Ancestors) > 0 || !isCreated && !child.CanShareColumns(parent.change.After.Table, parent.isNew)) {
+		} else if child != nil && (len(child.Ancestors) > 0 || !isCreated && !child.CanShareColumns(parent.change.After.Table, allowsLocalColumns)) {
 			return false, false, nil
 		}
 		hasCreatedTable = hasCreatedTable || isCreated
@@ -193,6 +194,9 @@ func (e partitionEditor) createPartitionTable(change *schema.TableChange) (isCre
 	listing, partition := e.schema.findParent(change.GetTableOID())
 	parent, err := e.readParent(listing)
 	if !parent.HasKeyOf(partition) {
+		return false, err
+	}
+	if err = columnEditor(e).requireInheritedExpressions(parent, change.After, listing.change.After); err != nil {
 		return false, err
 	}
 	if err = e.runRequired(func(g *ddl.Generator) { g.CreateChild(parent, partition.Name) }); err != nil {

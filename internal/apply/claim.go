@@ -209,7 +209,7 @@ func (e tableClaimer) emptyTable(change *schema.TableChange, table *ddl.Table) e
 	case isSameTable && table.HasLocalValues(change):
 		return e.requestCopy(change, "it was detached, and its rows have subscriber-only columns")
 	}
-	return e.executeSQL("DELETE FROM " + table.GetSQLName())
+	return e.executeDeletion(table, "DELETE FROM "+table.GetSQLName())
 }
 
 // readOwnerships returns the records of those descendants that are not local.

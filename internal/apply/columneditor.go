@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"strings"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
@@ -48,6 +49,15 @@ func (e columnEditor) requireNoReplacedColumn(change *schema.TableChange) error 
 		return err
 	}
 	column, source := table.FindReplacedColumn(change)
+	location := ""
+	for index := 0; column == nil && index < len(change.Members); index++ {
+		member := &change.Members[index]
+		if err = e.requireInheritedExpressions(table, member.After, change.After); err != nil && member.Rows == schema.RowsCreated {
+			return err
+		}
+		column, source = table.FindReplacedColumn(member)
+		location = " in partition " + member.After.Table.Name.String()
+	}
 	if column == nil {
 		return nil
 	}
@@ -56,24 +66,38 @@ func (e columnEditor) requireNoReplacedColumn(change *schema.TableChange) error 
 		remedy, sql = "on the subscriber, or rename the old column", fmt.Sprintf("ALTER TABLE %s RENAME COLUMN %s TO %s",
 			column.Owner, pg.QuoteIdentifier(column.Name), pg.QuoteIdentifier(ddl.FormatSuffixedName(column.Name, "dropped", column.Number)))
 	}
-	return failure.New(failure.CodeSubscriberSchema, "the publisher has changed its expression or replaced it by a generated column, which is not published; replace it by one with the same expression %s", remedy).
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has changed its expression%s or replaced it by a generated column, which is not published; "+
+		"replace it by one with the same expression %s", location, remedy).
 		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(sql)
+}
+
+// requireInheritedExpressions refuses a new partition that would get another expression from table, the counterpart of ancestor.
+func (e columnEditor) requireInheritedExpressions(table *ddl.Table, partition, ancestor *schema.SliceTable) error {
+	column, source := table.FindOverriddenColumn(partition, ancestor)
+	if column == nil {
+		return nil
+	}
+	return failure.New(failure.CodeSubscriberSchema, "it is not published, and has an expression of its own in the publisher's new partition %s; "+
+		"create that partition with the same expression, and then confirm it", partition.Table.Name).
+		WithTable(table.Name).WithColumn(column.Name).WithRepairSQL(e.getExpressionConsentSQL(column, source))
 }
 
 // getExpressionConsentSQL confirms the expression of source, and its copies in the other partitions that the message changes.
 func (e columnEditor) getExpressionConsentSQL(column *ddl.Column, source schema.GeneratedColumn) string {
-	sql := store.GetExpressionConsentSQL(column.OwnerOID, source)
+	var statements []string
 	for _, change := range e.messageChanges {
-		if change.After == nil || change.After.Definition == nil {
-			continue
-		}
-		for _, other := range change.After.Definition.GeneratedColumns {
-			if other != source && other.Name == source.Name && other.ExpressionDigest == source.ExpressionDigest {
-				sql += "; " + store.GetExpressionConsentSQL(column.OwnerOID, other)
+		for _, member := range change.ListWithMembers() {
+			if member.After == nil || member.After.Definition == nil {
+				continue
+			}
+			for _, other := range member.After.Definition.GeneratedColumns {
+				if other.Name == source.Name && other.ExpressionDigest == source.ExpressionDigest {
+					statements = append(statements, store.GetExpressionConsentSQL(column.OwnerOID, store.SourceExpression{Number: other.Number, OID: other.ExpressionOID}))
+				}
 			}
 		}
 	}
-	return sql
+	return strings.Join(statements, "; ")
 }
 
 // requireNoOverwrittenValues checks the existing columns that a rewrite or a copy is about to fill for the first time.
@@ -81,7 +105,7 @@ func (e columnEditor) requireNoOverwrittenValues(change *schema.TableChange) err
 	table, err := e.readTable(change)
 	for _, after := range change.After.Table.Columns {
 		if err == nil && change.Before != nil && change.IsColumnNew(after.Number) && table.FindColumn(after.Name) != nil {
-			_, err = e.checkExistingColumn(table, after, true, nil)
+			_, err = e.checkExistingColumn(change, table, after, true, nil)
 		}
 	}
 	return err

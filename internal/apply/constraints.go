@@ -122,7 +122,7 @@ func (e dependentEditor) addConstraints(changed *changedTable) error {
 // addConstraintsToRepair completes the script with which an operator creates a table.
 func (e dependentEditor) addConstraintsToRepair(err error, change *schema.TableChange) error {
 	refusal, isRefusal := errors.AsType[*failure.Error](err)
-	if !isRefusal {
+	if !isRefusal || refusal.Column != "" {
 		return err
 	}
 	name := change.After.Table.Name

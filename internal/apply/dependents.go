@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 )
 
@@ -27,12 +28,54 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	if len(dependents) == 0 { // an operator's attempt would fail in the same way
 		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; the statement was: %s", describeCause(err), refused.SQL)
 	}
+	cause := store.DropCause{Subscription: e.store.ID, Table: cmp.Or(refused.Subject.IndexedTable, refused.Subject.Relation)}
+	if e.header.Kind != entry.Copy {
+		cause.LSN = e.header.LSN
+	}
 	descriptions := make([]string, len(dependents))
 	for index, dependent := range dependents {
 		descriptions[index] = dependent.Description
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; drop and create again: %s", describeCause(err), strings.Join(descriptions, ", ")).
-		WithRepairSQL(ddl.FormatRebuildScript(cmp.Or(refused.Subject.IndexedTable, refused.Subject.Relation), dependents, slices.Concat(e.typeStatements, statements)))
+		WithRepairSQL(ddl.FormatRebuildScript(cause, dependents, slices.Concat(e.typeStatements, statements)))
+}
+
+// executeConversion runs ALTER COLUMN TYPE. If that is refused, it drops the constraints and indexes that the
+// publisher's transaction has dropped too, and tries again. restoreSuspended creates those that still fit.
+func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
+	refusal, err := e.tryStatement(statement.SQL)
+	if refusal == nil || err != nil {
+		return err
+	}
+	dependents, err := ddl.ReadReplacedDependents(e.sessionContext, e.store.Conn, statement.Subject, e.messageChanges)
+	if len(dependents) == 0 || err != nil {
+		return cmp.Or(err, refusal)
+	}
+	for _, dependent := range dependents {
+		if dropRefusal, err := e.tryStatement(dependent.DropSQL); dropRefusal != nil || err != nil {
+			return cmp.Or(err, refusal)
+		}
+	}
+	e.schema.suspendedDependents = append(e.schema.suspendedDependents, dependents...)
+	return e.executeStatement(ddl.Statement{SQL: statement.SQL})
+}
+
+// restoreSuspended follows the rows and keys of all tables. A foreign key that the slice does not satisfy becomes NOT VALID.
+func (e dependentEditor) restoreSuspended() error {
+	for _, dependent := range e.schema.suspendedDependents {
+		refusal, err := e.tryStatement(dependent.CreateSQL)
+		if err == nil && sqlconn.HasErrorCode(refusal, codeForeignKeyViolation) {
+			refusal, err = e.tryStatement(dependent.CreateSQL + " NOT VALID")
+		}
+		if err != nil {
+			return err
+		}
+		if refusal != nil {
+			e.logStatement(dependent.CreateSQL, refusal)
+		}
+	}
+	e.schema.suspendedDependents = nil
+	return nil
 }
 
 // dependentEditor creates the indexes, constraints and saved objects that depend on a table.
@@ -40,14 +83,15 @@ type dependentEditor struct{ *ddlRunner }
 
 // finishDependents follows the last row of a table, when its columns have their final names, types and values.
 func (e dependentEditor) finishDependents(changed *changedTable) error {
+	if err := e.restoreSuspended(); err != nil {
+		return err
+	}
 	objects, err := e.store.LockDroppedObjects(e.sessionContext, changed.change.After.Table.Name)
-	for _, object := range objects {
-		if err == nil {
-			err = e.restoreObject(object)
-		}
+	if err == nil {
+		err = restoreDroppedObjects(e.sessionContext, e.store, objects)
 	}
 	if err != nil {
-		return err
+		return e.addTableToRefusal(err)
 	}
 	return e.requireNoReaders(changed)
 }
@@ -66,20 +110,4 @@ func (e dependentEditor) requireNoReaders(changed *changedTable) error {
 		}
 	}
 	return nil
-}
-
-func (e dependentEditor) restoreObject(object store.DroppedObject) error {
-	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, ddl.NewRestoration(object))
-	if isRefusal(err) {
-		return failure.New(failure.CodeSubscriberSchema, "the subscriber refused to create %s again: %s; change or delete its row in pgfanout.dropped_objects",
-			object.Description, describeCause(err))
-	} else if err != nil {
-		return err
-	}
-	e.logStatement(object.CreateSQL, ignoredErr)
-	cause := ""
-	if ignoredErr != nil {
-		cause = describeCause(ignoredErr)
-	}
-	return e.store.FinishDroppedObject(e.sessionContext, object.ID, cause)
 }

@@ -183,7 +183,7 @@ func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err 
 		a.ignoredStates = []string{sqlconn.CodeInsufficientPrivilege}
 	}
 	if a.change.IsFullyPublished && a.change.Rows == schema.RowsCopied && a.partition.Bound != nil {
-		statements = append(statements, "DELETE FROM "+table.GetSQLName()+" WHERE "+a.partition.Bound.FormatCondition("")+" IS NOT TRUE")
+		statements = append(statements, store.GetExecutionWithIdentitySQL(table.OID, "DELETE FROM "+table.GetSQLName()+" WHERE "+a.partition.Bound.FormatCondition("")+" IS NOT TRUE"))
 	}
 	return a.runAttach(statements)
 }
@@ -219,8 +219,9 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 			return false, err
 		}
 		if defaultSQL != "" {
-			statements = append(statements, fmt.Sprintf("WITH moved AS (DELETE FROM %s WHERE %s RETURNING *) ", defaultSQL, a.partition.Bound.FormatCondition(""))+
-				getTransferSQL(a.parent, &ddl.Table{Name: a.partition.Name, Columns: a.parent.Columns}, "moved"))
+			statements = append(statements, store.GetExecutionWithIdentitySQL(a.parent.OID,
+				fmt.Sprintf("WITH moved AS (DELETE FROM %s WHERE %s RETURNING *) ", defaultSQL, a.partition.Bound.FormatCondition(""))+
+					getTransferSQL(a.parent, &ddl.Table{Name: a.partition.Name, Columns: a.parent.Columns}, "moved")))
 		}
 	}
 	statements = append(statements, a.parent.GetAttachSQL(a.partition))

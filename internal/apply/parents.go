@@ -94,7 +94,7 @@ func (e partitionEditor) applyParentChange(parent *parentTable) error {
 		return err
 	}
 	// The changes of attached partitions alter the columns of the whole tree.
-	if hasLeaf || len(table.Ancestors) > 0 {
+	if hasLeaf || len(table.Ancestors) > 0 && e.hasAlteringRelative(parent) {
 		return e.runOptional(func(g *ddl.Generator) { g.RetireParentConstraints(change) })
 	}
 	if err = columnEditor(e).nameColumns(change, &changedTable{}); err != nil {
@@ -104,6 +104,15 @@ func (e partitionEditor) applyParentChange(parent *parentTable) error {
 		return err
 	}
 	return e.recordParentColumns(change)
+}
+
+// hasAlteringRelative reports whether the message changes a published ancestor of parent, or an existing leaf of the same tree.
+func (e partitionEditor) hasAlteringRelative(parent *parentTable) bool {
+	return slices.ContainsFunc(e.schema.listAncestors(parent.change.GetTableOID()), func(ancestor *parentTable) bool {
+		return ancestor.change.Parent.IsPublished || slices.ContainsFunc(e.messageChanges, func(change *schema.TableChange) bool {
+			return change.Parent == nil && change.Before != nil && !change.HasNewParent && slices.Contains(e.schema.listAncestors(change.GetTableOID()), ancestor)
+		})
+	})
 }
 
 // recordParentColumns marks the columns of a parent as replicated, so that they are retired like those of a leaf.

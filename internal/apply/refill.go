@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,12 +43,18 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 	rowsSQL := " FROM " + table.GetSQLName() + " WHERE " + staged.condition
 	if !table.HasLocalValues(change) {
 		changed.refill = nil
-		return e.executeSQL("DELETE" + rowsSQL)
+		return e.executeDeletion(table, "DELETE"+rowsSQL)
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
-	staged.pairing = table.PlanPairing(change)
+	staged.pairing = table.PlanPairing(change, e.messageChanges)
 	staged.change, staged.previous = change, table
-	return e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS WITH removed AS (DELETE" + rowsSQL + " RETURNING *) TABLE removed")
+	return e.executeDeletion(table, "CREATE UNLOGGED TABLE "+staged.previousName.Quote()+" AS WITH removed AS (DELETE"+rowsSQL+" RETURNING *) TABLE removed")
+}
+
+func (r *refill) newAmbiguityError() *failure.Error {
+	return failure.New(failure.CodeSubscriberSchema, "a rewrite or its transaction may have exchanged the keys of rows that no other published column tells apart, "+
+		"and whose subscriber-only columns differ; if an UPDATE or a USING clause has changed key values, "+manualConversionRemedy+"; then confirm the keys").
+		WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConsentSQL)
 }
 
 func (r *refill) newUnpairedError() *failure.Error {
@@ -145,18 +153,19 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 	}
 	staged := changed.refill
 	changed.refill = nil
-	return w.queryTransaction(func() error {
+	unpairedError := staged.newUnpairedError()
+	err := w.queryTransaction(func() error {
 		names := staged.previousName.Quote()
 		if staged.table != nil {
 			names += ", " + staged.stagedName.Quote()
 			if err := staged.pairing.FindUpdatedValues(w.sessionContext, w.store.Conn, staged.previousName.Quote(), staged.stagedName.Quote()); err != nil {
 				return err
 			}
-			source, unpairedError := staged.table.Source, staged.newUnpairedError()
+			source := staged.table.Source
 			sql := staged.pairing.FormatInsertion(source.Name.Quote(), staged.previousName.Quote(), staged.stagedName.Quote(),
-				listColumnNames(source), target.GetRaiseSQL(unpairedError))
+				listColumnNames(source), target.GetRaiseSQL(unpairedError), target.GetRaiseSQL(staged.newAmbiguityError()))
 			if _, err := w.store.Conn.Exec(w.sessionContext, "SELECT pgfanout.execute_bulk($1)", sql); !errors.Is(err, target.ConvertRaisedFailure(err)) {
-				return unpairedError
+				return target.ConvertRaisedFailure(err)
 			} else if isRefusal(err) {
 				return newStopError(w.header, "rewrite of table "+source.Name.String()+": ", err)
 			} else if err != nil {
@@ -166,4 +175,12 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 		_, err := w.store.Conn.Exec(w.sessionContext, "DROP TABLE "+names)
 		return err
 	})
+	if raised, isFailure := errors.AsType[*failure.Error](err); isFailure && raised.Cause == unpairedError.Cause {
+		// The rows pair only after an operator has given them their new keys, which then need no confirmation.
+		return cmp.Or(w.runWithTimeout(func(ctx context.Context) error {
+			_, err := w.store.Conn.Exec(ctx, staged.pairing.ConsentSQL)
+			return err
+		}), err)
+	}
+	return err
 }

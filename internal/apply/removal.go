@@ -58,7 +58,7 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 			mergedConditions = append(mergedConditions, condition)
 			continue
 		}
-		err = e.executeSQL("DELETE FROM " + table.GetSQLName() + " WHERE " + condition)
+		err = e.executeDeletion(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+condition)
 		if err == nil && isPartitionGone {
 			err = tableClaimer(e).retireMember(table, removal)
 		}
@@ -150,7 +150,7 @@ func (e rowRemover) moveRows(former, change *schema.TableChange, condition strin
 			return e.requestCopy(change, "it was detached, and a foreign key references its rows on the subscriber")
 		}
 		// The subscriber's partition may have other bounds than the publisher's.
-		err = e.executeSQL(fmt.Sprintf("WITH outside AS (DELETE FROM %s WHERE %s IS NOT TRUE RETURNING *) ", table.GetSQLName(), condition) +
+		err = e.executeDeletion(table, fmt.Sprintf("WITH outside AS (DELETE FROM %s WHERE %s IS NOT TRUE RETURNING *) ", table.GetSQLName(), condition)+
 			getTransferSQL(table, root, "outside"))
 		if err != nil {
 			return err

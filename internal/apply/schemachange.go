@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -24,6 +25,8 @@ type schemaState struct {
 	// referencedPartitions and droppedPartitions have the subscriber's tables that a foreign key keeps from being
 	// detached and dropped before the end of the entry.
 	referencedPartitions, droppedPartitions []pg.OID
+	// suspendedDependents has the objects that executeConversion has dropped.
+	suspendedDependents []ddl.Dependent
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName map[schema.TableName]*changedTable
 }

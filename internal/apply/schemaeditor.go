@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
@@ -22,6 +23,11 @@ type schemaEditor struct{ *ddlRunner }
 
 // applyChanges first gives all types and tables their names, and then changes one table after another.
 func (e schemaEditor) applyChanges() error {
+	if e.header.Kind == entry.Copy { // this transaction may drop what an earlier one of the entry has suspended
+		if err := dependentEditor(e).restoreSuspended(); err != nil {
+			return err
+		}
+	}
 	if err := e.readCatalog(); err != nil {
 		return err
 	}

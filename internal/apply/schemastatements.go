@@ -108,6 +108,9 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if statement.ConcurrentIndex != "" {
 		return e.store.AddPendingStatement(e.sessionContext, statement.ConcurrentIndex, statement.SQL)
 	}
+	if statement.IsConversion {
+		return e.executeConversion(statement)
+	}
 	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, statement)
 	if err == nil && !statement.IsInternal {
 		e.logStatement(statement.SQL, ignoredErr)
@@ -116,6 +119,15 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 		e.executedStatements = append(e.executedStatements, statement)
 	}
 	return err
+}
+
+// tryStatement also logs a success.
+func (e *ddlRunner) tryStatement(sql string) (refusal, err error) {
+	refusal, err = tryStatement(e.sessionContext, e.store.Conn, sql)
+	if refusal == nil && err == nil {
+		e.logStatement(sql, nil)
+	}
+	return refusal, err
 }
 
 // logStatement reports a statement that has succeeded, or has failed with ignoredErr.
@@ -158,6 +170,11 @@ func (e *ddlRunner) hasMatchingRows(table *ddl.Table, condition string, argument
 	arguments = slices.Insert(arguments, 0, any(pgx.QueryExecModeDescribeExec))
 	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM "+table.GetSQLName()+" WHERE "+condition+")", arguments...).Scan(&hasRows)
 	return hasRows, err
+}
+
+// executeDeletion runs a statement that deletes rows of table.
+func (e *ddlRunner) executeDeletion(table *ddl.Table, sql string) error {
+	return e.executeSQL(store.GetExecutionWithIdentitySQL(table.OID, sql))
 }
 
 func (e *ddlRunner) executeSQL(sql string, arguments ...any) error {

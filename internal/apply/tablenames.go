@@ -239,10 +239,11 @@ type tableUsage struct {
 const tableUsageSQL = `
 WITH dependents AS (
 	SELECT pg_describe_object(classid, objid, 0) AS description, true AS is_reader FROM pg_depend
-	WHERE refclassid = 'pg_class'::regclass AND refobjid = $1 AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_publication_rel'::regclass)
+	WHERE refclassid = 'pg_class'::regclass AND refobjid = $1 AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_publication_rel'::regclass, 'pg_policy'::regclass)
+	UNION ALL SELECT 'row security', true FROM pg_class WHERE oid = $1 AND relrowsecurity
 	UNION ALL SELECT pg_describe_object(tableoid, oid, 0), false FROM pg_constraint WHERE confrelid = $1 AND conrelid <> $1 AND conparentid = 0)
 SELECT coalesce((SELECT min(description) FROM dependents), ''), coalesce((SELECT min(description) FROM dependents WHERE is_reader), ''),
-	EXISTS (TABLE dependents) OR relacl IS NOT NULL OR pg_get_userbyid(relowner) <> current_user OR relrowsecurity
+	EXISTS (TABLE dependents) OR relacl IS NOT NULL OR pg_get_userbyid(relowner) <> current_user
 		OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND NOT tgisinternal)
 FROM pg_class WHERE oid = $1`
 
@@ -272,7 +273,7 @@ func (e tableNamer) releaseName(table *ddl.Table) error {
 
 func newFollowingDependentError(name schema.TableName, dependent string) *failure.Error {
 	return failure.New(failure.CodeSubscriberSchema, "another table of the publisher has taken its name, and %s would follow the former table to a new name; "+
-		"define it again afterwards", dependent).WithTable(name)
+		"define it again afterwards, or create the new table with it in the transaction of the rename", dependent).WithTable(name)
 }
 
 // omitConstraints keeps the end of the entry from adding the constraints of a changed table under a name that it has lost.

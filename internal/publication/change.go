@@ -20,8 +20,8 @@ func (t *Table) describeColumns(table *schema.Table) *schema.SliceTable {
 	}
 	isUnpublished := func(number int16) bool { return table.FindColumnByNumber(number) < 0 }
 	var generatedColumns []schema.GeneratedColumn
-	for _, column := range t.relation.Columns {
-		if column.Generated != 0 && isUnpublished(column.Number) && !t.hasColumnList && table.OID == t.Table.OID {
+	for _, column := range t.members[table.OID].Table.Columns {
+		if column.Generated != 0 && isUnpublished(column.Number) && !t.hasColumnList {
 			generated := schema.GeneratedColumn{Number: column.Number, Name: column.Name} // all that a version 2 change log has
 			if index := slices.IndexFunc(definition.GeneratedColumns, func(other schema.GeneratedColumn) bool { return other.Number == column.Number }); index >= 0 {
 				generated = definition.GeneratedColumns[index]

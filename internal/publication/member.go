@@ -47,7 +47,11 @@ func listMemberChanges(previous, target *Table) (changes []schema.TableChange) {
 			change.Before = previous.describeMember(earlier)
 			removeHiddenConstraints(&change, member.Definition)
 		}
-		if isMemberAffected(change.Before, change.After) {
+		hasOwnExpression := false
+		if change.Rows == schema.RowsCreated {
+			_, hasOwnExpression = change.After.FindOwnExpression(target.Describe())
+		}
+		if hasOwnExpression || isMemberAffected(change.Before, change.After) {
 			changes = append(changes, change)
 		}
 	}
@@ -66,6 +70,9 @@ func isMemberAffected(before, after *schema.SliceTable) bool {
 	return (before.Table.Identity == schema.IdentityFull) != (after.Table.Identity == schema.IdentityFull) ||
 		hasOtherIndex(before, after, schema.IndexUnique) || hasOtherIndex(after, before, schema.IndexPrimary|schema.IndexIdentity) ||
 		slices.ContainsFunc(before.Definition.NotNullColumns, func(number int16) bool { return !slices.Contains(after.Definition.NotNullColumns, number) }) ||
+		slices.ContainsFunc(before.Definition.GeneratedColumns, func(column schema.GeneratedColumn) bool {
+			return slices.ContainsFunc(after.Definition.GeneratedColumns, column.HasNewExpression)
+		}) ||
 		slices.ContainsFunc(before.Definition.Constraints, func(constraint schema.Constraint) bool {
 			return constraint.Domain == 0 && !slices.ContainsFunc(after.Definition.Constraints, func(other schema.Constraint) bool {
 				return other.OID == constraint.OID && other.Name == constraint.Name

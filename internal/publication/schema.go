@@ -232,6 +232,9 @@ func (f *Filter) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs
 	}
 	for _, oid := range slices.DeleteFunc(slices.Clone(sourceOIDs), func(oid pg.OID) bool { return hasStableBounds && target.isOutsideSlice(oid) }) {
 		removal := schema.Removal{Kind: kind, Partition: f.state.Relations.Get(oid).Table.Name}
+		if kind == schema.RemovalRewritten {
+			removal.FileNode = f.details.awaitedRefills[oid].FileNode
+		}
 		if hasStableBounds {
 			removal.Bound = target.findBound(oid)
 		}
@@ -239,7 +242,7 @@ func (f *Filter) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs
 	}
 	lacksBound := slices.ContainsFunc(removals, func(removal schema.Removal) bool { return removal.Bound == nil })
 	if len(sourceOIDs) > 0 && len(sourceOIDs) == len(target.Sources) && (lacksBound || kind == schema.RemovalRewritten) {
-		return []schema.Removal{{Kind: kind, Partition: target.Table.Name, Bound: &schema.Bound{}}}
+		return []schema.Removal{{Kind: kind, FileNode: removals[0].FileNode, Partition: target.Table.Name, Bound: &schema.Bound{}}}
 	}
 	return removals
 }

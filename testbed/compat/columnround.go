@@ -26,8 +26,8 @@ type columnRound struct {
 	top *topology.Topology
 	// lastTag is the highest tag whose row has its remark.
 	lastTag int
-	// isHandedOver and lacksRemarks hold the effects of remedies, by subscription and namespace.
-	isHandedOver, lacksRemarks map[[2]string]bool
+	// These hold the effects of remedies, by subscription and namespace.
+	isHandedOver, lacksRemarks, hasConvertedSeat map[[2]string]bool
 }
 
 // columnStepCount is the number of times that each case runs transactions and is compared.
@@ -36,10 +36,10 @@ const columnStepCount = 6
 func newColumnRound(seed uint64, options *Options, statistics *Statistics) *columnRound {
 	r := &columnRound{
 		roundIdentity: newRoundIdentity(seed), random: rand.New(rand.NewPCG(seed, 0)), statistics: statistics,
-		isHandedOver: map[[2]string]bool{}, lacksRemarks: map[[2]string]bool{},
+		isHandedOver: map[[2]string]bool{}, lacksRemarks: map[[2]string]bool{}, hasConvertedSeat: map[[2]string]bool{},
 	}
 	for _, index := range options.listCaseIndexes() {
-		r.cases = append(r.cases, newColumnCase(seed, index))
+		r.cases = append(r.cases, newColumnCase(seed, index, r.versions[0]))
 	}
 	return r
 }
@@ -59,7 +59,7 @@ func (r *columnRound) run(ctx context.Context) (err error) {
 		err = r.runStep(ctx, conn, step == 0)
 	}
 	if err != nil {
-		return r.describeFailure(err)
+		return describeCaseFailure(err, r.top, fmt.Sprint("--columns --seed ", r.seed), r.cases)
 	}
 	r.statistics.CaseCount.Add(int64(len(r.cases)))
 	r.statistics.countCopies(r.top.Subscribers...)
@@ -71,8 +71,9 @@ func (r *columnRound) generateOptions() topology.Options {
 	publisherSQL := "CREATE SEQUENCE tags; "
 	schemas := map[string]string{}
 	for _, c := range r.cases {
-		publisherSQL += c.buildSchema() + "SET search_path = " + c.namespace + "; " + strings.Repeat(insertItemsSQL+"; ", 3)
-		schemas["restored"] += c.buildSchema() + c.buildLocalType(true) + fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %[1]s.item; ", c.namespace)
+		publisherSQL += c.buildSchema() + "SET search_path = " + c.namespace + "; " + strings.Repeat(insertItemsSQL+"; ", 3) +
+			insertTicketsSQL + "; INSERT INTO seat VALUES (1), (2); "
+		schemas["restored"] += c.buildSchema() + c.buildLocalType(true) + fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE %[1]s.item, %[1]s.ticket; ", c.namespace)
 		schemas["created"] += c.buildLocalType(false)
 	}
 	options := topology.Options{
@@ -91,7 +92,7 @@ func (r *columnRound) generateOptions() topology.Options {
 
 func (r *columnRound) runStep(ctx context.Context, conn *pgx.Conn, isInitial bool) error {
 	for _, c := range r.cases {
-		c.mayLoseKey = false
+		c.mayLoseKey, c.seatConversion = false, ""
 		firstLine := len(c.log)
 		for remaining := chooseItem(c.random, 1, 1, 2); !isInitial && remaining > 0; remaining-- {
 			if err := r.runTransaction(ctx, conn, c); err != nil {
@@ -115,6 +116,7 @@ func (r *columnRound) runStep(ctx context.Context, conn *pgx.Conn, isInitial boo
 		}
 	}
 	clear(r.lacksRemarks)
+	clear(r.hasConvertedSeat)
 	return conn.QueryRow(ctx, "SELECT last_value FROM public.tags").Scan(&r.lastTag)
 }
 
@@ -176,13 +178,24 @@ func (r *columnRound) waitUntilApplied(ctx context.Context) error {
 
 func (r *columnRound) followRemedy(ctx context.Context, stop topology.SubscriptionStatus) error {
 	key := [2]string{stop.Name, caseIndexPattern.FindString(stop.Error)}
-	mayLoseKey := slices.ContainsFunc(r.cases, func(c *columnCase) bool { return c.namespace == key[1] && c.mayLoseKey })
-	sql := stop.Failure.RepairSQL
+	index := slices.IndexFunc(r.cases, func(c *columnCase) bool { return c.namespace == key[1] })
+	if index < 0 {
+		return errors.New("the stop names no case")
+	}
+	c, sql := r.cases[index], stop.Failure.RepairSQL
 	switch {
+	case stop.Failure.Table.Name == "seat" && c.seatConversion != "":
+		if !r.hasConvertedSeat[key] {
+			sql = "SET search_path = " + c.namespace + "; " + c.seatConversion + "; " + sql
+		}
+		r.hasConvertedSeat[key] = true
+	case stop.Failure.Column == "doubled" && strings.Contains(c.formatSQL(), "SET EXPRESSION"): // which not all subscribers have
+		sql = "ALTER TABLE " + c.namespace + ".item DROP doubled"
+	case strings.Contains(stop.Error, "objects again: view "+key[1]+".report ("):
 	case strings.Contains(stop.Error, "drop and create again: view "+key[1]+".report;"), strings.Contains(stop.Error, "NULL in new rows: view "+key[1]+".report;"):
 	case strings.Contains(stop.Error, "type "+key[1]+".level differs"):
 		r.isHandedOver[key] = true
-	case !mayLoseKey || !lostKeyPattern.MatchString(stop.Error):
+	case !c.mayLoseKey || !lostKeyPattern.MatchString(stop.Error):
 		return errors.New("no local object explains the stop")
 	case sql == "":
 		r.lacksRemarks[key] = true
@@ -195,19 +208,28 @@ func (r *columnRound) followRemedy(ctx context.Context, stop topology.Subscripti
 	return (&round{top: r.top, statistics: r.statistics}).resyncTable(ctx, stop.Name, stop.Failure.Table.String())
 }
 
-var lostKeyPattern = regexp.MustCompile("cannot keep the values of|has no key by which")
+var lostKeyPattern = regexp.MustCompile("cannot keep the values of|has no key by which|may have exchanged the keys")
+
+// doubledSQL selects the values of the generated column doubled, or NULL if there is none.
+const doubledSQL = `SELECT string_agg(to_jsonb(item) ->> 'doubled', ' ' ORDER BY tag) FROM item, pg_attribute
+	WHERE attrelid = 'item'::regclass AND attname = 'doubled' AND attgenerated <> ''`
 
 // localFaultsSQL lists what is wrong with the local objects of the schema in the search_path. $1 has the publisher's
-// columns, $2 is the highest tag with a remark, and $3 tells whether the type level is still local.
+// columns, $2 is the highest tag with a remark, $3 tells whether the type level is still local, $4 whether the seats are
+// exchanged, and $5 has the result of doubledSQL on the publisher.
 const localFaultsSQL = `SELECT ARRAY(
 	SELECT format('the row with tag %s has the remark %L', tag, remark) FROM item WHERE remark IS DISTINCT FROM CASE WHEN tag <= $2 THEN 'about ' || tag END
 	UNION ALL SELECT 'the view reads ' || attname FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
 		JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE ev_class = to_regclass('report') AND 'c0' = ANY ($1::text[]) AND attname <> ALL ($1)
 	UNION ALL SELECT 'the local label has become ' || level FROM account WHERE $3 AND level::text <> 'guest'
+	UNION ALL SELECT format('seat %s has first_id %s', id, first_id) FROM seat WHERE first_id IS DISTINCT FROM CASE WHEN $4 THEN 3 - id ELSE id END
+	UNION ALL SELECT 'the column doubled has other values' WHERE (` + doubledSQL + `) <> $5
+	UNION ALL SELECT description || ' is missing' FROM pgfanout.dropped_objects WHERE NOT is_manual
 	UNION ALL SELECT 'the constraint has_tag is missing' FROM pg_publication WHERE pubname = current_schema
 		AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = 'item'::regclass AND conname = 'has_tag'))`
 
-// checkLocalObjects then gives new rows their remarks, and creates the view if a remedy has dropped it.
+// checkLocalObjects then gives new rows their remarks, and creates the view if a remedy has dropped it. Its NULL
+// has the present type of c0, so its definition does not fit every other one.
 func (r *columnRound) checkLocalObjects(ctx context.Context, publisher *pgx.Conn, subscriber *topology.Subscriber, c *columnCase, isInitial bool) error {
 	columns, err := readItemColumns(ctx, publisher, c)
 	if err != nil {
@@ -223,41 +245,27 @@ func (r *columnRound) checkLocalObjects(ctx context.Context, publisher *pgx.Conn
 	if isInitial || r.lacksRemarks[key] {
 		lastTag, sql = 0, sql+"; ALTER TABLE item ADD remark text"
 	}
+	if isInitial {
+		sql += "; ALTER TABLE seat ADD first_id int; UPDATE seat SET first_id = id"
+	}
+	var doubled *string
+	if _, err = publisher.Exec(ctx, "SET search_path = "+c.namespace); err != nil {
+		return err
+	}
+	if err = publisher.QueryRow(ctx, doubledSQL, pgx.QueryExecModeExec).Scan(&doubled); err != nil {
+		return err
+	}
 	var faults []string
 	if _, err = conn.Exec(ctx, sql); err == nil {
-		err = conn.QueryRow(ctx, localFaultsSQL, columns, lastTag, !r.isHandedOver[key]).Scan(&faults)
+		err = conn.QueryRow(ctx, localFaultsSQL, columns, lastTag, !r.isHandedOver[key], strings.Count(c.formatSQL(), exchangeSeatsClause)%2 == 1, doubled).Scan(&faults)
 	}
 	if err != nil || len(faults) > 0 {
 		return errors.Join(err, errors.New(strings.Join(faults, "; ")))
 	}
 	sql = "UPDATE item SET remark = 'about ' || tag WHERE remark IS NULL"
 	if c.hasView && slices.Contains(columns, "c0") {
-		sql += "; DO $$BEGIN CREATE VIEW report AS SELECT tag, c0 FROM item; EXCEPTION WHEN duplicate_table THEN END$$"
+		sql += "; DO $$BEGIN CREATE VIEW report AS SELECT tag, coalesce(c0, NULL) FROM item; EXCEPTION WHEN duplicate_table THEN END$$"
 	}
 	_, err = conn.Exec(ctx, sql)
 	return err
-}
-
-// describeFailure adds the SQL of the case that err names, and the appliers' log lines about it.
-func (r *columnRound) describeFailure(err error) error {
-	namespace := caseIndexPattern.FindString(err.Error())
-	var details strings.Builder
-	for _, subscriber := range r.top.Subscribers {
-		if !strings.Contains(err.Error(), " "+subscriber.Name) {
-			continue
-		}
-		fmt.Fprintf(&details, "-- log of %s, with %v\n", subscriber.Name, subscriber.Keys)
-		for line := range strings.Lines(subscriber.Applier.ReadLog()) {
-			if strings.Contains(line, namespace) {
-				details.WriteString("-- " + line)
-			}
-		}
-	}
-	for _, c := range r.cases {
-		if c.namespace == namespace {
-			fmt.Fprintf(&details, "-- to run this case alone: testbed compat --columns --seed %d --rounds 1 --case %s\n%s\n",
-				r.seed, strings.Trim(namespace, "case_"), strings.Join(c.log, "\n"))
-		}
-	}
-	return fmt.Errorf("%w\n%s", err, details.String())
 }

@@ -10,14 +10,17 @@ import (
 // columnCase is a table whose columns, types and constraints change. Its column tag never changes, and so
 // identifies the row to which a value of the subscriber-only column remark belongs.
 type columnCase struct {
-	random        *rand.Rand
-	namespace     string
-	isPartitioned bool
-	hasView       bool // on the column c0 of each subscriber
+	random           *rand.Rand
+	namespace        string
+	isPartitioned    bool
+	hasView          bool // on the column c0 of each subscriber
+	hasSetExpression bool // the publisher has that statement
 	// mayLoseKey reports that the last transactions have changed or replaced keys, or have converted one before a copy.
 	mayLoseKey bool
-	nameCount  int
-	log        []string
+	// seatConversion is the statement that has rewritten seat in the current step, or "".
+	seatConversion string
+	nameCount      int
+	log            []string
 }
 
 // columnType is a type with a constant, and with an expression that computes a value from tag.
@@ -32,10 +35,27 @@ var columnTypes = []columnType{
 
 var payloadNames = []string{"c0", "c1", "c2", "c3"}
 
-func newColumnCase(seed uint64, index int) *columnCase {
+func newColumnCase(seed uint64, index, publisherVersion int) *columnCase {
 	random := rand.New(rand.NewPCG(seed, uint64(index)+1))
-	return &columnCase{random: random, namespace: fmt.Sprintf("case_%d_", index), isPartitioned: drawPercent(random, 30), hasView: drawPercent(random, 30)}
+	return &columnCase{
+		random: random, namespace: fmt.Sprintf("case_%d_", index), isPartitioned: drawPercent(random, 30), hasView: drawPercent(random, 30),
+		hasSetExpression: publisherVersion >= 17,
+	}
 }
+
+func (c *columnCase) getNamespace() string { return c.namespace }
+
+func (c *columnCase) formatSQL() string { return strings.Join(c.log, "\n") }
+
+// The rows of seat differ only in their keys. A partitioned table and an index depend on the key of hall.
+const (
+	dependentTablesSQL = `CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE hall (code text PRIMARY KEY); CREATE INDEX code_like ON hall (code text_pattern_ops);
+		CREATE TABLE ticket (day int, code text CONSTRAINT in_hall REFERENCES hall) PARTITION BY LIST (day); CREATE TABLE ticket_0 PARTITION OF ticket DEFAULT`
+	insertTicketsSQL = "INSERT INTO hall VALUES ('1'); INSERT INTO ticket VALUES (1, '1')"
+	convertHallSQL   = `DROP INDEX IF EXISTS code_like; ALTER TABLE ticket DROP CONSTRAINT in_hall, ALTER code TYPE %[1]s USING code::%[1]s;
+		ALTER TABLE hall ALTER code TYPE %[1]s USING code::%[1]s; ALTER TABLE ticket ADD CONSTRAINT in_hall FOREIGN KEY (code) REFERENCES hall`
+	exchangeSeatsClause = " USING 3 - id"
+)
 
 // buildSchema returns the publisher's DDL, which a subscriber that was restored from a dump also has.
 func (c *columnCase) buildSchema() string {
@@ -46,7 +66,7 @@ func (c *columnCase) buildSchema() string {
 	if c.isPartitioned {
 		sql += " PARTITION BY LIST (region); CREATE TABLE item_0 PARTITION OF item FOR VALUES IN (0); CREATE TABLE item_1 PARTITION OF item FOR VALUES IN (1)"
 	}
-	return sql + "; RESET search_path; "
+	return sql + "; " + dependentTablesSQL + "; RESET search_path; "
 }
 
 // buildLocalType returns a type of the subscriber's own, with the name of one that no table of the publisher uses at first.
@@ -67,6 +87,9 @@ const insertItemsSQL = "INSERT INTO item (id, region, tag) SELECT tag, tag % 2, 
 
 // generateStatement returns SQL for a search_path of the case's schema. The publisher may refuse it. columns lists those that exist.
 func (c *columnCase) generateStatement(columns []string) string {
+	if drawPercent(c.random, 13) {
+		return c.generateDependentChange()
+	}
 	switch percentile := c.random.IntN(100); {
 	case percentile < 12:
 		return insertItemsSQL
@@ -112,6 +135,21 @@ func (c *columnCase) generateTypeChange() string {
 		"ALTER TYPE state ADD VALUE '"+c.generateName("label")+"'", "ALTER TYPE state RENAME VALUE 'sold' TO '"+c.generateName("label")+"'",
 		"ALTER TYPE level RENAME VALUE 'guest' TO 'admin'", "ALTER DOMAIN amount DROP CONSTRAINT is_positive; UPDATE item SET c3 = -tag",
 		"DROP DOMAIN amount CASCADE; CREATE DOMAIN amount AS "+chooseItem(c.random, "int", "numeric", "bigint"))
+}
+
+func (c *columnCase) generateDependentChange() string {
+	if c.seatConversion == "" && drawPercent(c.random, 25) {
+		c.seatConversion = "ALTER TABLE seat ALTER id TYPE " + chooseItem(c.random, "int", "bigint") + chooseItem(c.random, "", exchangeSeatsClause)
+		return c.seatConversion
+	}
+	if !c.hasSetExpression || drawPercent(c.random, 65) {
+		return chooseItem(c.random, fmt.Sprintf(convertHallSQL, chooseItem(c.random, "text", "int", "numeric")), "TRUNCATE hall CASCADE; "+insertTicketsSQL)
+	}
+	leaf := "item"
+	if c.isPartitioned {
+		leaf = "item_0"
+	}
+	return fmt.Sprintf("ALTER TABLE %s ALTER doubled SET EXPRESSION AS (c1 * %d)", leaf, 3+c.random.IntN(9))
 }
 
 func (c *columnCase) generateKeyChange() string {

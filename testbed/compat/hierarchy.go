@@ -62,6 +62,12 @@ func newHierarchyCase(seed uint64, index int) *hierarchyCase {
 	return c
 }
 
+func (c *hierarchyCase) getNamespace() string { return c.namespace }
+
+func (c *hierarchyCase) formatSQL() string {
+	return "-- subscribers\n" + c.buildSubscriberSchema() + "\n-- publisher\n" + strings.Join(c.log, "\n")
+}
+
 func (c *hierarchyCase) buildSchemas() string {
 	return fmt.Sprintf("CREATE SCHEMA %s; CREATE SCHEMA %s; ", c.namespace, c.outside)
 }

@@ -57,7 +57,7 @@ func (r *hierarchyRound) run(ctx context.Context) (err error) {
 		err = r.runPhase(ctx)
 	}
 	if err != nil {
-		return r.describeFailure(err)
+		return describeCaseFailure(err, r.top, fmt.Sprint("--hierarchies --seed ", r.seed), r.cases)
 	}
 	r.statistics.CaseCount.Add(int64(len(r.cases)))
 	r.statistics.countCopies(r.top.Subscribers...)
@@ -260,31 +260,4 @@ func (r *hierarchyRound) checkLocalObjects(ctx context.Context) (err error) {
 		r.localStates[subscriber.Name] = actual
 	}
 	return nil
-}
-
-// describeFailure adds the SQL of the case that err names, and the appliers' log lines about it.
-func (r *hierarchyRound) describeFailure(err error) error {
-	match := caseIndexPattern.FindStringSubmatch(err.Error())
-	var details strings.Builder
-	for _, subscriber := range r.top.Subscribers {
-		if !strings.Contains(err.Error(), " "+subscriber.Name) {
-			continue
-		}
-		fmt.Fprintf(&details, "-- log of %s, with %v\n", subscriber.Name, subscriber.Keys)
-		for line := range strings.Lines(subscriber.Applier.ReadLog()) {
-			if match != nil && strings.Contains(line, match[0]) {
-				details.WriteString("-- " + line)
-			}
-		}
-		if match == nil {
-			details.WriteString(subscriber.Applier.ReadLogTail())
-		}
-	}
-	for _, c := range r.cases {
-		if match != nil && match[0] == c.namespace {
-			fmt.Fprintf(&details, "-- to run this case alone: testbed compat --hierarchies --seed %d --rounds 1 --case %s\n-- subscribers\n%s\n-- publisher\n%s\n",
-				r.seed, match[1], c.buildSubscriberSchema(), strings.Join(c.log, "\n"))
-		}
-	}
-	return fmt.Errorf("%w\n%s", err, details.String())
 }

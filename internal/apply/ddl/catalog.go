@@ -53,6 +53,7 @@ type Table struct {
 	PartitionColumns    []string
 	HasDefaultPartition bool
 	HasChildren         bool
+	HasRowSecurity      bool
 	IsPartition         bool
 	IsReferenced        bool     // by a foreign key
 	Ancestors           []string // as SQL, from the nearest
@@ -171,7 +172,7 @@ func Execute(ctx context.Context, conn *pgx.Conn, statement Statement) (ignoredE
 	}
 	_, ignoredErr = conn.Exec(ctx, statement.SQL+"; RELEASE pgfanout_optional")
 	state := sqlconn.GetErrorCode(ignoredErr)
-	if !slices.ContainsFunc(statement.IgnoredStates, func(ignored string) bool { return strings.HasPrefix(state, ignored) }) {
+	if ignoredErr == nil || !slices.ContainsFunc(statement.IgnoredStates, func(ignored string) bool { return strings.HasPrefix(state, ignored) }) {
 		return nil, ignoredErr
 	}
 	_, err = conn.Exec(ctx, "ROLLBACK TO pgfanout_optional; RELEASE pgfanout_optional")

@@ -44,6 +44,9 @@ func (c *Catalog) ListConversions(change *schema.TableChange) (conversions []Con
 // exactNumberTypes holds types of which each can represent all values of the preceding ones.
 var exactNumberTypes = []string{"int2", "int4", "int8", "numeric"}
 
+// integerTypes holds the types that an identity column can have.
+var integerTypes = exactNumberTypes[:3]
+
 // isWiderThan reports whether the column holds every number of the publisher's type.
 func (c *Column) isWiderThan(source schema.Column) bool {
 	rank := slices.Index(exactNumberTypes, source.Type.Name)
@@ -136,13 +139,16 @@ func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 		if using, isLossless := conversion.getLosslessUsing(change); isLossless && !g.Catalog.isUnverifiableKey(change, conversion.After) {
 			column := conversion.Column
 			g.createTypes(change.After, conversion.After)
+			if !slices.Contains(integerTypes, conversion.After.Type.Name) {
+				g.dropIdentity(column)
+			}
 			clauses[column.Owner] = append(clauses[column.Owner], conversion.formatClause()+using)
 			subjects[column.Owner] = Subject{Relation: column.OwnerOID, Columns: append(subjects[column.Owner].Columns, column.OwnerNumber)}
 		}
 	}
 	for _, owner := range slices.Sorted(maps.Keys(clauses)) {
 		statement := g.addStatement("ALTER TABLE %s %s", owner, strings.Join(clauses[owner], ", "))
-		statement.HierarchyRoot, statement.Subject = owner, subjects[owner]
+		statement.HierarchyRoot, statement.Subject, statement.IsConversion = owner, subjects[owner], true
 	}
 }
 
@@ -163,5 +169,5 @@ func (g *Generator) ConvertEmptyColumn(change *schema.TableChange, conversion Co
 		`ALTER TABLE %[1]s ALTER COLUMN %[2]s DROP IDENTITY IF EXISTS; ALTER TABLE %[1]s ALTER COLUMN %[2]s DROP DEFAULT, %[4]s; END; END`
 	clause := conversion.formatClause() + " USING " + column.quoteName() + "::text::" + conversion.FormatType()
 	statement := g.addStatement("%s", formatBlock("#variable_conflict use_column "+fmt.Sprintf(body, column.Owner, column.quoteName(), conversion.FormatType(), clause)))
-	statement.HierarchyRoot, statement.Subject = column.Owner, column.getSubject()
+	statement.HierarchyRoot, statement.Subject, statement.IsConversion = column.Owner, column.getSubject(), true
 }

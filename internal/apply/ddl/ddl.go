@@ -33,6 +33,7 @@ type Statement struct {
 	// HierarchyRoot names, as SQL, a table in which the statement drops, renames or converts a column, as in all tables below it.
 	HierarchyRoot string
 	Subject       Subject
+	IsConversion  bool // it changes the types of the columns of Subject
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.
 	IsInternal bool
 }

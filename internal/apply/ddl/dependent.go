@@ -12,6 +12,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/schema"
 )
 
 // Subject names the columns, or the index, that a statement cannot change while other objects depend on them.
@@ -28,7 +29,10 @@ func (c *Column) getSubject() Subject {
 }
 
 // Dependent is an object of the subscriber's own that prevents a statement.
-type Dependent struct{ Description, DropSQL, CreateSQL string }
+type Dependent struct {
+	OID                             pg.OID
+	Description, DropSQL, CreateSQL string
+}
 
 // dependentsSQL selects the objects that depend on the columns $2 of $1 and of its descendants, or on $1 itself if $2 is
 // NULL, each after those that it needs. With $3 it includes constraints and indexes, which ALTER COLUMN TYPE rebuilds,
@@ -42,22 +46,26 @@ objects (class, id, number, depth) AS (
 	UNION SELECT dependent.*, depth + 1 FROM objects
 	JOIN pg_depend d ON (refclassid, refobjid) = (class, id) AND number IN (0, refobjsubid)
 	LEFT JOIN pg_rewrite r ON (classid, objid) = (r.tableoid, r.oid) AND rulename = '_RETURN'
-	LEFT JOIN pg_attrdef a ON (classid, objid) = (a.tableoid, a.oid),
-	LATERAL (SELECT CASE WHEN coalesce(ev_class, adrelid) IS NULL THEN classid ELSE 'pg_class'::regclass::oid END,
-		coalesce(ev_class, adrelid, objid), coalesce(adnum, objsubid)) dependent (new_class, new_id, new_number)
+	LEFT JOIN pg_attrdef a ON (classid, objid) = (a.tableoid, a.oid)
+	LEFT JOIN pg_constraint x ON classid = 'pg_class'::regclass AND x.conrelid = id AND x.conindid = objid AND x.contype = 'x',
+	LATERAL (SELECT CASE WHEN coalesce(ev_class, adrelid) IS NULL THEN coalesce(x.tableoid, classid) ELSE 'pg_class'::regclass::oid END,
+		coalesce(ev_class, adrelid, x.oid, objid), coalesce(adnum, objsubid)) dependent (new_class, new_id, new_number)
 	WHERE (new_class, new_id, new_number) <> (class, id, number) AND depth < 100 AND CASE
 		WHEN classid = 'pg_constraint'::regclass THEN deptype = 'n' AND (number = 0 OR $4 AND (SELECT contype = 'f' FROM pg_constraint WHERE oid = objid))
 				AND (SELECT conparentid = 0 FROM pg_constraint WHERE oid = objid)
 			OR $3 AND number > 0 AND (SELECT contype IN ('c', 'f', 'x') AND conislocal AND conparentid = 0 FROM pg_constraint WHERE oid = objid)
-		WHEN classid = 'pg_class'::regclass AND objsubid = 0 THEN ($3 OR depth > 0)
+		WHEN classid = 'pg_class'::regclass AND objsubid = 0 THEN ($3 OR depth > 0) AND deptype <> 'i'
 			AND (SELECT relkind IN ('i', 'I') AND NOT relispartition FROM pg_class WHERE oid = objid)
 			AND (depth > 0 OR (SELECT NOT indisreplident FROM pg_index WHERE indexrelid = objid))
 		ELSE deptype = 'n' OR deptype = 'a' AND depth > 0 AND a.oid IS NULL END)
-SELECT pg_describe_object(class, id, number), drop_sql, create_sql
-FROM (SELECT class, id, number, max(depth) AS depth FROM objects WHERE depth > 0 GROUP BY 1, 2, 3) o, pg_identify_object(class, id, 0) n, LATERAL (
+SELECT id, pg_describe_object(class, id, number), drop_sql, create_sql
+FROM (SELECT class, id, number, max(depth) AS depth FROM objects WHERE depth > 0 GROUP BY 1, 2, 3) o, pg_identify_object(class, id, 0) n,
+-- Default privileges must not give a role access that it lacked.
+(SELECT ARRAY(SELECT DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') FROM pg_default_acl, aclexplode(defaclacl))) defaults (default_grantees), LATERAL (
 	SELECT format('DROP %s %s', upper(n.type), identity),
 		format('CREATE %s %s%s AS %s; ALTER %1$s %2$s OWNER TO %5$s', upper(n.type), identity, ' WITH (' || array_to_string(reloptions, ', ') || ')',
 			trim(pg_get_viewdef(id), ' ;') || CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END, relowner::regrole)
+		|| coalesce(format('; REVOKE ALL ON %s FROM ', identity) || nullif(array_to_string(array_remove(default_grantees, relowner::regrole::text), ', '), ''), '')
 		|| CASE WHEN relkind = 'm' AND relispopulated THEN '; REFRESH MATERIALIZED VIEW ' || identity ELSE '' END -- runs as the owner
 		|| coalesce(format('; COMMENT ON %s %s IS ', upper(n.type), identity) || quote_literal(obj_description(id, 'pg_class')), '')
 		|| array_to_string(ARRAY(SELECT format('; GRANT %s%s ON %s TO %s%s', privilege_type, ' (' || quote_ident(attname) || ')', identity,
@@ -74,8 +82,9 @@ FROM (SELECT class, id, number, max(depth) AS depth FROM objects WHERE depth > 0
 	FROM pg_constraint WHERE (tableoid, oid) = (class, id)
 	UNION ALL SELECT 'DROP RULE ' || identity, rtrim(pg_get_ruledef(id), ';') FROM pg_rewrite WHERE (tableoid, oid) = (class, id)
 	UNION ALL SELECT 'DROP ROUTINE ' || identity, format('%s; ALTER ROUTINE %s OWNER TO %s', pg_get_functiondef(id), identity, proowner::regrole)
-		|| CASE WHEN proacl IS NULL THEN '' ELSE format('; REVOKE ALL ON ROUTINE %s FROM PUBLIC', identity) END
-		|| array_to_string(ARRAY(SELECT format('; GRANT ALL ON ROUTINE %s TO %s', identity, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')) FROM aclexplode(proacl)), '')
+		|| format('; REVOKE ALL ON ROUTINE %s FROM %s', identity, array_to_string(default_grantees || 'PUBLIC'::text, ', '))
+		|| array_to_string(ARRAY(SELECT format('; GRANT ALL ON ROUTINE %s TO %s', identity, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
+			FROM aclexplode(coalesce(proacl, acldefault('f', proowner)))), '')
 	FROM pg_proc WHERE (tableoid, oid) = (class, id)
 	UNION ALL SELECT 'DROP TRIGGER ' || identity, format('%s; ALTER TABLE %s %s TRIGGER %I', pg_get_triggerdef(id), tgrelid::regclass,
 		CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname)
@@ -97,7 +106,7 @@ SELECT coalesce((SELECT format('ALTER TABLE %s RENAME COLUMN %I TO pgfanout_rena
 FROM pg_attribute, unnest($3::text[]) name WHERE attrelid = $1 AND attnum = ANY ($2::int2[]) AND attname <> ALL ($3) LIMIT 1`
 
 // ReadDependents returns the objects that have made a change of subject fail with sqlState, in the order of their creation. The
-// definitions read a retired column by the name that it has lost. conn must not be in a transaction.
+// definitions read a retired column by the name that it has lost.
 func ReadDependents(ctx context.Context, conn *pgx.Conn, subject Subject, sqlState string) (dependents []Dependent, err error) {
 	includesRebuilt := sqlState != stateNotSupported && sqlState != stateDependentObjects
 	err = sqlconn.RunInTransaction(ctx, conn, "SET TRANSACTION READ WRITE; SET LOCAL search_path = pg_catalog, pg_temp", func() error {
@@ -115,9 +124,54 @@ func ReadDependents(ctx context.Context, conn *pgx.Conn, subject Subject, sqlSta
 	return dependents, err
 }
 
-// FormatRebuildScript returns a script that drops dependents, runs statements on table, and creates dependents again. Only
+// namedDependentsSQL selects the constraints and indexes $2 of the tables $1, and those from which they are inherited.
+const namedDependentsSQL = `
+WITH RECURSIVE named AS (SELECT to_regclass(table_name) AS table_oid, name::name FROM unnest($1::text[], $2::text[]) n (table_name, name)),
+constraints (id) AS (SELECT oid FROM named JOIN pg_constraint ON conname = name AND conrelid = ANY (table_oid || ARRAY(SELECT pg_partition_ancestors(table_oid)))
+	UNION SELECT conparentid FROM constraints JOIN pg_constraint ON oid = id)
+SELECT ARRAY(TABLE constraints UNION SELECT coalesce(pg_partition_root(c.oid)::oid, c.oid)
+	FROM named JOIN pg_index ON indrelid = table_oid JOIN pg_class c ON (c.oid, relname) = (indexrelid, name))`
+
+// ReadReplacedDependents returns the constraints and indexes on the columns of subject whose counterparts
+// the publisher has dropped or created again in changes.
+func ReadReplacedDependents(ctx context.Context, conn *pgx.Conn, subject Subject, changes []*schema.TableChange) ([]Dependent, error) {
+	var tables, names []string
+	for _, change := range changes {
+		for _, member := range change.ListWithMembers() {
+			remaining := indexDependentNames(member.After)
+			for oid, name := range indexDependentNames(member.Before) {
+				if remaining != nil && remaining[oid] == "" {
+					tables, names = append(tables, member.After.Table.Name.Quote()), append(names, name)
+				}
+			}
+		}
+	}
+	var oids []pg.OID
+	if err := conn.QueryRow(ctx, namedDependentsSQL, tables, names).Scan(&oids); err != nil {
+		return nil, err
+	}
+	dependents, err := ReadDependents(ctx, conn, subject, AnyState)
+	return slices.DeleteFunc(dependents, func(dependent Dependent) bool { return !slices.Contains(oids, dependent.OID) }), err
+}
+
+// indexDependentNames returns the names of the constraints and indexes of a version by their OIDs, or nil if they are unknown.
+func indexDependentNames(version *schema.SliceTable) map[pg.OID]string {
+	if version == nil || version.Definition == nil {
+		return nil
+	}
+	names := map[pg.OID]string{}
+	for _, constraint := range version.Definition.Constraints {
+		names[constraint.OID] = constraint.Name
+	}
+	for _, index := range version.Definition.Indexes {
+		names[index.OID] = index.Name
+	}
+	return names
+}
+
+// FormatRebuildScript returns a script that drops dependents, runs statements, and creates dependents again. Only
 // the drops are needed for the applier to continue, so after a later error the script saves the remaining objects for it.
-func FormatRebuildScript(table pg.OID, dependents []Dependent, statements []Statement) string {
+func FormatRebuildScript(cause store.DropCause, dependents []Dependent, statements []Statement) string {
 	const body = `DECLARE refusal text; dropped record; BEGIN %s BEGIN %s; EXCEPTION WHEN OTHERS THEN refusal := SQLERRM; END; ` +
 		`FOR dropped IN VALUES %s LOOP BEGIN IF refusal IS NOT NULL THEN RAISE '%%', refusal; END IF; EXECUTE dropped.column2; EXCEPTION WHEN OTHERS THEN %s; ` +
 		`RAISE WARNING '%%; %% is saved in pgfanout.dropped_objects for the applier to create; adapt and run its statement if the row remains', SQLERRM, dropped.column1; ` +
@@ -130,15 +184,7 @@ func FormatRebuildScript(table pg.OID, dependents []Dependent, statements []Stat
 		return "(" + pg.QuoteLiteral(dependent.Description) + ", " + pg.QuoteLiteral(dependent.CreateSQL) + ")"
 	})
 	return formatBlock(fmt.Sprintf(body, strings.Join(drops, " "), cmp.Or(FormatScript(statements), "NULL"), rows,
-		store.GetDroppedObjectSQL(table, "dropped.column1", "dropped.column2")))
-}
-
-// NewRestoration returns the statement that creates a saved object, unless its definition no longer fits or the role may not.
-func NewRestoration(object store.DroppedObject) Statement {
-	const classDataException, stateUndefinedSchema, classRoutineError, stateNotPopulated = "22", "3F000", "P0", "55000"
-	return Statement{SQL: object.CreateSQL, IgnoredStates: []string{
-		classAccessRuleViolation, classIntegrityViolation, stateNotSupported, classDataException, stateUndefinedSchema, classRoutineError, stateNotPopulated,
-	}}
+		store.GetDroppedObjectSQL(cause, "dropped.column1", "dropped.column2")))
 }
 
 // formatBlock returns the DO statement for a PL/pgSQL block, which ends with END.

@@ -48,7 +48,7 @@ func (g *Generator) SuspendIdentity(change *schema.TableChange) bool {
 
 // RestoreIdentityKey adds a replaced primary key before the rows of its transaction, if the table can have no other identity meanwhile.
 func (g *Generator) RestoreIdentityKey(change *schema.TableChange) {
-	if table := g.Catalog.Tables[change.After.Table.Name]; table.MayBePublished && table.RefusesFullIdentity && table.findPrimaryKey() == nil && change.Rows == schema.RowsKept {
+	if table := g.Catalog.Tables[change.After.Table.Name]; table.MayBePublished && table.Identity != identityFull && table.findPrimaryKey() == nil && change.Rows == schema.RowsKept {
 		g.AddKeys(change)
 	}
 }

@@ -64,7 +64,11 @@ func (g *Generator) DropInheritedForeignKeys(table *Table) {
 
 // GetChildCreationSQL returns the statement that creates a table which can be attached to this one.
 func (t *Table) GetChildCreationSQL(name schema.TableName) string {
-	return fmt.Sprintf("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE)", name.Quote(), t.Name.Quote())
+	sql := fmt.Sprintf("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE)", name.Quote(), t.Name.Quote())
+	if t.HasRowSecurity { // default privileges would let a query on the partition bypass the parent's policies
+		sql += "; ALTER TABLE " + name.Quote() + " ENABLE ROW LEVEL SECURITY"
+	}
+	return sql
 }
 
 // CreateChild is CreateTable with the columns of parent, which may differ from the publisher's.

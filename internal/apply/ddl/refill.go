@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
@@ -28,8 +29,12 @@ type Pairing struct {
 	KeyState KeyState
 	// KeptColumns lists the unpublished columns.
 	KeptColumns []*Column
-	keyNumbers  []int16
-	hasUpdates  bool // rows were updated before the rewrite
+	// ConsentSQL records that the previous rows have the keys of the new ones wherever no value can show that.
+	ConsentSQL        string
+	keyNumbers        []int16
+	hasUpdates        bool // rows were updated before the rewrite
+	isConfirmed       bool
+	hasDroppedColumns bool // by the rewrite's transaction; they may have told rows apart
 	// The other fields hold, as SQL, the values that both versions of a row have.
 	keyValues, unconvertedValues, convertedValues []string
 }
@@ -80,10 +85,23 @@ func (t *Table) HasLocalValues(change *schema.TableChange) bool {
 	return slices.ContainsFunc(t.ListKeptColumns(change), func(column *Column) bool { return hasKey || !t.IsColumnReplicated(column) })
 }
 
-// PlanPairing follows ConvertLosslessly, which gives the previous rows the text of the new ones.
-func (t *Table) PlanPairing(change *schema.TableChange) Pairing {
+// identifyRewrite returns one identity for the rewrites of a message, so that an operator confirms all partitions of a table at once.
+func identifyRewrite(messageChanges []*schema.TableChange) (source store.SourceExpression) {
+	for _, change := range messageChanges {
+		for _, removal := range change.Removals {
+			source.OID = max(source.OID, removal.FileNode)
+		}
+	}
+	return source
+}
+
+// PlanPairing requires HasLocalValues. It follows ConvertLosslessly, which gives the previous rows the text of the new ones.
+func (t *Table) PlanPairing(change *schema.TableChange, messageChanges []*schema.TableChange) Pairing {
 	key := t.listKeyColumns(change)
-	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.ListKeptColumns(change)}
+	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
+	kept, rewrite := pairing.KeptColumns[0], identifyRewrite(messageChanges)
+	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
+	pairing.isConfirmed = slices.Contains(kept.ConfirmedExpressions, rewrite)
 	for _, after := range change.After.Table.Columns {
 		if t.lacksPreviousValues(change, after) {
 			continue
@@ -185,10 +203,11 @@ func formatDigest(values []string) string {
 }
 
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
-// the kept columns of their matches in previous. Unless KeyState is KeyUnchanged, it evaluates raiseSQL if another
-// pairing is possible and would give other values: if a row with values has vanished while another has appeared, or
-// if the uncertain rows of a group have different values. Rows that differ only in their keys count as unmoved, except with KeyUpdated.
-func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, raiseSQL string) string {
+// the kept columns of their matches in previous. Unless KeyState is KeyUnchanged, it fails if another pairing is possible and
+// would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
+// the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values had differed
+// only in their keys. No value shows whether those have moved, and neither does their order, which differs between servers.
+func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
 	matchValues, groupValues, contentValues := p.listComparedValues()
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
 		items := []string{
@@ -218,15 +237,21 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 		return "INSERT INTO " + table + list + " SELECT " + strings.Join(aliases, ", ") + " FROM paired WHERE " + condition
 	}
 	hasValues := "num_nonnulls(" + strings.Join(keptValues, ") + num_nonnulls(") + ") > 0"
-	isUnpaired := "false"
+	isUnpaired, isAmbiguous := "false", "false"
+	having := " HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(keptValues) + ") > 1"
 	if p.KeyState != KeyUnchanged {
 		isUnpaired = "EXISTS (SELECT FROM paired WHERE is_previous IS NULL) AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND " + hasValues + ")" +
-			" OR EXISTS (SELECT FROM paired WHERE previous_content IS DISTINCT FROM staged_content GROUP BY coalesce(previous_group, staged_group)" +
-			" HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(keptValues) + ") > 1" +
+			" OR EXISTS (SELECT FROM paired WHERE previous_content IS DISTINCT FROM staged_content GROUP BY coalesce(previous_group, staged_group)" + having +
 			fmt.Sprintf(" AND (%t OR count(DISTINCT coalesce(previous_content, '')) > 1))", p.KeyState == KeyUpdated)
+	}
+	if p.keyValues == nil && p.hasDroppedColumns { // equal rows are interchangeable only if they stay equal
+		isUnpaired += " OR EXISTS (SELECT FROM paired GROUP BY digest" + having + " AND count(DISTINCT " + formatDigest(values) + ") > 1)"
+	}
+	if p.KeyState != KeyUnchanged && p.keyValues != nil && !p.isConfirmed {
+		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_group, previous_content" + having + ")"
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +
 		", added AS (" + formatInsert(columns, values, "is_previous IS NULL") + ")" +
-		" SELECT " + raiseSQL + " WHERE " + isUnpaired
+		" SELECT CASE WHEN " + isUnpaired + " THEN " + unpairedSQL + " WHEN " + isAmbiguous + " THEN " + ambiguousSQL + " END"
 }

@@ -93,8 +93,8 @@ func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, sourc
 		return nil, source
 	}
 	for _, before := range change.Before.Definition.GeneratedColumns {
-		after := findElement(change.After.Definition.GeneratedColumns, func(after schema.GeneratedColumn) bool { return after.Number == before.Number })
-		if after == nil || !before.HasNewExpression(*after) {
+		after := findElement(change.After.Definition.GeneratedColumns, before.HasNewExpression)
+		if after == nil {
 			continue
 		}
 		if column := cmp.Or(t.FindColumn(before.Name), t.FindColumn(after.Name)); column != nil && column.needsConfirmation(*after) {
@@ -109,6 +109,15 @@ func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, sourc
 			wasGenerated && column.needsConfirmation(added)) {
 			return column, added
 		}
+	}
+	return nil, source
+}
+
+// FindOverriddenColumn is FindReplacedColumn for a new partition that does not inherit the expression of ancestor, which t follows.
+func (t *Table) FindOverriddenColumn(partition, ancestor *schema.SliceTable) (*Column, schema.GeneratedColumn) {
+	source, isFound := partition.FindOwnExpression(ancestor)
+	if column := t.FindColumn(source.Name); isFound && column != nil && column.needsConfirmation(source) {
+		return column, source
 	}
 	return nil, source
 }

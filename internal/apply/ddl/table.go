@@ -8,6 +8,9 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
+// AnyState matches every error in Statement.IgnoredStates.
+const AnyState = ""
+
 // The SQLSTATEs and classes that some statements ignore.
 const (
 	classIntegrityViolation    = "23"

@@ -17,10 +17,10 @@ type ColumnID struct {
 	Number int16
 }
 
-// SourceExpression identifies one expression of a generated column of the publisher.
+// SourceExpression identifies an expression of the publisher, which the applier does not have.
 type SourceExpression struct {
-	Number int16
-	OID    pg.OID
+	Number int16  // of a generated column, or 0 for the USING clauses of a rewrite
+	OID    pg.OID // of the pg_attrdef row, or the file node of the rewrite
 }
 
 // ColumnHistory is what appliers have done to a column.
@@ -35,7 +35,7 @@ type ColumnHistory struct {
 // ReadColumnHistories returns the histories of those columns of tables that have one.
 func (s *Store) ReadColumnHistories(ctx context.Context, tables []pg.OID) (map[ColumnID]ColumnHistory, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT table_oid, attnum, true, false, false, NULL, 0::int2, 0::oid FROM pgfanout.created_columns WHERE table_oid = ANY ($1)
-		UNION ALL SELECT table_oid, attnum, false, is_dropped, is_discardable, name, coalesce(source_attnum, 0::int2), coalesce(source_attrdef, 0::oid)
+		UNION ALL SELECT table_oid, attnum, false, is_dropped, is_discardable, name, coalesce(source_attnum, 0::int2), coalesce(source_oid, 0::oid)
 		FROM pgfanout.former_columns WHERE table_oid = ANY ($1)`, tables) // ForEachRow returns the error
 	histories := map[ColumnID]ColumnHistory{}
 	var id ColumnID
@@ -50,7 +50,7 @@ func (s *Store) ReadColumnHistories(ctx context.Context, tables []pg.OID) (map[C
 		if name != nil {
 			history.FormerNames = append(history.FormerNames, *name)
 		}
-		if source.Number != 0 {
+		if id.Number == 0 {
 			history.ConfirmedExpressions = append(history.ConfirmedExpressions, source)
 		}
 		histories[id] = history
@@ -101,10 +101,10 @@ func GetReaderConsentSQL(column ColumnID) string {
 	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, is_readable) VALUES (%d, %d, true)", column.Table, column.Number)
 }
 
-// GetExpressionConsentSQL returns the statement with which an operator confirms that table computes the publisher's generated
-// column source. The record has the column number 0, since repair SQL can create the column anew.
-func GetExpressionConsentSQL(table pg.OID, source schema.GeneratedColumn) string {
-	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum, source_attrdef) VALUES (%d, 0, %d, %d)", table, source.Number, source.ExpressionOID)
+// GetExpressionConsentSQL returns the statement with which an operator confirms that table has the effect of source.
+// The record has the column number 0, since repair SQL can create a column anew.
+func GetExpressionConsentSQL(table pg.OID, source SourceExpression) string {
+	return fmt.Sprintf("INSERT INTO pgfanout.former_columns (table_oid, attnum, source_attnum, source_oid) VALUES (%d, 0, %d, %d)", table, source.Number, source.OID)
 }
 
 // GetRefillTableNames returns the names of the tables that hold the previous and the new rows of a table during its rewrite.

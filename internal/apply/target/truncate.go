@@ -2,8 +2,11 @@ package target
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
+
+	"pgfanout/internal/base/pg"
 )
 
 // Truncation is a TRUNCATE of the publisher.
@@ -28,6 +31,37 @@ func (t *Truncation) getCodeContext() (codeContext CodeContext) {
 	return codeContext
 }
 
+// truncationBlock truncates the tables %[1]s, which have the OIDs %[2]s with their partitions. PostgreSQL refuses that if any
+// other table has a foreign key to them, even a partitioned or an empty one. So a second attempt includes the parents that
+// have no other partitions. The third, if %[3]t, deletes the rows, provided that the referencing tables are then empty.
+const truncationBlock = `DECLARE members constant oid[] := '{%[2]s}'; name text; has_rows boolean;
+BEGIN TRUNCATE %[1]s;
+EXCEPTION WHEN feature_not_supported THEN BEGIN
+	EXECUTE (SELECT 'TRUNCATE ' || string_agg(CASE relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || oid::regclass, ', ') FROM pg_class
+		WHERE oid = ANY (members || ARRAY(SELECT pg_partition_ancestors(unnest(members))::oid))
+			AND members @> ARRAY(SELECT relid::oid FROM pg_partition_tree(oid) WHERE isleaf));
+EXCEPTION WHEN feature_not_supported OR insufficient_privilege THEN
+	IF NOT %[3]t THEN RAISE; END IF;
+	FOR name IN SELECT unnest(members)::regclass LOOP EXECUTE 'DELETE FROM ONLY ' || name; END LOOP;
+	FOR name IN SELECT conrelid::regclass FROM pg_constraint WHERE confrelid = ANY (members) LOOP
+		EXECUTE 'SELECT EXISTS (SELECT FROM ' || name || ')' INTO has_rows;
+		IF has_rows THEN RAISE; END IF;
+	END LOOP;
+END; END`
+
+func (t *Truncation) formatStatement(names []string) string {
+	var oids []string
+	canDelete := true // DELETE would fire other triggers and rules
+	for _, table := range t.Tables {
+		relation := &table.definition.relation
+		canDelete = canDelete && !relation.HasTriggers && !relation.HasActiveRules
+		for _, oid := range relation.MemberOIDs {
+			oids = append(oids, fmt.Sprint(oid))
+		}
+	}
+	return "DO " + pg.QuoteLiteral(fmt.Sprintf(truncationBlock, strings.Join(names, ", "), strings.Join(oids, ","), canDelete))
+}
+
 // WriteTruncation queues the statements that empty the tables. A repeated TRUNCATE becomes a DELETE of the
 // rows that the transaction has written since, which replaces no files.
 func (w *Writer) WriteTruncation(truncation *Truncation) {
@@ -49,7 +83,7 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		w.setPlannerMode(plannerDefault)
 	}
 	_ = w.queueInContext(codeContext, func() error {
-		w.Conn.Queue("TRUNCATE " + strings.Join(names, ", "))
+		w.Conn.Queue(truncation.formatStatement(names))
 		return nil
 	})
 	for _, table := range truncation.Tables {

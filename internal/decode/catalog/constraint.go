@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"hash/crc32"
@@ -14,6 +15,9 @@ import (
 // larger one can be out of line, where only SQL could read it.
 const maxExpressionSize = 1500
 
+// The layout of the result of digestExpression.
+const structureDigestOffset, digestsSize = 8, 12
+
 var (
 	// tokenPattern omits locations and types, and castPattern the casts without a function. ALTER COLUMN TYPE prints and
 	// parses an expression again, which moves those even if the type stays the same.
@@ -22,14 +26,19 @@ var (
 	constantPattern = regexp.MustCompile(`:constvalue \d+ \[[^]]*\]`)
 )
 
-// digestExpression returns the stored form of a node tree: its checksum, followed by that of its constants.
+// digestExpression returns the stored form of a node tree: its checksum, that of its constants, and one without its column numbers.
 // An unknown tree is one byte, as every index predicate is in a version 2 checkpoint.
 func digestExpression(tree []byte) []byte {
 	if len(tree) == 0 {
 		return []byte{1}
 	}
-	digests := binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(slices.Concat(tokenPattern.FindAll(castPattern.ReplaceAll(tree, nil), -1)...)))
-	return binary.LittleEndian.AppendUint32(digests, crc32.ChecksumIEEE(slices.Concat(constantPattern.FindAll(tree, -1)...)))
+	tokens := tokenPattern.FindAll(castPattern.ReplaceAll(tree, nil), -1)
+	structure := slices.DeleteFunc(slices.Clone(tokens), func(token []byte) bool { return bytes.HasPrefix(token, []byte(":varattno")) })
+	var digests []byte
+	for _, parts := range [][][]byte{tokens, constantPattern.FindAll(tree, -1), structure} {
+		digests = binary.LittleEndian.AppendUint32(digests, crc32.ChecksumIEEE(slices.Concat(parts...)))
+	}
+	return digests
 }
 
 // listConstraints returns the constraints of a table and of its domains.
@@ -48,7 +57,7 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 			OID: source.getOID(constraintOID), Name: source.getString(constraintName), Kind: schema.ConstraintKind(source.getByte(constraintKind)),
 			Domain: source.getOID(constraintDomain), Columns: source.getVector(constraintColumns),
 		}
-		if digests := source[constraintExpression]; len(digests) == 8 {
+		if digests := source[constraintExpression]; len(digests) == digestsSize {
 			constraint.ExpressionDigest = binary.LittleEndian.Uint32(digests)
 			constraint.ConstantsDigest = binary.LittleEndian.Uint32(digests[4:])
 		} else if constraint.Kind == schema.ConstraintForeignKey {
@@ -71,6 +80,8 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 				OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintUniqueIndex,
 				ExpressionDigest: digestIndex(&source, 0), ConstantsDigest: digestIndex(&source, 4),
 			})
+		} else if !source.getBool(indexIsUnique) && !source.getBool(indexIsExclusion) && (class.getOID(classAccessMethod) != btreeAccessMethodOID || !isPlainIndex(&source)) {
+			constraints = append(constraints, schema.Constraint{OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintOtherIndex})
 		}
 	}
 	slices.SortStableFunc(constraints, func(a, b schema.Constraint) int { return cmp.Compare(a.Name, b.Name) })
@@ -85,7 +96,7 @@ func digestIndex(index *fields, offset int) uint32 {
 	}
 	data := slices.Clone(index[indexColumns])
 	for _, digests := range [][]byte{index[indexExpressions], index[indexPredicate]} {
-		data = append(data, digests[min(offset, len(digests)):]...)
+		data = append(data, digests[min(offset, len(digests)):min(structureDigestOffset, len(digests))]...)
 	}
 	return crc32.ChecksumIEEE(data)
 }

@@ -16,6 +16,12 @@ type SliceTable struct {
 	Definition *Definition
 }
 
+// HasColumnName reports whether a version, which may be nil, has a published or generated column of that name.
+func (t *SliceTable) HasColumnName(name string) bool {
+	return t != nil && (t.Table.FindColumn(name) >= 0 ||
+		t.Definition != nil && slices.ContainsFunc(t.Definition.GeneratedColumns, func(column GeneratedColumn) bool { return column.Name == name }))
+}
+
 // RowSource tells where the rows of a changed table come from.
 type RowSource uint8
 
@@ -43,6 +49,7 @@ const (
 type Removal struct {
 	Kind      RemovalKind
 	OID       pg.OID // of a dropped or detached partition
+	FileNode  pg.OID // the new file of a rewritten table or of one of its partitions, which identifies the rewrite
 	Partition TableName
 	Bound     *Bound // nil if no condition provably selects the rows; without terms if it selects all
 	// IsUnpublished is true if the subscription receives no deletes of the partition, and so keeps the rows.
@@ -103,6 +110,9 @@ func (c *TableChange) hasChangedDefinition() bool {
 	return c.Before.Definition != nil && !c.Before.Definition.IsEquivalent(c.After.Definition)
 }
 
+// ListWithMembers returns the change, followed by its Members.
+func (c *TableChange) ListWithMembers() []TableChange { return append([]TableChange{*c}, c.Members...) }
+
 // GetTableOID returns the publisher's OID of the table.
 func (c *TableChange) GetTableOID() pg.OID { return cmp.Or(c.After, c.Before).Table.OID }
 
@@ -157,7 +167,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendInteger(dst, change.Rows), change.IsFullyPublished)
 	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
 		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
-		dst = AppendTableName(dst, removal.FormerName)
+		dst = codec.AppendInteger(AppendTableName(dst, removal.FormerName), removal.FileNode)
 		return codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished)
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
@@ -182,7 +192,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
 			return Removal{
 				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r), FormerName: ReadTableName(r),
-				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
+				FileNode: codec.ReadInteger[pg.OID](r), Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
 			}
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(), IsPartitioned: r.ReadBool(),

@@ -5,7 +5,7 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// ConstraintKind is pg_constraint.contype, or ConstraintUniqueIndex.
+// ConstraintKind is pg_constraint.contype, or a kind of index.
 type ConstraintKind uint8
 
 // The kinds of Constraint.
@@ -15,6 +15,7 @@ const (
 	ConstraintExclusion   ConstraintKind = 'x'
 	ConstraintNotNull     ConstraintKind = 'n' // of a domain, whose OID it has; it has no name
 	ConstraintUniqueIndex ConstraintKind = 'i' // one with an expression, a predicate or other options that Index lacks
+	ConstraintOtherIndex  ConstraintKind = 'o' // the same if it is not unique; it restricts only the types of its columns
 )
 
 // Constraint identifies a constraint that a subscriber can drop or rename, but not create.

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"slices"
 
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
@@ -30,11 +31,30 @@ type GeneratedColumn struct {
 	// ExpressionOID is that of its pg_attrdef row, which SET EXPRESSION and ALTER COLUMN TYPE replace. It is 0 if unknown.
 	ExpressionOID    pg.OID
 	ExpressionDigest uint32 // as in a Constraint; 0 if unknown
+	StructureDigest  uint32 // the same without column numbers, which can differ between partitions
 }
 
-// HasNewExpression reports whether later, a version of the same column, may compute other values.
+// HasNewExpression reports whether later is a version of the same column that may compute other values.
 func (c GeneratedColumn) HasNewExpression(later GeneratedColumn) bool {
-	return c.ExpressionOID != 0 && later.ExpressionOID != c.ExpressionOID && (c.ExpressionDigest == 0 || later.ExpressionDigest != c.ExpressionDigest)
+	return later.Number == c.Number && c.ExpressionOID != 0 && later.ExpressionOID != c.ExpressionOID &&
+		(c.ExpressionDigest == 0 || later.ExpressionDigest != c.ExpressionDigest)
+}
+
+// FindOwnExpression returns a generated column of a partition whose expression is not that of ancestor.
+func (t *SliceTable) FindOwnExpression(ancestor *SliceTable) (_ GeneratedColumn, isFound bool) {
+	if t.Definition == nil || ancestor.Definition == nil {
+		return GeneratedColumn{}, false
+	}
+	for _, own := range t.Definition.GeneratedColumns {
+		hasSameNumbers := slices.EqualFunc(t.Table.Columns, ancestor.Table.Columns, func(a, b Column) bool { return a.Name == b.Name && a.Number == b.Number })
+		if slices.ContainsFunc(ancestor.Definition.GeneratedColumns, func(inherited GeneratedColumn) bool {
+			return inherited.Name == own.Name && min(inherited.StructureDigest, own.StructureDigest) != 0 &&
+				(inherited.StructureDigest != own.StructureDigest || hasSameNumbers && inherited.ExpressionDigest != own.ExpressionDigest)
+		}) {
+			return own, true
+		}
+	}
+	return GeneratedColumn{}, false
 }
 
 // IsEquivalent reports whether later, which may be nil, has the same value in each field that the receiver has.
@@ -110,7 +130,7 @@ func appendDefinition(dst []byte, definition *Definition) []byte {
 	dst = codec.AppendList(dst, definition.Constraints, appendConstraint)
 	dst = codec.AppendList(dst, definition.GeneratedColumns, func(dst []byte, column GeneratedColumn) []byte {
 		dst = codec.AppendBytes(codec.AppendInteger(dst, column.Number), column.Name)
-		return codec.AppendInteger(codec.AppendInteger(dst, column.ExpressionOID), column.ExpressionDigest)
+		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, column.ExpressionOID), column.ExpressionDigest), column.StructureDigest)
 	})
 	return codec.AppendBool(codec.AppendList(dst, definition.InheritedOIDs, codec.AppendInteger), definition.IsVersion2)
 }
@@ -123,7 +143,8 @@ func readDefinition(r *codec.Reader) *Definition {
 	definition.Constraints = codec.ReadList(r, readConstraint)
 	definition.GeneratedColumns = codec.ReadList(r, func(r *codec.Reader) GeneratedColumn {
 		return GeneratedColumn{
-			Number: codec.ReadInteger[int16](r), Name: r.ReadString(), ExpressionOID: codec.ReadInteger[pg.OID](r), ExpressionDigest: codec.ReadInteger[uint32](r),
+			Number: codec.ReadInteger[int16](r), Name: r.ReadString(), ExpressionOID: codec.ReadInteger[pg.OID](r),
+			ExpressionDigest: codec.ReadInteger[uint32](r), StructureDigest: codec.ReadInteger[uint32](r),
 		}
 	})
 	definition.InheritedOIDs = codec.ReadList(r, codec.ReadInteger[pg.OID])
