@@ -10,7 +10,10 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-const checkpointVersion = 3
+const (
+	checkpointVersion  = 3
+	firstPackedVersion = 3
+)
 
 // AppendCheckpoint appends the mirror's whole state, including that of open and prepared
 // transactions. Equal mirrors give equal bytes.
@@ -70,7 +73,7 @@ func ReadCheckpoint(src []byte) (*Mirror, error) {
 	m.selectFiles()
 	for range reader.ReadCount() {
 		if file := m.pages.files[codec.ReadInteger[pg.OID](reader)]; file != nil {
-			readPages(reader, file.pages)
+			readPages(reader, version, file.pages)
 		} else {
 			reader.Fail()
 		}
@@ -107,24 +110,43 @@ func readItem(reader *codec.Reader) item {
 	return item{codec.ReadInteger[uint64](reader), readCopy(reader)}
 }
 
+// appendStore appends runs of groups, each of which is compressed.
 func appendStore(dst []byte, rows store) []byte {
-	return codec.AppendList(dst, slices.SortedFunc(maps.Keys(rows), compareGroupKeys), func(dst []byte, group groupKey) []byte {
-		return codec.AppendList(appendGroupKey(dst, group), rows[group], appendItem)
+	const runLength = 256
+	var encoded []byte
+	runs := slices.Collect(slices.Chunk(slices.SortedFunc(maps.Keys(rows), compareGroupKeys), runLength))
+	return codec.AppendList(dst, runs, func(dst []byte, groups []groupKey) []byte {
+		encoded = codec.AppendList(encoded[:0], groups, func(dst []byte, group groupKey) []byte {
+			return codec.AppendList(appendGroupKey(dst, group), rows[group], appendItem)
+		})
+		return codec.AppendBytes(dst, packBytes(encoded))
 	})
 }
 
 func readStore(reader *codec.Reader, version int) store {
 	rows := store{}
+	if version < firstPackedVersion {
+		rows.readGroups(reader, version)
+		return rows
+	}
+	for range reader.ReadCount() {
+		if readPacked(reader.ReadBytes(), func(reader *codec.Reader) { rows.readGroups(reader, version) }) != nil {
+			reader.Fail()
+		}
+	}
+	return rows
+}
+
+func (s store) readGroups(reader *codec.Reader, version int) {
 	for range reader.ReadCount() {
 		group := readGroupKey(reader, version)
 		for _, stored := range codec.ReadList(reader, readItem) {
 			if stored.row == nil || !group.catalog.isCommitted() {
 				reader.Fail()
 			}
-			rows.putRow(rowKey{group, stored.member}, stored.row)
+			s.putRow(rowKey{group, stored.member}, stored.row)
 		}
 	}
-	return rows
 }
 
 func appendOperation(dst []byte, logged operation) []byte {
@@ -141,13 +163,20 @@ func readOperation(reader *codec.Reader, version int) operation {
 func appendPages(dst []byte, pages map[uint32]*page) []byte {
 	return codec.AppendList(dst, slices.Sorted(maps.Keys(pages)), func(dst []byte, number uint32) []byte {
 		dst = codec.AppendInteger(codec.AppendInteger(dst, number), pages[number].lsn)
-		return codec.AppendList(dst, pages[number].tuples, codec.AppendBytes)
+		return codec.AppendBytes(dst, pages[number].packTuples())
 	})
 }
 
-func readPages(reader *codec.Reader, pages map[uint32]*page) {
+func readPages(reader *codec.Reader, version int, pages map[uint32]*page) {
 	for range reader.ReadCount() {
 		number := codec.ReadInteger[uint32](reader)
-		pages[number] = &page{lsn: codec.ReadInteger[pg.LSN](reader), tuples: codec.ReadList(reader, readCopy)}
+		cached := &page{lsn: codec.ReadInteger[pg.LSN](reader)}
+		if version < firstPackedVersion {
+			cached.readTuples(reader)
+		} else if readPacked(reader.ReadBytes(), cached.readTuples) != nil {
+			reader.Fail()
+		}
+		cached.packTuples()
+		pages[number] = cached
 	}
 }

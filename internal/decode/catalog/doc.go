@@ -16,7 +16,8 @@
 //  3. Descriptors are built from rows and cached. A dependency graph limits the work of a commit to
 //     the tables that it affects.
 //
-// A checkpoint holds the first two layers, in the encodings of package codec:
+// A checkpoint holds the first two layers, in the encodings of package codec. From version 3, each page and each
+// run of committed rows is an S2 block.
 //
 //	version | database | header fields | mapped files | committed rows | transactions | pages | CRC-32C u32
 package catalog

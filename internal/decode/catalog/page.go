@@ -39,6 +39,7 @@ const (
 type page struct {
 	lsn    pg.LSN // the end of the last record that referred to the block; 0 if it has only summaries
 	tuples [][]byte
+	packed []byte // replaces tuples from a checkpoint until the page is used
 }
 
 // catalogFile is one file of a mirrored catalog.
@@ -81,7 +82,7 @@ func (f *catalogFile) updatePage(block *wal.Block, lsn pg.LSN) error {
 }
 
 func (p *page) loadImage(image *[wal.PageSize]byte) error {
-	p.tuples = nil
+	p.tuples, p.packed = nil, nil
 	lower := min(int(binary.LittleEndian.Uint16(image[pageLowerOffset:])), wal.PageSize)
 	totalLength := 0
 	for position := pageHeaderSize; position+linePointerSize <= lower; position += linePointerSize {
@@ -103,7 +104,7 @@ func (p *page) setTuple(linePointer uint16, tuple []byte) error {
 	if linePointer == 0 || linePointer > maxLinePointer {
 		return fmt.Errorf("line pointer %d: %w", linePointer, wal.ErrInvalid)
 	}
-	for len(p.tuples) < int(linePointer) {
+	for len(p.unpackTuples()) < int(linePointer) {
 		p.tuples = append(p.tuples, nil)
 	}
 	p.tuples[linePointer-1] = tuple
@@ -112,7 +113,7 @@ func (p *page) setTuple(linePointer uint16, tuple []byte) error {
 
 func (f *catalogFile) getTuple(block *wal.Block, linePointer uint16) ([]byte, error) {
 	if cached := f.pages[block.Number]; cached != nil {
-		if index := int(linePointer) - 1; index >= 0 && index < len(cached.tuples) && len(cached.tuples[index]) > 0 {
+		if index := int(linePointer) - 1; index >= 0 && index < len(cached.unpackTuples()) && len(cached.tuples[index]) > 0 {
 			return cached.tuples[index], nil
 		}
 	}

@@ -64,7 +64,7 @@ func (m *Mirror) parseOldTuple(id catalogID, tuple []byte, topLevelXID pg.XID) (
 // summarizePage replaces the tuples of a page with summaries, and then prunes it.
 func (m *Mirror) summarizePage(id catalogID, cached *page) (hasTuples bool) {
 	cached.lsn = 0
-	for index, tuple := range cached.tuples {
+	for index, tuple := range cached.unpackTuples() {
 		cached.tuples[index] = m.summarizeTuple(id, tuple)
 	}
 	return m.prunePage(id, cached)
@@ -72,13 +72,14 @@ func (m *Mirror) summarizePage(id catalogID, cached *page) (hasTuples bool) {
 
 // prunePage removes the tuples of rows that no transaction sees, and reports whether any remain.
 func (m *Mirror) prunePage(id catalogID, cached *page) (hasTuples bool) {
-	for index, tuple := range cached.tuples {
+	for index, tuple := range cached.unpackTuples() {
 		if summarized := m.summarizeTuple(id, tuple); summarized != nil && m.isRowVisible(id, summarized.getKeyFields(id)) {
 			hasTuples = true
 		} else {
 			cached.tuples[index] = nil
 		}
 	}
+	cached.packTuples()
 	return hasTuples
 }
 
