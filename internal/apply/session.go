@@ -17,7 +17,6 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
-	"pgfanout/internal/config"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -202,8 +201,8 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	s.group.startTask(func() error { return follower.followPublisher(s.progress.isCopying) })
 	s.progress.startStream(*info)
 
-	if s.subscription.GetSchemaChanges() == config.SchemaChangesAll {
-		s.group.startTask((&indexBuilder{connector: connector, logger: s.logger}).runStatements)
+	if err = s.startSchemaTasks(connector); err != nil {
+		return err
 	}
 	tables := newTableCache(s.control)
 	lockWatcher := &lockWatcher{connector: connector, timeouts: &s.lockTimeouts, order: &s.lockOrder, endSession: s.group.cancel}
