@@ -15,21 +15,53 @@ const (
 	maxUnlimitedReaderCount = 32
 	limitedResultSize       = 16 << 10
 	cachedBlockCount        = 64
+	// totalRowSize is divided among the readers. Each needs a memory reservation for a row above its share.
+	totalRowSize = 16 << 20
 	// maxSeekCount limits the readers that parse the definitions of a segment at once.
 	maxSeekCount = 4
 )
 
-func (l *Log) hasManyReaders() bool { return l.readerCount.Load() > maxUnlimitedReaderCount }
+// HasManyReaders reports whether the results of readers are limited.
+func (l *Log) HasManyReaders() bool { return l.readerCount.Load() > maxUnlimitedReaderCount }
 
 // GetReaderShare divides a memory budget among the open readers.
 func (l *Log) GetReaderShare(budget int) int { return budget / int(max(1, l.readerCount.Load())) }
 
 // getMinLargeSize returns the size from which a block is read under a memory reservation.
 func (l *Log) getMinLargeSize() int {
-	if l.hasManyReaders() {
+	if l.HasManyReaders() {
 		return defaultBlockSize + defaultBlockSize/4
 	}
 	return largerow.MinSize
+}
+
+// isLargeResult reports whether a limited result, which is then one row, needs a memory reservation.
+func (l *Log) isLargeResult(messages []byte) bool {
+	return len(messages) > limitedResultSize && len(messages) > l.GetReaderShare(totalRowSize)
+}
+
+// largeRowHook is called before a large row is read. It may be nil.
+type largeRowHook func(size int) error
+
+func (hook largeRowHook) reserveMemory(size int) error {
+	if hook == nil {
+		return nil
+	}
+	return hook(max(size, largerow.MinSize))
+}
+
+// readPart is blockCache.readPart with a reservation for a large row. It stores a result that can be reused in buffer.
+func (l *Log) readPart(buffer *[]byte, key blockKey, start int, decode func([]byte) ([]byte, error), hook largeRowHook) ([]byte, int, error) {
+	messages, size, err := l.blockCache.readPart(*buffer, key, start, decode)
+	if !l.isLargeResult(messages) {
+		*buffer = messages
+		return messages, size, err
+	}
+	// The reader holds no copy of the row while it waits.
+	if err := hook.reserveMemory(len(messages)); err != nil {
+		return nil, 0, err
+	}
+	return l.blockCache.readPart(nil, key, start, decode)
 }
 
 // getLimitedPrefix returns the messages that fit in limitedResultSize, or the first one.

@@ -31,7 +31,7 @@ func TestManyReadersReceiveSmallResults(t *testing.T) {
 	readOnce := func(reader *Reader) {
 		messages, err := reader.Next(t.Context())
 		requireNoError(t, err)
-		if !bytes.HasPrefix(expected[receivedSizes[reader]:], messages) || l.hasManyReaders() && len(messages) > limitedResultSize {
+		if !bytes.HasPrefix(expected[receivedSizes[reader]:], messages) || l.HasManyReaders() && len(messages) > limitedResultSize {
 			t.Fatalf("unexpected result of %d bytes at byte %d, with %d readers", len(messages), receivedSizes[reader], len(receivedSizes))
 		}
 		receivedSizes[reader] += len(messages)

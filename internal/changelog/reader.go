@@ -145,8 +145,10 @@ func (r *Reader) insertTables(messages []byte) ([]byte, error) {
 			r.unread = rest
 			return messages[:len(messages)-len(rest)], nil
 		default:
-			messages = r.tables
-			r.tables = nil
+			messages = getLimitedPrefix(r.tables)
+			if r.tables = r.tables[len(messages):]; len(r.tables) == 0 {
+				r.tables = nil
+			}
 			r.unread = rest
 			return messages, nil
 		}

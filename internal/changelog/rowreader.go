@@ -19,6 +19,9 @@ var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 // RowReader reads the rows that RowBlock messages stand for. It holds no file between calls, and is not
 // safe for concurrent use.
 type RowReader struct {
+	// OnLargeRow is like the hook of Reader.SetLargeBlockHook.
+	OnLargeRow func(size int) error
+
 	log      *Log
 	file     entry.RowFile
 	position rowfile.Position // in file
@@ -31,14 +34,15 @@ func (l *Log) NewRowReader() *RowReader { return &RowReader{log: l} }
 
 // ReadRows returns the next messages of a block, which are valid until the next call. Unless isLast, the next
 // call must name the same block.
-func (r *RowReader) ReadRows(block entry.RowBlock) (_ []byte, isLast bool, err error) {
+func (r *RowReader) ReadRows(block entry.RowBlock) (messages []byte, isLast bool, err error) {
 	decode := func(buffer []byte) ([]byte, error) { return r.decodeBlock(buffer, block) }
-	if r.readSize == 0 && !r.log.hasManyReaders() {
+	if r.readSize == 0 && !r.log.HasManyReaders() {
 		r.messages, err = decode(r.messages)
+		messages = r.messages
 	} else {
 		var size int
-		r.messages, size, err = r.log.blockCache.readPart(r.messages, blockKey{block.File, int64(block.Index)}, r.readSize, decode)
-		if r.readSize += len(r.messages); r.readSize >= size {
+		messages, size, err = r.log.readPart(&r.messages, blockKey{block.File, int64(block.Index)}, r.readSize, decode, r.OnLargeRow)
+		if r.readSize += len(messages); r.readSize >= size {
 			r.readSize = 0
 		}
 	}
@@ -48,7 +52,7 @@ func (r *RowReader) ReadRows(block entry.RowBlock) (_ []byte, isLast bool, err e
 	case err != nil:
 		return nil, true, r.log.classifyRowFileError(block.File, r.position.Offset, err)
 	}
-	return r.messages, r.readSize == 0, nil
+	return messages, r.readSize == 0, nil
 }
 
 // ReleaseBuffer frees the result of ReadRows.

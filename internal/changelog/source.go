@@ -16,7 +16,7 @@ type messageSource struct {
 	heartbeat *byte      // identifies the last Log.heartbeat that was returned
 	flags     blockFlags // include those of the messages that were last returned
 
-	onLargeBlock func(size int) error // may be nil
+	onLargeBlock largeRowHook
 }
 
 // seekBlock moves to the last block from which all entries above after can be read, and returns the
@@ -69,7 +69,7 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 			if s.file != nil {
 				s.release()
 			}
-			if len(messages) > 0 && s.log.hasManyReaders() {
+			if len(messages) > 0 && s.log.HasManyReaders() {
 				messages, err = s.limitTailResult(messages)
 			}
 			return messages, appended, err
@@ -97,8 +97,8 @@ func (s *messageSource) readMessages() ([]byte, <-chan struct{}, error) {
 func (s *messageSource) limitTailResult(messages []byte) ([]byte, error) {
 	prefix := getLimitedPrefix(messages)
 	s.readSize -= len(messages) - len(prefix)
-	if len(prefix) >= s.log.getMinLargeSize() { // appended while the readers were few
-		err := s.reserveLargeRow(len(prefix))
+	if s.log.isLargeResult(prefix) {
+		err := s.onLargeBlock.reserveMemory(len(prefix))
 		largerow.PrepareAllocation(len(prefix)) // of the caller's output
 		return prefix, err
 	}
@@ -106,23 +106,16 @@ func (s *messageSource) limitTailResult(messages []byte) ([]byte, error) {
 	return s.messages, nil
 }
 
-func (s *messageSource) reserveLargeRow(size int) error {
-	if s.onLargeBlock == nil {
-		return nil
-	}
-	return s.onLargeBlock(max(size, largerow.MinSize))
-}
-
 // readBlock returns the next messages of the block whose header was read.
 func (s *messageSource) readBlock(size int) (_ []byte, err error) {
 	s.flags = s.header.flags
 	isLarge := size >= s.log.getMinLargeSize()
-	if s.readSize > 0 || !isLarge && s.log.hasManyReaders() {
-		s.messages, _, err = s.log.blockCache.readPart(s.messages, blockKey{position: s.offset}, s.readSize, s.decodeBlock)
-		return s.messages, err
+	if s.readSize > 0 || !isLarge && s.log.HasManyReaders() {
+		messages, _, err := s.log.readPart(&s.messages, blockKey{position: s.offset}, s.readSize, s.decodeBlock, s.onLargeBlock)
+		return messages, err
 	}
 	if isLarge {
-		if err := s.reserveLargeRow(size); err != nil {
+		if err := s.onLargeBlock.reserveMemory(size); err != nil {
 			return nil, err
 		}
 	}

@@ -67,6 +67,7 @@ func (f *Filter) processCopyRequired(dst []byte, message entry.Message) ([]byte,
 	if err != nil || f.isFixed {
 		return dst, err
 	}
+	f.slice.loadTargets()
 	for _, member := range f.slice.bySource {
 		if member.source.Table.Name == required.Table && member.target.IsFullyPublished {
 			return f.requireCopy(dst, member.target, required.Reason, true), nil
@@ -95,7 +96,7 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 			dst = f.failChange(dst, r, r.insert.err)
 		case r.target == nil:
 			isTruncated[r.input.OID] = true
-			member, isPublished := f.slice.bySource[r.input.OID]
+			member, isPublished := f.slice.findMember(r.input.OID)
 			hasExcluded = hasExcluded || isPublished && !f.isFixed && f.excluded[member.target.Table.Name]
 		case r.source.Actions&schema.ActionTruncate == 0:
 		case sourceOIDs[r.target] == nil:
@@ -209,7 +210,7 @@ func (f *Filter) processFailure(dst []byte, message entry.Message) ([]byte, erro
 	if err != nil {
 		return dst, err
 	}
-	member, isPublished := f.slice.bySource[failure.Table]
+	member, isPublished := f.slice.findMember(failure.Table)
 	if failure.Table == 0 || (isPublished && !f.excluded[member.target.Table.Name]) {
 		dst = append(f.startEntry(dst), message...)
 	}

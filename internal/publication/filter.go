@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,6 +27,8 @@ type Filter struct {
 	OnFilterCrossing func(target schema.TableName, entryLSN pg.LSN, isEntering bool)
 	// CanCopyMissingRows, unless nil, reports whether the filter requires a copy instead of returning ErrMissingRows.
 	CanCopyMissingRows func() bool
+	// GetMaxRouteCount, unless nil, limits the tables for which the filter keeps a plan, of about 1.5 KiB each.
+	GetMaxRouteCount func() int
 
 	publications []string
 	state        *schema.State
@@ -35,9 +38,7 @@ type Filter struct {
 	earlierTargets map[schema.TableName]*Table
 	isFixed        bool // Schema messages do not change state
 
-	tables     map[schema.TableID]*schema.Table // the log's descriptors since the last Schema message
-	routes     map[schema.TableID]*route
-	routeCache [256]*route // indexed by the low byte of the ID; saves a map lookup for each row
+	routeCache
 
 	// begin is the Begin message of the open entry, or nil. It aliases the input during Process, and
 	// beginStorage between calls.
@@ -70,10 +71,8 @@ type entryDetails struct {
 // excluded targets, which await a copy.
 func NewFilter(publications []string, state *schema.State, excluded []schema.TableName) *Filter {
 	f := &Filter{
-		publications: publications, state: state, slice: newSlice(), earlierTargets: map[schema.TableName]*Table{},
-		tables: map[schema.TableID]*schema.Table{}, routes: map[schema.TableID]*route{},
+		publications: publications, state: state, slice: newLazySlice(state, publications), earlierTargets: map[schema.TableName]*Table{},
 	}
-	f.slice.addTargets(state, publications)
 	f.SetExcluded(excluded)
 	return f
 }
@@ -83,12 +82,14 @@ func NewFilter(publications []string, state *schema.State, excluded []schema.Tab
 func NewFixedFilter(publications []string, state *schema.State, tables []schema.TableName) *Filter {
 	f := NewFilter(publications, state, nil)
 	f.isFixed = true
+	f.slice.loadTargets()
 	for name := range f.slice.byName {
 		f.excluded[name] = true
 	}
 	for _, name := range tables {
 		delete(f.excluded, name)
 	}
+	f.slice.evictTargets(0)
 	return f
 }
 
@@ -125,7 +126,7 @@ func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
 		}
 		switch kind := message.GetKind(); {
 		case kind == entry.MessageTable:
-			err = f.defineTable(message)
+			err = f.defineTable(message, cmp.Or(f.details.committedState, f.state))
 		case (kind == entry.MessageBegin) == f.IsInEntry():
 			err = newUnexpectedError(message)
 		case kind == entry.MessageInsert || kind == entry.MessageUpdate || kind == entry.MessageDelete:
@@ -197,6 +198,7 @@ func (f *Filter) startEntry(dst []byte) []byte {
 func (f *Filter) processEnd(dst []byte) []byte {
 	if f.details.isUsed {
 		dst = f.finishDetails(dst)
+		f.limitMemory()
 	}
 	if f.isStarted {
 		dst = entry.AppendEnd(dst)
@@ -206,40 +208,41 @@ func (f *Filter) processEnd(dst []byte) []byte {
 	return dst
 }
 
-func (f *Filter) defineTable(message entry.Message) error {
-	table, err := entry.ParseTable(message)
-	if err == nil {
-		f.tables[table.ID] = table.Intern()
-	}
-	return err
-}
-
-func (f *Filter) discardRoutes() {
-	clear(f.routes)
-	clear(f.routeCache[:])
-}
-
 // getRoute returns the route of a log descriptor in the open entry.
 func (f *Filter) getRoute(id schema.TableID) (*route, error) {
 	r := f.routes[id]
 	if r == nil {
-		table := f.tables[id]
-		if table == nil {
-			return nil, fmt.Errorf("table descriptor %016x is undefined: %w", id, codec.ErrMalformed)
+		table, err := f.getTable(id)
+		if err != nil {
+			return nil, err
 		}
+		f.limitMemory()
 		r = f.newRoute(table)
-		f.routes[id] = r
+		f.addRoute(r)
 	}
 	if r.prepared == nil {
-		f.routeCache[uint8(id)] = r
+		f.recent[uint8(id)] = r
 	} else if f.getEntryKind() == entry.Prepare && f.details.change == nil {
 		r = r.prepared
 	}
 	return r, nil
 }
 
+func (f *Filter) limitMemory() {
+	if f.GetMaxRouteCount == nil {
+		return
+	}
+	maxCount := f.GetMaxRouteCount()
+	if len(f.routes) >= maxCount {
+		f.evictRoutes(maxCount)
+	}
+	if !f.details.isUsed {
+		f.slice.evictTargets(maxCount)
+	}
+}
+
 func (f *Filter) newRoute(table *schema.Table) *route {
-	member, isPublished := f.slice.bySource[table.OID]
+	member, isPublished := f.slice.findMember(table.OID)
 	_, isAwaited := f.details.awaitedRefills[table.OID]
 	if isPublished && !f.excluded[member.target.Table.Name] && !isAwaited {
 		member = f.getMemberInForce(member)

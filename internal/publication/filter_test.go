@@ -188,6 +188,7 @@ func runScript(t testing.TB, text string, visit func(filter *Filter, log []byte)
 				visit(filter, s.log)
 				resumed := newFilter(filter.GetState(), filter.GetExcluded())
 				lines = output.describeMessages(processInPieces(filter, s.log))
+				resumed.GetMaxRouteCount = func() int { return 0 }
 				if actual := (printer{}).describeMessages(must(resumed.Process(nil, s.log))); !slices.Equal(actual, lines) {
 					t.Errorf("%s: a filter that resumes here gave %q, expected %q", line, actual, lines)
 				}

@@ -2,7 +2,6 @@ package publication
 
 import (
 	"maps"
-	"reflect"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -16,6 +15,11 @@ type slice struct {
 	byOID      map[pg.OID]*Table
 	bySource   map[pg.OID]member
 	parents    map[pg.OID]*parentTable
+
+	standaloneCount int // of the targets in the indexes
+	// These are nil unless the slice is lazy.
+	state    *schema.State
+	selected []*schema.Publication
 }
 
 // member is a source with its target.
@@ -29,7 +33,9 @@ func newSlice() *slice {
 }
 
 func (s *slice) cloneIndexes() *slice {
-	return &slice{missingErr: s.missingErr, byName: maps.Clone(s.byName), byOID: maps.Clone(s.byOID), bySource: maps.Clone(s.bySource), parents: maps.Clone(s.parents)}
+	clone := *s
+	clone.byName, clone.byOID, clone.bySource, clone.parents = maps.Clone(s.byName), maps.Clone(s.byOID), maps.Clone(s.bySource), maps.Clone(s.parents)
+	return &clone
 }
 
 // addTargets adds the targets and the parents of state, and returns them.
@@ -45,6 +51,9 @@ func (s *slice) addTargets(state *schema.State, publications []string) (added tr
 }
 
 func (s *slice) addTarget(target *Table) {
+	if target.isStandalone() {
+		s.standaloneCount++
+	}
 	s.byName[target.Table.Name] = target
 	s.byOID[target.Table.OID] = target
 	for _, source := range target.Sources {
@@ -52,9 +61,10 @@ func (s *slice) addTarget(target *Table) {
 	}
 }
 
-func (s *slice) findTarget(oid pg.OID) *Table { return s.byOID[oid] }
-
 func (s *slice) removeTarget(target *Table) {
+	if target.isStandalone() {
+		s.standaloneCount--
+	}
 	delete(s.byName, target.Table.Name)
 	delete(s.byOID, target.Table.OID)
 	for _, source := range target.Sources {
@@ -62,38 +72,38 @@ func (s *slice) removeTarget(target *Table) {
 	}
 }
 
-// applyChange updates the slice from the state previous to the state next. It returns the targets
-// that change may affect, in their earlier and their later version. Unless change modifies one of
-// the publications, it resolves only the partition trees of the changed relations.
+// applyChange updates a lazy slice to the state next. It returns the targets that change may affect, in their earlier
+// and their later version. The indexes then have those targets and their inheritance parents.
 func (s *slice) applyChange(previous, next *schema.State, change *schema.Change, publications []string) transition {
-	replaced := newSlice()
-	addTargets := func(state *schema.State) transition {
-		effect := s.addTargets(state, publications)
-		effect.replaced, effect.previousState = replaced, previous
-		return effect
-	}
-	before, _ := selectPublications(previous, publications)
-	if after, _ := selectPublications(next, publications); change.IsComplete || !reflect.DeepEqual(before, after) {
-		*s, *replaced = *replaced, *s
-		return addTargets(next)
-	}
-	var affected []schema.Relation
-	for _, oid := range listAffectedOIDs(previous, next, change) {
-		if relation, exists := next.Relations.Find(oid); exists {
-			affected = append(affected, relation)
+	selected, _ := selectPublications(next, publications)
+	oids, isComplete := listRelistedOIDs(s.selected, selected)
+	isComplete = isComplete && !change.IsComplete
+	if len(oids) > 0 || !isComplete {
+		for oid, relation := range previous.Relations.All() {
+			if !isComplete || !isStandalone(relation) {
+				oids = append(oids, oid)
+			}
 		}
+	}
+	oids = slices.Compact(slices.Sorted(slices.Values(append(oids, listAffectedOIDs(previous, next, change)...))))
+	replaced := newSlice()
+	for _, oid := range oids {
 		if parent := s.parents[oid]; parent != nil {
 			replaced.parents[oid] = parent
 			delete(s.parents, oid)
 		}
-		if relation, existed := previous.Relations.Find(oid); existed {
-			if target := s.byName[relation.Table.Name]; target != nil {
-				s.removeTarget(target)
-				replaced.addTarget(target)
-			}
+		if target := s.findTarget(oid); target != nil {
+			s.removeTarget(target)
+			replaced.addTarget(target)
 		}
 	}
-	return addTargets(&schema.State{Database: next.Database, Publications: next.Publications, Relations: schema.NewRelationMap(affected...)})
+	s.setState(next, publications)
+	effect := s.addTargets(selectRelations(next, oids), publications)
+	effect.replaced, effect.previousState = replaced, previous
+	for _, target := range replaced.byOID {
+		target.listInheritance(s.findTarget, schema.LinkKept)
+	}
+	return effect
 }
 
 // listAffectedOIDs returns the relations of change, and all that share a partition tree with one of

@@ -36,11 +36,20 @@ func TestUpdatedSliceEqualsResolvedSlice(t *testing.T) {
 			}
 			runCommands(s, line)
 		}
+		if random.IntN(4) == 0 {
+			runCommands(s, fmt.Sprintf("publication leaves %d %d /namespace=%d", 1+random.IntN(7), 8+random.IntN(7), random.IntN(8)/7+1))
+		}
 		if _, _, err := filter.applySchema(entry.AppendSchema(nil, s.takeChange(command{}))); err != nil {
 			t.Fatal(err)
 		}
-		if expected := NewFilter(publications, s.state, nil).slice; !reflect.DeepEqual(filter.slice, expected) {
-			t.Fatalf("step %d: expected %v, actual %v", step, listSources(expected), listSources(filter.slice))
+		expected := newSlice()
+		expected.addTargets(s.state, publications)
+		expected.setState(s.state, publications)
+		actual := filter.slice.cloneIndexes()
+		actual.loadTargets()
+		filter.slice.evictTargets(random.IntN(tableCount))
+		if !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("step %d: expected %v, actual %v", step, listSources(expected), listSources(actual))
 		}
 	}
 }

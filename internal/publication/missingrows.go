@@ -14,7 +14,7 @@ var ErrMissingRows = errors.New("the change log no longer has the rows of a prep
 // ReceivesAny reports whether a change of one of tables can have an effect on the output.
 func (f *Filter) ReceivesAny(tables entry.ChangedTables) bool {
 	return slices.ContainsFunc(tables, func(oid pg.OID) bool {
-		if member, isPublished := f.slice.bySource[oid]; isPublished {
+		if member, isPublished := f.slice.findMember(oid); isPublished {
 			return !f.excluded[member.target.Table.Name]
 		}
 		return oid == 0 || f.slice.missingErr != nil && !f.isFixed

@@ -69,6 +69,10 @@ func (t *Table) newRoute(source Source, input *schema.Table, isPrepare bool) *ro
 	return r
 }
 
+func (r *route) passesRows() bool {
+	return r.insert.isPublished || r.update.isPublished || r.delete.isPublished
+}
+
 func (r *route) getError() error {
 	return cmp.Or(r.columnErr, r.insert.filterErr, r.update.filterErr, r.delete.filterErr)
 }
@@ -150,7 +154,19 @@ func (r *route) mapColumns(isPrepare bool) {
 	}
 	r.unsupportedIndexes = r.listUnsupportedIndexes()
 	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes) && r.unsupportedIndexes == nil && len(r.outdatedShapes) == 0
+	// Most routes need no memory that grows with their columns.
+	r.output = r.output.Intern()
+	if r.isCopy && len(columns) <= len(identityIndexes) {
+		r.inputIndexes = identityIndexes[:len(columns)]
+	}
 }
+
+var identityIndexes = func() (indexes [maxAttributeNumber]int) {
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}()
 
 func (r *route) checkColumns() error {
 	names := map[string]bool{}

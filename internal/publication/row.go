@@ -20,8 +20,11 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	}
 	id := schema.TableID(binary.LittleEndian.Uint64(body))
 	tuple := body[entry.TableIDSize:]
-	r := f.routeCache[uint8(id)]
+	r := f.recent[uint8(id)]
 	if r == nil || r.id != id {
+		if f.isRejected(id) {
+			return dst, nil
+		}
 		if r, err = f.getRoute(id); err != nil {
 			return dst, err
 		}

@@ -18,7 +18,7 @@ func (f *Filter) processRowBlock(dst []byte, message entry.Message) ([]byte, err
 		if err != nil {
 			return dst, err
 		}
-		if r.insert.isPublished || r.update.isPublished || r.delete.isPublished {
+		if r.passesRows() {
 			return f.handleRowBlock(dst, block)
 		}
 	}

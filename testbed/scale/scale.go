@@ -29,8 +29,10 @@ type Options struct {
 	OpenCount int
 	// SubscriberCount is the number of subscribers in "open" and "large".
 	SubscriberCount int
-	// ClientCount and TableCount are the numbers of subscriptions and of unpublished tables in "subscriptions".
+	// ClientCount and TableCount are the numbers of subscriptions and of further tables in "subscriptions".
 	ClientCount, TableCount int
+	// ReceivesTables adds those tables to the slice of each client.
+	ReceivesTables bool
 	// In "prepared", Workload runs at Rate transactions a second until both PreparedDuration has
 	// passed and CommitCount transactions have committed. Rate also limits the load that writes a backlog.
 	Workload         string

@@ -37,7 +37,7 @@ type clientSet struct {
 
 func (r *runner) runSubscriptions(ctx context.Context) error {
 	options := topology.Options{
-		Schema: parcelSchema, PublisherSQL: "CREATE PUBLICATION parcels FOR TABLE parcel",
+		Schema: parcelSchema, PublisherSQL: "CREATE PUBLICATION parcels FOR TABLE parcel; CREATE SCHEMA depot; CREATE PUBLICATION depots FOR TABLES IN SCHEMA depot",
 		Subscriptions: []topology.Subscription{{Name: "current", Publications: []string{"parcels"}}},
 	}
 	return r.withCluster(ctx, options, 0, func(c *cluster) error {
@@ -53,9 +53,13 @@ func (r *runner) runSubscriptions(ctx context.Context) error {
 
 // addClients creates each slot, and then the tables and rows that separate it from the next one.
 func (s *clientSet) addClients(ctx context.Context) error {
+	publications := []string{"parcels"}
+	if s.ReceivesTables {
+		publications = append(publications, "depots")
+	}
 	for index := range s.ClientCount {
 		s.Subscribers = append(s.Subscribers, &topology.Subscriber{
-			Name: fmt.Sprint("client_", index), Publications: []string{"parcels"}, Keys: topology.Keys{"two_phase": index%2 == 0},
+			Name: fmt.Sprint("client_", index), Publications: publications, Keys: topology.Keys{"two_phase": index%2 == 0},
 			Database: topology.Database{Server: s.Subscribers[0].Server, DatabaseName: fmt.Sprint("unused_", index)},
 		})
 	}
@@ -91,7 +95,7 @@ func (s *clientSet) addClient(ctx context.Context, name string) error {
 func (s *clientSet) writeStep(ctx context.Context, index int) error {
 	rowCount := int64(s.Size)/parcelRowSize/int64(s.ClientCount)/2 + 1
 	statements := []string{
-		fmt.Sprintf(`DO $$ BEGIN FOR n IN 1..%d LOOP EXECUTE format('CREATE TABLE unpublished_%d_%%s (%%s)', n,
+		fmt.Sprintf(`DO $$ BEGIN FOR n IN 1..%d LOOP EXECUTE format('CREATE TABLE depot.table_%d_%%s (%%s)', n,
 			(SELECT string_agg(format('attribute_%%s bigint', c), ', ') FROM generate_series(1, 40) c)); END LOOP; END $$`, s.TableCount/s.ClientCount, index),
 		"BEGIN; " + buildParcelInsertSQL(s.rowCount, rowCount) + "; PREPARE TRANSACTION 'step'",
 		buildParcelInsertSQL(s.rowCount+rowCount, rowCount),
@@ -101,6 +105,15 @@ func (s *clientSet) writeStep(ctx context.Context, index int) error {
 	if index == s.ClientCount-1 {
 		statements = append(statements, fmt.Sprintf("INSERT INTO parcel SELECT -n, repeat('x', %d) FROM generate_series(1, 3) n", wideRowSize))
 		s.rowCount += 3
+		for size := 24 << 10; size < wideRowSize; size *= 3 {
+			statements = append(statements, fmt.Sprintf("INSERT INTO parcel SELECT -%d - n, repeat('x', %[1]d) FROM generate_series(1, 4) n", size))
+			s.rowCount += 4
+		}
+		statements = append(statements, `DO $$ DECLARE name text; BEGIN FOR name IN SELECT tablename FROM pg_tables WHERE schemaname = 'depot' LOOP
+			SET LOCAL synchronous_commit = off; EXECUTE format('INSERT INTO depot.%I VALUES (1)', name); COMMIT; END LOOP; END $$`)
+		if s.ReceivesTables {
+			s.rowCount += int64(s.TableCount / s.ClientCount * s.ClientCount)
+		}
 	}
 	for _, statement := range statements {
 		if err := s.Publisher.Exec(ctx, statement); err != nil {

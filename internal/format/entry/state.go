@@ -43,6 +43,18 @@ func ParseSharedSchema(message Message) (*schema.Change, error) {
 	return result.(*schema.Change), err
 }
 
+// ParseSharedTable is ParseTable for callers that do not modify the result, which they share.
+func ParseSharedTable(message Message) (*schema.Table, error) {
+	if table := schema.FindEncodedTable(message.GetBody()); table != nil {
+		return table, nil
+	}
+	table, err := ParseTable(message)
+	if err != nil {
+		return nil, err
+	}
+	return table.Intern(), nil
+}
+
 // ApplySchema returns the state after a Schema message. previous may be nil for a complete change. All readers
 // that apply the same messages from such a start share the result.
 func ApplySchema(previous *schema.State, message Message) (*schema.State, error) {

@@ -211,6 +211,12 @@ var (
 // Intern returns the one copy of a sealed table that all callers share.
 func (t *Table) Intern() *Table { return sharedTables.Intern(t.ID, t) }
 
+// FindInternedTable returns the result of an earlier Intern if something still refers to it, or nil.
+func FindInternedTable(id TableID) *Table { return sharedTables.Find(id) }
+
+// FindEncodedTable is FindInternedTable for a result of AppendTable.
+func FindEncodedTable(encoding []byte) *Table { return FindInternedTable(computeTableID(encoding)) }
+
 func computeTableID(encoding []byte) TableID {
 	sum := sha256.Sum256(encoding)
 	return TableID(binary.LittleEndian.Uint64(sum[:]))

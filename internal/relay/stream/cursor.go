@@ -41,9 +41,9 @@ type cursor struct {
 	reader *changelog.Reader
 	unread []byte // the rest of the reader's buffer
 	// position is the EndLSN of the last entry that has begun, which is complete unless isInEntry.
-	position    pg.LSN
-	isInEntry   bool
-	endLargeRow func() error // nil unless the reader's buffer is a large row
+	position  pg.LSN
+	isInEntry bool
+	largeRow  largeRowScope
 }
 
 func openCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, error) {
@@ -55,7 +55,7 @@ func openCursor(ctx context.Context, log logSource, after pg.LSN) (*cursor, erro
 		reader.KeepRowBlocks()
 	}
 	opened := &cursor{reader: reader, position: after}
-	opened.setLargeRowHook(ctx, log.beginLargeRow)
+	reader.SetLargeBlockHook(opened.largeRow.wrapHook(ctx, log.beginLargeRow))
 	return opened, nil
 }
 

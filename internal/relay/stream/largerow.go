@@ -21,22 +21,34 @@ func (o *Options) getLogSource() logSource {
 	return logSource{Log: o.Log, beginLargeRow: o.BeginLargeRow}
 }
 
-func (c *cursor) setLargeRowHook(ctx context.Context, begin LargeRowHook) {
-	if begin != nil {
-		c.reader.SetLargeBlockHook(func(size int) (err error) {
-			c.endLargeRow, err = begin(ctx, size)
-			return err
-		})
+// largeRowScope pairs the calls of a LargeRowHook with those of its results.
+type largeRowScope struct {
+	end func() error // nil outside a large row
+}
+
+// wrapHook returns a hook for package changelog, which is nil if begin is.
+func (s *largeRowScope) wrapHook(ctx context.Context, begin LargeRowHook) func(size int) error {
+	if begin == nil {
+		return nil
+	}
+	return func(size int) (err error) {
+		s.end, err = begin(ctx, size)
+		return err
 	}
 }
 
-// releaseBuffer drops the reader's last buffer.
-func (c *cursor) releaseBuffer() error {
-	end := c.endLargeRow
-	c.unread = nil
-	c.endLargeRow = nil
+// endRow does nothing outside a large row.
+func (s *largeRowScope) endRow() error {
+	end := s.end
+	s.end = nil
 	if end == nil {
 		return nil
 	}
 	return end()
+}
+
+// releaseBuffer drops the reader's last buffer.
+func (c *cursor) releaseBuffer() error {
+	c.unread = nil
+	return c.largeRow.endRow()
 }

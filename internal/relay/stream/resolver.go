@@ -16,7 +16,7 @@ const (
 	// resolverCacheSize limits the bytes of the Prepare entries that a resolver keeps in memory.
 	resolverCacheSize = 4 << 20
 	// totalCacheSize limits those of all resolvers.
-	totalCacheSize = 64 << 20
+	totalCacheSize = 32 << 20
 	// cacheEntryOverhead estimates the memory of a cached entry apart from its messages.
 	cacheEntryOverhead = 100
 )
@@ -26,10 +26,11 @@ const (
 // transaction is filtered by the schema at its commit. A Prepare entry that is not in the cache is
 // read from the log again. If the log no longer has it, the verdict's ChangedTables message replaces its contents.
 type resolver struct {
-	ctx       context.Context
-	log       logSource
-	output    outputBuffer
-	retention *prepareRetention // nil if the heartbeats reach no applier
+	ctx           context.Context
+	log           logSource
+	output        outputBuffer
+	maxOutputSize int
+	retention     *prepareRetention // nil if the heartbeats reach no applier
 
 	header        entry.Header // of the open entry
 	changedTables []byte       // its ChangedTables message; empty if it has none
@@ -54,13 +55,14 @@ func buildResolver(ctx context.Context, log logSource, next messageHandler) *res
 
 // newOnePhaseHandler returns a messageHandler that converts the log to the stream of a subscription without two-phase commit.
 func newOnePhaseHandler(ctx context.Context, log logSource, relay Relay, filter *publication.Filter, next messageHandler) messageHandler {
-	r := buildResolver(ctx, log, newSkippingFilterHandler(log.Log, filter, next))
+	r := buildResolver(ctx, log, newSkippingFilterHandler(ctx, log, filter, next))
 	r.retention = &prepareRetention{log: log.Log, relay: relay, filter: filter}
 	filter.CanCopyMissingRows = func() bool { return !relay.MayPeerHave(r.header.PrepareLSN) }
 	return r.processMessages
 }
 
 func (r *resolver) processMessages(messages []byte) error {
+	r.maxOutputSize = r.log.GetReaderShare(totalBufferSize) / 2
 	if err := entry.ForEachMessage(messages, r.processMessage); err != nil {
 		return err
 	}
@@ -71,7 +73,7 @@ func (r *resolver) processMessage(message entry.Message) error {
 	kind := message.GetKind()
 	switch kind {
 	case entry.MessageTable:
-		return r.output.write(message)
+		return r.writeMessage(message)
 	case entry.MessageSchema:
 		clear(r.cache)
 		clear(r.rereadTables)
@@ -110,7 +112,7 @@ func (r *resolver) processMessage(message entry.Message) error {
 			return err
 		}
 	}
-	return r.output.write(message)
+	return r.writeMessage(message)
 }
 
 func (r *resolver) cacheMessage(message entry.Message) {
@@ -139,12 +141,14 @@ func (r *resolver) takeContents(prepareLSN pg.LSN) (contents []byte, isCached bo
 
 func (r *resolver) writePreparedContents() error {
 	if contents, isCached := r.takeContents(r.header.PrepareLSN); isCached {
-		return r.output.write(contents)
+		return entry.ForEachMessage(contents, r.writeMessage)
 	}
 	if r.header.PrepareLSN == 0 {
 		return fmt.Errorf("the PREPARE of the transaction that commits at %s precedes the change log", r.header.LSN)
 	}
-	err := readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, r.output.write)))
+	err := readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, func(messages []byte) error {
+		return entry.ForEachMessage(messages, r.writeMessage)
+	})))
 	if !errors.Is(err, changelog.ErrBelowFloor) || len(r.changedTables) == 0 {
 		return err
 	}
@@ -153,6 +157,19 @@ func (r *resolver) writePreparedContents() error {
 		return filterErr
 	}
 	return err
+}
+
+// writeMessage keeps the output within the stream's share of memory.
+func (r *resolver) writeMessage(message entry.Message) error {
+	if len(r.output.messages)+len(message) > r.maxOutputSize {
+		if err := r.output.flush(); err != nil {
+			return err
+		}
+	}
+	if len(message) > r.maxOutputSize {
+		return r.output.next(message)
+	}
+	return r.output.write(message)
 }
 
 // isNewMessage spares the filter from parsing all descriptors in force after each reread.

@@ -1,15 +1,27 @@
 package stream
 
 import (
-	"pgfanout/internal/changelog"
+	"context"
+	"errors"
+
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publication"
 )
 
+const (
+	// totalRouteCount limits the routes of all streams' filters. Many streams need more memory for their buffers, and get fewer.
+	totalRouteCount = 150_000
+	minRouteCount   = 64
+	// totalBufferSize limits the bytes that all streams retain for the output of one stage.
+	totalBufferSize = 16 << 20
+)
+
 // newSkippingFilterHandler is newFilterHandler for a source that keeps RowBlock messages. It reads only the
-// blocks that have a table of the slice.
-func newSkippingFilterHandler(log *changelog.Log, filter *publication.Filter, next messageHandler) messageHandler {
+// blocks that have a table of the slice, and keeps the filter within its share of the relay's memory.
+func newSkippingFilterHandler(ctx context.Context, log logSource, filter *publication.Filter, next messageHandler) messageHandler {
 	rows := log.NewRowReader()
+	var largeRow largeRowScope
+	rows.OnLargeRow = largeRow.wrapHook(ctx, log.beginLargeRow)
 	filter.SetRowBlockHandler(func(dst []byte, block entry.RowBlock) ([]byte, error) {
 		for {
 			if len(dst) > 0 {
@@ -19,16 +31,32 @@ func newSkippingFilterHandler(log *changelog.Log, filter *publication.Filter, ne
 			}
 			messages, isLast, err := rows.ReadRows(block)
 			if err != nil {
-				return nil, wrapReadError(block.File.EndLSN-1, err)
+				return nil, errors.Join(wrapReadError(block.File.EndLSN-1, err), largeRow.endRow())
 			}
-			if dst, err = filter.Process(dst[:0], messages); err != nil || isLast {
+			if dst, err = filter.Process(dst[:0], messages); err == nil && largeRow.end != nil && len(dst) > 0 {
+				dst, err = nil, next(dst)
+			}
+			if err = errors.Join(err, largeRow.endRow()); err != nil || isLast {
 				return dst, err
 			}
 		}
 	})
-	filterMessages := newFilterHandler(filter, next)
+	filter.GetMaxRouteCount = func() int {
+		if log.HasManyReaders() {
+			return max(minRouteCount, log.GetReaderShare(totalRouteCount/4))
+		}
+		return log.GetReaderShare(totalRouteCount)
+	}
+	var buffer []byte
 	return func(messages []byte) error {
 		defer rows.ReleaseBuffer()
-		return filterMessages(messages)
+		output, err := filter.Process(buffer[:0], messages)
+		if buffer = output; cap(buffer) > min(maxRetainedBufferSize, log.GetReaderShare(totalBufferSize)) {
+			buffer = nil
+		}
+		if err != nil || len(output) == 0 {
+			return err
+		}
+		return next(output)
 	}
 }

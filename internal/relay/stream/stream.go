@@ -120,7 +120,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if err != nil {
 		return err
 	}
-	output := newSkippingFilterHandler(o.Log, filter, o.newTwoPhaseHandler(o.Send))
+	output := newSkippingFilterHandler(ctx, log, filter, o.newTwoPhaseHandler(o.Send))
 	if !o.IsTwoPhase {
 		output = newOnePhaseHandler(ctx, log, o.Relay, filter, o.Send)
 	}
