@@ -30,26 +30,40 @@ type Filter struct {
 	// GetMaxRouteCount, unless nil, limits the tables for which the filter keeps a plan, of about 1.5 KiB each.
 	GetMaxRouteCount func() int
 
+	changeDescriber
+	routeCache
+	openEntry
+
+	isFixed bool // Schema messages do not change state
+
+	handleRowBlock RowBlockHandler // may be nil
+
+	mergedTuple entry.Tuple // scratch space
+}
+
+// sliceState is what a subscription receives at one position of the log.
+type sliceState struct {
 	publications []string
 	state        *schema.State
 	slice        *slice
 	excluded     map[schema.TableName]bool
 	// earlierTargets has the versions that stay in force until the copies in entry.CopyModeWiden commit.
 	earlierTargets map[schema.TableName]*Table
-	isFixed        bool // Schema messages do not change state
+}
 
-	routeCache
+// GetState returns the state after the last Schema message.
+func (s *sliceState) GetState() *schema.State { return s.state }
 
-	// begin is the Begin message of the open entry, or nil. It aliases the input during Process, and
-	// beginStorage between calls.
-	begin        entry.Message
-	beginStorage []byte
-	isStarted    bool // the output has the Begin message of the open entry
-	details      entryDetails
+// GetExcluded returns the sorted names of the targets that the filter omits: those that it was
+// given, and those of its CopyRequired messages.
+func (s *sliceState) GetExcluded() []schema.TableName {
+	return slices.SortedFunc(maps.Keys(s.excluded), compareNames)
+}
 
-	handleRowBlock RowBlockHandler // may be nil
-
-	mergedTuple entry.Tuple // scratch space
+// changeDescriber derives what an entry's DDL means for the subscriber. It reads and writes no messages.
+type changeDescriber struct {
+	sliceState
+	details entryDetails
 }
 
 // entryDetails is the state that few entries need.
@@ -70,9 +84,8 @@ type entryDetails struct {
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
 // excluded targets, which await a copy.
 func NewFilter(publications []string, state *schema.State, excluded []schema.TableName) *Filter {
-	f := &Filter{
-		publications: publications, state: state, slice: newLazySlice(state, publications), earlierTargets: map[schema.TableName]*Table{},
-	}
+	f := &Filter{}
+	f.sliceState = sliceState{publications: publications, state: state, slice: newLazySlice(state, publications), earlierTargets: map[schema.TableName]*Table{}}
 	f.SetExcluded(excluded)
 	return f
 }
@@ -93,15 +106,6 @@ func NewFixedFilter(publications []string, state *schema.State, tables []schema.
 	return f
 }
 
-// GetState returns the state after the last Schema message.
-func (f *Filter) GetState() *schema.State { return f.state }
-
-// GetExcluded returns the sorted names of the targets that the filter omits: those that it was
-// given, and those of its CopyRequired messages.
-func (f *Filter) GetExcluded() []schema.TableName {
-	return slices.SortedFunc(maps.Keys(f.excluded), compareNames)
-}
-
 // SetExcluded replaces the targets that the filter omits. Call it between entries.
 func (f *Filter) SetExcluded(names []schema.TableName) {
 	f.excluded = map[schema.TableName]bool{}
@@ -110,9 +114,6 @@ func (f *Filter) SetExcluded(names []schema.TableName) {
 	}
 	f.discardRoutes()
 }
-
-// IsInEntry reports whether the input so far ends inside an entry.
-func (f *Filter) IsInEntry() bool { return f.begin != nil }
 
 // Process appends the subscription's part of messages to dst. The input holds whole messages and may
 // end inside an entry. A Commit or Prepare entry of which nothing remains is omitted.
@@ -154,45 +155,6 @@ func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
 
 func newUnexpectedError(message entry.Message) error {
 	return fmt.Errorf("unexpected message of kind %q and length %d: %w", message[0], len(message), codec.ErrMalformed)
-}
-
-func (f *Filter) getEntryKind() entry.Kind { return entry.Kind(f.begin[entry.MessageHeaderSize]) }
-
-func (f *Filter) processBegin(dst []byte, message entry.Message) ([]byte, error) {
-	if len(message.GetBody()) == 0 {
-		return dst, newUnexpectedError(message)
-	}
-	f.begin = message
-	switch f.getEntryKind() {
-	case entry.Commit, entry.Prepare:
-		return dst, nil
-	case entry.CommitPrepared, entry.RollbackPrepared:
-		return f.startVerdict(dst)
-	default:
-		return f.startEntry(dst), nil
-	}
-}
-
-// startVerdict appends the Begin message of a verdict without its GID. The filter may not have seen the
-// Prepare entry, and so cannot tell whether the transaction is in the slice. If it is, the subscriber
-// has the GID under its PrepareLSN.
-func (f *Filter) startVerdict(dst []byte) ([]byte, error) {
-	var header entry.Header
-	if err := entry.ParseBegin(f.begin, &header); err != nil {
-		return dst, err
-	}
-	header.GID = ""
-	f.isStarted = true
-	return entry.AppendBegin(dst, &header), nil
-}
-
-// startEntry appends the Begin message of the open entry unless the output has it.
-func (f *Filter) startEntry(dst []byte) []byte {
-	if f.isStarted {
-		return dst
-	}
-	f.isStarted = true
-	return append(dst, f.begin...)
 }
 
 func (f *Filter) processEnd(dst []byte) []byte {
@@ -270,16 +232,6 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		r.delete = r.insert
 	}
 	return r
-}
-
-// defineOutput appends what must precede a message that refers to the route's output descriptor.
-func (f *Filter) defineOutput(dst []byte, r *route) []byte {
-	dst = f.startEntry(dst)
-	if r.isDefined {
-		return dst
-	}
-	r.isDefined = true
-	return entry.AppendTable(dst, r.output)
 }
 
 // failChange replaces a change with a Failure message, unless the entry already has one.

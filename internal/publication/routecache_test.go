@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+
+	"pgfanout/internal/format/entry"
 )
 
 func TestLimitedFilterHasTheSameOutput(t *testing.T) {
@@ -16,10 +18,8 @@ func TestLimitedFilterHasTheSameOutput(t *testing.T) {
 		runCommands(s, fmt.Sprintf("table t%d %[1]d id* value /namespace=%d", oid, oid%2))
 	}
 	runCommands(s, "publication odd /namespace=1; start odd")
-	for _, relation := range s.state.Relations.All() {
-		relation.Table.Intern() // as schema.ReadChange does
-	}
-	unlimited, limited := NewFilter([]string{"odd"}, s.state, nil), NewFilter([]string{"odd"}, s.state, nil)
+	state := must(entry.ApplySchema(nil, entry.AppendSchema(nil, s.state.ToChange())))
+	unlimited, limited := NewFilter([]string{"odd"}, state, nil), NewFilter([]string{"odd"}, state, nil)
 	limited.GetMaxRouteCount = func() int { return maxRouteCount }
 	log := runCommands(s, "begin commit")
 	expectedCount := 0
