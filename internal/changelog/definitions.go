@@ -2,20 +2,27 @@ package changelog
 
 import (
 	"slices"
+	"unique"
 
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
+// tableMessage is a Table message, of which all readers share one copy.
+type tableMessage = unique.Handle[string]
+
 // definitions holds what the messages after some point of the log refer to. It is immutable.
 type definitions struct {
 	state  *schema.State
-	tables []byte // the distinct Table messages since the last Schema message
+	tables []tableMessage // the distinct Table messages since the last Schema message
 }
 
 // encodeSegmentStart returns the first block of a segment.
 func (d definitions) encodeSegmentStart(start segment) []byte {
-	messages := append(entry.AppendSchema(nil, d.state.ToChange()), d.tables...)
+	messages := entry.AppendSchema(nil, d.state.ToChange())
+	for _, table := range d.tables {
+		messages = append(messages, table.Value()...)
+	}
 	block := encodeBlock(messages, flagSegmentStart|flagDefinitions, start.lsn)
 	setBlockOffset(block, start.offset)
 	return block
@@ -25,7 +32,7 @@ func (d definitions) encodeSegmentStart(start segment) []byte {
 // tables, so copies of its definitions stay valid.
 type definitionTracker struct {
 	definitions
-	knownTables map[string]struct{} // the messages in tables; built at the first Table message
+	knownTables map[tableMessage]bool // the messages in tables; built at the first Table message
 }
 
 func newDefinitionTracker(start definitions) definitionTracker {
@@ -43,22 +50,21 @@ func (t *definitionTracker) observeMessage(message entry.Message) error {
 		}
 		*t = definitionTracker{definitions: definitions{state: state}}
 	case entry.MessageTable:
-		if t.knownTables == nil {
-			t.knownTables = map[string]struct{}{}
-			if err := entry.ForEachMessage(t.tables, t.markKnown); err != nil {
-				return err
-			}
-		}
-		if _, isKnown := t.knownTables[string(message)]; !isKnown {
-			t.tables = append(t.tables, message...)
-			return t.markKnown(message)
-		}
+		t.addTable(unique.Make(string(message)))
 	default:
 	}
 	return nil
 }
 
-func (t *definitionTracker) markKnown(message entry.Message) error {
-	t.knownTables[string(message)] = struct{}{}
-	return nil
+func (t *definitionTracker) addTable(table tableMessage) {
+	if t.knownTables == nil {
+		t.knownTables = map[tableMessage]bool{}
+		for _, known := range t.tables {
+			t.knownTables[known] = true
+		}
+	}
+	if !t.knownTables[table] {
+		t.knownTables[table] = true
+		t.tables = append(t.tables, table)
+	}
 }

@@ -21,7 +21,7 @@ type Reader struct {
 	source messageSource
 	state  *schema.State
 	// tables holds the Table messages in force at the start, until they are returned or discarded.
-	tables   []byte
+	tables   []tableMessage
 	unread   []byte
 	isClosed bool
 	rows     *RowReader // nil after KeepRowBlocks
@@ -145,8 +145,10 @@ func (r *Reader) insertTables(messages []byte) ([]byte, error) {
 			r.unread = rest
 			return messages[:len(messages)-len(rest)], nil
 		default:
-			messages = getLimitedPrefix(r.tables)
-			if r.tables = r.tables[len(messages):]; len(r.tables) == 0 {
+			for messages = nil; len(r.tables) > 0 && len(messages) < limitedResultSize; r.tables = r.tables[1:] {
+				messages = append(messages, r.tables[0].Value()...)
+			}
+			if len(r.tables) == 0 {
 				r.tables = nil
 			}
 			r.unread = rest

@@ -95,12 +95,14 @@ func (c *Config) GetRelay(name string) (*Relay, error) {
 
 // GetSubscription returns the subscription of the given name.
 func (c *Config) GetSubscription(name string) (*Subscription, error) {
+	for index := range c.Subscriptions {
+		if c.Subscriptions[index].Name == name {
+			return &c.Subscriptions[index], nil
+		}
+	}
 	names := make([]string, len(c.Subscriptions))
 	for index := range c.Subscriptions {
 		names[index] = c.Subscriptions[index].Name
-		if names[index] == name {
-			return &c.Subscriptions[index], nil
-		}
 	}
 	return nil, c.newMissingNameError("subscription", name, names)
 }

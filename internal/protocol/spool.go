@@ -4,7 +4,10 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 )
+
+var spoolWriters = sync.Pool{New: func() any { return new(frameWriter) }}
 
 // StartSpooling makes the sender write to an unnamed file in directory until FinishSpooling, so that
 // SendMessages does not wait for the client.
@@ -16,7 +19,9 @@ func (s *Sender) StartSpooling(directory string) error {
 	if err := os.Remove(file.Name()); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	s.spool = &frameWriter{output: file, shouldCompress: s.writer.shouldCompress}
+	s.spool = spoolWriters.Get().(*frameWriter)
+	s.spool.output = file
+	s.spool.shouldCompress = s.writer.shouldCompress
 	s.spoolFile = file
 	return nil
 }
@@ -24,6 +29,7 @@ func (s *Sender) StartSpooling(directory string) error {
 // FinishSpooling sends what was written since StartSpooling. It blocks while the client does not read.
 func (s *Sender) FinishSpooling() error {
 	file := s.spoolFile
+	spoolWriters.Put(s.spool)
 	s.spool = nil
 	s.spoolFile = nil
 	s.mutex.Lock()
