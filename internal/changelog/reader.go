@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -96,6 +97,7 @@ func (r *Reader) GetState() *schema.State { return r.state }
 // a read-only log it returns io.EOF there. The result must not be modified, and is valid until the
 // next call. The first entry that has a body also gets the Table messages from before the start.
 func (r *Reader) Next(ctx context.Context) ([]byte, error) {
+	r.ReleaseResult()
 	for ctx.Err() == nil {
 		messages, appended, err := r.readMessages()
 		switch {
@@ -109,6 +111,14 @@ func (r *Reader) Next(ctx context.Context) ([]byte, error) {
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// ReleaseResult ends the validity of the last result of Next, so that other readers can reuse the memory of a wide row.
+func (r *Reader) ReleaseResult() {
+	if len(r.unread) == 0 {
+		largerow.ReleaseBuffer(r.source.wideBuffer)
+		r.source.wideBuffer = nil
+	}
 }
 
 func (r *Reader) readMessages() (messages []byte, appended <-chan struct{}, err error) {

@@ -17,6 +17,7 @@ type messageSource struct {
 	flags     blockFlags // include those of the messages that were last returned
 
 	onLargeBlock largeRowHook
+	wideBuffer   []byte // from largerow.AcquireBuffer, for the last result
 }
 
 // seekBlock moves to the last block from which all entries above after can be read, and returns the
@@ -117,6 +118,9 @@ func (s *messageSource) readBlock(size int) (_ []byte, err error) {
 	if isLarge {
 		if err := s.onLargeBlock.reserveMemory(size); err != nil {
 			return nil, err
+		}
+		if s.wideBuffer = largerow.AcquireBuffer(size); s.wideBuffer != nil {
+			return s.decodeBlock(s.wideBuffer)
 		}
 	}
 	return s.cursor.readMessages()

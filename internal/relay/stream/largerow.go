@@ -50,5 +50,6 @@ func (s *largeRowScope) endRow() error {
 // releaseBuffer drops the reader's last buffer.
 func (c *cursor) releaseBuffer() error {
 	c.unread = nil
+	c.reader.ReleaseResult()
 	return c.largeRow.endRow()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/publication"
 )
@@ -13,7 +14,8 @@ const (
 	totalRouteCount = 150_000
 	minRouteCount   = 64
 	// totalBufferSize limits the bytes that all streams retain for the output of one stage.
-	totalBufferSize = 16 << 20
+	totalBufferSize       = 16 << 20
+	minRetainedBufferSize = 32 << 10
 )
 
 // newSkippingFilterHandler is newFilterHandler for a source that keeps RowBlock messages. It reads only the
@@ -50,8 +52,13 @@ func newSkippingFilterHandler(ctx context.Context, log logSource, filter *public
 	var buffer []byte
 	return func(messages []byte) error {
 		defer rows.ReleaseBuffer()
+		maxSize := min(maxRetainedBufferSize, max(minRetainedBufferSize, log.GetReaderShare(totalBufferSize)))
+		if len(messages) > maxSize {
+			buffer = largerow.AcquireBuffer(len(messages))
+			defer largerow.ReleaseBuffer(buffer)
+		}
 		output, err := filter.Process(buffer[:0], messages)
-		if buffer = output; cap(buffer) > min(maxRetainedBufferSize, log.GetReaderShare(totalBufferSize)) {
+		if buffer = output; max(cap(buffer), len(messages)) > maxSize {
 			buffer = nil
 		}
 		if err != nil || len(output) == 0 {
