@@ -76,7 +76,7 @@ func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.R
 		switch {
 		case err != nil || attribute.ColumnIndex < 0:
 		case form == datum.FormPlain:
-			dst, err = appendConverted(dst, attribute, data)
+			dst, err = appendConverted(dst, attribute, data, e.rowSizeLimit)
 		case form == datum.FormNull:
 			dst = entry.AppendNull(dst)
 		case form == datum.FormAbsent:
@@ -86,6 +86,9 @@ func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.R
 			dst, err = e.appendToasted(dst, t, attribute, data, form, allowsUnchanged)
 		}
 		if err != nil {
+			if errors.Is(err, datum.ErrTooLarge) {
+				return nil, e.newRowSizeError(e.rowSizeLimit + 1)
+			}
 			return nil, fmt.Errorf("attribute %d: %w", index+1, err)
 		}
 	}
@@ -101,11 +104,11 @@ func appendMissing(dst, missing []byte) []byte {
 }
 
 // appendConverted appends the value of a plain payload, which is empty if its type is not supported.
-func appendConverted(dst []byte, attribute *catalog.Attribute, data []byte) ([]byte, error) {
+func appendConverted(dst []byte, attribute *catalog.Attribute, data []byte, maxSize int) ([]byte, error) {
 	if attribute.Converter == nil {
 		return entry.AppendValue(dst, nil), nil
 	}
-	converted, err := attribute.Converter(entry.StartValue(dst), data)
+	converted, err := attribute.Converter(entry.StartValue(dst), data, maxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +137,7 @@ func (e *rowEncoder) appendToasted(dst []byte, t *transaction, attribute *catalo
 		data = e.valueScratch
 	}
 	e.releaseValueMemory() // data is now the only reference to a large value
-	return appendConverted(e.transactions.growRowBuffer(dst, len(data)), attribute, data)
+	return appendConverted(e.transactions.growRowBuffer(dst, len(data)), attribute, data, e.rowSizeLimit)
 }
 
 // encodeFailure returns the Failure message that replaces a change of the current record. It has an

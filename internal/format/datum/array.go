@@ -12,12 +12,12 @@ const maxDimensionCount = 6
 
 // ConvertArray is the Converter of an array whose elements have the given storage and converter.
 func ConvertArray(dst, data []byte, storage schema.Storage, convertElement Converter) ([]byte, error) {
-	return member{storage, convertElement}.convertArray(dst, data)
+	return member{storage, convertElement}.convertArray(dst, data, MaxBufferSize)
 }
 
 // convertArray converts an ArrayType of m: dimension count, data offset (0 if there is no null
 // bitmap), element type, all lengths, all lower bounds, the null bitmap, and the aligned elements.
-func (m member) convertArray(dst, data []byte) ([]byte, error) {
+func (m member) convertArray(dst, data []byte, maxSize int) ([]byte, error) {
 	c := cursor{rest: data}
 	dimensionCount := c.readStored(4)
 	dataOffset := c.readStored(4)
@@ -46,7 +46,7 @@ func (m member) convertArray(dst, data []byte) ([]byte, error) {
 		// Unlike an attribute, an element is aligned whatever its varlena header is.
 		reader.offset = alignOffset(reader.offset, int(m.storage.Alignment))
 		var err error
-		if dst, err = m.convertNext(dst, &reader); err != nil {
+		if dst, err = m.convertNext(dst, &reader, maxSize); err != nil {
 			return nil, err
 		}
 	}

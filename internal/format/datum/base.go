@@ -15,7 +15,7 @@ type baseType struct {
 	appendText formatter
 }
 
-var textType = &baseType{0, appendUnchanged, appendUnchanged}
+var textType = &baseType{0, convertBytes, appendUnchanged}
 
 var builtinTypes = map[pg.OID]*baseType{
 	TextOID: textType, VarcharOID: textType, BpcharOID: textType, JSONOID: textType, RefcursorOID: textType,
@@ -25,7 +25,7 @@ var builtinTypes = map[pg.OID]*baseType{
 	UUIDOID:     newCopiedType(16, appendUUIDText),
 	MacaddrOID:  newCopiedType(6, appendMacaddrText),
 	Macaddr8OID: newCopiedType(8, appendMacaddrText),
-	ByteaOID:    {0, appendUnchanged, appendByteaText},
+	ByteaOID:    {0, convertBytes, appendByteaText},
 
 	Int2OID:        {2, convertWord2, appendSignedText},
 	Int4OID:        {4, convertWord4, appendSignedText},
@@ -103,7 +103,7 @@ func findBaseType(t *schema.Type) *baseType {
 
 // newCopiedType describes a type of size bytes that are sent as they are stored.
 func newCopiedType(size int, appendText formatter) *baseType {
-	return &baseType{size, func(dst, data []byte) ([]byte, error) {
+	return &baseType{size, func(dst, data []byte, _ int) ([]byte, error) {
 		if len(data) != size {
 			return nil, newSizeError(size, data)
 		}
@@ -117,7 +117,7 @@ func newStructType(appendText formatter, fieldSizes ...int) *baseType {
 	for _, fieldSize := range fieldSizes {
 		size += fieldSize
 	}
-	return &baseType{size, func(dst, data []byte) ([]byte, error) {
+	return &baseType{size, func(dst, data []byte, _ int) ([]byte, error) {
 		if len(data) != size {
 			return nil, newSizeError(size, data)
 		}

@@ -19,23 +19,25 @@ func newSizeError(expected int, data []byte) error {
 	return fmt.Errorf("%w: expected %d bytes, actual %d", ErrMalformed, expected, len(data))
 }
 
+func convertBytes(dst, data []byte, _ int) ([]byte, error) { return append(dst, data...), nil }
+
 func appendUnchanged(dst, data []byte) ([]byte, error) { return append(dst, data...), nil }
 
-func convertWord2(dst, data []byte) ([]byte, error) {
+func convertWord2(dst, data []byte, _ int) ([]byte, error) {
 	if len(data) != 2 {
 		return nil, newSizeError(2, data)
 	}
 	return append(dst, data[1], data[0]), nil
 }
 
-func convertWord4(dst, data []byte) ([]byte, error) {
+func convertWord4(dst, data []byte, _ int) ([]byte, error) {
 	if len(data) != 4 {
 		return nil, newSizeError(4, data)
 	}
 	return sendOrder.AppendUint32(dst, diskOrder.Uint32(data)), nil
 }
 
-func convertWord8(dst, data []byte) ([]byte, error) {
+func convertWord8(dst, data []byte, _ int) ([]byte, error) {
 	if len(data) != 8 {
 		return nil, newSizeError(8, data)
 	}

@@ -22,11 +22,11 @@ type Catalog interface {
 	FindConverter(contained pg.OID) Converter
 }
 
-func (f MissingField) appendPrefixed(dst []byte) ([]byte, error) {
+func (f MissingField) appendPrefixed(dst []byte, maxSize int) ([]byte, error) {
 	if f.Value == nil {
 		return sendOrder.AppendUint32(dst, nullLength), f.Err
 	}
-	return append(sendOrder.AppendUint32(dst, uint32(len(f.Value))), f.Value...), checkValueSize(dst)
+	return append(sendOrder.AppendUint32(dst, uint32(len(f.Value))), f.Value...), checkSize(len(dst), maxSize)
 }
 
 // newCompositeConverter returns a converter of a heap tuple whose first word is the varlena header.
@@ -50,7 +50,7 @@ func newCompositeConverter(t *schema.Type, catalog Catalog) (Converter, error) {
 	if catalog != nil {
 		copy(missingFields, catalog.ListMissingFields(t.OID))
 	}
-	return func(dst, data []byte) ([]byte, error) {
+	return func(dst, data []byte, maxSize int) ([]byte, error) {
 		var reader TupleReader
 		err := reader.ResetLogged(data[min(len(data), loggedTupleOffset):])
 		if reader.count > len(members) {
@@ -63,9 +63,9 @@ func newCompositeConverter(t *schema.Type, catalog Catalog) (Converter, error) {
 			case field.Type == nil:
 				_, _, err = reader.Next(field.Storage)
 			case index >= reader.count:
-				dst, err = missingFields[index].appendPrefixed(sendOrder.AppendUint32(dst, uint32(field.Type.OID)))
+				dst, err = missingFields[index].appendPrefixed(sendOrder.AppendUint32(dst, uint32(field.Type.OID)), maxSize)
 			default:
-				dst, err = members[index].convertNext(sendOrder.AppendUint32(dst, uint32(field.Type.OID)), &reader)
+				dst, err = members[index].convertNext(sendOrder.AppendUint32(dst, uint32(field.Type.OID)), &reader, maxSize)
 			}
 		}
 		return dst, err

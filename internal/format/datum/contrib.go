@@ -13,7 +13,7 @@ const cubeIsPoint = 1 << 31
 
 // convertHstore converts an HStore: a header, the end offset of each key and each value, and their
 // bytes. The format of PostgreSQL 8.4, which lacks hstoreIsNewVersion, is rejected.
-func convertHstore(dst, data []byte) ([]byte, error) {
+func convertHstore(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	header := c.readStored(4)
 	pairCount := header & hstoreCountMask
@@ -50,7 +50,7 @@ func appendHstoreText(dst, data []byte) ([]byte, error) {
 }
 
 // convertLtree converts an ltree: the label count, then each label's length and bytes, 8-byte aligned.
-func convertLtree(dst, data []byte) ([]byte, error) {
+func convertLtree(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	labelCount := c.readStored(2)
 	c.readBytes(2)
@@ -64,7 +64,7 @@ func convertLtree(dst, data []byte) ([]byte, error) {
 }
 
 // convertCube converts an NDBOX: a header, then the coordinates of one or two corners.
-func convertCube(dst, data []byte) ([]byte, error) {
+func convertCube(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	header := c.readStored(4)
 	size := (header &^ cubeIsPoint) * coordinateSize

@@ -22,14 +22,17 @@ import (
 var (
 	// ErrMalformed reports bytes that are not a value of their type.
 	ErrMalformed = errors.New("malformed value")
+	// ErrTooLarge reports a conversion whose result exceeds its limit.
+	ErrTooLarge = fmt.Errorf("%w: the converted size exceeds the limit", ErrMalformed)
 	// ErrUnsupported reports a type or an encoding that cannot be converted.
 	ErrUnsupported = errors.New("not supported")
 )
 
 const (
-	// maxValueSize is the server's limit on one value. It bounds the conversions whose output can
-	// be much larger than their input.
+	// maxValueSize is the server's limit on one value.
 	maxValueSize = 1 << 30
+	// MaxBufferSize is a limit for a conversion that admits every value, after another of the maximum size.
+	MaxBufferSize = 2 * maxValueSize
 	// maxValueDepth bounds recursion within one value. The server's stack permits less.
 	maxValueDepth = 200_000
 )
@@ -37,7 +40,10 @@ const (
 // Converter appends the send format of a value to dst. The value is its on-disk payload data:
 // decompressed, and without a varlena header. A Converter is safe for concurrent use, and allocates
 // only to grow dst, to decompress a nested value, or to parse an XML declaration.
-type Converter func(dst, data []byte) ([]byte, error)
+//
+// A few bytes of a container, jsonb, jsonpath or tsquery can stand for gigabytes. Their conversion returns
+// ErrTooLarge soon after dst exceeds maxSize. That of any other type is at most a few times the size of data.
+type Converter func(dst, data []byte, maxSize int) ([]byte, error)
 
 // CheckSupported returns an error that wraps ErrUnsupported, with the cause and the remedy, unless
 // t and all the types that it contains can be converted.
@@ -87,12 +93,12 @@ func NewConverter(t *schema.Type, catalog Catalog) (Converter, error) {
 	}
 }
 
-func newContainerConverter(memberType *schema.Type, catalog Catalog, convert func(m member, dst, data []byte) ([]byte, error)) (Converter, error) {
+func newContainerConverter(memberType *schema.Type, catalog Catalog, convert func(m member, dst, data []byte, maxSize int) ([]byte, error)) (Converter, error) {
 	contained, err := newMember(memberType, catalog)
 	if err != nil {
 		return nil, err
 	}
-	return func(dst, data []byte) ([]byte, error) { return convert(contained, dst, data) }, nil
+	return func(dst, data []byte, maxSize int) ([]byte, error) { return convert(contained, dst, data, maxSize) }, nil
 }
 
 // RecoverPanic stores a panic of the function that defers it in err. A conversion reads bytes that any

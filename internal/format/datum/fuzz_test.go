@@ -49,7 +49,7 @@ func FuzzValue(f *testing.F) {
 		}
 		original := bytes.Clone(data)
 		data = slices.Clip(data)
-		sent, err := convert(nil, data)
+		sent, err := convert(nil, data, datum.MaxBufferSize)
 		checkErrorClass(t, err)
 		for _, input := range [][]byte{sent, data} {
 			_, err = datum.AppendText(nil, valueType, input)

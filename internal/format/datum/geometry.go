@@ -32,7 +32,7 @@ func appendCoordinates(dst []byte, pattern string, data []byte) []byte {
 }
 
 // convertPath converts a PATH: point count, closed flag, padding and points.
-func convertPath(dst, data []byte) ([]byte, error) {
+func convertPath(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	pointCount := c.readStored(4)
 	isClosed := c.readStored(4)
@@ -41,7 +41,7 @@ func convertPath(dst, data []byte) ([]byte, error) {
 }
 
 // convertPolygon converts a POLYGON: point count, bounding box and points.
-func convertPolygon(dst, data []byte) ([]byte, error) {
+func convertPolygon(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	pointCount := c.readStored(4)
 	c.readBytes(2 * pointSize)

@@ -18,8 +18,8 @@ const (
 	jsonbContainer
 )
 
-func convertJSONB(dst, data []byte) ([]byte, error) {
-	return appendJSONBContainer(append(dst, textVersion), data, 0)
+func convertJSONB(dst, data []byte, maxSize int) ([]byte, error) {
+	return appendJSONBContainer(append(dst, textVersion), data, 0, maxSize)
 }
 
 // jsonbIterator walks the children of a container: all keys and then all values, or the elements.
@@ -49,7 +49,7 @@ func (it *jsonbIterator) readChild() (kind int, child []byte) {
 	return kind, it.data[start:end]
 }
 
-func appendJSONBContainer(dst, container []byte, depth int) ([]byte, error) {
+func appendJSONBContainer(dst, container []byte, depth, maxSize int) ([]byte, error) {
 	c := cursor{rest: container}
 	header := c.readStored(4)
 	count := header & jsonbSizeMask
@@ -84,14 +84,17 @@ func appendJSONBContainer(dst, container []byte, depth int) ([]byte, error) {
 			dst = append(appendJSONString(dst, key), ": "...)
 		}
 		var err error
-		if dst, err = appendJSONBChild(dst, &values, depth); err != nil {
+		if dst, err = appendJSONBChild(dst, &values, depth, maxSize); err != nil {
 			return nil, err
+		}
+		if len(dst) > maxSize {
+			return nil, ErrTooLarge
 		}
 	}
 	return append(dst, closing...), nil
 }
 
-func appendJSONBChild(dst []byte, values *jsonbIterator, depth int) ([]byte, error) {
+func appendJSONBChild(dst []byte, values *jsonbIterator, depth, maxSize int) ([]byte, error) {
 	switch kind, child := values.readChild(); kind {
 	case jsonbString:
 		return appendJSONString(dst, child), nil
@@ -104,7 +107,7 @@ func appendJSONBChild(dst []byte, values *jsonbIterator, depth int) ([]byte, err
 	case jsonbNull:
 		return append(dst, "null"...), nil
 	case jsonbContainer:
-		return appendJSONBContainer(dst, child, depth+1)
+		return appendJSONBContainer(dst, child, depth+1, maxSize)
 	default:
 		return nil, newMalformedError("jsonb", values.data)
 	}

@@ -80,19 +80,23 @@ var pathSyntaxes = [...]pathSyntax{
 // offsets, and are stored in the order of their text.
 type pathPrinter struct {
 	dst       []byte
+	maxSize   int // of dst
 	items     []byte
 	minOffset int // below which all bytes belong to items that were visited
 	hasFailed bool
 }
 
-func convertJSONPath(dst, data []byte) ([]byte, error) {
+func convertJSONPath(dst, data []byte, maxSize int) ([]byte, error) {
 	c := cursor{rest: data}
 	header := c.readStored(4)
-	printer := pathPrinter{dst: append(dst, textVersion), items: c.rest}
+	printer := pathPrinter{dst: append(dst, textVersion), maxSize: maxSize, items: c.rest}
 	if header&jsonPathIsLax == 0 {
 		printer.dst = append(printer.dst, "strict "...)
 	}
 	printer.printChain(0, jsonPathPrimary, 0)
+	if len(printer.dst) > maxSize {
+		return nil, ErrTooLarge
+	}
 	if printer.hasFailed || header&^jsonPathIsLax != jsonPathVersion {
 		return nil, newMalformedError("jsonpath", data)
 	}
@@ -122,7 +126,7 @@ func (p *pathPrinter) printChain(offset, outerPrecedence, depth int) {
 		p.dst = append(append(p.dst, opening...), syntax.prefix...)
 		p.printOperands(syntax, offset, &c, depth+1)
 		p.dst = append(append(p.dst, syntax.suffix...), closing...)
-		p.hasFailed = p.hasFailed || c.hasFailed || *syntax == pathSyntax{} || checkValueSize(p.dst) != nil
+		p.hasFailed = p.hasFailed || c.hasFailed || *syntax == pathSyntax{} || len(p.dst) > p.maxSize
 		if successor == 0 {
 			return
 		}

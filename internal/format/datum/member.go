@@ -2,7 +2,6 @@ package datum
 
 import (
 	"bytes"
-	"fmt"
 
 	"pgfanout/internal/format/schema"
 )
@@ -24,8 +23,11 @@ func newMember(t *schema.Type, catalog Catalog) (member, error) {
 }
 
 // convertNext converts the next value of reader, and appends it with a length prefix.
-func (m member) convertNext(dst []byte, reader *TupleReader) ([]byte, error) {
+func (m member) convertNext(dst []byte, reader *TupleReader, maxSize int) ([]byte, error) {
 	data, form, err := reader.Next(m.storage)
+	if err == nil {
+		err = checkSize(len(dst)+GetRawSize(data, form), maxSize)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -36,11 +38,11 @@ func (m member) convertNext(dst []byte, reader *TupleReader) ([]byte, error) {
 		return nil, err
 	}
 	dst, start := reserveLength(dst)
-	if dst, err = m.convert(dst, data); err != nil {
+	if dst, err = m.convert(dst, data, maxSize); err != nil {
 		return nil, err
 	}
 	setLength(dst, start)
-	return dst, checkValueSize(dst)
+	return dst, checkSize(len(dst), maxSize)
 }
 
 // appendMemberText appends the text of a value inside another. It is quoted if it is empty or
@@ -54,14 +56,12 @@ func appendMemberText(dst []byte, t *schema.Type, data []byte, specialCharacters
 	if len(dst) == start || bytes.ContainsAny(dst[start:], specialCharacters) {
 		dst = quoteTail(dst, start, '"', quoteEscape)
 	}
-	return dst, checkValueSize(dst)
+	return dst, checkSize(len(dst), MaxBufferSize)
 }
 
-// checkValueSize limits a buffer that ends with a partly converted value. The buffer may hold
-// another value of the maximum size before it.
-func checkValueSize(dst []byte) error {
-	if len(dst) > 2*maxValueSize {
-		return fmt.Errorf("%w: converted size exceeds %d bytes", ErrMalformed, maxValueSize)
+func checkSize(size, maxSize int) error {
+	if size > maxSize {
+		return ErrTooLarge
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ const (
 // newAddressConverter converts inet_struct: family, prefix length and address. The send format adds
 // isCIDR, which is 0 or 1, and the size of the address.
 func newAddressConverter(isCIDR byte) Converter {
-	return func(dst, data []byte) ([]byte, error) {
+	return func(dst, data []byte, _ int) ([]byte, error) {
 		isIPv4 := len(data) == 2+4 && data[0] == familyIPv4
 		isIPv6 := len(data) == 2+16 && data[0] == familyIPv6
 		if !isIPv4 && !isIPv6 {

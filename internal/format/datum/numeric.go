@@ -18,7 +18,7 @@ const (
 // convertNumeric converts NumericData. Its first word is either short (highest bit set: sign, 6 bits
 // of display scale, 7 bits of weight) or holds the sign and the scale, and is followed by the weight.
 // The digits come last, and the first counts numericBase to the power of the weight.
-func convertNumeric(dst, data []byte) ([]byte, error) {
+func convertNumeric(dst, data []byte, _ int) ([]byte, error) {
 	if len(data) < 2 || len(data)%2 != 0 || len(data) > 2*0xffff || data[1] < 0x80 && len(data) < 4 {
 		return nil, newMalformedError("numeric", data)
 	}
@@ -97,12 +97,12 @@ func appendStoredNumericText(dst, src []byte) ([]byte, error) {
 	}
 	// The send format is a temporary in dst, which the text then replaces.
 	start := len(dst)
-	if dst, err = convertNumeric(dst, data); err != nil {
+	if dst, err = convertNumeric(dst, data, MaxBufferSize); err != nil {
 		return nil, err
 	}
 	textStart := len(dst)
 	if dst, err = appendNumericText(dst, dst[start:]); err != nil {
 		return nil, err
 	}
-	return append(dst[:start], dst[textStart:]...), checkValueSize(dst)
+	return append(dst[:start], dst[textStart:]...), nil
 }

@@ -160,7 +160,7 @@ func (o *oracle) checkSample(t testing.TB, typeName string) {
 		expected := row[1]
 		serverText := row[2]
 		// A prefix shows that conversions only append.
-		actual, err := convert([]byte("0"), payload)
+		actual, err := convert([]byte("0"), payload, datum.MaxBufferSize)
 		if err != nil || string(actual) != "0"+string(expected) {
 			t.Fatalf("convert %.300q: expected %.300q, actual %.300q, error %v", serverText, expected, actual, err)
 		}

@@ -6,7 +6,7 @@ import "strconv"
 // of wordSize bytes.
 func newDenseVectorType(wordSize int) *baseType {
 	return &baseType{
-		convert: func(dst, data []byte) ([]byte, error) {
+		convert: func(dst, data []byte, _ int) ([]byte, error) {
 			c := cursor{rest: data}
 			dimensionCount := c.readStored(2)
 			if c.readStored(2) != 0 {
@@ -27,7 +27,7 @@ func newDenseVectorType(wordSize int) *baseType {
 
 // convertSparseVector converts a sparsevec, whose fields all have 4 bytes: the dimension count, the
 // number of nonzero elements, zero, their indexes from 0, and their values.
-func convertSparseVector(dst, data []byte) ([]byte, error) {
+func convertSparseVector(dst, data []byte, _ int) ([]byte, error) {
 	if len(data) < 12 || len(data) != 12+8*int(diskOrder.Uint32(data[4:])) || diskOrder.Uint32(data[8:]) != 0 {
 		return nil, newMalformedError("sparsevec", data)
 	}

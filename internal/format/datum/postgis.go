@@ -44,7 +44,7 @@ type shapeWriter struct {
 
 // convertSpatial converts a GSERIALIZED: a 21-bit SRID in 3 bytes, the flags, optional further flags,
 // an optional bounding box, and the shape.
-func convertSpatial(dst, data []byte) ([]byte, error) {
+func convertSpatial(dst, data []byte, _ int) ([]byte, error) {
 	w := shapeWriter{cursor: cursor{rest: data}, dst: dst, dimensionCount: 2}
 	srid := uint32(w.readSent(3)) & (1<<21 - 1)
 	flags := w.readSent(1)

@@ -15,20 +15,20 @@ const (
 var rangeInfiniteFlags = [2]byte{rangeLowerInfinite, rangeUpperInfinite}
 
 // convertRange converts a RangeType of m: its type OID, the finite bounds, and the flags.
-func (m member) convertRange(dst, data []byte) ([]byte, error) {
+func (m member) convertRange(dst, data []byte, maxSize int) ([]byte, error) {
 	if len(data) < 5 {
 		return nil, newMalformedError("range", data)
 	}
 	reader := TupleReader{data: data[4 : len(data)-1], count: 2}
-	return m.convertBounds(dst, &reader, data[len(data)-1])
+	return m.convertBounds(dst, &reader, data[len(data)-1], maxSize)
 }
 
-func (m member) convertBounds(dst []byte, reader *TupleReader, flags byte) ([]byte, error) {
+func (m member) convertBounds(dst []byte, reader *TupleReader, flags byte, maxSize int) ([]byte, error) {
 	dst = append(dst, flags)
 	var err error
 	for _, infinite := range rangeInfiniteFlags {
 		if flags&(rangeEmpty|infinite) == 0 && err == nil {
-			dst, err = m.convertNext(dst, reader)
+			dst, err = m.convertNext(dst, reader, maxSize)
 		}
 	}
 	return dst, err
@@ -37,7 +37,7 @@ func (m member) convertBounds(dst []byte, reader *TupleReader, flags byte) ([]by
 // convertMultirange converts a MultirangeType of m: its type OID, the range count, an index with
 // an entry for each range but the first, the flags of all ranges, and their bounds. The bounds of
 // each range are aligned, so reading them in order needs no index.
-func (m member) convertMultirange(dst, data []byte) ([]byte, error) {
+func (m member) convertMultirange(dst, data []byte, maxSize int) ([]byte, error) {
 	c := cursor{rest: data}
 	c.readBytes(4)
 	rangeCount := c.readStored(4)
@@ -54,7 +54,7 @@ func (m member) convertMultirange(dst, data []byte) ([]byte, error) {
 		var start int
 		var err error
 		dst, start = reserveLength(dst)
-		if dst, err = m.convertBounds(dst, &reader, flags); err != nil {
+		if dst, err = m.convertBounds(dst, &reader, flags, maxSize); err != nil {
 			return nil, err
 		}
 		setLength(dst, start)

@@ -93,13 +93,13 @@ func appendTIDText(dst, data []byte) ([]byte, error) {
 	return fmt.Appendf(dst, "(%d,%d)", decodeUnsigned(data[:4]), decodeUnsigned(data[4:])), nil
 }
 
-func convertName(dst, data []byte) ([]byte, error) {
+func convertName(dst, data []byte, _ int) ([]byte, error) {
 	name, _, _ := bytes.Cut(data, []byte{0})
 	return append(dst, name...), nil
 }
 
 // convertBits converts a VarBit: the number of bits, then the bits from the highest of each byte.
-func convertBits(dst, data []byte) ([]byte, error) {
+func convertBits(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	bitCount := c.readStored(4)
 	return c.finish(append(sendOrder.AppendUint32(dst, uint32(bitCount)), c.readBytes((bitCount+7)/8)...), "bit")
@@ -116,7 +116,7 @@ func appendBitsText(dst, data []byte) ([]byte, error) {
 }
 
 // convertSnapshot converts a pg_snapshot: the number of XIDs in progress, xmin, xmax and those XIDs.
-func convertSnapshot(dst, data []byte) ([]byte, error) {
+func convertSnapshot(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	count := c.readStored(4)
 	return c.finish(appendSwapped(sendOrder.AppendUint32(dst, uint32(count)), c.readBytes(8*(2+count)), 8), "pg_snapshot")
@@ -135,7 +135,7 @@ func appendSnapshotText(dst, data []byte) ([]byte, error) {
 // newEnumConverter returns a converter from the OID of a label to its name.
 func newEnumConverter(t *schema.Type) Converter {
 	labels := t.Labels
-	return func(dst, data []byte) ([]byte, error) {
+	return func(dst, data []byte, _ int) ([]byte, error) {
 		if len(data) != 4 {
 			return nil, newSizeError(4, data)
 		}

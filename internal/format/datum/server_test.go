@@ -83,7 +83,7 @@ func TestJSONPathKeepsParentheses(t *testing.T) {
 	for _, path := range []string{`$ ? ((@ - $.b).abs() > 1)`, `$[(-$.a).floor()]`, `(exists($.a)).type()`, `(!($ > 1)).type()`} {
 		o.createSample(t, "jsonpath", pg.QuoteLiteral(path))
 		expected := o.readPayload(t, o.readSample(t)[0][0], pathType.Storage)
-		sent, err := convert(nil, expected)
+		sent, err := convert(nil, expected, datum.MaxBufferSize)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -24,7 +24,7 @@ var operatorPrecedences = [...]int{operatorOr: 1, operatorAnd: 2, operatorPhrase
 // convertTsvector converts a TSVectorData: a count, a WordEntry for each lexeme (1 bit: has
 // positions; 11 bits: length; 20 bits: offset), and the lexemes, each followed by its 2-byte aligned
 // position count and positions.
-func convertTsvector(dst, data []byte) ([]byte, error) {
+func convertTsvector(dst, data []byte, _ int) ([]byte, error) {
 	c := cursor{rest: data}
 	count := c.readStored(4)
 	entries := cursor{rest: c.readBytes(4 * count)}
@@ -63,7 +63,7 @@ func appendTsvectorText(dst, data []byte) ([]byte, error) {
 
 // convertTsquery converts a TSQueryData: a count, the QueryItems, and the operands' strings. An
 // operator precedes its right operand, which precedes its left one.
-func convertTsquery(dst, data []byte) ([]byte, error) {
+func convertTsquery(dst, data []byte, maxSize int) ([]byte, error) {
 	c := cursor{rest: data}
 	count := c.readStored(4)
 	items := c.readBytes(queryItemSize * count)
@@ -76,7 +76,10 @@ func convertTsquery(dst, data []byte) ([]byte, error) {
 			lexeme := cursor{rest: lexemes}
 			lexeme.readBytes(word >> 12)
 			dst = append(append(append(dst, items[:3]...), lexeme.readBytes(word&0xfff)...), 0)
-			c.hasFailed = lexeme.hasFailed || checkValueSize(dst) != nil
+			c.hasFailed = lexeme.hasFailed
+			if len(dst) > maxSize {
+				return nil, ErrTooLarge
+			}
 		case items[0] != queryOperator:
 			c.fail()
 		case items[1] == operatorPhrase: // followed by the distance

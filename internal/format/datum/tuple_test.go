@@ -50,7 +50,7 @@ func convertOrder(dst, tuple []byte, converters []datum.Converter, ends []int) (
 		if err != nil {
 			return nil, err
 		}
-		if dst, err = converters[index](dst, data); err != nil {
+		if dst, err = converters[index](dst, data, datum.MaxBufferSize); err != nil {
 			return nil, err
 		}
 		ends[index] = len(dst)
@@ -87,7 +87,7 @@ func TestTupleAndItsTruncations(t *testing.T) {
 			t.Errorf("tuple truncated to %d bytes: expected ErrMalformed, actual %v", size, err)
 		}
 	}
-	if _, err := converters[3](nil, []byte{0x23, 0x4e, 0, 0}); !errors.Is(err, datum.ErrMalformed) {
+	if _, err := converters[3](nil, []byte{0x23, 0x4e, 0, 0}, datum.MaxBufferSize); !errors.Is(err, datum.ErrMalformed) {
 		t.Errorf("unknown enum label: expected ErrMalformed, actual %v", err)
 	}
 }

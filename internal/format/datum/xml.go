@@ -13,7 +13,7 @@ var xmlDeclaration = regexp.MustCompile(`^<\?xml\s+version\s*=\s*["']([^"']*)["'
 // convertXML rewrites the declaration as the server does for a UTF8 client, so that a value from
 // WAL equals the same value from a table copy. The declaration loses its encoding, and is removed
 // together with one following newline if only defaults remain.
-func convertXML(dst, data []byte) ([]byte, error) {
+func convertXML(dst, data []byte, _ int) ([]byte, error) {
 	if match := xmlDeclaration.FindSubmatch(data); match != nil {
 		data = data[len(match[0]):]
 		version := match[1]
@@ -31,7 +31,7 @@ func convertXML(dst, data []byte) ([]byte, error) {
 // appendXMLText removes the encoding that the server declares to a client that does not use UTF8.
 func appendXMLText(dst, data []byte) ([]byte, error) {
 	if match := xmlDeclaration.FindSubmatch(data); match != nil && match[2] != nil {
-		return convertXML(dst, data)
+		return convertXML(dst, data, MaxBufferSize)
 	}
 	return append(dst, data...), nil
 }

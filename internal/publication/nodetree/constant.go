@@ -13,7 +13,7 @@ func ConvertConstant(node *Node, t *schema.Type) ([]byte, error) {
 		return nil, err
 	}
 	if t.Storage.Length > 0 { // a type that is passed by value is padded to 8 bytes
-		return convert(nil, data[:min(len(data), int(t.Storage.Length))])
+		return convert(nil, data[:min(len(data), int(t.Storage.Length))], datum.MaxBufferSize)
 	}
 	data, form, _, err := datum.ParseVarlena(data)
 	if err != nil {
@@ -22,5 +22,5 @@ func ConvertConstant(node *Node, t *schema.Type) ([]byte, error) {
 	if data, err = datum.ExpandInline(data, form); err != nil {
 		return nil, err
 	}
-	return convert(nil, data)
+	return convert(nil, data, datum.MaxBufferSize)
 }
