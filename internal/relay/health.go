@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -53,4 +55,19 @@ func (h *health) recordCorruption(err error) {
 	if corruption, isCorrupt := errors.AsType[*changelog.CorruptionError](err); isCorrupt {
 		h.corruption.Store(corruption)
 	}
+}
+
+// bootstrapLogHandler also makes each warning the cause in the relay's state. It omits the attributes,
+// because appliers receive that cause, and a GID may be outside their slices.
+type bootstrapLogHandler struct {
+	slog.Handler
+	health *health
+}
+
+// Handle implements slog.Handler.
+func (h bootstrapLogHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Level >= slog.LevelWarn {
+		h.health.setState(protocol.RelayBootstrapping, fmt.Errorf("%s; the relay's log has the details", record.Message), false)
+	}
+	return h.Handler.Handle(ctx, record)
 }

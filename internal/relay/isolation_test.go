@@ -2,7 +2,9 @@ package relay_test
 
 import (
 	"bytes"
+	"errors"
 	"regexp"
+	"strings"
 	"testing"
 
 	"pgfanout/internal/base/pg"
@@ -93,4 +95,19 @@ func TestNothingOutsideTheSliceStopsOrReachesItsSubscriber(t *testing.T) {
 		}
 	}
 	top.Publisher.MustExec(t, "ROLLBACK PREPARED 'secret_lock'")
+}
+
+func TestStatusNamesTheWaitOfTheFirstStart(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("waiting"))
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO extra VALUES (1); PREPARE TRANSACTION 'secret'")
+	requireNoError(t, errors.Join(top.Relays[0].Start(), top.Subscribers[0].Applier.Start()))
+	waitForError(t, top.Relays[0], "older transactions")
+	result, err := top.RunCommand(t.Context(), "status")
+	requireNoError(t, err)
+	if output := result.Stdout + result.Stderr; !strings.Contains(output, "older transactions") || strings.Contains(output, "secret") {
+		t.Errorf("expected the cause without the GID, actual %q", output)
+	}
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'secret'")
+	top.RequireConverged(t)
 }

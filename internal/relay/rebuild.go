@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -132,7 +133,7 @@ func (p *replicator) loadCatalog(ctx context.Context, primary hosts.Primary) (*c
 		return nil, err
 	}
 	defer sqlconn.Close(conn)
-	loaded, err := catalog.Load(ctx, conn, startLSN, p.logger)
+	loaded, err := catalog.Load(ctx, conn, startLSN, slog.New(bootstrapLogHandler{Handler: p.logger.Handler(), health: &p.health}))
 	if err != nil {
 		return nil, err
 	}
