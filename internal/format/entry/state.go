@@ -1,7 +1,11 @@
 package entry
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"reflect"
+	"slices"
+	"sync/atomic"
 	"weak"
 
 	"golang.org/x/sync/singleflight"
@@ -21,10 +25,11 @@ type sharedState struct {
 }
 
 var (
-	statesByHistory weakcache.Cache[digest, sharedState]
-	statesByAddress weakcache.Cache[weak.Pointer[schema.State], sharedState]
-	sharedChanges   weakcache.Cache[digest, schema.Change]
-	changeParsers   singleflight.Group
+	statesByHistory    weakcache.Cache[digest, sharedState]
+	statesByAddress    weakcache.Cache[weak.Pointer[schema.State], sharedState]
+	sharedChanges      weakcache.Cache[digest, schema.Change]
+	changeParsers      singleflight.Group
+	latestPublications atomic.Pointer[[]schema.Publication]
 )
 
 // ParseSharedSchema is ParseSchema for callers that do not modify the result, which they share.
@@ -36,11 +41,26 @@ func ParseSharedSchema(message Message) (*schema.Change, error) {
 		}
 		change, err := ParseSchema(message)
 		if err == nil {
+			sharePublications(change.Publications)
 			sharedChanges.Put(digest, change)
 		}
 		return change, err
 	})
 	return result.(*schema.Change), err
+}
+
+// sharePublications replaces each publication by an equal one of the last call. Every Schema message repeats all of
+// them, and would otherwise retain its own lists of their tables.
+func sharePublications(publications []schema.Publication) {
+	if latest := latestPublications.Load(); latest != nil {
+		for index, publication := range publications {
+			latestIndex, exists := slices.BinarySearchFunc(*latest, publication, func(a, b schema.Publication) int { return cmp.Compare(a.Name, b.Name) })
+			if exists && reflect.DeepEqual((*latest)[latestIndex], publication) {
+				publications[index] = (*latest)[latestIndex]
+			}
+		}
+	}
+	latestPublications.Store(&publications)
 }
 
 // ParseSharedTable is ParseTable for callers that do not modify the result, which they share.
