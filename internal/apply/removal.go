@@ -44,6 +44,9 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 			}
 			continue
 		}
+		if err = e.requireNoDetachedValues(change, table, removal, condition); err != nil {
+			return err
+		}
 		if change.Rows == schema.RowsCopied && removal.Bound == nil { // the copy removes the rows
 			if err = tableClaimer(e).retireMember(table, removal); err != nil {
 				return err
@@ -70,6 +73,30 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 		changed.refill = &refill{condition: strings.Join(mergedConditions, " OR ")}
 	}
 	return nil
+}
+
+// requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy will bring back.
+func (e rowRemover) requireNoDetachedValues(change *schema.TableChange, root *ddl.Table, removal schema.Removal, condition string) error {
+	isCopied := func(other *schema.TableChange) bool {
+		return other.GetTableOID() == removal.OID && other.Rows == schema.RowsCopied
+	}
+	if removal.Kind != schema.RemovalDetached || root.PartitionStrategy == 0 || !slices.ContainsFunc(e.messageChanges, isCopied) || e.isHandedOver(root.Name) {
+		return nil
+	}
+	var names []string
+	for _, column := range root.ListKeptColumns(change) {
+		if !root.IsColumnReplicated(column) {
+			names = append(names, column.Name)
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	if hasValues, err := e.hasMatchingRows(root, condition+" AND NOT ROW("+ddl.JoinIdentifiers(names)+") IS NULL"); !hasValues {
+		return err
+	}
+	return failure.New(failure.CodeCopyRequired, "%s was detached from it and must be copied, so its rows would lose the values of the subscriber-only columns %s; "+
+		"save those first", removal.Partition, ddl.JoinIdentifiers(names)).WithTable(root.Name)
 }
 
 // requireRemovable succeeds if condition selects no rows but those of the removal.

@@ -273,7 +273,7 @@ func (r *round) checkNothingPrepared(ctx context.Context) error {
 }
 
 // documentedStopPattern matches the stops that scripts can cause by design, and their table.
-var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber|has no key by which).*`pgfanout resync \\w+ --table (.*)`|has also changed keys")
+var documentedStopPattern = regexp.MustCompile("(?s)(?:TOAST|is not empty on the subscriber|has no key by which|would lose the values).*`pgfanout resync \\w+ --table (.*)`|has also changed keys")
 
 // transientStopPattern matches the stops that end at a retry.
 var transientStopPattern = regexp.MustCompile("the copy waits|lock timeout|waits for a lock")
@@ -307,6 +307,12 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 					table = actual.Failure.Table.String()
 				}
 				stopErr = r.resyncTable(ctx, name, table)
+			case strings.Contains(actual.Error, "subscriber's own type") && r.hasOwnSubscriberTables(actual.Error): // of a table or column that is prepared, but not published
+				if !repaired[stop] {
+					repaired[stop] = true
+					r.statistics.RepairCount.Add(1)
+					stopErr = r.top.GetSubscriber(name).Exec(ctx, actual.Failure.RepairSQL)
+				}
 			case match == nil && slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State) && !transientStopPattern.MatchString(actual.Error):
 				stopErr = pendingErr
 			}
@@ -317,6 +323,13 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 		return pendingErr
 	})
 	return errors.Join(err, stopErr)
+}
+
+// hasOwnSubscriberTables reports whether the subscribers' owners have created the tables of the case that message names.
+func (r *round) hasOwnSubscriberTables(message string) bool {
+	return slices.ContainsFunc(r.scripts, func(s *script) bool {
+		return s.hasOwnSubscriberTables && caseIndexPattern.FindString(s.namespace) == caseIndexPattern.FindString(message)
+	})
 }
 
 func (r *round) resyncTable(ctx context.Context, subscription, table string) error {
