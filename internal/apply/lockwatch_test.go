@@ -165,3 +165,18 @@ func TestPreemptedTransactionIsNotPreparedForItsRollback(t *testing.T) {
 	top.RequireConverged(t)
 	subscriber.RequirePreparedGIDs(t)
 }
+
+// Each prepared transaction locks pgfanout.markers, which recovery reads.
+func TestPreparedTransactionYieldsToMaintenanceOfMarkers(t *testing.T) {
+	top, subscriber := start(t, "CREATE TABLE payment (id int PRIMARY KEY)", "")
+	top.Publisher.MustExec(t, getPaymentSQL(1))
+	subscriber.RequirePreparedGIDs(t, "1")
+	for index, sql := range []string{"VACUUM FULL pgfanout.markers", "REINDEX TABLE pgfanout.markers"} {
+		result := subscriber.ConnectForTest(t).PgConn().Exec(t.Context(), sql)
+		waitForLockRequest(t, subscriber)
+		top.Publisher.MustExec(t, getPaymentSQL(2+index))
+		top.RequireConverged(t)
+		topology.RequireNoError(t, result.Close())
+	}
+	subscriber.RequirePreparedGIDs(t, "1", "2", "3")
+}

@@ -28,6 +28,9 @@ func SettleVerdicts(ctx context.Context, store Store, recoveredSequence int64) (
 		}
 	}
 	for _, verdict := range verdicts {
+		if slices.Contains(state.PreparesToResend, verdict.PrepareLSN) {
+			break // see releaseBeforeVerdicts
+		}
 		if pending, isPrepared := own[verdict.PrepareLSN]; isPrepared {
 			if err = store.EndPrepared(ctx, pending.GID, verdict.IsCommit); err != nil {
 				return nil, nil, err
@@ -47,6 +50,14 @@ func SettleVerdicts(ctx context.Context, store Store, recoveredSequence int64) (
 // Recover returns the Sequencer of a new session. The earlier sessions must be fenced.
 func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	memory := options.Memory
+	// A change that precedes their verdicts may wait behind that DDL, or be stopped until it has run.
+	releasedLSNs, err := options.Store.ListBlockingDDL(ctx)
+	if err == nil && len(releasedLSNs) > 0 {
+		err = releaseBeforeVerdicts(ctx, options, releasedLSNs)
+	}
+	if err != nil {
+		return nil, err
+	}
 	state, own, err := SettleVerdicts(ctx, options.Store, memory.recoveredSequence)
 	if err != nil {
 		return nil, err
@@ -59,11 +70,6 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 		s.table.needsCompleteRecord = true
 	}
 	s.pruneMemory()
-	// A change that precedes their verdicts may wait behind that DDL, or be stopped until it has run.
-	releasedLSNs, err := options.Store.ListBlockingDDL(ctx)
-	if err != nil {
-		return nil, err
-	}
 	releasedLSNs = append(releasedLSNs, memory.blockingLSNs...)
 	if memory.hasStopped || state.Generation == 0 || len(releasedLSNs) > 0 {
 		releasedLSNs = append(releasedLSNs, s.table.listLSNs((*transaction).isAhead)...)
@@ -85,6 +91,31 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	return s, nil
 }
 
+// releaseBeforeVerdicts rolls back those of lsns that are not adopted. It does not access the markers, since the
+// DDL can be waiting for their table, as a VACUUM FULL of the database does. The announced verdicts stay announced.
+func releaseBeforeVerdicts(ctx context.Context, options Options, lsns []pg.LSN) error {
+	state, verdicts, err := options.Store.LoadState(ctx)
+	if err != nil {
+		return err
+	}
+	own, err := options.Store.ListOwnTransactions(ctx)
+	if err != nil {
+		return err
+	}
+	s := &Sequencer{options: options, recordBuilder: newRecordBuilder(state, options.CompactionInterval), unsettledVerdicts: verdicts}
+	s.table.addOwnTransactions(own)
+	return s.ReleasePrepares(lsns)
+}
+
+func (p *preparedTable) addOwnTransactions(own map[pg.LSN]OwnTransaction) {
+	for lsn, pending := range own {
+		t := p.getTransaction(lsn)
+		t.GID = pending.GID
+		t.identity = pending.Identity
+		p.setActual(t, prepared)
+	}
+}
+
 func (s *Sequencer) loadActualStates(ctx context.Context, own map[pg.LSN]OwnTransaction) error {
 	committedLSNs, err := s.options.Store.ListCommitted(ctx)
 	if err != nil {
@@ -93,12 +124,7 @@ func (s *Sequencer) loadActualStates(ctx context.Context, own map[pg.LSN]OwnTran
 	for _, lsn := range committedLSNs {
 		s.table.setActual(s.table.getTransaction(lsn), externallyCommitted)
 	}
-	for lsn, pending := range own {
-		t := s.table.getTransaction(lsn)
-		t.GID = pending.GID
-		t.identity = pending.Identity
-		s.table.setActual(t, prepared)
-	}
+	s.table.addOwnTransactions(own)
 	adoptions, err := s.options.Store.ListAdopted(ctx)
 	for lsn, adoption := range adoptions {
 		t := s.table.getTransaction(lsn)

@@ -69,6 +69,7 @@ func (s *Sequencer) endAdopted(t *transaction, isCommit, isSkipped bool) error {
 func (s *Sequencer) StoreState() error {
 	s.table.needsCompleteRecord = true
 	batch := s.finishRecord()
+	batch.Record.Verdicts = s.unsettledVerdicts
 	err := s.options.RunWithTimeout(func(ctx context.Context) error {
 		return s.options.Store.InsertRecord(ctx, batch.Sequence, &batch.Record)
 	})

@@ -66,6 +66,8 @@ type Sequencer struct {
 	// isAborted means that the state describes a part of an entry, so no further record may be stored.
 	isAborted bool
 
+	unsettledVerdicts []Verdict // see releaseBeforeVerdicts
+
 	hasSeenNewEntry bool
 	aheadLSNs       []pg.LSN // ascending; has the transactions that an earlier session prepared ahead
 	resolvedLSNs    []pg.LSN // ascending; has the contended transactions that this session defers

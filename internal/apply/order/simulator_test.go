@@ -62,6 +62,7 @@ type simulation struct {
 	log              *modelLog
 	subscriber       *modelSubscriber
 	skipLSN, stopLSN pg.LSN
+	ddlBlockerLSNs   []pg.LSN // for which another process's DDL waits
 
 	// The applier's process has memory and replayed.
 	memory   Memory

@@ -63,15 +63,21 @@ func (s modelStore) ListOwnTransactions(context.Context) (map[pg.LSN]OwnTransact
 }
 
 func (s modelStore) ListCommitted(context.Context) ([]pg.LSN, error) {
+	for _, lsn := range s.ddlBlockerLSNs {
+		if t := s.subscriber.prepared[lsn]; t != nil && !t.isAdopted {
+			return nil, newViolation("deadlock", "the markers are read behind DDL that waits for transaction %d", lsn)
+		}
+	}
 	markers := s.subscriber.markers
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(markers)), func(lsn pg.LSN) bool { return !markers[lsn] }), nil
 }
 
 func (s modelStore) ListBlockingDDL(context.Context) ([]pg.LSN, error) {
-	if !s.takeFault(10) {
-		return nil, nil
+	s.ddlBlockerLSNs = nil
+	if s.takeFault(10) {
+		s.ddlBlockerLSNs = slices.DeleteFunc(s.subscriber.listPreparedLSNs(), func(pg.LSN) bool { return s.random.IntN(2) == 0 })
 	}
-	return slices.DeleteFunc(s.subscriber.listPreparedLSNs(), func(pg.LSN) bool { return s.random.IntN(2) == 0 }), nil
+	return slices.Clone(s.ddlBlockerLSNs), nil
 }
 
 func (s modelStore) HasUnlockedParent(_ context.Context, lsn pg.LSN) (bool, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -50,7 +51,7 @@ func (s *Store) ReadVisibleState(ctx context.Context) (*order.State, error) {
 		return nil, err
 	}
 	for _, verdict := range verdicts {
-		if _, isPrepared := gids[verdict.PrepareLSN]; isPrepared {
+		if _, isPrepared := gids[verdict.PrepareLSN]; isPrepared || slices.Contains(state.PreparesToResend, verdict.PrepareLSN) {
 			break
 		}
 		state.ApplyVerdicts(verdict)
