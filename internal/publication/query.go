@@ -27,7 +27,8 @@ func (t *Table) BuildQuery(ctx context.Context, conn *pgx.Conn) (string, error) 
 	return selectSQL + source, err
 }
 
-// BuildSourceQueries is BuildQuery for each source by itself.
+// BuildSourceQueries is BuildQuery for each source by itself. A query names the columns by their
+// positions, so it stays valid when one is renamed, but not when one is dropped.
 func (t *Table) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]string, error) {
 	condition, err := t.readCondition(ctx, conn)
 	if err != nil {
@@ -39,7 +40,15 @@ func (t *Table) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]strin
 	}
 	queries := make([]string, len(t.Sources))
 	for index, source := range t.Sources {
-		queries[index] = fmt.Sprintf("%sONLY %s WHERE (%s)", selectSQL, source.Table.Name.Quote(), condition)
+		aliases := make([]string, len(source.Table.Columns))
+		for position, column := range source.Table.Columns {
+			aliases[position] = pg.QuoteIdentifier(column.Name)
+		}
+		relation := source.Table.Name.Quote()
+		if len(aliases) > 0 {
+			relation += " source (" + strings.Join(aliases, ", ") + ")"
+		}
+		queries[index] = fmt.Sprintf("%sONLY %s WHERE (%s)", selectSQL, relation, condition)
 	}
 	return queries, nil
 }

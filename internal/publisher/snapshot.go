@@ -94,7 +94,8 @@ type Scan struct {
 	LeafOIDs      []pg.OID // the tables that store the selected rows
 }
 
-// ImportSnapshot starts a transaction with an exported snapshot, and locks the scan's tables.
+// ImportSnapshot starts a transaction with an exported snapshot, and locks the scan's tables. Unless the scan
+// is partitioned, its columns may have new names.
 func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan) error {
 	relation := scan.Table.Name.Quote()
 	if !scan.IsPartitioned {
@@ -107,18 +108,19 @@ func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan)
 	} else if err != nil {
 		return err
 	}
-	return requireUnchanged(ctx, conn, scan)
+	return requireUnchanged(ctx, conn, scan, !scan.IsPartitioned)
 }
 
 // requireUnchanged returns ErrRewritten if the snapshot's catalog rows for the scan differ from the current ones,
 // which to_regclass, pg_relation_filenode and pg_identify_object_as_address read.
-func requireUnchanged(ctx context.Context, conn *pgx.Conn, scan Scan) error {
+func requireUnchanged(ctx context.Context, conn *pgx.Conn, scan Scan, allowsRenamedColumns bool) error {
 	var hasChanged bool
 	err := conn.QueryRow(ctx, `SELECT to_regclass($2)::oid IS DISTINCT FROM $3
 		OR EXISTS (SELECT FROM pg_class WHERE oid = ANY ($1) AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid))
 		OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY ($1) AND CASE WHEN attnum > 0 AND NOT attisdropped
-			THEN attname::text IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3] END)`,
-		scan.LeafOIDs, scan.Table.Name.Quote(), scan.Table.OID).Scan(&hasChanged)
+			THEN (SELECT attname::text IS DISTINCT FROM object_names[3] AND ($4 AND object_names[3] NOT LIKE '........pg.dropped.%') IS NOT TRUE
+				FROM pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)) END)`,
+		scan.LeafOIDs, scan.Table.Name.Quote(), scan.Table.OID, allowsRenamedColumns).Scan(&hasChanged)
 	if hasChanged {
 		return ErrRewritten
 	}
@@ -159,7 +161,7 @@ func ReadStorage(ctx context.Context, conn *pgx.Conn, scan Scan) (storage Storag
 	if err != nil {
 		return storage, err
 	}
-	return storage, requireUnchanged(ctx, conn, scan)
+	return storage, requireUnchanged(ctx, conn, scan, false)
 }
 
 // DescribeLockHolders names the sessions and prepared transactions that hold or await an exclusive lock

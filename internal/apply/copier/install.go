@@ -115,7 +115,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if err != nil {
 		return "", err
 	}
-	table.isSuccessor = !r.policy.IsInitial && history.PublisherOID != 0 && history.PublisherOID != table.source.OID
+	table.isSuccessor = !r.policy.IsInitial && history.PublisherOID != 0 && !table.containsRelation(history.PublisherOID)
 	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
 	if err != nil {
 		return "", err

@@ -82,7 +82,7 @@ func TestResumeKeepsUnchangedRowsAfterPublisherRestart(t *testing.T) {
 
 func TestDDLRestartsOnlyItsTable(t *testing.T) {
 	for name, sql := range map[string]string{
-		"renamed column": "ALTER TABLE other RENAME quantity TO amount",
+		"dropped column": "ALTER TABLE other DROP quantity",
 		"rewrite":        "ALTER TABLE other ALTER quantity TYPE int USING quantity + 1",
 		"replacement":    "ALTER TABLE other RENAME TO former; ALTER TABLE unpublished RENAME TO other; ALTER PUBLICATION items SET TABLE item, other WHERE (id > 5)",
 	} {

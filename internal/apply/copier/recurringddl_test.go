@@ -30,7 +30,7 @@ func TestCopyEndsUnderRecurringDDL(t *testing.T) {
 		"replaced columns, first copy":      {sql: replaceColumn},
 		"replaced columns":                  {sql: replaceColumn, isAdded: true},
 		"extended types":                    {sql: extendTypes, isAdded: true},
-		"exchanged names":                   {sql: exchangeNames, isAdded: true},
+		"exchanged names, no key":           {sql: exchangeNames, isAdded: true, lacksKey: true},
 		"truncated partition":               {sql: truncate, isAdded: true},
 		"attached partitions, first copy":   {sql: attachNonEmpty},
 	} {

@@ -74,6 +74,11 @@ func (t *stagedTable) listScanIDs() []protocol.ScanID {
 	return ids
 }
 
+// containsRelation reports whether a table of the publisher is the copied one, or has become a partition of it.
+func (t *stagedTable) containsRelation(oid pg.OID) bool {
+	return oid == t.source.OID || slices.ContainsFunc(t.plan.Scans, func(scan protocol.Scan) bool { return scan.ID.GetRelation() == oid })
+}
+
 // TableError is an error while one table was staged.
 type TableError struct {
 	Table schema.TableName
