@@ -27,8 +27,9 @@ func (s *subscriberState) addPrepared(t *modelTransaction) error {
 func (s *subscriberState) commitBatch(t *modelTransaction) (err error) {
 	endLSN := t.batch.Record.Position.LSN
 	switch previous := s.records[t.batch.Sequence-1]; {
-	case len(t.entryLSNs) == 0 && previous != nil && len(previous.Verdicts) > 0 && previous.Position.LSN == endLSN && slices.Equal(previous.Verdicts, t.batch.Record.Verdicts):
-		endLSN = s.position // the record repeats an announcement, some of whose verdicts may have run
+	case len(t.entryLSNs) == 0 && previous != nil && previous.Position.LSN == endLSN &&
+		slices.ContainsFunc(t.batch.Record.Verdicts, func(verdict Verdict) bool { return verdict.Position.LSN == s.position }):
+		endLSN = s.position // the record announces again the verdicts that have run
 	case endLSN < s.position && len(t.entryLSNs) == 0 && !slices.ContainsFunc(s.log.listEntries(endLSN, s.position), s.hasEffect):
 		err = s.checkRewind(endLSN)
 	case endLSN < s.position || s.records[t.batch.Sequence] != nil:

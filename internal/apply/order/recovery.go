@@ -28,9 +28,6 @@ func SettleVerdicts(ctx context.Context, store Store, recoveredSequence int64) (
 		}
 	}
 	for _, verdict := range verdicts {
-		if slices.Contains(state.PreparesToResend, verdict.PrepareLSN) {
-			break // see releaseBeforeVerdicts
-		}
 		if pending, isPrepared := own[verdict.PrepareLSN]; isPrepared {
 			if err = store.EndPrepared(ctx, pending.GID, verdict.IsCommit); err != nil {
 				return nil, nil, err
@@ -92,7 +89,7 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 }
 
 // releaseBeforeVerdicts rolls back those of lsns that are not adopted. It does not access the markers, since the
-// DDL can be waiting for their table, as a VACUUM FULL of the database does. The announced verdicts stay announced.
+// DDL can be waiting for their table, as a VACUUM FULL of the database does.
 func releaseBeforeVerdicts(ctx context.Context, options Options, lsns []pg.LSN) error {
 	state, verdicts, err := options.Store.LoadState(ctx)
 	if err != nil {
@@ -101,6 +98,10 @@ func releaseBeforeVerdicts(ctx context.Context, options Options, lsns []pg.LSN) 
 	own, err := options.Store.ListOwnTransactions(ctx)
 	if err != nil {
 		return err
+	}
+	// A verdict that has yet to run must follow the new PREPAREs, so it is left to the stream.
+	if index := slices.IndexFunc(verdicts, func(verdict Verdict) bool { _, isPrepared := own[verdict.PrepareLSN]; return isPrepared }); index >= 0 {
+		verdicts = verdicts[:index]
 	}
 	s := &Sequencer{options: options, recordBuilder: newRecordBuilder(state, options.CompactionInterval), unsettledVerdicts: verdicts}
 	s.table.addOwnTransactions(own)

@@ -22,7 +22,7 @@ func TestSimulationKeepsPromises(t *testing.T) {
 
 // In these seeds, a failover or a crash outdates the verdict for which transactions are withheld.
 func TestSimulationOfOutdatedDueVerdict(t *testing.T) {
-	for _, seed := range []uint64{6779, 14148} {
+	for _, seed := range []uint64{7919, 16832} {
 		if err := runSimulation(seed, plantedBug{}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -51,7 +50,7 @@ func (s *Store) ReadVisibleState(ctx context.Context) (*order.State, error) {
 		return nil, err
 	}
 	for _, verdict := range verdicts {
-		if _, isPrepared := gids[verdict.PrepareLSN]; isPrepared || slices.Contains(state.PreparesToResend, verdict.PrepareLSN) {
+		if _, isPrepared := gids[verdict.PrepareLSN]; isPrepared {
 			break
 		}
 		state.ApplyVerdicts(verdict)
