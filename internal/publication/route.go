@@ -58,8 +58,17 @@ type rule struct {
 // newRoute plans the rows that input, any version of the source's descriptor, describes.
 func (t *Table) newRoute(source Source, input *schema.Table, isPrepare bool) *route {
 	r := &route{id: input.ID, input: input, target: t, source: source, values: make([]entry.Value, len(input.Columns))}
-	r.mapColumns(isPrepare)
-	r.columnErr = r.wrapError(cmp.Or(t.columnListErr, r.checkColumns()))
+	columnErr := t.columnListErr
+	if input == t.Table && len(input.Columns) <= len(identityIndexes) && !t.IsPartitioned {
+		// Most routes change nothing, and a filter at its limit builds them repeatedly.
+		r.output, r.inputIndexes = input, identityIndexes[:len(input.Columns)]
+	} else {
+		r.mapColumns(isPrepare)
+		columnErr = cmp.Or(columnErr, r.checkColumns())
+	}
+	r.columnErr = r.wrapError(columnErr)
+	r.unsupportedIndexes = r.listUnsupportedIndexes()
+	r.isCopy = len(r.output.Columns) == len(input.Columns) && slices.IsSorted(r.inputIndexes) && r.unsupportedIndexes == nil && len(r.outdatedShapes) == 0
 	r.insert = r.newRule(schema.ActionInsert)
 	r.update = r.newRule(schema.ActionUpdate)
 	r.delete = r.newRule(schema.ActionDelete)
@@ -152,13 +161,7 @@ func (r *route) mapColumns(isPrepare bool) {
 		r.output.Bound = r.target.findBound(r.input.OID)
 		r.output.Seal()
 	}
-	r.unsupportedIndexes = r.listUnsupportedIndexes()
-	r.isCopy = len(columns) == len(r.input.Columns) && slices.IsSorted(r.inputIndexes) && r.unsupportedIndexes == nil && len(r.outdatedShapes) == 0
-	// Most routes need no memory that grows with their columns.
 	r.output = r.output.Intern()
-	if r.isCopy && len(columns) <= len(identityIndexes) {
-		r.inputIndexes = identityIndexes[:len(columns)]
-	}
 }
 
 var identityIndexes = func() (indexes [maxAttributeNumber]int) {

@@ -85,12 +85,16 @@ func (t *Table) selectColumns(relation schema.Relation, publications []*schema.P
 	var selected []schema.Column
 	for index, publication := range publications {
 		published, _ := findEntry(publication, relation)
-		columns := slices.DeleteFunc(slices.Clone(t.relation.Columns), func(column schema.Column) bool {
+		isOmitted := func(column schema.Column) bool {
 			if published.Columns != nil {
 				return !slices.Contains(published.Columns, column.Number)
 			}
 			return !isPublishedWithoutList(column, publication.HasStoredGenerated)
-		})
+		}
+		columns := t.relation.Columns
+		if slices.ContainsFunc(columns, isOmitted) {
+			columns = slices.DeleteFunc(slices.Clone(columns), isOmitted)
+		}
 		if index == 0 {
 			selected = columns
 			t.hasColumnList = published.Columns != nil
