@@ -83,28 +83,25 @@ func (s *Subscription) IsTwoPhase() bool { return s.TwoPhase == nil || *s.TwoPha
 
 // GetRelay returns the relay of the given name.
 func (c *Config) GetRelay(name string) (*Relay, error) {
-	names := make([]string, len(c.Relays))
-	for index := range c.Relays {
-		names[index] = c.Relays[index].Name
-		if names[index] == name {
-			return &c.Relays[index], nil
-		}
-	}
-	return nil, c.newMissingNameError("relay", name, names)
+	return findByName(c, "relay", c.Relays, name, func(item *Relay) string { return item.Name })
 }
 
 // GetSubscription returns the subscription of the given name.
 func (c *Config) GetSubscription(name string) (*Subscription, error) {
-	for index := range c.Subscriptions {
-		if c.Subscriptions[index].Name == name {
-			return &c.Subscriptions[index], nil
+	return findByName(c, "subscription", c.Subscriptions, name, func(item *Subscription) string { return item.Name })
+}
+
+func findByName[T any](c *Config, table string, items []T, name string, getName func(*T) string) (*T, error) {
+	for index := range items {
+		if getName(&items[index]) == name {
+			return &items[index], nil
 		}
 	}
-	names := make([]string, len(c.Subscriptions))
-	for index := range c.Subscriptions {
-		names[index] = c.Subscriptions[index].Name
+	names := make([]string, len(items))
+	for index := range items {
+		names[index] = getName(&items[index])
 	}
-	return nil, c.newMissingNameError("subscription", name, names)
+	return nil, c.newMissingNameError(table, name, names)
 }
 
 func (c *Config) newMissingNameError(table, name string, names []string) error {

@@ -83,3 +83,11 @@ func (c caller) requireSlot(name string) error {
 	}
 	return protocol.NewError(protocol.CodeForbidden, "the credential of %s does not permit access to subscription %q", c.identity, name)
 }
+
+// readSlotRequest decodes a request into body, and then requires the slot that its field subscription names.
+func (c caller) readSlotRequest(request *http.Request, maxSize int64, body any, subscription *string) error {
+	if err := protocol.ReadRequest(request, maxSize, body); err != nil {
+		return err
+	}
+	return c.requireSlot(*subscription)
+}

@@ -41,10 +41,7 @@ func (s *server) newPreviewHandler() handler {
 	streamSlots := semaphore.NewWeighted(maxPreviewStreamCount)
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var previewRequest protocol.PreviewRequest
-		if err := protocol.ReadRequest(request, maxSmallRequestSize, &previewRequest); err != nil {
-			return err
-		}
-		if err := sender.requireSlot(previewRequest.Subscription); err != nil {
+		if err := sender.readSlotRequest(request, maxSmallRequestSize, &previewRequest, &previewRequest.Subscription); err != nil {
 			return err
 		}
 		active := s.streams.findStream(previewRequest.Subscription)

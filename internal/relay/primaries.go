@@ -13,10 +13,7 @@ import (
 // handlePrimary needs no change log, so a relay that is still starting also answers.
 func (s *server) handlePrimary(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var body protocol.PrimaryRequest
-	if err := protocol.ReadRequest(request, protocol.MaxBodySize, &body); err != nil {
-		return err
-	}
-	if err := sender.requireSlot(body.Subscription); err != nil {
+	if err := sender.readSlotRequest(request, protocol.MaxBodySize, &body, &body.Subscription); err != nil {
 		return err
 	}
 	if _, err := s.config.findSubscription(body.Subscription); err != nil {

@@ -124,10 +124,7 @@ func (s *server) handleData(writer http.ResponseWriter, request *http.Request, s
 
 func (s *server) handleReport(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var report protocol.Report
-	if err := protocol.ReadRequest(request, maxSmallRequestSize, &report); err != nil {
-		return err
-	}
-	if err := sender.requireSlot(report.Subscription); err != nil {
+	if err := sender.readSlotRequest(request, maxSmallRequestSize, &report, &report.Subscription); err != nil {
 		return err
 	}
 	protocol.WriteResponse(writer, protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs()}, convertLostError(s.administrator.acceptReport(request.Context(), report)))
@@ -137,10 +134,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 func (s *server) newSlotHandler(operation func(ctx context.Context, name string) error) handler {
 	return func(writer http.ResponseWriter, request *http.Request, sender caller) error {
 		var slotRequest protocol.SlotRequest
-		if err := protocol.ReadRequest(request, maxSmallRequestSize, &slotRequest); err != nil {
-			return err
-		}
-		if err := sender.requireSlot(slotRequest.Subscription); err != nil {
+		if err := sender.readSlotRequest(request, maxSmallRequestSize, &slotRequest, &slotRequest.Subscription); err != nil {
 			return err
 		}
 		protocol.WriteResponse(writer, struct{}{}, operation(request.Context(), slotRequest.Subscription))
@@ -150,10 +144,7 @@ func (s *server) newSlotHandler(operation func(ctx context.Context, name string)
 
 func (s *server) handleStream(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var streamRequest protocol.StreamRequest
-	if err := protocol.ReadRequest(request, protocol.MaxBodySize, &streamRequest); err != nil {
-		return err
-	}
-	if err := sender.requireSlot(streamRequest.Subscription); err != nil {
+	if err := sender.readSlotRequest(request, protocol.MaxBodySize, &streamRequest, &streamRequest.Subscription); err != nil {
 		return err
 	}
 	err := protocol.ServeStream(request.Context(), writer, !sender.isLocal, func(ctx context.Context, output *protocol.Sender) error {
