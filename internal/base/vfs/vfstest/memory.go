@@ -233,14 +233,17 @@ func (m *Memory) removeTree(entry link) {
 	m.setLinks(link{directory: entry.directory, name: entry.name})
 }
 
+func (m *Memory) findLinkPair(oldPath, newPath string) (source, destination link, err error) {
+	if source, err = m.findExistingLink(oldPath); err == nil {
+		destination, err = m.findLink(newPath)
+	}
+	return source, destination, err
+}
+
 // Rename implements FS.
 func (m *Memory) Rename(oldPath, newPath string) error {
 	return m.runOperation(OperationRename, oldPath, func() error {
-		source, err := m.findExistingLink(oldPath)
-		if err != nil {
-			return err
-		}
-		destination, err := m.findLink(newPath)
+		source, destination, err := m.findLinkPair(oldPath, newPath)
 		if err != nil {
 			return err
 		}
@@ -256,11 +259,7 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 // Link implements FS.
 func (m *Memory) Link(oldPath, newPath string) error {
 	return m.runOperation(OperationCreate, newPath, func() error {
-		source, err := m.findExistingLink(oldPath)
-		if err != nil {
-			return err
-		}
-		destination, err := m.findLink(newPath)
+		source, destination, err := m.findLinkPair(oldPath, newPath)
 		if err != nil {
 			return err
 		}
