@@ -190,7 +190,7 @@ func (w *copyWriter) applyKeyChange(message entry.Message) error {
 		return err
 	}
 	if sql := w.staged.GetKeyChangeSQL(index, table, change); sql != "" {
-		w.queueTableSQL(table, sql)
+		w.queueTableSQL(table, store.GetExecutionWithIdentitySQL(table.OID, sql))
 	}
 	if len(w.queued) < maxQueuedKeyChangeCount {
 		return nil

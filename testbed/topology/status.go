@@ -159,6 +159,11 @@ func (t *Topology) MarkPosition(ctx context.Context) (pg.LSN, error) {
 
 // WaitUntilDecoded waits until every relay's change log has what the publisher has committed before the call.
 func (t *Topology) WaitUntilDecoded(ctx context.Context) error {
+	return t.waitForPosition(ctx, (*Status).RequireDecoded)
+}
+
+// waitForPosition waits until check accepts the status for the result of MarkPosition.
+func (t *Topology) waitForPosition(ctx context.Context, check func(*Status, pg.LSN) error) error {
 	lsn, err := t.MarkPosition(ctx)
 	if err != nil {
 		return err
@@ -168,22 +173,14 @@ func (t *Topology) WaitUntilDecoded(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return status.RequireDecoded(lsn)
+		return check(status, lsn)
 	})
 }
 
 // WaitUntilApplied waits until the given subscribers, or all if there are none, are streaming and
 // have applied everything that the publisher has committed or prepared before the call.
 func (t *Topology) WaitUntilApplied(ctx context.Context, subscribers ...*Subscriber) error {
-	lsn, err := t.MarkPosition(ctx)
-	if err != nil {
-		return err
-	}
-	return WaitUntil(ctx, func(ctx context.Context) error {
-		status, err := t.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
+	return t.waitForPosition(ctx, func(status *Status, lsn pg.LSN) error {
 		for _, subscriber := range t.selectSubscribers(subscribers) {
 			if actual := status.GetSubscription(subscriber.Name); actual.State != "streaming" || actual.AppliedLSN < lsn {
 				return fmt.Errorf("subscription %s: expected state streaming and applied_lsn >= %s, actual %+v", subscriber.Name, lsn, actual)

@@ -187,7 +187,8 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	var merge strings.Builder
 	for _, sql := range statements {
-		merge.WriteString("PERFORM pgfanout.execute_bulk(" + pg.QuoteLiteral(sql) + ");")
+		sql = store.GetExecutionWithIdentitySQL(destination.OID, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(sql)+")")
+		merge.WriteString("EXECUTE " + pg.QuoteLiteral(sql) + ";")
 	}
 	insert := pg.QuoteLiteral(destination.GetInsertSQL(rows))
 	insertCall := "execute_bulk(" + insert + ")"
