@@ -1,16 +1,19 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
-// copyPhase tells what a session does for the pending copies. All phases but copySwitching run copier.Load
+// copyPhase tells what a session does for the pending copies. All phases but copySwitching and copyPausing run copier.Load
 // beside the stream. copySwitching outlasts the restarts that the entries before the Copy entry cause.
 //
 //	copyStarting ---> copySwitching ---> committed; the next session drops the staging tables
@@ -33,6 +36,8 @@ const (
 	copyRefreshing
 	// copyReloading brings all tables up to a new snapshot, so that no change since an earlier one can fail again.
 	copyReloading
+	// copyPausing follows a copier.PauseError in any phase, and only changes the pending copies.
+	copyPausing
 )
 
 // maxSwapTimeoutCount is the number of times that the stream continues because readers prevent a swap. The
@@ -46,7 +51,14 @@ type copyAttempt struct {
 	staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
 	swapTimeoutCount int
-	wasReloaded      bool // after a failure that was not reported
+	wasReloaded      bool             // after a failure that was not reported
+	pausingTable     schema.TableName // in copyPausing
+}
+
+// pauseStream performs copyPausing.
+func (a *copyAttempt) pauseStream(sequencer *order.Sequencer) error {
+	sequencer.AddPendingCopy(entry.PendingCopy{Table: a.pausingTable, Mode: entry.CopyModeHold})
+	return cmp.Or(sequencer.StoreState(), errRestart)
 }
 
 // copyFallbacks select slower ways to apply the Copy entry, after it has failed.

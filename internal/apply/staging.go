@@ -97,6 +97,12 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		},
 		MaxBytesPerSecond: int64(s.subscription.MaxCopyRate), Previous: previous, NeedsNewSnapshot: attempt.phase == copyReloading,
 	})
+	if pause, needsPause := errors.AsType[*copier.PauseError](err); needsPause {
+		s.logger.Warn("the stream pauses for a copy that DDL keeps restarting", "table", pause.Table)
+		attempt.phase = copyPausing
+		attempt.pausingTable = pause.Table
+		return errRestart
+	}
 	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && isRejection(err) {
 		subject := ""
 		if tableError, hasTable := errors.AsType[*copier.TableError](err); hasTable {

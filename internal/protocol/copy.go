@@ -116,6 +116,8 @@ type TablePlan struct {
 	IsFinished bool `json:"finished,omitzero"`
 	// DiscardReason tells why its rows cannot be kept, or is empty.
 	DiscardReason string `json:"discard_reason,omitzero"`
+	// IsPauseSufficient reports that the DDL in DiscardReason would not have affected a copy with a paused stream.
+	IsPauseSufficient bool `json:"pause_sufficient,omitzero"`
 	// HasChanges reports that a transaction has changed the table since their snapshot.
 	HasChanges bool `json:"has_changes,omitzero"`
 	// Removals is a SchemaChange message with the partitions that the table has lost since then, or empty.

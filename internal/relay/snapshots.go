@@ -26,10 +26,7 @@ func (r *streamRegistry) findStream(name string) *activeStream {
 
 func (s *server) handleSnapshot(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var snapshotRequest protocol.SnapshotRequest
-	if err := protocol.ReadRequest(request, protocol.MaxBodySize, &snapshotRequest); err != nil {
-		return err
-	}
-	if err := sender.requireSlot(snapshotRequest.Subscription); err != nil {
+	if err := sender.readSlotRequest(request, protocol.MaxBodySize, &snapshotRequest, &snapshotRequest.Subscription); err != nil {
 		return err
 	}
 	active := s.streams.findStream(snapshotRequest.Subscription)
@@ -66,10 +63,7 @@ func (a *activeStream) serveSnapshot(ctx context.Context, resources *stream.Copy
 
 func (s *server) handleRange(writer http.ResponseWriter, request *http.Request, sender caller) error {
 	var rangeRequest protocol.RangeRequest
-	if err := protocol.ReadRequest(request, maxSmallRequestSize, &rangeRequest); err != nil {
-		return err
-	}
-	if err := sender.requireSlot(rangeRequest.Subscription); err != nil {
+	if err := sender.readSlotRequest(request, maxSmallRequestSize, &rangeRequest, &rangeRequest.Subscription); err != nil {
 		return err
 	}
 	var held *heldSnapshot

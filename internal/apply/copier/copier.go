@@ -168,6 +168,9 @@ func (l *loader) runRound(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err = l.requestPause(unfinished); err != nil {
+		return nil, err
+	}
 	l.NeedsNewSnapshot = false
 	l.OnAccepted()
 	var outdatedErr error

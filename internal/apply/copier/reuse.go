@@ -65,7 +65,8 @@ func (l *loader) takeStaging(table *stagedTable, stored map[schema.TableName]*st
 		delete(stored, name)
 		return
 	}
-	isRecurring := max(l.reportRestart(name, reason), table.plan.ColumnChangeCount) >= minRecurringCount
+	table.restartCount = l.reportRestart(name, reason)
+	isRecurring := max(table.restartCount, table.plan.ColumnChangeCount) >= minRecurringCount
 	if isRecurring && (reason == alteredReason || reason == redefinedReason) {
 		destination = nil
 	}
@@ -144,4 +145,21 @@ func (l *loader) alterStaging(ctx context.Context, table *stagedTable) error {
 	statements := append([]string{"BEGIN"}, table.listColumnStatements(table.staging)...)
 	statements = append(statements, table.staging.SetDescriptor(table.plan.Descriptor), "COMMIT")
 	return l.workers.useWorker(ctx, func(w *worker) error { return w.runStatements(statements...) })
+}
+
+// PauseError reports that recurring DDL lets the copy of Table end only if the stream does not pass its snapshot.
+type PauseError struct{ Table schema.TableName }
+
+func (e *PauseError) Error() string {
+	return fmt.Sprintf("the copy of table %s needs a paused stream", e.Table)
+}
+
+// requestPause returns a *PauseError or nil.
+func (l *loader) requestPause(tables []*stagedTable) error {
+	for _, table := range tables {
+		if !l.IsHeld && table.plan.IsPauseSufficient && table.restartCount >= minRestartCount {
+			return &PauseError{Table: table.source.Name}
+		}
+	}
+	return nil
 }

@@ -44,6 +44,7 @@ type stagedTable struct {
 	model, keyModel *target.Table // of the staging table, and of its key table if a refresh is due
 	indexStatements []string
 	needsStatistics bool
+	restartCount    int // Restart.Count if this round has discarded its rows, and otherwise 0
 	// isReplacement reports that the staging table has the definition of destination, and gets its indexes.
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.

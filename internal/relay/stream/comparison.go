@@ -183,12 +183,16 @@ func (r *stagedRows) isFinished(target *publication.Table, endLSN pg.LSN) bool {
 
 // describeReuse tells the applier through plan whether and how to bring the rows up to date.
 func (r *stagedRows) describeReuse(plan *protocol.TablePlan, target *publication.Table) {
-	if r.comparison == nil || !r.comparison.canAdvance(target, noLimit) {
-		plan.DiscardReason = cmp.Or(r.discardReason, "its definition or its publication changed on the publisher")
+	if plan.DiscardReason = r.discardReason; r.comparison == nil {
+		return
+	}
+	history := r.comparison.targets[target.Table.Name]
+	if !r.comparison.canAdvance(target, noLimit) {
+		plan.DiscardReason = "its definition or its publication changed on the publisher"
+		plan.IsPauseSufficient = history.redefinitionLSN != 0 && len(history.visibleLSNs) == 0
 		return
 	}
 	plan.HasChanges = r.comparison.hasChanges(target)
-	history := r.comparison.targets[target.Table.Name]
 	if plan.ColumnChangeCount = len(history.columnChangeLSNs); plan.ColumnChangeCount > 0 {
 		plan.AddedValues = r.comparison.added.selectValues(target)
 	}
