@@ -71,7 +71,7 @@ func TestDescriptors(t *testing.T) {
 			"9 g b:int4[] -1 false 115",
 			"10 e b:text[] -1 false 0",
 		}, columns)
-		requireEqual(t, "dropped attribute", Attribute{Storage: schema.Storage{Length: 8, Alignment: 8}, ColumnIndex: -1}, item.Attributes[1])
+		requireEqual(t, "dropped attribute", Attribute{Storage: schema.Storage{Length: 8, Alignment: 8}, ColumnIndex: -1, AbsentValue: nullAbsentValue}, item.Attributes[1])
 		requireEqual(t, "absent missing value", nil, item.Attributes[0].Missing)
 		requireEqual(t, "empty missing value", []byte{}, item.Attributes[9].Missing)
 		toast, err := p.Mirror.ResolveOID(item.ToastOID, 0)

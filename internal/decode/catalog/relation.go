@@ -53,11 +53,18 @@ type Attribute struct {
 	Storage     schema.Storage
 	ColumnIndex int             // index into Table.Columns, or -1 if the attribute is dropped
 	Converter   datum.Converter // nil if the attribute is dropped or its type is not supported
+	*AbsentValue
+}
+
+// AbsentValue is separate from Attribute because few attributes have another than nullAbsentValue.
+type AbsentValue struct {
 	// Missing is the value of a tuple that precedes the attribute, in send format. It is nil for NULL,
 	// and empty if the type is not supported. If MissingErr is set, the value is unknown.
 	Missing    []byte
 	MissingErr error
 }
+
+var nullAbsentValue = &AbsentValue{}
 
 func isUserTable(class *fields) bool {
 	kind := class.getByte(classKind)
@@ -153,13 +160,15 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 	sources := d.listRows(pgAttribute, relation.OID)
 	relation.Attributes = slices.Grow(relation.Attributes, len(sources))
 	for _, source := range sources {
-		attribute := Attribute{Storage: source.getStorage(attributeLength, attributeAlignment), ColumnIndex: -1}
+		attribute := Attribute{Storage: source.getStorage(attributeLength, attributeAlignment), ColumnIndex: -1, AbsentValue: nullAbsentValue}
 		if !source.getBool(attributeIsDropped) {
 			columnType := d.useType(groupKey{pgClass, relation.OID}, source.getOID(attributeType))
 			number := source.getInt16(attributeNumber)
 			attribute.ColumnIndex = len(table.Columns)
 			attribute.Converter = columnType.converter
-			attribute.Missing, attribute.MissingErr = convertMissingValue(&source, columnType)
+			if missing, err := convertMissingValue(&source, columnType); missing != nil || err != nil {
+				attribute.AbsentValue = &AbsentValue{missing, err}
+			}
 			table.Columns = append(table.Columns, schema.Column{
 				Name: source.getString(attributeName), Number: number, Type: columnType.descriptor,
 				TypeModifier: int32(source.getInteger(attributeTypeModifier)), Generated: source.getByte(attributeGenerated),
