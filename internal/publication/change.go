@@ -155,7 +155,7 @@ func listChangedPartitions(previous, target *Table) (partitions []schema.Partiti
 }
 
 // listRemovedPartitions returns a removal for each member of previous that has left its parent, the sources first.
-func (f *Filter) listRemovedPartitions(previous, target *Table) (removals []schema.Removal) {
+func (d *changeDescriber) listRemovedPartitions(previous, target *Table) (removals []schema.Removal) {
 	candidates := slices.Clone(previous.Sources)
 	commonActions := previous.Actions
 	for _, source := range previous.Sources {
@@ -176,10 +176,10 @@ func (f *Filter) listRemovedPartitions(previous, target *Table) (removals []sche
 			OID: oid, Partition: source.Table.Name, Bound: renameBound(previous.findBound(oid), previous.Table, target.Table),
 			IsUnpublished: source.Actions&schema.ActionDelete == 0, FormerName: source.Table.Name,
 		}
-		if _, exists := f.state.Relations.Find(oid); exists {
+		if _, exists := d.state.Relations.Find(oid); exists {
 			removal.Kind = schema.RemovalDetached
 		}
-		if detached := f.slice.byOID[oid]; detached != nil {
+		if detached := d.slice.byOID[oid]; detached != nil {
 			removal.Partition = detached.Table.Name
 		}
 		removals = append(removals, removal)

@@ -20,15 +20,15 @@ func (t *Table) listInheritance(findTarget func(pg.OID) *Table, state schema.Lin
 }
 
 // compareInheritance returns the links that a target has or had. previous may be nil.
-func (f *Filter) compareInheritance(previous, target *Table) []schema.Inheritance {
+func (d *changeDescriber) compareInheritance(previous, target *Table) []schema.Inheritance {
 	if previous == nil {
-		return target.listInheritance(f.slice.findTarget, schema.LinkAdded)
+		return target.listInheritance(d.slice.findTarget, schema.LinkAdded)
 	}
 	if definition := previous.members[previous.Table.OID].Definition; definition == nil || definition.IsVersion2 {
-		return target.listInheritance(f.slice.findTarget, schema.LinkKept)
+		return target.listInheritance(d.slice.findTarget, schema.LinkKept)
 	}
-	links := previous.listInheritance(f.slice.findTarget, schema.LinkRemoved)
-	for _, link := range target.listInheritance(f.slice.findTarget, schema.LinkAdded) {
+	links := previous.listInheritance(d.slice.findTarget, schema.LinkRemoved)
+	for _, link := range target.listInheritance(d.slice.findTarget, schema.LinkAdded) {
 		if index := slices.IndexFunc(links, func(earlier schema.Inheritance) bool { return earlier.ParentOID == link.ParentOID }); index >= 0 {
 			links[index].State = schema.LinkKept
 		} else {

@@ -244,8 +244,8 @@ func (s *slice) listChildren(state *schema.State, oid pg.OID) map[pg.OID]schema.
 }
 
 // describeParentChanges returns what the entry's Schema message does to parents.
-func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
-	changes := describeTrees(&f.state.Database, effect.parents, effect.replaced.parents, f.slice.findTarget, func(parent *parentTable) bool {
+func (d *changeDescriber) describeParentChanges(effect transition) []schema.TableChange {
+	changes := describeTrees(&d.state.Database, effect.parents, effect.replaced.parents, d.slice.findTarget, func(parent *parentTable) bool {
 		return !parent.hasSameState(effect.replaced.parents[parent.relation.Table.OID])
 	})
 	for index := range changes {
@@ -266,8 +266,8 @@ func (f *Filter) describeParentChanges(effect transition) []schema.TableChange {
 		}
 		hasDefault := slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return partition.Values.IsDefault })
 		for _, childOID := range slices.Sorted(maps.Keys(earlierChildren)) {
-			child := f.state.Relations.Get(childOID)
-			isInSlice := f.slice.byOID[childOID] != nil || f.slice.parents[childOID] != nil
+			child := d.state.Relations.Get(childOID)
+			isInSlice := d.slice.byOID[childOID] != nil || d.slice.parents[childOID] != nil
 			hasUnlistedBound := later.children[childOID].Table == nil && !hasSameBound(earlierChildren[childOID], child)
 			// A subscriber does not learn when the default partition gets the range of one outside the slice.
 			if child.Parent == oid && !hasUnlistedBound && (isInSlice || !hasDefault) {

@@ -58,19 +58,19 @@ func isImplied(innerTree, outerTree string) bool {
 
 // chooseCopyMode returns what the stream can do while it awaits the copy that change requires. For
 // entry.CopyModeWiden, it keeps previous in force.
-func (f *Filter) chooseCopyMode(previous, target *Table, change *schema.Change) entry.CopyMode {
+func (d *changeDescriber) chooseCopyMode(previous, target *Table, change *schema.Change) entry.CopyMode {
 	isRewritten := slices.ContainsFunc(target.Sources, func(source Source) bool { return slices.Contains(change.Rewritten, source.Table.OID) })
 	switch {
-	case f.findWideningConflict(previous, target, change) != "":
+	case d.findWideningConflict(previous, target, change) != "":
 		return entry.CopyModeHold
-	case previous == nil && (isRewritten || f.isVisibleBeforeCopy(target, change)):
+	case previous == nil && (isRewritten || d.isVisibleBeforeCopy(target, change)):
 		return entry.CopyModeHold
 	case previous == nil:
 		return entry.CopyModeOmit
 	case hasReattachedPartition(target, change):
 		return entry.CopyModeHold
 	case previous.IsFullyPublished && !isRewritten && isWidened(previous, target):
-		f.earlierTargets[target.Table.Name] = previous
+		d.earlierTargets[target.Table.Name] = previous
 		return entry.CopyModeWiden
 	default:
 		return entry.CopyModeHold
@@ -79,10 +79,10 @@ func (f *Filter) chooseCopyMode(previous, target *Table, change *schema.Change) 
 
 // isVisibleBeforeCopy reports whether readers of the slice would notice that a target which enters it lacks its
 // rows: it takes the name of another table, or is attached to a parent that was already published.
-func (f *Filter) isVisibleBeforeCopy(target *Table, change *schema.Change) bool {
-	replaced := f.details.replaced
+func (d *changeDescriber) isVisibleBeforeCopy(target *Table, change *schema.Change) bool {
+	replaced := d.details.replaced
 	isMoved := false
-	for _, ancestor := range listAncestors(f.state, target.members[target.Table.OID]) {
+	for _, ancestor := range listAncestors(d.state, target.members[target.Table.OID]) {
 		name := ancestor.Table.Name
 		isMoved = isMoved || slices.ContainsFunc(change.Relations, func(changed schema.Relation) bool { return changed.Table.OID == ancestor.Table.OID })
 		if replaced.byName[name] != nil {
@@ -98,8 +98,8 @@ func (f *Filter) isVisibleBeforeCopy(target *Table, change *schema.Change) bool 
 }
 
 // findWideningConflict tells why the earlier version of a target cannot stay in force after change, or returns "".
-func (f *Filter) findWideningConflict(previous, target *Table, change *schema.Change) string {
-	isWidening := f.earlierTargets[target.Table.Name] != nil || previous != nil && f.earlierTargets[previous.Table.Name] != nil
+func (s *sliceState) findWideningConflict(previous, target *Table, change *schema.Change) string {
+	isWidening := s.earlierTargets[target.Table.Name] != nil || previous != nil && s.earlierTargets[previous.Table.Name] != nil
 	if isWidening && (!hasSameRows(previous, target, change) || !isWidened(previous, target)) {
 		return "it changed again before its copy had committed"
 	}
@@ -116,8 +116,8 @@ func (f *Filter) KeepEarlierTarget(name schema.TableName, earlierState *schema.S
 }
 
 // getMemberInForce returns the version of a source and its target that the stream follows.
-func (f *Filter) getMemberInForce(current member) member {
-	if earlier := f.earlierTargets[current.target.Table.Name]; earlier != nil {
+func (s *sliceState) getMemberInForce(current member) member {
+	if earlier := s.earlierTargets[current.target.Table.Name]; earlier != nil {
 		current.target = earlier
 	}
 	return current

@@ -33,14 +33,14 @@ func findRefill(change *schema.Change, table pg.OID) (schema.Refill, bool) {
 }
 
 // awaitRefills omits the changes of the target's sources that the entry refills, and returns those that existed before.
-func (f *Filter) awaitRefills(target *Table) (existingOIDs []pg.OID) {
-	change := f.details.change
+func (d *changeDescriber) awaitRefills(target *Table) (existingOIDs []pg.OID) {
+	change := d.details.change
 	isReplaced := isRewritten(target, change)
 	for _, oid := range target.GetSourceOIDs() {
 		refill, isRefilled := findRefill(change, oid)
 		isCreated := slices.Contains(change.Created, oid)
 		if isRefilled && (isReplaced || isCreated) {
-			f.awaitRefill(refill)
+			d.awaitRefill(refill)
 			if !isCreated {
 				existingOIDs = append(existingOIDs, oid)
 			}
@@ -49,26 +49,26 @@ func (f *Filter) awaitRefills(target *Table) (existingOIDs []pg.OID) {
 	return existingOIDs
 }
 
-func (f *Filter) awaitRefill(refill schema.Refill) {
-	if f.details.awaitedRefills == nil {
-		f.details.awaitedRefills = map[pg.OID]schema.Refill{}
-		f.details.omittedChanges = map[pg.OID]*omittedChanges{}
+func (d *changeDescriber) awaitRefill(refill schema.Refill) {
+	if d.details.awaitedRefills == nil {
+		d.details.awaitedRefills = map[pg.OID]schema.Refill{}
+		d.details.omittedChanges = map[pg.OID]*omittedChanges{}
 	}
-	f.details.awaitedRefills[refill.Table] = refill
-	f.details.omittedChanges[refill.Table] = &omittedChanges{isUpdated: map[int16]bool{}}
+	d.details.awaitedRefills[refill.Table] = refill
+	d.details.omittedChanges[refill.Table] = &omittedChanges{isUpdated: map[int16]bool{}}
 }
 
 // omitRows omits the changes of a target until the end of the entry, by awaiting refills that no message has.
-func (f *Filter) omitRows(target *Table) {
+func (d *changeDescriber) omitRows(target *Table) {
 	for _, oid := range target.GetSourceOIDs() {
-		f.awaitRefill(schema.Refill{Table: oid, IsEmpty: true})
+		d.awaitRefill(schema.Refill{Table: oid, IsEmpty: true})
 	}
 }
 
 // lacksRefilledRows reports whether some of the rows that replace those of a target are still to come.
-func (f *Filter) lacksRefilledRows(target *Table) bool {
-	for oid, refill := range f.details.awaitedRefills {
-		if !refill.IsEmpty && target.members[oid].Table != nil && !slices.Contains(f.details.change.Created, oid) {
+func (d *changeDescriber) lacksRefilledRows(target *Table) bool {
+	for oid, refill := range d.details.awaitedRefills {
+		if !refill.IsEmpty && target.members[oid].Table != nil && !slices.Contains(d.details.change.Created, oid) {
 			return true
 		}
 	}
@@ -76,8 +76,8 @@ func (f *Filter) lacksRefilledRows(target *Table) bool {
 }
 
 // isRowReplacementAnnounced reports whether the awaited refill of a source replaces rows that the subscriber has.
-func (f *Filter) isRowReplacementAnnounced(target *Table, source pg.OID) bool {
-	return !f.excluded[target.Table.Name] && f.details.awaitedRefills[source].FileNode != 0 && !slices.Contains(f.details.change.Created, source)
+func (d *changeDescriber) isRowReplacementAnnounced(target *Table, source pg.OID) bool {
+	return !d.excluded[target.Table.Name] && d.details.awaitedRefills[source].FileNode != 0 && !slices.Contains(d.details.change.Created, source)
 }
 
 // omittedChanges summarizes the changes of a source that precede its last refill.

@@ -38,10 +38,10 @@ func (f *Filter) applySchema(message entry.Message) (change *schema.Change, effe
 }
 
 // applyChange puts next, the state after change, in force.
-func (f *Filter) applyChange(change *schema.Change, next *schema.State) transition {
-	previous := f.state
-	f.state = next
-	return f.slice.applyChange(previous, f.state, change, f.publications)
+func (s *sliceState) applyChange(change *schema.Change, next *schema.State) transition {
+	previous := s.state
+	s.state = next
+	return s.slice.applyChange(previous, s.state, change, s.publications)
 }
 
 func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error) {
@@ -122,51 +122,51 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 }
 
 // findPendingRename returns the reason for a copy of a target that awaited one under another name, or "".
-func (f *Filter) findPendingRename(previous, target *Table) string {
-	if previous != nil && previous.Table.Name != target.Table.Name && f.isAwaitingCopy(previous) {
+func (s *sliceState) findPendingRename(previous, target *Table) string {
+	if previous != nil && previous.Table.Name != target.Table.Name && s.isAwaitingCopy(previous) {
 		return "it was renamed while it awaited a copy"
 	}
 	return ""
 }
 
 // ListAwaitingCopy is like GetExcluded, and includes the targets whose earlier version is in force.
-func (f *Filter) ListAwaitingCopy() []schema.TableName {
-	return slices.AppendSeq(f.GetExcluded(), maps.Keys(f.earlierTargets))
+func (s *sliceState) ListAwaitingCopy() []schema.TableName {
+	return slices.AppendSeq(s.GetExcluded(), maps.Keys(s.earlierTargets))
 }
 
-func (f *Filter) isAwaitingCopy(target *Table) bool {
-	return f.excluded[target.Table.Name] || f.earlierTargets[target.Table.Name] != nil
+func (s *sliceState) isAwaitingCopy(target *Table) bool {
+	return s.excluded[target.Table.Name] || s.earlierTargets[target.Table.Name] != nil
 }
 
 // listDepartedTables returns a change for each target and published parent that was dropped, or whose rows are no
 // longer published under any name. A target that becomes a parent under another name departs too, and conversely.
-func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
-	findEarlierTarget := func(oid pg.OID) *Table { return cmp.Or(replaced.byOID[oid], f.slice.byOID[oid]) }
+func (d *changeDescriber) listDepartedTables(change *schema.Change, replaced *slice) (changes []schema.TableChange) {
+	findEarlierTarget := func(oid pg.OID) *Table { return cmp.Or(replaced.byOID[oid], d.slice.byOID[oid]) }
 	addChange := func(departure schema.TableChange) {
 		oid := departure.GetTableOID()
-		departure.StillExists = f.state.Relations.Get(oid).Table != nil || slices.Contains(change.Withdrawn, oid)
+		departure.StillExists = d.state.Relations.Get(oid).Table != nil || slices.Contains(change.Withdrawn, oid)
 		if target := replaced.byOID[oid]; target != nil {
 			// The parents have their earlier names when the table is retired.
 			departure.Inheritance = slices.DeleteFunc(target.listInheritance(findEarlierTarget, schema.LinkRemoved), func(link schema.Inheritance) bool {
-				definition := f.state.Relations.Get(oid).Definition
-				return f.slice.byOID[link.ParentOID] == nil || definition != nil && slices.Contains(definition.InheritedOIDs, link.ParentOID)
+				definition := d.state.Relations.Get(oid).Definition
+				return d.slice.byOID[link.ParentOID] == nil || definition != nil && slices.Contains(definition.InheritedOIDs, link.ParentOID)
 			})
 		}
 		changes = append(changes, departure)
 	}
 	isPresent := func(oid pg.OID) bool {
-		relation, exists := f.state.Relations.Find(oid)
-		return exists && (f.slice.parents[oid] != nil ||
-			slices.ContainsFunc(listAncestors(f.state, relation), func(ancestor schema.Relation) bool { return f.slice.byOID[ancestor.Table.OID] != nil }))
+		relation, exists := d.state.Relations.Find(oid)
+		return exists && (d.slice.parents[oid] != nil ||
+			slices.ContainsFunc(listAncestors(d.state, relation), func(ancestor schema.Relation) bool { return d.slice.byOID[ancestor.Table.OID] != nil }))
 	}
 	for _, oid := range slices.Sorted(maps.Keys(replaced.byOID)) {
-		target, parent := replaced.byOID[oid], f.slice.parents[oid]
+		target, parent := replaced.byOID[oid], d.slice.parents[oid]
 		if !isPresent(oid) || parent != nil && parent.relation.Table.Name != target.Table.Name {
 			addChange(schema.TableChange{Before: target.Describe(), IsFullyPublished: target.IsFullyPublished, Partitions: listChangedPartitions(nil, target)})
 		}
 	}
 	for _, oid := range slices.Sorted(maps.Keys(replaced.parents)) {
-		parent, target := replaced.parents[oid], f.slice.byOID[oid]
+		parent, target := replaced.parents[oid], d.slice.byOID[oid]
 		if !isPresent(oid) || target != nil && parent.relation.Table.Name != target.Table.Name {
 			addChange(schema.TableChange{Before: parent.describe(), Rows: schema.RowsInPartitions, Parent: &schema.Parent{IsPublished: parent.isPublished}})
 		}
@@ -175,16 +175,16 @@ func (f *Filter) listDepartedTables(change *schema.Change, replaced *slice) (cha
 }
 
 // describeTableChange returns what the entry's Schema message does to a target. predecessor may be nil or another table.
-func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool) schema.TableChange {
-	previous := f.details.replaced.byOID[target.Table.OID]
+func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsCopy bool) schema.TableChange {
+	previous := d.details.replaced.byOID[target.Table.OID]
 	result := newTableChange(previous, target)
-	result.Inheritance = f.compareInheritance(previous, target)
+	result.Inheritance = d.compareInheritance(previous, target)
 	result.Partitions = listChangedPartitions(previous, target)
 	result.Members = listMemberChanges(previous, target)
 	for index, partition := range result.Partitions {
 		// It may have been published under its own name so far.
 		member := target.members[partition.OID]
-		if parent := f.details.replaced.parents[member.Parent]; parent != nil && parent.children[partition.OID].Table != nil {
+		if parent := d.details.replaced.parents[member.Parent]; parent != nil && parent.children[partition.OID].Table != nil {
 			earlier := parent.children[partition.OID]
 			result.Partitions[index].HasNewBound = !hasSameBound(earlier, member)
 			if earlier.Table.Name != partition.Name {
@@ -193,47 +193,47 @@ func (f *Filter) describeTableChange(predecessor, target *Table, needsCopy bool)
 		}
 	}
 	switch {
-	case previous == nil && f.isMovable(predecessor, target):
+	case previous == nil && d.isMovable(predecessor, target):
 		result.Rows = schema.RowsDetached
-	case needsCopy || f.excluded[target.Table.Name]:
+	case needsCopy || d.excluded[target.Table.Name]:
 		result.Rows = schema.RowsCopied
 		// The copy neither frees the range of a removed partition, nor tells which rows a subscriber must keep.
 		if previous != nil {
-			result.Removals = f.listRemovedPartitions(previous, target)
+			result.Removals = d.listRemovedPartitions(previous, target)
 		}
-		if previous == nil && result.After.Definition != nil && f.state.Database.MajorVersion >= firstUnvalidatedNotNullVersion {
+		if previous == nil && result.After.Definition != nil && d.state.Database.MajorVersion >= firstUnvalidatedNotNullVersion {
 			result.After.Definition.NotNullColumns = nil
 		}
 	case previous == nil:
 		result.Rows = schema.RowsCreated
-		f.awaitRefills(target)
+		d.awaitRefills(target)
 	default:
-		refilledOIDs := f.awaitRefills(target)
-		result.Removals = f.listRemovedPartitions(previous, target)
-		result.Removals = append(result.Removals, f.listRemovals(schema.RemovalRewritten, target, refilledOIDs)...)
-		if len(refilledOIDs) < len(listExistingOIDs(target, f.details.change)) {
+		refilledOIDs := d.awaitRefills(target)
+		result.Removals = d.listRemovedPartitions(previous, target)
+		result.Removals = append(result.Removals, d.listRemovals(schema.RemovalRewritten, target, refilledOIDs)...)
+		if len(refilledOIDs) < len(listExistingOIDs(target, d.details.change)) {
 			result.After.Table = removeAddedColumns(previous, target)
 		}
 	}
 	return result
 }
 
-func (f *Filter) isMovable(former, target *Table) bool {
-	return former != nil && !f.isAwaitingCopy(former) && !f.isAwaitingCopy(target) &&
-		canMoveRows(former, f.slice.byOID[former.Table.OID], target, f.details.change)
+func (d *changeDescriber) isMovable(former, target *Table) bool {
+	return former != nil && !d.isAwaitingCopy(former) && !d.isAwaitingCopy(target) &&
+		canMoveRows(former, d.slice.byOID[former.Table.OID], target, d.details.change)
 }
 
 // listRemovals returns the removals of all rows that some sources of a target have at this point of the entry.
-func (f *Filter) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs []pg.OID) (removals []schema.Removal) {
+func (d *changeDescriber) listRemovals(kind schema.RemovalKind, target *Table, sourceOIDs []pg.OID) (removals []schema.Removal) {
 	// The entry's earlier rows may have been routed by other bounds than the final ones.
-	hasStableBounds := f.details.change == nil || !slices.Contains(f.details.change.Created, target.Table.OID)
-	if f.details.replaced != nil && f.details.replaced.byOID[target.Table.OID] != nil {
-		hasStableBounds = haveSamePartitions(f.details.replaced.byOID[target.Table.OID], target)
+	hasStableBounds := d.details.change == nil || !slices.Contains(d.details.change.Created, target.Table.OID)
+	if d.details.replaced != nil && d.details.replaced.byOID[target.Table.OID] != nil {
+		hasStableBounds = haveSamePartitions(d.details.replaced.byOID[target.Table.OID], target)
 	}
 	for _, oid := range slices.DeleteFunc(slices.Clone(sourceOIDs), func(oid pg.OID) bool { return hasStableBounds && target.isOutsideSlice(oid) }) {
-		removal := schema.Removal{Kind: kind, Partition: f.state.Relations.Get(oid).Table.Name}
+		removal := schema.Removal{Kind: kind, Partition: d.state.Relations.Get(oid).Table.Name}
 		if kind == schema.RemovalRewritten {
-			removal.FileNode = f.details.awaitedRefills[oid].FileNode
+			removal.FileNode = d.details.awaitedRefills[oid].FileNode
 		}
 		if hasStableBounds {
 			removal.Bound = target.findBound(oid)
