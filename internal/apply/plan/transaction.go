@@ -64,8 +64,14 @@ func (t *openTransaction) deferVerification(table *target.Table, newValues []ent
 		func(key target.UniqueKey) bool { return slices.ContainsFunc(key.Columns, isUnchanged) }) {
 		t.wholeTables = append(t.wholeTables, table)
 	} else {
-		// The copy keeps a long transaction from retaining its buffers.
-		verification.New = newKeyVersion(table, nil, func(index int) entry.Value { return newValues[index] }).New
+		// The copy keeps a long transaction from retaining its buffers. An error message needs the row's key.
+		for index, value := range newValues {
+			if table.Columns[index].IsUnique || slices.Contains(table.ListKeyColumns(), index) {
+				verification.New = append(verification.New, value...)
+			} else {
+				verification.New = entry.AppendNull(verification.New)
+			}
+		}
 	}
 	t.verifications = append(t.verifications, verification)
 }

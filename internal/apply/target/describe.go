@@ -9,8 +9,8 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// listKeyColumns returns the columns that identify a row in messages, which must not contain a whole row.
-func (t *Table) listKeyColumns() []int {
+// ListKeyColumns returns the columns that identify a row in messages, which must not contain a whole row.
+func (t *Table) ListKeyColumns() []int {
 	if t.Key != nil || t.Source.Identity == schema.IdentityKey {
 		return t.matchColumns
 	}
@@ -24,7 +24,7 @@ func (t *Table) listKeyColumns() []int {
 func (t *Table) DescribeKey(operation *Operation) string {
 	const maxValueLength = 64
 	values := make([]entry.Value, len(t.Columns))
-	keyColumns := t.listKeyColumns()
+	keyColumns := t.ListKeyColumns()
 	if len(keyColumns) == 0 || operation.GetIdentity().Split(values) != nil {
 		return "(none)"
 	}

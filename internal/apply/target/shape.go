@@ -1,6 +1,10 @@
 package target
 
-import "fmt"
+import (
+	"fmt"
+	"hash/crc32"
+	"strings"
+)
 
 // maxShapeCount bounds the statements that a Table caches.
 const maxShapeCount = 10000
@@ -52,8 +56,10 @@ func (t *Table) getStatement(s shape, addPlan func(shape)) string {
 			clear(t.statements)
 		}
 		// The size class makes the server plan again as the table grows, before it is analyzed.
-		// Two descriptors can yield the same SQL but differ in the parameters that it does not use.
-		sql = fmt.Sprintf("/* descriptor %x, size class %d, planner mode %d */ %s", t.Source.ID, s.sizeClass, s.plannerMode, newBuilder(t, new(s)).build())
+		// Two descriptors or shapes can yield the same SQL but differ in the parameters that it does not use.
+		b := newBuilder(t, new(s))
+		sql = fmt.Sprintf("/* descriptor %x, parameters %x, size class %d, planner mode %d */ %s",
+			t.Source.ID, crc32.ChecksumIEEE([]byte(strings.Join(b.inputs, ""))), s.sizeClass, s.plannerMode, b.build())
 		t.statements[s] = sql
 		addPlan(s)
 	}
