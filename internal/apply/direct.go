@@ -92,6 +92,9 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 	if isServerError && !w.isRowByRow && header.Kind != entry.Copy {
 		return &replayError{startLSN: header.LSN, endLSN: header.EndLSN, cause: err}
 	}
+	if target.IsOutdatedModel(err) {
+		return errRestart
+	}
 	stop := newStopError(header, w.describeStatement(err), w.addRemedy(err))
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		if isUniqueCheck {
@@ -108,13 +111,21 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 		err = d.beginTransaction(w, current.IsInDoubt)
 	}
 	d.buffered.clearChanges()
+	hasSchemaChange := false
 	for err == nil {
 		var message entry.Message
 		if message, err = d.stream.ReadMessage(); err != nil || message.GetKind() == entry.MessageEnd {
 			break
 		}
 		d.hasDDL = d.hasDDL || message.GetKind() == entry.MessageSchemaChange || message.GetKind() == entry.MessageTruncate
+		if message.GetKind() == entry.MessageSchemaChange && current.HasTransaction {
+			hasSchemaChange = true
+			w.writer.OmitGuards()
+		}
 		err = w.applyMessage(message, current.IsSkipped)
+	}
+	if err == nil && hasSchemaChange {
+		return w.tables.requireCurrentModels(w.writtenOIDs)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 )
 
@@ -28,6 +29,8 @@ type partWriter struct {
 	writer          *target.Writer // nil until beginWrites
 	isRowByRow      bool
 	speculation     *speculation // may be nil
+	lastTable       *target.Table
+	writtenOIDs     map[pg.OID]bool
 
 	leadingInserts plan.Statement // of the current part; they precede the operations of part
 	partPlanner    plan.Planner
@@ -40,7 +43,7 @@ type partWriter struct {
 }
 
 func newPartWriter(header *entry.Header, sessionActivity *activity) *partWriter {
-	return &partWriter{header: header, sessionActivity: sessionActivity, queued: map[int]plan.Statement{}}
+	return &partWriter{header: header, sessionActivity: sessionActivity, queued: map[int]plan.Statement{}, writtenOIDs: map[pg.OID]bool{}}
 }
 
 // beginWrites starts a transaction on writer, unless it continues that of the speculation.
@@ -51,6 +54,9 @@ func (w *partWriter) beginWrites(writer *target.Writer) {
 		writer.Conn.Begin()
 	}
 	w.writer = writer
+	if w.header.Kind == entry.Copy {
+		writer.OmitGuards()
+	}
 	w.openPart()
 }
 
@@ -61,6 +67,13 @@ func (w *partWriter) addOperation(table *target.Table, operation target.Operatio
 	}
 	if w.speculation != nil && runsSubscriberCode(table, &operation) {
 		return errSpeculationUnusable
+	}
+	if table != w.lastTable {
+		w.lastTable = table
+		w.writtenOIDs[table.OID] = true
+	}
+	if w.isRowByRow && table.QueryKinds&operation.Kind != 0 {
+		w.writer.OmitGuards() // a trigger's own DDL may be the cause of the replay
 	}
 	inserts := &w.leadingInserts
 	if operation.Kind != target.Insert || w.isRowByRow || table.IsSequential || w.part.GetOperationCount() > 0 ||
@@ -159,6 +172,7 @@ func (w *partWriter) finishWrites(queueEnd func(*pipeline.Conn)) error {
 	if err := w.queuePart(); err != nil {
 		return err
 	}
+	w.writer.FinishTransaction()
 	conn := w.writer.Conn
 	queueEnd(conn)
 	if err := w.sendAndAwait(conn.SendSync); err != nil {

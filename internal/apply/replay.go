@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/plan"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 )
 
@@ -31,9 +32,14 @@ type replayPolicy struct {
 }
 
 func (p *replayPolicy) recordFailure(failure *replayError, now time.Time) {
+	isOutdated := target.IsOutdatedModel(failure.cause)
 	// Most first failures are false, and batches in the next order find that out much faster than a replay.
-	if p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.startLSN <= p.lastFailedLSN {
+	if !isOutdated && p.getUniqueOrder(now) != plan.UniqueOrderNone || failure.startLSN <= p.lastFailedLSN {
 		p.replayed = order.LSNRange{StartLSN: failure.startLSN, EndLSN: failure.endLSN}
+	}
+	if isOutdated {
+		p.lastFailedLSN = failure.endLSN
+		return
 	}
 	if failure.startLSN >= p.lastFailedLSN {
 		p.recordRecurrence(now)

@@ -177,10 +177,31 @@ func (t *tableCache) activateDescriptor(descriptor *cachedDescriptor) {
 
 // hasTableChanged reports whether DDL on the subscriber has outdated a model. If the session continues,
 // the next change of that table gets a new one.
-func (t *tableCache) hasTableChanged(ctx context.Context, conn *pgx.Conn) (hasChanged bool, err error) {
+func (t *tableCache) hasTableChanged(ctx context.Context, conn *pgx.Conn) (bool, error) {
 	t.mutex.Lock()
 	checked := maps.Clone(t.tables)
 	t.mutex.Unlock()
+	return t.markOutdatedTables(ctx, conn, checked)
+}
+
+// requireCurrentModels replaces the guards of a transaction with a schema change, which the control connection does not see.
+func (t *tableCache) requireCurrentModels(oids map[pg.OID]bool) error {
+	checked := map[pg.OID]*cachedTable{}
+	for oid := range oids {
+		if table := t.tables[oid]; table != nil && !table.isUncommitted {
+			checked[oid] = table
+		}
+	}
+	return t.runWithTimeout(func(ctx context.Context) error {
+		hasChanged, err := t.markOutdatedTables(ctx, t.store.Conn, checked)
+		if hasChanged {
+			return errRestart
+		}
+		return err
+	})
+}
+
+func (t *tableCache) markOutdatedTables(ctx context.Context, conn *pgx.Conn, checked map[pg.OID]*cachedTable) (hasChanged bool, err error) {
 	actual, err := target.ReadFingerprints(ctx, conn, slices.Collect(maps.Keys(checked)))
 	if err != nil {
 		return false, err

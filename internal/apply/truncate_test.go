@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
@@ -23,6 +24,8 @@ func TestFingerprintTakesNoTableLock(t *testing.T) {
 	t.Parallel()
 	server := pgserver.StartForTest(t, pgserver.Options{})
 	conn := server.ConnectForTest(t, "postgres")
+	_, err := store.Open(t.Context(), conn, "test")
+	topology.RequireNoError(t, err)
 	readFingerprint := func(sql string) int64 {
 		_, err := conn.Exec(t.Context(), sql)
 		topology.RequireNoError(t, err)

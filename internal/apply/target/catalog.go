@@ -191,17 +191,23 @@ FROM pg_catalog.pg_index i, LATERAL (SELECT relname, relam, relispartition FROM 
 WHERE i.indrelid = ANY ($2::oid[]) AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`
 
+// isInstalledSQL is false if a command examines a subscriber whose applier has not yet run.
+const isInstalledSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE proname = 'list_fingerprints'
+  AND pronamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout' AND pg_catalog.has_schema_privilege(oid, 'USAGE')))`
+
 // definition holds the subscriber's catalog rows for one table.
 type definition struct {
-	relation    relationRow
-	columns     []columnRow
-	indexes     []indexRow
-	checks      []checkRow
-	partitions  []partitionRow // only if the table is partitioned
-	triggers    []triggerRow
-	fingerprint int64
-	defaults    []defaultRow
-	database    databaseRow // read only if canQuery
+	relation           relationRow
+	columns            []columnRow
+	indexes            []indexRow
+	checks             []checkRow
+	partitions         []partitionRow // only if the table is partitioned
+	triggers           []triggerRow
+	memberFingerprints []fingerprintRow
+	fingerprint        int64 // their sum
+	guardStatements    []string
+	defaults           []defaultRow
+	database           databaseRow // read only if canQuery
 }
 
 // databaseRow describes the tables that a trigger or default can reach.
@@ -217,27 +223,26 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		for index := range names {
 			definitions[index] = &definition{}
 		}
+		var isInstalled bool
+		batch.Queue(isInstalledSQL).QueryRow(func(row pgx.Row) error { return row.Scan(&isInstalled) })
 		queueRelations(batch, names, func(index int, row relationRow) { definitions[index].relation = row })
 		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
 		batch = &pgx.Batch{}
-		var oids []pg.OID
-		for _, d := range definitions {
-			oids = append(oids, d.relation.OID)
-		}
 		queueTableRows(batch, columnsSQL, definitions, func(d *definition) *[]columnRow { return &d.columns })
 		queueTableRows(batch, indexesSQL, definitions, func(d *definition) *[]indexRow { return &d.indexes })
 		queueTableRows(batch, checksSQL, definitions, func(d *definition) *[]checkRow { return &d.checks })
 		queueTableRows(batch, partitionsSQL, definitions, func(d *definition) *[]partitionRow { return selectIf(d.relation.IsPartitioned, &d.partitions) })
 		queueTableRows(batch, defaultsSQL, definitions, func(d *definition) *[]defaultRow { return selectIf(d.relation.HasDefaults, &d.defaults) })
 		queueTableRows(batch, triggersSQL, definitions, func(d *definition) *[]triggerRow { return selectIf(d.relation.HasTriggers, &d.triggers) })
-		fingerprints := queueFingerprints(batch, oids)
+		queueTableRows(batch, memberFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow { return selectIf(isInstalled, &d.memberFingerprints) })
 		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
-		for _, d := range definitions {
-			d.fingerprint = fingerprints[d.relation.OID]
+		for index, d := range definitions {
+			d.addGuards(names[index])
+			d.fingerprint = sumFingerprints(d.memberFingerprints)
 		}
 		if err := loadDatabaseRow(ctx, conn, definitions); err != nil {
 			return err

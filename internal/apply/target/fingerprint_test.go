@@ -3,6 +3,7 @@ package target_test
 import (
 	"testing"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
@@ -12,6 +13,9 @@ import (
 func TestFingerprintCoversReferencedObjects(t *testing.T) {
 	t.Parallel()
 	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
+	if _, err := store.Open(t.Context(), conn, "test"); err != nil {
+		t.Fatal(err)
+	}
 	pgserver.MustExec(t, conn, `CREATE TYPE pair AS (a int, b int); CREATE DOMAIN pairs AS pair[]; CREATE TYPE wrapper AS (pairs pairs);
 		CREATE TYPE bound AS (a int); CREATE TYPE bound_range AS RANGE (subtype = bound);
 		CREATE FUNCTION get_origin() RETURNS int IMMUTABLE RETURN 1;

@@ -26,9 +26,6 @@ const defaultExpressionSQL = `coalesce((SELECT pg_catalog.pg_get_expr(adbin, 0) 
       WHERE other.attrelid = adrelid AND NOT other.atthasdef) defaults(other_tree)
     WHERE other_tree ~ '\{SQLVALUEFUNCTION :op \d+ :type 1082 |\{COERCEVIAIO .* :resulttype 1082 |:funcid (274|2648|2649) ')), '')`
 
-// defaultOIDSQL is the OID of that default, or 0.
-const defaultOIDSQL = `coalesce((SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum), 0)`
-
 // timeDefaultPattern matches the start time, alone or in a constant time zone. Its groups are the prefix, the
 // function or keyword, the precision and the suffix.
 var timeDefaultPattern = regexp.MustCompile(`^(|\(|timezone\('[\w/+-]+'::text, )` +
@@ -54,7 +51,7 @@ func (t *Table) AcceptsTimeOffset(kind OperationKind) bool {
 	return kind == Insert && t.timeDefaults != nil
 }
 
-// listTimeDefaults returns the columns of timeDefaults and their values, if the shape has offsets. A value fails once its default has been replaced.
+// listTimeDefaults returns the columns of timeDefaults and their values, if the shape has offsets.
 func (b *builder) listTimeDefaults() (names, values []string) {
 	if !b.shape.hasTimeOffset {
 		return nil, nil
@@ -65,10 +62,8 @@ func (b *builder) listTimeDefaults() (names, values []string) {
 		if groups[2] == "LOCALTIMESTAMP" {
 			typeName = "pg_catalog.timestamp"
 		}
-		baseTime := fmt.Sprintf("(SELECT %s WHERE CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_attrdef d WHERE d.oid = '%d') THEN true ELSE %s END)",
-			baseTimeSQL, row.OID, b.formatRaise(causeOwnStatement))
 		names = append(names, pg.QuoteIdentifier(row.ColumnName))
-		values = append(values, fmt.Sprintf("%s(%s + %s * %s)::%s%s%s", groups[1], baseTime, b.timeOffset, microsecondSQL, typeName, groups[3], groups[4]))
+		values = append(values, fmt.Sprintf("%s(%s + %s * %s)::%s%s%s", groups[1], baseTimeSQL, b.timeOffset, microsecondSQL, typeName, groups[3], groups[4]))
 	}
 	return names, values
 }
@@ -85,9 +80,8 @@ func (w *Writer) addTimeOffset(s *shape, offset int32) {
 	w.maxTimeOffset = max(w.maxTimeOffset, offset)
 }
 
-// FinishTimeOffsets must follow the last operation of a transaction if one has a TimeOffset. It waits until the clock has
-// passed all start times, which it has unless the rows took less than a microsecond each.
-func (w *Writer) FinishTimeOffsets() {
+// finishTimeOffsets waits until the clock has passed all start times, which it has unless the rows took less than a microsecond each.
+func (w *Writer) finishTimeOffsets() {
 	if w.maxTimeOffset > 0 {
 		w.Conn.Queue("SELECT pg_catalog.pg_sleep_until("+baseTimeSQL+" + $1::int8 * "+microsecondSQL+")", int64(w.maxTimeOffset))
 		w.maxTimeOffset = 0

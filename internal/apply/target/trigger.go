@@ -1,7 +1,6 @@
 package target
 
 import (
-	"fmt"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -35,22 +34,6 @@ type triggerRow struct {
 
 var kindsByTriggerEvent = map[int16]OperationKind{triggerOnInsert: Insert, triggerOnDelete: Delete, triggerOnUpdate: Update, triggerOnTruncate: Truncate}
 
-// formatTriggerGuard returns a condition that fails the planning of a statement if a trigger has been enabled since the table
-// was loaded, because that would miss the changes which the batch has merged. It returns "" for a statement that
-// is not merged, is planned for each row, or runs as the owner, who has no access to the schema pgfanout.
-func (t *Table) formatTriggerGuard(s *shape) string {
-	if s.partition == nil || s.isRowByRow || s.plannerMode == plannerPruning || t.getCodeContext(s.kinds).role != "" {
-		return ""
-	}
-	var events int16
-	for bit, kind := range kindsByTriggerEvent {
-		if kind.IsChange() && t.triggerKinds&kind == 0 {
-			events |= bit
-		}
-	}
-	return fmt.Sprintf("pgfanout.require_no_triggers_in_plan(%s, %d)", pg.QuoteLiteral(s.partition.name), events)
-}
-
 func (r triggerRow) getKinds() (kinds OperationKind) {
 	for bit, kind := range kindsByTriggerEvent {
 		if r.Type&bit != 0 {
@@ -71,7 +54,7 @@ const transactionIndependentFunctions = `'{nextval,clock_timestamp,statement_tim
 // that of type date (1082) does not distinguish transactions. COERCEVIAIO to a time or timestamp can parse the text 'now'.
 const defaultsSQL = `
 SELECT attname::text, can_query IS TRUE, can_read_role IS TRUE OR tree ~ '\{SQLVALUEFUNCTION :op \d+ :type 19 ',
-  ` + defaultOIDSQL + `, ` + defaultExpressionSQL + `
+  ` + defaultExpressionSQL + `
 FROM pg_catalog.pg_attribute,
   LATERAL (SELECT coalesce((SELECT adbin::text FROM pg_catalog.pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
     (SELECT typdefaultbin::text FROM pg_catalog.pg_type WHERE oid = atttypid)) OFFSET 0) expression(tree),
@@ -86,7 +69,6 @@ type defaultRow struct {
 	ColumnName  string
 	CanQuery    bool
 	CanReadRole bool
-	OID         pg.OID
 	Expression  string
 }
 

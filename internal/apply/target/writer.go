@@ -40,12 +40,25 @@ type Writer struct {
 	PlanSize    *atomic.Int64
 	LocalWrites *LocalWriteDetector
 
-	plannerMode   plannerMode
-	maxTimeOffset int32 // in the current transaction
-	values        []entry.Value
-	inputs        []input
-	types         []pg.OID
+	plannerMode plannerMode
+	values      []entry.Value
+	inputs      []input
+	types       []pg.OID
+
+	// The state of the current transaction.
+	maxTimeOffset   int32
+	unguardedTables map[*Table]bool
+	omitsGuards     bool
 }
+
+// FinishTransaction must follow the last operation of a transaction.
+func (w *Writer) FinishTransaction() {
+	w.finishTimeOffsets()
+	w.finishGuards()
+}
+
+// FinishTimeOffsets is FinishTransaction.
+func (w *Writer) FinishTimeOffsets() { w.FinishTransaction() }
 
 // Write queues the statements for operations on one table, in order. No two of them may affect the
 // same row. If isRowByRow, there must be one operation.
@@ -222,6 +235,9 @@ func (w *Writer) findUnchangedColumns(tuple entry.Tuple) (columns string, err er
 }
 
 func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error {
+	if s.hasGuard = !w.omitsGuards && t.canContainGuard(&s); !s.hasGuard {
+		w.deferGuard(t)
+	}
 	w.resetInputs(t, &s)
 	for index := range operations {
 		if err := w.appendOperation(t, &s, &operations[index]); err != nil {
@@ -244,11 +260,8 @@ func (w *Writer) addPlanSize(s shape) {
 }
 
 func (w *Writer) writeCopy(t *Table, operations []Operation) error {
-	sql := t.formatCopy()
-	if guard := t.formatTriggerGuard(&shape{partition: t.root, kinds: Insert}); guard != "" {
-		sql += " WHERE " + guard
-	}
-	w.Conn.StartCopy(sql)
+	w.deferGuard(t)
+	w.StartCopy(t)
 	err := w.AppendCopyRows(t, operations)
 	if err == nil {
 		w.Conn.FinishCopy()
@@ -260,10 +273,8 @@ func (w *Writer) writeCopy(t *Table, operations []Operation) error {
 func (t *Table) CanCopy() bool { return t.canCopy }
 
 // StartCopy queues the start of a COPY of the published columns, which pipeline.Conn.FinishCopy ends.
-func (w *Writer) StartCopy(t *Table) { w.Conn.StartCopy(t.formatCopy()) }
-
-func (t *Table) formatCopy() string {
-	return "COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)"
+func (w *Writer) StartCopy(t *Table) {
+	w.Conn.StartCopy("COPY " + t.Source.Name.Quote() + " (" + strings.Join(t.getColumnNames(), ", ") + ") FROM STDIN (FORMAT binary)")
 }
 
 // AppendCopyRows appends the new tuples of operations to the open COPY.

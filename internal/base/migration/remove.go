@@ -23,8 +23,8 @@ func (s *Schema) ListTables() ([]string, error) {
 	return tables, err
 }
 
-// dropFunctionsSQL also covers the functions that only earlier releases had.
-const dropFunctionsSQL = `DO $$ DECLARE signature regprocedure; BEGIN
+// dropFunctionsSQL also covers the functions that only earlier releases had, and the domain that calls one.
+const dropFunctionsSQL = `DROP DOMAIN IF EXISTS pgfanout.guard; DO $$ DECLARE signature regprocedure; BEGIN
 	FOR signature IN SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('pgfanout') LOOP
 		EXECUTE 'DROP ROUTINE ' || signature;
 	END LOOP;

@@ -1,0 +1,88 @@
+package target
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/schema"
+)
+
+// Under a model that DDL on the subscriber has outdated, rows could be merged, rounded or routed wrongly. So a transaction
+// evaluates a guard for each table that it writes, once it holds the locks that exclude further DDL.
+//
+// A guard is a literal whose input function compares the fingerprint. The server analyzes a prepared statement again
+// after DDL on a relation that it names, and before it applies rules or calls a function of the table. So a guard costs
+// nothing as a part of the statement that writes the rows. That cannot contain it if it
+//
+//   - writes a partitioned table, because it locks partitions only after the analysis;
+//   - runs as the table's owner, who has no access to the schema pgfanout; or
+//   - is a COPY or TRUNCATE, which is analyzed at each execution.
+//
+// The guard is then a statement of its own, at the end of the transaction.
+
+const (
+	// codeOutdatedModel is the SQLSTATE of pgfanout.require_definition.
+	codeOutdatedModel = "PF002"
+	// maxGuardMemberCount bounds the partitions that are read again when VACUUM or ANALYZE of one discards a plan.
+	maxGuardMemberCount = 128
+)
+
+// IsOutdatedModel reports whether err is the failure of a guard.
+func IsOutdatedModel(err error) bool { return sqlconn.HasErrorCode(err, codeOutdatedModel) }
+
+func (d *definition) addGuards(name schema.TableName) {
+	if name.Namespace == "pgfanout" {
+		return
+	}
+	for members := range slices.Chunk(d.memberFingerprints, maxGuardMemberCount) {
+		var oids, constants strings.Builder
+		for _, member := range members {
+			fmt.Fprintf(&oids, ",%d", member.OID)
+			fmt.Fprintf(&constants, ", '%d'::pg_catalog.regclass", member.OID)
+		}
+		d.guardStatements = append(d.guardStatements,
+			fmt.Sprintf(`SELECT ('{"{%d%s}"}'::pgfanout.guard[]%s) IS NOT NULL`, sumFingerprints(members), &oids, &constants))
+	}
+}
+
+func (t *Table) formatTriggerGuard(s *shape) string {
+	if !s.hasGuard {
+		return ""
+	}
+	return strings.TrimPrefix(t.definition.guardStatements[0], "SELECT ")
+}
+
+// canContainGuard reports whether the statement of a shape can contain the table's guard.
+func (t *Table) canContainGuard(s *shape) bool {
+	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && t.getCodeContext(s.kinds).role == ""
+}
+
+// deferGuard makes FinishTransaction evaluate the table's guard.
+func (w *Writer) deferGuard(t *Table) {
+	if w.unguardedTables == nil {
+		w.unguardedTables = map[*Table]bool{}
+	}
+	w.unguardedTables[t] = true
+}
+
+// OmitGuards lasts until FinishTransaction. It is for a transaction whose own DDL would fail them.
+func (w *Writer) OmitGuards() { w.omitsGuards = true }
+
+func (w *Writer) queueGuard(t *Table) {
+	if w.omitsGuards {
+		return
+	}
+	for _, sql := range t.definition.guardStatements {
+		w.Conn.Queue(sql)
+	}
+}
+
+func (w *Writer) finishGuards() {
+	for table := range w.unguardedTables {
+		w.queueGuard(table)
+	}
+	clear(w.unguardedTables)
+	w.omitsGuards = false
+}
