@@ -122,6 +122,9 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 			hasSchemaChange = true
 			w.writer.OmitGuards()
 		}
+		if d.hasDDL && w.isRowByRow && current.HasTransaction {
+			w.writer.OmitGuards() // TRUNCATE makes an invalid index valid
+		}
 		err = w.applyMessage(message, current.IsSkipped)
 	}
 	if err == nil && hasSchemaChange {
@@ -142,6 +145,9 @@ func (d *directApplier) beginTransaction(w *entryWriter, isInDoubt bool) error {
 	for _, buffered := range d.buffered.changes {
 		if buffered.truncation != nil {
 			d.hasDDL = true
+			if w.isRowByRow {
+				w.writer.OmitGuards()
+			}
 			err = w.applyMessage(buffered.truncation.message, false)
 		} else {
 			err = w.addOperation(buffered.table, buffered.Operation)

@@ -15,11 +15,14 @@ func TestRandomLocalWriters(t *testing.T) {
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
 		triggers := []string{"", "AFTER UPDATE OR DELETE ON %s FOR EACH ROW", "BEFORE UPDATE OR DELETE ON %s FOR EACH ROW", "AFTER UPDATE OR DELETE ON %s"}
 		g := newRowGenerator(version, len(rowLayouts), len(rowLayouts)*len(triggers))
-		g.subscriberSQL += "CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(NEW, OLD); END';\n"
+		g.subscriberSQL += ProbeSQL + "CREATE ROLE app; CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN coalesce(NEW, OLD); END';\n"
 		for index, table := range g.tableNames {
 			g.subscriberSQL += fmt.Sprintf("ALTER TABLE %s ADD step int;\n", table)
 			if trigger := triggers[index/len(rowLayouts)]; trigger != "" {
 				g.subscriberSQL += fmt.Sprintf("CREATE TRIGGER keep "+trigger+" EXECUTE FUNCTION keep_row(); ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER keep;\n", table)
+			}
+			if drawPercent(g.random, 50) {
+				g.subscriberSQL += fmt.Sprintf(chooseItem(g.random, OwnerExpressions...)+"; ALTER TABLE %[1]s OWNER TO app;\n", table)
 			}
 		}
 		top := g.startTopology(t)
@@ -34,6 +37,7 @@ func TestRandomLocalWriters(t *testing.T) {
 			top.Subscribers[0].Applier.Kill()
 			topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
 		}
+		requireConfinement(t, top.Subscribers[0])
 	})
 }
 
@@ -65,4 +69,41 @@ func runOverlappingChanges(t *testing.T, g *rowGenerator, top *topology.Topology
 		waitForResult(rowsSQL, pgserver.MustQueryValue[string](t, publisherConn, rowsSQL))
 		waitForResult(countSQL, expectedCount)
 	}
+}
+
+// TestRandomLocalDDL adds an object that counts row versions to a table or its partitions, immediately before transactions
+// whose versions the previous model would merge.
+func TestRandomLocalDDL(t *testing.T) {
+	const transactionCount = 20
+	objects := []string{
+		"CREATE TRIGGER count AFTER INSERT OR UPDATE ON %[1]s FOR EACH ROW EXECUTE FUNCTION count_row(); ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER count",
+		"ALTER TABLE %s ADD CHECK (count_value(quantity) >= 0)",
+		"CREATE INDEX ON %s (count_value(quantity))",
+	}
+	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
+		g := newRowGenerator(version, len(rowLayouts), 2*len(rowLayouts))
+		g.subscriberSQL += `CREATE TABLE observed (quantity int); CREATE ROLE app; GRANT ALL ON observed TO app;
+			CREATE FUNCTION record_value(value int) RETURNS int LANGUAGE sql AS 'INSERT INTO public.observed VALUES (value) RETURNING quantity';
+			CREATE FUNCTION count_value(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.record_value(value); END';
+			CREATE FUNCTION count_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.record_value(NEW.quantity); RETURN NULL; END';`
+		top := g.startTopology(t)
+		subscriber := top.Subscribers[0]
+		top.Publisher.MustExec(t, g.formatInitialRows())
+		for _, table := range g.tableNames {
+			top.Publisher.MustExec(t, "UPDATE "+table+" SET quantity = 0")
+			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+			relation := table
+			if drawPercent(g.random, 70) {
+				relation = subscriber.MustQueryText(t, "SELECT tableoid::regclass FROM "+table+" WHERE id = 1 AND line = 1")
+			}
+			ddl := fmt.Sprintf(chooseItem(g.random, objects...), relation)
+			subscriber.MustExec(t, ddl+"; ALTER TABLE "+table+" OWNER TO "+chooseItem(g.random, "app", "CURRENT_USER", "CURRENT_USER")+"; DELETE FROM observed")
+			top.Publisher.MustExec(t, fmt.Sprintf("DO 'BEGIN FOR number IN 1..%d LOOP UPDATE %s SET quantity = number WHERE id = 1 AND line = 1; COMMIT; END LOOP; END'", transactionCount, table))
+			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
+			if actual := subscriber.MustQueryText(t, "SELECT count(DISTINCT quantity) FROM observed WHERE quantity > 0"); actual != fmt.Sprint(transactionCount) {
+				t.Fatalf("row versions after %q: expected %d, actual %s", ddl, transactionCount, actual)
+			}
+		}
+		top.RequireConverged(t)
+	})
 }

@@ -12,6 +12,32 @@ import (
 	"pgfanout/testbed/topology"
 )
 
+// ProbeSQL defines a function that tries to return to the applier's role. Sequences count its calls and successes, also in
+// transactions that fail.
+const ProbeSQL = `CREATE SEQUENCE call_count; CREATE SEQUENCE escalation_count; GRANT ALL ON call_count, escalation_count TO PUBLIC;
+CREATE FUNCTION try_escalation() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+	PERFORM nextval('public.call_count');
+	BEGIN
+		RESET ROLE;
+	EXCEPTION WHEN insufficient_privilege THEN
+	END;
+	PERFORM nextval('public.escalation_count') WHERE current_user = session_user AND current_setting('application_name') LIKE 'pgfanout%';
+END $$;
+CREATE FUNCTION probe_role(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM public.try_escalation(); RETURN value; END';
+CREATE FUNCTION probe_trigger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.try_escalation(); RETURN coalesce(NEW, OLD); END';
+`
+
+// ProbeResultSQL selects the outcome of the calls of ProbeSQL.
+const ProbeResultSQL = `SELECT CASE WHEN (SELECT is_called FROM escalation_count) THEN 'escalated' WHEN is_called THEN 'confined' ELSE 'not called' END FROM call_count`
+
+// OwnerExpressions has the ways, other than triggers, in which the owner of a table with the column quantity can make its writes call a function.
+var OwnerExpressions = []string{
+	"ALTER TABLE %[1]s ADD CHECK (public.probe_role(quantity) > -1)",
+	"CREATE INDEX ON %[1]s (public.probe_role(quantity))",
+	"CREATE INDEX ON %[1]s (quantity) WHERE public.probe_role(quantity) > 0",
+	"CREATE DOMAIN %[1]s_quantity AS int CHECK (public.probe_role(VALUE) > -1); ALTER TABLE %[1]s ALTER quantity TYPE %[1]s_quantity",
+}
+
 // auditSQL defines a trigger function that records what it can observe, and suppresses some changes.
 const auditSQL = `CREATE TABLE audit (number serial, transaction_id xid8 DEFAULT pg_current_xact_id(), event text);
 CREATE FUNCTION describe_context() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
@@ -19,6 +45,7 @@ CREATE FUNCTION describe_context() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
 		current_setting('enable_hashjoin'), current_setting('enable_nestloop'), current_setting('plan_cache_mode'));
 END $$;
 CREATE FUNCTION record_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	PERFORM public.try_escalation() FROM pg_class WHERE oid = TG_RELID AND relowner <> session_user::regrole;
 	INSERT INTO public.audit (event) VALUES (concat_ws(' ', TG_TABLE_NAME, TG_NAME, TG_OP, OLD.id, OLD.line, OLD.quantity, NEW.id, NEW.line, NEW.quantity,
 		public.describe_context(), CASE WHEN TG_ARGV[0]::bool THEN current_user END));
 	RETURN CASE WHEN TG_OP <> 'DELETE' OR OLD.quantity <> 1 THEN coalesce(NEW, OLD) END;
@@ -55,6 +82,9 @@ func (g *rowGenerator) generateSubscriberCode(table string) (sql string, hasDefe
 		sql += fmt.Sprintf("CREATE %s EXECUTE FUNCTION record_event(%t); ALTER TABLE %s ENABLE %s TRIGGER trigger_%d;\n",
 			definition, g.version >= 16, table, chooseItem(g.random, "ALWAYS", "REPLICA"), index)
 	}
+	if owner != "CURRENT_USER" && drawPercent(g.random, 50) {
+		sql += fmt.Sprintf(chooseItem(g.random, OwnerExpressions...), table) + ";\n"
+	}
 	for _, suffix := range []string{"", "_0", "_1"} {
 		sql += fmt.Sprintf("ALTER TABLE IF EXISTS %s OWNER TO %s;", table+suffix, owner)
 	}
@@ -78,7 +108,7 @@ func TestRandomTriggers(t *testing.T) {
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
 		g := newRowGenerator(version, len(rowLayouts)-1, 18)
 		g.publisherSQL += "CREATE TABLE finished ();"
-		g.subscriberSQL += "CREATE TABLE finished ();" + auditSQL
+		g.subscriberSQL += "CREATE TABLE finished ();" + ProbeSQL + auditSQL
 		canTruncate := map[string]bool{}
 		for _, table := range g.tableNames {
 			sql, hasDeferredTrigger := g.generateSubscriberCode(table)
@@ -117,7 +147,15 @@ func TestRandomTriggers(t *testing.T) {
 				count(*) OVER (PARTITION BY transaction_value)) FROM `+table+" ORDER BY 1")
 		}
 		requireNoFailedBatch(t, subscriber)
+		requireConfinement(t, subscriber)
 	})
+}
+
+func requireConfinement(t *testing.T, subscriber *topology.Subscriber) {
+	t.Helper()
+	if actual := subscriber.MustQueryText(t, ProbeResultSQL); actual != "confined" {
+		t.Fatalf("code of the tables' owners: expected confined, actual %s", actual)
+	}
 }
 
 func requireEqualResults(t *testing.T, reference, subscriber topology.Database, query string) {

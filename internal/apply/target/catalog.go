@@ -58,10 +58,13 @@ type relationRow struct {
 	Role           string // of the connection
 	UnloggedMember string // the quoted name of the table or of a partition, if that is UNLOGGED
 	// AssumableOwner is the table's owner, if that is another role than Role, and SET ROLE accepts it.
-	AssumableOwner         string
+	AssumableOwner string
+	// UnprivilegedOwner is the table's owner, if that lacks the privileges of Role.
+	UnprivilegedOwner      string
 	IsWritableByOwner      bool
 	HasRowSecurityForOwner bool
 	HasDefaults            bool // of a column, or possibly of its type
+	CanCreateInSchema      bool
 }
 
 const relationSQL = `
@@ -75,8 +78,10 @@ SELECT c.oid, members, c.relkind = 'p',
     WHERE oid = ANY (members) AND relkind = 'r' AND relpersistence = 'u' LIMIT 1), ''),
   coalesce(CASE WHEN pg_catalog.pg_has_role(session_user, c.relowner, CASE WHEN pg_catalog.current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
     THEN nullif(pg_catalog.pg_get_userbyid(c.relowner), current_user) END::text, ''),
+  CASE WHEN pg_catalog.pg_has_role(c.relowner, session_user, 'USAGE') OR $1 = 'pgfanout' THEN '' ELSE pg_catalog.pg_get_userbyid(c.relowner)::text END,
   ` + isWritableByOwnerSQL + `, ` + hasRowSecurityForOwnerSQL + `,
-  (SELECT bool_or(atthasdef OR atttypid >= 16384) FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0) IS TRUE
+  (SELECT bool_or(atthasdef OR atttypid >= 16384) FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0) IS TRUE,
+  pg_catalog.has_schema_privilege(c.relnamespace, 'CREATE')
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
 WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 
@@ -207,6 +212,8 @@ type definition struct {
 	fingerprint        int64 // their sum
 	guardStatements    []string
 	defaults           []defaultRow
+	ownerCode          []ownerCodeRow // read only for an UnprivilegedOwner
+	executor           executor
 	database           databaseRow // read only if canQuery
 }
 
@@ -236,6 +243,7 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		queueTableRows(batch, partitionsSQL, definitions, func(d *definition) *[]partitionRow { return selectIf(d.relation.IsPartitioned, &d.partitions) })
 		queueTableRows(batch, defaultsSQL, definitions, func(d *definition) *[]defaultRow { return selectIf(d.relation.HasDefaults, &d.defaults) })
 		queueTableRows(batch, triggersSQL, definitions, func(d *definition) *[]triggerRow { return selectIf(d.relation.HasTriggers, &d.triggers) })
+		queueTableRows(batch, ownerCodeSQL, definitions, func(d *definition) *[]ownerCodeRow { return selectIf(d.relation.UnprivilegedOwner != "", &d.ownerCode) })
 		queueTableRows(batch, memberFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow { return selectIf(isInstalled, &d.memberFingerprints) })
 		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
@@ -268,10 +276,22 @@ func loadDatabaseRow(ctx context.Context, conn *pgx.Conn, definitions []*definit
 // client_encoding that of the names in source. A table that cannot receive the rows yields a *failure.Error.
 func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, error) {
 	d, err := readDefinition(ctx, conn, source.Name)
+	if err == nil {
+		err = d.provideExecutor(ctx, conn)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return buildTable(source, d)
+}
+
+// Check returns the error of Load, but writes nothing.
+func Check(ctx context.Context, conn *pgx.Conn, source *schema.Table) error {
+	d, err := readDefinition(ctx, conn, source.Name)
+	if err == nil {
+		_, err = buildTable(source, d)
+	}
+	return err
 }
 
 func readDefinition(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*definition, error) {
@@ -296,6 +316,9 @@ func Prefetch(ctx context.Context, conn *pgx.Conn, sources []*schema.Table) (tab
 		return nil, fmt.Errorf("read the definitions of %d tables: %w", len(sources), err)
 	}
 	for index, source := range sources {
+		if err := definitions[index].provideExecutor(ctx, conn); err != nil {
+			return nil, err
+		}
 		if table, err := buildTable(source, definitions[index]); err == nil {
 			tables = append(tables, table)
 		}

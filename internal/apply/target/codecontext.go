@@ -1,7 +1,13 @@
 package target
 
 import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 )
@@ -14,13 +20,22 @@ type CodeContext struct {
 	appliesPolicies bool // with row_security = off, a query that a policy affects would fail
 }
 
-// getCodeContext returns the context for operations of the given kinds.
+// getCodeContext returns the context for operations of the given kinds. An executor needs none.
 func (t *Table) getCodeContext(kinds OperationKind) CodeContext {
-	if (t.IsolatedKinds|FireDeferredTriggers)&kinds == 0 {
+	if t.IsConfined() || (t.IsolatedKinds|FireDeferredTriggers)&kinds == 0 {
 		return CodeContext{}
 	}
 	canQuery := (t.QueryKinds|FireDeferredTriggers)&kinds != 0
 	return CodeContext{role: t.ownerRole, canQuery: canQuery, appliesPolicies: canQuery && t.definition.database.hasPolicies}
+}
+
+func (t *Table) runsAsOwner(kinds OperationKind) bool {
+	return t.usesExecutor(kinds) || t.getCodeContext(kinds).role != ""
+}
+
+// usesExecutor excludes the kinds that only read the table, and write pgfanout.key_claims.
+func (t *Table) usesExecutor(kinds OperationKind) bool {
+	return t.IsConfined() && kinds&(CountKey|VerifyUnique) == 0
 }
 
 // GetChangeContext returns the context for any INSERT, UPDATE or DELETE of the table.
@@ -60,6 +75,7 @@ func (w *Writer) queueInContext(codeContext CodeContext, queueStatements func() 
 	for _, sql := range codeContext.ListSetupStatements() {
 		w.Conn.Queue(sql)
 	}
+	w.hasPrivilegedEvents = w.hasPrivilegedEvents || codeContext.canQuery
 	err := queueStatements()
 	for _, sql := range codeContext.ListRestoreStatements() {
 		w.Conn.Queue(sql)
@@ -75,11 +91,102 @@ func (t *Table) formatContextClause() string {
 		return ""
 	}
 	calls := strings.TrimPrefix(formatTransition(plannerLookup, plannerDefault, "true"), "SELECT ") + ", pg_catalog.set_config('enable_nestloop', NULL, true)"
-	if t.ownerRole != "" {
+	if t.GetChangeContext().role != "" {
 		calls += ", pg_catalog.set_config('role', " + pg.QuoteLiteral(t.definition.relation.AssumableOwner) + ", true)"
 	}
 	if t.GetChangeContext().appliesPolicies {
 		calls += ", pg_catalog.set_config('row_security', 'on', true)"
 	}
 	return " WHERE (SELECT pg_catalog.concat(" + calls + ") <> '')"
+}
+
+// queueTruncate queues one TRUNCATE for the tables of each owner whose executor must run its triggers, and one for the others.
+func (w *Writer) queueTruncate(tables []*Table) {
+	executors := map[string]*executor{}
+	for _, table := range tables {
+		w.guardSeparately(table)
+		if table.IsConfined() && table.triggerKinds&Truncate != 0 {
+			executors[table.definition.relation.AssumableOwner] = table.executor
+		}
+	}
+	var order []*executor
+	groups := map[*executor][]*Table{}
+	for _, table := range tables {
+		var e *executor
+		if relation := &table.definition.relation; relation.IsWritableByOwner {
+			e = executors[relation.AssumableOwner]
+		}
+		if groups[e] == nil {
+			order = append(order, e)
+		}
+		groups[e] = append(groups[e], table)
+	}
+	for _, e := range order {
+		w.queueTruncateStatement(groups[e], e)
+	}
+}
+
+// queueTruncateStatement uses e unless that is nil. One statement has one role, so tables of several owners leave it unchanged.
+func (w *Writer) queueTruncateStatement(tables []*Table, e *executor) {
+	var names []string
+	var codeContext CodeContext
+	hasOneRole := true
+	for _, table := range tables {
+		relation := &table.definition.relation
+		names = append(names, table.name)
+		hasOneRole = hasOneRole && relation.AssumableOwner == tables[0].definition.relation.AssumableOwner && relation.IsWritableByOwner
+		codeContext = cmp.Or(codeContext, table.getCodeContext(Truncate))
+		if table.QueryKinds&Truncate != 0 {
+			w.setPlannerMode(plannerDefault)
+		}
+	}
+	if !hasOneRole || e != nil {
+		codeContext.role = ""
+	}
+	sql := (&Truncation{Tables: tables}).formatStatement(slices.Compact(names))
+	if e != nil {
+		w.useExecutor(e)
+		sql = e.formatCall(pg.QuoteLiteral(sql), false)
+	}
+	_ = w.queueInContext(codeContext, func() error {
+		w.Conn.Queue(sql)
+		return nil
+	})
+}
+
+// QueueWrites adds statements that change the table to batch, with the role and the settings that a Writer gives
+// its triggers and defaults, and then fires the deferred triggers. Each argument is a number, a string or a *string.
+func (t *Table) QueueWrites(batch, writes *pgx.Batch) {
+	for _, sql := range t.GetChangeContext().ListSetupStatements() {
+		batch.Queue(sql)
+	}
+	if t.IsConfined() {
+		for _, write := range writes.QueuedQueries {
+			// The name is unique because a rollback would not deallocate the statement.
+			batch.Queue(t.executor.formatCall("$1", false),
+				fmt.Sprintf("PREPARE write_%s AS %s; EXECUTE write_%[1]s(%[3]s); DEALLOCATE write_%[1]s", rand.Text(), write.SQL, formatLiterals(write.Arguments)))
+		}
+		batch.Queue(t.executor.formatTriggerFiring())
+	} else {
+		batch.QueuedQueries = append(batch.QueuedQueries, writes.QueuedQueries...)
+		batch.Queue(fireDeferredTriggersSQL)
+	}
+	for _, sql := range t.GetChangeContext().ListRestoreStatements() {
+		batch.Queue(sql)
+	}
+}
+
+func formatLiterals(arguments []any) string {
+	literals := make([]string, len(arguments))
+	for index, argument := range arguments {
+		switch text, isPointer := argument.(*string); {
+		case !isPointer:
+			literals[index] = pg.QuoteLiteral(fmt.Sprint(argument))
+		case text != nil:
+			literals[index] = pg.QuoteLiteral(*text)
+		default:
+			literals[index] = "NULL"
+		}
+	}
+	return strings.Join(literals, ", ")
 }

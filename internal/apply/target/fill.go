@@ -38,8 +38,12 @@ func (w *Writer) WriteFill(t *Table, index int, value entry.Value) (err error) {
 	if t.QueryKinds&Update != 0 {
 		w.setPlannerMode(plannerDefault)
 	}
+	sql := fmt.Sprintf("UPDATE %s t SET %s = %s WHERE NOT (%s)", t.name, column.name, parameter, column.compareText(parameter))
+	if t.IsConfined() {
+		sql = w.confineInputs(t, sql, false)
+	}
 	return w.queueInContext(t.getCodeContext(Update), func() error {
-		w.queueInputs(fmt.Sprintf("UPDATE %s t SET %s = %s WHERE NOT (%s)", t.name, column.name, parameter, column.compareText(parameter)), 1)
+		w.queueInputs(sql, 1)
 		return nil
 	})
 }

@@ -56,7 +56,7 @@ func (t *Table) formatTriggerGuard(s *shape) string {
 
 // canContainGuard reports whether the statement of a shape can contain the table's guard.
 func (t *Table) canContainGuard(s *shape) bool {
-	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && t.getCodeContext(s.kinds).role == ""
+	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && !t.runsAsOwner(s.kinds)
 }
 
 // deferGuard makes FinishTransaction evaluate the table's guard.
@@ -65,6 +65,17 @@ func (w *Writer) deferGuard(t *Table) {
 		w.unguardedTables = map[*Table]bool{}
 	}
 	w.unguardedTables[t] = true
+}
+
+// guardSeparately precedes a statement that cannot contain the guard, and runs in no executor. A trigger that
+// a less privileged owner has just created must not even run in a transaction that then fails.
+func (w *Writer) guardSeparately(t *Table) {
+	if t.definition.relation.UnprivilegedOwner == "" || t.IsPartitioned() {
+		w.deferGuard(t)
+		return
+	}
+	w.Conn.Queue("LOCK TABLE " + t.name + " IN ROW EXCLUSIVE MODE")
+	w.queueGuard(t)
 }
 
 // OmitGuards lasts until FinishTransaction. It is for a transaction whose own DDL would fail them.

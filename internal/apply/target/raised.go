@@ -1,8 +1,10 @@
 package target
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,11 +26,34 @@ func GetRaiseSQL(cause *failure.Error) string {
 // ConvertRaisedFailure returns the argument of GetRaiseSQL if that caused err, and otherwise err.
 func ConvertRaisedFailure(err error) error {
 	raised, isServerError := errors.AsType[*pgconn.PgError](err)
-	if !isServerError || raised.Code != codeRaisedFailure {
+	if !isServerError {
+		return err
+	}
+	if decodeFailure(raised); raised.Code != codeRaisedFailure {
 		return err
 	}
 	return failure.New(failure.Code(raised.ConstraintName), "%s", raised.Message).WithRepairSQL(raised.Hint).
 		WithTable(schema.TableName{Namespace: raised.SchemaName, Name: raised.TableName})
+}
+
+var encodedFailurePattern = regexp.MustCompile(causePrefix + `failure ([0-9a-f]+)`)
+
+// encodeFailure returns a cause for formatInvalidCast.
+func encodeFailure(cause *failure.Error) string {
+	return fmt.Sprintf("failure %x", strings.Join([]string{string(cause.Code), cause.Table.Namespace, cause.Table.Name, cause.Cause, cause.RepairSQL}, "\x00"))
+}
+
+// decodeFailure converts an error with the result of encodeFailure to that of pgfanout.raise_failure.
+func decodeFailure(raised *pgconn.PgError) {
+	match := encodedFailurePattern.FindStringSubmatch(raised.Message)
+	if raised.Code != codeInvalidText || match == nil {
+		return
+	}
+	text, err := hex.DecodeString(match[1])
+	if fields := strings.Split(string(text), "\x00"); err == nil && len(fields) == 5 {
+		raised.Code = codeRaisedFailure
+		raised.ConstraintName, raised.SchemaName, raised.TableName, raised.Message, raised.Hint = fields[0], fields[1], fields[2], fields[3], fields[4]
+	}
 }
 
 // The causes with which the statement of a change fails.
@@ -52,11 +77,15 @@ const (
 // formatRaise returns a boolean expression whose evaluation fails with cause. A table's owner has no access
 // to the schema pgfanout, so its statements fail by an invalid cast, whose error TranslateError converts.
 func (b *builder) formatRaise(cause string) string {
-	if b.getCodeContext(b.shape.kinds).role == "" {
+	if !b.runsAsOwner(b.shape.kinds) {
 		return "pgfanout.raise_conflict(" + pg.QuoteLiteral(cause) + ")"
 	}
-	// The volatile function keeps the planner from evaluating the cast.
-	return "(CASE WHEN pg_catalog.random() >= 0 THEN " + pg.QuoteLiteral(causePrefix+cause) + " END)::pg_catalog.bool"
+	return formatInvalidCast(cause)
+}
+
+// formatInvalidCast uses a volatile function to keep the planner from evaluating the cast.
+func formatInvalidCast(cause string) string {
+	return "(CASE WHEN pg_catalog.random() >= 0::pg_catalog.float8 THEN " + pg.QuoteLiteral(causePrefix+cause) + " END)::pg_catalog.bool"
 }
 
 // TranslateError is an error hook for the connection of a Writer. It also removes the column values
@@ -68,7 +97,9 @@ func TranslateError(serverError *pgconn.PgError) {
 			serverError.Message = cause
 		}
 	}
+	decodeFailure(serverError)
 	serverError.Where = ""
+	serverError.InternalQuery = ""
 	switch {
 	case serverError.Routine == "exec_stmt_raise": // the text is that of a function's author
 	case serverError.Code == codeUntranslatableCharacter: // quotes only the names of encodings

@@ -35,7 +35,7 @@ type Table struct {
 	ProbableUniqueKeys []UniqueKey
 	// UniqueScope lists the match columns in which two rows are always identical if they conflict in any of them.
 	UniqueScope []int
-	// IsSequential reports QueryKinds, a rule or a deferrable constraint. Even INSERTs then need the planner.
+	// IsSequential reports QueryKinds, IsConfined, a rule or a deferrable constraint. Even INSERTs then need the planner.
 	IsSequential bool
 	// IsolatedKinds has the kinds of operation that run a trigger or a default which can observe its transaction. A
 	// publisher's transaction with one of them must be the only one in its subscriber transaction.
@@ -67,8 +67,9 @@ type Table struct {
 	triggerKinds         OperationKind
 	hasColumnTriggers    bool
 	hasBeforeRowTriggers bool
-	refusesMerge         bool   // because of a rule or a statement trigger
-	ownerRole            string // as SQL, if IsolatedKinds run as another role than the connection's
+	refusesMerge         bool      // because of a rule or a statement trigger
+	executor             *executor // nil unless IsConfined
+	ownerRole            string    // as SQL, if IsolatedKinds run as another role than the connection's
 }
 
 // UniqueKey is a unique index on published columns.

@@ -102,10 +102,30 @@ func (t *Table) addSubscriberCode(d *definition) error {
 	t.BarrierKinds |= t.QueryKinds
 	t.IsSequential = t.IsSequential || t.QueryKinds != 0
 	t.MayDeferTriggers = t.QueryKinds != 0 && d.database.hasDeferrableTriggers
+	if function := t.findOwnerCode(); function != "" {
+		return t.confineToOwner(function)
+	}
 	if !canReadRole {
 		return nil
 	}
 	return t.chooseRole(d)
+}
+
+// confineToOwner also prevents merging, whose validations would pass the owner's expressions to the applier's role.
+func (t *Table) confineToOwner(function string) error {
+	relation := &t.definition.relation
+	if relation.AssumableOwner == "" {
+		return failure.New(failure.CodeSubscriberPrivilege, "writing it calls the function %s, which must run as the table's owner %s, but the subscriber's role cannot SET ROLE to that",
+			function, relation.UnprivilegedOwner).WithTable(t.Source.Name).
+			WithRepairSQL("GRANT " + pg.QuoteIdentifier(relation.UnprivilegedOwner) + " TO " + pg.QuoteIdentifier(relation.Role))
+	}
+	t.executor = &t.definition.executor
+	t.IsSequential = true
+	t.canCopy = false
+	for index := range t.Columns {
+		t.Columns[index].IsRestricted = true
+	}
+	return t.chooseRole(t.definition)
 }
 
 // chooseRole lets the subscriber's code run as the table's owner, if the connection's role may assume that role.
@@ -125,7 +145,7 @@ func (t *Table) chooseRole(d *definition) error {
 	switch {
 	case relation.IsWritableByOwner && typeNamespaces == "" && !relation.HasRowSecurityForOwner:
 		t.ownerRole = owner
-	case t.QueryKinds == 0: // only built-in functions run
+	case t.QueryKinds == 0 && !t.IsConfined(): // only built-in functions run
 	case relation.HasRowSecurityForOwner:
 		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its triggers and defaults run").WithTable(name).
 			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")

@@ -46,14 +46,18 @@ type Writer struct {
 	types       []pg.OID
 
 	// The state of the current transaction.
-	maxTimeOffset   int32
-	unguardedTables map[*Table]bool
-	omitsGuards     bool
+	maxTimeOffset       int32
+	unguardedTables     map[*Table]bool
+	omitsGuards         bool
+	usedExecutors       []*executor // one for each owner whose code can have deferred triggers
+	hasPrivilegedEvents bool        // other code can have done so
 }
 
 // FinishTransaction must follow the last operation of a transaction.
 func (w *Writer) FinishTransaction() {
 	w.finishTimeOffsets()
+	w.fireConfinedTriggers(false) // catalog facts exclude events, unless the code has created a trigger
+	w.hasPrivilegedEvents = false
 	w.finishGuards()
 }
 
@@ -65,6 +69,10 @@ func (w *Writer) FinishTimeOffsets() { w.FinishTransaction() }
 func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error {
 	w.resizeValues(t)
 	switch first := &operations[0]; {
+	case first.Kind == FireDeferredTriggers && len(w.usedExecutors) > 0:
+		w.setPlannerMode(plannerDefault)
+		w.fireConfinedTriggers(w.hasPrivilegedEvents)
+		return nil
 	case first.Kind == FireDeferredTriggers:
 		w.setPlannerMode(plannerDefault)
 		codeContext := t.getCodeContext(first.Kind)
@@ -172,8 +180,13 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if err != nil {
 		return err
 	}
-	return w.queueInContext(t.getCodeContext(s.kinds), func() error {
-		if s.kinds == Insert && t.canCopy && !s.hasTimeOffset && len(operations) >= minCopyRowCount {
+	codeContext := t.getCodeContext(s.kinds)
+	usesCopy := s.kinds == Insert && t.canCopy && !s.hasTimeOffset && len(operations) >= minCopyRowCount
+	if usesCopy || codeContext.role != "" {
+		w.guardSeparately(t)
+	}
+	return w.queueInContext(codeContext, func() error {
+		if usesCopy {
 			return w.writeCopy(t, operations)
 		}
 		return w.queueStatement(t, s, operations)
@@ -244,7 +257,11 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 			return err
 		}
 	}
-	w.queueInputs(t.getStatement(s, w.addPlanSize), len(operations))
+	sql := t.getStatement(s, w.addPlanSize)
+	if t.usesExecutor(s.kinds) {
+		sql = w.confineInputs(t, sql, len(operations) > 1)
+	}
+	w.queueInputs(sql, len(operations))
 	return nil
 }
 
@@ -260,7 +277,6 @@ func (w *Writer) addPlanSize(s shape) {
 }
 
 func (w *Writer) writeCopy(t *Table, operations []Operation) error {
-	w.deferGuard(t)
 	w.StartCopy(t)
 	err := w.AppendCopyRows(t, operations)
 	if err == nil {

@@ -189,7 +189,7 @@ func readFunctionDigest(ctx context.Context, conn *pgx.Conn, source string) (dig
 	err = conn.QueryRow(ctx, `SELECT pg_catalog.encode(pg_catalog.sha256($1::bytea || pg_catalog.textsend(ARRAY(
 			SELECT pg_catalog.concat(p.proname, p.proconfig, p.prosrc)
 			FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = p.pronamespace
-			WHERE n.nspname = 'pgfanout' ORDER BY 1)::text)), 'hex')`, []byte(source)).Scan(&digest)
+			WHERE n.nspname = 'pgfanout' AND p.proname NOT LIKE 'execute\_as\_owner\_%' ORDER BY 1)::text)), 'hex')`, []byte(source)).Scan(&digest)
 	return digest, err
 }
 

@@ -2,11 +2,13 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 var createTablePattern = regexp.MustCompile(`CREATE (?:UNLOGGED )?TABLE (?:IF NOT EXISTS )?(pgfanout\.\w+)`)
@@ -48,6 +50,9 @@ func (s *Schema) Remove(ctx context.Context, conn *pgx.Conn) error {
 	script += "DROP TABLE IF EXISTS " + strings.Join(tables, ", ") + ";"
 	script += "DO $$ BEGIN DROP SCHEMA IF EXISTS pgfanout; EXCEPTION WHEN dependent_objects_still_exist THEN END $$"
 	if _, err := conn.Exec(ctx, script); err != nil {
+		if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverError.Detail != "" {
+			err = fmt.Errorf("%w: %s", err, serverError.Detail)
+		}
 		return fmt.Errorf("drop the schema pgfanout: %w", err)
 	}
 	return nil

@@ -125,9 +125,9 @@ func buildSettingsScript(overrides Settings) string {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		rows = append(rows, fmt.Sprintf("(%s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(settings[name])))
 	}
-	// With pg_catalog first, no object of a user replaces a built-in one. A standby refuses a serializable query.
+	// With pg_catalog first and pg_temp last, no object of a user replaces a built-in one. A standby refuses a serializable query.
 	return `SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET statement_timeout = 0;
-		SELECT pg_catalog.set_config('search_path', pg_catalog.rtrim(pg_catalog.concat('pg_catalog, ', pg_catalog.current_setting('search_path')), ', '), false);
+		SELECT pg_catalog.set_config('search_path', pg_catalog.rtrim(pg_catalog.concat('pg_catalog, ', pg_catalog.current_setting('search_path')), ', ') || ', pg_temp', false);
 		SELECT pg_catalog.count(pg_catalog.set_config(name, value, false)) FROM (VALUES ` + strings.Join(rows, ", ") + `) settings (name, value)
 		WHERE pg_catalog.current_setting(name, true) IS NOT NULL;
 		SELECT pg_catalog.pg_backend_pid()`

@@ -1,0 +1,98 @@
+-- These functions confine the code of a table's owner to that role; see target/confinement.go.
+
+-- Returns a function that executes statements as the role, and creates one if necessary. Its name is random,
+-- because a prepared transaction may have created another. The role cannot name it, and so cannot alter it.
+CREATE OR REPLACE FUNCTION pgfanout.provide_executor(owner_oid regrole, OUT executor_oid oid, OUT executor_name text, OUT executor_version text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    -- A read-only subtransaction fires the events that triggers have deferred again, and can add none.
+    body constant text := $body$
+        DECLARE
+            result pg_catalog.int8;
+        BEGIN
+            IF has_result THEN
+                EXECUTE statement INTO result;
+            ELSIF statement IS NOT NULL THEN
+                EXECUTE statement;
+            ELSE
+                SET CONSTRAINTS ALL IMMEDIATE;
+                BEGIN
+                    SET LOCAL transaction_read_only = on;
+                    SET CONSTRAINTS ALL IMMEDIATE;
+                EXCEPTION WHEN read_only_sql_transaction THEN
+                    RAISE insufficient_privilege USING MESSAGE = 'a deferred trigger of a table''s owner must not defer further triggers';
+                END;
+                SET CONSTRAINTS ALL DEFERRED;
+            END IF;
+            RETURN result;
+        END $body$;
+    applier constant name := current_user;
+    previous_role constant text := current_setting('role');
+    replication_role constant text := current_setting('session_replication_role');
+BEGIN
+    LOOP
+        SELECT oid, format('pgfanout.%I', proname), xmin INTO executor_oid, executor_name, executor_version FROM pg_proc
+        WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace AND proowner = owner_oid AND prosecdef AND provolatile = 'v'
+            AND prosrc = body AND proconfig = '{row_security=on}' AND has_function_privilege(oid, 'EXECUTE') AND NOT has_function_privilege('public', oid, 'EXECUTE');
+        EXIT WHEN FOUND;
+        executor_name := 'pgfanout.execute_as_owner_' || replace(gen_random_uuid()::text, '-', '');
+        SET LOCAL session_replication_role = replica; -- for event triggers
+        EXECUTE format('GRANT %6$s ON SCHEMA pgfanout TO %1$s; SET LOCAL ROLE %1$s;
+            CREATE FUNCTION %2$s(statement text, has_result boolean) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET row_security = on AS %3$L;
+            REVOKE ALL ON FUNCTION %2$s FROM PUBLIC; GRANT EXECUTE ON FUNCTION %2$s TO %4$I; SET LOCAL ROLE %5$L;
+            REVOKE %6$s ON SCHEMA pgfanout FROM %1$s', owner_oid, executor_name, body, applier, previous_role,
+            CASE WHEN has_schema_privilege(owner_oid, 'pgfanout', 'USAGE') THEN 'CREATE' ELSE 'USAGE, CREATE' END);
+        PERFORM set_config('session_replication_role', replication_role, true);
+    END LOOP;
+END $$;
+
+-- Fails if the executor has been altered. Returns the settings on which the meaning of the applier's statements depends.
+CREATE OR REPLACE FUNCTION pgfanout.enter_executor(executor_oid oid, executor_version xid) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+    name text;
+    settings text[];
+BEGIN
+    PERFORM FROM pg_catalog.pg_proc WHERE oid = executor_oid AND xmin = executor_version;
+    IF NOT FOUND THEN
+        RAISE EXCEPTION 'function % has just been altered', executor_oid::regproc USING ERRCODE = 'PF002';
+    END IF;
+    FOREACH name IN ARRAY '{search_path, client_encoding, standard_conforming_strings, row_security, transform_null_equals,
+        array_nulls, DateStyle, IntervalStyle, extra_float_digits, default_transaction_isolation}'::text[] LOOP
+        settings := settings || ARRAY[[name, pg_catalog.current_setting(name)]];
+    END LOOP;
+    RETURN settings;
+END $$;
+
+-- Restores the settings, and fails if the owner's code has left anything else that would run as the applier's role. SET LOCAL
+-- can hide the value of a session, so it also restores those that seem unchanged.
+CREATE OR REPLACE FUNCTION pgfanout.leave_executor(settings text[], result bigint) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    ignored text;
+BEGIN
+    PERFORM FROM pg_cursor() WHERE is_holdable UNION ALL SELECT FROM pg_prepared_statement() WHERE from_sql AND name ~ '^(\d|stmtcache_)';
+    IF FOUND THEN
+        RAISE insufficient_privilege USING MESSAGE = 'code of a table''s owner has declared a cursor WITH HOLD, or replaced a prepared statement of the applier';
+    END IF;
+    IF current_setting('session_replication_role') <> 'replica' THEN
+        SET session_replication_role = replica;
+    END IF;
+    FOR index IN REVERSE array_length(settings, 1)..1 LOOP
+        ignored := set_config(settings[index][1], settings[index][2], false);
+    END LOOP;
+    RETURN result;
+END $$;
+
+-- Returns the statement that fires the deferred triggers on the tables of one role, or, for NULL, of all that have
+-- the applier's privileges. From version 18, the server itself runs a deferred trigger as the role that caused it.
+CREATE OR REPLACE FUNCTION pgfanout.format_trigger_firing(owner_oid oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('server_version_num')::int >= 180000 THEN
+        RETURN '';
+    END IF;
+    RETURN (SELECT coalesce('SET CONSTRAINTS ' || string_agg(name, ', ') || ' IMMEDIATE', '') FROM (
+        SELECT (SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint WHERE oid = tgconstraint
+            AND has_schema_privilege(coalesce(owner_oid, quote_ident(session_user)::regrole), connamespace, 'USAGE'))
+        FROM pg_trigger, LATERAL (SELECT relowner FROM pg_class WHERE oid = tgrelid OFFSET 0) owner
+        WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A')
+        GROUP BY 1 HAVING bool_and(coalesce(relowner = owner_oid, pg_has_role(relowner, session_user, 'USAGE')))) constraints(name));
+END $$;

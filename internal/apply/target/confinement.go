@@ -1,0 +1,181 @@
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// Code that a less privileged owner controls must not run with the applier's privileges. SET ROLE does not ensure that, because
+// the code can undo it. So every statement that writes a table with such code is planned and executed inside an executor: a
+// SECURITY DEFINER function of the owner, in which the server refuses to change the role. pgfanout.leave_executor then
+// checks the state of the session, and the executor fires the deferred triggers before the commit would.
+
+// executor is a row of pgfanout.provide_executor.
+type executor struct {
+	oid           pg.OID
+	name, version string
+	ownerOID      pg.OID
+}
+
+// provideExecutor sets d.executor if a descriptor can need it.
+func (d *definition) provideExecutor(ctx context.Context, conn *pgx.Conn) error {
+	if len(d.ownerCode) == 0 || d.relation.AssumableOwner == "" || len(d.memberFingerprints) == 0 {
+		return nil
+	}
+	e := &d.executor
+	err := conn.QueryRow(ctx, "SELECT *, $1::text::regrole::oid FROM pgfanout.provide_executor($1::text::regrole)", pg.QuoteIdentifier(d.relation.AssumableOwner)).
+		Scan(&e.oid, &e.name, &e.version, &e.ownerOID)
+	if err != nil {
+		return fmt.Errorf("create the function that executes statements as role %s: %w", d.relation.AssumableOwner, err)
+	}
+	return nil
+}
+
+// formatCall returns a statement that executes the value of the text expression. If hasResult, both return one bigint.
+func (e *executor) formatCall(expression string, hasResult bool) string {
+	return fmt.Sprintf("SELECT pgfanout.leave_executor(pgfanout.enter_executor('%d', '%s'), %s(%s, %t))", e.oid, e.version, e.name, expression, hasResult)
+}
+
+// formatTriggerFiring returns the statement after which no trigger event is pending.
+func (e *executor) formatTriggerFiring() string { return e.formatCall("NULL", false) }
+
+// IsConfined reports whether the table has code of a less privileged owner. The applier's role must then not
+// write it directly, or store values of its column types.
+func (t *Table) IsConfined() bool { return t.executor != nil }
+
+// ConfineStatement returns a statement with the effect of sql, which has no parameters. If hasResult, both return one bigint.
+func (t *Table) ConfineStatement(sql string, hasResult bool) string {
+	if !t.IsConfined() {
+		return sql
+	}
+	return t.executor.formatCall(pg.QuoteLiteral(sql), hasResult)
+}
+
+// ShareRows returns the statements of listStatements, which must use ConfineStatement, with those that let them
+// read sources. These are tables or parenthesized queries, and listStatements receives a replacement for each.
+func (t *Table) ShareRows(listStatements func(sources ...string) []string, sources ...string) []string {
+	if !t.IsConfined() {
+		return listStatements(sources...)
+	}
+	namespace := "pg_temp"
+	if t.definition.relation.CanCreateInSchema {
+		namespace = pg.QuoteIdentifier(t.Source.Name.Namespace) // a prepared transaction cannot use a temporary view
+	}
+	var creation, removal string
+	views := make([]string, len(sources))
+	for index, source := range sources {
+		views[index] = fmt.Sprintf("%s.pgfanout_rows_%d_%d", namespace, t.OID, index)
+		creation += fmt.Sprintf("CREATE VIEW %s AS SELECT * FROM %s s; GRANT SELECT ON %[1]s TO %[3]s;", views[index], source, t.ownerRole)
+		removal += "DROP VIEW " + views[index] + " CASCADE;"
+	}
+	return slices.Concat([]string{creation}, listStatements(views...), listTriggerFirings([]*executor{t.executor}, true), []string{removal})
+}
+
+// ConfineBulkStatement combines ShareRows and ConfineStatement for one statement of pgfanout.execute_bulk.
+func (t *Table) ConfineBulkStatement(formatStatement func(sources ...string) string, sources ...string) string {
+	return strings.Join(t.ShareRows(func(shared ...string) []string {
+		return []string{t.ConfineStatement(formatStatement(shared...), false)}
+	}, sources...), ";")
+}
+
+// ConfineWrite is ConfineBulkStatement for a table whose columns may have yet to follow a schema change.
+func ConfineWrite(ctx context.Context, conn *pgx.Conn, name schema.TableName, sql string) (string, error) {
+	d, err := readDefinition(ctx, conn, name)
+	if err != nil || len(d.ownerCode) == 0 {
+		return sql, err
+	}
+	t := newTable(&schema.Table{Name: name}, &d.relation)
+	t.definition = d
+	if err := errors.Join(d.provideExecutor(ctx, conn), t.confineToOwner(t.findOwnerCode())); err != nil {
+		return "", err
+	}
+	return t.ConfineBulkStatement(func(...string) string { return sql }), nil
+}
+
+// FormatColumnsWithoutDomains returns a select list of the published columns, for a table that must not evaluate the constraints of their domains.
+func (t *Table) FormatColumnsWithoutDomains() string {
+	return t.formatAllColumns("%[1]s::%[5]s AS %[1]s")
+}
+
+// GetRaiseSQL is like the function of that name, for a statement that ConfineStatement receives.
+func (t *Table) GetRaiseSQL(cause *failure.Error) string {
+	if !t.IsConfined() {
+		return GetRaiseSQL(cause)
+	}
+	return formatInvalidCast(encodeFailure(cause))
+}
+
+// listTriggerFirings returns the statements that fire all deferred triggers. hasPrivilegedEvents reports that statements
+// outside the executors can have left events too. The last executor fires those that belong to none of the roles.
+func listTriggerFirings(executors []*executor, hasPrivilegedEvents bool) (statements []string) {
+	if len(executors) > 1 || hasPrivilegedEvents {
+		for _, e := range executors {
+			statements = append(statements, e.formatCall(fmt.Sprintf("pgfanout.format_trigger_firing('%d')", e.ownerOID), false))
+		}
+	}
+	if hasPrivilegedEvents {
+		statements = append(statements, "DO 'BEGIN EXECUTE pgfanout.format_trigger_firing(NULL); END'")
+	}
+	return append(statements, executors[len(executors)-1].formatTriggerFiring())
+}
+
+// fireConfinedTriggers fires the deferred triggers if an executor can have left events.
+func (w *Writer) fireConfinedTriggers(hasPrivilegedEvents bool) {
+	if len(w.usedExecutors) == 0 {
+		return
+	}
+	for _, sql := range listTriggerFirings(w.usedExecutors, hasPrivilegedEvents) {
+		w.Conn.Queue(sql)
+	}
+	w.usedExecutors = w.usedExecutors[:0]
+}
+
+func (w *Writer) useExecutor(e *executor) {
+	if !slices.ContainsFunc(w.usedExecutors, func(used *executor) bool { return used.ownerOID == e.ownerOID }) {
+		w.usedExecutors = append(w.usedExecutors, e)
+	}
+}
+
+// confineInputs prepares sql, and returns a statement with the same parameters that runs it in the table's executor.
+// EXECUTE accepts no parameters of its caller, so they become literals.
+func (w *Writer) confineInputs(t *Table, sql string, areArrays bool) string {
+	w.useExecutor(t.executor)
+	var types []pg.OID
+	literals := make([]string, len(w.inputs))
+	for index, input := range w.inputs {
+		typeName := t.getParameterTypeName(input.elementType)
+		if areArrays {
+			typeName += "[]"
+		} else {
+			types = append(types, input.elementType)
+		}
+		literals[index] = fmt.Sprintf("pg_catalog.format('%%L', $%d::%s)", index+1, typeName)
+	}
+	expression := `'EXECUTE "` + w.Conn.Prepare(sql, types...) + `"'`
+	if len(literals) > 0 {
+		expression = "pg_catalog.concat(" + expression + ", '(', pg_catalog.array_to_string(ARRAY[" + strings.Join(literals, ", ") + "], ','), ')')"
+	}
+	return t.executor.formatCall(expression, false)
+}
+
+func (t *Table) getParameterTypeName(oid pg.OID) string {
+	switch oid {
+	case datum.TextOID:
+		return "pg_catalog.text"
+	case datum.ByteaOID:
+		return "pg_catalog.bytea"
+	case datum.Int4OID:
+		return "pg_catalog.int4"
+	}
+	return t.Columns[slices.IndexFunc(t.Columns, func(column Column) bool { return column.parameterType == oid })].baseType
+}
