@@ -83,7 +83,7 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 			}
 		}
 		if len(boundaries) == 0 {
-			e.writer.FinishTimeOffsets()
+			e.writer.FinishTransaction()
 		}
 	}
 	return nil

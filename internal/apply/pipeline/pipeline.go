@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strconv"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -162,13 +161,7 @@ func (c *Conn) startBind(name string, parameterCount int) {
 // parameterCount binary parameters, each with its length, and calls FinishStatement.
 // parameterTypes is needed only if sql does not use every parameter.
 func (c *Conn) StartStatement(sql string, parameterCount int, parameterTypes ...pg.OID) {
-	name, isPrepared := c.statementNames[sql]
-	if !isPrepared {
-		name = strconv.Itoa(len(c.statementNames))
-		c.statementNames[sql] = name
-		c.appendParse(name, sql, parameterTypes)
-	}
-	c.startBind(name, parameterCount)
+	c.startBind(c.Prepare(sql, parameterTypes...), parameterCount)
 }
 
 // FinishStatement queues the execution of the statement that StartStatement began.
