@@ -163,6 +163,9 @@ func (e tableClaimer) recordClaim(table *ddl.Table, publisherOID pg.OID) error {
 
 func (e tableClaimer) recordOwnership(table *ddl.Table, state store.ObjectState, publisherOID pg.OID) error {
 	table.Ownership = store.Ownership{State: state, PublisherOID: publisherOID}
+	if state == store.ObjectRetired {
+		return e.store.RetireTable(e.sessionContext, table.OID, publisherOID)
+	}
 	return e.store.RecordOwnership(e.sessionContext, store.ClassRelation, table.OID, table.Ownership)
 }
 

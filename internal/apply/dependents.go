@@ -47,7 +47,7 @@ func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
 	if refusal == nil || err != nil {
 		return err
 	}
-	dependents, err := ddl.ReadReplacedDependents(e.sessionContext, e.store.Conn, statement.Subject, e.messageChanges)
+	dependents, err := ddl.ReadReplacedDependents(e.sessionContext, e.store, statement.Subject, e.messageChanges)
 	if len(dependents) == 0 || err != nil {
 		return cmp.Or(err, refusal)
 	}

@@ -51,7 +51,10 @@ func (e schemaEditor) applyChanges() error {
 	if err := typeEditor(e).renameTypes(); err != nil {
 		return err
 	}
-	if err := e.runOptional(func(g *ddl.Generator) { g.FollowConstraints(e.changes...) }); err != nil {
+	if err := e.runOptional(func(g *ddl.Generator) {
+		g.Catalog.StoreID = e.store.ID
+		g.FollowConstraints(e.changes...)
+	}); err != nil {
 		return err
 	}
 	e.catalog = nil

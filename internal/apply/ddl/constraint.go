@@ -2,8 +2,10 @@ package ddl
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
@@ -25,12 +27,36 @@ func (g *Generator) FollowConstraints(changes ...*schema.TableChange) {
 }
 
 func (g *Generator) followTableConstraints(change *schema.TableChange, table *Table) {
+	g.retireIndexes(change, table)
 	// The constraints that go free their names first.
 	for _, isRenamePass := range []bool{false, true} {
 		for _, before := range change.Before.Definition.Constraints {
 			if after := findSuccessor(change, before); isRenamePass == (after != nil) {
 				g.followConstraint(change, table, before, after)
 			}
+		}
+	}
+}
+
+// retireIndexes records the non-unique indexes that the publisher has dropped. The subscriber keeps them until they prevent a conversion.
+func (g *Generator) retireIndexes(change *schema.TableChange, table *Table) {
+	if change.After == nil || g.Catalog.StoreID == 0 {
+		return
+	}
+	remainingNames := slices.Collect(maps.Values(indexDependentNames(change.After)))
+	retire := func(name string) {
+		if !slices.Contains(remainingNames, name) {
+			g.addInternalStatement(g.Catalog.StoreID.GetOwnershipSQL(store.ClassRelation, pg.QuoteIdentifier(table.Name.Namespace, name), store.Ownership{State: store.ObjectRetired}))
+		}
+	}
+	for _, index := range change.Before.Definition.Indexes {
+		if !index.Has(schema.IndexUnique) && listColumnNames(change.After.Table, index) != nil {
+			retire(index.Name)
+		}
+	}
+	for _, constraint := range change.Before.Definition.Constraints {
+		if constraint.Kind == schema.ConstraintOtherIndex {
+			retire(constraint.Name)
 		}
 	}
 }

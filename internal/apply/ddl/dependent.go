@@ -133,8 +133,8 @@ SELECT ARRAY(TABLE constraints UNION SELECT coalesce(pg_partition_root(c.oid)::o
 	FROM named JOIN pg_index ON indrelid = table_oid JOIN pg_class c ON (c.oid, relname) = (indexrelid, name))`
 
 // ReadReplacedDependents returns the constraints and indexes on the columns of subject whose counterparts
-// the publisher has dropped or created again in changes.
-func ReadReplacedDependents(ctx context.Context, conn *pgx.Conn, subject Subject, changes []*schema.TableChange) ([]Dependent, error) {
+// the publisher has dropped or created again in changes, or has dropped earlier.
+func ReadReplacedDependents(ctx context.Context, records *store.Store, subject Subject, changes []*schema.TableChange) ([]Dependent, error) {
 	var tables, names []string
 	for _, change := range changes {
 		for _, member := range change.ListWithMembers() {
@@ -147,11 +147,21 @@ func ReadReplacedDependents(ctx context.Context, conn *pgx.Conn, subject Subject
 		}
 	}
 	var oids []pg.OID
-	if err := conn.QueryRow(ctx, namedDependentsSQL, tables, names).Scan(&oids); err != nil {
+	if err := records.Conn.QueryRow(ctx, namedDependentsSQL, tables, names).Scan(&oids); err != nil {
 		return nil, err
 	}
-	dependents, err := ReadDependents(ctx, conn, subject, AnyState)
-	return slices.DeleteFunc(dependents, func(dependent Dependent) bool { return !slices.Contains(oids, dependent.OID) }), err
+	dependents, err := ReadDependents(ctx, records.Conn, subject, AnyState)
+	if err != nil {
+		return nil, err
+	}
+	var dependentOIDs []pg.OID
+	for _, dependent := range dependents {
+		dependentOIDs = append(dependentOIDs, dependent.OID)
+	}
+	ownerships, err := records.ReadOwnerships(ctx, store.ClassRelation, dependentOIDs...)
+	return slices.DeleteFunc(dependents, func(dependent Dependent) bool {
+		return !slices.Contains(oids, dependent.OID) && ownerships[dependent.OID].State != store.ObjectRetired
+	}), err
 }
 
 // indexDependentNames returns the names of the constraints and indexes of a version by their OIDs, or nil if they are unknown.

@@ -101,7 +101,8 @@ func (t *Table) PlanPairing(change *schema.TableChange, messageChanges []*schema
 	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
 	kept, rewrite := pairing.KeptColumns[0], identifyRewrite(messageChanges)
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
-	pairing.isConfirmed = slices.Contains(kept.ConfirmedExpressions, rewrite)
+	// A table that returns to the slice is paired by its keys, as by a copy.
+	pairing.isConfirmed = change.Before == nil || slices.Contains(kept.ConfirmedExpressions, rewrite)
 	for _, after := range change.After.Table.Columns {
 		if t.lacksPreviousValues(change, after) {
 			continue

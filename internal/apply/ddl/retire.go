@@ -156,7 +156,7 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 	}
 	g.permitMissingPrivilege(firstIndex)
 	if column.UnconstrainedType != "" {
-		g.alterColumn(column, "TYPE "+column.UnconstrainedType).IgnoredStates = []string{stateInsufficientPrivilege, stateNotSupported}
+		g.ConvertRetiredColumn(column, column.UnconstrainedType)
 	}
 	firstIndex = len(g.Statements)
 	if g.dropNotNull(table, column); column.HasDefault {
@@ -164,6 +164,11 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 	}
 	g.recordFormerName(column, true)
 	g.RetiredColumns = append(g.RetiredColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber})
+}
+
+// ConvertRetiredColumn frees a column from its type, unless a view or a missing privilege prevents that.
+func (g *Generator) ConvertRetiredColumn(column *Column, typeSQL string) {
+	g.alterColumn(column, "TYPE "+typeSQL).IgnoredStates = []string{stateInsufficientPrivilege, stateNotSupported}
 }
 
 func (g *Generator) dropIdentity(column *Column) {

@@ -70,6 +70,18 @@ func (s *Store) RecordOwnership(ctx context.Context, class ObjectClass, oid pg.O
 	return err
 }
 
+// RetireTable records ObjectRetired in a subtransaction of the current transaction, for pgfanout.has_later_rows.
+func (s *Store) RetireTable(ctx context.Context, table, publisherOID pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "SAVEPOINT retirement")
+	if err == nil {
+		err = s.RecordOwnership(ctx, ClassRelation, table, Ownership{State: ObjectRetired, PublisherOID: publisherOID})
+	}
+	if err == nil {
+		_, err = s.Conn.Exec(ctx, "RELEASE retirement")
+	}
+	return err
+}
+
 // GetOwnershipSQL returns the statement that records ownership for the object that has sqlName when it runs. It does
 // nothing if there is none. With ObjectProvided, it is also the repair SQL with which an operator hands an object over.
 func (id ID) GetOwnershipSQL(class ObjectClass, sqlName string, ownership Ownership) string {

@@ -8,11 +8,14 @@ $$;
 CREATE OR REPLACE FUNCTION pgfanout.has_later_rows(own_id bigint, checked regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     has_rows boolean;
-    retired_xid constant bigint := (SELECT xid::text FROM pgfanout.get_ownership(own_id, checked) WHERE state = 'retired');
+    retired_xid bigint := (SELECT xid::text FROM pgfanout.get_ownership(own_id, checked) WHERE state = 'retired');
 BEGIN
     IF retired_xid IS NULL OR retired_xid = pg_current_xact_id_if_assigned()::text::bigint THEN
         RETURN false;
     END IF;
+    -- The record's own subtransaction follows those in which the applier has written rows.
+    retired_xid := retired_xid + (SELECT (xmin::text::bigint - retired_xid) & 4294967295 FROM pgfanout.owned_objects
+        WHERE subscription_id = own_id AND table_oid = checked ORDER BY id + 0 DESC LIMIT 1);
     EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE (xmin::text::bigint - $1) & 4294967295 BETWEEN 1 AND $2)', checked) INTO has_rows
         USING retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid);
     RETURN has_rows;
