@@ -59,7 +59,7 @@ func (e columnEditor) emptyBeforeCopy(change *schema.TableChange) error {
 	if err != nil || !change.IsFullyPublished || table.HasLocalValues(change) {
 		return err
 	}
-	return e.executeDeletion(table, "DELETE FROM "+table.GetSQLName())
+	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName())
 }
 
 func (e columnEditor) convertRemainingColumns(change *schema.TableChange) error {

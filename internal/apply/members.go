@@ -183,7 +183,11 @@ func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err 
 		a.ignoredStates = []string{sqlconn.CodeInsufficientPrivilege}
 	}
 	if a.change.IsFullyPublished && a.change.Rows == schema.RowsCopied && a.partition.Bound != nil {
-		statements = append(statements, store.GetExecutionWithIdentitySQL(table.OID, "DELETE FROM "+table.GetSQLName()+" WHERE "+a.partition.Bound.FormatCondition("")+" IS NOT TRUE"))
+		deletion, err := a.editor.formatWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+a.partition.Bound.FormatCondition("")+" IS NOT TRUE")
+		if err != nil {
+			return false, err
+		}
+		statements = append(statements, deletion)
 	}
 	return a.runAttach(statements)
 }

@@ -43,12 +43,16 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 	rowsSQL := " FROM " + table.GetSQLName() + " WHERE " + staged.condition
 	if !table.HasLocalValues(change) {
 		changed.refill = nil
-		return e.executeDeletion(table, "DELETE"+rowsSQL)
+		return e.executeWrite(table, "DELETE"+rowsSQL)
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
 	staged.pairing = table.PlanPairing(change, e.messageChanges)
 	staged.change, staged.previous = change, table
-	return e.executeDeletion(table, "CREATE UNLOGGED TABLE "+staged.previousName.Quote()+" AS WITH removed AS (DELETE"+rowsSQL+" RETURNING *) TABLE removed")
+	err = e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS SELECT *" + rowsSQL + " FOR UPDATE")
+	if err != nil {
+		return err
+	}
+	return e.executeWrite(table, "DELETE"+rowsSQL)
 }
 
 func (r *refill) newAmbiguityError() *failure.Error {
@@ -138,7 +142,7 @@ func (w *entryWriter) createStagingTable(staged *refill, source *schema.Table) (
 		return err
 	}
 	_, err = w.store.Conn.Exec(ctx, fmt.Sprintf("CREATE UNLOGGED TABLE %s AS SELECT %s FROM %s WITH NO DATA",
-		staged.stagedName.Quote(), ddl.JoinIdentifiers(listColumnNames(source)), source.Name.Quote()))
+		staged.stagedName.Quote(), staged.table.FormatColumnsWithoutDomains(), source.Name.Quote()))
 	if err != nil {
 		return err
 	}
@@ -162,8 +166,10 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 				return err
 			}
 			source := staged.table.Source
-			sql := staged.pairing.FormatInsertion(source.Name.Quote(), staged.previousName.Quote(), staged.stagedName.Quote(),
-				listColumnNames(source), target.GetRaiseSQL(unpairedError), target.GetRaiseSQL(staged.newAmbiguityError()))
+			sql := staged.table.ConfineBulkStatement(func(tables ...string) string {
+				return staged.pairing.FormatInsertion(source.Name.Quote(), tables[0], tables[1],
+					listColumnNames(source), staged.table.GetRaiseSQL(unpairedError), staged.table.GetRaiseSQL(staged.newAmbiguityError()))
+			}, staged.previousName.Quote(), staged.stagedName.Quote())
 			if _, err := w.store.Conn.Exec(w.sessionContext, "SELECT pgfanout.execute_bulk($1)", sql); !errors.Is(err, target.ConvertRaisedFailure(err)) {
 				return target.ConvertRaisedFailure(err)
 			} else if isRefusal(err) {

@@ -61,7 +61,7 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 			mergedConditions = append(mergedConditions, condition)
 			continue
 		}
-		err = e.executeDeletion(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+condition)
+		err = e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+condition)
 		if err == nil && isPartitionGone {
 			err = tableClaimer(e).retireMember(table, removal)
 		}
@@ -75,12 +75,13 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 	return nil
 }
 
-// requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy will bring back.
+// requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy will bring back under its name.
 func (e rowRemover) requireNoDetachedValues(change *schema.TableChange, root *ddl.Table, removal schema.Removal, condition string) error {
 	isCopied := func(other *schema.TableChange) bool {
 		return other.GetTableOID() == removal.OID && other.Rows == schema.RowsCopied
 	}
-	if removal.Kind != schema.RemovalDetached || root.PartitionStrategy == 0 || !slices.ContainsFunc(e.messageChanges, isCopied) || e.isHandedOver(root.Name) {
+	if removal.Kind != schema.RemovalDetached || root.PartitionStrategy == 0 || removal.Partition != removal.FormerName ||
+		!slices.ContainsFunc(e.messageChanges, isCopied) || e.isHandedOver(root.Name) {
 		return nil
 	}
 	var names []string
@@ -177,13 +178,13 @@ func (e rowRemover) moveRows(former, change *schema.TableChange, condition strin
 			return e.requestCopy(change, "it was detached, and a foreign key references its rows on the subscriber")
 		}
 		// The subscriber's partition may have other bounds than the publisher's.
-		err = e.executeDeletion(table, fmt.Sprintf("WITH outside AS (DELETE FROM %s WHERE %s IS NOT TRUE RETURNING *) ", table.GetSQLName(), condition)+
+		err = e.executeWrite(table, fmt.Sprintf("WITH outside AS (DELETE FROM %s WHERE %s IS NOT TRUE RETURNING *) ", table.GetSQLName(), condition)+
 			getTransferSQL(table, root, "outside"))
 		if err != nil {
 			return err
 		}
 	}
-	return e.executeSQL(getTransferSQL(root, table, root.GetSQLName()+" WHERE "+condition))
+	return e.executeWrite(table, getTransferSQL(root, table, root.GetSQLName()+" WHERE "+condition))
 }
 
 // getTransferSQL returns the statement that inserts rowsSQL, which has the columns of source, into those of

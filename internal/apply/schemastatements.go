@@ -9,6 +9,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
@@ -172,9 +173,18 @@ func (e *ddlRunner) hasMatchingRows(table *ddl.Table, condition string, argument
 	return hasRows, err
 }
 
-// executeDeletion runs a statement that deletes rows of table.
-func (e *ddlRunner) executeDeletion(table *ddl.Table, sql string) error {
-	return e.executeSQL(store.GetExecutionWithIdentitySQL(table.OID, sql))
+// executeWrite runs a statement that changes rows of table.
+func (e *ddlRunner) executeWrite(table *ddl.Table, sql string) error {
+	sql, err := e.formatWrite(table, sql)
+	if err != nil {
+		return err
+	}
+	return e.executeSQL(sql)
+}
+
+func (e *ddlRunner) formatWrite(table *ddl.Table, sql string) (string, error) {
+	sql, err := target.ConfineWrite(e.sessionContext, e.store.Conn, table.Name, sql)
+	return store.GetExecutionWithIdentitySQL(table.OID, sql), err
 }
 
 func (e *ddlRunner) executeSQL(sql string, arguments ...any) error {

@@ -1,7 +1,6 @@
 package target
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,20 +14,6 @@ type Truncation struct {
 	RestartsIdentity bool
 	// IsRepeated reports that the subscriber's transaction has already truncated all of Tables.
 	IsRepeated bool
-}
-
-// getCodeContext returns the context for the triggers. One statement has one role, so tables of several owners leave it unchanged.
-func (t *Truncation) getCodeContext() (codeContext CodeContext) {
-	hasOneRole := true
-	for _, table := range t.Tables {
-		relation := &table.definition.relation
-		hasOneRole = hasOneRole && relation.AssumableOwner == t.Tables[0].definition.relation.AssumableOwner && relation.IsWritableByOwner
-		codeContext = cmp.Or(codeContext, table.getCodeContext(Truncate))
-	}
-	if !hasOneRole {
-		codeContext.role = ""
-	}
-	return codeContext
 }
 
 // truncationBlock truncates the tables %[1]s, which have the OIDs %[2]s with their partitions. PostgreSQL refuses that if any
@@ -78,14 +63,7 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		}
 		return
 	}
-	codeContext := truncation.getCodeContext()
-	if codeContext.canQuery {
-		w.setPlannerMode(plannerDefault)
-	}
-	_ = w.queueInContext(codeContext, func() error {
-		w.Conn.Queue(truncation.formatStatement(names))
-		return nil
-	})
+	w.queueTruncate(truncation.Tables)
 	for _, table := range truncation.Tables {
 		w.Conn.Queue("SELECT pgfanout.accept_table($1::int8::oid)", int64(table.OID))
 		if truncation.RestartsIdentity {
