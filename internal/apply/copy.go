@@ -41,7 +41,6 @@ type copyWriter struct {
 
 	preparesToResend []pg.LSN
 	alteredTables    []schema.TableName // see entry.CopyStart
-	earlyTables      *earlyTableCreator // if it is not nil, it receives all messages after CopyStart
 	shouldSwap       bool
 	isInstalled      bool
 	claimedTables    map[schema.TableName]*target.Table
@@ -80,10 +79,6 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	}
 	if err = w.runWithTimeout(func(ctx context.Context) error { return w.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err
-	}
-	if w.hasFilledLockTable && !w.areTablesCreated {
-		w.earlyTables = newEarlyTableCreator()
-		return nil
 	}
 	w.alteredTables = start.AlteredTables
 	w.claimedTables = map[schema.TableName]*target.Table{}

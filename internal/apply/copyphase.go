@@ -50,7 +50,6 @@ type copyAttempt struct {
 	phase    copyPhase
 	staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
-	areTablesCreated bool // by an earlyTableCreator
 	swapTimeoutCount int
 	wasReloaded      bool             // after a failure that was not reported
 	pausingTable     schema.TableName // in copyPausing
@@ -68,8 +67,6 @@ type copyFallbacks struct {
 	wasRejected bool
 	// mayLackPartition reports that it failed with the SQLSTATE of a row without a partition.
 	mayLackPartition bool
-	// hasFilledLockTable selects one attempt with an earlyTableCreator.
-	hasFilledLockTable bool
 }
 
 // finishSession takes the error of a session in copySwitching, and returns the error to report. A failure
@@ -81,8 +78,6 @@ func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 	switch {
 	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || errors.Is(err, errRestart) && !errors.Is(err, errStreamHeld)):
 		// A new snapshot would move the Copy entry to the end of the backlog, which can have further restarts.
-	case errors.Is(err, errTablesCreated):
-		a.areTablesCreated = true
 	case isLockTimeout && a.settings.IsHeld(): // no other table could stream before the next attempt
 	case errors.Is(err, copier.ErrStagingLost) || protocol.HasCode(err, protocol.CodeCopyOutdated):
 		a.phase = copyRepairing
@@ -111,6 +106,5 @@ func (f *copyFallbacks) addFallbacks(rejection error) bool {
 	previous := *f
 	f.wasRejected = true
 	f.mayLackPartition = f.mayLackPartition || sqlconn.HasErrorCode(rejection, codeCheckViolation)
-	f.hasFilledLockTable = f.hasFilledLockTable || isLockTableFull(rejection)
 	return *f != previous
 }

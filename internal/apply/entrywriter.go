@@ -35,9 +35,6 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 	if w.speculation != nil && !kind.IsRow() {
 		return errSpeculationUnusable
 	}
-	if w.copy.earlyTables != nil {
-		return w.copy.earlyTables.applyMessage(w, message)
-	}
 	if kind == entry.MessageSchemaChange || kind == entry.MessageTruncate || kind == entry.MessageCopyChanges {
 		if err := w.lockFirstTables(message); err != nil {
 			return err

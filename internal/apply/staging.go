@@ -116,7 +116,6 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 	}
 	attempt.phase = copySwitching
 	attempt.staged = staged
-	attempt.areTablesCreated = false
 	s.progress.hasManyStagingTables.Store(len(staged.ListSources()) > store.MaxDropCount)
 	return errRestart
 }
