@@ -32,6 +32,7 @@ func TestCopyEndsUnderRecurringDDL(t *testing.T) {
 		"extended types":                    {sql: extendTypes, isAdded: true},
 		"exchanged names, no key":           {sql: exchangeNames, isAdded: true, lacksKey: true},
 		"truncated partition":               {sql: truncate, isAdded: true},
+		"attached partitions":               {sql: attachNonEmpty, isAdded: true},
 		"attached partitions, first copy":   {sql: attachNonEmpty},
 	} {
 		t.Run(name, func(t *testing.T) {
