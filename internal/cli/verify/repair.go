@@ -183,14 +183,7 @@ func (r *tableRepair) sendWrites(ctx context.Context, writes *pgx.Batch) error {
 	batch := &pgx.Batch{}
 	// The names of types in the statements depend on the session's search_path.
 	batch.Queue("SELECT set_config('TimeZone', $1, true), set_config('search_path', $2 || ', ' || current_setting('search_path'), true)", r.timeZone, r.searchPath)
-	for _, sql := range model.GetChangeContext().ListSetupStatements() {
-		batch.Queue(sql)
-	}
-	batch.QueuedQueries = append(batch.QueuedQueries, writes.QueuedQueries...)
-	batch.Queue("SET CONSTRAINTS ALL IMMEDIATE") // fires the deferred triggers
-	for _, sql := range model.GetChangeContext().ListRestoreStatements() {
-		batch.Queue(sql)
-	}
+	model.QueueWrites(batch, writes)
 	if err := r.subscriber.SendBatch(ctx, batch).Close(); err != nil {
 		return err
 	}
