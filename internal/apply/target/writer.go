@@ -61,9 +61,6 @@ func (w *Writer) FinishTransaction() {
 	w.finishGuards()
 }
 
-// FinishTimeOffsets is FinishTransaction.
-func (w *Writer) FinishTimeOffsets() { w.FinishTransaction() }
-
 // Write queues the statements for operations on one table, in order. No two of them may affect the
 // same row. If isRowByRow, there must be one operation.
 func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error {
