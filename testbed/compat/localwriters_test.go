@@ -71,10 +71,10 @@ func runOverlappingChanges(t *testing.T, g *rowGenerator, top *topology.Topology
 	}
 }
 
-// TestRandomLocalDDL adds an object that counts row versions to a table or its partitions, immediately before transactions
+// TestRandomLocalDDL adds an object that counts row versions to a table or its partitions, immediately before a transaction
 // whose versions the previous model would merge.
 func TestRandomLocalDDL(t *testing.T) {
-	const transactionCount = 20
+	const versionCount = 20
 	objects := []string{
 		"CREATE TRIGGER count AFTER INSERT OR UPDATE ON %[1]s FOR EACH ROW EXECUTE FUNCTION count_row(); ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER count",
 		"ALTER TABLE %s ADD CHECK (count_value(quantity) >= 0)",
@@ -98,10 +98,10 @@ func TestRandomLocalDDL(t *testing.T) {
 			}
 			ddl := fmt.Sprintf(chooseItem(g.random, objects...), relation)
 			subscriber.MustExec(t, ddl+"; ALTER TABLE "+table+" OWNER TO "+chooseItem(g.random, "app", "CURRENT_USER", "CURRENT_USER")+"; DELETE FROM observed")
-			top.Publisher.MustExec(t, fmt.Sprintf("DO 'BEGIN FOR number IN 1..%d LOOP UPDATE %s SET quantity = number WHERE id = 1 AND line = 1; COMMIT; END LOOP; END'", transactionCount, table))
+			top.Publisher.MustExec(t, fmt.Sprintf("DO 'BEGIN FOR number IN 1..%d LOOP UPDATE %s SET quantity = number WHERE id = 1 AND line = 1; END LOOP; END'", versionCount, table))
 			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
-			if actual := subscriber.MustQueryText(t, "SELECT count(DISTINCT quantity) FROM observed WHERE quantity > 0"); actual != fmt.Sprint(transactionCount) {
-				t.Fatalf("row versions after %q: expected %d, actual %s", ddl, transactionCount, actual)
+			if actual := subscriber.MustQueryText(t, "SELECT count(DISTINCT quantity) FROM observed WHERE quantity > 0"); actual != fmt.Sprint(versionCount) {
+				t.Fatalf("row versions after %q: expected %d, actual %s", ddl, versionCount, actual)
 			}
 		}
 		top.RequireConverged(t)

@@ -285,13 +285,26 @@ func Load(ctx context.Context, conn *pgx.Conn, source *schema.Table) (*Table, er
 	return buildTable(source, d)
 }
 
-// Check returns the error of Load, but writes nothing.
-func Check(ctx context.Context, conn *pgx.Conn, source *schema.Table) error {
-	d, err := readDefinition(ctx, conn, source.Name)
-	if err == nil {
-		_, err = buildTable(source, d)
+// Check returns the error of Load for each table, but writes nothing.
+func Check(ctx context.Context, conn *pgx.Conn, sources []*schema.Table) (reasons []error, err error) {
+	definitions, err := readSourceDefinitions(ctx, conn, sources, 0)
+	for index := 0; err == nil && index < len(sources); index++ {
+		_, reason := buildTable(sources[index], definitions[index])
+		reasons = append(reasons, reason)
 	}
-	return err
+	return reasons, err
+}
+
+func readSourceDefinitions(ctx context.Context, conn *pgx.Conn, sources []*schema.Table, lockTimeout time.Duration) ([]*definition, error) {
+	names := make([]schema.TableName, len(sources))
+	for index, source := range sources {
+		names[index] = source.Name
+	}
+	definitions, err := readDefinitions(ctx, conn, names, lockTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("read the definitions of %d tables: %w", len(sources), err)
+	}
+	return definitions, nil
 }
 
 func readDefinition(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*definition, error) {
@@ -305,15 +318,11 @@ func readDefinition(ctx context.Context, conn *pgx.Conn, name schema.TableName) 
 // Prefetch is Load for several tables, but omits those that cannot receive the rows. It returns none
 // if one is locked exclusively, since the holder can be a prepared transaction that awaits its verdict.
 func Prefetch(ctx context.Context, conn *pgx.Conn, sources []*schema.Table) (tables []*Table, err error) {
-	names := make([]schema.TableName, len(sources))
-	for index, source := range sources {
-		names[index] = source.Name
-	}
-	definitions, err := readDefinitions(ctx, conn, names, time.Millisecond)
+	definitions, err := readSourceDefinitions(ctx, conn, sources, time.Millisecond)
 	if sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("read the definitions of %d tables: %w", len(sources), err)
+		return nil, err
 	}
 	for index, source := range sources {
 		if err := definitions[index].provideExecutor(ctx, conn); err != nil {
