@@ -218,7 +218,7 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		return err
 	}
 	// Schema changes before the snapshot may still convert the table's columns.
-	if l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes() {
+	if !destination.IsConfined() && (l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes()) {
 		table.setDestination(destination)
 	}
 	guard, err := l.Policy.FindGuard(ctx, l.Conn, destination, plan.IsFullyPublished)

@@ -49,7 +49,9 @@ func (t *Table) getInsertPrefix(otherColumns ...string) string {
 
 // GetInsertSQL returns the statement that inserts all of rows.
 func (t *Table) GetInsertSQL(rows string) string {
-	return t.getInsertPrefix() + " SELECT " + t.formatAllColumns("%[1]s") + " FROM " + rows + " s" + t.formatContextClause()
+	return t.ConfineBulkStatement(func(rows ...string) string {
+		return t.getInsertPrefix() + " SELECT " + t.formatAllColumns("%[1]s") + " FROM " + rows[0] + " s" + t.formatContextClause()
+	}, rows)
 }
 
 // ListMergeStatements returns statements for pgfanout.execute_bulk after which the table's rows equal rows. They write
@@ -57,7 +59,7 @@ func (t *Table) GetInsertSQL(rows string) string {
 // same Key. If no key tells which row keeps an unpublished value, they also fail, or with isForced count the row as
 // new. definition is the publisher's, or nil.
 func (t *Table) ListMergeStatements(rows string, definition *schema.Definition, isForced bool) []string {
-	return newMerge(t, rows, definition, isForced).listStatements()
+	return t.ShareRows(func(rows ...string) []string { return newMerge(t, rows[0], definition, isForced).listStatements() }, rows)
 }
 
 // listPublisherKey returns the columns of the index that is the replica identity of source, or else of its primary key,
@@ -111,21 +113,23 @@ func newMerge(table *Table, rows string, definition *schema.Definition, isForced
 }
 
 func (m *merge) listStatements() (statements []string) {
+	addStatement := func(sql string) { statements = append(statements, m.ConfineStatement(sql, false)) }
 	var isSameKey string
 	if m.Key != nil {
-		statements = append(statements, m.buildKeyCheck())
+		addStatement(m.buildKeyCheck())
 		isSameKey = m.formatColumns(m.Key, "t.%[1]s %[3]s s.pgfanout_%[2]d", " AND ") + m.formatExtraCondition("t.%[1]s")
 	} else if len(m.keyColumns) > 0 {
 		isSameKey = m.formatUnenforcedKeyCondition()
 	}
 	switch {
 	case m.Key != nil && !m.HasOtherUniqueIndex && !slices.ContainsFunc(m.Columns, func(column Column) bool { return column.isIdentityAlways }):
-		return append(statements,
-			fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.source, isSameKey), m.buildUpdate(isSameKey),
-			fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", m.getInsertPrefix(), m.source, m.name, isSameKey))
+		addStatement(fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.source, isSameKey))
+		addStatement(m.buildUpdate(isSameKey))
+		addStatement(fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", m.getInsertPrefix(), m.source, m.name, isSameKey))
+		return statements
 	// A concurrent UPDATE of unpublished columns finds no row that is deleted and inserted again.
 	case isSameKey != "" && (len(m.unpublishedColumns) > 0 || m.definition.relation.HasTriggers):
-		statements = append(statements, m.buildUpdate(isSameKey))
+		addStatement(m.buildUpdate(isSameKey))
 	}
 	return append(statements, m.buildReinsertion())
 }
@@ -175,7 +179,7 @@ func (m *merge) buildKeyCheck() string {
 		}
 	}
 	cause.RepairSQL += fmt.Sprintf("CREATE INDEX ON %s (%s)", name.Quote(), columns)
-	return fmt.Sprintf("SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1", GetRaiseSQL(cause), m.source, m.formatColumns(m.Key, "s.pgfanout_%[2]d::%[5]s%[6]s", ", "))
+	return fmt.Sprintf("SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1", m.GetRaiseSQL(cause), m.source, m.formatColumns(m.Key, "s.pgfanout_%[2]d::%[5]s%[6]s", ", "))
 }
 
 // formatBytes returns an expression that can be compared and hashed, whatever the types of values are.
@@ -212,7 +216,8 @@ func (m *merge) buildReinsertion() string {
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
 	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " +
 		formatDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
-	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)", pg.QuoteLiteral(replacement), pg.QuoteLiteral(lock), m.hasBeforeRowTriggers)
+	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)",
+		pg.QuoteLiteral(m.ConfineStatement(replacement, true)), pg.QuoteLiteral(m.ConfineStatement(lock, false)), m.hasBeforeRowTriggers)
 }
 
 // buildInsertions returns the WITH queries that insert the missing rows, each with the localValues of its removed version.
@@ -226,7 +231,7 @@ func (m *merge) buildInsertions(values string, localValues []string) string {
 		cause := failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns")
 		check = fmt.Sprintf(`NOT EXISTS (SELECT FROM (SELECT %s FROM removed LEFT JOIN shared USING (key)
 			WHERE (NOT has_key OR row_count > 2) AND num_nonnulls(%s) > 0 AND EXISTS (TABLE missing)) ambiguous)`,
-			GetRaiseSQL(cause.WithTable(m.Source.Name)), strings.Join(localValues, ") + num_nonnulls("))
+			m.GetRaiseSQL(cause.WithTable(m.Source.Name)), strings.Join(localValues, ") + num_nonnulls("))
 	}
 	return `, shared AS MATERIALIZED (SELECT key, count(*) AS row_count
 			FROM (SELECT key, true FROM removed WHERE has_key UNION ALL SELECT key, false FROM missing) sides(key, is_removed)
