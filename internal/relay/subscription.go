@@ -36,8 +36,6 @@ type subscriptionStream struct {
 	generation   int64
 }
 
-func (s *subscriptionStream) newNotReadyError() error { return s.health.newNotReadyError() }
-
 // waitForLog returns the log, or nil if it is still closed after startTimeout. The wait prevents
 // an error on the appliers while a relay starts.
 func (s *server) waitForLog(ctx context.Context) *changelog.Log {
