@@ -39,7 +39,7 @@ func (d *Decoder) decodeParameterChange(record *wal.Record) error {
 func (w *entryWriter) writeGap(header entry.Header, change *schema.Change) error {
 	header.Kind = entry.Gap
 	header.PrepareLSN = 0
-	if err := w.output.beginEntry(&header, nil, change, nil); err != nil {
+	if err := w.output.beginEntry(&header, nil, change); err != nil {
 		return err
 	}
 	if err := w.output.writeMessages(entry.AppendFailure(nil, entry.Failure{Error: errLowWALLevel})); err != nil {

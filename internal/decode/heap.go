@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 )
 
 // rowChange is one row of a heap record.
@@ -118,24 +119,36 @@ func (h *heapDecoder) decodeRow(t *transaction, record *wal.Record, change *rowC
 	return err
 }
 
+// addTable precedes a message that refers to table, which is buffered only if isRetained.
+func (h *heapDecoder) addTable(t *transaction, table *schema.Table) (isPublished, isRetained bool) {
+	isPublished = h.mirror.IsPublishedFor(table.OID, t.xid)
+	if !isPublished && t.unpublished.size >= h.limits.maxUnpublishedSize {
+		t.unpublished.discardTable(table.OID)
+	}
+	if t.unpublished.isDiscarded(table.OID) {
+		return isPublished, false
+	}
+	if !isPublished && len(t.tables.list) >= maxUncountedTableCount && t.tables.find(table.ID) == nil {
+		t.unpublished.size += descriptorMemoryFactor * int64(table.GetEncodedSize())
+	}
+	t.tables.add(table)
+	return isPublished, true
+}
+
 func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *catalog.Relation, change *rowChange) error {
 	if err := h.bufferSchemaEffects(t, record.XID); err != nil {
 		return err
 	}
-	t.tables.add(relation.Table)
 	if change.kind != entry.MessageInsert {
 		h.mirror.RecordOverwrite(t.xid, record.XID, relation.OID)
 	}
-	isPublished := h.mirror.IsPublishedFor(relation.OID, t.xid)
+	isPublished, isRetained := h.addTable(t, relation.Table)
+	if !isRetained {
+		return nil
+	}
 	h.encoder.rowSizeLimit = h.maxRowSize
 	if !isPublished {
 		h.encoder.rowSizeLimit = maxUnpublishedRowSize
-		if t.unpublished.size >= h.limits.maxUnpublishedSize {
-			t.unpublished.discardTable(relation.OID)
-		}
-	}
-	if t.unpublished.isDiscarded(relation.OID) {
-		return nil
 	}
 	switch err := h.encoder.encodeRow(t, relation, change); {
 	case err == nil:
@@ -195,9 +208,10 @@ func (h *heapDecoder) decodeTruncate(t *transaction, record *wal.Record) error {
 			return h.rowFiles.bufferMessage(t, record.XID, h.encoder.encodeFailure(t, nil, err))
 		}
 		if relation.Kind == catalog.KindTable {
-			t.tables.add(relation.Table)
 			h.mirror.RecordOverwrite(t.xid, record.XID, oid)
-			truncate.Tables = append(truncate.Tables, relation.Table.ID)
+			if _, isRetained := h.addTable(t, relation.Table); isRetained {
+				truncate.Tables = append(truncate.Tables, relation.Table.ID)
+			}
 		}
 	}
 	if err := h.bufferSchemaEffects(t, record.XID); err != nil || len(truncate.Tables) == 0 {
@@ -210,7 +224,9 @@ func (h *heapDecoder) decodeTruncate(t *transaction, record *wal.Record) error {
 // a Refill message for each rewrite that it started.
 func (h *heapDecoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
 	for _, added := range h.mirror.TakeAddedColumns(t.xid, xid) {
-		t.tables.add(added.Table)
+		if _, isRetained := h.addTable(t, added.Table); !isRetained {
+			continue
+		}
 		fill := entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: appendMissing(nil, added.Missing)}
 		message := entry.AppendFill(nil, fill)
 		if added.MissingErr != nil {

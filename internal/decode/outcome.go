@@ -62,6 +62,7 @@ func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err e
 	} else {
 		err = d.entries.releaseTransaction(t, header, change)
 	}
+	d.entries.releaseUnpublishedRows(t, true)
 	d.entries.omitter.finishCommit(t.xid)
 	d.removeTransaction(t)
 	return err
@@ -75,6 +76,9 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 	t.changedTables = slices.Grow(t.changedTables, len(t.tables.list))
 	for _, table := range t.tables.list {
 		t.addChangedTable(table.OID)
+	}
+	for _, oid := range t.unpublished.discardedOIDs {
+		t.addChangedTable(oid)
 	}
 	if err == nil && !t.isIncomplete {
 		err = d.entries.releaseTransaction(t, header, nil)
@@ -105,7 +109,7 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 		return nil
 	}
 	header.PrepareLSN = t.prepareLSN
-	err := d.output.beginEntry(header, gid, change, nil)
+	err := d.output.beginEntry(header, gid, change)
 	if err == nil && header.Kind == entry.CommitPrepared && t.prepareLSN != 0 {
 		err = d.output.writeMessages(entry.AppendChangedTables(make([]byte, 0, 32), t.changedTables))
 	}

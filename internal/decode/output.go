@@ -50,9 +50,8 @@ func (o *output) writeMessages(messages []byte) error {
 	return nil
 }
 
-// beginEntry outputs a Begin message with the given GID, a Schema message unless change is nil, and
-// the tables that are not defined.
-func (o *output) beginEntry(header *entry.Header, gid []byte, change *schema.Change, tables []*schema.Table) error {
+// beginEntry outputs a Begin message with the given GID, and a Schema message unless change is nil.
+func (o *output) beginEntry(header *entry.Header, gid []byte, change *schema.Change) error {
 	// The GID ends the message. Appending it here avoids the allocation of header.GID.
 	o.pending = entry.FinishMessage(append(entry.AppendBegin(o.pending, header), gid...), len(o.pending))
 	if change != nil {
@@ -64,15 +63,15 @@ func (o *output) beginEntry(header *entry.Header, gid []byte, change *schema.Cha
 			return err
 		}
 	}
-	for _, table := range tables {
-		if _, isDefined := o.definedTables[table.ID]; !isDefined {
-			o.definedTables[table.ID] = struct{}{}
-			if err := o.writeMessages(entry.AppendTable(nil, table)); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
+}
+
+func (o *output) defineTable(table *schema.Table) error {
+	if _, isDefined := o.definedTables[table.ID]; isDefined {
+		return nil
+	}
+	o.definedTables[table.ID] = struct{}{}
+	return o.writeMessages(entry.AppendTable(nil, table))
 }
 
 func (o *output) endEntry() error {

@@ -34,7 +34,13 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 			return nil
 		}
 		isBegun = true
-		return w.output.beginEntry(header, t.gid, change, t.tables.list)
+		err := w.output.beginEntry(header, t.gid, change)
+		for _, table := range t.tables.list {
+			if err == nil && !w.omitter.isSelected(table.ID) {
+				err = w.output.defineTable(table)
+			}
+		}
+		return err
 	}
 	size := t.changes.getSize()
 	isPlain := !t.hasWriterMessages && t.changes.spilledSize == 0 && size <= maxPendingSize && len(w.omitter.selected) == 0 && len(t.rowFiles) == 0
@@ -59,6 +65,11 @@ func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, c
 			}
 			if err := beginOnce(); err != nil {
 				return err
+			}
+			for _, id := range w.omitter.listSelectedTables(message) {
+				if err := w.output.defineTable(t.tables.find(id)); err != nil {
+					return err
+				}
 			}
 			if message.GetKind() == entry.MessageRowBlock {
 				return w.rowFiles.releaseRowBlock(t, message, header.EndLSN, w.output)

@@ -12,6 +12,13 @@ import (
 // maxUnpublishedRowSize is the size of the largest row of an unpublished table that is retained.
 const maxUnpublishedRowSize = largerow.MinSize - 1
 
+// The descriptors of unpublished tables count as their rows do, with their approximate size in memory. The
+// first are free, so that a small Prepare entry needs no row file.
+const (
+	maxUncountedTableCount = 16
+	descriptorMemoryFactor = 4
+)
+
 // unpublishedRows describes a transaction's rows of the tables that no publication contained when they
 // were written. They are needed only if a table is published before the transaction commits, so:
 //
@@ -19,7 +26,7 @@ const maxUnpublishedRowSize = largerow.MinSize - 1
 //     reports it as rewritten, and subscribers copy it.
 //   - A Prepare entry has them in a row file, which is released at the verdict unless a table was published meanwhile.
 type unpublishedRows struct {
-	size          int64    // of the retained messages
+	size          int64    // of the retained messages and descriptors
 	discardedOIDs []pg.OID // sorted; the tables of which the transaction lacks rows
 	// fileOIDs holds the tables in the row file of the Prepare entry that ends at fileLSN, until one is published.
 	fileOIDs []pg.OID
@@ -121,7 +128,7 @@ func (w *entryWriter) retainPublishedRows() {
 	}
 }
 
-// releaseUnpublishedRows follows the verdict of t. From then on the log lacks its changes of unpublished tables.
+// releaseUnpublishedRows follows the commit or the verdict of t. From then on the log lacks its changes of unpublished tables.
 func (w *entryWriter) releaseUnpublishedRows(t *transaction, isCommitted bool) {
 	if len(t.unpublished.fileOIDs) > 0 {
 		w.rowFiles.rowFileStore.ReleaseUnpublishedRows(t.unpublished.fileLSN)

@@ -23,6 +23,7 @@ type omitter struct {
 	keepsNextChange bool
 
 	selected map[schema.TableID]pg.OID // the unpublished tables of the commit that is being output
+	tableIDs []schema.TableID          // scratch space
 }
 
 func newOmitter() omitter {
@@ -78,24 +79,48 @@ func (o *omitter) omitMessage(message entry.Message) bool {
 	return !isKept
 }
 
+func (o *omitter) isSelected(id schema.TableID) bool {
+	return len(o.selected) > 0 && o.selected[id] != 0
+}
+
 func (o *omitter) isUnpublished(message entry.Message) bool {
-	isPublished := func(id schema.TableID) bool { return o.selected[id] == 0 }
-	switch message.GetKind() {
-	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
-		row, err := entry.ParseRow(message)
-		return err == nil && !isPublished(row.Table)
-	case entry.MessageRowBlock:
-		block, err := entry.ParseRowBlock(message)
-		return err == nil && !slices.ContainsFunc(block.Tables, func(table entry.BlockTable) bool { return isPublished(table.ID) })
-	case entry.MessageTruncate:
-		truncate, err := entry.ParseTruncate(message)
-		return err == nil && !slices.ContainsFunc(truncate.Tables, isPublished)
-	case entry.MessageFailure:
+	if message.GetKind() == entry.MessageFailure {
 		failure, err := entry.ParseFailure(message)
 		return err == nil && slices.Contains(slices.Collect(maps.Values(o.selected)), failure.Table)
-	default:
-		return false
 	}
+	o.tableIDs = appendTableIDs(o.tableIDs[:0], message)
+	return len(o.tableIDs) > 0 && !slices.ContainsFunc(o.tableIDs, func(id schema.TableID) bool { return !o.isSelected(id) })
+}
+
+// listSelectedTables returns the unpublished tables that a message refers to, until the next call.
+func (o *omitter) listSelectedTables(message entry.Message) []schema.TableID {
+	if len(o.selected) == 0 {
+		return nil
+	}
+	o.tableIDs = slices.DeleteFunc(appendTableIDs(o.tableIDs[:0], message), func(id schema.TableID) bool { return !o.isSelected(id) })
+	return o.tableIDs
+}
+
+// appendTableIDs appends the descriptors that a message of the decoder's own encoding refers to.
+func appendTableIDs(ids []schema.TableID, message entry.Message) []schema.TableID {
+	switch message.GetKind() {
+	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
+		row, _ := entry.ParseRow(message)
+		ids = append(ids, row.Table)
+	case entry.MessageFill:
+		fill, _ := entry.ParseFill(message)
+		ids = append(ids, fill.Table)
+	case entry.MessageRowBlock:
+		block, _ := entry.ParseRowBlock(message)
+		for _, table := range block.Tables {
+			ids = append(ids, table.ID)
+		}
+	case entry.MessageTruncate:
+		truncate, _ := entry.ParseTruncate(message)
+		ids = append(ids, truncate.Tables...)
+	default:
+	}
+	return ids
 }
 
 // finishCommit records the commit for its unpublished tables.

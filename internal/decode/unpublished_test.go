@@ -1,10 +1,12 @@
 package decode
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/internal/format/entry"
 	"pgfanout/testbed/pgserver"
 )
@@ -69,5 +71,28 @@ func TestPublishingEntryListsInvisibleOmittedCommits(t *testing.T) {
 	}))
 	if !slices.Equal(omitted.XIDs, expected) {
 		t.Fatalf("expected the XIDs %v, actual %v", expected, omitted.XIDs)
+	}
+}
+
+func TestDescriptorsOfUnpublishedTablesAreLimitedAndOmitted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, itemsTable+"\nCREATE TABLE other (); CREATE PUBLICATION some_tables FOR TABLE items")
+	f.runScript(`
+	DROP PUBLICATION oracle_5
+	INSERT INTO other DEFAULT VALUES
+	a> BEGIN; DO $$ BEGIN FOR n IN 1..300 LOOP EXECUTE format('ALTER TABLE other ADD added_%s int DEFAULT 1', n); INSERT INTO other DEFAULT VALUES; END LOOP; END $$`)
+	f.readWAL()
+	r := f.startRun(vfstest.NewMemory(), 0)
+	r.limits = smallLimits
+	requireNoError(t, r.feedRemainder())
+	if count := len(r.transactions.list[0].tables.list); count > 2*maxUncountedTableCount {
+		t.Errorf("descriptors of the open transaction: expected at most %d, actual %d", 2*maxUncountedTableCount, count)
+	}
+	f.runScript("a> INSERT INTO items VALUES ('a'); COMMIT")
+	f.readWAL()
+	requireNoError(t, r.feedRemainder())
+	r.requireSummary("c S", "c I", `c S I id="a"`)
+	if count := bytes.Count(r.messages, []byte("\x07added_1")); count != 1 {
+		t.Errorf("descriptors with the first added column: expected 1, in the Schema message, actual %d", count)
 	}
 }

@@ -129,6 +129,7 @@ type Table struct {
 	// Bound is set in a stream to an applier if the key is unique only among the rows of one partition.
 	Bound *Bound
 
+	encodedSize       int  // set by Seal
 	repeatsLargeTypes bool // ID is the hash of an encoding of an earlier format; see sharesNoTypes
 }
 
@@ -200,8 +201,12 @@ func (t *Table) Seal() *Table {
 	defer encodingPool.Put(encoding)
 	*encoding = AppendTable((*encoding)[:0], t)
 	t.ID = computeTableID(*encoding)
+	t.encodedSize = len(*encoding)
 	return t
 }
+
+// GetEncodedSize returns the size of a sealed table's encoding.
+func (t *Table) GetEncodedSize() int { return t.encodedSize }
 
 var (
 	encodingPool = sync.Pool{New: func() any { return new([]byte) }}
