@@ -98,7 +98,7 @@ type changeFlags uint8
 const (
 	changeIsComplete changeFlags = 1 << iota
 	changeIsVersion2             // the fields of appendVersion2Fields follow those of version 1
-	changeIsVersion3             // each Definition has its constraints and the OIDs of its indexes
+	changeIsVersion3             // each Definition has its constraints and the OIDs of its indexes; see also enumLabels
 )
 
 // AppendChange appends the encoding of change.
@@ -127,8 +127,9 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 	for _, publication := range change.Publications {
 		dst = codec.AppendList(dst, publication.ExceptedTables, codec.AppendInteger)
 	}
+	labels := enumLabels{}
 	for _, relation := range change.Relations {
-		dst = appendOptional(dst, relation.Definition, appendDefinition)
+		dst = appendOptional(dst, labels.omitLabels(relation.Definition), appendDefinition)
 	}
 	dst = codec.AppendList(codec.AppendList(dst, change.Refills, AppendRefill), change.Withdrawn, codec.AppendInteger)
 	return codec.AppendList(dst, change.Reattached, codec.AppendInteger)
@@ -169,8 +170,12 @@ func readVersion2Fields(r *codec.Reader, change *Change, flags changeFlags) {
 	for index := range change.Publications {
 		change.Publications[index].ExceptedTables = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	}
+	labels := enumLabels{}
 	for index := range change.Relations {
-		change.Relations[index].Definition = readOptional(r, readVersionedDefinition)
+		if definition := readOptional(r, readVersionedDefinition); definition != nil {
+			labels.restoreLabels(definition)
+			change.Relations[index].Definition = definition
+		}
 	}
 	change.Refills = codec.ReadList(r, ReadRefill)
 	change.Withdrawn = codec.ReadList(r, codec.ReadInteger[pg.OID])
