@@ -122,19 +122,14 @@ func explainLoss(ctx context.Context, subscription *config.Subscription, cause e
 
 // CheckTables returns for each table the reason why the subscriber cannot receive its rows, or nil. The
 // connection's client_encoding must be that of the tables' names.
-func CheckTables(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) (reasons []error) {
+func CheckTables(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) (reasons []error, err error) {
 	const maxLockedTableCount = 200
 	for chunk := range slices.Chunk(tables, maxLockedTableCount) {
-		accepted, _ := target.Prefetch(ctx, conn, chunk) // Load reports the error for its table
-		for _, table := range chunk {
-			var reason error
-			if len(accepted) > 0 && accepted[0].Source.Name == table.Name {
-				accepted = accepted[1:]
-			} else {
-				_, reason = target.Load(ctx, conn, table)
-			}
-			reasons = append(reasons, reason)
+		chunkReasons, err := target.Check(ctx, conn, chunk)
+		if err != nil {
+			return nil, err
 		}
+		reasons = append(reasons, chunkReasons...)
 	}
-	return reasons
+	return reasons, nil
 }

@@ -112,7 +112,11 @@ func (a *adopter) resolveTargets(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for index, reason := range apply.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(a.targets)) {
+	reasons, err := apply.CheckTables(ctx, a.Store.Conn, published.ListDescriptors(a.targets))
+	if err != nil {
+		return err
+	}
+	for index, reason := range reasons {
 		if err := errors.Join(a.targets[index].Check(), reason); err != nil {
 			return err
 		}

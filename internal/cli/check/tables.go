@@ -114,7 +114,11 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 		return err
 	}
 	existing := slices.DeleteFunc(published.ListDescriptors(s.targets), func(table *schema.Table) bool { return slices.Contains(plan.Tables, table.Name) })
-	for index, reason := range apply.CheckTables(ctx, conn, existing) {
+	reasons, err := apply.CheckTables(ctx, conn, existing)
+	if err != nil {
+		return err
+	}
+	for index, reason := range reasons {
 		if reason != nil {
 			c.addEncodedFinding(SeverityError, failure.DescribeError(reason, s.Name), "")
 		} else if progress.Generation == 0 {
