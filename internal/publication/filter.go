@@ -209,6 +209,9 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 	if isPublished && !f.excluded[member.target.Table.Name] && !isAwaited {
 		member = f.getMemberInForce(member)
 		r := member.target.newRoute(member.source, table, false)
+		if f.details.replaced != nil {
+			r.widenBound(f.details.replaced.byOID[member.target.Table.OID])
+		}
 		if f.TracksRows {
 			r.ignoreColumnError()
 		}
@@ -237,8 +240,12 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 // failChange replaces a change with a Failure message, unless the entry already has one.
 func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	// A copy would resend a Prepare entry, which would then require the next copy.
-	if failure.HasCode(cause, failure.CodeOutdatedValue) && r.target.IsFullyPublished && !f.isFixed && f.getEntryKind() == entry.Commit {
+	canCopy := r.target != nil && r.target.IsFullyPublished && !f.isFixed && f.getEntryKind() == entry.Commit
+	if canCopy && failure.HasCode(cause, failure.CodeOutdatedValue) {
 		return f.requireCopy(dst, r.target, errOutdatedValue.Error(), true)
+	}
+	if canCopy && failure.HasCode(r.columnErr, failure.CodeIncompleteRow) {
+		return f.requireCopy(dst, r.target, "a transaction wrote rows before it added a column of the column list", true)
 	}
 	if f.hasDroppedKey(r) {
 		return f.requireCopy(dst, r.target, "a transaction changed rows by a key whose column it then dropped", true)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"pgfanout/internal/base/codec"
@@ -162,6 +163,26 @@ func (r *route) mapColumns(isPrepare bool) {
 		r.output.Seal()
 	}
 	r.output = r.output.Intern()
+}
+
+// widenBound admits the rows that a partition has had in previous, the target before the open entry, which may be nil.
+// A transaction deletes rows from the default partition before it gives their range to another.
+func (r *route) widenBound(previous *Table) {
+	if r.output.Bound == nil || previous == nil || previous.members[r.input.OID].Table == nil {
+		return
+	}
+	bound := renameBound(previous.findBound(r.input.OID), previous.Table, r.target.Table)
+	if reflect.DeepEqual(bound, r.output.Bound) || haveSamePartitions(previous, r.target) {
+		return
+	}
+	for oid, earlier := range previous.members {
+		if later := r.target.members[oid]; later.Table == nil || !hasSameBound(earlier, later) {
+			bound = nil // the partition may also have gained a range
+		}
+	}
+	output := *r.output
+	output.Bound = bound
+	r.output = output.Seal()
 }
 
 var identityIndexes = func() (indexes [maxAttributeNumber]int) {
