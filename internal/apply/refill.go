@@ -56,8 +56,8 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 }
 
 func (r *refill) newAmbiguityError() *failure.Error {
-	return failure.New(failure.CodeSubscriberSchema, "a rewrite or its transaction may have exchanged the keys of rows that no other published column tells apart, "+
-		"and whose subscriber-only columns differ; if an UPDATE or a USING clause has changed key values, "+manualConversionRemedy+"; then confirm the keys").
+	return failure.New(failure.CodeSubscriberSchema, "a rewrite or its transaction may have exchanged the keys or converted values of rows that no other published column tells apart, "+
+		"and whose subscriber-only columns differ; if an UPDATE or a USING clause has changed such values, "+manualConversionRemedy+"; then confirm the rows").
 		WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConsentSQL)
 }
 

@@ -173,6 +173,14 @@ func (p *Pairing) listComparedValues() (matchValues, groupValues, contentValues 
 	return slices.Concat(p.keyValues, p.unconvertedValues), p.unconvertedValues, p.convertedValues
 }
 
+// listConstantValues returns the values that tell rows apart even if they have exchanged their keys and converted values.
+func (p *Pairing) listConstantValues() []string {
+	if p.keyValues == nil && p.hasUpdates {
+		return nil
+	}
+	return p.unconvertedValues
+}
+
 func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 	var unchangedNumbers, indexedNumbers []int16
 	for _, before := range listIndexes(change.Before) {
@@ -206,14 +214,17 @@ func formatDigest(values []string) string {
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
 // the kept columns of their matches in previous. Unless KeyState is KeyUnchanged, it fails if another pairing is possible and
 // would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
-// the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values had differed
-// only in their keys. No value shows whether those have moved, and neither does their order, which differs between servers.
+// the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values have the same
+// listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
 	matchValues, groupValues, contentValues := p.listComparedValues()
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
 		items := []string{
 			formatDigest(matchValues) + " AS digest", formatDigest(groupValues) + " AS " + prefix + "_group",
 			formatDigest(contentValues) + " AS " + prefix + "_content", "true AS is_" + prefix,
+		}
+		if source == previous && p.KeyState != KeyUnchanged {
+			items = append(items, formatDigest(p.listConstantValues())+" AS previous_constant")
 		}
 		if matchValues == nil {
 			items[0] = "NULL::bytea AS digest" // matches no row
@@ -248,8 +259,8 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	if p.keyValues == nil && p.hasDroppedColumns { // equal rows are interchangeable only if they stay equal
 		isUnpaired += " OR EXISTS (SELECT FROM paired GROUP BY digest" + having + " AND count(DISTINCT " + formatDigest(values) + ") > 1)"
 	}
-	if p.KeyState != KeyUnchanged && p.keyValues != nil && !p.isConfirmed {
-		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_group, previous_content" + having + ")"
+	if p.KeyState != KeyUnchanged && !p.isConfirmed {
+		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_constant" + having + " AND count(DISTINCT digest) > 1)"
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +
