@@ -64,8 +64,12 @@ func (v view) describeGeneratedColumn(table pg.OID, column schema.Column) schema
 	return generated
 }
 
-func (v view) describeEnum(oid pg.OID) schema.Enum {
-	labels := v.listRows(pgEnum, oid)
+func (d *descriptors) describeEnum(oid pg.OID) schema.Enum {
+	cached := d.getType(oid)
+	if cached.sortedLabels != nil {
+		return schema.Enum{Type: oid, Labels: cached.sortedLabels}
+	}
+	labels := d.listRows(pgEnum, oid)
 	slices.SortStableFunc(labels, func(a, b fields) int {
 		return cmp.Compare(math.Float32frombits(a.getInteger(enumSortOrder)), math.Float32frombits(b.getInteger(enumSortOrder)))
 	})
@@ -73,6 +77,7 @@ func (v view) describeEnum(oid pg.OID) schema.Enum {
 	for _, label := range labels {
 		enum.Labels = append(enum.Labels, label.getString(enumLabel))
 	}
+	cached.sortedLabels = slices.Clip(enum.Labels)
 	return enum
 }
 

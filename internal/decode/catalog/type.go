@@ -18,10 +18,11 @@ const (
 
 // typeEntry is a cached type descriptor.
 type typeEntry struct {
-	descriptor *schema.Type
-	converter  datum.Converter // nil if the type is not supported
-	height     int             // the levels of nesting below the descriptor
-	nodeCount  int
+	descriptor   *schema.Type
+	converter    datum.Converter // nil if the type is not supported
+	height       int             // the levels of nesting below the descriptor
+	nodeCount    int
+	sortedLabels []string // of an enum, once a Definition has them
 }
 
 // useType returns a type and records that dependent contains it.
