@@ -92,3 +92,54 @@ such rows have moved, so every table of only key columns would have had to stop 
 
 These still stop, and their repair SQL was run: a non-unique index with an operator class or a predicate that the new type does not
 accept, even if the publisher has dropped it, and a foreign key whose two sides change from `integer` to `text`.
+
+## A second independent review
+
+### Can anything prove that a converted key is unchanged?
+
+The first review paired rows that differ only in their keys by those keys, so `USING 3 - id` moved local values silently.
+
+| Evidence | Result |
+|---|---|
+| A lossless pair of types | None: any `USING` can accompany it. |
+| The same physical order before and after | None: the applier has only the subscriber's previous order. If the publisher stores 2, 1 and the subscriber 1, 2, an exchange makes them agree. `dependent_objects.txt` has that case. |
+| An unchanged index OID | Proof, as before. |
+| Equal local values among rows with the same unconverted columns | Every pairing gives the same result. |
+| An operator's confirmation | Chosen for the rest. It names the rewrite's file node, so it covers all partitions, and no later rewrite. |
+
+Converted columns no longer tell rows apart, since they can be exchanged with the key; that also covers tables without a key. An operator who has
+converted the table after a stop is not asked again, because the second message could make them run the statement twice.
+One case remains: a `USING` that keeps a column's type and maps the table onto exactly its former rows looks like any other rewrite.
+
+### Objects in the way of a conversion
+
+| Option | Result |
+|---|---|
+| Drop every constraint and index of the column first | Rejected: it rebuilds indexes that `varchar` to `text` would keep. |
+| Drop whatever is in the way | Rejected: it may be the subscriber's own. |
+| After a refusal, drop those that the publisher has dropped or created again, and restore what fits | Chosen. Definitions now list all non-unique indexes by name. |
+
+The extended generator then stopped at an index that an earlier transaction had dropped. Such an index is now recorded as retired.
+The savepoint around a conversion gave its rows a later XID than the transaction's, and they counted as local writes once a copy had retired the table.
+
+`TRUNCATE ... CASCADE` would also have emptied the subscriber's own tables. The statement is instead repeated with the complete parents, and then as `DELETE`.
+
+### Other findings
+
+The cases were modeled on Rails, Django, pg_partman and pg_repack, with subscribers from `pg_dump`; `restored_subscribers.txt` keeps them.
+
+| Finding | Change |
+|---|---|
+| An object that could not be created again was only logged, and stayed missing after `ROLLBACK PREPARED`. | A stop, and a task that restores it. |
+| A view that was created again gained default privileges. A replacing table and a new partition lacked row security. | A `REVOKE`, a stop, and inheritance of the setting. |
+| Equal rows lost their local values to each other when one transaction dropped the key and rewrote the table. | Stop. |
+| A new partition took its parent's generation expression instead of its own. | Stop. With other column numbers, only the structure and constants are compared. |
+| A dump has the publication, so a keyless table refused the `DELETE` of a rewrite. | `REPLICA IDENTITY FULL` for that statement. |
+| Rows that left a default partition were sought within its new bound. | The earlier bound is used. |
+| The retired log table of a repack had the row type of a live table, and prevented its rewrite. A retired column of that table stopped the log's first row. | Such a column becomes `text`. |
+| A table that awaited a copy got a bound that its outdated rows violated. | The stream is held for the copy. |
+| `DROP EXPRESSION`, and an identity column that became `numeric`, stopped. | Both follow. |
+
+These still stop: rows that violate a constraint between its `DROP` and an identical `ADD`; a `CHECK` whose operator changes together with a
+conversion; and an added column whose default exceeds 500 bytes,
+on a keyless table that the subscriber publishes.

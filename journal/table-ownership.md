@@ -89,7 +89,8 @@ The generator had taken an applier that panicked for one that it had stopped, an
 Cases that passed unchanged: tenants that are renamed, dropped and created again; a retention schema; repeated swaps under default
 privileges; a swap and its reversal with listed tables; a subscriber that rotates the same partitions itself.
 
-Not corrected: `TRUNCATE` of leaves that a partitioned table's foreign key references stops, because the root is not in the statement.
+`TRUNCATE` of leaves that a partitioned table's foreign key references stopped, because the root was not in the statement. A
+[second review](columns-and-types.md#objects-in-the-way-of-a-conversion) corrected that.
 
 Plain seed 9106 stopped at the hand-over of an enum, whose existing column enters a column list after `ADD VALUE`.
 A copy into all columns that contain a type now hands it over, if they are in one table.

@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -248,6 +249,10 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 		}
 		if err = cmp.Or(err, rangeErr); !isRefusal(err) {
 			return err
+		}
+		awaitsCopy := slices.ContainsFunc(e.getSettings().CopyTables, func(pending entry.PendingCopy) bool { return pending.Table == child.Name })
+		if awaitsCopy && rangeErr != nil && e.header.Kind != entry.Copy {
+			return e.recordPendingCopy(entry.CopyRequired{Table: child.Name, Reason: "it got a bound that its outdated rows violate", Mode: entry.CopyModeHold})
 		}
 		cause = describeCause(err)
 	}

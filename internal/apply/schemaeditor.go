@@ -181,8 +181,10 @@ func (e schemaEditor) createTable(change *schema.TableChange) (*ddl.Table, error
 	if err == nil {
 		err = tableClaimer(e).recordOwnership(table, store.ObjectCreated, change.GetTableOID())
 	}
-	if !hasParent {
-		return nil, err
+	if hasParent || err != nil {
+		return table, err
 	}
-	return table, err
+	return nil, e.runRequired(func(g *ddl.Generator) {
+		g.ReplaceTypes("text", g.Catalog.ListRowTypeColumns(change.After.Table, true)...)
+	})
 }

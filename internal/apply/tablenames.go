@@ -92,8 +92,11 @@ func (e tableNamer) retireTables() error {
 		if !table.Follows(change.GetTableOID()) {
 			continue
 		}
-		if err := e.retireRowTypes(change, table); err != nil {
-			return err
+		// PostgreSQL refuses to rewrite a table while a column has its row type.
+		if columns := e.catalog.ListRowTypeColumns(change.Before.Table, false); !change.StillExists && columns != nil {
+			if err := e.selectChanges(change).runOptional(func(g *ddl.Generator) { g.ReplaceTypes("text", columns...) }); err != nil {
+				return err
+			}
 		}
 		if err := tableClaimer(e).recordOwnership(table, store.ObjectRetired, change.GetTableOID()); err != nil {
 			return err
@@ -131,18 +134,6 @@ func (e tableNamer) retireTables() error {
 		}
 	}
 	return e.runRequired(func(g *ddl.Generator) { g.DropTables(dropped...) })
-}
-
-// retireRowTypes converts to text the columns of a dropped table that have the row type of another table, as pg_repack's
-// log has. PostgreSQL would refuse to rewrite that other table.
-func (e tableNamer) retireRowTypes(change *schema.TableChange, table *ddl.Table) (err error) {
-	for _, before := range change.Before.Table.Columns {
-		existing, column := e.catalog.Types[before.Type.GetName()], table.FindColumn(before.Name)
-		if err == nil && !change.StillExists && existing != nil && existing.Kind == schema.KindPseudo && column != nil && column.TypeOID == existing.OID {
-			err = e.selectChanges(change).runOptional(func(g *ddl.Generator) { g.ConvertRetiredColumn(column, "text") })
-		}
-	}
-	return err
 }
 
 // acquireName renames occupant if it has the name of change's table only as a remnant of another table.

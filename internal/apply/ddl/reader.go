@@ -21,7 +21,7 @@ const (
 		ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT oid FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
 		ARRAY(SELECT conname::text FROM pg_constraint WHERE contypid = t.oid AND contype = 'c'),
-		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
+		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
 		coalesce((SELECT typname::text FROM pg_type WHERE oid = t.typbasetype), ''), typtypmod, typnotnull
 		FROM pg_type t WHERE typname = $2 AND typnamespace = ` + namespaceSQL
 

@@ -156,7 +156,7 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 	}
 	g.permitMissingPrivilege(firstIndex)
 	if column.UnconstrainedType != "" {
-		g.ConvertRetiredColumn(column, column.UnconstrainedType)
+		g.ReplaceTypes(column.UnconstrainedType, column)
 	}
 	firstIndex = len(g.Statements)
 	if g.dropNotNull(table, column); column.HasDefault {
@@ -166,9 +166,27 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 	g.RetiredColumns = append(g.RetiredColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber})
 }
 
-// ConvertRetiredColumn frees a column from its type, unless a view or a missing privilege prevents that.
-func (g *Generator) ConvertRetiredColumn(column *Column, typeSQL string) {
-	g.alterColumn(column, "TYPE "+typeSQL).IgnoredStates = []string{stateInsufficientPrivilege, stateNotSupported}
+// ReplaceTypes frees columns from their types, unless a view or a missing privilege prevents that.
+func (g *Generator) ReplaceTypes(typeSQL string, columns ...*Column) {
+	for _, column := range columns {
+		g.alterColumn(column, "TYPE "+typeSQL).IgnoredStates = []string{stateInsufficientPrivilege, stateNotSupported}
+	}
+}
+
+// ListRowTypeColumns returns the columns for source that have the row type of a table, as in the log of pg_repack. With
+// needsOtherFields, it omits those whose table has exactly the publisher's columns.
+func (c *Catalog) ListRowTypeColumns(source *schema.Table, needsOtherFields bool) (columns []*Column) {
+	for _, published := range source.Columns {
+		existing, column := c.Types[published.Type.GetName()], c.Tables[source.Name].FindColumn(published.Name)
+		if existing == nil || existing.Kind != schema.KindPseudo || column == nil || column.TypeOID != existing.OID {
+			continue
+		}
+		fields := slices.DeleteFunc(slices.Clone(published.Type.Fields), func(field schema.Field) bool { return field.Type == nil })
+		if !needsOtherFields || !slices.EqualFunc(existing.Fields, fields, func(name string, field schema.Field) bool { return name == field.Name }) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
 }
 
 func (g *Generator) dropIdentity(column *Column) {
