@@ -99,8 +99,27 @@ func (c *checker) checkToastValues(ctx context.Context, target *publication.Tabl
 	return nil
 }
 
+// listUnlockedTargets reports the other targets. Reading their definitions would wait, as for the verdict of a prepared ALTER TABLE.
+func (c *checker) listUnlockedTargets(ctx context.Context, conn *pgx.Conn, s *subscriber) ([]publication.Table, error) {
+	rows, _ := conn.Query(ctx, `SELECT DISTINCT nspname, relname FROM pg_locks l
+		JOIN pg_class c ON c.oid = ANY (l.relation || ARRAY(SELECT pg_partition_ancestors(l.relation)::oid)) JOIN pg_namespace n ON n.oid = relnamespace
+		WHERE mode = 'AccessExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`) // CollectRows returns the error
+	locked, err := pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
+	return slices.DeleteFunc(slices.Clone(s.targets), func(target publication.Table) bool {
+		isLocked := slices.Contains(locked, target.Table.Name)
+		if isLocked {
+			c.addEncodedFinding(SeverityWarning, fmt.Sprintf("table %s was not examined, because it is locked on the subscriber", target.Table.Name), "")
+		}
+		return isLocked
+	}), err
+}
+
 func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *subscriber) error {
-	plan, err := provision.BuildPlan(ctx, c.publisher, conn, s.Publications, s.targets)
+	targets, err := c.listUnlockedTargets(ctx, conn, s)
+	if err != nil {
+		return err
+	}
+	plan, err := provision.BuildPlan(ctx, c.publisher, conn, s.Publications, targets)
 	if err != nil {
 		return err
 	}
@@ -113,7 +132,7 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	if err != nil {
 		return err
 	}
-	existing := slices.DeleteFunc(published.ListDescriptors(s.targets), func(table *schema.Table) bool { return slices.Contains(plan.Tables, table.Name) })
+	existing := slices.DeleteFunc(published.ListDescriptors(targets), func(table *schema.Table) bool { return slices.Contains(plan.Tables, table.Name) })
 	reasons, err := apply.CheckTables(ctx, conn, existing)
 	if err != nil {
 		return err
