@@ -99,3 +99,51 @@ For `drop`, a rollback would keep P2 but contradict the publisher's outcome, and
 keeps both, so it commits only those transactions that the change log shows to be next, in that order.
 
 Six attempts to provoke `incomplete_row` and `outdated_value` with DDL in or beside prepared transactions ended without a stop.
+
+## A second independent review
+
+It used PostgreSQL 15, the documented roles, and names with quotes, percent signs and line breaks. The seeds 910000 to 910089
+and 920000 to 920089 of `testbed compat --commands` passed.
+
+| Case | Finding |
+|---|---|
+| `promote` after `RESTART WITH` or `setval(..., false)` | It reported readiness, and the sequence began at 1, because `pg_sequence_last_value` is NULL until the next call |
+| The subscriber has `GENERATED ALWAYS` for `BY DEFAULT` | No difference was reported, and explicit keys failed |
+| One table rejects its correction | `repair` undid all tables, so the remedy of a conflict in another failed |
+| A copy has a value that the subscriber rejects | The remedy was `check`, which reads no rows. The code is now `copy_rejected` |
+| The first start waits for a prepared transaction | `status` said only "bootstrapping" |
+| `check` beside a prepared `ALTER TABLE` | It waited for the lock on the subscriber |
+| `uninstall` with a view on one of its tables | It kept the view, but did not name it |
+| Marked values in more than ten failures, and a password in each DSN | None reached a log |
+| `repair` of a key that is equal but has other text, as 1.00 for 1.0 | Not changed: the row is replaced, and loses its local columns |
+| 26 variants of the configuration file | 12 gave the expected result, and 14 were refused with their cause |
+
+`incomplete_row` needs a prepared transaction that adds and drops a column under the name of
+another. `outdated_value` needs one that renames a label and changes the column to a domain. `low_wal_level` could not
+reach `status`, and is deleted.
+
+### Time of each command
+
+Seconds, in single runs on a machine whose load was one to three times its 32 cores:
+
+| Command | 1,000 rows | 10 million rows | 10,000 tables |
+|---|---|---|---|
+| `check` | 0.2 | 0.2 | 60 |
+| `verify` | 0.5 | 24 | 100 |
+| `repair` | 0.4 | 21 | 100 |
+| `verify --schema` | 0.4 | 0.6 | 14 |
+| `promote` | 0.8 | 0.9 | 32 |
+| `adopt`, after the change below | 0.4 (one row) | Not measured | 10 |
+| `status`, `wait`, `resync`, `drop`, `uninstall` | Below 2 | Below 2 | Below 2 |
+
+The time was spent in each table's queries. `check` now reads 200 definitions at once. `verify` and `repair` no longer plan
+each catalog query again, prepare each scan, or query the two servers in turn. Those three changes were not timed
+separately. Three alternating runs with 10,000 tables:
+
+| Command | Before | After |
+|---|---|---|
+| `check` | 41, 49, 50 | 11, 15, 10 |
+| `verify` | 77, 83, 80 | 31, 43, 36 |
+| `repair` | 82, 112, 73 | 51, 67, 53 |
+
+A sum of the row hashes of 10 million rows took 5.5 s. It would decide only an idle, equal table, and was not built.
