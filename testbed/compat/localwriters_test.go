@@ -76,12 +76,12 @@ func runOverlappingChanges(t *testing.T, g *rowGenerator, top *topology.Topology
 func TestRandomLocalDDL(t *testing.T) {
 	const versionCount = 20
 	objects := []string{
-		"CREATE TRIGGER count AFTER INSERT OR UPDATE ON %[1]s FOR EACH ROW EXECUTE FUNCTION count_row(); ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER count",
 		"ALTER TABLE %s ADD CHECK (count_value(quantity) >= 0)",
 		"CREATE INDEX ON %s (count_value(quantity))",
+		"CREATE TRIGGER count AFTER INSERT OR UPDATE ON %[1]s FOR EACH ROW EXECUTE FUNCTION count_row(); ALTER TABLE %[1]s ENABLE ALWAYS TRIGGER count",
 	}
 	pgserver.RunForEachVersion(t, func(t *testing.T, version int) {
-		g := newRowGenerator(version, len(rowLayouts), 2*len(rowLayouts))
+		g := newRowGenerator(version, len(rowLayouts), len(objects)*len(rowLayouts))
 		g.subscriberSQL += `CREATE TABLE observed (quantity int); CREATE ROLE app; GRANT ALL ON observed TO app;
 			CREATE FUNCTION record_value(value int) RETURNS int LANGUAGE sql AS 'INSERT INTO public.observed VALUES (value) RETURNING quantity';
 			CREATE FUNCTION count_value(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.record_value(value); END';
@@ -89,14 +89,14 @@ func TestRandomLocalDDL(t *testing.T) {
 		top := g.startTopology(t)
 		subscriber := top.Subscribers[0]
 		top.Publisher.MustExec(t, g.formatInitialRows())
-		for _, table := range g.tableNames {
+		for index, table := range g.tableNames {
 			top.Publisher.MustExec(t, "UPDATE "+table+" SET quantity = 0")
 			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
 			relation := table
 			if drawPercent(g.random, 70) {
 				relation = subscriber.MustQueryText(t, "SELECT tableoid::regclass FROM "+table+" WHERE id = 1 AND line = 1")
 			}
-			ddl := fmt.Sprintf(chooseItem(g.random, objects...), relation)
+			ddl := fmt.Sprintf(objects[index/len(rowLayouts)], relation)
 			subscriber.MustExec(t, ddl+"; ALTER TABLE "+table+" OWNER TO "+chooseItem(g.random, "app", "CURRENT_USER", "CURRENT_USER")+"; DELETE FROM observed")
 			top.Publisher.MustExec(t, fmt.Sprintf("DO 'BEGIN FOR number IN 1..%d LOOP UPDATE %s SET quantity = number WHERE id = 1 AND line = 1; END LOOP; END'", versionCount, table))
 			topology.RequireNoError(t, top.WaitUntilApplied(t.Context()))
