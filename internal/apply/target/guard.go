@@ -47,7 +47,10 @@ func (d *definition) addGuards(name schema.TableName) {
 	}
 }
 
-func (t *Table) formatTriggerGuard(s *shape) string {
+func (t *Table) formatTriggerGuard(s *shape) string { return t.formatGuard(s) }
+
+// formatGuard returns the condition that the statement of a shape contains, or "".
+func (t *Table) formatGuard(s *shape) string {
 	if !s.hasGuard {
 		return ""
 	}

@@ -16,6 +16,8 @@ const (
 	setBaseTimeSQL = "SELECT pg_catalog.set_config('pgfanout.base_time', pg_catalog.clock_timestamp()::pg_catalog.text, true)"
 	baseTimeSQL    = "pg_catalog.current_setting('pgfanout.base_time')::pg_catalog.timestamptz"
 	microsecondSQL = "interval '1 microsecond'"
+	// minInsertMicroseconds is less than the time from the clock reading to the commit, if an INSERT lies between them.
+	minInsertMicroseconds = 3
 )
 
 // defaultExpressionSQL is the text of the default of a row of pg_attribute. It is empty if a default of the table or of a column's domain
@@ -82,8 +84,8 @@ func (w *Writer) addTimeOffset(s *shape, offset int32) {
 
 // finishTimeOffsets waits until the clock has passed all start times, which it has unless the rows took less than a microsecond each.
 func (w *Writer) finishTimeOffsets() {
-	if w.maxTimeOffset > 0 {
+	if w.maxTimeOffset > minInsertMicroseconds {
 		w.Conn.Queue("SELECT pg_catalog.pg_sleep_until("+baseTimeSQL+" + $1::int8 * "+microsecondSQL+")", int64(w.maxTimeOffset))
-		w.maxTimeOffset = 0
 	}
+	w.maxTimeOffset = 0
 }

@@ -5,12 +5,15 @@
 CREATE OR REPLACE FUNCTION pgfanout.provide_executor(owner_oid regrole, OUT executor_oid oid, OUT executor_name text, OUT executor_version text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+    -- REASSIGN OWNED or a restore can give the function another owner, and let other roles call it.
     -- A read-only subtransaction fires the events that triggers have deferred again, and can add none.
-    body constant text := $body$
+    body constant text := format($body$
         DECLARE
             result pg_catalog.int8;
         BEGIN
-            IF has_result THEN
+            IF current_user OPERATOR(pg_catalog.<>) %L OR session_user OPERATOR(pg_catalog.<>) %L THEN
+                RAISE EXCEPTION 'the function was created for other roles' USING ERRCODE = 'PF002';
+            ELSIF has_result THEN
                 EXECUTE statement INTO result;
             ELSIF statement IS NOT NULL THEN
                 EXECUTE statement;
@@ -25,7 +28,7 @@ DECLARE
                 SET CONSTRAINTS ALL DEFERRED;
             END IF;
             RETURN result;
-        END $body$;
+        END $body$, pg_get_userbyid(owner_oid), session_user);
     applier constant name := current_user;
     previous_role constant text := current_setting('role');
     replication_role constant text := current_setting('session_replication_role');
@@ -33,7 +36,7 @@ BEGIN
     LOOP
         SELECT oid, format('pgfanout.%I', proname), xmin INTO executor_oid, executor_name, executor_version FROM pg_proc
         WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace AND proowner = owner_oid AND prosecdef AND provolatile = 'v'
-            AND prosrc = body AND proconfig = '{row_security=on}' AND has_function_privilege(oid, 'EXECUTE') AND NOT has_function_privilege('public', oid, 'EXECUTE');
+            AND prosrc = body AND proconfig = '{row_security=on}' AND has_function_privilege(oid, 'EXECUTE');
         EXIT WHEN FOUND;
         executor_name := 'pgfanout.execute_as_owner_' || replace(gen_random_uuid()::text, '-', '');
         SET LOCAL session_replication_role = replica; -- for event triggers
@@ -48,37 +51,31 @@ END $$;
 
 -- Fails if the executor has been altered. Returns the settings on which the meaning of the applier's statements depends.
 CREATE OR REPLACE FUNCTION pgfanout.enter_executor(executor_oid oid, executor_version xid) RETURNS text[] LANGUAGE plpgsql AS $$
-DECLARE
-    name text;
-    settings text[];
 BEGIN
-    PERFORM FROM pg_catalog.pg_proc WHERE oid = executor_oid AND xmin = executor_version;
+    PERFORM FROM pg_proc WHERE oid = executor_oid AND xmin = executor_version;
     IF NOT FOUND THEN
         RAISE EXCEPTION 'function % has just been altered', executor_oid::regproc USING ERRCODE = 'PF002';
     END IF;
-    FOREACH name IN ARRAY '{search_path, client_encoding, standard_conforming_strings, row_security, transform_null_equals,
-        array_nulls, DateStyle, IntervalStyle, extra_float_digits, default_transaction_isolation}'::text[] LOOP
-        settings := settings || ARRAY[[name, pg_catalog.current_setting(name)]];
-    END LOOP;
-    RETURN settings;
+    RETURN ARRAY[current_setting('search_path'), current_setting('client_encoding'), current_setting('DateStyle')];
 END $$;
 
 -- Restores the settings, and fails if the owner's code has left anything else that would run as the applier's role. SET LOCAL
--- can hide the value of a session, so it also restores those that seem unchanged.
-CREATE OR REPLACE FUNCTION pgfanout.leave_executor(settings text[], result bigint) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- can hide the value of a session, so it also restores those that seem unchanged. The first statement must not depend on search_path.
+CREATE OR REPLACE FUNCTION pgfanout.leave_executor(settings text[], result bigint) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
-    ignored text;
+    ignored pg_catalog.text := pg_catalog.set_config('search_path', settings[1], false);
 BEGIN
+    ignored := set_config('client_encoding', settings[2], false) || set_config('DateStyle', settings[3], false)
+        || set_config('standard_conforming_strings', 'on', false) || set_config('row_security', 'off', false) || set_config('array_nulls', 'on', false)
+        || set_config('IntervalStyle', 'postgres', false) || set_config('extra_float_digits', '3', false)
+        || set_config('default_transaction_isolation', 'read committed', false);
+    IF current_setting('session_replication_role') <> 'replica' THEN
+        SET session_replication_role = replica;
+    END IF;
     PERFORM FROM pg_cursor() WHERE is_holdable UNION ALL SELECT FROM pg_prepared_statement() WHERE from_sql AND name ~ '^(\d|stmtcache_)';
     IF FOUND THEN
         RAISE insufficient_privilege USING MESSAGE = 'code of a table''s owner has declared a cursor WITH HOLD, or replaced a prepared statement of the applier';
     END IF;
-    IF current_setting('session_replication_role') <> 'replica' THEN
-        SET session_replication_role = replica;
-    END IF;
-    FOR index IN REVERSE array_length(settings, 1)..1 LOOP
-        ignored := set_config(settings[index][1], settings[index][2], false);
-    END LOOP;
     RETURN result;
 END $$;
 
