@@ -1,10 +1,8 @@
 package target
 
 import (
-	"cmp"
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -98,60 +96,6 @@ func (t *Table) formatContextClause() string {
 		calls += ", pg_catalog.set_config('row_security', 'on', true)"
 	}
 	return " WHERE (SELECT pg_catalog.concat(" + calls + ") <> '')"
-}
-
-// queueTruncate queues one TRUNCATE for the tables of each owner whose executor must run its triggers, and one for the others.
-func (w *Writer) queueTruncate(tables []*Table) {
-	executors := map[string]*executor{}
-	for _, table := range tables {
-		w.guardSeparately(table)
-		if table.IsConfined() && table.triggerKinds&Truncate != 0 {
-			executors[table.definition.relation.AssumableOwner] = table.executor
-		}
-	}
-	var order []*executor
-	groups := map[*executor][]*Table{}
-	for _, table := range tables {
-		var e *executor
-		if relation := &table.definition.relation; relation.IsWritableByOwner {
-			e = executors[relation.AssumableOwner]
-		}
-		if groups[e] == nil {
-			order = append(order, e)
-		}
-		groups[e] = append(groups[e], table)
-	}
-	for _, e := range order {
-		w.queueTruncateStatement(groups[e], e)
-	}
-}
-
-// queueTruncateStatement uses e unless that is nil. One statement has one role, so tables of several owners leave it unchanged.
-func (w *Writer) queueTruncateStatement(tables []*Table, e *executor) {
-	var names []string
-	var codeContext CodeContext
-	hasOneRole := true
-	for _, table := range tables {
-		relation := &table.definition.relation
-		names = append(names, table.name)
-		hasOneRole = hasOneRole && relation.AssumableOwner == tables[0].definition.relation.AssumableOwner && relation.IsWritableByOwner
-		codeContext = cmp.Or(codeContext, table.getCodeContext(Truncate))
-		if table.QueryKinds&Truncate != 0 {
-			w.setPlannerMode(plannerDefault)
-		}
-	}
-	if !hasOneRole || e != nil {
-		codeContext.role = ""
-	}
-	sql := (&Truncation{Tables: tables}).formatStatement(slices.Compact(names))
-	if e != nil {
-		w.useExecutor(e)
-		sql = e.formatCall(pg.QuoteLiteral(sql), false)
-	}
-	_ = w.queueInContext(codeContext, func() error {
-		w.Conn.Queue(sql)
-		return nil
-	})
 }
 
 // QueueWrites adds statements that change the table to batch, with the role and the settings that a Writer gives
