@@ -41,7 +41,9 @@ func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey K
 			acquired = append(acquired, p.getProbableValueKey(table, index, p.newValues))
 		}
 		p.valueKeys = acquired
-		p.awaitReleases(batch, next, newScope, acquired)
+		// Most UPDATEs keep their values, so one of an unknown row awaits no earlier batch's release of an unknown value.
+		isAcquiring := next.Kind == target.Insert || table.Key == nil || len(next.Old) > 0 || p.findUniqueHash(oldKey) != 0
+		p.awaitReleases(batch, next, newScope, acquired, isAcquiring)
 	}
 	var buffer [4]Key
 	var released []Key
@@ -61,7 +63,7 @@ func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey K
 	}
 }
 
-func (p *Planner) awaitReleases(batch *Batch, next *step, scope Key, acquired []Key) {
+func (p *Planner) awaitReleases(batch *Batch, next *step, scope Key, acquired []Key, isAcquiring bool) {
 	for _, key := range acquired {
 		switch key {
 		case absentValue:
@@ -69,9 +71,10 @@ func (p *Planner) awaitReleases(batch *Batch, next *step, scope Key, acquired []
 		case unknownValue:
 			key = scope + releasesOffset
 		}
-		for _, awaited := range [...]Key{key, scope + unknownReleasesOffset} {
-			p.orderAfterEarlierBatches(batch, next, awaited)
-			p.awaitedBounds = append(p.awaitedBounds, awaited)
+		p.awaitedBounds = append(p.awaitedBounds, key, scope+unknownReleasesOffset)
+		p.orderAfterEarlierBatches(batch, next, key)
+		if isAcquiring {
+			p.orderAfterEarlierBatches(batch, next, scope+unknownReleasesOffset)
 		}
 	}
 }

@@ -125,7 +125,7 @@ func (p *Planner) addIdentifiedStep(batch *Batch, next step) {
 		return
 	}
 	isNeutral := !table.HasOtherUniqueIndex || next.Kind == target.Update && len(next.Old) == 0 &&
-		last.commitIndex > p.tracker.barrier && last.uniqueHash == written.uniqueHash && written.uniqueHash != 0
+		written.uniqueHash != 0 && written.uniqueHash == p.findUniqueHash(oldKey)
 	batch.orderAfter(&next, last)
 	batch.addVersion(&next, last)
 	if newKey != oldKey {
@@ -251,6 +251,18 @@ func (p *Planner) getUniqueHash(table *target.Table, operation *target.Operation
 	return maphash.Bytes(seed, p.keyBuffer) | 1
 }
 
+// findUniqueHash returns the uniqueHash of the last write of key, or 0.
+func (p *Planner) findUniqueHash(key Key) uint64 {
+	last, isWritten := p.tracker.get(key)
+	switch {
+	case !isWritten && p.Earlier != nil:
+		return p.Earlier.findUniqueHash(key)
+	case last.commitIndex <= p.tracker.barrier:
+		return 0
+	}
+	return last.uniqueHash
+}
+
 // GetDependency returns the latest commit index that wrote one of keys.
 func (p *Planner) GetDependency(keys []Key) schedule.CommitIndex {
 	dependency := p.tracker.barrier
@@ -261,7 +273,7 @@ func (p *Planner) GetDependency(keys []Key) schedule.CommitIndex {
 	return dependency
 }
 
-// AddVerdict records that the keys of a transaction that the planner has not seen are released at
+// AddVerdict records that the keys from another planner's TakeKeys are released at
 // commit index. If the keys are unknown, which nil denotes, every later operation depends on commit index.
 func (p *Planner) AddVerdict(keys []Key, commitIndex schedule.CommitIndex) {
 	if keys == nil {
@@ -269,7 +281,7 @@ func (p *Planner) AddVerdict(keys []Key, commitIndex schedule.CommitIndex) {
 		p.rowValues = nil
 	}
 	for _, key := range keys {
-		p.tracker.set(key, write{commitIndex: commitIndex})
+		p.tracker.set(key, write{commitIndex: commitIndex, uniqueHash: p.findUniqueHash(key)})
 	}
 }
 
@@ -278,5 +290,6 @@ func (p *Planner) Forget(completedIndex schedule.CommitIndex) {
 	p.tracker.pruneCompleted(completedIndex)
 }
 
-// TakeKeys appends every key that the planner has seen, and resets it.
-func (p *Planner) TakeKeys(dst []Key) []Key { return p.tracker.takeKeys(dst) }
+// TakeKeys appends every key that the planner has seen, and resets it. Earlier keeps only the unique values
+// that a row has after either verdict.
+func (p *Planner) TakeKeys(dst []Key) []Key { return p.tracker.takeKeys(dst, &p.Earlier.tracker) }

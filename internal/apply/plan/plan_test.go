@@ -359,3 +359,37 @@ func getLastDependency(batch *Batch) schedule.CommitIndex {
 	dependencies := batch.ListDependencies()
 	return dependencies[len(dependencies)-1].Index
 }
+
+// An UPDATE that may change a unique value delays the later changes of its table until its own dependency.
+func TestVerdictKeepsUniqueValuesThatItsTransactionKept(t *testing.T) {
+	table := loadVariants(t)[2].table
+	for _, test := range []struct {
+		preparedCode, laterCode string
+		hasBarrier, isDelayed   bool
+	}{
+		{preparedCode: "a", laterCode: "a"},
+		{preparedCode: "a", laterCode: "a", hasBarrier: true, isDelayed: true},
+		{preparedCode: "b", laterCode: "a", isDelayed: true}, // if it commits
+		{preparedCode: "b", laterCode: "b", isDelayed: true}, // if it is rolled back
+	} {
+		var planner Planner
+		addUpdate := func(planner *Planner, batch *Batch, id, code string) {
+			if err := planner.Add(batch, table, target.Operation{Kind: target.Update, New: row{id, code, "0"}.encode()}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		addUpdate(&planner, NewBatch(1, false, 0), "1", "a")
+		if test.hasBarrier {
+			planner.AddVerdict(nil, schedule.GetVerdictIndex(1))
+		}
+		preparePlanner := Planner{Earlier: &planner}
+		addUpdate(&preparePlanner, NewBatch(3, false, 0), "1", test.preparedCode)
+		planner.AddVerdict(preparePlanner.TakeKeys(nil), schedule.GetVerdictIndex(2))
+		batch := NewBatch(3, false, 0)
+		addUpdate(&planner, batch, "1", test.laterCode)
+		addUpdate(&planner, batch, "2", "c")
+		if dependencies := batch.ListDependencies(); (len(dependencies) == 1) != test.isDelayed {
+			t.Errorf("%+v: actual dependencies %v", test, dependencies)
+		}
+	}
+}

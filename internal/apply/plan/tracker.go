@@ -90,10 +90,14 @@ func (t *tracker) pruneCompleted(completedIndex schedule.CommitIndex) {
 	t.completedIndex = min(completedIndex, t.latestIndex)
 }
 
-func (t *tracker) takeKeys(dst []Key) []Key {
-	for index := range t.slots {
-		if t.slots[index].commitIndex != 0 {
-			dst = append(dst, t.slots[index].key)
+func (t *tracker) takeKeys(dst []Key, earlier *tracker) []Key {
+	for _, taken := range t.slots {
+		if taken.commitIndex == 0 {
+			continue
+		}
+		dst = append(dst, taken.key)
+		if last, isWritten := earlier.get(taken.key); isWritten && last.uniqueHash != taken.uniqueHash {
+			earlier.findSlot(taken.key).uniqueHash = 0
 		}
 	}
 	if len(t.slots) > minSlotCount {
