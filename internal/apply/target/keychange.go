@@ -58,10 +58,13 @@ func (t *Table) GetKeyChangeSQL(change entry.KeyChange, isForced bool) string {
 		}
 	}
 	whereClause := cmp.Or(t.formatContextClause(), " WHERE true") + " AND " + change.Bound.FormatCondition("") + " AND "
-	statements := pg.QuoteLiteral("DELETE FROM " + t.name + whereClause + hasOldKey)
+	quoteStatement := func(sql string) string {
+		return pg.QuoteLiteral(t.ConfineBulkStatement(func(...string) string { return sql }))
+	}
+	statements := quoteStatement("DELETE FROM " + t.name + whereClause + hasOldKey)
 	if change.Kind == entry.KeyUpdated {
-		statements = pg.QuoteLiteral("DELETE FROM "+t.name+whereClause+hasNewKey+" AND NOT ("+hasOldKey+")") + ", " +
-			pg.QuoteLiteral("UPDATE "+t.name+" SET "+strings.Join(assignments, ", ")+whereClause+hasOldKey)
+		statements = quoteStatement("DELETE FROM "+t.name+whereClause+hasNewKey+" AND NOT ("+hasOldKey+")") + ", " +
+			quoteStatement("UPDATE "+t.name+" SET "+strings.Join(assignments, ", ")+whereClause+hasOldKey)
 	}
 	return "SELECT pgfanout.change_key(ARRAY[" + statements + "], " + pg.QuoteLiteral(refusal) + ")"
 }

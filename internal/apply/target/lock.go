@@ -2,7 +2,6 @@ package target
 
 import (
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +57,6 @@ func (w *Writer) lockRows(t *Table, s shape, kind OperationKind, operations []Op
 
 func (b *builder) buildLock() string {
 	source, condition := b.getMergeJoin()
-	condition = strings.Join(append(b.listAttachmentConditions(), condition), " AND ")
 	lock := fmt.Sprintf("FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s FOR NO KEY UPDATE)", source, b.name, condition)
 	if b.shape.kinds == requireRow {
 		return "SELECT " + b.formatRaise(causeMissingRow) + " " + lock

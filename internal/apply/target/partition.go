@@ -3,7 +3,6 @@ package target
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"regexp"
 	"slices"
 	"sort"
@@ -260,15 +259,6 @@ func (w *Writer) writePartitions(t *Table, operations []Operation) error {
 		}
 	}
 	return nil
-}
-
-// listAttachmentConditions requires that the partition which a statement names still belongs to the table. The
-// server evaluates the function while it plans, which it does again after DETACH PARTITION.
-func (b *builder) listAttachmentConditions() []string {
-	if b.shape.partition == b.root {
-		return nil
-	}
-	return []string{fmt.Sprintf("pg_catalog.pg_partition_root(%s) = pg_catalog.pg_partition_root(%s)", pg.QuoteLiteral(b.shape.partition.name), pg.QuoteLiteral(b.root.name))}
 }
 
 // getMinArrayLength returns the number of rows from which one statement is faster than one for each row.

@@ -49,7 +49,7 @@ func (b *builder) addInput(typeName string) string {
 	if len(b.inputs) > 1 {
 		return value
 	}
-	if guard := b.formatTriggerGuard(b.shape); guard != "" {
+	if guard := b.formatGuard(b.shape); guard != "" {
 		return "(CASE WHEN " + guard + " THEN " + value + " END)"
 	}
 	return value
@@ -186,13 +186,12 @@ func (b *builder) buildMerge() string {
 		if b.shape.kinds&kind == 0 {
 			return
 		}
-		conditions = append(conditions, b.listAttachmentConditions()...)
 		if b.tag != "" {
 			conditions = append(conditions, fmt.Sprintf("%s = %d", b.tag, kind))
 		}
 		fmt.Fprintf(&sql, " WHEN %s THEN %s", strings.Join(append([]string{match}, conditions...), " AND "), action)
 	}
-	hasCondition := b.tag != "" || b.shape.partition != b.root
+	hasCondition := b.tag != ""
 	if b.shape.kinds&Update != 0 {
 		assignments, conditions := b.getAssignments()
 		conditions = append(conditions, b.listKeptKeyConditions()...)
@@ -214,7 +213,7 @@ func (b *builder) buildMerge() string {
 
 // buildRowChange changes one row with a statement that fires only the triggers of its own kind.
 func (b *builder) buildRowChange() string {
-	match := strings.Join(slices.Concat([]string{b.getRowCondition()}, b.listKeptKeyConditions(), b.listAttachmentConditions()), " AND ")
+	match := strings.Join(slices.Concat([]string{b.getRowCondition()}, b.listKeptKeyConditions()), " AND ")
 	requireChange := " SELECT " + b.formatRaise(causeMissingRow) + " WHERE NOT EXISTS (SELECT FROM changed)"
 	if b.hasBeforeRowTriggers {
 		requireChange = " SELECT" // a trigger may suppress the change, so a statement of kind requireRow has locked the row
