@@ -30,8 +30,7 @@ trigger on a single partition can still go unnoticed until the next catalog chec
 
 `RESET ROLE` in the owner's trigger made it the superuser. Built-in replication prevents that with a security-restricted operation, which
 no SQL command starts around INSERT, UPDATE or DELETE. `SET SESSION AUTHORIZATION` can be reset too. A `SECURITY DEFINER` function forbids both, but
-not `DEALLOCATE` and `PREPARE`, with which a trigger can replace a later statement of the applier. Nothing was built. Only a role with few
-privileges limits what a table's owner gains.
+not `DEALLOCATE` and `PREPARE`, with which a trigger can replace a later statement of the applier. [Executors](confinement.md) later closed both.
 
 ## Cases without a finding
 

@@ -17,8 +17,7 @@ The connection changes its planner settings only when the next statement needs o
 sequential scan of `pgfanout.positions`, so they disable that for their own duration.
 
 `SET ROLE` surrounds each statement. A copy calls `set_config` inside its statement instead, after the privilege check on the staging table.
-Neither confines the trigger. A `SECURITY DEFINER` function would, but it needs an object for each statement, and a prepared
-transaction cannot use a temporary one.
+Neither confines the trigger, so a less privileged owner gets an [executor](confinement.md) instead.
 
 ## Speed
 
@@ -90,6 +89,33 @@ about 2 of 45 µs on the other machine. No safe step exceeds the spread of the r
 
 The guess was 5 µs for a handover. It takes 23 µs, nearly a whole transaction of built-in replication, and polling the advisory lock was slower in every case.
 So small transactions gain nothing from parallel writes, even where only defaults run. The last design occupies three cores for a fifth less time, and was not built.
+
+## A second search
+
+The applier leaves no gaps: one backend is at 100% of a core throughout, and the applier at 35%. So only that backend's work counts. Microseconds
+for a transaction with a BEFORE UPDATE trigger and three indexes, measured as above with 500 transactions in a run:
+
+| On one connection | µs |
+|---|---|
+| BEGIN, record, MERGE, `SET session_replication_role`, COMMIT | 57.2 (52 to 65) |
+| Without the SET, which lets a trigger enable all others | 51.7 (50 to 57) |
+| ... and an implicit transaction, whose Sync flushes the socket | 69.9 (62 to 78) |
+| ... or the record as `INSERT ... VALUES` without its lock | 50.7 (47 to 54) |
+| ... and a MERGE without defaults in its INSERT action | 52.7 (44 to 56) |
+| ... or a plain UPDATE | 51.3 (47 to 56) |
+| Only BEGIN, UPDATE and COMMIT, which violates P1 and P4 | 41.7 (39 to 47) |
+
+The last row is the limit of any client, and saves 27% where equality needs 48%. Thousands of txn/s on 8 cores, in alternating runs:
+
+| Design | `subscriber_timestamps` | `subscriber_audit` |
+|---|---|---|
+| 066e1d9 | 21, 19, 18 | 29, 19, 20 |
+| All small batches after a trigger on one connection | 21, 18, 22 | 26, 27, 18 |
+| ... without the SET, and without the wait for the clock after a few INSERTs | 20, 25, 26 | 18, 19, 18 |
+| Built-in replication | 39, 37, 35 | 52, 33, 36 |
+
+Only the wait was removed; its gain alone was not measured. Prefetching cannot help tables that fit in `shared_buffers`. Neither can volatility, a WHEN condition or a
+column list: both triggers are volatile and fire for every row.
 
 ## Generator
 

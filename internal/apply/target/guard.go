@@ -70,15 +70,19 @@ func (w *Writer) deferGuard(t *Table) {
 	w.unguardedTables[t] = true
 }
 
-// guardSeparately precedes a statement that cannot contain the guard, and runs in no executor. A trigger that
+// guardSeparately precedes a statement that cannot contain the guard. A trigger that
 // a less privileged owner has just created must not even run in a transaction that then fails.
 func (w *Writer) guardSeparately(t *Table) {
-	if t.definition.relation.UnprivilegedOwner == "" || t.IsPartitioned() {
+	switch {
+	case t.definition.relation.UnprivilegedOwner == "" || w.unguardedTables[t]:
 		w.deferGuard(t)
-		return
+	case t.IsPartitioned(): // a lock on all partitions would wait for DDL on any
+		w.queueGuard(t)
+		w.deferGuard(t)
+	default:
+		w.Conn.Queue("LOCK TABLE " + t.name + " IN ROW EXCLUSIVE MODE")
+		w.queueGuard(t)
 	}
-	w.Conn.Queue("LOCK TABLE " + t.name + " IN ROW EXCLUSIVE MODE")
-	w.queueGuard(t)
 }
 
 // OmitGuards lasts until FinishTransaction. It is for a transaction whose own DDL would fail them.

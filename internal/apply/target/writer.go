@@ -166,6 +166,9 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	}
 	s.plannerMode = w.choosePlannerMode(t, &s, operations[0].IsPrepared)
 	w.setPlannerMode(s.plannerMode)
+	if t.IsPartitioned() {
+		w.guardSeparately(t)
+	}
 	if w.needsLock(t, &s) {
 		err = w.lockRows(t, s, lockRow, operations)
 		s.isLocked = true
