@@ -38,11 +38,12 @@ Microseconds for a transaction with a BEFORE UPDATE trigger, on 8 cores: the med
 
 | | µs |
 |---|---|
-| One row, without an executor | 57 (52 to 65) |
-| One row | 160 (151 to 176) |
-| Five rows | 488 (447 to 557) |
-| One row, with 500 further statements prepared on the connection | 587 (545 to 648) |
+| One row, without an executor | 53 (48 to 57) |
+| One row | 134 (123 to 146) |
+| Five rows | 416 (394 to 457) |
+| One row, with 500 further statements prepared on the connection | 533 (510 to 586) |
 
+Restoring the settings in a loop, under a `SET search_path` clause, took 160 µs for one row against 57.
 The profile is flat, except that the search for a replaced statement reads all of them. No test in constant time was found:
 `PREPARE` can imitate every name and parameter list of a protocol message.
 

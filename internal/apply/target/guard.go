@@ -47,8 +47,6 @@ func (d *definition) addGuards(name schema.TableName) {
 	}
 }
 
-func (t *Table) formatTriggerGuard(s *shape) string { return t.formatGuard(s) }
-
 // formatGuard returns the condition that the statement of a shape contains, or "".
 func (t *Table) formatGuard(s *shape) string {
 	if !s.hasGuard {
