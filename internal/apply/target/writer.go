@@ -253,6 +253,7 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 	}
 	w.resetInputs(t, &s)
 	for index := range operations {
+		preloadTuples(operations, index)
 		if err := w.appendOperation(t, &s, &operations[index]); err != nil {
 			return err
 		}
@@ -298,6 +299,7 @@ func (w *Writer) AppendCopyRows(t *Table, operations []Operation) (err error) {
 	w.resizeValues(t)
 	conn := w.Conn
 	for index := range operations {
+		preloadTuples(operations, index)
 		if err = operations[index].New.Split(w.values); err != nil {
 			return err
 		}
