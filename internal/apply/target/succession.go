@@ -26,8 +26,10 @@ func (t *Table) GetSuccessionCheckSQL(rows string) string {
 	}
 	cause := failure.New(failure.CodeCopyRequired, "another table of the publisher has taken its name, and its rows differ from those that have "+
 		"values in subscriber-only columns; delete the subscriber's rows to discard these values, or request a copy, which pairs the rows by their keys")
-	return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", GetRaiseSQL(cause.WithTable(t.Source.Name)),
-		formatDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), formatDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows)
+	return t.ConfineBulkStatement(func(rows ...string) string {
+		return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", t.GetRaiseSQL(cause.WithTable(t.Source.Name)),
+			formatDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), formatDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
+	}, rows)
 }
 
 // GetKeyReuseSQL is GetKeyChangeSQL for entry.KeyReused. If the columns are unique on the subscriber, a stored row with
