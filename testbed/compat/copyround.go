@@ -137,21 +137,25 @@ func (r *copyRound) runFirstCopy(ctx context.Context, name string, hasRecurringD
 	}
 	daemons := []*topology.Daemon{r.subscriber.Applier, r.top.Relays[0].Daemon}
 	publication := name
-	if !hasRecurringDDL && drawPercent(r.random, 70) {
+	slowKeys := topology.Keys{"max_copy_rate": "256KiB", "max_copy_connections": 2}
+	if hasRecurringDDL {
+		slowKeys = topology.Keys{"max_copy_rate": "128KiB", "max_copy_connections": 1}
+	} else if drawPercent(r.random, 70) {
 		publication += "_mistaken"
 	}
-	configure(publication, topology.Keys{"max_copy_rate": "256KiB", "max_copy_connections": 2, "two_phase": drawPercent(r.random, 70)}, daemons...)
-	r.runStep("-- resync, and wait for staged rows", func() error {
-		err := errors.Join(r.requestResync(ctx), r.subscriber.Applier.Start())
-		return errors.Join(err, topology.WaitUntil(ctx, func(ctx context.Context) error {
-			_, err := topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`SELECT 1 FROM pgfanout.copy_ranges JOIN pgfanout.copy_tables USING (name)
-				WHERE row_count > 0 AND snapshot_id <> 0 UNION ALL SELECT 1 FROM $name LIMIT 1`))
-			return err
-		}))
-	})
+	slowKeys["two_phase"] = drawPercent(r.random, 70)
+	configure(publication, slowKeys, daemons...)
+	r.runStep("-- resync", func() error { return errors.Join(r.requestResync(ctx), r.subscriber.Applier.Start()) })
 	if hasRecurringDDL {
 		r.repeatDDL(ctx)
 	}
+	r.runStep("-- wait for staged rows", func() error {
+		return topology.WaitUntil(ctx, func(ctx context.Context) error {
+			_, err := topology.QueryValue[int](ctx, r.subscriber.GetDSN(), r.replacer.Replace(`SELECT 1 FROM pgfanout.copy_ranges JOIN pgfanout.copy_tables USING (name)
+				WHERE row_count > 0 AND snapshot_id <> 0 UNION ALL SELECT 1 FROM $name LIMIT 1`))
+			return err
+		})
+	})
 	configure(name, topology.Keys{"two_phase": drawPercent(r.random, 70)}, daemons[:r.random.IntN(len(daemons)+1)]...)
 	r.runStep("-- comparison", func() error {
 		// A running relay needs a moment to read the file.

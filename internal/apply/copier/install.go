@@ -162,6 +162,7 @@ func parseDefinition(plan *protocol.TablePlan) *schema.Definition {
 // GetKeyChangeSQL returns the statement that applies a change to the subscriber's table before GetInstallSQL, or "".
 func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change entry.KeyChange) string {
 	isForced := r.policy.IsRequested(change.Table)
+	r.tables[index].hasKeyChanges = true
 	switch isSuccessor := r.tables[index].isSuccessor; {
 	case isSuccessor && change.Kind == entry.KeyRecreated:
 		change.Kind = entry.KeyDeleted
@@ -200,6 +201,6 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 			insertCall = "insert_and_rebuild(" + getRegclassSQL(table.source.Name) + ", " + insert + ")"
 		}
 	}
-	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF EXISTS (SELECT FROM %s) THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
-		getRegclassSQL(table.source.Name), table.model.OID, destination.GetSQLName(), merge.String(), insertCall, analyze))
+	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR EXISTS (SELECT FROM %s) THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
+		getRegclassSQL(table.source.Name), table.model.OID, table.hasKeyChanges, destination.GetSQLName(), merge.String(), insertCall, analyze))
 }

@@ -49,6 +49,8 @@ type stagedTable struct {
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
 	isSuccessor bool
+	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.
+	hasKeyChanges bool
 	// See protocol.StagedTable.
 	planLSN, readLSN pg.LSN
 	trackedColumns   [][]byte
