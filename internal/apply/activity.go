@@ -3,6 +3,8 @@ package apply
 import (
 	"sync"
 	"sync/atomic"
+
+	"pgfanout/internal/apply/target"
 )
 
 // activity is what the writers and the monitor share. It is safe for concurrent use.
@@ -14,6 +16,7 @@ type activity struct {
 	responseCount    atomic.Int64 // of the server's responses to those, and of the parts of a long write
 	planSize         atomic.Int64 // see target.Writer
 	isPruningBlocked atomic.Bool  // see target.Writer
+	hotRows          target.HotRowDetector
 }
 
 func (a *activity) listWriterPIDs() []int64 { return listPIDs(&a.writerPIDs) }
