@@ -50,7 +50,7 @@ func (s *Sequencer) pruneMemory() {
 	if m.ddl.EndLSN <= s.position.LSN || s.settings.IsHeld() {
 		m.ddl = entry.Header{}
 	}
-	if m.dueVerdict.EndLSN <= s.position.LSN {
+	if m.dueVerdict.EndLSN <= s.position.LSN || s.settings.IsHeld() {
 		m.dueVerdict = entry.Header{}
 	}
 	m.wasCopyBlocked = m.wasCopyBlocked && s.settings.NeedsCopy()
@@ -67,14 +67,19 @@ func (s *Sequencer) isDue(prepareLSN pg.LSN) bool {
 	return prepareLSN == s.memory.dueVerdict.PrepareLSN
 }
 
-// requireWithheldPrepares returns ErrRestart unless the current entry, which is new, may precede the withheld PREPAREs.
-func (s *Sequencer) requireWithheldPrepares() error {
-	if ddl := &s.memory.ddl; s.isWithholding() && s.header != *ddl && (s.header.Kind != entry.Heartbeat || s.header.EndLSN > ddl.LSN) {
-		*ddl = entry.Header{}
-		s.memory.dueVerdict = entry.Header{} // a crash has moved the position back from it, or a failover has erased it
+// requireExpectedEntry returns ErrRestart if the session was arranged for DDL or a due verdict, but the current entry,
+// which is new, comes first. A crash has then moved the position back, or a failover has erased the expected entry.
+func (s *Sequencer) requireExpectedEntry() error {
+	if m := s.memory; s.precedesEntry(&m.ddl) || s.precedesEntry(&m.dueVerdict) {
+		m.ddl = entry.Header{}
+		m.dueVerdict = entry.Header{}
 		return ErrRestart
 	}
 	return nil
+}
+
+func (s *Sequencer) precedesEntry(expected *entry.Header) bool {
+	return expected.EndLSN > s.position.LSN && s.header != *expected && (s.header.Kind != entry.Heartbeat || s.header.EndLSN > expected.LSN)
 }
 
 // resolveConflict returns ErrRestart if the next session can avoid the current entry's conflict, or else its cause.
@@ -113,7 +118,7 @@ func (s *Sequencer) withholdPrepares(ddl entry.Header, blockingLSNs []pg.LSN) {
 func (s *Sequencer) addContended(blockingLSNs []pg.LSN) (hasChanged bool) {
 	m := s.memory
 	lsns := slices.DeleteFunc(slices.Clone(blockingLSNs), func(lsn pg.LSN) bool { return lsn == s.header.PrepareLSN })
-	// A crash of the subscriber can have moved the position back from the verdict.
+	// A deferred transaction is in doubt again, and has to be prepared before the due one.
 	if slices.ContainsFunc(lsns, s.isDue) {
 		m.dueVerdict = entry.Header{}
 		hasChanged = true

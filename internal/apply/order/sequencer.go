@@ -198,7 +198,7 @@ func (s *Sequencer) checkOrder() (isNew bool, err error) {
 
 // startNewEntry removes the transactions whose PREPAREs would have preceded the current entry.
 func (s *Sequencer) startNewEntry() error {
-	if err := s.requireWithheldPrepares(); err != nil {
+	if err := s.requireExpectedEntry(); err != nil {
 		return err
 	}
 	// The relay omits an entry of which nothing is in the present slice. A copy settles them by itself.

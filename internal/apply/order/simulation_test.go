@@ -20,9 +20,9 @@ func TestSimulationKeepsPromises(t *testing.T) {
 	}
 }
 
-// In these seeds, a failover or a crash outdates the verdict for which transactions are withheld.
-func TestSimulationOfOutdatedDueVerdict(t *testing.T) {
-	for _, seed := range []uint64{7919, 16832} {
+// In seed 16832, another process's DDL waits while a verdict is announced. In the others, a crash outdates a due verdict.
+func TestSimulationOfRareCases(t *testing.T) {
+	for _, seed := range []uint64{7919, 16832, 34434} {
 		if err := runSimulation(seed, plantedBug{}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
