@@ -262,6 +262,8 @@ func (s *session) startCopyStep(loader *stagingLoader) error {
 		switch {
 		case s.attempt.phase == copySwitching:
 			return nil
+		case s.attempt.phase == copyPausing:
+			return s.attempt.pauseStream(s.sequencer)
 		case loader.settings.IsHeld():
 			// Such a transaction has ended by the time of the snapshot, or else it is prepared again.
 			lsns, err := s.control.store.ListExclusivePrepares(ctx)
