@@ -140,6 +140,7 @@ The cases were modeled on Rails, Django, pg_partman and pg_repack, with subscrib
 | A table that awaited a copy got a bound that its outdated rows violated. | The stream is held for the copy. |
 | `DROP EXPRESSION`, and an identity column that became `numeric`, stopped. | Both follow. |
 
-These still stop: rows that violate a constraint between its `DROP` and an identical `ADD`; a `CHECK` whose operator changes together with a
+These still stop: rows that violate a constraint or a partition bound that their transaction removes and restores; a domain constraint that was
+dropped while no published column had the domain; a `CHECK` whose operator changes together with a
 conversion; and an added column whose default exceeds 500 bytes,
 on a keyless table that the subscriber publishes.

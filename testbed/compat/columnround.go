@@ -191,6 +191,8 @@ func (r *columnRound) followRemedy(ctx context.Context, stop topology.Subscripti
 		r.hasConvertedSeat[key] = true
 	case stop.Failure.Column == "doubled" && strings.Contains(c.formatSQL(), "SET EXPRESSION"): // which not all subscribers have
 		sql = "ALTER TABLE " + c.namespace + ".item DROP doubled"
+	case strings.Contains(stop.Error, `violates check constraint "is_positive"`) && unusedDomainPattern.MatchString(c.formatSQL()):
+		sql = "ALTER DOMAIN " + c.namespace + ".amount DROP CONSTRAINT is_positive"
 	case strings.Contains(stop.Error, "objects again: view "+key[1]+".report ("):
 	case strings.Contains(stop.Error, "drop and create again: view "+key[1]+".report;"), strings.Contains(stop.Error, "NULL in new rows: view "+key[1]+".report;"):
 	case strings.Contains(stop.Error, "type "+key[1]+".level differs"):
@@ -207,6 +209,9 @@ func (r *columnRound) followRemedy(ctx context.Context, stop topology.Subscripti
 	}
 	return (&round{top: r.top, statistics: r.statistics}).resyncTable(ctx, stop.Name, stop.Failure.Table.String())
 }
+
+// unusedDomainPattern matches a case whose domain may have lost its constraint while it was outside the slice.
+var unusedDomainPattern = regexp.MustCompile(`(?s)(ALTER c3 TYPE|DROP c3).*DROP CONSTRAINT is_positive`)
 
 var lostKeyPattern = regexp.MustCompile("cannot keep the values of|has no key by which|may have exchanged the keys")
 

@@ -166,7 +166,8 @@ func (r *hierarchyRound) waitUntilApplied(ctx context.Context) error {
 			table := actual.Failure.Table
 			switch key := [2]string{subscriber.Name, table.String()}; {
 			case !slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State), transientStopPattern.MatchString(actual.Error), isRepaired[key]:
-			case strings.Contains(actual.Error, "has no key by which"), strings.Contains(actual.Error, "has also changed keys"):
+			case strings.Contains(actual.Error, "has no key by which"), strings.Contains(actual.Error, "has also changed keys"),
+				strings.Contains(actual.Error, "its rows differ from those that have values"): // in retired columns
 				isRepaired[key] = true
 				stopErr = (&round{top: r.top, statistics: r.statistics}).resyncTable(ctx, subscriber.Name, table.String())
 			case localObjects[table.Name] == "":

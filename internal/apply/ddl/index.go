@@ -71,7 +71,8 @@ const substitutePrefix = "pgfanout_index_"
 func (g *Generator) reserveIndexName(change *schema.TableChange, index schema.Index) string {
 	name := schema.TableName{Namespace: change.After.Table.Name.Namespace, Name: index.Name}
 	if g.Catalog.isNameTaken[name] {
-		return fmt.Sprintf("%s%d_%x", substitutePrefix, change.GetTableOID(), crc32.ChecksumIEEE(fmt.Append(nil, index)))
+		table := cmp.Or(g.Catalog.Tables[change.After.Table.Name], &Table{}) // a retired one may have followed the same index
+		return fmt.Sprintf("%s%d_%x", substitutePrefix, change.GetTableOID(), crc32.ChecksumIEEE(fmt.Append(nil, index, table.OID)))
 	}
 	g.Catalog.isNameTaken[name] = true
 	return index.Name
