@@ -65,10 +65,10 @@ A table is invalid if DDL falls between its snapshot and the end of its last ran
 | **Each range returns the insert position, and a round works only on unfinished tables** | Chosen. With 300 tables and DDL on another every 0.3 s, the copy ended after two or three rounds. Before, it never did. |
 
 A dropped or detached partition is deleted from the staging table by the bound that it had **in the snapshot**. The bound at the time of the
-drop is narrower for a default partition. Other DDL that recurs faster than its own table can be read still prevents the end, which the status reports.
+drop is narrower for a default partition. For other DDL, see [below](#recurring-ddl-on-the-copied-table).
 
 A first copy that added columns to two tables deadlocked, at every attempt, with a reader that used the opposite order. It now locks
-them together beforehand. The DDL of the transactions that a paused stream has skipped still takes its locks one after another.
+them together beforehand. The DDL of the transactions that a paused stream has skipped does so after its first deadlock ([campaign](fault-campaign.md#seed-2405)).
 
 ## Connections
 
@@ -111,10 +111,61 @@ a Bloom filter, and a second sends their deletions. A false positive repeats a r
 excludes and later includes again, and no filter at all would send keys from outside the slice. A row that leaves and enters the last filter
 therefore looks deleted. That is right if the filter was already in force, and stops the copy if it changed after the row left.
 
-**Unchanged.** A retired column counts as subscriber-only, as it does in a rewrite: its values exist nowhere else. A table that takes
-another's name by a rename, or enters the slice after its creation, is merged by key, and so is a recreated partition of a published root.
-One that is created in the slice under an earlier table's name is emptied first, as in the stream.
+**Unchanged.** A retired column counts as subscriber-only, as it does in a rewrite: its values exist nowhere else.
 
 **The campaign.** `correct-publications` had come to permit a brief `slot_definition` stop. The test had been right: the subscriber had no
 position, so the stop and its remedy were false. A relay now only ends the stream at a changed definition, and the next request decides.
 The scenario again permits nothing but its own division by zero.
+
+## Replaced tables and partitions
+
+A merge paired rows by key although they came from another table of the publisher. The first guess was that only a paused stream did so.
+Running four kinds of replacement with and without a pause gave equal results: three kept the old values in both, because the stream also ends in a copy.
+
+| Rule for a table that takes another's name | Result |
+|---|---|
+| Pair by key | The earlier rule. An unrelated row receives the subscriber-only values. |
+| All rows are new | An online rebuild, which copies the rows and renames the table, silently loses all those values. |
+| Stop if two rows with one key differ | Misses a rebuild that changes the keys, and needs a key. |
+| **Keep the values if every row that has one is unchanged in the successor, and otherwise stop** | Chosen. `resync --table` then pairs by key, and `DELETE` discards the values. A rebuild under load stops. |
+
+The applier decides by the publisher's OID in its ownership record, because only it knows whether its table was renamed or reused. The rows are new
+without a check if the skipped entries created the table under its last name. The relay had also taken `SET LOGGED` for that.
+A table that becomes a partition of its successor has not been replaced.
+
+A removed partition with a bound was already deleted by that bound. After the removal of another, such as a hash partition, each inserted key is deleted
+before the merge. Stopping at any later insert, as after a `TRUNCATE`, would stop every rotation of partitions by an expression. If the key is unique on
+neither side, the copy stops only if a stored row with that key has a subscriber-only value. An attached table stops it, because the log need not have its rows.
+
+Not solved: a table that leaves the slice and returns after the stream has passed its departure is paired by its present keys, also in a recreated
+partition. The log has none of its changes in between.
+
+`testbed compat --copies` now replaces tables and partitions. Seeds 7000 to 7002 fail on f969fc0 in their first case. Seed 7202 then found that a
+table which the key changes had emptied reported a duplicate key without the repair SQL.
+
+## Recurring DDL on the copied table
+
+| Cause of the restarts | Change |
+|---|---|
+| Any DDL before the end of the last range invalidated the table. | Only DDL that a query in an earlier snapshot can notice does so. A first or paused copy thus ends under `ADD COLUMN` or `ATTACH PARTITION` with no restart. |
+| A renamed column failed the next range. | The query names the columns by position. |
+| A running stream passes the DDL before the switch, and the staging table had the subscriber's definition. | From the second change or restart on, the staging table has only the publisher's columns. It follows them by `ALTER TABLE`, which rewrites nothing, and is refreshed by the publisher's key. |
+| The relay ends a range that delays DDL, and each retry was as long. | A request after an interruption has a quarter of the blocks. |
+| A small partition was truncated before its turn. | The smallest partitions are read first. |
+| A running stream passes DDL that changes the set of rows. | The third restart pauses the stream, if that is known to suffice. |
+
+Staging every table in that form would avoid the first restart, but forbids the swap, so a running stream would pause for the whole insertion.
+Converting the staged rows after each change takes time in proportion to the table, and so need not end. Neither was built.
+
+A copy can still restart without end under rewrites or renames of the whole table, renamed enum labels, or, without a key, the removal of a column that every snapshot has.
+
+## New tables and the lock table
+
+The skipped entries commit as one transaction, which holds about six locks for each table that it creates. With its default settings, PostgreSQL 18 has room
+for the creation of 2,484 tables with a primary key and a TOAST table, or 1,242 with four unique constraints.
+
+| Option after a full lock table | Result |
+|---|---|
+| Create each table beforehand in its own transaction | 1,087 locks for 500 tables. But the first rows of the creating transaction need not satisfy its last constraints, which caused a stop that no setting repairs. |
+| The same, without constraints (546ab54, removed by 2eba301) | The tables then counted as the operator's, and silently got no keys. Adding those takes about half of the locks again. |
+| **Stop with `lock_table_full`** | Kept. One atomic commit locks every table that it writes, so the options only move the limit. Both also show a table before its transaction, and exclude partitions and user-defined types. |

@@ -282,8 +282,21 @@ outside its row filter, which no slot retains, and then fell back to a copy of a
 | e39e0cc | Eight machines | 11,900 | 18 | No violation |
 
 Seed 2405 ended in round 25, because an applier had reported `blocked` during a copy: it waited for a lock of a long-lived session, probably the campaign's reader, and
-continued within seven seconds. The campaign then stopped the daemons, so the checker reported the last transactions as missing, and the final state was not checked. The cause of the wait was not found.
+continued within seven seconds. The campaign then stopped the daemons, so the checker reported the last transactions as missing, and the final state was not checked. See [below](#seed-2405).
 
 Seed 2308 ran twice. At first the load's client took the shutdown of a parallel worker, during a restart of the publisher, for its own defect. It now counts as a refused transaction.
 
 The tests found one further defect after c516fa9. `NO INHERIT` does not lock the parent, so a reader that was planning a query kept the detached partition in its cached plan (e39e0cc).
+
+### Seed 2405
+
+Its logs were lost, and the seed passed when it ran again. The first guess was the order of locks: each attempt learned one table of the reader's order,
+and a paused copy that altered eight tables needed seven attempts and reported `blocked`. That defect is real, and the attempt after a deadlock now
+locks all altered tables together. But the campaign alters only two tables.
+
+A build that logged every lock timeout showed that all were at the applied LSN 0, in first copies. The duration of a wait was measured from the first timeout at
+the same LSN, which can belong to an earlier `resync`. `testbed faults --seed 8 --relays 1 --rate 1000 --clients 16 --only '^resync$'` failed in round 1
+with the same symptom: a wait of 0.32 s counted as 19.9 s. Each copy now starts anew, and the time between two attempts counts only if the same transaction still holds
+the lock. That command then passed, and so did seed 2405 with 65 faults, both with PostgreSQL 18 on the subscribers. No check of the campaign changed.
+
+A failed campaign now restarts the daemons, and checks the final state if they recover.
