@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math/bits"
+	"slices"
 
 	"pgfanout/internal/apply/schedule"
 )
@@ -66,7 +67,7 @@ func (t *tracker) set(key Key, last write) {
 	t.latestIndex = last.commitIndex
 }
 
-// rebuildSlots leaves a third of the slots in use.
+// rebuildSlots leaves at most a third of the slots in use.
 func (t *tracker) rebuildSlots() {
 	var droppedIndex schedule.CommitIndex
 	if t.keyCount >= minForgottenCount {
@@ -78,7 +79,13 @@ func (t *tracker) rebuildSlots() {
 			kept = append(kept, old)
 		}
 	}
-	t.slots = make([]slot, max(minSlotCount, 3*len(kept)))
+	if count := max(minSlotCount, 3*len(kept)); count <= len(t.slots) && len(t.slots) <= 2*count {
+		kept = slices.Clone(kept)
+	} else {
+		t.slots = make([]slot, count)
+	}
+	// A new page that is read before it is written faults twice, and the second fault interrupts the other threads.
+	clear(t.slots)
 	t.keyCount = len(kept)
 	for _, old := range kept {
 		*t.findSlot(old.key) = old
