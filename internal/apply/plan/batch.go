@@ -34,6 +34,8 @@ type step struct {
 	versionCount, previousIndex int32
 	isRowByRow                  bool
 	canSkipValues               bool // see allowSkipping
+	// isLeading marks an INSERT that precedes the other changes of its round, although its table has another unique index.
+	isLeading bool
 }
 
 // bound is the latest position of a set of steps that acquire or release unique values.
@@ -44,6 +46,9 @@ type bound struct {
 	roundCount int32
 	// table is the descriptor of all steps of round, or nil.
 	table *target.Table
+	// hasRelease reports a DELETE, or an UPDATE whose old value is known.
+	hasRelease       bool
+	transactionIndex int32 // of the last step
 }
 
 // Batch is the operations of one subscriber transaction, or of a part of one.
@@ -207,12 +212,21 @@ func (b *Batch) orderAfterBounds(next *step, keys []Key) {
 	}
 }
 
-func (b *Batch) raiseBound(key Key, next *step) {
+// hasProbableRelease reports whether an INSERT should follow the steps of a bound. An UPDATE of an unknown row rarely
+// releases a value for another transaction, which would already cause false conflicts between batches.
+func (b *Batch) hasProbableRelease(key Key) bool {
+	last, exists := b.bounds[key]
+	return exists && (last.hasRelease || last.transactionIndex == b.transactionCount)
+}
+
+func (b *Batch) raiseBound(key Key, next *step, isRelease bool) {
 	if b.bounds == nil {
 		b.bounds = map[Key]bound{}
 	}
 	last, exists := b.bounds[key]
 	last.dependency = max(last.dependency, next.dependency)
+	last.hasRelease = last.hasRelease || isRelease
+	last.transactionIndex = b.transactionCount
 	switch {
 	case !exists || next.round > last.round:
 		last.round = next.round

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/entry"
@@ -51,12 +52,16 @@ func (p *Planner) orderOptimistically(batch *Batch, next *step, oldKey, newKey K
 		p.awaitedBounds = append(p.awaitedBounds, oldScope+acquisitionsOffset)
 		released = p.addReleases(buffer[:0], batch, next, oldScope, oldKey)
 	}
+	next.isLeading = next.Kind == target.Insert && table.Key != nil && !table.HasOpaqueUniqueIndex && !slices.ContainsFunc(p.awaitedBounds, batch.hasProbableRelease)
+	if next.isLeading {
+		p.awaitedBounds = p.awaitedBounds[:0]
+	}
 	batch.orderAfterBounds(next, p.awaitedBounds)
 	for _, key := range released {
-		batch.raiseBound(key, next)
+		batch.raiseBound(key, next, next.Kind == target.Delete || key != oldScope+unknownReleasesOffset)
 	}
 	if next.Kind != target.Delete {
-		batch.raiseBound(newScope+acquisitionsOffset, next)
+		batch.raiseBound(newScope+acquisitionsOffset, next, false)
 	}
 	for position := 0; table.Key != nil && position < len(acquired); position++ {
 		p.tracker.set(newKey+firstRowValueOffset+Key(position), write{commitIndex: batch.commitIndex, uniqueHash: uint64(acquired[position])})

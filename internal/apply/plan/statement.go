@@ -46,7 +46,7 @@ func (b *Batch) ListDependencies() (dependencies []schedule.Dependency) {
 	return dependencies
 }
 
-// statementKey identifies a statement. Statements run in the order of after, then of round.
+// statementKey identifies a statement. Statements run in the order of after, then of round, and those that mix kinds last.
 type statementKey struct {
 	after schedule.CommitIndex
 	table *target.Table
@@ -59,7 +59,7 @@ func (s *step) getStatementKey(boundaries []schedule.CommitIndex) statementKey {
 	if index, _ := slices.BinarySearch(boundaries, s.dependency); index < len(boundaries) {
 		key.after = boundaries[index]
 	}
-	if s.table.HasOtherUniqueIndex && s.Kind.IsChange() {
+	if s.table.HasOtherUniqueIndex && s.Kind.IsChange() && !s.isLeading {
 		key.kind = 0
 	}
 	return key
@@ -97,7 +97,7 @@ func (b *Batch) GetStatements(boundaries []schedule.CommitIndex) []Statement {
 		groups[groupIndex].offset++
 	}
 	slices.SortStableFunc(groups, func(left, right group) int {
-		return cmp.Or(cmp.Compare(left.after, right.after), cmp.Compare(left.round, right.round))
+		return cmp.Or(cmp.Compare(left.after, right.after), cmp.Compare(left.round, right.round), cmp.Compare(min(right.kind, 1), min(left.kind, 1)))
 	})
 	statements := make([]Statement, len(groups))
 	for index, g := range groups {

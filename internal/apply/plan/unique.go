@@ -54,7 +54,7 @@ func (p *Planner) orderUniqueValues(batch *Batch, next *step, oldKey, newKey Key
 		p.orderByValue(batch, next, oldKey, newKey)
 	}
 	batch.orderAfterBound(next, tableKey)
-	batch.raiseBound(tableKey, next)
+	batch.raiseBound(tableKey, next, true)
 }
 
 // orderAfterEarlierBatches makes next depend on the last write of key, unless that is in batch.
