@@ -63,7 +63,7 @@ type Batch struct {
 	truncations map[int32]*target.Truncation // by round
 	// Of the steps that are not neutral and wait for a recent batch, delayedCount do so only because of a bound.
 	delayedCount, delayingCount int
-	canceledCount               int
+	canceledCount, insertCount  int
 	transactionCount            int32                      // of the finished transactions
 	keyVersions                 map[rowIdentity]keyVersion // of the rows that changed since the last barrier
 	valueHolders                map[*target.Table]valueHolders
@@ -82,6 +82,9 @@ func NewBatch(sequence int64, isRowByRow bool, capacity int) *Batch {
 
 // GetOperationCount returns the number of operations that remain after merging.
 func (b *Batch) GetOperationCount() int { return len(b.steps) - b.canceledCount }
+
+// GetInsertCount returns the number of INSERTs that were not merged into an earlier operation.
+func (b *Batch) GetInsertCount() int { return b.insertCount }
 
 // IsSerial reports whether a second connection would only slow batches like this one: nearly all their work
 // waits for the previous batch, and every open transaction keeps the row versions of the others from being pruned.
@@ -181,6 +184,9 @@ func (b *Batch) orderAfterBarrier(next *step) {
 }
 
 func (b *Batch) addStep(next step) {
+	if next.Kind == target.Insert {
+		b.insertCount++
+	}
 	if b.needsBarrier(&next) {
 		b.addBarrier(next)
 		return
