@@ -35,6 +35,14 @@ func (l *Log) getMinLargeSize() int {
 	return largerow.MinSize
 }
 
+// getReservedSize returns the size as which a large row counts. Many readers leave less memory for such rows.
+func (l *Log) getReservedSize(size int) int {
+	if l.HasManyReaders() {
+		return 4 * size
+	}
+	return size
+}
+
 // isLargeResult reports whether a limited result, which is then one row, needs a memory reservation.
 func (l *Log) isLargeResult(messages []byte) bool {
 	return len(messages) > limitedResultSize && len(messages) > l.GetReaderShare(totalRowSize)

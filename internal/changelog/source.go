@@ -99,7 +99,7 @@ func (s *messageSource) limitTailResult(messages []byte) ([]byte, error) {
 	prefix := getLimitedPrefix(messages)
 	s.readSize -= len(messages) - len(prefix)
 	if s.log.isLargeResult(prefix) {
-		err := s.onLargeBlock.reserveMemory(len(prefix))
+		err := s.onLargeBlock.reserveMemory(s.log.getReservedSize(len(prefix)))
 		largerow.PrepareAllocation(len(prefix)) // of the caller's output
 		return prefix, err
 	}
@@ -116,7 +116,7 @@ func (s *messageSource) readBlock(size int) (_ []byte, err error) {
 		return messages, err
 	}
 	if isLarge {
-		if err := s.onLargeBlock.reserveMemory(size); err != nil {
+		if err := s.onLargeBlock.reserveMemory(s.log.getReservedSize(size)); err != nil {
 			return nil, err
 		}
 		if s.wideBuffer = largerow.AcquireBuffer(size); s.wideBuffer != nil {

@@ -12,7 +12,7 @@ import (
 const (
 	// totalRouteCount limits the routes of all streams' filters. Many streams need more memory for their buffers, and get fewer.
 	totalRouteCount = 150_000
-	minRouteCount   = 64
+	minRouteCount   = 32
 	// totalBufferSize limits the bytes that all streams retain for the output of one stage.
 	totalBufferSize       = 16 << 20
 	minRetainedBufferSize = 32 << 10
@@ -45,7 +45,7 @@ func newSkippingFilterHandler(ctx context.Context, log logSource, filter *public
 	})
 	filter.GetMaxRouteCount = func() int {
 		if log.HasManyReaders() {
-			return max(minRouteCount, log.GetReaderShare(totalRouteCount/4))
+			return max(minRouteCount, log.GetReaderShare(totalRouteCount/8))
 		}
 		return log.GetReaderShare(totalRouteCount)
 	}
