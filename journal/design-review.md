@@ -179,10 +179,19 @@ invalidates the catalog for all of them. Separate packages would let the compile
 
 | Finding | Why it remains |
 |---|---|
-| `decode.Decoder` has 92 methods (68 in 59b1c9e), and `publication.Filter` 66 (56). | Each is a state machine that runs for every row, so a split needs a measurement. The decoder's row files (`rowblock.go`, `retention.go`, `preview.go`) are the part to extract; they and `release.go` call each other. |
-| `ddl.Generator` has 75 methods, `store.Store` about 70, and `relay.relay` 50. | The first only appends statements, and the second is a list of queries. The third still mixes HTTP handlers with maintenance. |
+| `ddl.Generator` has 75 methods, and `store.Store` about 70. | The first only appends statements, and the second is a list of queries. |
 | `target`, `copier` and `apply/refill.go` call functions of the schema `pgfanout`. `slicequery` reads `table_origins`, and `publisher` has its own tables there. | The calls are parts of generated statements. The other two run on the publisher. |
-| `stream.Options` has 29 methods. | Renaming it `Sender` was tried and reverted: in `relay`, that word already means a request's caller and `protocol.Sender`. |
 | `Fill`, `refill`, "vacate" and "held stream" are not standard terms. | The first two run through the log format, the decoder and the applier, where `rewrite` is taken. The glossary defines the last. "Vacate" and `SettleVerdicts` are open. |
 | `chooseItem` and `MustExec` are each in two packages of the testbed. `monitor.runQueries` resembles `runWithTimeout`, and two generators describe failures alike. | They are short, or differ in their context or output. |
 | The packages under `cmd`, `entrytest` and `targettest` have no tests of their own. | They connect flags to other packages, or serve tests. |
+
+## The relay's god objects
+
+| Type | Own methods | Parts |
+|---|---|---|
+| `decode.Decoder` | 92 to 38 | `transactionStore`, `rowFileWriter`, `rowEncoder`, `heapDecoder` and `entryWriter`. None refers to the decoder. |
+| `publication.Filter` | 66 to 39 | `sliceState`, `changeDescriber`, `routeCache` and `openEntry`. The filter embeds them, and none refers to it. |
+| `relay.relay` | 50 to 12 | `authenticator`, `historyChecker`, `streamSupervisor` and `primaryRegistry` receive what they use. `server` and `slotAdministrator` still embed the shared state. |
+| `stream.Options` | 29 to 9 | `copyErrorClassifier`; `copyPlanner` and `switchWriter`, which still embed the options. |
+
+[Decoding](decode-speed.md) is as fast as in 59b1c9e on idle cores.

@@ -218,3 +218,31 @@ These figures are not from a `testbed scale` scenario. The publisher had 2,000 t
 
 The limit was the test's: its publisher needed 12 minutes to write that WAL, and the volume had 24 GB free. 500 GB has not been
 run. At these rates it would need 59 GB of change log, two hours to write and 37 minutes to apply.
+
+## A backlog of 500 GB
+
+```sh
+TMPDIR=/dev/shm bin/testbed scale backlog --size 470GiB --row-size 3968 --rate 1400 --relay-key data_directory=DIRECTORY --timeout 130m
+```
+
+One run of f969fc0, with all servers on 8 cores. Each of 1.84 million transactions inserts one row and updates 50 of 25,000. An updated row has
+3,968 bytes, stored uncompressed: 128 random hexadecimal digits, 31 times. All of it is published. The relay's files were on a disk that
+writes 280 MB/s. Those of PostgreSQL were in memory, so **the apply rate includes no flush**. After two minutes the current subscriber's table had
+grown to 3 GB, and all servers got `autovacuum_naptime = 5` and `autovacuum_vacuum_cost_delay = 0` manually.
+
+| Backlog | 118 GiB | 470 GiB (505 GB) |
+|---|---|---|
+| Change log; segments | 1.75 GiB; 147 | 7.0 GiB; 587 |
+| Relay peak RSS, also through the catch-up | 139 MiB | 139 MiB |
+| Relay's other files; descriptors | 8; 19 | 8; 20 |
+| Relay restart, longest | 0.20 s | 0.20 s |
+| Seek in an uncached log, longest | 33 ms | 35 ms |
+| Applier's start to its first change, longest | 0.11 s | 0.13 s |
+| Lag of the current subscriber, p50 and p99 | 1.2 and 12 ms | 1.3 and 13 ms; 3.0 and 17 ms during the catch-up |
+
+Writing took 22 minutes and pinned at most 1.1 GiB of WAL. The catch-up took 739 s with an applier of 206 MiB, and the subscriber then equaled its slice.
+Its tenths ran at 2,521, 2,537, 2,774, 2,852, 2,693, 2,083, 2,592, 2,518, 2,753 and 2,632 txn/s, about 690 MB of WAL a second, so the
+rate does not depend on the distance. The other slot was lost at a lowered `max_slot_lag`, which shrank the log to 4 MiB.
+
+The same test with freight was not run. Its limit is the test machine's 24 GB of disk: 500 GB is 860 million transactions, whose change log has
+60 GB before any of their rows is stored three times. Writing them takes six hours at 40,000 txn/s.
