@@ -228,8 +228,8 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 		return err
 	}
 	var isRefused bool
-	// The skipped entries may detach and empty a partition, so only the switch refuses its rows.
-	const isDeferredSQL = "($1 AND (SELECT relispartition FROM pg_catalog.pg_class WHERE oid = $2))"
+	// The skipped entries may detach and empty a partition, or drop a parent, so only the switch refuses its rows.
+	const isDeferredSQL = "($1 AND (SELECT relispartition OR relhassubclass FROM pg_catalog.pg_class WHERE oid = $2))"
 	row := l.Conn.QueryRow(ctx, "SELECT NOT "+isDeferredSQL+" AND "+guard.Condition, l.IsHeld && !l.Policy.IsInitial, destination.OID)
 	if err = row.Scan(&isRefused); err == nil && isRefused {
 		return guard.Failure
