@@ -250,7 +250,9 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		}
 		for index, d := range definitions {
 			d.addGuards(names[index])
-			d.fingerprint = sumFingerprints(d.memberFingerprints)
+			for _, row := range d.memberFingerprints {
+				d.fingerprint += row.Fingerprint + row.IndirectFingerprint
+			}
 		}
 		if err := loadDatabaseRow(ctx, conn, definitions); err != nil {
 			return err

@@ -9,22 +9,15 @@ import (
 )
 
 // fingerprintsSQL omits those of the tables $1 that were dropped.
-const fingerprintsSQL = `SELECT c.oid, (SELECT sum(fingerprint)::int8 FROM pgfanout.list_fingerprints(members))
+const fingerprintsSQL = `SELECT c.oid, (SELECT sum(fingerprint + indirect_fingerprint)::int8 FROM pgfanout.list_fingerprints(members))
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members) WHERE c.oid = ANY ($1::oid[])`
 
 // memberFingerprintsSQL has the parameters of columnsSQL.
 const memberFingerprintsSQL = `SELECT * FROM pgfanout.list_fingerprints($2)`
 
 type fingerprintRow struct {
-	OID         pg.OID
-	Fingerprint int64
-}
-
-func sumFingerprints(rows []fingerprintRow) (sum int64) {
-	for _, row := range rows {
-		sum += row.Fingerprint
-	}
-	return sum
+	OID                              pg.OID
+	Fingerprint, IndirectFingerprint int64
 }
 
 // GetFingerprint returns what ReadFingerprints would have returned for the table when it was loaded.

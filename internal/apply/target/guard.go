@@ -38,12 +38,14 @@ func (d *definition) addGuards(name schema.TableName) {
 	}
 	for members := range slices.Chunk(d.memberFingerprints, maxGuardMemberCount) {
 		var oids, constants strings.Builder
+		var sum int64
 		for _, member := range members {
+			sum += member.Fingerprint
 			fmt.Fprintf(&oids, ",%d", member.OID)
 			fmt.Fprintf(&constants, ", '%d'::pg_catalog.regclass", member.OID)
 		}
 		d.guardStatements = append(d.guardStatements,
-			fmt.Sprintf(`SELECT ('{"{%d%s}"}'::pgfanout.guard[]%s) IS NOT NULL`, sumFingerprints(members), &oids, &constants))
+			fmt.Sprintf(`SELECT ('{"{%d%s}"}'::pgfanout.guard[]%s) IS NOT NULL`, sum, &oids, &constants))
 	}
 }
 

@@ -23,9 +23,10 @@ func TestDefaultsAreClassifiedByCatalog(t *testing.T) {
 			CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = public.random)`)
 		for expected, columns := range map[classification][]string{
 			{}: {
-				"serial", "int GENERATED ALWAYS AS IDENTITY", "int DEFAULT get_constant()", "uuid DEFAULT gen_random_uuid()",
+				"serial", "int GENERATED ALWAYS AS IDENTITY", "uuid DEFAULT gen_random_uuid()",
 				"timestamp DEFAULT clock_timestamp()", "date DEFAULT CURRENT_DATE",
 			},
+			{runsAsOwner: true}:                                   {"int DEFAULT get_constant()"},
 			{isIsolated: true}:                                    {"own_xid", "timestamptz DEFAULT now()", "timestamp DEFAULT LOCALTIMESTAMP"},
 			{isIsolated: true, runsAsOwner: true}:                 {"text DEFAULT current_user", "text DEFAULT current_setting('role')"},
 			{isIsolated: true, runsAsOwner: true, canQuery: true}: {"int DEFAULT public.random('a')", "int DEFAULT ### 'a'"},

@@ -1,9 +1,26 @@
--- For each of the relations, a value that changes when DDL changes what target.Load would return. It locks none of them.
-CREATE OR REPLACE FUNCTION pgfanout.list_fingerprints(members oid[]) RETURNS TABLE (member_oid oid, fingerprint bigint) LANGUAGE sql STABLE AS $$
-    SELECT member, (SELECT sum(pg_catalog.hashtext(member::text || version)) FROM (
-        SELECT ((SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname, relowner, relpersistence,
-            relrowsecurity, relforcerowsecurity)::text FROM pg_catalog.pg_class WHERE oid = member
+-- Covers the objects that most tables lack. As a part of list_fingerprints, these scans would be initialized for every table.
+CREATE OR REPLACE FUNCTION pgfanout.hash_optional_objects(member oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT sum(pg_catalog.hashtext(xmin::text)) FROM (
+        SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class = member
+        UNION ALL SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid = member
+        UNION ALL SELECT xmin FROM pg_catalog.pg_inherits WHERE inhparent = member
+        UNION ALL SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid = member AND contype = 'c') versions);
+END $$;
+
+-- For each of the relations, two values of which one changes when DDL changes what target.Load would return. It locks no relation.
+-- indirect_fingerprint covers the DDL that discards no plan of the relation, or does not affect its rows. A guard does not compute it.
+CREATE OR REPLACE FUNCTION pgfanout.list_fingerprints(members oid[]) RETURNS TABLE (member_oid oid, fingerprint bigint, indirect_fingerprint bigint)
+LANGUAGE sql STABLE AS $$
+    SELECT member, (SELECT sum(pg_catalog.hashtextextended(version, member::bigint) >> 32)::bigint FROM (
+        SELECT pg_catalog.concat(relnamespace::regnamespace, '.', relname, '.', relowner, relpersistence, relrowsecurity, relforcerowsecurity,
+            CASE WHEN relhasrules OR relhastriggers OR relhassubclass OR relchecks > 0 THEN pgfanout.hash_optional_objects(member) END)
+            FROM pg_catalog.pg_class WHERE oid = member
         UNION ALL SELECT xmin::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0
+        UNION ALL SELECT xmin::text FROM pg_catalog.pg_index WHERE indrelid = member
+        UNION ALL SELECT oid::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND stxexprs IS NOT NULL) versions(version)),
+    (SELECT coalesce(sum(pg_catalog.hashtext(version)), 0) FROM (
+        SELECT xmin::text FROM pg_catalog.pg_constraint WHERE conrelid = member
         -- The fields, defaults, constraints and casts of all types that the columns contain.
         UNION ALL SELECT pg_catalog.unnest(ARRAY(WITH RECURSIVE contained(type, version) AS (SELECT atttypid, NULL::text UNION ALL
                 SELECT part.* FROM contained, LATERAL (
@@ -15,14 +32,8 @@ CREATE OR REPLACE FUNCTION pgfanout.list_fingerprints(members oid[]) RETURNS TAB
                     UNION ALL SELECT atttypid, xmin::text FROM pg_catalog.pg_attribute
                         WHERE attrelid = (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = type) AND attnum > 0) part WHERE type >= 16384)
             SELECT version FROM contained)) FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0 AND atttypid >= 16384
-        UNION ALL SELECT xmin::text FROM pg_catalog.pg_rewrite WHERE ev_class = member
         UNION ALL SELECT pg_catalog.concat(xmin, ARRAY(SELECT (SELECT provolatile FROM pg_catalog.pg_proc WHERE oid = refobjid) FROM pg_catalog.pg_depend
-            WHERE classid = 'pg_catalog.pg_attrdef'::regclass AND objid = d.oid)) FROM pg_catalog.pg_attrdef d WHERE adrelid = member
-        UNION ALL SELECT xmin::text FROM pg_catalog.pg_index WHERE indrelid = member
-        UNION ALL SELECT xmin::text FROM pg_catalog.pg_trigger WHERE tgrelid = member
-        UNION ALL SELECT xmin::text FROM pg_catalog.pg_inherits WHERE inhparent = member
-        UNION ALL SELECT oid::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND stxexprs IS NOT NULL
-        UNION ALL SELECT xmin::text FROM pg_catalog.pg_constraint WHERE conrelid = member) versions(version))
+            WHERE classid = 'pg_catalog.pg_attrdef'::regclass AND objid = d.oid)) FROM pg_catalog.pg_attrdef d WHERE adrelid = member) versions(version))
     FROM pg_catalog.unnest(members) member
 $$;
 
