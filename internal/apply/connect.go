@@ -86,6 +86,7 @@ func (c *connector) openWriter() (*target.Writer, error) {
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
 	return &target.Writer{
 		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: c.localWrites,
+		HotRows: &c.activity.hotRows,
 	}, nil
 }
 

@@ -39,6 +39,7 @@ type Writer struct {
 	// PlanSize estimates the bytes that one backend needs for all statements of the writers that share it.
 	PlanSize    *atomic.Int64
 	LocalWrites *LocalWriteDetector
+	HotRows     *HotRowDetector
 
 	plannerMode plannerMode
 	values      []entry.Value
@@ -162,7 +163,8 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if s.kinds != Insert {
 		s.sizeClass = t.getSizeClass()
 		s.isBackward = w.scansBackward(t, &s)
-		s.usesHints = s.isBackward && s.partition.isLeaf && !s.isRowByRow && w.IsPruningBlocked.Load() && w.PlanSize.Load() < largePlanSize
+		s.usesHints = s.isBackward && s.partition.isLeaf && !s.isRowByRow && w.IsPruningBlocked.Load() && w.PlanSize.Load() < largePlanSize &&
+			w.HotRows.recordOperations(t, operations, w.values)
 	}
 	s.plannerMode = w.choosePlannerMode(t, &s, operations[0].IsPrepared)
 	w.setPlannerMode(s.plannerMode)
