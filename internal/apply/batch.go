@@ -166,6 +166,7 @@ func (b *batcher) SubmitBatch(recorded *order.Batch) error {
 	b.isSerial = closed.rows.IsSerial()
 	b.openBatch(closed.rows.GetOperationCount() * 9 / 8)
 	batch := schedule.Batch{Changes: schedule.Changes{Dependencies: closed.rows.ListDependencies(), Payload: closed}, Size: closed.size}
+	batch.InsertCount = closed.rows.GetInsertCount()
 	for _, verdict := range closed.Record.Verdicts {
 		batch.Verdicts = append(batch.Verdicts, schedule.Verdict{PrepareLSN: verdict.PrepareLSN, IsCommit: verdict.IsCommit})
 	}

@@ -18,6 +18,7 @@ const (
 // policy estimates the size and interval of batches from the recent ones. Its choices affect only speed.
 type policy struct {
 	isPollingAllowed bool
+	grownSize        int // of a full batch, since the last verdict
 	// verdictDistance is the size of the batches since the last verdict.
 	verdictDistance, averageVerdictDistance int
 	averageDuration                         Microseconds // from submission to completion
@@ -28,12 +29,26 @@ type policy struct {
 func (p *policy) recordSubmission(batch *queuedBatch, queueLength int) {
 	p.lastSubmitTime = batch.submitTime
 	p.verdictDistance += batch.Size
+	p.grownSize += batch.Size / batch.getGrowthDivisor()
 	if len(batch.Verdicts) > 0 {
 		p.averageVerdictDistance += (min(p.verdictDistance, maxBatchSize) - p.averageVerdictDistance) / 16
 		p.verdictDistance = 0
+		p.grownSize = 0
 	}
 	// Polling saves one wake-up, which matters only in a queue of batches that verdicts keep small.
 	batch.isPolling = p.isPollingAllowed && queueLength > roundLength && max(p.verdictDistance, p.averageVerdictDistance) < maxPolledDistance
+}
+
+// getGrowthDivisor keeps batches of scattered UPDATEs small. Larger ones would merge nothing, and their uncommitted
+// versions would fill the pages, so that few updates are HOT (journal/cost-of-rows.md).
+func (b *queuedBatch) getGrowthDivisor() int {
+	const maxDependentShare, slowDivisor, fastDivisor = 16, 64, 4
+	count := countOperations(b.Dependencies, ^CommitIndex(0))
+	dependentCount := count - countOperations(b.Dependencies, GetCommitIndex(b.sequence-1)-1)
+	if 2*b.InsertCount <= count && maxDependentShare*dependentCount <= count {
+		return slowDivisor
+	}
+	return fastDivisor
 }
 
 func (p *policy) recordCompletion(batch *queuedBatch, now Microseconds) {
@@ -43,7 +58,7 @@ func (p *policy) recordCompletion(batch *queuedBatch, now Microseconds) {
 // GetBatchSize returns the size of a full batch. Between frequent verdicts it is small: a batch that is much
 // larger than those before it is still being written when its predecessor completes.
 func (s *Scheduler) GetBatchSize() int {
-	return min(max(minBatchSize, s.policy.averageVerdictDistance, s.policy.verdictDistance/4), maxBatchSize)
+	return min(max(minBatchSize, s.policy.averageVerdictDistance, s.policy.grownSize), maxBatchSize)
 }
 
 // GetSubmitDelay returns how long a batch that is not full should collect further transactions. The interval

@@ -61,7 +61,8 @@ type Verdict struct {
 type Batch struct {
 	Changes
 	// Size is the memory of the batch and of the PREPAREs since the previous batch, in bytes.
-	Size int
+	Size        int
+	InsertCount int // among the operations
 	// Verdicts directly follow the commit. Their transactions must be prepared or submitted.
 	Verdicts []Verdict
 }
