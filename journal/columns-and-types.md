@@ -132,6 +132,7 @@ The cases were modeled on Rails, Django, pg_partman and pg_repack, with subscrib
 |---|---|
 | An object that could not be created again was only logged, and stayed missing after `ROLLBACK PREPARED`. | A stop, and a task that restores it. |
 | A view that was created again gained default privileges. A replacing table and a new partition lacked row security. | A `REVOKE`, a stop, and inheritance of the setting. |
+| A new parent exposed the rows that a partition's policies hide. Inherited row security then stopped every rotation of partitions. | A created parent gets row security, and any other stops. A policy without an effect marks the inherited setting. |
 | Equal rows lost their local values to each other when one transaction dropped the key and rewrote the table. | Stop. |
 | A new partition took its parent's generation expression instead of its own. | Stop. With other column numbers, only the structure and constants are compared. |
 | A dump has the publication, so a keyless table refused the `DELETE` of a rewrite. | `REPLICA IDENTITY FULL` for that statement. |

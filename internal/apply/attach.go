@@ -207,7 +207,7 @@ func (e partitionEditor) createPartitionTable(change *schema.TableChange) (isCre
 	// triggers need the partition to be attached before the rows.
 	var hasTriggers bool
 	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND tgenabled IN ('R', 'A'))", parent.OID).Scan(&hasTriggers)
-	if err == nil && (hasTriggers || !parent.HasDefaultPartition) {
+	if err == nil && (hasTriggers || !parent.HasDefaultPartition && !partition.Values.IsDefault) {
 		_, err = e.tryAttach(parent, []string{parent.GetAttachSQL(partition)}, sqlconn.CodeInsufficientPrivilege)
 	}
 	return true, err
@@ -231,6 +231,9 @@ func (e partitionEditor) tryAttach(parent *ddl.Table, statements []string, ignor
 
 // attachPartition attaches a table of the slice to its parent, or returns the statements that an operator must run.
 func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Partition, child *ddl.Table) error {
+	if err := e.protectAncestors(parent, child); err != nil {
+		return err
+	}
 	statements, isLossy, err := ddl.ListAlignmentStatements(e.sessionContext, e.store.Conn, child, parent)
 	if err != nil {
 		return err

@@ -245,10 +245,12 @@ type tableUsage struct {
 }
 
 const tableUsageSQL = `
-WITH dependents AS (
+WITH marker AS (SELECT tableoid, oid FROM pg_policy WHERE polrelid = $1 AND polname = '` + ddl.InheritedPolicyName + `'),
+dependents AS (
 	SELECT pg_describe_object(classid, objid, 0) AS description, true AS is_reader FROM pg_depend
 	WHERE refclassid = 'pg_class'::regclass AND refobjid = $1 AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass, 'pg_publication_rel'::regclass, 'pg_policy'::regclass)
-	UNION ALL SELECT 'row security', true FROM pg_class WHERE oid = $1 AND relrowsecurity
+		AND (classid, objid) NOT IN (TABLE marker)
+	UNION ALL SELECT 'row security', true FROM pg_class WHERE oid = $1 AND relrowsecurity AND NOT EXISTS (TABLE marker)
 	UNION ALL SELECT pg_describe_object(tableoid, oid, 0), false FROM pg_constraint WHERE confrelid = $1 AND conrelid <> $1 AND conparentid = 0)
 SELECT coalesce((SELECT min(description) FROM dependents), ''), coalesce((SELECT min(description) FROM dependents WHERE is_reader), ''),
 	EXISTS (TABLE dependents) OR relacl IS NOT NULL OR pg_get_userbyid(relowner) <> current_user

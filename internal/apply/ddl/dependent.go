@@ -67,6 +67,8 @@ FROM (SELECT class, id, number, max(depth) AS depth FROM objects WHERE depth > 0
 			trim(pg_get_viewdef(id), ' ;') || CASE relkind WHEN 'm' THEN ' WITH NO DATA' ELSE '' END, relowner::regrole)
 		|| coalesce(format('; REVOKE ALL ON %s FROM ', identity) || nullif(array_to_string(array_remove(default_grantees, relowner::regrole::text), ', '), ''), '')
 		|| CASE WHEN relkind = 'm' AND relispopulated THEN '; REFRESH MATERIALIZED VIEW ' || identity ELSE '' END -- runs as the owner
+		|| array_to_string(ARRAY(SELECT format('; ALTER VIEW %s ALTER %I SET DEFAULT %s', identity, attname, pg_get_expr(adbin, adrelid))
+			FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = id), '')
 		|| coalesce(format('; COMMENT ON %s %s IS ', upper(n.type), identity) || quote_literal(obj_description(id, 'pg_class')), '')
 		|| array_to_string(ARRAY(SELECT format('; GRANT %s%s ON %s TO %s%s', privilege_type, ' (' || quote_ident(attname) || ')', identity,
 				coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
@@ -126,28 +128,30 @@ func ReadDependents(ctx context.Context, conn *pgx.Conn, subject Subject, sqlSta
 
 // namedDependentsSQL selects the constraints and indexes $2 of the tables $1, and those from which they are inherited.
 const namedDependentsSQL = `
-WITH RECURSIVE named AS (SELECT to_regclass(table_name) AS table_oid, name::name FROM unnest($1::text[], $2::text[]) n (table_name, name)),
+WITH RECURSIVE named AS (SELECT to_regclass(table_name) AS table_oid, name::name, is_unique FROM unnest($1::text[], $2::text[], $3::bool[]) n (table_name, name, is_unique)),
 constraints (id) AS (SELECT oid FROM named JOIN pg_constraint ON conname = name AND conrelid = ANY (table_oid || ARRAY(SELECT pg_partition_ancestors(table_oid)))
 	UNION SELECT conparentid FROM constraints JOIN pg_constraint ON oid = id)
 SELECT ARRAY(TABLE constraints UNION SELECT coalesce(pg_partition_root(c.oid)::oid, c.oid)
-	FROM named JOIN pg_index ON indrelid = table_oid JOIN pg_class c ON (c.oid, relname) = (indexrelid, name))`
+	FROM named JOIN pg_index ON indrelid = table_oid JOIN pg_class c ON (c.oid, relname) = (indexrelid, name) WHERE is_unique OR NOT indisunique)`
 
 // ReadReplacedDependents returns the constraints and indexes on the columns of subject whose counterparts
 // the publisher has dropped or created again in changes, or has dropped earlier.
 func ReadReplacedDependents(ctx context.Context, records *store.Store, subject Subject, changes []*schema.TableChange) ([]Dependent, error) {
 	var tables, names []string
+	var areUnique []bool
 	for _, change := range changes {
 		for _, member := range change.ListWithMembers() {
 			remaining := indexDependentNames(member.After)
 			for oid, name := range indexDependentNames(member.Before) {
 				if remaining != nil && remaining[oid] == "" {
 					tables, names = append(tables, member.After.Table.Name.Quote()), append(names, name)
+					areUnique = append(areUnique, isUniqueIndex(member.Before.Definition, oid))
 				}
 			}
 		}
 	}
 	var oids []pg.OID
-	if err := records.Conn.QueryRow(ctx, namedDependentsSQL, tables, names).Scan(&oids); err != nil {
+	if err := records.Conn.QueryRow(ctx, namedDependentsSQL, tables, names, areUnique).Scan(&oids); err != nil {
 		return nil, err
 	}
 	dependents, err := ReadDependents(ctx, records.Conn, subject, AnyState)
@@ -160,8 +164,16 @@ func ReadReplacedDependents(ctx context.Context, records *store.Store, subject S
 	}
 	ownerships, err := records.ReadOwnerships(ctx, store.ClassRelation, dependentOIDs...)
 	return slices.DeleteFunc(dependents, func(dependent Dependent) bool {
-		return !slices.Contains(oids, dependent.OID) && ownerships[dependent.OID].State != store.ObjectRetired
+		isRetired := ownerships[dependent.OID].State == store.ObjectRetired && !strings.HasPrefix(dependent.CreateSQL, "CREATE UNIQUE")
+		return !slices.Contains(oids, dependent.OID) && !isRetired
 	}), err
+}
+
+func isUniqueIndex(definition *schema.Definition, oid pg.OID) bool {
+	return slices.ContainsFunc(definition.Indexes, func(index schema.Index) bool { return index.OID == oid && index.Has(schema.IndexUnique) }) ||
+		slices.ContainsFunc(definition.Constraints, func(other schema.Constraint) bool {
+			return other.OID == oid && other.Kind == schema.ConstraintUniqueIndex
+		})
 }
 
 // indexDependentNames returns the names of the constraints and indexes of a version by their OIDs, or nil if they are unknown.

@@ -66,10 +66,13 @@ func (g *Generator) DropInheritedForeignKeys(table *Table) {
 func (t *Table) GetChildCreationSQL(name schema.TableName) string {
 	sql := fmt.Sprintf("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE)", name.Quote(), t.Name.Quote())
 	if t.HasRowSecurity { // default privileges would let a query on the partition bypass the parent's policies
-		sql += "; ALTER TABLE " + name.Quote() + " ENABLE ROW LEVEL SECURITY"
+		sql += "; ALTER TABLE " + name.Quote() + " ENABLE ROW LEVEL SECURITY; CREATE POLICY " + InheritedPolicyName + " ON " + name.Quote() + " USING (false)"
 	}
 	return sql
 }
+
+// InheritedPolicyName names the policy, without an effect, that marks the row security which a partition has from its parent.
+const InheritedPolicyName = "pgfanout_parent_only"
 
 // CreateChild is CreateTable with the columns of parent, which may differ from the publisher's.
 func (g *Generator) CreateChild(parent *Table, name schema.TableName) {

@@ -177,11 +177,15 @@ func (g *Generator) ReplaceTypes(typeSQL string, columns ...*Column) {
 // needsOtherFields, it omits those whose table has exactly the publisher's columns.
 func (c *Catalog) ListRowTypeColumns(source *schema.Table, needsOtherFields bool) (columns []*Column) {
 	for _, published := range source.Columns {
-		existing, column := c.Types[published.Type.GetName()], c.Tables[source.Name].FindColumn(published.Name)
-		if existing == nil || existing.Kind != schema.KindPseudo || column == nil || column.TypeOID != existing.OID {
+		rowType := published.Type
+		if rowType.Kind == schema.KindArray {
+			rowType = rowType.Element
+		}
+		existing, column := c.Types[rowType.GetName()], c.Tables[source.Name].FindColumn(published.Name)
+		if existing == nil || existing.Kind != schema.KindPseudo || column == nil || !slices.Contains(column.ContainedTypes, existing.OID) {
 			continue
 		}
-		fields := slices.DeleteFunc(slices.Clone(published.Type.Fields), func(field schema.Field) bool { return field.Type == nil })
+		fields := slices.DeleteFunc(slices.Clone(rowType.Fields), func(field schema.Field) bool { return field.Type == nil })
 		if !needsOtherFields || !slices.EqualFunc(existing.Fields, fields, func(name string, field schema.Field) bool { return name == field.Name }) {
 			columns = append(columns, column)
 		}

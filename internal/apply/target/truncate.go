@@ -18,7 +18,7 @@ type Truncation struct {
 
 // truncationBlock truncates the tables %[1]s, which have the OIDs %[2]s with their partitions. PostgreSQL refuses that if any
 // other table has a foreign key to them, even a partitioned or an empty one. So a second attempt includes the parents that
-// have no other partitions. The third, if %[3]t, deletes the rows, provided that the referencing tables are then empty.
+// have no other partitions. The third, if %[3]t, deletes the referenced rows, provided that the referencing tables are then empty.
 const truncationBlock = `DECLARE members constant oid[] := '{%[2]s}'; name text; has_rows boolean;
 BEGIN TRUNCATE %[1]s;
 EXCEPTION WHEN feature_not_supported THEN BEGIN
@@ -27,7 +27,8 @@ EXCEPTION WHEN feature_not_supported THEN BEGIN
 			AND members @> ARRAY(SELECT relid::oid FROM pg_partition_tree(oid) WHERE isleaf));
 EXCEPTION WHEN feature_not_supported OR insufficient_privilege THEN
 	IF NOT %[3]t THEN RAISE; END IF;
-	FOR name IN SELECT unnest(members)::regclass LOOP EXECUTE 'DELETE FROM ONLY ' || name; END LOOP;
+	EXECUTE (SELECT string_agg(CASE WHEN oid IN (SELECT confrelid FROM pg_constraint) THEN 'DELETE FROM' ELSE 'TRUNCATE' END || ' ONLY ' || oid::regclass, '; ')
+		FROM pg_class WHERE oid = ANY (members) AND (relkind = 'r' OR oid IN (SELECT confrelid FROM pg_constraint)));
 	FOR name IN SELECT conrelid::regclass FROM pg_constraint WHERE confrelid = ANY (members) LOOP
 		EXECUTE 'SELECT EXISTS (SELECT FROM ' || name || ')' INTO has_rows;
 		IF has_rows THEN RAISE; END IF;
