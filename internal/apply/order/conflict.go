@@ -71,11 +71,16 @@ func (s *Sequencer) isDue(prepareLSN pg.LSN) bool {
 // which is new, comes first. A crash has then moved the position back, or a failover has erased the expected entry.
 func (s *Sequencer) requireExpectedEntry() error {
 	if m := s.memory; s.precedesEntry(&m.ddl) || s.precedesEntry(&m.dueVerdict) {
-		m.ddl = entry.Header{}
-		m.dueVerdict = entry.Header{}
+		m.discardExpectedEntries()
 		return ErrRestart
 	}
 	return nil
+}
+
+// discardExpectedEntries discards both, because ddl can be the due verdict.
+func (m *Memory) discardExpectedEntries() {
+	m.ddl = entry.Header{}
+	m.dueVerdict = entry.Header{}
 }
 
 func (s *Sequencer) precedesEntry(expected *entry.Header) bool {
@@ -120,7 +125,7 @@ func (s *Sequencer) addContended(blockingLSNs []pg.LSN) (hasChanged bool) {
 	lsns := slices.DeleteFunc(slices.Clone(blockingLSNs), func(lsn pg.LSN) bool { return lsn == s.header.PrepareLSN })
 	// A deferred transaction is in doubt again, and has to be prepared before the due one.
 	if slices.ContainsFunc(lsns, s.isDue) {
-		m.dueVerdict = entry.Header{}
+		m.discardExpectedEntries()
 		hasChanged = true
 	}
 	if s.header.Kind == entry.Prepare {

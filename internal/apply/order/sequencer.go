@@ -245,7 +245,7 @@ func (s *Sequencer) startPrepare(t *transaction) error {
 // startVerdict ends an adopted transaction, directly before the verdict entry advances the position.
 func (s *Sequencer) startVerdict(t *transaction) error {
 	switch {
-	case t.isDeferred() && t.buffered == nil && !t.isCoalesced:
+	case t.recorded == released, t.isDeferred() && t.buffered == nil && !t.isCoalesced:
 		// A second PREPARE could conflict with the entries that have committed since the first was rolled back.
 		if s.header.Kind == entry.RollbackPrepared && t.recorded == preempted {
 			return nil

@@ -20,9 +20,9 @@ func TestSimulationKeepsPromises(t *testing.T) {
 	}
 }
 
-// In seed 16832, another process's DDL waits while a verdict is announced. In the others, a crash outdates a due verdict.
+// In seed 16832, another process's DDL waits while a verdict is announced. In the others, a crash or a failover outdates a due verdict.
 func TestSimulationOfRareCases(t *testing.T) {
-	for _, seed := range []uint64{7919, 16832, 34434} {
+	for _, seed := range []uint64{7919, 16832, 34434, 172581} {
 		if err := runSimulation(seed, plantedBug{}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
