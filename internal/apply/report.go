@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"time"
 
 	"pgfanout/internal/apply/order"
@@ -44,6 +45,9 @@ func (p *statusTracker) getReport() protocol.Report {
 		report.Error = current.text
 		report.ErrorLSN = current.lsn
 		report.Failure = current.cause
+		if p.stop != nil && current.state != protocol.StateLost {
+			report.ErrorLSN = cmp.Or(current.lsn, p.stop.lsn)
+		}
 	case !p.isStreaming:
 		report.State = protocol.StateDisconnected
 	case p.applied.NeedsCopy(), report.Check.HasPendingCopy:

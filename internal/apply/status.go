@@ -60,6 +60,9 @@ type statusTracker struct {
 	// recurring outlasts problem until its recurrenceDeadline or the next progress.
 	recurring *problem
 	stall     *problem // set by stallWatcher
+	// stop is the last problem at a transaction, until the next progress. It outlasts the errors of
+	// sessions that do not reach that transaction, as while an operator's command fences the applier.
+	stop *problem
 	// answeredAt is when the subscriber last completed a batch or a check of the monitor.
 	answeredAt  time.Time
 	missingRows *problem // set by fileChecker
@@ -97,6 +100,9 @@ func (p *statusTracker) startSession(state *order.State, adopted map[pg.LSN]orde
 		p.problem = nil
 		p.recurring = nil
 	}
+	if p.problem == nil || state.Position.LSN != p.applied.Position.LSN {
+		p.stop = nil
+	}
 	p.applied = state
 	p.adopted = adopted
 	p.sessionSequence = state.Sequence
@@ -123,7 +129,7 @@ func (p *statusTracker) startStream(info protocol.StreamInfo) {
 	p.isStreaming = true
 	p.lossReport = nil
 	if p.problem != nil && !p.problem.isAtEntry {
-		p.problem = nil
+		p.problem = p.stop
 	}
 }
 
@@ -154,6 +160,7 @@ func (p *statusTracker) applyBatch(batch *order.Batch) {
 	p.answeredAt = time.Now()
 	p.applied.Sequence = batch.Sequence
 	p.recurring = nil
+	p.stop = nil
 	wasCopying := p.applied.NeedsCopy()
 	p.applied.Apply(record)
 	if wasCopying && !p.applied.NeedsCopy() {
@@ -188,6 +195,9 @@ func (p *statusTracker) setError(err error, recurrenceDeadline time.Time) (curre
 	isNew = p.recurring == nil || p.recurring.text != current.text
 	p.problem = current
 	p.recurring = current
+	if current.isAtEntry && current.lsn != 0 && !current.isCopy {
+		p.stop = current
+	}
 	p.isStreaming = false
 	p.sessionSequence = p.applied.Sequence
 	return current, isNew

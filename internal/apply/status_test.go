@@ -1,11 +1,13 @@
 package apply
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
 )
 
@@ -26,6 +28,29 @@ func TestRefusedCopyStaysBlockedUntilCopyStarts(t *testing.T) {
 	if state := p.getReport().State; state != protocol.StateCopying {
 		t.Fatalf("state after the start of the copy: expected copying, actual %s", state)
 	}
+}
+
+func TestStopOutlastsFenceOfCommand(t *testing.T) {
+	p := newStatusTracker("copy")
+	startStream := func() {
+		p.startSession(&order.State{Settings: order.Settings{Generation: 1}, Position: pg.Position{LSN: 80}}, nil)
+		p.startStream(protocol.StreamInfo{Generation: 1})
+	}
+	requireReport := func(expectedState protocol.State, expectedLSN pg.LSN) {
+		t.Helper()
+		if report := p.getReport(); report.State != expectedState || report.ErrorLSN != expectedLSN {
+			t.Fatalf("expected %s at %s, actual %s at %s", expectedState, expectedLSN, report.State, report.ErrorLSN)
+		}
+	}
+	startStream()
+	p.setError(&stopError{state: protocol.StateConflict, lsn: 160, isAtEntry: true}, time.Time{})
+	p.setStall(failure.New(failure.CodeLockWait, "the fence is locked"))
+	requireReport(protocol.StateBlocked, 160)
+	p.setError(context.DeadlineExceeded, time.Time{})
+	startStream()
+	requireReport(protocol.StateConflict, 160)
+	p.applyBatch(&order.Batch{Record: order.Record{Position: pg.Position{LSN: 240}}})
+	requireReport(protocol.StateStreaming, 0)
 }
 
 func TestRestartLSNRetainsPendingPrepares(t *testing.T) {
