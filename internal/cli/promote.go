@@ -113,6 +113,9 @@ func (p *promotion) prepareSubscriber(ctx context.Context, released *release) er
 	if err := released.requireVerdicts(); err != nil && !p.isForced {
 		return err
 	}
+	if err := p.reportSkips(ctx, released.Store); err != nil {
+		return err
+	}
 	conn := released.Store.Conn
 	if err := sqlconn.SetEncoding(ctx, conn, "UTF8"); err != nil {
 		return err
@@ -127,6 +130,16 @@ func (p *promotion) prepareSubscriber(ctx context.Context, released *release) er
 		return err
 	}
 	return released.Store.SetPromoted(ctx, released.State.Position.LSN)
+}
+
+// reportSkips does not refuse, because the operator has chosen each skip, and may have corrected its rows.
+func (p *promotion) reportSkips(ctx context.Context, subscriberStore *store.Store) error {
+	lsns, err := subscriberStore.ListSkips(ctx)
+	if err != nil {
+		return err
+	}
+	return p.tolerateIf(true, newListError("the subscriber has skipped the transactions at", lsns,
+		"it lacks their changes, unless the rows were repaired or copied since; the table pgfanout.skips has the causes"))
 }
 
 // tolerateIf prints err as a warning instead of returning it, if isTolerated.

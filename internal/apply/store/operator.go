@@ -63,6 +63,12 @@ func (s *Store) ReadSkip(ctx context.Context) (pg.LSN, error) {
 		JOIN pgfanout.subscriptions ON id = subscription_id AND lsn = stop_lsn WHERE id = $1`)
 }
 
+// ListSkips returns the LSNs of all transactions that Skip has recorded, in ascending order.
+func (s *Store) ListSkips(ctx context.Context) (lsns []string, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT ARRAY(SELECT lsn FROM pgfanout.skips WHERE subscription_id = $1 ORDER BY lsn)::text[]", s.ID).Scan(&lsns)
+	return lsns, err
+}
+
 // AddTables records the tables that exist as replicated, so that a copy may replace their rows.
 func (s *Store) AddTables(ctx context.Context, names ...schema.TableName) error {
 	quotedNames := make([]string, len(names))

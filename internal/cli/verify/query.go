@@ -161,12 +161,15 @@ func (s *side) buildLookup(keys []string) (source string, arguments []any) {
 		}
 		return s.source + " AND " + s.buildKey() + " = ANY ($1)", []any{encoded}
 	}
-	var columns []published.Column
+	list, arguments := buildValueList(s.listKeyColumns(), transposeRows(rows))
+	return fmt.Sprintf("%s AND (%s) IN %s", s.source, s.formatKeyNames(), list), arguments
+}
+
+func (s *side) listKeyColumns() (columns []published.Column) {
 	for _, index := range s.keyIndexes {
 		columns = append(columns, s.columns[index])
 	}
-	list, arguments := buildValueList(columns, transposeRows(rows))
-	return fmt.Sprintf("%s AND (%s) IN %s", s.source, s.formatKeyNames(), list), arguments
+	return columns
 }
 
 func (s *side) buildShortText() string {

@@ -31,6 +31,8 @@ type tableRepair struct {
 	*tableBacklog
 	omissions  []store.Omission
 	lockedKeys map[string]bool
+	// expectedKeys has, by the key of a surplus row, the equal key of a missing one.
+	expectedKeys map[string]string
 }
 
 // errRefused leaves one table unchanged. The others are still repaired.
@@ -48,7 +50,7 @@ func (b *backlog) repairTables(ctx context.Context) error {
 		}
 		return b.forEachTable(ctx, func(table *tableBacklog) error {
 			err := pgx.BeginFunc(ctx, tx, func(pgx.Tx) error {
-				r := &tableRepair{tableBacklog: table, lockedKeys: map[string]bool{}}
+				r := &tableRepair{tableBacklog: table, lockedKeys: map[string]bool{}, expectedKeys: map[string]string{}}
 				if err := r.repairRows(ctx); err != nil {
 					return err
 				}
@@ -102,7 +104,12 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 	isLocked := func(found mismatch) bool { return r.lockedKeys[found.key] }
 	surplus = slices.DeleteFunc(surplus, isLocked)
 	different = slices.DeleteFunc(different, isLocked)
-	runBatches(surplus, r.deleteRows)
+	if err == nil {
+		err = r.pairEqualKeys(ctx, surplus, missing)
+	}
+	paired, missing := r.separatePairedRows(missing)
+	different = append(different, paired...)
+	runBatches(surplus, r.removeKeys)
 	runBatches(different, r.updateRows)
 	runBatches(missing, r.insertRows)
 	runBatches(slices.Concat(surplus, different, missing), r.checkRows)
@@ -193,7 +200,8 @@ func (r *tableRepair) sendWrites(ctx context.Context, writes *pgx.Batch) error {
 
 const locationCondition = " WHERE tableoid = $1 AND ctid = $2::text::tid"
 
-func (r *tableRepair) deleteRows(ctx context.Context, mismatches []mismatch) error {
+// removeKeys deletes the surplus rows, or updates their keys.
+func (r *tableRepair) removeKeys(ctx context.Context, mismatches []mismatch) error {
 	locations, err := r.locateRows(ctx, mismatches)
 	if err != nil {
 		return err
@@ -201,7 +209,10 @@ func (r *tableRepair) deleteRows(ctx context.Context, mismatches []mismatch) err
 	batch := &pgx.Batch{}
 	for _, found := range mismatches {
 		for index, location := range locations[found.key] {
-			if index >= found.expectedCount {
+			if r.expectedKeys[found.key] != "" {
+				sql, arguments := r.buildKeyUpdate(found.key, location)
+				batch.Queue(sql, arguments...)
+			} else if index >= found.expectedCount {
 				batch.Queue("DELETE FROM "+r.subscriberTable+locationCondition, location.tableOID, location.ctid)
 			}
 		}
