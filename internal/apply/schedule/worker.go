@@ -22,7 +22,8 @@ type worker struct {
 	unsentIndex CommitIndex
 	sentIndexes []CommitIndex
 	lastIndex   CommitIndex // of the last commit or verdict in any run
-	freeTime    cost        // the estimated completion of lastIndex
+	groupIndex  CommitIndex
+	freeTime    cost // the estimated completion of lastIndex
 }
 
 // addTransaction appends steps that complete lastIndex to the run.
@@ -112,7 +113,7 @@ func (p *workerPool) listOpenAhead() (workers []*worker) {
 // have no connection yet.
 func (p *workerPool) chooseOrdered(startTime cost) *worker {
 	chosen := &p.ordered[0]
-	for index := range p.ordered {
+	for index := range min(len(p.ordered), Knob("ord", 10)) {
 		candidate := &p.ordered[index]
 		isBetter := candidate.freeTime > chosen.freeTime && candidate.freeTime <= startTime
 		if chosen.freeTime > startTime {
