@@ -78,9 +78,6 @@ func (c *connector) openWriter() (*target.Writer, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err = conn.QueryRow(c.ctx, "SELECT 'pgfanout.commit_wait'::regtype::oid, 'pgfanout.verdict_wait'::regtype::oid").Scan(&store.CommitType, &store.VerdictType); err != nil {
-		panic(err)
-	}
 	c.activity.writerPIDs.Store(sqlconn.GetBackendPID(conn.PgConn()), true)
 	pipelineConn, err := pipeline.NewShared(c.ctx, conn, c.activity.lockCancellation.translateError, target.TranslateError, c.localWrites.ObserveError)
 	if err != nil {

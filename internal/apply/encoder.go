@@ -22,7 +22,6 @@ type stepEncoder struct {
 	writer *target.Writer
 	id     store.ID
 	waits  store.Waits
-	open   bool
 }
 
 func newStepEncoder(writer *target.Writer, id store.ID) *stepEncoder {
@@ -56,35 +55,11 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 		statements = current.takeRows().GetStatements(boundaries)
 	}
 	conn := e.writer.Conn
-	wasOpen := e.open
-	e.open = hasStep(steps, schedule.PrepareTransaction)
-	if !hasBegin && schedule.Knob("gate", 0) >= 1 {
-		if wasOpen {
-			conn.Begin()
-			conn.Queue("COMMIT")
-		}
-		b := current.(*batchTransaction)
-		e.waits.GateVerdict(store.GetVerdictSQL(b.VerdictGIDs[0], b.Record.Verdicts[0].IsCommit), steps[0].Index.GetSequence())
-		for index := 1; index < len(b.VerdictGIDs); index++ {
-			b.parseVerdict(conn, index)
-			conn.QueueUnnamed()
-		}
-		return nil
-	}
 	conn.Begin()
 	if hasStep(steps, schedule.EndPrepared) {
 		current.(*batchTransaction).parseVerdict(conn, 0) // before the waits
 	}
-	for i, step := range steps {
-		if i == len(steps)-2 && steps[i+1].Kind == schedule.Commit && step.Kind == schedule.AwaitVerdict && step.IsPolling && step.Verdicts[len(step.Verdicts)-1].IsCommit && schedule.Knob("gate", 0) == 2 {
-			last := len(step.Verdicts) - 1
-			for _, verdict := range slices.Backward(step.Verdicts[:last]) {
-				e.waits.AddVerdict(verdict.PrepareLSN, verdict.IsCommit, pollTime)
-			}
-			e.waits.QueueCalls()
-			e.waits.GateCommit(step.Verdicts[last].PrepareLSN)
-			return nil
-		}
+	for _, step := range steps {
 		if e.addWait(step) {
 			continue
 		}
@@ -157,9 +132,6 @@ func (e *stepEncoder) queueStep(current transaction, step schedule.Step) {
 	switch step.Kind {
 	case schedule.Begin:
 		current.queueFirstStatement(conn, e.id)
-		if step.Delay > 0 {
-			conn.Queue("SELECT set_config('commit_delay', $1::int8::text, true)", int64(step.Delay))
-		}
 	case schedule.Commit:
 		conn.Queue("COMMIT")
 	case schedule.PrepareTransaction, schedule.EndPrepared:

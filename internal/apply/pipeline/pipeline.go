@@ -258,19 +258,3 @@ func (c *Conn) SendSync() {
 	c.statementCount = 0
 	c.Send()
 }
-
-func (c *Conn) QueueGated(sql string, named bool, oid pg.OID, values ...int64) {
-	if named {
-		c.StartStatement(sql, 1, oid)
-	} else {
-		c.appendParse("", sql, []pg.OID{oid})
-		c.startBind("", 1)
-	}
-	for _, v := range []int{20 + 12*len(values), 1, 0, 20, len(values), 1} {
-		c.Buffer = binary.BigEndian.AppendUint32(c.Buffer, uint32(v))
-	}
-	for _, v := range values {
-		c.AppendInt8(v)
-	}
-	c.FinishStatement()
-}

@@ -60,7 +60,6 @@ const (
 type Step struct {
 	Kind StepKind
 	// IsPolling makes a wait poll for a short time before it sleeps.
-	Delay      int
 	IsPolling  bool
 	Verdicts   []Verdict
 	PrepareLSN pg.LSN

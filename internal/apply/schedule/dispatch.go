@@ -49,7 +49,6 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) bool {
 	if len(batch.prepares) >= s.limits.MinGroupSize && s.workers.requestConnections(s.workers.ahead, len(batch.prepares)) {
 		return false
 	}
-	verdictOrdinal.Add(int64(len(batch.Verdicts)))
 	flushWorker := s.chooseFlushWorker(batch, w)
 	s.assignPrepares(batch, flushWorker)
 	steps := s.newStepBuilder(w, batch.isPolling).buildBatch(batch)
@@ -62,7 +61,7 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) bool {
 			w = flushWorker
 		}
 		steps = append(steps, Step{Kind: EndPrepared, Verdicts: batch.Verdicts})
-		s.sentEndTime += cost(Knob("f", 18)) * cost(len(batch.Verdicts))
+		s.sentEndTime += flushCost * cost(len(batch.Verdicts))
 	}
 	w.addTransaction(batch, steps, GetVerdictIndex(batch.sequence), s.sentEndTime)
 	return true
@@ -71,7 +70,7 @@ func (s *Scheduler) assignBatch(batch *queuedBatch) bool {
 // chooseFlushWorker returns the worker for the verdicts of batch. A backend that does little but flush keeps its CPU
 // and its caches, which shortens each flush. That outweighs a further handover only if the backend polls.
 func (s *Scheduler) chooseFlushWorker(batch *queuedBatch, batchWorker *worker) *worker {
-	if s.workers.flush == nil || Knob("v", 1) == 0 || !batch.isPolling || len(batch.Verdicts)+len(batch.prepares) == 0 {
+	if s.workers.flush == nil || !batch.isPolling || len(batch.Verdicts)+len(batch.prepares) == 0 {
 		return batchWorker
 	}
 	return s.workers.chooseOpen(s.workers.flush, batchWorker)
@@ -85,7 +84,7 @@ func (s *Scheduler) chooseOrdered(batch *queuedBatch) *worker {
 	case s.sentCount == 0:
 		return &s.workers.ordered[0]
 	case canOverlap(batch.Dependencies, s.batches[s.sentCount-1]):
-		startTime := s.sentEndTime + handoverCost - cost(Knob("x", 0)) - batch.getWriteCost()*cost(Knob("w", 10))/10
+		startTime := s.sentEndTime + handoverCost - batch.getWriteCost()
 		if batch.hasUnsentPrepare() {
 			startTime += 2 * flushCost // for its rows and its flush
 		}

@@ -50,10 +50,10 @@ func (b *queuedBatch) hasUnsentPrepare() bool {
 
 // assignGroup reports false, and assigns nothing, if too few PREPAREs can join leader.
 func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
-	groupIndex := max(leader.dependency, GetCommitIndex(max(leader.sequence-int64(Knob("lead", 6)), 0))+CommitIndex(Knob("gv", 0)), s.GetCompletedIndex())
+	groupIndex := max(leader.dependency, GetCommitIndex(max(leader.sequence-prepareLead, 0)), s.GetCompletedIndex())
 	group := []*queuedPrepare{leader}
 	for _, prepare := range s.waitingPrepares[:min(len(s.waitingPrepares), 2*MaxBatchCount)] {
-		if prepare.sequence > leader.sequence+int64(Knob("ml", 32)) || len(group) == max(s.limits.MinGroupSize, len(s.workers.ahead)) {
+		if prepare.sequence > leader.sequence+maxPrepareLead || len(group) == max(s.limits.MinGroupSize, len(s.workers.ahead)) {
 			break
 		}
 		if prepare.worker == nil && prepare.dependency <= groupIndex {
@@ -70,7 +70,7 @@ func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
 	}
 	s.groupCount++
 	workers = slices.Replace(workers, 0, firstFollowerIndex, workers[1+s.groupCount%2])
-	for index, prepare := range group[:min(len(group), len(workers), Knob("group", 19))] {
+	for index, prepare := range group[:min(len(group), len(workers))] {
 		prepare.leader = leader
 		prepare.groupIndex = groupIndex
 		s.assignPrepare(workers[index], prepare, false)
@@ -81,5 +81,4 @@ func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
 func (s *Scheduler) assignPrepare(w *worker, prepare *queuedPrepare, isPolling bool) {
 	w.unsent = append(w.unsent, Transaction{Payload: prepare.Payload, Steps: s.newStepBuilder(w, isPolling).buildPrepare(prepare)})
 	prepare.worker = w
-	w.groupIndex = prepare.groupIndex
 }

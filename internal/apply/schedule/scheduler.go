@@ -21,7 +21,7 @@ import (
 
 const (
 	// MaxBatchCount bounds the incomplete batches, and so how far PREPAREs run ahead.
-	MaxBatchCount = 96
+	MaxBatchCount = 64
 	// SmallBatchFactor multiplies MaxBatchCount and roundLength while all incomplete batches are small, as those of
 	// transactions with triggers are. A run costs as much as several of them (journal/subscriber-triggers.md).
 	SmallBatchFactor = 5

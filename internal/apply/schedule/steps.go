@@ -16,8 +16,6 @@ type stepBuilder struct {
 	// finalIndex is the latest index that the transaction awaits.
 	finalIndex CommitIndex
 	isPolling  bool // for finalIndex
-	beforeLast func()
-	hot        bool
 }
 
 func (s *Scheduler) newStepBuilder(w *worker, isPolling bool) *stepBuilder {
@@ -35,27 +33,16 @@ func (b *stepBuilder) buildBatch(batch *queuedBatch) []Step {
 	b.finalIndex = GetVerdictIndex(batch.sequence - 1)
 	b.addStep(Step{Kind: Begin})
 	// If the worker's previous run has failed, rows may be written too early. The batch cannot commit then.
-	done := map[*queuedPrepare]bool{}
-	if Knob("early", 0) == 1 {
-		b.beforeLast = func() {
-			for _, prepare := range batch.prepares {
-				if prepare.leader != nil && prepare.groupIndex < previousIndex-4 && b.knownIndex >= min(prepare.groupIndex+6, previousIndex-2) {
-					done[prepare] = true
-					b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN})
-				}
-			}
-		}
-	}
 	b.addWrites(batch.Dependencies, b.worker.lastIndex)
 	// Once the previous batch has committed, all PREPAREs before it have succeeded.
 	b.addAwait(previousIndex)
-	if unchecked := slices.DeleteFunc(slices.Clone(batch.Verdicts), batch.followsPrepareOf); len(unchecked) > 0 && Knob("noreq", 0) == 0 {
+	if unchecked := slices.DeleteFunc(slices.Clone(batch.Verdicts), batch.followsPrepareOf); len(unchecked) > 0 {
 		b.addStep(Step{Kind: RequirePrepared, Verdicts: unchecked})
 	}
 	// The waits are in the order in which they usually end. A PREPARE on this worker is in the same run.
 	for _, isLate := range [...]bool{false, true} {
 		for _, prepare := range batch.prepares {
-			if !done[prepare] && !(Knob("noprep", 0) == 1 && prepare.leader != nil && prepare.groupIndex+16 < previousIndex) && prepare.worker != b.worker && (prepare.dependency >= previousIndex) == isLate {
+			if prepare.worker != b.worker && (prepare.dependency >= previousIndex) == isLate {
 				b.addStep(Step{Kind: AwaitPrepare, PrepareLSN: prepare.LSN, IsPolling: b.isPolling})
 			}
 		}
@@ -75,13 +62,7 @@ func (b *stepBuilder) buildPrepare(prepare *queuedPrepare) []Step {
 	if prepare.leader == prepare {
 		b.addStep(Step{Kind: LockGroup, PrepareLSN: prepare.LSN})
 	}
-	if later := b.worker.groupIndex + CommitIndex(2*Knob("rest", 0)+Knob("stag", 0)*2*(int(b.worker.id)%8)); prepare.leader != nil && later > b.worker.groupIndex && later < prepare.groupIndex {
-		b.addAwait(later &^ 1)
-	}
 	b.addStep(Step{Kind: Begin})
-	if prepare.leader != nil {
-		b.steps[len(b.steps)-1].Delay = Knob("cd", 0)
-	}
 	b.addWrites(prepare.Dependencies, 0)
 	b.addAwait(b.finalIndex)
 	if prepare.leader == prepare {
@@ -108,10 +89,8 @@ func (b *stepBuilder) addWrites(dependencies []Dependency, assumedIndex CommitIn
 		writeSize += dependency.OperationCount
 		distance := int(b.finalIndex.GetSequence()-dependency.Index.GetSequence()) + 1
 		// Nothing is postponed to finalIndex: from there to the commit, every row delays the whole stream.
-		if writeSize >= Knob("ws", 8)*distance || index == len(dependencies)-1 || dependencies[index+1].Index == b.finalIndex {
-			b.hot = true
+		if writeSize >= minWriteSize*distance || index == len(dependencies)-1 || dependencies[index+1].Index == b.finalIndex {
 			b.addAwait(dependency.Index)
-			b.hot = false
 			b.addStep(Step{Kind: Write, Index: dependency.Index})
 			writeSize = 0
 		}
@@ -125,18 +104,14 @@ func (b *stepBuilder) addAwait(index CommitIndex) {
 		return
 	}
 	sequence := index.GetSequence()
-	if b.beforeLast != nil && sequence == b.finalIndex.GetSequence() {
-		b.beforeLast()
-		b.beforeLast = nil
-	}
 	verdicts := b.scheduler.batches[sequence-b.scheduler.completedSequence-1].Verdicts
 	// AwaitVerdict alone would also end if the transaction were not yet prepared.
 	if commitIndex := GetCommitIndex(sequence); commitIndex > b.knownIndex {
-		pollsCommit := b.isPolling && sequence == b.finalIndex.GetSequence() && (len(verdicts) == 0 || b.hot && Knob("hot", 0) == 1)
+		pollsCommit := b.isPolling && sequence == b.finalIndex.GetSequence() && len(verdicts) == 0
 		if pollsCommit {
 			b.addAwait(GetCommitIndex(sequence - 1))
 		}
-		b.addStep(Step{Kind: AwaitCommit, Index: commitIndex, IsPolling: pollsCommit || b.isPolling && b.finalIndex.GetSequence()-sequence < int64(Knob("spin", 0))})
+		b.addStep(Step{Kind: AwaitCommit, Index: commitIndex, IsPolling: pollsCommit})
 	}
 	b.knownIndex = index
 	if len(verdicts) == 0 {

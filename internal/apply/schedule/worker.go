@@ -22,8 +22,7 @@ type worker struct {
 	unsentIndex CommitIndex
 	sentIndexes []CommitIndex
 	lastIndex   CommitIndex // of the last commit or verdict in any run
-	groupIndex  CommitIndex
-	freeTime    cost // the estimated completion of lastIndex
+	freeTime    cost        // the estimated completion of lastIndex
 }
 
 // addTransaction appends steps that complete lastIndex to the run.
@@ -113,7 +112,7 @@ func (p *workerPool) listOpenAhead() (workers []*worker) {
 // have no connection yet.
 func (p *workerPool) chooseOrdered(startTime cost) *worker {
 	chosen := &p.ordered[0]
-	for index := range min(len(p.ordered), Knob("ord", 10)) {
+	for index := range p.ordered {
 		candidate := &p.ordered[index]
 		isBetter := candidate.freeTime > chosen.freeTime && candidate.freeTime <= startTime
 		if chosen.freeTime > startTime {

@@ -6,11 +6,8 @@ import (
 	"time"
 
 	"pgfanout/internal/apply/pipeline"
-	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/base/pg"
 )
-
-func v() string { return []string{"", "2"}[schedule.Knob("lean", 0)] }
 
 // maxCallCount bounds the calls of one statement, and so the number of distinct statements.
 const maxCallCount = 4
@@ -69,7 +66,7 @@ func (w *Waits) QueueCalls() {
 
 // AddCommit waits until the batch with the given sequence number has committed.
 func (w *Waits) AddCommit(sequence int64, pollTime time.Duration) {
-	w.addCall("pgfanout.await_commit"+v()+"(?, ?, ?, ?)", w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, pollTime.Microseconds())
+	w.addCall("pgfanout.await_commit(?, ?, ?, ?)", w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, pollTime.Microseconds())
 }
 
 // LockGroup makes AddGroup wait until UnlockGroup. leaderLSN identifies a group of PREPAREs.
@@ -90,11 +87,6 @@ func (w *Waits) UnlockGroup(leaderLSN pg.LSN) {
 
 // AddPrepare waits until the transaction is prepared.
 func (w *Waits) AddPrepare(lsn pg.LSN, pollTime time.Duration) {
-	if v() != "" {
-		wake, key := int64(w.ID.GetPrepareWakeLock(lsn)), w.ID.getPrepareLockKey(lsn)
-		w.addCall("CASE WHEN pg_catalog.pg_try_advisory_lock_shared(?::int8) AND (pg_catalog.pg_try_advisory_lock_shared(?::int8) AND pg_catalog.pg_advisory_unlock_shared(?::int8)) <> pg_catalog.pg_advisory_unlock_shared(?::int8) THEN NULL ELSE pgfanout.await_prepare(?, ?, ?) END", wake, key, key, wake, wake, key, pollTime.Microseconds())
-		return
-	}
 	w.addCall("pgfanout.await_prepare(?, ?, ?)", int64(w.ID.GetPrepareWakeLock(lsn)), w.ID.getPrepareLockKey(lsn), pollTime.Microseconds())
 }
 
@@ -104,7 +96,7 @@ func (w *Waits) AddVerdict(lsn pg.LSN, isCommit bool, pollTime time.Duration) {
 	if isCommit {
 		markerCount = 1
 	}
-	w.addCall("pgfanout.await_verdict"+v()+"(?, ?, ?, ?, ?)", w.ID.getPrepareLockKey(lsn), int64(w.ID), int64(lsn), markerCount, pollTime.Microseconds())
+	w.addCall("pgfanout.await_verdict(?, ?, ?, ?, ?)", w.ID.getPrepareLockKey(lsn), int64(w.ID), int64(lsn), markerCount, pollTime.Microseconds())
 }
 
 // RequirePrepared fails unless the transaction is still prepared.
@@ -112,13 +104,4 @@ func (w *Waits) RequirePrepared(lsn pg.LSN) {
 	w.addCall(`CASE WHEN pg_catalog.pg_try_advisory_xact_lock_shared(?::int8)
 		THEN pgfanout.raise_conflict('the prepared transaction was committed or rolled back manually on the subscriber') END`,
 		w.ID.getPrepareLockKey(lsn))
-}
-
-var CommitType, VerdictType pg.OID
-
-func (w *Waits) GateVerdict(sql string, sequence int64) {
-	w.Conn.QueueGated(sql, false, CommitType, w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, 3000)
-}
-func (w *Waits) GateCommit(lsn pg.LSN) {
-	w.Conn.QueueGated("COMMIT;", true, VerdictType, w.ID.getPrepareLockKey(lsn), int64(w.ID), int64(lsn), 1, 3000)
 }

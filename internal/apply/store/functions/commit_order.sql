@@ -96,31 +96,3 @@ BEGIN
             USING ERRCODE = 'query_canceled';
     END IF;
 END $$;
-
-CREATE OR REPLACE FUNCTION pgfanout.await_commit2(lock_key bigint, id bigint, expected_sequence bigint, poll_microseconds bigint)
-RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    FOR attempt IN 1..poll_microseconds / 4 LOOP
-        PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
-        IF FOUND THEN RETURN FOUND; END IF;
-    END LOOP;
-    IF pg_catalog.pg_advisory_lock_shared(lock_key) IS NOT NULL AND pg_catalog.pg_advisory_unlock_shared(lock_key) THEN
-        PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
-        IF FOUND THEN RETURN FOUND; END IF;
-    END IF;
-    RETURN pgfanout.await_commit(lock_key, id, expected_sequence, 0) IS NULL;
-END $$;
-CREATE OR REPLACE FUNCTION pgfanout.await_verdict2(lock_key bigint, id bigint, lsn bigint, expected_count bigint, poll_microseconds bigint)
-RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    FOR attempt IN 1..poll_microseconds / 4 * expected_count LOOP
-        PERFORM FROM pgfanout.markers WHERE subscription_id = id AND prepare_lsn = lsn;
-        IF FOUND AND pg_catalog.pg_try_advisory_xact_lock_shared(lock_key) THEN RETURN FOUND; END IF;
-    END LOOP;
-    RETURN pgfanout.await_verdict(lock_key, id, lsn, expected_count, poll_microseconds * (1 - expected_count)) IS NULL;
-END $$;
-
-DO $$ BEGIN
-CREATE DOMAIN pgfanout.commit_wait AS int8[] CHECK (pgfanout.await_commit2(VALUE[1],VALUE[2],VALUE[3],VALUE[4]) IS NOT NULL);
-CREATE DOMAIN pgfanout.verdict_wait AS int8[] CHECK (pgfanout.await_verdict2(VALUE[1],VALUE[2],VALUE[3],VALUE[4],VALUE[5]) IS NOT NULL);
-EXCEPTION WHEN duplicate_object THEN END $$;
