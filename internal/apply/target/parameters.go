@@ -116,23 +116,18 @@ func appendMask(dst []byte, values []entry.Value) []byte {
 	return dst
 }
 
-// appendBinaryValue appends a value with its length, which is its form in a parameter, an array and COPY.
+// appendValue appends a value with its length, which is its form in a parameter, an array and COPY.
 // An unchanged value becomes NULL.
-func (t *Table) appendBinaryValue(dst []byte, index int, value entry.Value) ([]byte, error) {
+func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, error) {
 	if value.IsNull() || value.IsUnchanged() {
 		return binary.BigEndian.AppendUint32(dst, nullLength), nil
 	}
 	data := value.GetData()
-	return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
-}
-
-// appendValue is appendBinaryValue for the column's parameterType.
-func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, error) {
-	if !t.Columns[index].isText || value.IsNull() || value.IsUnchanged() {
-		return t.appendBinaryValue(dst, index, value)
+	if !t.Columns[index].isText {
+		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
 	}
 	start := len(dst)
-	dst, err := datum.AppendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, value.GetData())
+	dst, err := datum.AppendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
 	if err != nil {
 		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
 	}
