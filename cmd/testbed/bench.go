@@ -49,7 +49,7 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&specifications, "pgfanout", []string{""},
-		"`[PATH][,KEY=VALUE...]` of a contender, repeatable; KEY is a subscription key, or in upper case an environment variable")
+		"`[PATH][,KEY=VALUE...]` of a contender, repeatable, the oldest release first; KEY is a subscription key, or in upper case an environment variable")
 	flags.StringArrayVar(&options.SuiteDirectories, "suite", nil, "`DIRECTORY` of a further suite of workloads, which becomes a group with its base name; repeatable")
 	flags.DurationVar(&options.FlushDelay, "flush-delay", 0, "time added to each flush of a subscriber; requires a C compiler")
 	flags.BoolVar(&options.SkipBuiltIn, "skip-built-in", false, "do not measure built-in replication")
