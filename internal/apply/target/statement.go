@@ -207,7 +207,7 @@ func (b *builder) buildMerge() string {
 	if hasCondition {
 		sql.WriteString(" WHEN MATCHED AND " + b.formatRaise(causeOwnStatement) + " THEN DO NOTHING")
 	}
-	sql.WriteString(" WHEN NOT MATCHED AND " + b.formatRaise(causeMissingRow) + " THEN INSERT DEFAULT VALUES")
+	sql.WriteString(" WHEN NOT MATCHED AND " + b.formatRaise(causeMissingRow) + " THEN " + b.formatUnreachableInsert())
 	return sql.String()
 }
 
@@ -253,4 +253,12 @@ func (b *builder) buildRowChange() string {
 		"changed AS (SELECT FROM updated UNION ALL SELECT FROM deleted)",
 		update, b.name, match+" AND NOT ("+strings.Join(conditions, " AND ")+")",
 		b.Source.Name.Quote(), strings.Join(names, ", "), strings.Join(values, ", ")) + requireChange
+}
+
+// formatUnreachableInsert returns a MERGE action whose plan evaluates no default of a published column.
+func (t *Table) formatUnreachableInsert() string {
+	if len(t.Columns) == 0 {
+		return "INSERT DEFAULT VALUES"
+	}
+	return "INSERT (" + strings.Join(t.getColumnNames(), ", ") + ") OVERRIDING SYSTEM VALUE VALUES (NULL" + strings.Repeat(", NULL", len(t.Columns)-1) + ")"
 }
