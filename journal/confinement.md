@@ -32,6 +32,10 @@ A `SECURITY DEFINER` function is weaker than a restricted operation. Each differ
 A restore without owners would leave a superuser's function that executes any statement, so its body names its owner and its caller.
 The owner cannot read a staging table. It gets a view that exists only inside the transaction, and the staging table has no domain of the owner.
 
+An independent review found a permanent stall: an executor that a prepared transaction had created blocked the next one's `GRANT`. They are now
+created only outside the stream's transactions. It also found that the default of a published column confined its table needlessly; only
+the unreachable `INSERT DEFAULT VALUES` of a MERGE had planned it.
+
 ## Cost
 
 Microseconds for a transaction with a BEFORE UPDATE trigger, on 8 cores: the median and the quartiles of 21 alternating runs of 500 transactions.

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -75,6 +77,9 @@ func describeLockConflict(w *entryWriter, err error, blockingLSN pg.LSN) *stopEr
 }
 
 func (d *directApplier) describeFailure(w *entryWriter, err error) error {
+	if missing, isMissing := errors.AsType[*target.MissingExecutorError](err); isMissing {
+		return cmp.Or(w.tables.runWithTimeout(func(ctx context.Context) error { return missing.CreateExecutor(ctx, w.tables.store.Conn) }), errRestart)
+	}
 	header := w.header
 	statement, _ := w.findStatement(err)
 	isUniqueCheck := statement.IsRowByRow && statement.Operations[0].Kind == target.VerifyUnique

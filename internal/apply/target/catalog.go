@@ -40,8 +40,8 @@ const tableNameSQL = `c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_ca
 const isWritableSQL = `(SELECT bool_and(pg_catalog.has_table_privilege(c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) p)`
 
 const (
-	isWritableByOwnerSQL = `pg_catalog.has_schema_privilege(c.relowner, c.relnamespace, 'USAGE')
-  AND (SELECT bool_and(pg_catalog.has_table_privilege(c.relowner, c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}'::text[]) p)`
+	isWritableByOwnerSQL      = `pg_catalog.has_schema_privilege(c.relowner, c.relnamespace, 'USAGE') AND ` + hasOwnerPrivilegesSQL
+	hasOwnerPrivilegesSQL     = `(SELECT bool_and(pg_catalog.has_table_privilege(c.relowner, c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}'::text[]) p)`
 	hasRowSecurityForOwnerSQL = `c.relrowsecurity AND c.relforcerowsecurity AND (SELECT NOT (rolsuper OR rolbypassrls) FROM pg_catalog.pg_roles WHERE oid = c.relowner)`
 )
 
@@ -65,6 +65,7 @@ type relationRow struct {
 	HasRowSecurityForOwner bool
 	HasDefaults            bool // of a column, or possibly of its type
 	CanCreateInSchema      bool
+	HasOwnerPrivileges     bool // the owner has not revoked its own on the table
 }
 
 const relationSQL = `
@@ -78,10 +79,10 @@ SELECT c.oid, members, c.relkind = 'p',
     WHERE oid = ANY (members) AND relkind = 'r' AND relpersistence = 'u' LIMIT 1), ''),
   coalesce(CASE WHEN pg_catalog.pg_has_role(session_user, c.relowner, CASE WHEN pg_catalog.current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
     THEN nullif(pg_catalog.pg_get_userbyid(c.relowner), current_user) END::text, ''),
-  CASE WHEN pg_catalog.pg_has_role(c.relowner, session_user, 'USAGE') OR $1 = 'pgfanout' THEN '' ELSE pg_catalog.pg_get_userbyid(c.relowner)::text END,
+  CASE WHEN pg_catalog.pg_has_role(c.relowner, current_user, 'USAGE') OR $1 = 'pgfanout' THEN '' ELSE pg_catalog.pg_get_userbyid(c.relowner)::text END,
   ` + isWritableByOwnerSQL + `, ` + hasRowSecurityForOwnerSQL + `,
   (SELECT bool_or(atthasdef OR atttypid >= 16384) FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0) IS TRUE,
-  pg_catalog.has_schema_privilege(c.relnamespace, 'CREATE')
+  pg_catalog.has_schema_privilege(c.relnamespace, 'CREATE'), ` + hasOwnerPrivilegesSQL + `
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
 WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 

@@ -32,13 +32,29 @@ func (d *definition) provideExecutor(ctx context.Context, conn *pgx.Conn) error 
 	if len(d.ownerCode) == 0 || d.relation.AssumableOwner == "" || len(d.memberFingerprints) == 0 {
 		return nil
 	}
-	e := &d.executor
-	err := conn.QueryRow(ctx, "SELECT *, $1::text::regrole::oid FROM pgfanout.provide_executor($1::text::regrole)", pg.QuoteIdentifier(d.relation.AssumableOwner)).
-		Scan(&e.oid, &e.name, &e.version, &e.ownerOID)
-	if err != nil {
-		return fmt.Errorf("create the function that executes statements as role %s: %w", d.relation.AssumableOwner, err)
+	return d.executor.load(ctx, conn, d.relation.AssumableOwner, conn.PgConn().TxStatus() == 'I')
+}
+
+func (e *executor) load(ctx context.Context, conn *pgx.Conn, owner string, mayCreate bool) error {
+	err := conn.QueryRow(ctx, "SELECT *, $1::text::regrole::oid FROM pgfanout.provide_executor($1::text::regrole, $2) WHERE executor_oid > 0",
+		pg.QuoteIdentifier(owner), mayCreate).Scan(&e.oid, &e.name, &e.version, &e.ownerOID)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return &MissingExecutorError{owner: owner}
 	}
-	return nil
+	return ConvertRaisedFailure(err)
+}
+
+// MissingExecutorError is the error of Load inside a transaction. One that creates an executor blocks the creation
+// of any other until it ends, and a prepared one would await its verdict meanwhile.
+type MissingExecutorError struct{ owner string }
+
+func (e *MissingExecutorError) Error() string {
+	return "no function executes statements as role " + e.owner
+}
+
+// CreateExecutor removes the cause of the error.
+func (e *MissingExecutorError) CreateExecutor(ctx context.Context, conn *pgx.Conn) error {
+	return new(executor).load(ctx, conn, e.owner, true)
 }
 
 // formatCall returns a statement that executes the value of the text expression. If hasResult, both return one bigint.

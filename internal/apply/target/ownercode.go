@@ -29,22 +29,21 @@ WITH RECURSIVE expression(default_column, tree) AS (
     UNION ALL SELECT pg_catalog.concat(':resulttype ', atttypid) FROM pg_catalog.pg_attribute
       WHERE attrelid = (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = type) AND attnum > 0) parts(part)
 )
-SELECT coalesce(default_column::text, ''), function_name, is_planned
+SELECT coalesce(default_column::text, ''), function_name
 FROM expression, LATERAL (SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid) called(function_oid), LATERAL (
-  SELECT proname::text, provolatile = 'i' OR prolang = 14 FROM pg_catalog.pg_proc WHERE oid = function_oid AND NOT (CASE
+  SELECT proname::text FROM pg_catalog.pg_proc WHERE oid = function_oid AND NOT (CASE
     WHEN oid >= 16384 THEN prolang IN (12, 13) AND (provolatile = 'i' OR pronargs = 0 AND prorettype <> 'pg_catalog.trigger'::regtype OR prosrc = 'moddatetime')
     WHEN provolatile = 'v' THEN pronargs = 0 OR proname = ANY (` + transactionIndependentFunctions + `)
-    ELSE provolatile = 'i' OR proname !~ '_to_xml|^pg_(stat|input)_|_in$' END AND proacl IS NULL) OFFSET 0) functions(function_name, is_planned)`
+    ELSE provolatile = 'i' OR proname !~ '_to_xml|^pg_(stat|input)_|_in$' END AND proacl IS NULL) OFFSET 0) functions(function_name)`
 
 type ownerCodeRow struct {
 	DefaultColumn string // whose default calls the function, or empty
 	FunctionName  string
-	IsPlanned     bool // the planner evaluates or inlines the function, even in a default that no row needs
 }
 
 // findOwnerCode returns the name of a function that a less privileged owner lets the table's writes call, or "".
 func (t *Table) findOwnerCode() string {
-	index := slices.IndexFunc(t.definition.ownerCode, func(row ownerCodeRow) bool { return row.IsPlanned || t.Source.FindColumn(row.DefaultColumn) < 0 })
+	index := slices.IndexFunc(t.definition.ownerCode, func(row ownerCodeRow) bool { return t.Source.FindColumn(row.DefaultColumn) < 0 })
 	if index < 0 {
 		return ""
 	}

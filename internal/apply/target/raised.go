@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -114,6 +115,9 @@ func TranslateError(serverError *pgconn.PgError) {
 
 // AddRemedy returns err, the error of a statement on the table, or a failure with the SQL that repairs its cause.
 func (t *Table) AddRemedy(err error) error {
+	if raised, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && t.IsConfined() && raised.Code == sqlconn.CodeInsufficientPrivilege {
+		return failure.New(failure.CodeSubscriberPrivilege, "it is written as its owner %s, with the error: %s", t.ownerRole, raised.Message).WithTable(t.Source.Name)
+	}
 	if raised, isServerError := errors.AsType[*pgconn.PgError](err); !isServerError || raised.Message != causeIdentityChange {
 		return err
 	}

@@ -1,7 +1,9 @@
 package target
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -136,22 +138,30 @@ func (t *Table) chooseRole(d *definition) error {
 	}
 	name := t.Source.Name
 	owner := pg.QuoteIdentifier(relation.AssumableOwner)
-	var typeNamespaces string // that the statements name, and the owner cannot use
+	namespaces := []string{name.Namespace} // and those of the types that the statements name, if the owner cannot use them
 	for _, row := range d.columns {
 		if !row.CanOwnerNameType && t.Source.FindColumn(row.Name) >= 0 {
-			typeNamespaces += ", " + pg.QuoteIdentifier(row.TypeNamespace)
+			namespaces = append(namespaces, row.TypeNamespace)
 		}
 	}
 	switch {
-	case relation.IsWritableByOwner && typeNamespaces == "" && !relation.HasRowSecurityForOwner:
+	case relation.IsWritableByOwner && len(namespaces) == 1 && !relation.HasRowSecurityForOwner:
 		t.ownerRole = owner
 	case t.QueryKinds == 0 && !t.IsConfined(): // only built-in functions run
 	case relation.HasRowSecurityForOwner:
 		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its triggers and defaults run").WithTable(name).
 			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")
 	default:
+		var grants string
+		for _, namespace := range slices.Compact(namespaces) { // the stop rolls back a schema that the entry has created
+			grants += fmt.Sprintf("CREATE SCHEMA IF NOT EXISTS %s AUTHORIZATION %s; GRANT USAGE ON SCHEMA %[1]s TO %[3]s; ",
+				pg.QuoteIdentifier(namespace), pg.QuoteIdentifier(relation.Role), owner)
+		}
+		if !relation.HasOwnerPrivileges {
+			grants += "GRANT ALL ON " + name.Quote() + " TO " + owner
+		}
 		return failure.New(failure.CodeSubscriberPrivilege, "its owner, as whom its triggers and defaults run, lacks privileges on it").WithTable(name).
-			WithRepairSQL("GRANT USAGE ON SCHEMA " + pg.QuoteIdentifier(name.Namespace) + typeNamespaces + " TO " + owner + "; GRANT ALL ON " + name.Quote() + " TO " + owner)
+			WithRepairSQL(strings.TrimSuffix(grants, "; "))
 	}
 	return nil
 }

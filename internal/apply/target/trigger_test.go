@@ -56,11 +56,11 @@ func TestOwnerCodeIsFoundByCatalog(t *testing.T) {
 			CREATE FUNCTION subtract(int, int) RETURNS float8 IMMUTABLE RETURN 1; CREATE TYPE span AS RANGE (subtype = int, subtype_diff = subtract)`)
 		for expected, definitions := range map[bool][]string{
 			false: {
-				"(id int8 DEFAULT run_volatile(), a serial, b positive, c uuid DEFAULT gen_random_uuid(), d citext CHECK (d <> ''))",
+				"(id int8 DEFAULT run(1), a serial, b positive, c uuid DEFAULT gen_random_uuid(), d citext CHECK (d <> ''))",
 				"(id int8, a timestamptz DEFAULT now() CHECK (a > CURRENT_DATE), b text); CREATE INDEX ON item (lower(b))",
 			},
 			true: {
-				"(id int8 DEFAULT run(1))", "(id int8, a int DEFAULT run_volatile())", "(id int8, a wrapper[])", "(id int8, a state)", "(id int8, a span_multirange)",
+				"(id int8, a int DEFAULT run_volatile())", "(id int8, a wrapper[])", "(id int8, a state)", "(id int8, a span_multirange)",
 				"(id int8 CHECK (id::checked > 0))", "(id int8 CHECK (id::text::wrapper IS NULL))", "(id int8 CHECK (pg_reload_conf()))",
 				"(id int8 CHECK (set_config('role', 'none', false) <> ''))", "(id int8) PARTITION BY LIST (run(id))",
 				"(id int8) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF item (CHECK (run(id) > 0)) DEFAULT",

@@ -1,8 +1,7 @@
 -- These functions confine the code of a table's owner to that role; see target/confinement.go.
 
--- Returns a function that executes statements as the role, and creates one if necessary. Its name is random,
--- because a prepared transaction may have created another. The role cannot name it, and so cannot alter it.
-CREATE OR REPLACE FUNCTION pgfanout.provide_executor(owner_oid regrole, OUT executor_oid oid, OUT executor_name text, OUT executor_version text)
+-- Returns a function that executes statements as the role, or NULL. The role cannot name it, and so cannot alter it.
+CREATE OR REPLACE FUNCTION pgfanout.provide_executor(owner_oid regrole, may_create boolean, OUT executor_oid oid, OUT executor_name text, OUT executor_version text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     -- REASSIGN OWNED or a restore can give the function another owner, and let other roles call it.
@@ -37,7 +36,9 @@ BEGIN
         SELECT oid, format('pgfanout.%I', proname), xmin INTO executor_oid, executor_name, executor_version FROM pg_proc
         WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace AND proowner = owner_oid AND prosecdef AND provolatile = 'v'
             AND prosrc = body AND proconfig = '{row_security=on}' AND has_function_privilege(oid, 'EXECUTE');
-        EXIT WHEN FOUND;
+        EXIT WHEN FOUND OR NOT may_create;
+        PERFORM pgfanout.raise_failure('subscriber_privilege', '', '', 'the subscriber''s role cannot create the function that executes statements as ' || owner_oid,
+            format('GRANT ALL ON SCHEMA pgfanout TO %I WITH GRANT OPTION', applier)) WHERE NOT has_schema_privilege('pgfanout', 'CREATE WITH GRANT OPTION');
         executor_name := 'pgfanout.execute_as_owner_' || replace(gen_random_uuid()::text, '-', '');
         SET LOCAL session_replication_role = replica; -- for event triggers
         EXECUTE format('GRANT %6$s ON SCHEMA pgfanout TO %1$s; SET LOCAL ROLE %1$s;
@@ -88,8 +89,8 @@ BEGIN
     END IF;
     RETURN (SELECT coalesce('SET CONSTRAINTS ' || string_agg(name, ', ') || ' IMMEDIATE', '') FROM (
         SELECT (SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint WHERE oid = tgconstraint
-            AND has_schema_privilege(coalesce(owner_oid, quote_ident(session_user)::regrole), connamespace, 'USAGE'))
+            AND has_schema_privilege(coalesce(owner_oid, quote_ident(current_user)::regrole), connamespace, 'USAGE'))
         FROM pg_trigger, LATERAL (SELECT relowner FROM pg_class WHERE oid = tgrelid OFFSET 0) owner
         WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A')
-        GROUP BY 1 HAVING bool_and(coalesce(relowner = owner_oid, pg_has_role(relowner, session_user, 'USAGE')))) constraints(name));
+        GROUP BY 1 HAVING bool_and(coalesce(relowner = owner_oid, pg_has_role(relowner, current_user, 'USAGE')))) constraints(name));
 END $$;
