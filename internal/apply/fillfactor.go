@@ -46,7 +46,7 @@ func (s *updateSample) shouldBeLowered(current store.UpdateCounts) bool {
 	if current.IsLowered {
 		sampleSize *= 4 // each row must first move once
 	}
-	isGrowing := insertCount >= max(minSampleUpdateCount, updateCount)/10 // each inserted row takes ten times its space
+	isGrowing := insertCount >= max(minSampleUpdateCount, updateCount)/4 // each inserted row takes ten times its space
 	if updateCount < 0 || updateCount >= sampleSize || isGrowing {
 		s.start = current
 	}
