@@ -32,7 +32,8 @@ type Pairing struct {
 	// ConsentSQL records that the previous rows have the keys of the new ones wherever no value can show that.
 	ConsentSQL        string
 	keyNumbers        []int16
-	hasUpdates        bool // rows were updated before the rewrite
+	localIndexes      []int // into KeptColumns, for those that the publisher has never had
+	hasUpdates        bool  // rows were updated before the rewrite
 	isConfirmed       bool
 	hasDroppedColumns bool // by the rewrite's transaction; they may have told rows apart
 	// The other fields hold, as SQL, the values that both versions of a row have.
@@ -103,6 +104,11 @@ func (t *Table) PlanPairing(change *schema.TableChange, messageChanges []*schema
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
 	// A table that returns to the slice is paired by its keys, as by a copy.
 	pairing.isConfirmed = change.Before == nil || slices.Contains(kept.ConfirmedExpressions, rewrite)
+	for index, column := range pairing.KeptColumns {
+		if !t.IsColumnReplicated(column) {
+			pairing.localIndexes = append(pairing.localIndexes, index)
+		}
+	}
 	for _, after := range change.After.Table.Columns {
 		if t.lacksPreviousValues(change, after) {
 			continue
@@ -216,6 +222,7 @@ func formatDigest(values []string) string {
 // would give other values. It evaluates unpairedSQL if a row with values has vanished while another has appeared, or if
 // the uncertain rows of a group have different values. It evaluates ambiguousSQL if rows with different values have the same
 // listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
+// Retired columns do not count there: without them, the publisher has the same rows whether or not those have exchanged keys.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
 	matchValues, groupValues, contentValues := p.listComparedValues()
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
@@ -250,7 +257,10 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	}
 	hasValues := "num_nonnulls(" + strings.Join(keptValues, ") + num_nonnulls(") + ") > 0"
 	isUnpaired, isAmbiguous := "false", "false"
-	having := " HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(keptValues) + ") > 1"
+	formatHaving := func(values []string) string {
+		return " HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(values) + ") > 1"
+	}
+	having := formatHaving(keptValues)
 	if p.KeyState != KeyUnchanged {
 		isUnpaired = "EXISTS (SELECT FROM paired WHERE is_previous IS NULL) AND EXISTS (SELECT FROM paired WHERE is_staged IS NULL AND " + hasValues + ")" +
 			" OR EXISTS (SELECT FROM paired WHERE previous_content IS DISTINCT FROM staged_content GROUP BY coalesce(previous_group, staged_group)" + having +
@@ -259,8 +269,12 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	if p.keyValues == nil && p.hasDroppedColumns { // equal rows are interchangeable only if they stay equal
 		isUnpaired += " OR EXISTS (SELECT FROM paired GROUP BY digest" + having + " AND count(DISTINCT " + formatDigest(values) + ") > 1)"
 	}
-	if p.KeyState != KeyUnchanged && !p.isConfirmed {
-		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_constant" + having + " AND count(DISTINCT digest) > 1)"
+	var localValues []string
+	for _, index := range p.localIndexes {
+		localValues = append(localValues, keptValues[index])
+	}
+	if p.KeyState != KeyUnchanged && !p.isConfirmed && localValues != nil {
+		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_constant" + formatHaving(localValues) + " AND count(DISTINCT digest) > 1)"
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
 		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +
