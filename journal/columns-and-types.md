@@ -120,6 +120,7 @@ One case remains: a `USING` that keeps a column's type and maps the table onto e
 | After a refusal, drop those that the publisher has dropped or created again, and restore what fits | Chosen. Definitions now list all non-unique indexes by name. |
 
 The extended generator then stopped at an index that an earlier transaction had dropped. Such an index is now recorded as retired.
+A first version found it by name alone, which let a publisher's user retire a local table.
 The savepoint around a conversion gave its rows a later XID than the transaction's, and they counted as local writes once a copy had retired the table.
 
 `TRUNCATE ... CASCADE` would also have emptied the subscriber's own tables. The statement is instead repeated with the complete parents, and then as `DELETE`.

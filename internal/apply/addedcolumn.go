@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
@@ -130,8 +131,12 @@ func (e columnEditor) checkExistingColumn(change *schema.TableChange, table *ddl
 	if table.IsColumnReplicated(column) || column.IsGenerated {
 		return existing, nil
 	}
-	if first := e.schema.changedTables[change.GetTableOID()]; first != nil && first.change.Before.HasColumnName(added.Name) {
-		// The subscriber has computed the values until DROP EXPRESSION, or repair SQL has replaced the column before the entry's earlier rows.
+	if slices.Contains(e.schema.formerGeneratedColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber}) {
+		return existing, nil
+	}
+	// Repair SQL has replaced a published column of this name, so the values are those of the entry's earlier rows.
+	if first := e.schema.changedTables[change.GetTableOID()]; e.header.Kind == entry.Copy && first != nil && first.change.Before != nil &&
+		first.change.Before.Table.FindColumn(added.Name) >= 0 {
 		return existing, nil
 	}
 	rows, _ := e.store.Conn.Query(e.sessionContext, columnDefaultSQL, table.OID, column.Name, column.OwnerOID)

@@ -231,7 +231,7 @@ func (e partitionEditor) tryAttach(parent *ddl.Table, statements []string, ignor
 
 // attachPartition attaches a table of the slice to its parent, or returns the statements that an operator must run.
 func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Partition, child *ddl.Table) error {
-	if err := e.protectAncestors(parent, child); err != nil {
+	if err := e.alignRowSecurity(parent, child); err != nil {
 		return err
 	}
 	statements, isLossy, err := ddl.ListAlignmentStatements(e.sessionContext, e.store.Conn, child, parent)

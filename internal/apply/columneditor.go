@@ -26,6 +26,7 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 		changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsKept)...)
 		g.RetireColumns(change)
 		changed.retiredColumns = append(changed.retiredColumns, g.RetiredColumns...)
+		e.schema.formerGeneratedColumns = append(e.schema.formerGeneratedColumns, g.FormerGeneratedColumns...)
 	})
 	if err == nil {
 		err = e.runRequired(func(g *ddl.Generator) { g.RenameColumns(change) })

@@ -13,12 +13,20 @@ import (
 const rowSecuritySQL = `SELECT CASE WHEN relrowsecurity OR (SELECT bool_or(relrowsecurity) FROM pg_class WHERE oid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = $1)))
 	THEN '' ELSE format('ALTER TABLE %s.%I ENABLE ROW LEVEL SECURITY', relnamespace::regnamespace, relname) END FROM pg_class WHERE oid = $1`
 
-// protectAncestors precedes the attachment of child, whose policies a query on an ancestor would bypass. It enables row
-// security on the ancestors that the subscription has created, and refuses the others.
-func (e partitionEditor) protectAncestors(parent, child *ddl.Table) error {
-	if !child.HasRowSecurity || parent.HasRowSecurity || slices.Contains(e.schema.detachedNames, child.Name) {
-		return nil
+// alignRowSecurity precedes the attachment of child. A query applies only the policies of the table that it names.
+func (e partitionEditor) alignRowSecurity(parent, child *ddl.Table) error {
+	switch {
+	case child.HasRowSecurity == parent.HasRowSecurity || slices.Contains(e.schema.detachedNames, child.Name):
+	case child.HasRowSecurity:
+		return e.protectAncestors(parent, child)
+	case child.Ownership.State == store.ObjectCreated:
+		return e.runSQL(ddl.GetInheritedRowSecuritySQL(child.Name))
 	}
+	return nil
+}
+
+// protectAncestors enables row security on the ancestors that the subscription has created, and refuses the others.
+func (e partitionEditor) protectAncestors(parent, child *ddl.Table) error {
 	oids := append([]pg.OID{parent.OID}, parent.AncestorOIDs...)
 	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
 	if err != nil {

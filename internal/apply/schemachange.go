@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -27,6 +28,8 @@ type schemaState struct {
 	referencedPartitions, droppedPartitions []pg.OID
 	// suspendedDependents has the objects that executeConversion has dropped.
 	suspendedDependents []ddl.Dependent
+	// formerGeneratedColumns has those that have followed DROP EXPRESSION, and so hold no values of the subscriber's own.
+	formerGeneratedColumns []store.ColumnID
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName map[schema.TableName]*changedTable
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
@@ -46,7 +45,7 @@ func (g *Generator) retireIndexes(change *schema.TableChange, table *Table) {
 	remainingNames := slices.Collect(maps.Values(indexDependentNames(change.After)))
 	retire := func(name string) {
 		if !slices.Contains(remainingNames, name) {
-			g.addInternalStatement(g.Catalog.StoreID.GetOwnershipSQL(store.ClassRelation, pg.QuoteIdentifier(table.Name.Namespace, name), store.Ownership{State: store.ObjectRetired}))
+			g.addInternalStatement(g.Catalog.StoreID.GetIndexRetirementSQL(table.OID, pg.QuoteIdentifier(table.Name.Namespace, name)))
 		}
 	}
 	for _, index := range change.Before.Definition.Indexes {

@@ -65,6 +65,8 @@ type Generator struct {
 	CopyReasons []CopyReason
 	// RetiredColumns lists the columns that Statements retire.
 	RetiredColumns []store.ColumnID
+	// FormerGeneratedColumns lists the published columns whose expressions Statements drop.
+	FormerGeneratedColumns []store.ColumnID
 	// LocalTypes lists the types that would have to change, and that the subscription does not own.
 	LocalTypes []*Type
 	// ConflictingTypes lists the local types that have the name of a different type of the publisher.

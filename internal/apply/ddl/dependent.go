@@ -164,8 +164,7 @@ func ReadReplacedDependents(ctx context.Context, records *store.Store, subject S
 	}
 	ownerships, err := records.ReadOwnerships(ctx, store.ClassRelation, dependentOIDs...)
 	return slices.DeleteFunc(dependents, func(dependent Dependent) bool {
-		isRetired := ownerships[dependent.OID].State == store.ObjectRetired && !strings.HasPrefix(dependent.CreateSQL, "CREATE UNIQUE")
-		return !slices.Contains(oids, dependent.OID) && !isRetired
+		return !slices.Contains(oids, dependent.OID) && ownerships[dependent.OID].State != store.ObjectRetired
 	}), err
 }
 

@@ -64,11 +64,20 @@ func (g *Generator) DropInheritedForeignKeys(table *Table) {
 
 // GetChildCreationSQL returns the statement that creates a table which can be attached to this one.
 func (t *Table) GetChildCreationSQL(name schema.TableName) string {
-	sql := fmt.Sprintf("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE)", name.Quote(), t.Name.Quote())
-	if t.HasRowSecurity { // default privileges would let a query on the partition bypass the parent's policies
-		sql += "; ALTER TABLE " + name.Quote() + " ENABLE ROW LEVEL SECURITY; CREATE POLICY " + InheritedPolicyName + " ON " + name.Quote() + " USING (false)"
+	return t.formatChildCreation(name, "")
+}
+
+func (t *Table) formatChildCreation(name schema.TableName, partitioningClause string) string {
+	sql := fmt.Sprintf("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED INCLUDING STORAGE)%s", name.Quote(), t.Name.Quote(), partitioningClause)
+	if t.HasRowSecurity {
+		sql += "; " + GetInheritedRowSecuritySQL(name)
 	}
 	return sql
+}
+
+// GetInheritedRowSecuritySQL returns the statements that keep a query on a partition from bypassing its parent's policies.
+func GetInheritedRowSecuritySQL(name schema.TableName) string {
+	return fmt.Sprintf("ALTER TABLE %s ENABLE ROW LEVEL SECURITY; DROP POLICY IF EXISTS %s ON %[1]s; CREATE POLICY %[2]s ON %[1]s USING (false)", name.Quote(), InheritedPolicyName)
 }
 
 // InheritedPolicyName names the policy, without an effect, that marks the row security which a partition has from its parent.
@@ -87,13 +96,15 @@ func (g *Generator) CreateSchema(name schema.TableName) { g.createNamespace(name
 // Without isPartitioned it is an inheritance parent.
 func (g *Generator) CreateParent(change *schema.TableChange, ancestor *Table, isPartitioned bool) {
 	after := change.After.Table
-	if ancestor != nil {
-		g.CreateChild(ancestor, after.Name)
-	} else {
-		g.CreateTable(change)
-	}
+	clause := ""
 	if isPartitioned {
-		g.Statements[len(g.Statements)-1].SQL += " PARTITION BY " + change.Parent.KeySQL
+		clause = " PARTITION BY " + change.Parent.KeySQL
+	}
+	if ancestor != nil {
+		g.createNamespace(after.Name.Namespace)
+		g.addStatement("%s", ancestor.formatChildCreation(after.Name, clause))
+	} else if g.CreateTable(change); isPartitioned {
+		g.Statements[len(g.Statements)-1].SQL += clause
 	}
 }
 

@@ -68,6 +68,7 @@ func (g *Generator) followGeneratedColumns(change *schema.TableChange, table *Ta
 			}
 		case change.After.Table.FindColumnByNumber(before.Number) >= 0:
 			g.alterColumn(column, "DROP EXPRESSION")
+			g.FormerGeneratedColumns = append(g.FormerGeneratedColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber})
 		case after != nil && table.FindColumn(after.Name) == nil:
 			g.renameColumn(column, before.Name, after.Name)
 		}

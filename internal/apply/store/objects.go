@@ -90,6 +90,12 @@ func (id ID) GetOwnershipSQL(class ObjectClass, sqlName string, ownership Owners
 		class.column, id, pg.QuoteLiteral(string(ownership.State)), ownership.PublisherOID, class.aliasType, pg.QuoteLiteral(sqlName))
 }
 
+// GetIndexRetirementSQL returns the statement that retires the relation sqlName if that is a non-unique index of table.
+func (id ID) GetIndexRetirementSQL(table pg.OID, sqlName string) string {
+	return id.GetOwnershipSQL(ClassRelation, sqlName, Ownership{State: ObjectRetired}) +
+		fmt.Sprintf(" AND (SELECT indrelid = %d AND NOT indisunique FROM pg_catalog.pg_index WHERE indexrelid = object)", table)
+}
+
 // GetTableClaimSQL returns the statement that makes a table the counterpart of a table of the publisher, unless it already is.
 func (id ID) GetTableClaimSQL(name schema.TableName, publisherOID pg.OID) string {
 	return id.GetOwnershipSQL(ClassRelation, name.Quote(), Ownership{State: ObjectProvided, PublisherOID: publisherOID}) + fmt.Sprintf(

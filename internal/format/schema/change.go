@@ -16,12 +16,6 @@ type SliceTable struct {
 	Definition *Definition
 }
 
-// HasColumnName reports whether a version, which may be nil, has a published or generated column of that name.
-func (t *SliceTable) HasColumnName(name string) bool {
-	return t != nil && (t.Table.FindColumn(name) >= 0 ||
-		t.Definition != nil && slices.ContainsFunc(t.Definition.GeneratedColumns, func(column GeneratedColumn) bool { return column.Name == name }))
-}
-
 // RowSource tells where the rows of a changed table come from.
 type RowSource uint8
 
