@@ -27,9 +27,9 @@ func (s *Store) RecordPreparedChanges(ctx context.Context, prepareLSN pg.LSN, gi
 
 // HasPreparedChange reports whether a prepared transaction has what its commit needs of a change.
 func (s *Store) HasPreparedChange(ctx context.Context, prepareLSN pg.LSN, gid string, change *schema.TableChange) (exists bool, err error) {
-	err = s.Conn.QueryRow(ctx, `SELECT (NOT $7 OR bool_or(row_source = $5) IS TRUE) AND bool_or(shared_digest = $6) IS NOT FALSE
+	err = s.Conn.QueryRow(ctx, `SELECT bool_or(row_source = $5) IS TRUE AND bool_or(shared_digest = $6) IS NOT FALSE
 		FROM pgfanout.prepared_changes WHERE subscription_id = $1 AND prepare_lsn = $2 AND gid = $3 AND publisher_oid = $4`,
-		s.ID, int64(prepareLSN), gid, change.GetTableOID(), change.Rows, hashSharedObjects(change), change.AffectsRows()).Scan(&exists)
+		s.ID, int64(prepareLSN), gid, change.GetTableOID(), change.Rows, hashSharedObjects(change)).Scan(&exists)
 	return exists, err
 }
 
