@@ -21,3 +21,16 @@ A transaction's own DDL would fail its guards. An entry with a schema change the
 the fingerprints. A replay omits them after a trigger or a TRUNCATE, either of which can alter a table.
 
 `TestRandomLocalDDL` adds a constraint, an index or a trigger immediately before 20 versions of a row. With f969fc0 a new constraint observed one of them.
+
+## Cost
+
+Each backend evaluates a guard once for each statement, which matters with many tables. The first version initialized 13 index scans in about 70 µs. It slowed `tables_2500` from
+11,900 and 11,200 txn/s to 7,700 and 6,700. The present one takes about 25 µs: it skips the objects that the flags of `pg_class` exclude, and
+leaves to the monitor the changes of types and functions, which discard no plan anyway.
+
+Thousands of txn/s on 8 cores, with 30% of each backlog and the data in memory, in alternating runs:
+
+| Workload | Guard for triggers only | Present guard | Built-in |
+|---|---|---|---|
+| `tables_2500` | 9.7, 9.8, 13.6, 15.8 | 10.8, 10.6, 13.2, 11.6 | 19, 23, 24, 20 |
+| `partitions_365_two_phase_10` | 11.6, 12.5, 13.0 | 12.7, 13.1, 12.6 | 30, 27, 35 |
