@@ -71,3 +71,28 @@ built-in would be 1.6 s, which is below the 1.8 s that one backend needs for the
 The first copy of each benchmark run starts 1.3 to 3 s late, which looked like a wait in the snapshot protocol.
 Later copies start within 60 ms. The relay is new then, and first reads the 550 MB of WAL since the publisher's
 last checkpoint. That run is included above, as the slowest; in one single-run benchmark it gave 0.79x.
+
+## One large table in a staged copy
+
+[Staged copies](staged-copies.md) replaced the design above, and raised the target to 5. `testbed bench copy-large --scale 0.5` has 10 million rows
+with a sequential key. Its roofline was measured without a publisher, relay or applier: 16 backends load 32 local binary files into a table without
+an index, and `CREATE UNIQUE INDEX` follows. These runs alternated on 32 idle cores, with PostgreSQL 18 and `fsync = on`.
+
+| Design | Seconds | Ratio of the median to built-in |
+|---|---|---|
+| Built-in replication | 15.2, 19.7, 15.6 | |
+| Roofline, six runs | 4.5 to 6.1, median 4.7: 2.6 for the rows and 2.1 for the index | 3.3 |
+| **The present design** | 6.6, 5.2, 5.2 | **3.0** |
+| 448 instead of 256 MiB for the build | 4.8, 5.5, 5.0 | 3.1 |
+| The index exists during the load, so no phase is serial | 14.7, 15.1, 15.0 | 1.0 |
+
+**The target is missed, at 90% of this roofline.** It would leave 3.1 s for both phases. The load took as long on 8 cores as on 32, and an unlogged one
+half as long, which points to WAL. The larger sort gains less than the variation, and would leave little of the 512 MiB that all backends may use.
+
+These ran on 8 cores, where the present design itself varied between 5.5 and 13.8 s:
+
+| Design | Result |
+|---|---|
+| No `ANALYZE` before the swap | 0.1 to 3.5 s faster in five pairs, but the first contender of a run is usually the slowest. The statement alone takes 0.7 s. Not adopted, because readers would find a table without statistics. |
+| 4, 6 or 8 connections instead of 16 | Six seemed 32% faster in three runs, and a profile showed contention for a lock in the kernel. That was a wrong guess: in three further runs the medians were 5.7, 6.1 and 6.7 s against 6.0. |
+| An unlogged table and `SET LOGGED`, in SQL only | The load takes 1.5 s instead of 3.3 to 4.7, and the conversion 11.5 to 12.9. |
