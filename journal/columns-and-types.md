@@ -109,7 +109,8 @@ The first review paired rows that differ only in their keys by those keys, so `U
 
 Converted columns no longer tell rows apart, since they can be exchanged with the key; that also covers tables without a key. An operator who has
 converted the table after a stop is not asked again, because the second message could make them run the statement twice.
-One case remains: a `USING` that keeps a column's type and maps the table onto exactly its former rows looks like any other rewrite.
+Retired columns alone need no confirmation, or subscribers without any column of their own would stop; their values stay with the keys.
+One more case remains: a `USING` that keeps a column's type and maps the table onto exactly its former rows looks like any other rewrite.
 
 ### Objects in the way of a conversion
 
