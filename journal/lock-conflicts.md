@@ -47,3 +47,24 @@ The planner has no statistics on `pg_locks`, and joined it to `pg_prepared_xacts
 | `BenchmarkListOwnTransactions` | 16 ms | 19 ms | 43 ms | 73 ms |
 
 From the start of the process to the first new row took 103 to 144 ms with none, and 225 to 368 ms with 5,000 that had each written four tables.
+
+## A second independent review
+
+Twelve kinds of prepared DDL were each followed by rows, DDL or a copy of other tables: live, after a restart, and in a backlog. All 108 cases passed. Another
+38 combined prepared transactions with the subscriber's own triggers, indexes, foreign keys and maintenance, with `resync`, and with missing schemas and types.
+The simulation ran beyond its earlier 50,000 seeds.
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Seed 172581 | **A commit was lost.** A failover left a deferred transaction in doubt, which discarded the due verdict, but transactions stayed withheld for that verdict. Its own transaction was then withheld too, and the verdict had no effect. | Both are discarded together, and the verdict of a released transaction requests its PREPARE. |
+| Seed 34434 | A crash of the subscriber moved the position back from a due verdict, to DDL that needed that transaction's locks. The session restarted without end. | Any other new entry discards the due verdict. |
+| `VACUUM FULL`, `REINDEX` | Every prepared transaction locks `pgfanout.markers`. The command waited for them, and recovery read that table before it looked for waiting DDL. The stop was permanent. | Recovery releases them first. The first version then ran an announced verdict while they were not prepared (seed 16832). |
+| Known | Only the process remembered that a transaction had been rolled back for a later commit. After a restart it was prepared again for its rollback, and conflicted with that commit. | The records have the state *preempted*, which replaces a map. |
+| A renamed schema, a new field | The stream omits DDL on an object that only a prepared table uses. The table committed under its former name or type, and its next row stopped the subscription. | The verdict compares a digest of those objects, and otherwise requests a copy. |
+
+Three findings remain:
+
+- A prepared `ADD COLUMN` whose composite type gets a field before the verdict stops the subscription until the subscriber's type has it too. The verdict does not describe an added column.
+- Two transactions in doubt that both need the same missing schema or type exclude each other. The subscription is `blocked` until one has its verdict.
+- If a unique index that only the subscriber has rejects a late or repeated PREPARE, that is a conflict even if its verdict is a rollback. Dropping every rejected PREPARE
+  with such a verdict would need no stored state, but would also hide a missing row.
