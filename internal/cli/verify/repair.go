@@ -182,6 +182,11 @@ func (r *tableRepair) locateRows(ctx context.Context, mismatches []mismatch) (ma
 // sendWrites lets the subscriber's triggers and defaults run with the role and the settings that the applier gives them.
 func (r *tableRepair) sendWrites(ctx context.Context, writes *pgx.Batch) error {
 	model, err := target.Load(ctx, r.subscriber, r.table)
+	if missing, isMissing := errors.AsType[*target.MissingExecutorError](err); isMissing {
+		if err = missing.CreateExecutor(ctx, r.subscriber); err == nil {
+			model, err = target.Load(ctx, r.subscriber, r.table)
+		}
+	}
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
 		return fmt.Errorf("%w: %s", errRefused, r.publisher.DecodeText(cause.Describe(r.Subscription.Name)))
 	} else if err != nil {
