@@ -69,7 +69,7 @@ func (f *follower) checkCycle() error {
 	if isPossible, err := cycle.IsPossible(ctx, f.conn); err != nil {
 		return err
 	} else if !isPossible {
-		return f.cycles.SetRoute(0)
+		return f.cycles.SetRoute(cycle.Route{})
 	}
 	tables, err := f.relay.getClient().GetOrigins(ctx, f.subscription.Name)
 	if err != nil {

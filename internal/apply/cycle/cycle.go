@@ -22,9 +22,13 @@ import (
 	"pgfanout/internal/protocol"
 )
 
-// RouteID identifies the origins of a subscription's tables together with the logical slots of its subscriber.
-// It is 0 if they exclude a cycle.
-type RouteID uint64
+// Route represents the origins of a subscription's tables together with the logical slots of its subscriber.
+// The zero value excludes a cycle.
+type Route struct {
+	id uint64
+	// isAcyclic has the quoted names of the tables that no built-in subscription feeds.
+	isAcyclic map[string]bool
+}
 
 // IsPossible reports whether the subscriber publishes anything.
 func IsPossible(ctx context.Context, subscriber *pgx.Conn) (isPossible bool, err error) {
@@ -33,26 +37,32 @@ func IsPossible(ctx context.Context, subscriber *pgx.Conn) (isPossible bool, err
 }
 
 // FindRoute returns the route for a Detector, or a failure if the subscriber is among the origins of a table.
-func FindRoute(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) (RouteID, error) {
+func FindRoute(ctx context.Context, subscriber *pgx.Conn, tables []protocol.TableOrigins) (Route, error) {
 	var own []protocol.DatabaseID
 	err := subscriber.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL+` || ARRAY(
 		SELECT concat('slot ', slot_name, ' ', pubname) FROM pg_replication_slots, pg_publication WHERE database = current_database() ORDER BY 1)`).Scan(&own)
 	if err != nil {
-		return 0, err
+		return Route{}, err
 	}
+	hash := fnv.New64a()
+	isAcyclic := map[string]bool{}
 	hasBuiltInOrigin := false
 	for _, table := range tables {
 		if slices.ContainsFunc(table.Origins, func(origin protocol.DatabaseID) bool { return slices.Contains(own, origin) }) {
-			return 0, failure.New(failure.CodeReplicationCycle, "replication cycle: the publisher receives table %s from this subscriber", table.Table)
+			return Route{}, failure.New(failure.CodeReplicationCycle, "replication cycle: the publisher receives table %s from this subscriber", table.Table)
 		}
-		hasBuiltInOrigin = hasBuiltInOrigin || slices.ContainsFunc(table.Origins, isSlot)
+		if slices.ContainsFunc(table.Origins, isSlot) {
+			hasBuiltInOrigin = true
+			_, _ = fmt.Fprint(hash, table)
+		} else {
+			isAcyclic[table.Table] = true
+		}
 	}
 	if !hasBuiltInOrigin || !slices.ContainsFunc(own, isSlot) {
-		return 0, nil
+		return Route{}, nil
 	}
-	hash := fnv.New64a()
-	_, err = fmt.Fprint(hash, own, tables)
-	return RouteID(hash.Sum64() | 1), err
+	_, err = fmt.Fprint(hash, own)
+	return Route{id: hash.Sum64() | 1, isAcyclic: isAcyclic}, err
 }
 
 func isSlot(origin protocol.DatabaseID) bool { return strings.HasPrefix(string(origin), "slot ") }

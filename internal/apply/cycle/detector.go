@@ -10,10 +10,12 @@ import (
 
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 )
 
 const (
-	sampleCount = 1 << 14
+	sampleCount   = 1 << 14
+	maxTableCount = 1 << 18
 	// intervalCount is the number of intervals between the repetitions of a change from which its delay is computed.
 	intervalCount = 3
 	minDelay      = 100 * time.Millisecond
@@ -40,10 +42,12 @@ var hashSeed = maphash.MakeSeed()
 // It has no I/O or clock, and is safe for concurrent use. The zero value examines nothing until SetRoute.
 type Detector struct {
 	mutex    sync.Mutex
-	route    RouteID
+	route    Route
 	cycleErr error
 
-	header entry.Header
+	// tableNames has the quoted names of the descriptors that were received on a route.
+	tableNames map[schema.TableID]string
+	header     entry.Header
 	// entryHash represents the current entry: the probed change if it has that, and otherwise its lowest hash of a change.
 	entryHash uint64
 	samples   []sample // indexed by hash
@@ -68,11 +72,10 @@ type probe struct {
 }
 
 // SetRoute returns the cycle that was found on route, if any. Another route discards all evidence.
-func (d *Detector) SetRoute(route RouteID) error {
+func (d *Detector) SetRoute(route Route) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if route != d.route {
-		d.route = route
+	if route.id != d.route.id {
 		d.cycleErr = nil
 		d.header = entry.Header{}
 		d.samples = nil
@@ -80,6 +83,7 @@ func (d *Detector) SetRoute(route RouteID) error {
 		d.nextProbeTime = time.Time{}
 		d.pauseFactor = 1
 	}
+	d.route = route
 	return d.cycleErr
 }
 
@@ -87,7 +91,7 @@ func (d *Detector) SetRoute(route RouteID) error {
 func (d *Detector) ObserveMessages(messages []byte, now time.Time) (delay time.Duration, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.route == 0 || d.cycleErr != nil {
+	if d.route.id == 0 || d.cycleErr != nil {
 		return 0, d.cycleErr
 	}
 	err = entry.ForEachMessage(messages, func(message entry.Message) error {
@@ -95,9 +99,11 @@ func (d *Detector) ObserveMessages(messages []byte, now time.Time) (delay time.D
 		case kind == entry.MessageBegin:
 			d.entryHash = math.MaxUint64
 			return entry.ParseBegin(message, &d.header)
+		case kind == entry.MessageTable:
+			return d.addTable(message)
 		case d.header.Kind != entry.Commit && d.header.Kind != entry.Prepare:
 		case (kind.IsRow() || kind == entry.MessageTruncate) && !d.isProbed(d.entryHash):
-			if hash := maphash.Bytes(hashSeed, message); hash < d.entryHash || d.isProbed(hash) {
+			if hash := maphash.Bytes(hashSeed, message); (hash < d.entryHash || d.isProbed(hash)) && d.canCirculate(message) {
 				d.entryHash = hash
 			}
 		case kind == entry.MessageEnd && d.entryHash != math.MaxUint64:
@@ -106,6 +112,30 @@ func (d *Detector) ObserveMessages(messages []byte, now time.Time) (delay time.D
 		return d.cycleErr
 	})
 	return delay, err
+}
+
+func (d *Detector) addTable(message entry.Message) error {
+	table, err := entry.ParseTable(message)
+	if err != nil {
+		return err
+	}
+	if d.tableNames == nil || len(d.tableNames) >= maxTableCount {
+		d.tableNames = map[schema.TableID]string{}
+	}
+	d.tableNames[table.ID] = table.Name.Quote()
+	return nil
+}
+
+// canCirculate is false if the origins exclude a cycle for all tables of a change. A writer that awaits each
+// repetition on the subscriber would otherwise look like one.
+func (d *Detector) canCirculate(change entry.Message) bool {
+	isCandidate := func(id schema.TableID) bool { return !d.route.isAcyclic[d.tableNames[id]] }
+	if change.GetKind() == entry.MessageTruncate {
+		truncate, err := entry.ParseTruncate(change)
+		return err == nil && slices.ContainsFunc(truncate.Tables, isCandidate)
+	}
+	row, err := entry.ParseRow(change)
+	return err == nil && isCandidate(row.Table)
 }
 
 func (d *Detector) isProbed(hash uint64) bool { return d.probe != nil && d.probe.hash == hash }

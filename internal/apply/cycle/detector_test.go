@@ -9,7 +9,10 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 )
+
+var testTable = (&schema.Table{Name: schema.TableName{Namespace: "public", Name: "item"}}).Seal()
 
 // observeCommit passes a transaction with rowCount rows that is committed and received at the time elapsed.
 func observeCommit(detector *Detector, elapsed time.Duration, rowCount int) (time.Duration, error) {
@@ -17,14 +20,14 @@ func observeCommit(detector *Detector, elapsed time.Duration, rowCount int) (tim
 	messages := entry.AppendBegin(nil, &header)
 	for index := range rowCount {
 		start := len(messages)
-		messages = entry.FinishMessage(entry.AppendValue(entry.StartRow(messages, entry.MessageInsert, 1), fmt.Append(nil, index)), start)
+		messages = entry.FinishMessage(entry.AppendValue(entry.StartRow(messages, entry.MessageInsert, testTable.ID), fmt.Append(nil, index)), start)
 	}
 	return detector.ObserveMessages(entry.AppendEnd(messages), header.Time.ToTime())
 }
 
 func createDetector(t *testing.T) *Detector {
 	detector := &Detector{}
-	if err := detector.SetRoute(1); err != nil {
+	if err := detector.SetRoute(Route{id: 1}); err != nil {
 		t.Fatal(err)
 	}
 	return detector
@@ -50,7 +53,7 @@ func TestDetectorEndsCycle(t *testing.T) {
 				delay, err := observeCommit(detector, elapsed, 1+round*test.addedRowCount)
 				if failure.HasCode(err, failure.CodeReplicationCycle) {
 					t.Logf("rounds: %d", round)
-					if detector.SetRoute(1) == nil || detector.SetRoute(2) != nil {
+					if detector.SetRoute(Route{id: 1}) == nil || detector.SetRoute(Route{id: 2}) != nil {
 						t.Error("expected the failure to last exactly as long as the route")
 					}
 					return
@@ -59,6 +62,25 @@ func TestDetectorEndsCycle(t *testing.T) {
 			}
 			t.Errorf("expected a cycle within %d rounds", test.maxRoundCount)
 		})
+	}
+}
+
+func TestDetectorProbesOnlyTablesWithBuiltInOrigin(t *testing.T) {
+	for _, isAcyclic := range []bool{false, true} {
+		detector := &Detector{}
+		err := detector.SetRoute(Route{id: 1, isAcyclic: map[string]bool{testTable.Name.Quote(): isAcyclic}})
+		if err == nil {
+			_, err = detector.ObserveMessages(entry.AppendTable(nil, testTable), time.Time{})
+		}
+		// The writer awaits each change on the subscriber, and then repeats it.
+		var elapsed, delay, totalDelay time.Duration
+		for ; err == nil && elapsed < time.Hour; elapsed += delay + time.Second {
+			delay, err = observeCommit(detector, elapsed, 1)
+			totalDelay += delay
+		}
+		if failure.HasCode(err, failure.CodeReplicationCycle) == isAcyclic || (totalDelay == 0) != isAcyclic {
+			t.Errorf("isAcyclic = %t: unexpected total delay %s or error %v", isAcyclic, totalDelay, err)
+		}
 	}
 }
 
