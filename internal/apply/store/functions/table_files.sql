@@ -59,7 +59,11 @@ BEGIN
         stored := pair.stored;
         actual := pair.actual;
         cause := NULL;
-        IF stored.table_oid = stored.recorded_oid AND NOT pair.is_accepted THEN
+        IF stored.table_oid <> stored.recorded_oid THEN
+            -- After a dump and restore, the former OIDs can identify other tables.
+            DELETE FROM pgfanout.created_columns WHERE table_oid IN (stored.recorded_oid, stored.leaf_oid);
+            DELETE FROM pgfanout.former_columns WHERE table_oid IN (stored.recorded_oid, stored.leaf_oid);
+        ELSIF stored.table_oid = stored.recorded_oid AND NOT pair.is_accepted THEN
             successor := (SELECT oid FROM pg_class WHERE relname = stored.table_name
                 AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
             cause := CASE

@@ -6,12 +6,11 @@ CREATE TABLE pgfanout.owned_objects (
     subscription_id bigint NOT NULL,
     table_oid       regclass,
     type_oid        regtype,
-    namespace_oid   regnamespace,
     state           text NOT NULL,
     publisher_oid   oid NOT NULL DEFAULT 0,
     xid             xid8 NOT NULL DEFAULT pg_current_xact_id(),
     former_name     text, -- quoted; a name that the table has lost while a view read it
-    CHECK (num_nonnulls(table_oid, type_oid, namespace_oid) = 1)
+    CHECK (num_nonnulls(table_oid, type_oid) = 1)
 );
 CREATE INDEX ON pgfanout.owned_objects (table_oid);
 CREATE INDEX ON pgfanout.owned_objects (type_oid);

@@ -1,0 +1,64 @@
+package compat_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
+	for name, test := range map[string]struct {
+		transferData        func(t *testing.T, source, destination *pgserver.Server)
+		expectedRecordCount string
+	}{"pg_upgrade": {upgradeCluster, "2"}, "pg_dumpall": {restoreClusterDump, "0"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := createScenario(t, []string{"server subscriber 15 --data-checksums"})
+			s.runSteps(
+				"both> CREATE TYPE state AS ENUM ('new'); CREATE TABLE item (id int PRIMARY KEY, state state, code int)",
+				"p> CREATE PUBLICATION p FOR ALL TABLES",
+				`s> CREATE ROLE app; CREATE FUNCTION accept(int) RETURNS bool RETURN true; ALTER TABLE item OWNER TO app, ADD CHECK (accept(id));
+					ALTER TYPE state OWNER TO app; CREATE ROLE applier LOGIN IN ROLE app; CREATE SCHEMA pgfanout AUTHORIZATION applier;
+					GRANT SET ON PARAMETER session_replication_role TO applier`,
+				"subscriber_role applier", "start", "converge",
+				"p> INSERT INTO item VALUES (1, 'new', 1); ALTER TABLE item DROP code, ADD note text", "converge",
+				"expect SELECT count(*) FROM pgfanout.table_files => 1", "kill applier")
+
+			subscriber := s.top.Subscribers[0]
+			destination := pgserver.StartForTest(t, pgserver.Options{InitdbArguments: []string{"--data-checksums"}})
+			test.transferData(t, subscriber.Server, destination)
+			subscriber.Server = destination
+			delete(s.conns, "s>")
+			s.runSteps("subscriber_role applier", "p> ALTER TYPE state ADD VALUE 'paid'", "p> UPDATE item SET state = 'paid'", "start", "converge",
+				"expect SELECT (SELECT count(*) FROM pgfanout.former_columns) + count(*) FROM pgfanout.created_columns => "+test.expectedRecordCount)
+		})
+	}
+}
+
+func upgradeCluster(t *testing.T, source, destination *pgserver.Server) {
+	topology.RequireNoError(t, source.Stop(t.Context()))
+	topology.RequireNoError(t, destination.Stop(t.Context()))
+	credential, err := pgserver.GetCredential()
+	topology.RequireNoError(t, err)
+	command := exec.CommandContext(t.Context(), filepath.Join(destination.BinaryDirectory, "pg_upgrade"), "--no-sync", "--username=postgres",
+		"--old-bindir", source.BinaryDirectory, "--old-datadir", source.DataDirectory, "--new-datadir", destination.DataDirectory)
+	command.Dir = destination.Directory // for its socket
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: credential}
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("pg_upgrade: %v\n%s", err, output)
+	}
+	topology.RequireNoError(t, destination.Start(t.Context()))
+}
+
+func restoreClusterDump(t *testing.T, source, destination *pgserver.Server) {
+	path := filepath.Join(destination.Directory, "dump.sql")
+	_, err := destination.RunProgram(t.Context(), "pg_dumpall", "--dbname", source.GetDSN("postgres"), "--file", path)
+	topology.RequireNoError(t, err)
+	// The large objects consume OIDs, so that no table keeps its own.
+	_, err = destination.RunProgram(t.Context(), "psql", destination.GetDSN("postgres"), "--command", "SELECT lo_create(0) FROM generate_series(1, 1000)", "--file", path)
+	topology.RequireNoError(t, err)
+}
