@@ -15,11 +15,18 @@ func blockPruning(t *testing.T, top *topology.Topology, updateSQL string) {
 	subscriber := top.Subscribers[0]
 	subscriber.RequirePreparedGIDs(t, "held")
 	subscriber.MustExec(t, "DO $$ BEGIN FOR i IN 1..3000 LOOP PERFORM pg_current_xact_id(); COMMIT AND CHAIN; END LOOP; END $$")
+	waitForStatement(t, top, updateSQL, "DESC NULLS FIRST LIMIT 1)")
+}
+
+// waitForStatement repeats updateSQL until a statement of the applier contains fragment.
+func waitForStatement(t *testing.T, top *topology.Topology, updateSQL, fragment string) {
+	t.Helper()
+	subscriber := top.Subscribers[0]
 	countText := enableStatementLog(t, subscriber)
 	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) error {
 		top.Publisher.MustExec(t, updateSQL)
-		if countText("DESC NULLS FIRST LIMIT 1)") == 0 {
-			return fmt.Errorf("no statement in %s scans backward", subscriber.Server.LogPath)
+		if countText(fragment) == 0 {
+			return fmt.Errorf("no statement in %s contains %q", subscriber.Server.LogPath, fragment)
 		}
 		return nil
 	}))
@@ -81,6 +88,7 @@ func TestStaleTIDHintsFindNoOtherRow(t *testing.T) {
 	top.Publisher.MustExec(t, "INSERT INTO dock VALUES (1, 0)")
 	const updateSQL = "UPDATE dock SET count = count + 1 WHERE id = 1"
 	blockPruning(t, top, updateSQL)
+	waitForStatement(t, top, updateSQL, "currtid2")
 	for _, refillSQL := range []string{
 		"INSERT INTO dock VALUES (1, 0)",                                // the hint is beyond the end of the table
 		"INSERT INTO dock SELECT g, 0 FROM generate_series(1, 20000) g", // the hint is the TID of another row
