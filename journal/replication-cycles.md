@@ -24,7 +24,7 @@ Only the last was built. The others were judged by counterexamples.
 
 Without a cycle, each repetition agrees with the coin with probability 1/2, whatever the workload. The evidence is multiplied
 by 1.8 or 0.2, so one probe in 10^9 at most stops a cascade. A writer that awaits each change on the subscriber, and then
-repeats it exactly 40 times, is indistinguishable from a cycle. A probe ends as soon as its evidence is below 1, and the pause
+repeats it exactly 40 times, is indistinguishable from a cycle, so only the tables that a built-in subscription feeds are probed. A probe ends as soon as its evidence is below 1, and the pause
 before the next grows to 1,024 times its delays. Other topologies pay one mutex for each buffer.
 
 ## Results

@@ -149,7 +149,8 @@ func (t *Table) chooseRole(d *definition) error {
 		t.ownerRole = owner
 	case t.QueryKinds == 0 && !t.IsConfined(): // only built-in functions run
 	case relation.HasRowSecurityForOwner:
-		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its triggers and defaults run").WithTable(name).
+		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its functions run; "+
+			"NO FORCE shows all rows to that role, so if applications connect as it, give the table another owner instead").WithTable(name).
 			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")
 	default:
 		var grants string
