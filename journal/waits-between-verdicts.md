@@ -57,3 +57,17 @@ blocks of the same backlog in every run there, so the errors are understated. On
 - PREPAREs were thought to cost their flushes. The delay cut the flushes for each verdict from 1.14 to 1.05, and the wait behind them stayed at 99 µs. It did not fall with
   the size of a group either, so it is a cost of each PREPARE, probably that of waking its backend two or three times.
 - One series fell to a fifth of the usual rate, which looked like the applier's memory limit. Design 2 had failed three times, and batches then apply one row at a time.
+
+## All 14 subscribers on one machine
+
+`fanout-1` with 300,000 transactions on the idle 32 cores, at 8beb69f. Medians and ranges of three alternating runs, in txn/s:
+
+| Variant | Rate | CPU in use in the first, second and third second |
+|---|---|---|
+| Default | 93,769 (93,330 to 96,923) | 82%, 49%, 34% |
+| No polling | 83,397 (82,186 to 84,451) | 76%, 35%, 23% |
+| 12 connections instead of 32 | 96,685 (95,539 to 101,971) | 76%, 39%, 27% |
+| Two threads for each applier | 93,341 (92,849 to 99,208) | 81%, 49%, 34% |
+
+The machine is nearly saturated during the first second, and analytics is probably bound by its cycle afterwards. Fewer connections gained 3%. The default stays,
+because smaller groups cost a slow disk more flushes.
