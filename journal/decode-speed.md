@@ -83,3 +83,19 @@ Each target ran for ten minutes on two workers and found no failure.
 
 A first run of `FuzzRecords` managed 460 executions in two minutes. It was changed to skip the WAL of the
 schema's creation and run with `-fuzzminimizetime 0`.
+
+## After the decoder was split
+
+`testbed bench catchup-1` and `lag`, three alternating runs each. The decoding time includes the relay's start and stop.
+
+| | 59b1c9e | Split |
+|---|---|---|
+| 8 idle cores, the same 1.5 million transactions, txn/s | 710,728; 716,208; 745,406 | 706,770; 734,816; 757,653 |
+| ... for each CPU second | 210,786; 215,080; 219,608 | 195,326; 205,372; 213,522 |
+| 32 cores of a contended host, a million transactions, txn/s | 675,656; 826,502; 855,837 | 677,734; 789,590; 626,047 |
+| ... seconds that the run's cores waited for the host | 203; 53; 41 | 76; 128; 215 |
+| Publisher CPU on 8 cores, µs/txn; built-in replication needed 241 | 4.77 (3.86 to 4.87) | 4.61 (4.14 to 5.01) |
+| Publisher CPU on 32 cores, µs/txn | 4.78; 3.90; 3.80 | 3.61; 3.55; 3.61 |
+
+On idle cores the rates are equal, with 3% to 8% more CPU time. On 32 cores the median is 18% lower, and the slowest run of each commit is the one that
+waited longest. Neither commit reaches 1,000,000 txn/s or 1/68 on these machines.

@@ -62,3 +62,30 @@ out before that run ended. While all 500 caught up at once, a current subscriber
 Alone, a catalog of 10,000 tables needs 355 MiB, a table with 800 columns of an enum of 2,000 labels 47 MiB, and 60 concurrent
 requests of 15 MB 61 MiB. Each exceeded 512 MiB in 59b1c9e. Each subscription still has its own index of its slice and its own
 routes; 500 subscriptions to thousands of tables were not measured.
+
+## 500 streams and 10,000 tables
+
+f969fc0 peaked at 835 MiB on 8 idle cores. A heap profile of 600 MB, taken instead of further guesses, showed:
+
+| Part | MB | Change |
+|---|---|---|
+| Three buffers of 256 KiB in each stream without `two_phase` | 193 | The resolver's output follows the stream's share. |
+| The checkpoint's buffer and the encoded catalog rows | 105 | The checkpoint has compressed rows and pages. |
+| Cached catalog pages | 73 | A page stays compressed from a checkpoint until it is used. |
+
+The two changes to the catalog alone gave 444 MiB, in a run on a loaded machine that timed out after a third of the rows.
+
+The scenario was then made harder: it also has rows of 24 KiB to 2 MiB, and one row in each of the tables. With `--receive-tables`, every stream receives all of them.
+A filter kept about 5 KiB for each such table, so f969fc0 would need about 25 GB, and was not run.
+
+| Change | Unpublished | `--receive-tables` |
+|---|---|---|
+| Filters resolve unpartitioned tables on demand and evict routes. A row above a reader's share is spooled. | 521 MiB* | |
+| Readers share Table messages, of which each seek had copied 15 MiB. Wide rows reuse buffers. | | 506 MiB* |
+| Routes of unchanged tables copy no columns, and an attribute has half its size. | 454 MiB, unfinished | 528 MiB, while profiled |
+| Many streams get half as many routes, and fewer wide rows at once. | **435 MiB** | **496 MiB** |
+
+Each is one run on 8 idle cores. A figure with * is the runtime's sampled total in an unfinished run, which is below the peak RSS.
+
+Sharing slices among streams was not built, because streams at different schema versions would still have one each. The collector runs
+almost continuously in these runs. Each stream still indexes all partitions of its slice, which was not measured.
