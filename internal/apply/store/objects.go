@@ -15,9 +15,8 @@ type ObjectClass struct{ column, aliasType string }
 
 // The classes of the objects that a subscription can own.
 var (
-	ClassRelation  = ObjectClass{"table_oid", "regclass"} // tables and indexes
-	ClassType      = ObjectClass{"type_oid", "regtype"}
-	ClassNamespace = ObjectClass{"namespace_oid", "regnamespace"}
+	ClassRelation = ObjectClass{"table_oid", "regclass"} // tables and indexes
+	ClassType     = ObjectClass{"type_oid", "regtype"}
 )
 
 // ObjectState is the relation of a subscription to an object of its subscriber.
