@@ -23,7 +23,7 @@ func (m *Mirror) Commit(xid pg.XID, subXIDs []pg.XID) *schema.Change {
 			open.writeRow(logged.xid, logged.key, logged.row)
 		}
 	}
-	m.markOutdatedLabels(xid, open.overlay)
+	m.markOutdatedTypes(xid, open.overlay)
 	previousPublications := m.publications
 	staleNodes, hasPublicationRows := m.mergeOverlay(open.overlay)
 	if hasPublicationRows {

@@ -112,19 +112,37 @@ func (m *Mirror) TakeRefills(topLevelXID, currentXID pg.XID) []schema.Refill {
 	return refills
 }
 
-// markOutdatedLabels precedes the commit of overlay. RENAME VALUE does not wait for another transaction that gives a table
-// its first column of that enum type. If that transaction is prepared, a subscriber has the old label, and no later change
-// of the table shows the rename.
-func (m *Mirror) markOutdatedLabels(committingXID pg.XID, overlay store) {
-	for _, enum := range m.listRelabeledEnums(overlay) {
-		containsEnum := func(relation *Relation) bool { return isTable(relation) && relation.Table.IndexTypes()[enum] != nil }
-		for xid, open := range m.transactions {
-			for _, group := range slices.SortedFunc(maps.Keys(open.overlay), compareGroupKeys) {
-				if xid != committingXID && group.catalog == pgAttribute &&
-					containsEnum(m.getDescriptors(xid).getRelation(group.oid)) && !containsEnum(m.committed.relations[group.oid]) {
-					// undoOperations expects the operations of the innermost subtransaction last.
-					open.markValuesUnknown(open.operations[len(open.operations)-1].xid, group.oid)
-				}
+// markOutdatedTypes precedes the commit of overlay. RENAME VALUE and the changes of a composite type do not wait for another
+// transaction that gives a table its first column of that type. If that transaction is prepared, a subscriber has the old
+// definition, and no later change of the table shows the difference.
+func (m *Mirror) markOutdatedTypes(committingXID pg.XID, overlay store) {
+	const classKindComposite = 'c'
+	enums := m.listRelabeledEnums(overlay)
+	var composites []pg.OID
+	for group := range overlay {
+		if class := m.committed.getRow(makeKey(pgClass, group.oid, 0)); group.catalog == pgAttribute && class != nil {
+			if fields := class.split(); fields.getByte(classKind) == classKindComposite {
+				composites = append(composites, group.oid)
+			}
+		}
+	}
+	if len(enums)+len(composites) == 0 {
+		return
+	}
+	for xid, open := range m.transactions {
+		for _, group := range slices.SortedFunc(maps.Keys(open.overlay), compareGroupKeys) {
+			if xid == committingXID || group.catalog != pgAttribute {
+				continue
+			}
+			descriptors, committed := m.getDescriptors(xid), m.committed.relations[group.oid]
+			isOutdated := func(contained *schema.Type) bool {
+				row, _ := descriptors.getObject(pgType, contained.OID)
+				return (slices.Contains(enums, contained.OID) || slices.Contains(composites, row.getOID(typeClass))) &&
+					(!isTable(committed) || committed.Table.IndexTypes()[contained.OID] == nil)
+			}
+			if relation := descriptors.getRelation(group.oid); isTable(relation) && slices.ContainsFunc(relation.Table.ListTypes(), isOutdated) {
+				// undoOperations expects the operations of the innermost subtransaction last.
+				open.markValuesUnknown(open.operations[len(open.operations)-1].xid, group.oid)
 			}
 		}
 	}
