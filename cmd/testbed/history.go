@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
 	"pgfanout/internal/base/task"
@@ -35,13 +34,7 @@ func newHistorySetupCommand() *cobra.Command {
 		} else if history.Publications[*publication] == 0 {
 			return fmt.Errorf("--publication %q is not one of %s", *publication, publicationList)
 		}
-		conn, err := pgx.Connect(command.Context(), *dsn)
-		if err != nil {
-			return err
-		}
-		defer conn.Close(command.Context())
-		_, err = conn.Exec(command.Context(), sql)
-		return err
+		return runSQL(command.Context(), *dsn, sql)
 	}
 	return command
 }

@@ -13,6 +13,19 @@ import (
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	err := newRootCommand().ExecuteContext(ctx)
+	if err != nil && ctx.Err() != nil {
+		fmt.Fprintln(os.Stderr, "testbed: interrupted")
+		os.Exit(130)
+	}
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "testbed:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use: "testbed", Short: "Run temporary PostgreSQL servers, load, the demo and the benchmark",
 		SilenceUsage: true, SilenceErrors: true,
@@ -32,16 +45,7 @@ func main() {
 		newServerCommand(),
 		newSetupCommand(),
 	)
-	err := root.ExecuteContext(ctx)
-	if err != nil && ctx.Err() != nil {
-		fmt.Fprintln(os.Stderr, "testbed: interrupted")
-		os.Exit(130)
-	}
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "testbed:", err)
-		os.Exit(1)
-	}
+	return root
 }
 
 // requireFlags marks flags of the command as mandatory.
