@@ -33,7 +33,7 @@ If the command refuses, the built-in subscription keeps running. After an interr
 			if position.lsn != nil {
 				options.LSN = *position.lsn
 			}
-			return a.adoptSubscriber(ctx, options)
+			return adoptSubscriber(ctx, a.console, options)
 		}),
 	}
 	flags := command.Flags()
@@ -45,7 +45,7 @@ If the command refuses, the built-in subscription keeps running. After an interr
 	return command
 }
 
-func (a *application) adoptSubscriber(ctx context.Context, options adopt.Options) (err error) {
+func adoptSubscriber(ctx context.Context, output console, options adopt.Options) (err error) {
 	name := options.Subscription.Name
 	options.Relays, err = relayset.New(options.Config, selectIdentity(options.Config, []string{name}))
 	if err != nil {
@@ -57,12 +57,12 @@ func (a *application) adoptSubscriber(ctx context.Context, options adopt.Options
 		return err
 	}
 	for _, gid := range result.PendingGIDs {
-		a.printf("prepared transaction %q awaits its verdict\n", gid)
+		output.printf("prepared transaction %q awaits its verdict\n", gid)
 	}
 	if result.KeptSlotName != "" {
-		a.printf("warning: slot %q remains and retains WAL, because this subscriber may be a restored backup of one that is down; "+
+		output.printf("warning: slot %q remains and retains WAL, because this subscriber may be a restored backup of one that is down; "+
 			"if no other subscriber uses it, run on the publisher: SELECT pg_drop_replication_slot(%s);\n", result.KeptSlotName, pg.QuoteLiteral(result.KeptSlotName))
 	}
-	a.printf("adopted %s at %s; now start its applier\n", name, result.LSN)
+	output.printf("adopted %s at %s; now start its applier\n", name, result.LSN)
 	return nil
 }

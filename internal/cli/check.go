@@ -32,7 +32,7 @@ It changes no data or setting, and needs no running relay. The exit code is 7 if
 				return err
 			}
 			findings := check.Run(ctx, cfg, options)
-			if err := errors.Join(ctx.Err(), a.printFindings(findings, isJSON)); err != nil {
+			if err := errors.Join(ctx.Err(), printFindings(a.console, findings, isJSON)); err != nil {
 				return err
 			}
 			if errorCount := check.CountErrors(findings); errorCount > 0 {
@@ -46,15 +46,15 @@ It changes no data or setting, and needs no running relay. The exit code is 7 if
 	return command
 }
 
-func (a *application) printFindings(findings []check.Finding, isJSON bool) error {
+func printFindings(output console, findings []check.Finding, isJSON bool) error {
 	if isJSON {
-		return json.NewEncoder(a.stdout).Encode(map[string]any{"findings": findings})
+		return json.NewEncoder(output.stdout).Encode(map[string]any{"findings": findings})
 	}
 	indent := strings.NewReplacer("\n", "\n           ").Replace
 	for _, finding := range findings {
-		a.printf("%-8s %s: %s\n", finding.Severity, finding.Subject, indent(finding.Message))
+		output.printf("%-8s %s: %s\n", finding.Severity, finding.Subject, indent(finding.Message))
 		if finding.Fix != "" {
-			a.printf("         fix: %s\n", indent(finding.Fix))
+			output.printf("         fix: %s\n", indent(finding.Fix))
 		}
 	}
 	return nil

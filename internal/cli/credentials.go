@@ -30,11 +30,11 @@ Creating a deleted file again revokes its predecessors at once.`,
 		RunE: a.runWithConfig(func(_ context.Context, cfg *config.Config, _ []string) error {
 			switch {
 			case len(rotatedNames) > 0:
-				return a.rotateCredentials(cfg, rotatedNames)
+				return rotateCredentials(a.console, cfg, rotatedNames)
 			case shouldRevoke:
-				return a.revokeCredentials(cfg)
+				return revokeCredentials(a.console, cfg)
 			default:
-				return a.createCredentials(cfg)
+				return createCredentials(a.console, cfg)
 			}
 		}),
 	}
@@ -44,38 +44,38 @@ Creating a deleted file again revokes its predecessors at once.`,
 	return command
 }
 
-func (a *application) createCredentials(cfg *config.Config) error {
+func createCredentials(output console, cfg *config.Config) error {
 	paths, err := credential.Generate(cfg)
 	for _, path := range paths {
-		a.printf("created %s\n", path)
+		output.printf("created %s\n", path)
 	}
 	if err != nil {
 		return err
 	}
 	if len(paths) == 0 {
-		a.printf("%s already holds every credential\n", cfg.CredentialsDirectory)
+		output.printf("%s already holds every credential\n", cfg.CredentialsDirectory)
 	} else {
-		a.printf("earlier credentials of these names are revoked on each machine that has the new %s\n", credential.RevocationsFileName)
+		output.printf("earlier credentials of these names are revoked on each machine that has the new %s\n", credential.RevocationsFileName)
 	}
 	return nil
 }
 
-func (a *application) rotateCredentials(cfg *config.Config, fileNames []string) error {
+func rotateCredentials(output console, cfg *config.Config, fileNames []string) error {
 	for _, fileName := range fileNames {
 		path, err := credential.Rotate(cfg, fileName)
 		if err != nil {
 			return err
 		}
-		a.printf("replaced %s\n", path)
+		output.printf("replaced %s\n", path)
 	}
-	a.printf("next: copy each file to its machine, then run `pgfanout credentials --revoke-previous`\n")
+	output.printf("next: copy each file to its machine, then run `pgfanout credentials --revoke-previous`\n")
 	return nil
 }
 
-func (a *application) revokeCredentials(cfg *config.Config) error {
+func revokeCredentials(output console, cfg *config.Config) error {
 	if err := credential.RevokePrevious(cfg); err != nil {
 		return err
 	}
-	a.printf("revoked the previous credentials; copy %s from %s to every machine\n", credential.RevocationsFileName, cfg.CredentialsDirectory)
+	output.printf("revoked the previous credentials; copy %s from %s to every machine\n", credential.RevocationsFileName, cfg.CredentialsDirectory)
 	return nil
 }

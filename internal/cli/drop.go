@@ -45,7 +45,7 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	const unchangedFormat = "the subscriber is unchanged (%v): check its pg_prepared_xacts for transactions that hold locks\n"
 	if lookupErr != nil || subscription.DSN == "" {
 		a.printf(unchangedFormat, cfg.Path+" has no dsn for it")
-		return a.dropSlot(ctx, relays, name)
+		return dropSlot(ctx, a.console, relays, name)
 	}
 	var released *release
 	if err = pinPrimary(ctx, cfg, subscription); err == nil {
@@ -53,7 +53,7 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	}
 	if err != nil && isForced {
 		a.printf(unchangedFormat, err)
-		return a.dropSlot(ctx, relays, name)
+		return dropSlot(ctx, a.console, relays, name)
 	} else if err != nil {
 		return fmt.Errorf("%w; if the subscriber is permanently gone, pass --force", err)
 	}

@@ -122,7 +122,7 @@ func (r *release) orderCommits(ctx context.Context, publications []string) error
 }
 
 // endPending applies the known verdicts unless a copy is next, and rolls back the other transactions.
-func (a *application) endPending(ctx context.Context, r *release) error {
+func endPending(ctx context.Context, output console, r *release) error {
 	for _, transaction := range r.pending {
 		isCommit := transaction.Verdict == protocol.VerdictCommit && !r.isCopyNext
 		if err := r.EndPending(ctx, transaction, isCommit); err != nil {
@@ -132,7 +132,7 @@ func (a *application) endPending(ctx context.Context, r *release) error {
 		if isCommit {
 			action = "committed"
 		}
-		a.printf("%s prepared transaction %q (the publisher's verdict: %s)\n", action, transaction.GID, transaction.Verdict)
+		output.printf("%s prepared transaction %q (the publisher's verdict: %s)\n", action, transaction.GID, transaction.Verdict)
 	}
 	return nil
 }
@@ -140,21 +140,21 @@ func (a *application) endPending(ctx context.Context, r *release) error {
 // endSubscription ends the pending transactions, and deletes the position and the slot. The position
 // goes first, so that no applier creates the slot again.
 func (a *application) endSubscription(ctx context.Context, r *release) error {
-	if err := a.endPending(ctx, r); err != nil {
+	if err := endPending(ctx, a.console, r); err != nil {
 		return err
 	}
 	if err := r.ClearState(ctx, true); err != nil {
 		return err
 	}
-	return a.dropSlot(ctx, r.relays, r.name)
+	return dropSlot(ctx, a.console, r.relays, r.name)
 }
 
 var errSlotRemains = errors.New("cannot drop the slot")
 
-func (a *application) dropSlot(ctx context.Context, relays *relayset.Set, name string) error {
+func dropSlot(ctx context.Context, output console, relays *relayset.Set, name string) error {
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.DropSlot(ctx, name) }); err != nil {
 		return fmt.Errorf("%w; run `pgfanout drop %s` when a relay reaches the publisher: %w", errSlotRemains, name, err)
 	}
-	a.printf("dropped slot %s\n", name)
+	output.printf("dropped slot %s\n", name)
 	return nil
 }

@@ -33,7 +33,7 @@ correct rows cannot be computed, as with a pending schema change, stays unchange
 				return err
 			}
 			defer options.Relays.Close()
-			return a.repairRows(ctx, options)
+			return repairRows(ctx, a.console, options)
 		}),
 	}
 	command.Flags().StringArrayVar(&options.Tables, "table", nil, "repair only `SCHEMA.TABLE`; may be repeated")
@@ -41,7 +41,7 @@ correct rows cannot be computed, as with a pending schema change, stays unchange
 	return command
 }
 
-func (a *application) repairRows(ctx context.Context, options verify.Options) error {
+func repairRows(ctx context.Context, output console, options verify.Options) error {
 	outcome, err := verify.Repair(ctx, options)
 	if err != nil {
 		return err
@@ -55,9 +55,9 @@ func (a *application) repairRows(ctx context.Context, options verify.Options) er
 		} else if result.IsBehind {
 			skippedTables = append(skippedTables, result.Table)
 		}
-		a.printf("%s", result.Format())
+		output.printf("%s", result.Format())
 	}
-	a.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
+	output.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
 	if len(skippedTables) > 0 {
 		err = fmt.Errorf("the tables %q are unchanged and may differ; run the command again once the causes above have ended, "+
 			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)

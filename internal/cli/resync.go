@@ -31,9 +31,9 @@ pgfanout wait awaits it.`,
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) error {
 			if len(tables) > 0 {
-				return a.resyncTables(ctx, cfg, subscription, tables)
+				return resyncTables(ctx, a.console, cfg, subscription, tables)
 			}
-			return a.resyncSubscription(ctx, cfg, subscription, isForced)
+			return resyncSubscription(ctx, a.console, cfg, subscription, isForced)
 		}),
 	}
 	command.Flags().StringArrayVar(&tables, "table", nil, "copy only `SCHEMA.TABLE`; may be repeated")
@@ -42,7 +42,7 @@ pgfanout wait awaits it.`,
 	return command
 }
 
-func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config, subscription *config.Subscription, isForced bool) error {
+func resyncSubscription(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, isForced bool) error {
 	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{subscription.Name}))
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config
 		return fmt.Errorf("reset the slot: %w", err)
 	}
 	released.isCopyNext = true
-	err = a.endPending(ctx, released)
+	err = endPending(ctx, output, released)
 	if err == nil {
 		err = released.Store.ClearPromoted(ctx)
 	}
@@ -70,11 +70,11 @@ func (a *application) resyncSubscription(ctx context.Context, cfg *config.Config
 	if err != nil {
 		return fmt.Errorf("the slot is reset but the subscriber is not; run the command again: %w", err)
 	}
-	a.printf("%s has a new slot; its applier copies the slice again (start it if it has exited)\n", subscription.Name)
+	output.printf("%s has a new slot; its applier copies the slice again (start it if it has exited)\n", subscription.Name)
 	return nil
 }
 
-func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subscription *config.Subscription, tables []string) error {
+func resyncTables(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, tables []string) error {
 	collector, err := newCollector(cfg, []string{subscription.Name})
 	if err != nil {
 		return err
@@ -94,14 +94,14 @@ func (a *application) resyncTables(ctx context.Context, cfg *config.Config, subs
 	}
 	// Only a resync of all tables permits the first copy to replace rows.
 	if progress.Generation == 0 && current.Generation != 0 && (current.Failure == nil || current.Failure.Code != failure.CodeForeignRows) {
-		a.printf("a copy of all tables is already outstanding; `pgfanout wait %s` awaits it\n", subscription.Name)
+		output.printf("a copy of all tables is already outstanding; `pgfanout wait %s` awaits it\n", subscription.Name)
 		return nil
 	}
 	if err := apply.RequestCopy(ctx, subscription, names); err != nil {
 		return err
 	}
 	for _, name := range names {
-		a.printf("requested a copy of table %s; `pgfanout wait %s` awaits it\n", name, subscription.Name)
+		output.printf("requested a copy of table %s; `pgfanout wait %s` awaits it\n", name, subscription.Name)
 	}
 	return nil
 }

@@ -47,18 +47,21 @@ func (e *exitError) Error() string {
 	return e.cause.Error()
 }
 
-// application holds the streams and the flags that all commands share.
+// console holds the output streams of a command.
+type console struct{ stdout, stderr io.Writer }
+
+// application defines the commands, and holds the flags that they share.
 type application struct {
-	stdout, stderr io.Writer
-	configPath     string
-	logFormat      string
-	logLevel       string
-	logger         *slog.Logger
+	console
+	configPath string
+	logFormat  string
+	logLevel   string
+	logger     *slog.Logger
 }
 
 // Run executes a command line and returns its exit code. Cancelling ctx stops the command cleanly.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	app := &application{stdout: stdout, stderr: stderr}
+	app := &application{console: console{stdout: stdout, stderr: stderr}}
 	root := app.newRootCommand()
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
@@ -190,6 +193,6 @@ func pinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Su
 }
 
 // printf writes to standard output. A write to a closed pipe raises SIGPIPE, which ends the process.
-func (a *application) printf(format string, arguments ...any) {
-	_, _ = fmt.Fprintf(a.stdout, format, arguments...)
+func (c console) printf(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(c.stdout, format, arguments...)
 }

@@ -28,7 +28,7 @@ func compareSchema(ctx context.Context, cfg *config.Config, subscription *config
 }
 
 // verifySchemas prints an SQL script for each subscription.
-func (a *application) verifySchemas(ctx context.Context, cfg *config.Config, subscriptions []*config.Subscription, options verifyOptions) error {
+func verifySchemas(ctx context.Context, output console, cfg *config.Config, subscriptions []*config.Subscription, options verifyOptions) error {
 	differenceCount := 0
 	for _, subscription := range subscriptions {
 		if err := pinPrimary(ctx, cfg, subscription); err != nil {
@@ -37,7 +37,7 @@ func (a *application) verifySchemas(ctx context.Context, cfg *config.Config, sub
 		waitForPendingDDL(ctx, cfg, subscription, options)
 		result, err := compareSchema(ctx, cfg, subscription)
 		if err == nil {
-			err = a.printSchemaDifferences(subscription.Name, result.Differences, options.isJSON)
+			err = printSchemaDifferences(output, subscription.Name, result.Differences, options.isJSON)
 		}
 		if err != nil {
 			return fmt.Errorf("verify %s: %w", subscription.Name, err)
@@ -46,7 +46,7 @@ func (a *application) verifySchemas(ctx context.Context, cfg *config.Config, sub
 	}
 	if differenceCount > 0 {
 		// As a comment, the message leaves the script valid even if standard error is part of it.
-		_, _ = fmt.Fprintf(a.stderr, "-- schema differences: %d; run the printed SQL on the subscriber\n", differenceCount)
+		_, _ = fmt.Fprintf(output.stderr, "-- schema differences: %d; run the printed SQL on the subscriber\n", differenceCount)
 		return &exitError{code: exitFindings}
 	}
 	return nil
@@ -64,17 +64,17 @@ func waitForPendingDDL(ctx context.Context, cfg *config.Config, subscription *co
 	}
 }
 
-func (a *application) printSchemaDifferences(name string, differences []schemadiff.Difference, isJSON bool) error {
+func printSchemaDifferences(output console, name string, differences []schemadiff.Difference, isJSON bool) error {
 	if isJSON {
-		return json.NewEncoder(a.stdout).Encode(map[string]any{"subscription": name, "differences": append([]schemadiff.Difference{}, differences...)})
+		return json.NewEncoder(output.stdout).Encode(map[string]any{"subscription": name, "differences": append([]schemadiff.Difference{}, differences...)})
 	}
 	if len(differences) == 0 {
-		a.printf("-- %s: the schema has no difference\n", name)
+		output.printf("-- %s: the schema has no difference\n", name)
 		return nil
 	}
-	a.printf("-- %s: the schema differs\n", name)
+	output.printf("-- %s: the schema differs\n", name)
 	for _, difference := range differences {
-		a.printf("%s", difference.Format())
+		output.printf("%s", difference.Format())
 	}
 	return nil
 }

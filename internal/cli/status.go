@@ -47,7 +47,7 @@ or blocked, and 6 if an applier is disconnected or a relay is not streaming.`,
 		return nil
 	}
 	command.RunE = a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
-		return a.showStatus(ctx, cfg, names, options)
+		return showStatus(ctx, a.console, cfg, names, options)
 	})
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print one line of JSON for each report")
 	command.Flags().BoolVarP(&options.shouldWatch, "watch", "w", false, "print a report at every interval until interrupted")
@@ -55,7 +55,7 @@ or blocked, and 6 if an applier is disconnected or a relay is not streaming.`,
 	return command
 }
 
-func (a *application) showStatus(ctx context.Context, cfg *config.Config, names []string, options statusOptions) error {
+func showStatus(ctx context.Context, output console, cfg *config.Config, names []string, options statusOptions) error {
 	collector, err := newCollector(cfg, names)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (a *application) showStatus(ctx context.Context, cfg *config.Config, names 
 		if ctx.Err() != nil && options.shouldWatch {
 			return nil
 		}
-		if err := errors.Join(ctx.Err(), a.printStatus(report, options)); err != nil {
+		if err := errors.Join(ctx.Err(), printStatus(output, report, options)); err != nil {
 			return err
 		}
 		if !options.shouldWatch {
@@ -83,16 +83,16 @@ func (a *application) showStatus(ctx context.Context, cfg *config.Config, names 
 	}
 }
 
-func (a *application) printStatus(report *status.Report, options statusOptions) error {
+func printStatus(output console, report *status.Report, options statusOptions) error {
 	switch {
 	case options.isJSON:
-		return json.NewEncoder(a.stdout).Encode(report)
+		return json.NewEncoder(output.stdout).Encode(report)
 	case !options.shouldWatch:
-		a.printf("%s", report.FormatTable())
-	case isTerminal(a.stdout):
-		a.printf("%s%s\n\n%s", clearScreen, report.Time.Format(time.DateTime), report.FormatTable())
+		output.printf("%s", report.FormatTable())
+	case isTerminal(output.stdout):
+		output.printf("%s%s\n\n%s", clearScreen, report.Time.Format(time.DateTime), report.FormatTable())
 	default:
-		a.printf("%s\n%s\n", report.Time.Format(time.DateTime), report.FormatTable())
+		output.printf("%s\n%s\n", report.Time.Format(time.DateTime), report.FormatTable())
 	}
 	return nil
 }

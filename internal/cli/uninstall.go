@@ -158,7 +158,7 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 	}
 	u.addRemoval(func(ctx context.Context) error {
 		released := u.releases[subscription.Name]
-		if err := u.endPending(ctx, released); err != nil {
+		if err := endPending(ctx, u.console, released); err != nil {
 			return err
 		}
 		return released.Store.RemoveSubscription(ctx)

@@ -43,13 +43,13 @@ that the subscriber lacks. The exit code is 7 if there is any.`,
 				return err
 			}
 			if options.isSchema {
-				return a.verifySchemas(ctx, cfg, subscriptions, options)
+				return verifySchemas(ctx, a.console, cfg, subscriptions, options)
 			}
 			var total verify.Result
 			for _, subscription := range subscriptions {
 				options.Config = cfg
 				options.Subscription = subscription
-				if err := a.verifySubscription(ctx, options, &total); err != nil {
+				if err := verifySubscription(ctx, a.console, options, &total); err != nil {
 					return fmt.Errorf("verify %s: %w", subscription.Name, err)
 				}
 			}
@@ -72,7 +72,7 @@ that the subscriber lacks. The exit code is 7 if there is any.`,
 	return command
 }
 
-func (a *application) verifySubscription(ctx context.Context, options verifyOptions, total *verify.Result) error {
+func verifySubscription(ctx context.Context, output console, options verifyOptions, total *verify.Result) error {
 	if err := pinPrimary(ctx, options.Config, options.Subscription); err != nil {
 		return err
 	}
@@ -91,9 +91,9 @@ func (a *application) verifySubscription(ctx context.Context, options verifyOpti
 		total.DifferenceCount += result.DifferenceCount
 		total.UndecidedCount += result.UndecidedCount
 		if options.isJSON {
-			return json.NewEncoder(a.stdout).Encode(result)
+			return json.NewEncoder(output.stdout).Encode(result)
 		}
-		a.printf("%s", result.Format())
+		output.printf("%s", result.Format())
 		return nil
 	}
 	results, err := verifyIfStopped(ctx, collector, options)
