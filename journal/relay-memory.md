@@ -89,3 +89,7 @@ Each is one run on 8 idle cores. A figure with * is the runtime's sampled total 
 
 Sharing slices among streams was not built, because streams at different schema versions would still have one each. The collector runs
 almost continuously in these runs. Each stream still indexes all partitions of its slice, which was not measured.
+
+In the earlier scenario, the final code peaks at 401 MiB instead of 835, but the streams needed 588 s instead of 353 s to catch up. Those are single runs
+on two machines of the same type. The cause was not profiled. The candidates are the smaller writes without `two_phase`, and the resolvers' cache, which was
+halved to 32 MiB, so that more Prepare entries are read again.
