@@ -9,7 +9,7 @@ import (
 
 // maxVersionCount is the number of unmerged versions of one row at which a batch is full. The server cannot
 // remove them before the commit, and every lookup of the row or of its unique values visits them all.
-const maxVersionCount = 32
+const maxVersionCount = 12
 
 // minParallelOperationCount is the size from which the other rows of a batch outweigh a hot one.
 const minParallelOperationCount = 1000
