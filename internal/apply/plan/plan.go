@@ -51,6 +51,7 @@ type Planner struct {
 	truncationIndexes map[pg.OID]schedule.CommitIndex // of each table's last TRUNCATE
 	tables            map[*target.Table]bool          // that have had a change
 	transaction       openTransaction
+	releaseKeys       []Key // for TakeReleases
 
 	oldValues, newValues, mergedValues []entry.Value
 	valueKeys, awaitedBounds           []Key
@@ -293,3 +294,10 @@ func (p *Planner) Forget(completedIndex schedule.CommitIndex) {
 // TakeKeys appends every key that the planner has seen, and resets it. Earlier keeps only the unique values
 // that a row has after either verdict.
 func (p *Planner) TakeKeys(dst []Key) []Key { return p.tracker.takeKeys(dst, &p.Earlier.tracker) }
+
+// TakeReleases appends the further keys for AddVerdict: those that later operations await, but the PREPARE need not.
+func (p *Planner) TakeReleases(dst []Key) []Key {
+	dst = append(dst, slices.Compact(p.releaseKeys)...)
+	p.releaseKeys = nil
+	return dst
+}
