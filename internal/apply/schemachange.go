@@ -31,7 +31,8 @@ type schemaState struct {
 	// formerGeneratedColumns has those that have followed DROP EXPRESSION, and so hold no values of the subscriber's own.
 	formerGeneratedColumns []store.ColumnID
 	// tablesByName has the last of changedTables that has had each name.
-	tablesByName map[schema.TableName]*changedTable
+	tablesByName    map[schema.TableName]*changedTable
+	hasRetiredTable bool
 }
 
 // queryTransaction calls run after all earlier changes of the entry. Meanwhile the control connection is that
@@ -63,7 +64,7 @@ func (w *entryWriter) queryRecords(id schema.TableID, run func(context.Context, 
 	query := func() error {
 		return w.runWithTimeout(func(ctx context.Context) error { return run(ctx, w.store.Conn) })
 	}
-	if w.findChangedTable(id) == nil {
+	if w.findChangedTable(id) == nil && !w.schema.hasRetiredTable {
 		return query()
 	}
 	return w.queryTransaction(query)

@@ -92,6 +92,7 @@ func (e tableNamer) retireTables() error {
 		if !table.Follows(change.GetTableOID()) {
 			continue
 		}
+		e.schema.hasRetiredTable = true
 		// PostgreSQL refuses to rewrite a table while a column has its row type.
 		if columns := e.catalog.ListRowTypeColumns(change.Before.Table, false); !change.StillExists && columns != nil {
 			if err := e.selectChanges(change).runOptional(func(g *ddl.Generator) { g.ReplaceTypes("text", columns...) }); err != nil {

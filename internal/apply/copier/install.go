@@ -116,6 +116,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 		return "", err
 	}
 	table.isSuccessor = !r.policy.IsInitial && history.PublisherOID != 0 && !table.containsRelation(history.PublisherOID)
+	table.isReturning = history.IsRetired
 	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
 	if err != nil {
 		return "", err
@@ -174,6 +175,17 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 	return destination.GetKeyChangeSQL(change, isForced)
 }
 
+// getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
+func (t *stagedTable) getPairingCheckSQL(destination *target.Table, rows string) string {
+	switch {
+	case t.isSuccessor:
+		return destination.GetSuccessionCheckSQL(rows)
+	case t.isReturning:
+		return destination.GetReturnCheckSQL(rows, parseDefinition(t.plan))
+	}
+	return ""
+}
+
 // GetInstallSQL returns the statement that makes a table equal to its staging table.
 func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
@@ -183,7 +195,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	isForced := r.policy.IsRequested(table.source.Name)
 	statements := destination.ListMergeStatements(rows, parseDefinition(table.plan), isForced)
-	if check := destination.GetSuccessionCheckSQL(rows); table.isSuccessor && !isForced && check != "" {
+	if check := table.getPairingCheckSQL(destination, rows); check != "" && !isForced {
 		statements = slices.Insert(statements, 0, check)
 	}
 	var merge strings.Builder

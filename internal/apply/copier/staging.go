@@ -49,6 +49,7 @@ type stagedTable struct {
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
 	isSuccessor bool
+	isReturning bool // the table has been outside the slice; GetClaimSQL sets it
 	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.
 	hasKeyChanges bool
 	// See protocol.StagedTable.
