@@ -34,9 +34,11 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 		tracker.visit = visit
 		filter := publication.NewFixedFilter(w.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
+		filter.CanCopyMissingRows = func() bool { return true } // the table's keys are then unknown
 		filter.OnFilterCrossing = tracker.observeFilterCrossing
 		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
-		observed := newMessageFilter(slice.observeMessage, newMessageFilter(history.observeMessage, newResolver(ctx, w.getLogSource(), filtered)))
+		resolved := w.newForeignVerdictHandler(newResolver(ctx, w.getLogSource(), filtered))
+		observed := newMessageFilter(slice.observeMessage, newMessageFilter(history.observeMessage, resolved))
 		return readRange(ctx, w.getLogSource(), w.Position, endLSN, observed)
 	}
 	hasChanges := false
