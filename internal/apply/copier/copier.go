@@ -252,7 +252,9 @@ func (l *loader) groupBySnapshot(snapshots []protocol.CopySnapshot, stored map[s
 			if table := l.finished[name]; table != nil {
 				staged.PlanLSN = table.planLSN
 				staged.ReadLSN = table.readLSN
-				staged.TrackedColumns = table.trackedColumns
+				for _, index := range table.trackedColumns {
+					staged.TrackedColumns = append(staged.TrackedColumns, []byte(table.source.Columns[index].Name))
+				}
 			}
 			groups[index].Tables = append(groups[index].Tables, staged)
 		}

@@ -40,8 +40,9 @@ type Result struct {
 	// ShouldSwap reports that all staging tables can replace the subscriber's tables.
 	ShouldSwap bool
 
-	policy Policy
-	tables []*stagedTable // in descending order of size
+	policy     Policy
+	tracksKeys bool
+	tables     []*stagedTable // in descending order of size
 }
 
 func getRegclassSQL(name schema.TableName) string {
@@ -176,12 +177,15 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 }
 
 // getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
-func (t *stagedTable) getPairingCheckSQL(destination *target.Table, rows string) string {
-	switch {
-	case t.isSuccessor:
+func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
+	definition := parseDefinition(table.plan)
+	switch keyColumns := target.ListTrackedColumns(table.source, definition, destination); {
+	case table.isSuccessor:
 		return destination.GetSuccessionCheckSQL(rows)
-	case t.isReturning:
-		return destination.GetReturnCheckSQL(rows, parseDefinition(t.plan))
+	case r.tracksKeys && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
+		return destination.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
+	case table.isReturning:
+		return destination.GetReturnCheckSQL(rows, definition)
 	}
 	return ""
 }
@@ -195,7 +199,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	isForced := r.policy.IsRequested(table.source.Name)
 	statements := destination.ListMergeStatements(rows, parseDefinition(table.plan), isForced)
-	if check := table.getPairingCheckSQL(destination, rows); check != "" && !isForced {
+	if check := r.getPairingCheckSQL(table, destination, rows); check != "" && !isForced {
 		statements = slices.Insert(statements, 0, check)
 	}
 	var merge strings.Builder

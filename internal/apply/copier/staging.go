@@ -54,7 +54,7 @@ type stagedTable struct {
 	hasKeyChanges bool
 	// See protocol.StagedTable.
 	planLSN, readLSN pg.LSN
-	trackedColumns   [][]byte
+	trackedColumns   []int // indexes into source.Columns
 }
 
 // isStoredAs reports whether stored, which may be nil, has all that a finished table has committed.
@@ -147,7 +147,7 @@ func (l *loader) readStaging(ctx context.Context) (map[schema.TableName]*store.S
 func (l *loader) prepareTables(ctx context.Context, plan *protocol.CopyPlan, stored map[schema.TableName]*store.Staging) (
 	result *Result, unfinished []*stagedTable, err error,
 ) {
-	result = &Result{policy: l.Policy}
+	result = &Result{policy: l.Policy, tracksKeys: l.tracksKeys()}
 	var sources []*schema.Table
 	for index := range plan.Tables {
 		table := &stagedTable{plan: &plan.Tables[index]}
@@ -206,17 +206,21 @@ func (l *loader) reportRound(tables []*stagedTable) {
 	l.Logger.Info("staging tables", "table_count", len(tables), "estimated_row_count", estimatedRowCount, "kept_row_count", rowCount)
 }
 
+// tracksKeys reports whether the Copy entry stands for skipped entries, and so repeats their changes of keys.
+func (l *loader) tracksKeys() bool { return l.IsHeld && !l.Policy.IsInitial }
+
 // inspectTable reads the subscriber's table, and refuses it before any row is transferred.
 func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinations *modelCache) error {
 	plan := table.plan
 	source := table.source
 	destination, err := destinations.loadModel(ctx, source)
-	for _, index := range target.ListTrackedColumns(source, parseDefinition(plan), destination) {
-		table.trackedColumns = append(table.trackedColumns, []byte(source.Columns[index].Name))
-	}
+	table.trackedColumns = target.ListTrackedColumns(source, parseDefinition(plan), destination)
 	table.setDestination(nil)
 	if failure.HasCode(err, failure.CodeSubscriberSchema) {
-		return l.requireRepairable(ctx, source, err)
+		if err = l.requireRepairable(ctx, source, err); err == nil && table.trackedColumns == nil && l.tracksKeys() {
+			table.trackedColumns, err = target.ReadLikelyKey(ctx, l.Conn, source)
+		}
+		return err
 	} else if err != nil {
 		return err
 	}
