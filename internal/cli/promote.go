@@ -132,14 +132,14 @@ func (p *promotion) prepareSubscriber(ctx context.Context, released *release) er
 	return released.Store.SetPromoted(ctx, released.State.Position.LSN)
 }
 
-// reportSkips does not refuse, because the operator has chosen each skip, and may have corrected its rows.
+// reportSkips only warns, because the operator has chosen each skip, and may have corrected its rows.
 func (p *promotion) reportSkips(ctx context.Context, subscriberStore *store.Store) error {
 	lsns, err := subscriberStore.ListSkips(ctx)
-	if err != nil {
-		return err
+	if len(lsns) > 0 {
+		p.printf("warning: %v\n", newListError("the subscriber has skipped the transactions at", lsns,
+			"it lacks their changes, unless the rows were repaired or copied since; the table pgfanout.skips has the causes"))
 	}
-	return p.tolerateIf(true, newListError("the subscriber has skipped the transactions at", lsns,
-		"it lacks their changes, unless the rows were repaired or copied since; the table pgfanout.skips has the causes"))
+	return err
 }
 
 // tolerateIf prints err as a warning instead of returning it, if isTolerated.
