@@ -14,11 +14,17 @@ var ErrMissingRows = errors.New("the change log no longer has the rows of a prep
 // ReceivesAny reports whether a change of one of tables can have an effect on the output.
 func (f *Filter) ReceivesAny(tables entry.ChangedTables) bool {
 	return slices.ContainsFunc(tables, func(oid pg.OID) bool {
-		if member, isPublished := f.slice.findMember(oid); isPublished {
-			return !f.excluded[member.target.Table.Name]
+		if _, isPublished := f.slice.findMember(oid); isPublished {
+			return f.ReceivesTable(oid)
 		}
 		return oid == 0 || f.slice.missingErr != nil && !f.isFixed
 	})
+}
+
+// ReceivesTable reports whether a table is a source of a target that awaits no copy.
+func (f *Filter) ReceivesTable(oid pg.OID) bool {
+	member, isPublished := f.slice.findMember(oid)
+	return isPublished && !f.excluded[member.target.Table.Name]
 }
 
 func (f *Filter) processChangedTables(dst []byte, message entry.Message) ([]byte, error) {

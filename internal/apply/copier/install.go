@@ -116,8 +116,8 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if err != nil {
 		return "", err
 	}
-	table.isSuccessor = !r.policy.IsInitial && history.PublisherOID != 0 && !table.containsRelation(history.PublisherOID)
-	table.isReturning = history.IsRetired
+	table.isSuccessor = !r.policy.IsInitial && table.isSuccessorOf(history)
+	table.isReturning, table.hasLocalColumns = history.IsRetired, history.HasLocalColumns
 	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
 	if err != nil {
 		return "", err
@@ -169,6 +169,7 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 	case isSuccessor && change.Kind == entry.KeyRecreated:
 		change.Kind = entry.KeyDeleted
 	case isSuccessor, change.Kind == entry.KeyRecreated: // SET LOGGED also counts as a creation
+		r.tables[index].isReturning = true
 		return ""
 	case change.Kind == entry.KeyReused:
 		return destination.GetKeyReuseSQL(change, isForced)
@@ -178,14 +179,11 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 
 // getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
 func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
-	definition := parseDefinition(table.plan)
-	switch keyColumns := target.ListTrackedColumns(table.source, definition, destination); {
-	case table.isSuccessor:
+	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
+	case table.isSuccessor, table.isReturning && table.hasLocalColumns:
 		return destination.GetSuccessionCheckSQL(rows)
 	case r.tracksKeys && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return destination.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
-	case table.isReturning:
-		return destination.GetReturnCheckSQL(rows, definition)
 	}
 	return ""
 }

@@ -49,7 +49,9 @@ type stagedTable struct {
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
 	isSuccessor bool
-	isReturning bool // the table has been outside the slice; GetClaimSQL sets it
+	// isReturning reports that the table has been outside the slice or unlogged, so the log may lack changes of its keys.
+	isReturning     bool
+	hasLocalColumns bool // see store.TableHistory
 	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.
 	hasKeyChanges bool
 	// See protocol.StagedTable.
@@ -78,9 +80,10 @@ func (t *stagedTable) listScanIDs() []protocol.ScanID {
 	return ids
 }
 
-// containsRelation reports whether a table of the publisher is the copied one, or has become a partition of it.
-func (t *stagedTable) containsRelation(oid pg.OID) bool {
-	return oid == t.source.OID || slices.ContainsFunc(t.plan.Scans, func(scan protocol.Scan) bool { return scan.ID.GetRelation() == oid })
+// isSuccessorOf reports whether the rows of history are from a table of the publisher that is neither the copied one nor a partition of it.
+func (t *stagedTable) isSuccessorOf(history store.TableHistory) bool {
+	oid := history.PublisherOID
+	return oid != 0 && oid != t.source.OID && !slices.ContainsFunc(t.plan.Scans, func(scan protocol.Scan) bool { return scan.ID.GetRelation() == oid })
 }
 
 // TableError is an error while one table was staged.
@@ -228,7 +231,14 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	if !destination.IsConfined() && (l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes()) {
 		table.setDestination(destination)
 	}
-	guard, err := l.Policy.FindGuard(ctx, l.Conn, destination, plan.IsFullyPublished)
+	history, err := l.Policy.StoreID.ReadTableHistory(ctx, l.Conn, destination.OID)
+	if err != nil {
+		return err
+	}
+	if table.isSuccessorOf(history) && table.trackedColumns == nil { // a table with other columns may take the name
+		table.trackedColumns = target.ListTrackedColumns(source, parseDefinition(plan), nil)
+	}
+	guard, err := l.Policy.selectGuard(ctx, l.Conn, destination, history, plan.IsFullyPublished)
 	if guard == nil {
 		return err
 	}

@@ -21,6 +21,7 @@ type TableHistory struct {
 	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
 	UserRowCondition string
 	PublisherOID     pg.OID // of the table from which the rows came, or 0
+	HasLocalColumns  bool   // the subscription has neither written nor created them
 }
 
 // Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
@@ -35,7 +36,10 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 	EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $2 AND tgenabled IN ('R', 'A') AND tgtype & 7 = 7),
 	EXISTS (SELECT FROM pg_inherits JOIN pg_class ON oid = inhparent AND relkind = 'r' WHERE inhparent = $2),
 	coalesce((SELECT min(extcondition[array_position(extconfig, $2)]) FROM pg_extension), ''),
-	coalesce((pgfanout.get_ownership($1, $2)).publisher_oid, 0)
+	coalesce((pgfanout.get_ownership($1, $2)).publisher_oid, 0),
+	EXISTS (SELECT FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+		AND attnum <> ALL (ARRAY(SELECT attnum FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = $2 AND recorded_oid = $2
+			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2)))
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
 
 // ReadTableHistory takes no lock on the table.

@@ -40,37 +40,14 @@ func (t *transientTables) newCollector() messageHandler {
 
 // newRemover returns a messageHandler that passes those contents without the tables.
 func (t *transientTables) newRemover(next messageHandler) messageHandler {
-	isOmitted := map[schema.TableID]bool{}
-	return newTransform(func(dst, messages []byte) ([]byte, error) {
-		err := entry.ForEachMessage(messages, func(message entry.Message) error {
-			switch message.GetKind() {
-			case entry.MessageTable:
-				table, err := entry.ParseTable(message)
-				if err != nil {
-					return err
-				}
-				isOmitted[table.ID] = t.isDropped[table.OID]
-			case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
-				if row, err := entry.ParseRow(message); err != nil || isOmitted[row.Table] {
-					return err
-				}
-			case entry.MessageTruncate:
-				truncate, err := entry.ParseTruncate(message)
-				if truncate.Tables = slices.DeleteFunc(truncate.Tables, func(id schema.TableID) bool { return isOmitted[id] }); len(truncate.Tables) > 0 {
-					dst = entry.AppendTruncate(dst, truncate)
-				}
-				return err
-			case entry.MessageSchemaChange:
-				changes, err := entry.ParseSchemaChange(message)
-				if changes = slices.DeleteFunc(changes, func(change schema.TableChange) bool { return t.isDropped[change.GetTableOID()] }); len(changes) > 0 {
-					dst = entry.AppendSchemaChange(dst, changes)
-				}
-				return err
-			default:
-			}
-			dst = append(dst, message...)
-			return nil
-		})
+	return newRowRemover(func(oid pg.OID) bool { return t.isDropped[oid] }, func(dst []byte, message entry.Message) ([]byte, error) {
+		if message.GetKind() != entry.MessageSchemaChange {
+			return append(dst, message...), nil
+		}
+		changes, err := entry.ParseSchemaChange(message)
+		if changes = slices.DeleteFunc(changes, func(change schema.TableChange) bool { return t.isDropped[change.GetTableOID()] }); len(changes) > 0 {
+			dst = entry.AppendSchemaChange(dst, changes)
+		}
 		return dst, err
 	}, next)
 }
