@@ -12,6 +12,7 @@ import (
 
 	"pgfanout/internal/base/task"
 	"pgfanout/testbed/history"
+	"pgfanout/testbed/pgserver"
 )
 
 var publicationList = strings.Join(slices.Sorted(maps.Keys(history.Publications)), ", ")
@@ -34,7 +35,7 @@ func newHistorySetupCommand() *cobra.Command {
 		} else if history.Publications[*publication] == 0 {
 			return fmt.Errorf("--publication %q is not one of %s", *publication, publicationList)
 		}
-		return runSQL(command.Context(), *dsn, sql)
+		return pgserver.ExecuteSQL(command.Context(), *dsn, sql)
 	}
 	return command
 }

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"context"
-
-	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
+	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/probe"
 	"pgfanout/testbed/workload"
 )
@@ -28,24 +26,14 @@ func newSetupCommand() *cobra.Command {
 			return err
 		}
 		for _, dsn := range *subscriberDSNs {
-			if err := runSQL(command.Context(), dsn, w.Schema+probe.Schema); err != nil {
+			if err := pgserver.ExecuteSQL(command.Context(), dsn, w.Schema+probe.Schema); err != nil {
 				return err
 			}
 		}
 		if *publisherDSN == "" {
 			return nil
 		}
-		return runSQL(command.Context(), *publisherDSN, w.GetPublisherSQL()+probe.Schema+probe.PublisherSQL)
+		return pgserver.ExecuteSQL(command.Context(), *publisherDSN, w.GetPublisherSQL()+probe.Schema+probe.PublisherSQL)
 	}
 	return command
-}
-
-func runSQL(ctx context.Context, dsn, sql string) error {
-	conn, err := pgx.Connect(ctx, dsn)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	_, err = conn.Exec(ctx, sql)
-	return err
 }

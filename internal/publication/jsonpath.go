@@ -14,9 +14,7 @@ import (
 // SQL can read a jsonpath only as the server's text, which omits some parentheses, as in $ ? ((@ - $.b).abs() > 1).
 // A copy therefore fails at a value whose text parses as another path, or not at all.
 
-const codeSyntaxError = "42601"
-
-// buildPathCheck returns a condition that is true, or raises codeSyntaxError if value contains such a path.
+// buildPathCheck returns a condition that is true, or raises sqlconn.CodeSyntaxError if value contains such a path.
 // It returns "" if valueType contains no jsonpath.
 func buildPathCheck(value string, valueType *schema.Type) string {
 	var checks []string
@@ -48,7 +46,7 @@ func (t *Table) FindPathFailure(err error) error {
 			names = append(names, pg.QuoteIdentifier(column.Name))
 		}
 	}
-	if len(names) == 0 || !sqlconn.HasErrorCode(err, codeSyntaxError) {
+	if len(names) == 0 || !sqlconn.HasErrorCode(err, sqlconn.CodeSyntaxError) {
 		return nil
 	}
 	return failure.New(failure.CodeUnsupportedType, "column %s has a jsonpath value that the publisher prints without necessary parentheses, "+

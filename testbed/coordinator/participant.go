@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 )
 
 // The names of the participants, which end their GIDs.
@@ -22,8 +23,6 @@ const (
 
 // requestTimeout limits one attempt at an operation, including the wait for a connection.
 const requestTimeout = 10 * time.Second
-
-const undefinedObject = "42704" // the SQLSTATE for a GID that is not prepared
 
 // errSetup reports a participant that cannot work until an operator changes it.
 var errSetup = errors.New("invalid setup")
@@ -120,7 +119,7 @@ func (p *participant) sendVerdict(ctx context.Context, key string, verdict Opera
 	err := p.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		return p.sendCommand(ctx, conn, string(verdict)+" PREPARED ", p.newEvent(verdict, key))
 	})
-	if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound && serverError.Code == undefinedObject {
+	if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound && serverError.Code == sqlconn.CodeUndefinedObject {
 		return nil
 	}
 	return err

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/jackc/pgx/v5"
+	"pgfanout/testbed/pgserver"
 )
 
 // maintenanceStatements change the publisher's catalogs and files, but no published value.
@@ -29,11 +29,5 @@ func (a *actor) runMaintenance() {
 }
 
 func (c *cluster) execOnPublisher(ctx context.Context, sql string) error {
-	conn, err := pgx.Connect(ctx, c.publisherDSN+" lock_timeout=200ms")
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	_, err = conn.Exec(ctx, sql)
-	return err
+	return pgserver.ExecuteSQL(ctx, c.publisherDSN+" lock_timeout=200ms", sql)
 }

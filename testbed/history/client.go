@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/testbed/coordinator"
 )
@@ -22,7 +23,6 @@ const (
 	gidReuseDistance = 20
 
 	// A verdict fails with these if another session has ended the transaction, or is ending it.
-	undefinedObject              = "42704"
 	objectNotInPrerequisiteState = "55000"
 )
 
@@ -83,7 +83,7 @@ func (c *client) runTransaction(ctx context.Context, p plan) (int, error) {
 	id := c.recorder.addTransaction()
 	transaction := Transaction{Region: p.region, IsMigration: p.isMigration}
 	err := c.runStatements(ctx, id, p, &transaction)
-	if classifyOutcome(err) == coordinator.OutcomeRefused && !slices.Contains(expectedSQLStates, getSQLState(err)) {
+	if classifyOutcome(err) == coordinator.OutcomeRefused && !slices.Contains(expectedSQLStates, sqlconn.GetErrorCode(err)) {
 		return id, fmt.Errorf("run transaction %d: %w", id, err)
 	}
 	switch {
@@ -178,7 +178,7 @@ func (c *client) deliverVerdict(ctx context.Context, pending pendingVerdict) err
 		}
 		isReusable = false
 		mayHaveEnded = mayHaveEnded || mayHaveExecuted(err)
-		if getSQLState(err) == undefinedObject {
+		if sqlconn.GetErrorCode(err) == sqlconn.CodeUndefinedObject {
 			transaction.Outcome = coordinator.OutcomeUnknown
 			break
 		}
@@ -203,7 +203,7 @@ func (c *client) rollBackPrepared(ctx context.Context) error {
 	}
 	for _, gid := range gids {
 		err := c.exec(ctx, "ROLLBACK PREPARED '"+gid+"'")
-		if state := getSQLState(err); err != nil && state != undefinedObject && state != objectNotInPrerequisiteState {
+		if state := sqlconn.GetErrorCode(err); err != nil && state != sqlconn.CodeUndefinedObject && state != objectNotInPrerequisiteState {
 			return err
 		}
 	}

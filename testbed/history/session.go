@@ -89,13 +89,6 @@ func mayHaveExecuted(err error) bool {
 	return !isConnectError && classifyOutcome(err) == coordinator.OutcomeUnknown
 }
 
-func getSQLState(err error) string {
-	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return pgErr.Code
-	}
-	return ""
-}
-
 // listPreparedGIDs returns the sorted GIDs of the clients' prepared transactions.
 func (s *session) listPreparedGIDs(ctx context.Context) (gids []string, err error) {
 	err = s.run(ctx, requestTimeout, func(ctx context.Context, conn *pgx.Conn) error {

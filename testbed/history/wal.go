@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/testbed/topology"
 )
@@ -21,7 +22,6 @@ const (
 	// maxRecordLength exceeds that of the workload's transaction records.
 	maxRecordLength = 1 << 20
 
-	undefinedFile = "58P01"
 	internalError = "XX000"
 )
 
@@ -113,10 +113,10 @@ func (f *walFollower) poll(ctx context.Context, conn *pgx.Conn) error {
 			return true
 		}
 		records, readErr := readWALRecords(ctx, conn, known.LSN, min(end, known.LSN+maxRecordLength))
-		if getSQLState(readErr) == undefinedFile {
+		if sqlconn.GetErrorCode(readErr) == sqlconn.CodeUndefinedFile {
 			return false // a restored server lacks the WAL before its backup
 		}
-		if getSQLState(readErr) != internalError { // no record starts in the range
+		if sqlconn.GetErrorCode(readErr) != internalError { // no record starts in the range
 			err = errors.Join(err, readErr)
 		}
 		return len(records) == 0 || records[0] != known

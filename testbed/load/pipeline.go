@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"pgfanout/internal/base/sqlconn"
+
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -103,7 +105,7 @@ func (p *pipeline) readResult() (isSuccess bool, err error) {
 			case code == "55P03" || code == "40P01" || code == "40001": // lock timeout, deadlock, serialization failure
 				p.hasFailed = true
 				p.countFailure()
-			case code == "42704" && p.hasFailed: // the verdict of a transaction that failed before PREPARE
+			case code == sqlconn.CodeUndefinedObject && p.hasFailed: // the verdict of a transaction that failed before PREPARE
 			default:
 				return false, pgconn.ErrorResponseToPgError(message)
 			}

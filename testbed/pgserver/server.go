@@ -284,7 +284,12 @@ func (s *Server) Connect(ctx context.Context, database string) (*pgx.Conn, error
 
 // Exec runs one or several statements on a new connection.
 func (s *Server) Exec(ctx context.Context, database, sql string, arguments ...any) error {
-	conn, err := s.Connect(ctx, database)
+	return ExecuteSQL(ctx, s.GetDSN(database), sql, arguments...)
+}
+
+// ExecuteSQL runs sql on a new connection to dsn.
+func ExecuteSQL(ctx context.Context, dsn, sql string, arguments ...any) error {
+	conn, err := pgx.Connect(ctx, dsn)
 	if err != nil {
 		return err
 	}

@@ -80,11 +80,12 @@ func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
 const (
 	CodeInvalidAuthorization  = "28000"
 	CodeInsufficientPrivilege = "42501"
+	CodeSyntaxError           = "42601"
 	CodeUndefinedObject       = "42704"
 	CodeUndefinedColumn       = "42703"
-	CodeInvalidSchemaName     = "3F000"
 	CodeUndefinedTable        = "42P01"
 	CodeOutOfMemory           = "53200"
+	CodeTooManyConnections    = "53300"
 	CodeLockNotAvailable      = "55P03"
 	CodeCannotConnectNow      = "57P03" // the server is starting or shutting down
 	CodeUndefinedFile         = "58P01" // a WAL segment was removed

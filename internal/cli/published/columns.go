@@ -15,18 +15,16 @@ import (
 // Column is a column as one server defines it.
 type Column struct {
 	Name      string
-	Type      string // as SQL, for the session's search_path
-	BaseType  string // Type, or for a domain the type on which it is defined
+	BaseType  string // its type or its domain's base type, as SQL for the session's search_path
 	IsBuiltIn bool   // BaseType exists in every database
-	IsNotNull bool
 }
 
 // ReadColumns returns the columns of a table, or the fields of a composite type's relation, in order.
 func ReadColumns(ctx context.Context, conn *pgx.Conn, relation pg.OID) ([]Column, error) {
 	const query = `
-		SELECT a.attname, format_type(a.atttypid, a.atttypmod),
+		SELECT a.attname,
 			CASE t.typtype WHEN 'd' THEN format_type(t.typbasetype, t.typtypmod) ELSE format_type(a.atttypid, a.atttypmod) END,
-			CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid END < 10000, a.attnotnull
+			CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid END < 10000
 		FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid WHERE a.attrelid = $1 AND a.attnum > 0 ORDER BY a.attnum`
 	rows, _ := conn.Query(ctx, query, uint32(relation)) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Column])

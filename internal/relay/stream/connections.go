@@ -187,7 +187,7 @@ func (p *connectionPool) addConnection(ctx context.Context) (*pgx.Conn, error) {
 	switch {
 	case conn != nil:
 		p.addOpenCount(1)
-	case err == nil || openCount > 0 && sqlconn.HasErrorCode(err, codeTooManyConnections):
+	case err == nil || openCount > 0 && sqlconn.HasErrorCode(err, sqlconn.CodeTooManyConnections):
 		p.recordRefusal(openCount)
 		// One more connection is worth less to a copy that has many, and each count starts a backend.
 		p.nextCountTime = time.Now().Add(time.Duration(openCount) * 2 * recountInterval)

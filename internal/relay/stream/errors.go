@@ -12,8 +12,6 @@ import (
 	"pgfanout/internal/publisher"
 )
 
-const codeTooManyConnections = "53300"
-
 // ErrOldestActiveLSNNotRetained is the error of Relay.PinOldestActiveLSN that another relay would have too.
 var ErrOldestActiveLSNNotRetained = errors.New(
 	"a copy must wait until the publisher's oldest open or prepared transaction ends, because the relay does not retain the log since its start")
@@ -37,7 +35,7 @@ func (c copyErrorClassifier) newBlockedError(cause error) error {
 // is unreachable or the log is behind, the applier tries another relay.
 func (c copyErrorClassifier) classifyAccessError(err error) error {
 	_, isRefusal := errors.AsType[*protocol.Error](err)
-	if isRefusal || errors.Is(err, ErrOldestActiveLSNNotRetained) || sqlconn.HasErrorCode(err, codeTooManyConnections) {
+	if isRefusal || errors.Is(err, ErrOldestActiveLSNNotRetained) || sqlconn.HasErrorCode(err, sqlconn.CodeTooManyConnections) {
 		return c.classifyCopyError(err)
 	}
 	c.observeError(err)
