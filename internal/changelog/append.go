@@ -25,7 +25,10 @@ const (
 
 // appender is the state of Append, which works without Log.mutex and then publishes its result.
 type appender struct {
-	mutex sync.Mutex // guards all fields
+	log       *Log
+	blockSize int
+
+	mutex sync.Mutex // guards the fields below
 
 	mode      appendMode
 	header    entry.Header // of the current entry
@@ -55,12 +58,12 @@ func (l *Log) Append(messages []byte) error {
 	if err := l.waitForWriter(); err != nil {
 		return err
 	}
-	if err := l.appendMessages(messages); err != nil {
+	if err := l.appender.appendMessages(messages); err != nil {
 		return l.recordFailure(err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.publishAppended()
+	l.appender.publishAppended()
 	return nil
 }
 
@@ -73,15 +76,15 @@ func (l *Log) waitForWriter() error {
 	return l.err
 }
 
-func (l *Log) appendMessages(messages []byte) error {
+func (a *appender) appendMessages(messages []byte) error {
 	for len(messages) > 0 {
-		if size := l.appendPlainEntries(messages); size > 0 {
+		if size := a.appendPlainEntries(messages); size > 0 {
 			messages = messages[size:]
 			continue
 		}
 		message, rest, err := entry.CutMessage(messages)
 		if err == nil {
-			err = l.appendMessage(message)
+			err = a.appendMessage(message)
 		}
 		if err != nil {
 			return err
@@ -93,13 +96,12 @@ func (l *Log) appendMessages(messages []byte) error {
 
 // appendPlainEntries stores the whole entries at the start of messages with one copy, and returns their
 // size. It stops before any entry that appendMessage would do more with than store in the open block.
-func (l *Log) appendPlainEntries(messages []byte) (size int) {
-	a := &l.appender
+func (a *appender) appendPlainEntries(messages []byte) (size int) {
 	if a.mode != modeBetweenEntries || a.heartbeat != nil {
 		return 0
 	}
 	messages = messages[:min(len(messages), cap(a.messages)-len(a.messages))]
-	for len(a.messages)+size < l.options.BlockSize {
+	for len(a.messages)+size < a.blockSize {
 		entrySize := measurePlainEntry(messages[size:], &a.header)
 		if entrySize == 0 || a.header.EndLSN <= a.end.LSN {
 			break
@@ -112,7 +114,7 @@ func (l *Log) appendPlainEntries(messages []byte) (size int) {
 		a.messages = append(a.messages, messages[:size]...)
 		a.lastLSN = a.end.LSN
 		a.markEntryEnd()
-		l.sealFullBlock()
+		a.sealFullBlock()
 	}
 	return size
 }
@@ -138,8 +140,7 @@ func measurePlainEntry(messages []byte, header *entry.Header) int {
 	}
 }
 
-func (l *Log) appendMessage(message entry.Message) error {
-	a := &l.appender
+func (a *appender) appendMessage(message entry.Message) error {
 	kind := message.GetKind()
 	if (kind == entry.MessageBegin) != (a.mode == modeBetweenEntries) ||
 		(a.mode == modeHeartbeat && kind != entry.MessageEnd) || len(message) > maxMessageSize {
@@ -147,13 +148,13 @@ func (l *Log) appendMessage(message entry.Message) error {
 	}
 	switch {
 	case kind == entry.MessageBegin:
-		return l.beginEntry(message)
+		return a.beginEntry(message)
 	case kind == entry.MessageEnd:
-		l.endEntry(message)
-	case a.mode == modeStoring && len(message) >= l.getMinLargeSize() && kind != entry.MessageSchema && kind != entry.MessageTable:
-		return l.storeLargeMessage(message)
+		a.endEntry(message)
+	case a.mode == modeStoring && len(message) >= a.log.getMinLargeSize() && kind != entry.MessageSchema && kind != entry.MessageTable:
+		return a.storeLargeMessage(message)
 	case a.mode == modeStoring:
-		l.storeMessages(message)
+		a.storeMessages(message)
 		if kind == entry.MessageSchema || kind == entry.MessageTable {
 			a.flags |= flagDefinitions
 			return a.tracker.observeMessage(message)
@@ -165,8 +166,7 @@ func (l *Log) appendMessage(message entry.Message) error {
 	return nil
 }
 
-func (l *Log) beginEntry(message entry.Message) error {
-	a := &l.appender
+func (a *appender) beginEntry(message entry.Message) error {
 	if err := entry.ParseBegin(message, &a.header); err != nil {
 		return err
 	}
@@ -178,25 +178,24 @@ func (l *Log) beginEntry(message entry.Message) error {
 		a.mode = modeDropping
 	default:
 		if a.heartbeat != nil {
-			l.storeMessages(a.heartbeat)
+			a.storeMessages(a.heartbeat)
 			a.heartbeat = nil
 			a.lastLSN = a.end.LSN
 			a.markEntryEnd()
 		}
-		l.storeMessages(message)
+		a.storeMessages(message)
 		a.mode = modeStoring
 		a.lastLSN = a.header.EndLSN
 	}
 	return nil
 }
 
-func (l *Log) endEntry(message entry.Message) {
-	a := &l.appender
+func (a *appender) endEntry(message entry.Message) {
 	mode := a.mode
 	a.mode = modeBetweenEntries
 	switch mode {
 	case modeStoring:
-		l.storeMessages(message)
+		a.storeMessages(message)
 		a.markEntryEnd()
 	case modeHeartbeat:
 		a.heartbeat = entry.AppendEnd(entry.AppendBegin(nil, &a.header))
@@ -206,41 +205,39 @@ func (l *Log) endEntry(message entry.Message) {
 	a.end.Timeline = a.header.Timeline
 	a.end.LSN = a.header.EndLSN
 	a.endState = a.tracker.state
-	l.sealFullBlock()
+	a.sealFullBlock()
 }
 
-func (l *Log) sealFullBlock() {
-	if len(l.appender.messages) >= l.options.BlockSize {
-		l.sealBlock()
+func (a *appender) sealFullBlock() {
+	if len(a.messages) >= a.blockSize {
+		a.sealBlock()
 	}
 }
 
 // storeMessages copies messages into the open block. The caller then updates the appender, so a
 // block that is sealed here does not include their effects.
-func (l *Log) storeMessages(messages []byte) {
-	a := &l.appender
+func (a *appender) storeMessages(messages []byte) {
 	if len(messages) > cap(a.messages)-len(a.messages) {
 		if len(a.messages) > 0 {
-			l.sealBlock()
+			a.sealBlock()
 		}
-		l.allocateBuffer(len(messages))
+		a.allocateBuffer(len(messages))
 	}
 	a.messages = append(a.messages, messages...)
 }
 
 // allocateBuffer gives the open block, which is empty, a capacity of at least size.
-func (l *Log) allocateBuffer(size int) {
+func (a *appender) allocateBuffer(size int) {
 	// With the extra eighth, most blocks are sealed at the end of an entry.
-	a := &l.appender
-	bufferSize := l.options.BlockSize + l.options.BlockSize/8
+	bufferSize := a.blockSize + a.blockSize/8
 	if size > bufferSize {
 		a.messages = make([]byte, 0, size)
 		a.block.buffer = nil
 		return
 	}
-	l.mutex.Lock()
-	a.messages = l.tail.takeFreeBuffer()
-	l.mutex.Unlock()
+	a.log.mutex.Lock()
+	a.messages = a.log.tail.takeFreeBuffer()
+	a.log.mutex.Unlock()
 	if a.messages == nil {
 		a.messages = make([]byte, 0, bufferSize)
 	}
@@ -257,8 +254,7 @@ func (a *appender) markEntryEnd() {
 }
 
 // sealBlock passes the open block, which is not empty, to the writer and opens the next one.
-func (l *Log) sealBlock() {
-	a := &l.appender
+func (a *appender) sealBlock() {
 	sealed := a.block
 	if a.complete.end > 0 {
 		a.complete.endsEntry = true
@@ -271,7 +267,7 @@ func (l *Log) sealBlock() {
 	}
 	// A block that Sync seals early leaves the rest of its buffer to the next one.
 	var rest []byte
-	if cap(a.messages)-len(a.messages) > l.options.BlockSize/8 {
+	if cap(a.messages)-len(a.messages) > a.blockSize/8 {
 		rest = a.messages[len(a.messages):]
 		sealed.buffer = nil
 	}
@@ -279,12 +275,12 @@ func (l *Log) sealBlock() {
 	go encodeParts(a.messages, sealed.parts, sealed.encoded)
 	next := &tailBlock{sequence: sealed.sequence + 1, startLSN: a.lastLSN, definitions: a.tracker.definitions}
 
-	l.mutex.Lock()
-	l.publishAppended()
-	l.tail.blocks = append(l.tail.blocks, next)
-	l.tail.unwrittenSize += sealed.getSize()
-	l.blocksChanged.Broadcast()
-	l.mutex.Unlock()
+	a.log.mutex.Lock()
+	a.publishAppended()
+	a.log.tail.blocks = append(a.log.tail.blocks, next)
+	a.log.tail.unwrittenSize += sealed.getSize()
+	a.log.blocksChanged.Broadcast()
+	a.log.mutex.Unlock()
 
 	a.block = next
 	a.messages = rest
@@ -293,12 +289,11 @@ func (l *Log) sealBlock() {
 }
 
 // publishAppended shows the appender's state to readers. It requires both mutexes.
-func (l *Log) publishAppended() {
-	a := &l.appender
+func (a *appender) publishAppended() {
 	a.block.messages = a.messages[:len(a.messages):len(a.messages)]
 	a.block.flags = a.complete.flags | a.flags
-	l.end = a.end
-	l.state = a.endState
-	l.heartbeat = a.heartbeat
-	l.signalAppend()
+	a.log.end = a.end
+	a.log.state = a.endState
+	a.log.heartbeat = a.heartbeat
+	a.log.signalAppend()
 }

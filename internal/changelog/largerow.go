@@ -8,27 +8,26 @@ import (
 
 // storeLargeMessage writes a message as a block of its own, without copying it. Readers get it from the
 // file, so that a slow one does not keep it in memory.
-func (l *Log) storeLargeMessage(message entry.Message) error {
-	a := &l.appender
+func (a *appender) storeLargeMessage(message entry.Message) error {
 	if len(a.messages) > 0 {
-		l.sealBlock()
+		a.sealBlock()
 	}
 	block := a.block
-	l.mutex.Lock()
+	a.log.mutex.Lock()
 	block.isLarge = true
 	block.buffer = nil
-	l.mutex.Unlock()
+	a.log.mutex.Unlock()
 	a.messages = slices.Clip(message)
-	l.sealBlock()
+	a.sealBlock()
 	<-block.encoded
 
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for l.err == nil && l.tail.getBlock(block.sequence) != nil {
-		l.blocksChanged.Wait()
+	a.log.mutex.Lock()
+	defer a.log.mutex.Unlock()
+	for a.log.err == nil && a.log.tail.getBlock(block.sequence) != nil {
+		a.log.blocksChanged.Wait()
 	}
 	block.messages = nil
-	return l.err
+	return a.log.err
 }
 
 // SetLargeBlockHook makes Next call hook before it reads the block of a large row, with the size to reserve,

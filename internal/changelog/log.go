@@ -6,7 +6,6 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
@@ -42,10 +41,9 @@ type Log struct {
 	appender      appender
 	writerStopped chan struct{}
 	seeks         seekCache
-	blockCache    blockCache
-	readerCount   atomic.Int64
 	seekSlots     chan struct{} // has an element for each running seek in a file
-	unresolved    atomic.Pointer[UnresolvedPrepares]
+	readerMemory
+	prepareRegistry
 
 	syncMutex     sync.Mutex // serializes changes of the manifest
 	manifestErr   error      // guarded by syncMutex; one copy may be torn, so the other must stay

@@ -3,6 +3,7 @@ package changelog
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/format/entry"
@@ -21,31 +22,39 @@ const (
 	maxSeekCount = 4
 )
 
+// readerMemory divides memory among the open readers of a log.
+type readerMemory struct {
+	readerCount atomic.Int64
+	blockCache  blockCache
+}
+
 // HasManyReaders reports whether the results of readers are limited.
-func (l *Log) HasManyReaders() bool { return l.readerCount.Load() > maxUnlimitedReaderCount }
+func (m *readerMemory) HasManyReaders() bool { return m.readerCount.Load() > maxUnlimitedReaderCount }
 
 // GetReaderShare divides a memory budget among the open readers.
-func (l *Log) GetReaderShare(budget int) int { return budget / int(max(1, l.readerCount.Load())) }
+func (m *readerMemory) GetReaderShare(budget int) int {
+	return budget / int(max(1, m.readerCount.Load()))
+}
 
 // getMinLargeSize returns the size from which a block is read under a memory reservation.
-func (l *Log) getMinLargeSize() int {
-	if l.HasManyReaders() {
+func (m *readerMemory) getMinLargeSize() int {
+	if m.HasManyReaders() {
 		return defaultBlockSize + defaultBlockSize/4
 	}
 	return largerow.MinSize
 }
 
 // getReservedSize returns the size as which a large row counts. Many readers leave less memory for such rows.
-func (l *Log) getReservedSize(size int) int {
-	if l.HasManyReaders() {
+func (m *readerMemory) getReservedSize(size int) int {
+	if m.HasManyReaders() {
 		return 4 * size
 	}
 	return size
 }
 
 // isLargeResult reports whether a limited result, which is then one row, needs a memory reservation.
-func (l *Log) isLargeResult(messages []byte) bool {
-	return len(messages) > limitedResultSize && len(messages) > l.GetReaderShare(totalRowSize)
+func (m *readerMemory) isLargeResult(messages []byte) bool {
+	return len(messages) > limitedResultSize && len(messages) > m.GetReaderShare(totalRowSize)
 }
 
 // largeRowHook is called before a large row is read. It may be nil.
@@ -59,9 +68,9 @@ func (hook largeRowHook) reserveMemory(size int) error {
 }
 
 // readPart is blockCache.readPart with a reservation for a large row. It stores a result that can be reused in buffer.
-func (l *Log) readPart(buffer *[]byte, key blockKey, start int, decode func([]byte) ([]byte, error), hook largeRowHook) ([]byte, int, error) {
-	messages, size, err := l.blockCache.readPart(*buffer, key, start, decode)
-	if !l.isLargeResult(messages) {
+func (m *readerMemory) readPart(buffer *[]byte, key blockKey, start int, decode func([]byte) ([]byte, error), hook largeRowHook) ([]byte, int, error) {
+	messages, size, err := m.blockCache.readPart(*buffer, key, start, decode)
+	if !m.isLargeResult(messages) {
 		*buffer = messages
 		return messages, size, err
 	}
@@ -69,7 +78,7 @@ func (l *Log) readPart(buffer *[]byte, key blockKey, start int, decode func([]by
 	if err := hook.reserveMemory(len(messages)); err != nil {
 		return nil, 0, err
 	}
-	return l.blockCache.readPart(nil, key, start, decode)
+	return m.blockCache.readPart(nil, key, start, decode)
 }
 
 // getLimitedPrefix returns the messages that fit in limitedResultSize, or the first one.

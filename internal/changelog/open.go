@@ -63,6 +63,7 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 		synced: synced, writtenOffset: synced.syncedOffset, seekSlots: make(chan struct{}, maxSeekCount),
 	}
 	l.blocksChanged.L = &l.mutex
+	l.appender = appender{log: l, blockSize: options.BlockSize}
 	names, err := filesystem.List(directory)
 	if err != nil {
 		return nil, err
@@ -152,7 +153,7 @@ func (l *Log) startTail(lastLSN pg.LSN, current definitions) {
 	}
 	a.block = &tailBlock{startLSN: a.lastLSN, definitions: a.tracker.definitions}
 	l.tail = tail{blocks: []*tailBlock{a.block}, offset: l.synced.syncedOffset}
-	l.publishAppended()
+	a.publishAppended()
 }
 
 // recoverManifest makes the given copy of the manifest durable in both copies, and completes the

@@ -48,7 +48,7 @@ func (l *Log) sealCompleteEntries(next *manifest) *tailBlock {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.complete.end > 0 {
-		l.sealBlock()
+		a.sealBlock()
 	}
 	block := a.entryEndBlock
 	next.end = a.end

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -15,20 +16,25 @@ type UnresolvedPrepares struct {
 	ListSorted func() []entry.PendingPrepare // by LSN; the result is shared
 }
 
+// prepareRegistry passes the decoder's latest UnresolvedPrepares to the streams.
+type prepareRegistry struct {
+	unresolved atomic.Pointer[UnresolvedPrepares]
+}
+
 // SetUnresolved takes the Prepare entries that have no verdict at endLSN, which the log must have reached.
-func (l *Log) SetUnresolved(endLSN pg.LSN, prepares []entry.PendingPrepare) {
-	l.unresolved.Store(&UnresolvedPrepares{EndLSN: endLSN, ListSorted: sync.OnceValue(func() []entry.PendingPrepare {
+func (r *prepareRegistry) SetUnresolved(endLSN pg.LSN, prepares []entry.PendingPrepare) {
+	r.unresolved.Store(&UnresolvedPrepares{EndLSN: endLSN, ListSorted: sync.OnceValue(func() []entry.PendingPrepare {
 		slices.SortFunc(prepares, func(a, b entry.PendingPrepare) int { return cmp.Compare(a.LSN, b.LSN) })
 		return prepares
 	})})
 }
 
 // GetUnresolved returns the arguments of the last SetUnresolved, or nil.
-func (l *Log) GetUnresolved() *UnresolvedPrepares { return l.unresolved.Load() }
+func (r *prepareRegistry) GetUnresolved() *UnresolvedPrepares { return r.unresolved.Load() }
 
 // HasVerdict reports whether the last SetUnresolved shows that the log has the verdict of a Prepare entry.
-func (l *Log) HasVerdict(prepareLSN pg.LSN) bool {
-	unresolved := l.unresolved.Load()
+func (r *prepareRegistry) HasVerdict(prepareLSN pg.LSN) bool {
+	unresolved := r.unresolved.Load()
 	if unresolved == nil || prepareLSN >= unresolved.EndLSN {
 		return false
 	}
