@@ -35,5 +35,5 @@ func OpenWriter(t testing.TB, server *pgserver.Server, settingsSQL string) *targ
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &atomic.Bool{}, PlanSize: &atomic.Int64{}, LocalWrites: &target.LocalWriteDetector{}}
+	return &target.Writer{Conn: pipelineConn, IsPruningBlocked: &atomic.Bool{}, PlanSize: &atomic.Int64{}, LocalWrites: &target.LocalWriteDetector{}, HotRows: &target.HotRowDetector{}}
 }
