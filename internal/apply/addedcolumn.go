@@ -6,7 +6,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
-	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
@@ -131,7 +130,7 @@ func (e columnEditor) checkExistingColumn(change *schema.TableChange, table *ddl
 	if table.IsColumnReplicated(column) || column.IsGenerated {
 		return existing, nil
 	}
-	if slices.Contains(e.schema.formerGeneratedColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber}) {
+	if slices.Contains(e.schema.formerGeneratedColumns, column.GetOwnerColumnID()) {
 		return existing, nil
 	}
 	// Repair SQL has replaced a published column of this name, so the values are those of the entry's earlier rows.

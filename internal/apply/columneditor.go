@@ -122,7 +122,7 @@ func (e *ddlRunner) readColumnHistories(catalog *ddl.Catalog) error {
 	for _, table := range catalog.Tables {
 		for index := range table.Columns {
 			column := &table.Columns[index]
-			column.ColumnHistory = histories[store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber}]
+			column.ColumnHistory = histories[column.GetOwnerColumnID()]
 			column.ConfirmedExpressions = histories[store.ColumnID{Table: column.OwnerOID}].ConfirmedExpressions
 			column.IsCreatedInOwner = column.IsCreated
 			column.IsCreated = histories[store.ColumnID{Table: table.OID, Number: column.Number}].IsCreated

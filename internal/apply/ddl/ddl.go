@@ -17,6 +17,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -83,7 +84,7 @@ func (g *Generator) addInternalStatement(sql string) *Statement {
 // A row that needs one of them is then a conflict.
 func (g *Generator) permitMissingPrivilege(firstIndex int) {
 	for index := firstIndex; index < len(g.Statements); index++ {
-		g.Statements[index].IgnoredStates = append(g.Statements[index].IgnoredStates, stateInsufficientPrivilege)
+		g.Statements[index].IgnoredStates = append(g.Statements[index].IgnoredStates, sqlconn.CodeInsufficientPrivilege)
 	}
 }
 

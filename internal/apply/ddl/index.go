@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -191,7 +192,7 @@ func (g *Generator) addKeyConstraint(table *Table, key schema.Index, name string
 		columns += " WITHOUT OVERLAPS"
 	}
 	statement := g.addStatement("ALTER TABLE %s ADD CONSTRAINT %s %s (%s)", table.Name.Quote(), pg.QuoteIdentifier(name), kind, columns)
-	statement.IgnoredStates = []string{stateNotSupported, stateSyntaxError, stateUndefinedObject, classIntegrityViolation}
+	statement.IgnoredStates = []string{stateNotSupported, sqlconn.CodeSyntaxError, sqlconn.CodeUndefinedObject, classIntegrityViolation}
 }
 
 // AddConstraints is AddKeys, and adds plain indexes and NOT NULL constraints. An existing table gets only those
@@ -256,7 +257,7 @@ func (g *Generator) addIndexes(change *schema.TableChange) {
 		if isConcurrent(change.Before, index) && table.PartitionStrategy == 0 {
 			g.addStatement("%s CONCURRENTLY IF NOT EXISTS %s", command, definition).ConcurrentIndex = pg.QuoteIdentifier(table.Name.Namespace, index.Name)
 		} else {
-			g.addStatement("%s %s", command, definition).IgnoredStates = []string{stateDuplicateRelation, stateUndefinedObject, classIntegrityViolation}
+			g.addStatement("%s %s", command, definition).IgnoredStates = []string{stateDuplicateRelation, sqlconn.CodeUndefinedObject, classIntegrityViolation}
 		}
 	}
 }

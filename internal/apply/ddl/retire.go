@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -68,7 +69,7 @@ func (g *Generator) followGeneratedColumns(change *schema.TableChange, table *Ta
 			}
 		case change.After.Table.FindColumnByNumber(before.Number) >= 0:
 			g.alterColumn(column, "DROP EXPRESSION")
-			g.FormerGeneratedColumns = append(g.FormerGeneratedColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber})
+			g.FormerGeneratedColumns = append(g.FormerGeneratedColumns, column.GetOwnerColumnID())
 		case after != nil && table.FindColumn(after.Name) == nil:
 			g.renameColumn(column, before.Name, after.Name)
 		}
@@ -123,6 +124,11 @@ func (t *Table) FindOverriddenColumn(partition, ancestor *schema.SliceTable) (*C
 	return nil, source
 }
 
+// GetOwnerColumnID identifies the column in the table Owner.
+func (c *Column) GetOwnerColumnID() store.ColumnID {
+	return store.ColumnID{Table: c.OwnerOID, Number: c.OwnerNumber}
+}
+
 func (c *Column) needsConfirmation(source schema.GeneratedColumn) bool {
 	return c.IsGenerated && !slices.Contains(c.ConfirmedExpressions, store.SourceExpression{Number: source.Number, OID: source.ExpressionOID})
 }
@@ -164,13 +170,13 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 		g.permitMissingPrivilege(firstIndex)
 	}
 	g.recordFormerName(column, true)
-	g.RetiredColumns = append(g.RetiredColumns, store.ColumnID{Table: column.OwnerOID, Number: column.OwnerNumber})
+	g.RetiredColumns = append(g.RetiredColumns, column.GetOwnerColumnID())
 }
 
 // ReplaceTypes frees columns from their types, unless a view or a missing privilege prevents that.
 func (g *Generator) ReplaceTypes(typeSQL string, columns ...*Column) {
 	for _, column := range columns {
-		g.alterColumn(column, "TYPE "+typeSQL).IgnoredStates = []string{stateInsufficientPrivilege, stateNotSupported}
+		g.alterColumn(column, "TYPE "+typeSQL).IgnoredStates = []string{sqlconn.CodeInsufficientPrivilege, stateNotSupported}
 	}
 }
 

@@ -13,15 +13,12 @@ const AnyState = ""
 
 // The SQLSTATEs and classes that some statements ignore.
 const (
-	classIntegrityViolation    = "23"
-	classAccessRuleViolation   = "42"
-	stateInsufficientPrivilege = "42501"
-	stateSyntaxError           = "42601"
-	stateUndefinedObject       = "42704"
-	stateDuplicateRelation     = "42P07"
-	stateOverlappingBounds     = "42P17"
-	stateDependentObjects      = "2BP01"
-	stateNotSupported          = "0A000"
+	classIntegrityViolation  = "23"
+	classAccessRuleViolation = "42"
+	stateDuplicateRelation   = "42P07"
+	stateOverlappingBounds   = "42P17"
+	stateDependentObjects    = "2BP01"
+	stateNotSupported        = "0A000"
 )
 
 // IsReadyForCopy reports whether a change only announces the copy of a table that needs no statement.

@@ -12,7 +12,11 @@ import (
 // each partition. With 1,000 that triples the cost of a statement (journal/many-tables.md).
 const maxBackwardPartitionCount = 64
 
-func newTable(source *schema.Table, relation *relationRow) *Table {
+// tableBuilder derives a Table from the subscriber's catalog rows. Afterwards only the statement cache and
+// insertedCount change, so connections share the Table.
+type tableBuilder struct{ *Table }
+
+func newTableBuilder(source *schema.Table, relation *relationRow) tableBuilder {
 	t := &Table{
 		Source: source, OID: relation.OID, name: "ONLY " + source.Name.Quote(),
 		IsSequential: relation.HasTriggers || relation.HasRules, refusesMerge: relation.HasRules, statements: map[shape]string{},
@@ -20,7 +24,7 @@ func newTable(source *schema.Table, relation *relationRow) *Table {
 	if relation.IsPartitioned {
 		t.name = source.Name.Quote()
 	}
-	return t
+	return tableBuilder{t}
 }
 
 // MapDescriptor returns the model for another descriptor of the same table, without a query.
@@ -29,7 +33,7 @@ func (t *Table) MapDescriptor(source *schema.Table) (*Table, error) {
 }
 
 func buildTable(source *schema.Table, d *definition) (*Table, error) {
-	t := newTable(source, &d.relation)
+	t := newTableBuilder(source, &d.relation)
 	name := source.Name
 	switch {
 	case d.relation.OID == 0:
@@ -63,10 +67,10 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	if t.refusesMerge || len(t.DeferrableKeys) > 0 && (t.Key == nil || source.Bound != nil) {
 		t.BarrierKinds |= Insert | Update | Delete
 	}
-	return t, nil
+	return t.Table, nil
 }
 
-func (t *Table) mapColumns(rows []columnRow) error {
+func (t tableBuilder) mapColumns(rows []columnRow) error {
 	t.canCopy = true
 	for _, source := range t.Source.Columns {
 		index := slices.IndexFunc(rows, func(row columnRow) bool { return row.Name == source.Name })
@@ -107,7 +111,7 @@ func (t *Table) findColumns(names []string) (indexes []int, areAllPublished bool
 
 // findDependencies returns the published columns on which the named columns can depend. An
 // unpublished column can be generated from any of them.
-func (t *Table) findDependencies(names []string, d *definition) []int {
+func (t tableBuilder) findDependencies(names []string, d *definition) []int {
 	indexes, _ := t.findColumns(names)
 	isGenerated := func(row columnRow) bool { return row.IsGenerated && slices.Contains(names, row.Name) }
 	if slices.Contains(names, "") || slices.ContainsFunc(d.columns, isGenerated) {
@@ -117,129 +121,4 @@ func (t *Table) findDependencies(names []string, d *definition) []int {
 		}
 	}
 	return indexes
-}
-
-func (t *Table) chooseKey(indexes []indexRow) {
-	for index, column := range t.Source.Columns {
-		if column.IsKey {
-			t.matchColumns = append(t.matchColumns, index)
-		}
-	}
-	isUnusable := func(index int) bool {
-		if t.Source.Identity == schema.IdentityKey {
-			return !t.Source.Columns[index].IsKey
-		}
-		return t.Columns[index].mayHaveNulls
-	}
-	for _, row := range indexes {
-		columns, areAllPublished := t.findColumns(row.KeyColumns)
-		if row.IsUnique && row.IsImmediate && row.IsPlain && areAllPublished && !slices.ContainsFunc(columns, isUnusable) {
-			t.Key = columns
-			if t.Source.Identity != schema.IdentityKey {
-				t.matchColumns = columns
-			}
-			t.keyIndex = t.describeKeyIndex(&row, indexes)
-			return
-		}
-	}
-	// Without a key, only identical values match.
-	for _, index := range t.matchColumns {
-		t.Columns[index].normalize = nil
-	}
-}
-
-// The bits of pg_index.indoption.
-const (
-	optionDescending = 1 << iota
-	optionNullsFirst
-)
-
-// keyIndex is the index of Table.Key.
-type keyIndex struct {
-	options []int16 // for each column
-	// hasCompetitor reports another index that starts with a match column. The planner prefers that if
-	// most values of the column have one row, although some may have millions.
-	hasCompetitor bool
-	// needsFullOrder reports a competitor that has both the first and the last column of Key.
-	needsFullOrder bool
-}
-
-func (t *Table) describeKeyIndex(key *indexRow, indexes []indexRow) keyIndex {
-	described := keyIndex{options: key.Options}
-	for _, other := range indexes {
-		if len(other.KeyColumns) == 0 || !slices.Contains(t.matchColumns, t.Source.FindColumn(other.KeyColumns[0])) {
-			continue
-		}
-		// A lookup does not imply a predicate on other columns.
-		if len(other.SearchColumns) == 0 && len(other.ReadColumns) > len(other.KeyColumns) {
-			continue
-		}
-		prefix := other.SearchColumns[:min(len(other.SearchColumns), len(key.KeyColumns))]
-		if slices.ContainsFunc(key.KeyColumns, func(name string) bool { return !slices.Contains(prefix, name) }) {
-			described.hasCompetitor = true
-			described.needsFullOrder = described.needsFullOrder ||
-				slices.Contains(other.KeyColumns, key.KeyColumns[0]) && slices.Contains(other.KeyColumns, key.KeyColumns[len(key.KeyColumns)-1])
-		}
-	}
-	return described
-}
-
-func (t *Table) addIndexes(d *definition) error {
-	for _, row := range d.indexes {
-		storedColumns, _ := t.findColumns(row.StoredColumns)
-		for _, index := range storedColumns {
-			t.Columns[index].HasSizeLimit = true
-		}
-		columns, areAllPublished := t.findColumns(row.KeyColumns)
-		for _, name := range row.SearchColumns {
-			index := t.Source.FindColumn(name)
-			if index < 0 || !t.Columns[index].columnType.hasEquality() {
-				break
-			}
-			t.Columns[index].isIndexed = true
-		}
-		isImpliedByKey := t.Key != nil && row.IsPlain &&
-			!slices.ContainsFunc(t.Key, func(index int) bool { return !slices.Contains(columns, index) })
-		key := UniqueKey{Name: row.Name, Columns: columns, AreNullsDistinct: row.AreNullsDistinct}
-		isOpaque := row.IsExclusion || !row.IsPlain || !areAllPublished
-		switch {
-		case !row.IsUnique && !row.IsExclusion, isImpliedByKey:
-		case row.IsImmediate:
-			t.addProbableUniqueKey(&row)
-			t.HasOtherUniqueIndex = true
-			t.HasOpaqueUniqueIndex = t.HasOpaqueUniqueIndex || isOpaque
-			if !isOpaque {
-				t.OtherUniqueKeys = append(t.OtherUniqueKeys, key)
-			}
-			for _, index := range t.findDependencies(row.ReadColumns, d) {
-				t.Columns[index].IsUnique = true
-				t.Columns[index].IsRestricted = t.Columns[index].IsRestricted || isOpaque
-			}
-		case isOpaque:
-			return t.newSchemaError("deferrable constraint %q cannot be enforced on replicated rows unless it is NOT DEFERRABLE", row.Name)
-		default:
-			t.IsSequential = true
-			t.DeferrableKeys = append(t.DeferrableKeys, key)
-			for _, index := range columns {
-				t.Columns[index].IsUnique = true
-			}
-		}
-	}
-	return nil
-}
-
-func (t *Table) addProbableUniqueKey(row *indexRow) {
-	equalColumns, _ := t.findColumns(row.EqualityColumns)
-	if t.ProbableUniqueKeys == nil {
-		t.UniqueScope = slices.Clone(t.matchColumns)
-	}
-	t.UniqueScope = slices.DeleteFunc(t.UniqueScope, func(index int) bool {
-		return !slices.Contains(equalColumns, index) || !t.Columns[index].isBytewise || t.Columns[index].isText
-	})
-	key := UniqueKey{Name: row.Name, Columns: equalColumns, AreNullsDistinct: row.AreNullsDistinct}
-	if !row.IsExclusion && row.HasExpressions {
-		key = UniqueKey{Name: row.Name, hasExpressions: true}
-		key.Columns, _ = t.findColumns(row.ReadColumns)
-	}
-	t.ProbableUniqueKeys = append(t.ProbableUniqueKeys, key)
 }

@@ -110,7 +110,7 @@ func ConfineWrite(ctx context.Context, conn *pgx.Conn, name schema.TableName, sq
 	if err != nil || len(d.ownerCode) == 0 {
 		return sql, err
 	}
-	t := newTable(&schema.Table{Name: name}, &d.relation)
+	t := newTableBuilder(&schema.Table{Name: name}, &d.relation)
 	t.definition = d
 	if err := errors.Join(d.provideExecutor(ctx, conn), t.confineToOwner(t.findOwnerCode())); err != nil {
 		return "", err

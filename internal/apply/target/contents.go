@@ -26,5 +26,5 @@ func Locate(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table,
 	if err := readCatalog(ctx, conn, func() error { return conn.SendBatch(ctx, &batch).Close() }); err != nil || relation.OID == 0 {
 		return nil, err
 	}
-	return newTable(&schema.Table{Name: name}, &relation), nil
+	return newTableBuilder(&schema.Table{Name: name}, &relation).Table, nil
 }

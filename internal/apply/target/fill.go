@@ -20,7 +20,7 @@ func CheckColumnType(ctx context.Context, conn *pgx.Conn, source *schema.Table, 
 	}
 	narrowed := &schema.Table{Name: source.Name, Columns: source.Columns[index : index+1]}
 	isOtherColumn := func(row columnRow) bool { return row.Name != source.Columns[index].Name }
-	return newTable(narrowed, &d.relation).mapColumns(slices.DeleteFunc(d.columns, isOtherColumn))
+	return newTableBuilder(narrowed, &d.relation).mapColumns(slices.DeleteFunc(d.columns, isOtherColumn))
 }
 
 // WriteFill queues a statement that gives a column the same value in all rows. It does not update

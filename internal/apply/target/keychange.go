@@ -35,8 +35,8 @@ func (t *Table) GetKeyChangeSQL(change entry.KeyChange, isForced bool) string {
 	}
 	cause := failure.New(failure.CodeCopyRequired, "it has no key by which its rows could keep the values of its subscriber-only columns, because key values may have "+
 		"changed on the publisher; a requested copy pairs the rows by their present keys").WithTable(t.Source.Name)
-	refusal := fmt.Sprintf("SELECT %s FROM %s WHERE NOT %t AND num_nonnulls(%s) > 0",
-		GetRaiseSQL(cause), t.name, isForced, strings.Join(t.unpublishedColumns, ") + num_nonnulls("))
+	refusal := fmt.Sprintf("SELECT %s FROM %s WHERE NOT %t AND %s",
+		GetRaiseSQL(cause), t.name, isForced, pg.FormatAnyNotNull(t.unpublishedColumns))
 	if change.Kind == entry.KeyUnknown {
 		return refusal
 	}

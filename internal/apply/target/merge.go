@@ -138,7 +138,7 @@ func (m *merge) listStatements() (statements []string) {
 func (m *merge) formatUnenforcedKeyCondition() string {
 	return fmt.Sprintf(`%[1]s = %[2]s AND NOT EXISTS (SELECT FROM (SELECT %[1]s FROM %[3]s t GROUP BY 1 HAVING count(*) > 1
 		UNION ALL SELECT %[2]s FROM %[4]s GROUP BY 1 HAVING count(*) > 1) duplicates(pgfanout_key) WHERE pgfanout_key = %[2]s)`,
-		formatBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")), formatBytes(m.formatColumns(m.keyColumns, "s.pgfanout_%[2]d::%[5]s", ", ")), m.name, m.source)
+		pg.FormatRowBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")), pg.FormatRowBytes(m.formatColumns(m.keyColumns, "s.pgfanout_%[2]d::%[5]s", ", ")), m.name, m.source)
 }
 
 // buildUpdate returns the statement that updates the rows that differ. UPDATE can neither exchange two unique values
@@ -182,11 +182,6 @@ func (m *merge) buildKeyCheck() string {
 	return fmt.Sprintf("SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1", m.GetRaiseSQL(cause), m.source, m.formatColumns(m.Key, "s.pgfanout_%[2]d::%[5]s%[6]s", ", "))
 }
 
-// formatBytes returns an expression that can be compared and hashed, whatever the types of values are.
-func formatBytes(values string) string { return "textsend(ROW(" + values + ")::text)" }
-
-func formatDigest(values string) string { return "sha256(" + formatBytes(values) + ")" }
-
 // buildReinsertion deletes the rows that have no equal in source, and then inserts those of source that
 // had none. Rows are compared by a digest of their text, and duplicates are paired by their ordinals.
 func (m *merge) buildReinsertion() string {
@@ -194,11 +189,11 @@ func (m *merge) buildReinsertion() string {
 	const isSameRow = "stored.digest = staged.digest AND stored.ordinal = staged.ordinal"
 	values := m.formatAllColumns("pgfanout_%[2]d")
 	comparison := fmt.Sprintf("WITH stored AS "+numberedFormat+", staged AS "+numberedFormat,
-		"tableoid AS member, ctid AS location, "+formatDigest(m.formatAllColumns("t.%[1]s")), m.name+" t",
-		joinList(values, formatDigest(m.formatAllColumns("pgfanout_%[2]d::%[5]s"))), m.source) +
+		"tableoid AS member, ctid AS location, "+pg.FormatRowDigest(m.formatAllColumns("t.%[1]s")), m.name+" t",
+		joinList(values, pg.FormatRowDigest(m.formatAllColumns("pgfanout_%[2]d::%[5]s"))), m.source) +
 		", surplus AS MATERIALIZED (SELECT * FROM stored WHERE NOT EXISTS (SELECT FROM staged WHERE " + isSameRow + "))"
 	returned := []string{
-		formatBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
+		pg.FormatRowBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
 		"num_nulls(" + cmp.Or(m.formatColumns(m.keyColumns, "t.%[1]s", ", "), "NULL") + ") = 0 AS has_key",
 		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "),
 	}
@@ -210,12 +205,12 @@ func (m *merge) buildReinsertion() string {
 	replacement := comparison +
 		", removed AS (DELETE FROM " + m.name + " t USING surplus WHERE t.tableoid = surplus.member AND t.ctid = surplus.location RETURNING " + joinList(returned...) + ")" +
 		// Counting completes the DELETE before the first INSERT.
-		", missing AS MATERIALIZED (SELECT *, " + formatBytes(m.formatColumns(m.keyColumns, "pgfanout_%[2]d::%[5]s", ", ")) + " AS key FROM staged" +
+		", missing AS MATERIALIZED (SELECT *, " + pg.FormatRowBytes(m.formatColumns(m.keyColumns, "pgfanout_%[2]d::%[5]s", ", ")) + " AS key FROM staged" +
 		" WHERE (SELECT count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE " + isSameRow + "))" +
 		m.buildInsertions(values, localValues) + " SELECT (SELECT count(*) FROM surplus) - (SELECT count(*) FROM removed)"
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
 	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " +
-		formatDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
+		pg.FormatRowDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
 	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)",
 		pg.QuoteLiteral(m.ConfineStatement(replacement, true)), pg.QuoteLiteral(m.ConfineStatement(lock, false)), m.hasBeforeRowTriggers)
 }
@@ -230,8 +225,8 @@ func (m *merge) buildInsertions(values string, localValues []string) string {
 	if !m.isForced {
 		cause := failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns")
 		check = fmt.Sprintf(`NOT EXISTS (SELECT FROM (SELECT %s FROM removed LEFT JOIN shared USING (key)
-			WHERE (NOT has_key OR row_count > 2) AND num_nonnulls(%s) > 0 AND EXISTS (TABLE missing)) ambiguous)`,
-			m.GetRaiseSQL(cause.WithTable(m.Source.Name)), strings.Join(localValues, ") + num_nonnulls("))
+			WHERE (NOT has_key OR row_count > 2) AND %s AND EXISTS (TABLE missing)) ambiguous)`,
+			m.GetRaiseSQL(cause.WithTable(m.Source.Name)), pg.FormatAnyNotNull(localValues))
 	}
 	return `, shared AS MATERIALIZED (SELECT key, count(*) AS row_count
 			FROM (SELECT key, true FROM removed WHERE has_key UNION ALL SELECT key, false FROM missing) sides(key, is_removed)
@@ -240,10 +235,4 @@ func (m *merge) buildInsertions(values string, localValues []string) string {
 			JOIN removed USING (key) WHERE has_key` + m.formatExtraCondition("extra_%[2]d") + ")" +
 		", restored AS (" + m.getInsertPrefix(m.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(localValues, ", ")) + " FROM paired)" +
 		", inserted AS (" + insert + " WHERE " + check + " AND NOT EXISTS (SELECT FROM paired WHERE key = missing.key))"
-}
-
-// WriteBulk queues a statement that may scan and join whole tables.
-func (w *Writer) WriteBulk(sql string) {
-	w.Conn.ParseUnnamed("SELECT pgfanout.execute_bulk(" + pg.QuoteLiteral(sql) + ")")
-	w.Conn.QueueUnnamed()
 }

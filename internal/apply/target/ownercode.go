@@ -1,6 +1,13 @@
 package target
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+)
 
 // ownerCodeSQL finds the functions that a write of the table can call, and that could use the privileges of their caller. It has
 // the parameters of columnsSQL. It follows the node trees of all expressions, and writes types and trigger functions like
@@ -42,10 +49,64 @@ type ownerCodeRow struct {
 }
 
 // findOwnerCode returns the name of a function that a less privileged owner lets the table's writes call, or "".
-func (t *Table) findOwnerCode() string {
+func (t tableBuilder) findOwnerCode() string {
 	index := slices.IndexFunc(t.definition.ownerCode, func(row ownerCodeRow) bool { return t.Source.FindColumn(row.DefaultColumn) < 0 })
 	if index < 0 {
 		return ""
 	}
 	return t.definition.ownerCode[index].FunctionName
+}
+
+// confineToOwner also prevents merging, whose validations would pass the owner's expressions to the applier's role.
+func (t tableBuilder) confineToOwner(function string) error {
+	relation := &t.definition.relation
+	if relation.AssumableOwner == "" {
+		return failure.New(failure.CodeSubscriberPrivilege, "writing it calls the function %s, which must run as the table's owner %s, but the subscriber's role cannot SET ROLE to that",
+			function, relation.UnprivilegedOwner).WithTable(t.Source.Name).
+			WithRepairSQL("GRANT " + pg.QuoteIdentifier(relation.UnprivilegedOwner) + " TO " + pg.QuoteIdentifier(relation.Role))
+	}
+	t.executor = &t.definition.executor
+	t.IsSequential = true
+	t.canCopy = false
+	for index := range t.Columns {
+		t.Columns[index].IsRestricted = true
+	}
+	return t.chooseRole(t.definition)
+}
+
+// chooseRole lets the subscriber's code run as the table's owner, if the connection's role may assume that role.
+func (t tableBuilder) chooseRole(d *definition) error {
+	relation := &d.relation
+	if relation.AssumableOwner == "" {
+		return nil
+	}
+	name := t.Source.Name
+	owner := pg.QuoteIdentifier(relation.AssumableOwner)
+	namespaces := []string{name.Namespace} // and those of the types that the statements name, if the owner cannot use them
+	for _, row := range d.columns {
+		if !row.CanOwnerNameType && t.Source.FindColumn(row.Name) >= 0 {
+			namespaces = append(namespaces, row.TypeNamespace)
+		}
+	}
+	switch {
+	case relation.IsWritableByOwner && len(namespaces) == 1 && !relation.HasRowSecurityForOwner:
+		t.ownerRole = owner
+	case t.QueryKinds == 0 && !t.IsConfined(): // only built-in functions run
+	case relation.HasRowSecurityForOwner:
+		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its functions run; "+
+			"NO FORCE shows all rows to that role, so if applications connect as it, give the table another owner instead").WithTable(name).
+			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")
+	default:
+		var grants string
+		for _, namespace := range slices.Compact(namespaces) { // the stop rolls back a schema that the entry has created
+			grants += fmt.Sprintf("CREATE SCHEMA IF NOT EXISTS %s AUTHORIZATION %s; GRANT USAGE ON SCHEMA %[1]s TO %[3]s; ",
+				pg.QuoteIdentifier(namespace), pg.QuoteIdentifier(relation.Role), owner)
+		}
+		if !relation.HasOwnerPrivileges {
+			grants += "GRANT ALL ON " + name.Quote() + " TO " + owner
+		}
+		return failure.New(failure.CodeSubscriberPrivilege, "its owner, as whom its triggers and defaults run, lacks privileges on it").WithTable(name).
+			WithRepairSQL(strings.TrimSuffix(grants, "; "))
+	}
+	return nil
 }

@@ -101,7 +101,7 @@ func (c *Column) parseConstant(constant string) string {
 	return c.getRoutingKey(constant)
 }
 
-func (t *Table) addPartitions(rows []partitionRow) {
+func (t tableBuilder) addPartitions(rows []partitionRow) {
 	t.root = &partition{name: t.Source.Name.Quote(), isLeaf: true, column: -1}
 	partitions := map[pg.OID]*partition{}
 	for index, row := range rows {
@@ -128,7 +128,7 @@ func (t *Table) addPartitions(rows []partitionRow) {
 }
 
 // findRoutingColumn returns the index of a column whose old value every change has, in the subscriber's text, or -1.
-func (t *Table) findRoutingColumn(name string) int {
+func (t tableBuilder) findRoutingColumn(name string) int {
 	index := t.Source.FindColumn(name)
 	if !slices.Contains(t.matchColumns, index) {
 		return -1

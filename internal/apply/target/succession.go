@@ -3,7 +3,6 @@ package target
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -12,11 +11,6 @@ import (
 
 // The statements of this file precede a merge after the publisher has replaced a table or a partition, or after a table
 // has been outside the slice. The same key then does not prove that two rows are versions of one row.
-
-// formatLocalValueCondition selects the rows t that have an unpublished value.
-func (t *Table) formatLocalValueCondition() string {
-	return "num_nonnulls(t." + strings.Join(t.unpublishedColumns, ") + num_nonnulls(t.") + ") > 0"
-}
 
 // GetSuccessionCheckSQL returns a statement that fails unless rows, which no known changes connect with
 // the stored ones, include every stored row that has an unpublished value. It is "" if there is nothing to check.
@@ -28,7 +22,7 @@ func (t *Table) GetSuccessionCheckSQL(rows string) string {
 		"values in subscriber-only columns; delete the subscriber's rows to discard these values, or request a copy, which pairs the rows by their keys")
 	return t.ConfineBulkStatement(func(rows ...string) string {
 		return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", t.GetRaiseSQL(cause.WithTable(t.Source.Name)),
-			formatDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), formatDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
+			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), t.name, pg.FormatAnyNotNull(t.unpublishedColumns), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
 	}, rows)
 }
 
@@ -46,7 +40,7 @@ func (t *Table) GetKeyReuseSQL(change entry.KeyChange, isForced bool) string {
 	if isForced || len(t.unpublishedColumns) == 0 {
 		return ""
 	}
-	condition := t.formatLocalValueCondition()
+	condition := pg.FormatAnyNotNull(t.unpublishedColumns)
 	for _, value := range change.Columns {
 		if index := t.Source.FindColumn(value.Name); index >= 0 {
 			condition += t.formatColumns([]int{index}, " AND t.%[1]s %[3]s ", "") + pg.QuoteLiteral(value.Old) + "::" + t.Columns[index].storedType

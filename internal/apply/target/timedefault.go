@@ -34,7 +34,7 @@ var timeDefaultPattern = regexp.MustCompile(`^(|\(|timezone\('[\w/+-]+'::text, )
 	`(now\(\)|transaction_timestamp\(\)|CURRENT_TIMESTAMP|LOCALTIMESTAMP)(|\(\d\))(|\)| AT TIME ZONE '[\w/+-]+'::text\))$`)
 
 // addTimeDefaults sets timeDefaults, unless an INSERT runs other code that can observe its transaction.
-func (t *Table) addTimeDefaults(d *definition) {
+func (t tableBuilder) addTimeDefaults(d *definition) {
 	var timeDefaults []defaultRow
 	for _, row := range d.defaults {
 		if t.Source.FindColumn(row.ColumnName) >= 0 {

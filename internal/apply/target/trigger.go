@@ -1,12 +1,7 @@
 package target
 
 import (
-	"fmt"
 	"slices"
-	"strings"
-
-	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/failure"
 )
 
 // A trigger, or the default of an unpublished column, is code of the subscriber that a change runs. This file
@@ -75,7 +70,7 @@ type defaultRow struct {
 }
 
 // addSubscriberCode sets the fields that follow from the table's triggers and defaults.
-func (t *Table) addSubscriberCode(d *definition) error {
+func (t tableBuilder) addSubscriberCode(d *definition) error {
 	for _, trigger := range d.triggers {
 		kinds := trigger.getKinds()
 		t.triggerKinds |= kinds
@@ -111,60 +106,6 @@ func (t *Table) addSubscriberCode(d *definition) error {
 		return nil
 	}
 	return t.chooseRole(d)
-}
-
-// confineToOwner also prevents merging, whose validations would pass the owner's expressions to the applier's role.
-func (t *Table) confineToOwner(function string) error {
-	relation := &t.definition.relation
-	if relation.AssumableOwner == "" {
-		return failure.New(failure.CodeSubscriberPrivilege, "writing it calls the function %s, which must run as the table's owner %s, but the subscriber's role cannot SET ROLE to that",
-			function, relation.UnprivilegedOwner).WithTable(t.Source.Name).
-			WithRepairSQL("GRANT " + pg.QuoteIdentifier(relation.UnprivilegedOwner) + " TO " + pg.QuoteIdentifier(relation.Role))
-	}
-	t.executor = &t.definition.executor
-	t.IsSequential = true
-	t.canCopy = false
-	for index := range t.Columns {
-		t.Columns[index].IsRestricted = true
-	}
-	return t.chooseRole(t.definition)
-}
-
-// chooseRole lets the subscriber's code run as the table's owner, if the connection's role may assume that role.
-func (t *Table) chooseRole(d *definition) error {
-	relation := &d.relation
-	if relation.AssumableOwner == "" {
-		return nil
-	}
-	name := t.Source.Name
-	owner := pg.QuoteIdentifier(relation.AssumableOwner)
-	namespaces := []string{name.Namespace} // and those of the types that the statements name, if the owner cannot use them
-	for _, row := range d.columns {
-		if !row.CanOwnerNameType && t.Source.FindColumn(row.Name) >= 0 {
-			namespaces = append(namespaces, row.TypeNamespace)
-		}
-	}
-	switch {
-	case relation.IsWritableByOwner && len(namespaces) == 1 && !relation.HasRowSecurityForOwner:
-		t.ownerRole = owner
-	case t.QueryKinds == 0 && !t.IsConfined(): // only built-in functions run
-	case relation.HasRowSecurityForOwner:
-		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its functions run; "+
-			"NO FORCE shows all rows to that role, so if applications connect as it, give the table another owner instead").WithTable(name).
-			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")
-	default:
-		var grants string
-		for _, namespace := range slices.Compact(namespaces) { // the stop rolls back a schema that the entry has created
-			grants += fmt.Sprintf("CREATE SCHEMA IF NOT EXISTS %s AUTHORIZATION %s; GRANT USAGE ON SCHEMA %[1]s TO %[3]s; ",
-				pg.QuoteIdentifier(namespace), pg.QuoteIdentifier(relation.Role), owner)
-		}
-		if !relation.HasOwnerPrivileges {
-			grants += "GRANT ALL ON " + name.Quote() + " TO " + owner
-		}
-		return failure.New(failure.CodeSubscriberPrivilege, "its owner, as whom its triggers and defaults run, lacks privileges on it").WithTable(name).
-			WithRepairSQL(strings.TrimSuffix(grants, "; "))
-	}
-	return nil
 }
 
 func (d *definition) canQuery() bool {

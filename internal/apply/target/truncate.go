@@ -36,16 +36,12 @@ EXCEPTION WHEN feature_not_supported OR insufficient_privilege THEN
 END; END`
 
 func (t *Truncation) formatStatement(names []string) string {
-	var oids []string
 	canDelete := true // DELETE would fire other triggers and rules
 	for _, table := range t.Tables {
 		relation := &table.definition.relation
 		canDelete = canDelete && !relation.HasTriggers && !relation.HasActiveRules
-		for _, oid := range relation.MemberOIDs {
-			oids = append(oids, fmt.Sprint(oid))
-		}
 	}
-	return "DO " + pg.QuoteLiteral(fmt.Sprintf(truncationBlock, strings.Join(names, ", "), strings.Join(oids, ","), canDelete))
+	return "DO " + pg.QuoteLiteral(fmt.Sprintf(truncationBlock, strings.Join(names, ", "), joinMemberOIDs(t.Tables), canDelete))
 }
 
 // WriteTruncation queues the statements that empty the tables. A repeated TRUNCATE becomes a DELETE of the
@@ -71,4 +67,15 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 			w.Conn.Queue("SELECT pgfanout.restart_sequences($1::int8::oid)", int64(table.OID))
 		}
 	}
+}
+
+// joinMemberOIDs returns the OIDs of tables and their partitions, separated by commas.
+func joinMemberOIDs(tables []*Table) string {
+	var oids []string
+	for _, table := range tables {
+		for _, oid := range table.definition.relation.MemberOIDs {
+			oids = append(oids, fmt.Sprint(oid))
+		}
+	}
+	return strings.Join(oids, ",")
 }

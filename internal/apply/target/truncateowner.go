@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
@@ -69,16 +68,10 @@ func (w *Writer) queueTruncateStatement(tables []*Table, e *executor, isDivided 
 
 // addForeignKeyRemedy wraps the statement that truncates tables separately from others.
 func addForeignKeyRemedy(sql string, tables []*Table) string {
-	var oids []string
-	for _, table := range tables {
-		for _, oid := range table.definition.relation.MemberOIDs {
-			oids = append(oids, fmt.Sprint(oid))
-		}
-	}
 	return "DO " + pg.QuoteLiteral(fmt.Sprintf(`BEGIN EXECUTE %s; EXCEPTION WHEN feature_not_supported THEN
 		PERFORM pgfanout.raise_failure(%s, nspname, relname, 'a foreign key needs one TRUNCATE for two tables, but the triggers of each must run as its owner',
 			format('ALTER TABLE %%I.%%I DROP CONSTRAINT %%I', nspname, relname, conname))
 		FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE confrelid = ANY ('{%s}') AND conrelid <> ALL ('{%[3]s}') AND conparentid = 0;
-		RAISE; END`, pg.QuoteLiteral(sql), pg.QuoteLiteral(string(failure.CodeSubscriberSchema)), strings.Join(oids, ",")))
+		RAISE; END`, pg.QuoteLiteral(sql), pg.QuoteLiteral(string(failure.CodeSubscriberSchema)), joinMemberOIDs(tables)))
 }

@@ -55,7 +55,7 @@ FROM (
     WHERE attrelid = $1 AND attnum > 0 AND (SELECT typtype = 'd' FROM pg_catalog.pg_type WHERE oid = atttypid)
 ) checks(expression, numbers, is_index_row)`
 
-func (t *Table) addChecks(d *definition) {
+func (t tableBuilder) addChecks(d *definition) {
 	for _, row := range d.checks {
 		columns, areAllPublished := t.findColumns(row.Columns)
 		if !areAllPublished {
