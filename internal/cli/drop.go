@@ -25,14 +25,14 @@ is needed to reach the subscriber.`,
 		Example: "  pgfanout drop warehouse_1",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runWithConfig(func(ctx context.Context, cfg *config.Config, names []string) error {
-			return a.dropSubscription(ctx, cfg, names[0], isForced)
+			return dropSubscription(ctx, a.console, cfg, names[0], isForced)
 		}),
 	}
 	command.Flags().BoolVar(&isForced, "force", false, "roll back the transactions in doubt, commit the others out of order, and drop the slot of an unreachable subscriber")
 	return command
 }
 
-func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, name string, isForced bool) error {
+func dropSubscription(ctx context.Context, output console, cfg *config.Config, name string, isForced bool) error {
 	relays, err := relayset.New(cfg, selectIdentity(cfg, []string{name}))
 	if err != nil {
 		return err
@@ -44,16 +44,16 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	}
 	const unchangedFormat = "the subscriber is unchanged (%v): check its pg_prepared_xacts for transactions that hold locks\n"
 	if lookupErr != nil || subscription.DSN == "" {
-		a.printf(unchangedFormat, cfg.Path+" has no dsn for it")
-		return dropSlot(ctx, a.console, relays, name)
+		output.printf(unchangedFormat, cfg.Path+" has no dsn for it")
+		return dropSlot(ctx, output, relays, name)
 	}
 	var released *release
 	if err = pinPrimary(ctx, cfg, subscription); err == nil {
 		released, err = startRelease(ctx, relays, subscription)
 	}
 	if err != nil && isForced {
-		a.printf(unchangedFormat, err)
-		return dropSlot(ctx, a.console, relays, name)
+		output.printf(unchangedFormat, err)
+		return dropSlot(ctx, output, relays, name)
 	} else if err != nil {
 		return fmt.Errorf("%w; if the subscriber is permanently gone, pass --force", err)
 	}
@@ -64,5 +64,5 @@ func (a *application) dropSubscription(ctx context.Context, cfg *config.Config, 
 	if err := released.orderCommits(ctx, subscription.Publications); err != nil && !isForced {
 		return fmt.Errorf("subscription %s is unchanged, because %w\nlet its applier catch up, or pass --force to commit out of order", name, err)
 	}
-	return a.endSubscription(ctx, released)
+	return endSubscription(ctx, output, released)
 }

@@ -26,7 +26,7 @@ const maxListedDifferenceCount = 20
 
 // promotion is one run of `pgfanout promote`. cutover.go has its checks of the rows.
 type promotion struct {
-	*application
+	console
 	timeout                 time.Duration
 	isForced, ignoresSchema bool
 	subscription            *config.Subscription
@@ -38,7 +38,7 @@ type promotion struct {
 }
 
 func (a *application) newPromoteCommand() *cobra.Command {
-	p := &promotion{application: a}
+	p := &promotion{console: a.console}
 	command := &cobra.Command{
 		Use:   "promote NAME",
 		Short: "Make a subscriber ready to take writes, and end its subscription",
@@ -87,7 +87,7 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 	}
 	// Only a forced promotion gets here with a transaction to commit.
 	_ = p.tolerateIf(true, released.orderCommits(ctx, p.subscription.Publications))
-	if err := p.endSubscription(ctx, released); errors.Is(err, errSlotRemains) {
+	if err := endSubscription(ctx, p.console, released); errors.Is(err, errSlotRemains) {
 		p.printf("warning: %v\n", err)
 	} else if err != nil {
 		return err

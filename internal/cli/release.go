@@ -139,14 +139,14 @@ func endPending(ctx context.Context, output console, r *release) error {
 
 // endSubscription ends the pending transactions, and deletes the position and the slot. The position
 // goes first, so that no applier creates the slot again.
-func (a *application) endSubscription(ctx context.Context, r *release) error {
-	if err := endPending(ctx, a.console, r); err != nil {
+func endSubscription(ctx context.Context, output console, r *release) error {
+	if err := endPending(ctx, output, r); err != nil {
 		return err
 	}
 	if err := r.ClearState(ctx, true); err != nil {
 		return err
 	}
-	return dropSlot(ctx, a.console, r.relays, r.name)
+	return dropSlot(ctx, output, r.relays, r.name)
 }
 
 var errSlotRemains = errors.New("cannot drop the slot")

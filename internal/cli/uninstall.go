@@ -23,7 +23,7 @@ type removal struct {
 
 // uninstallation examines every server before it changes any.
 type uninstallation struct {
-	*application
+	console
 	isForced, isDryRun bool
 	removals           []removal
 	installed          []*config.Subscription // those that have a state on their subscriber
@@ -32,7 +32,7 @@ type uninstallation struct {
 }
 
 func (a *application) newUninstallCommand() *cobra.Command {
-	u := &uninstallation{application: a, releases: map[string]*release{}}
+	u := &uninstallation{console: a.console, releases: map[string]*release{}}
 	command := &cobra.Command{
 		Use:   "uninstall",
 		Short: "Remove pgfanout's slots and schemas from the servers",
