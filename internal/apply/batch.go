@@ -124,7 +124,7 @@ func (b *batcher) PlanPrepare(header *entry.Header, maxIndex schedule.CommitInde
 	if keyIndex := b.planner.GetDependency(keys); len(dependencies) == 0 || keyIndex > dependencies[len(dependencies)-1].Index {
 		dependencies = append(dependencies, schedule.Dependency{Index: keyIndex})
 	}
-	if len(keys) > maxPreparedKeyCount {
+	if keys = b.preparePlanner.TakeReleases(keys); len(keys) > maxPreparedKeyCount {
 		keys = nil
 	}
 	return schedule.Changes{Dependencies: dependencies, Payload: prepare}, keys, nil

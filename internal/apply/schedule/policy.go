@@ -29,7 +29,11 @@ type policy struct {
 func (p *policy) recordSubmission(batch *queuedBatch, queueLength int) {
 	p.lastSubmitTime = batch.submitTime
 	p.verdictDistance += batch.Size
-	p.grownSize += batch.Size / batch.getGrowthDivisor()
+	if batch.hasScatteredUpdates() {
+		p.grownSize -= p.grownSize / 8
+	} else {
+		p.grownSize = min(p.grownSize+batch.Size/4, maxBatchSize)
+	}
 	if len(batch.Verdicts) > 0 {
 		p.averageVerdictDistance += (min(p.verdictDistance, maxBatchSize) - p.averageVerdictDistance) / 16
 		p.verdictDistance = 0
@@ -39,16 +43,13 @@ func (p *policy) recordSubmission(batch *queuedBatch, queueLength int) {
 	batch.isPolling = p.isPollingAllowed && queueLength > roundLength && max(p.verdictDistance, p.averageVerdictDistance) < maxPolledDistance
 }
 
-// getGrowthDivisor keeps batches of scattered UPDATEs small. Larger ones would merge nothing, and their uncommitted
+// hasScatteredUpdates reports that batches should be small. Larger ones would merge nothing, and their uncommitted
 // versions would fill the pages, so that few updates are HOT (journal/cost-of-rows.md).
-func (b *queuedBatch) getGrowthDivisor() int {
-	const maxDependentShare, slowDivisor, fastDivisor = 16, 64, 4
+func (b *queuedBatch) hasScatteredUpdates() bool {
+	const maxDependentShare = 16
 	count := countOperations(b.Dependencies, ^CommitIndex(0))
 	dependentCount := count - countOperations(b.Dependencies, GetCommitIndex(b.sequence-1)-1)
-	if 2*b.InsertCount <= count && maxDependentShare*dependentCount <= count {
-		return slowDivisor
-	}
-	return fastDivisor
+	return 2*b.InsertCount <= count && maxDependentShare*dependentCount <= count
 }
 
 func (p *policy) recordCompletion(batch *queuedBatch, now Microseconds) {
