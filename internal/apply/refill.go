@@ -56,6 +56,11 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 }
 
 func (r *refill) newAmbiguityError() *failure.Error {
+	if r.pairing.KeyState == ddl.KeyUnlogged {
+		return failure.New(failure.CodeSubscriberSchema, "its keys may have changed while it was unlogged, and the other published columns do not show "+
+			"to which rows its subscriber-only values belong; repeat any such key changes on the subscriber; then confirm the rows").
+			WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConsentSQL)
+	}
 	return failure.New(failure.CodeSubscriberSchema, "a rewrite or its transaction may have exchanged the keys or converted values of rows that no other published column tells apart, "+
 		"and whose subscriber-only columns differ; if an UPDATE or a USING clause has changed such values, "+manualConversionRemedy+"; then confirm the rows").
 		WithTable(r.previous.Name).WithRepairSQL(r.pairing.ConsentSQL)
@@ -67,6 +72,8 @@ func (r *refill) newUnpairedError() *failure.Error {
 		return newLostValuesError(r.change, r.previous, "a rewrite has changed its key, or has computed it together with other values")
 	case ddl.KeyUpdated:
 		return newLostValuesError(r.change, r.previous, "the transaction of a rewrite has also changed keys")
+	case ddl.KeyUnlogged:
+		return r.newAmbiguityError()
 	default:
 		return failure.New(failure.CodeCopyRequired, "it has no key by which its changed rows could keep the values of its subscriber-only columns").
 			WithTable(r.previous.Name)
@@ -181,7 +188,7 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 		_, err := w.store.Conn.Exec(w.sessionContext, "DROP TABLE "+names)
 		return err
 	})
-	if raised, isFailure := errors.AsType[*failure.Error](err); isFailure && raised.Cause == unpairedError.Cause {
+	if raised, isFailure := errors.AsType[*failure.Error](err); isFailure && raised.Cause == unpairedError.Cause && staged.pairing.KeyState != ddl.KeyUnlogged {
 		// The rows pair only after an operator has given them their new keys, which then need no confirmation.
 		return cmp.Or(w.runWithTimeout(func(ctx context.Context) error {
 			_, err := w.store.Conn.Exec(ctx, staged.pairing.ConsentSQL)

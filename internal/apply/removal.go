@@ -8,6 +8,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -75,29 +76,55 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 	return nil
 }
 
-// requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy will bring back under its name.
+// requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy will bring back in a table of its own.
 func (e rowRemover) requireNoDetachedValues(change *schema.TableChange, root *ddl.Table, removal schema.Removal, condition string) error {
 	isCopied := func(other *schema.TableChange) bool {
 		return other.GetTableOID() == removal.OID && other.Rows == schema.RowsCopied
 	}
-	if removal.Kind != schema.RemovalDetached || root.PartitionStrategy == 0 || removal.Partition != removal.FormerName ||
-		!slices.ContainsFunc(e.messageChanges, isCopied) || e.isHandedOver(root.Name) {
+	if removal.Kind != schema.RemovalDetached || !slices.ContainsFunc(e.messageChanges, isCopied) || e.isHandedOver(root.Name) {
 		return nil
 	}
-	var names []string
-	for _, column := range root.ListKeptColumns(change) {
-		if !root.IsColumnReplicated(column) {
-			names = append(names, column.Name)
-		}
-	}
+	names, err := e.listFilledLocalColumns(change, root, condition)
 	if names == nil {
-		return nil
-	}
-	if hasValues, err := e.hasMatchingRows(root, condition+" AND NOT ROW("+ddl.JoinIdentifiers(names)+") IS NULL"); !hasValues {
 		return err
 	}
 	return failure.New(failure.CodeCopyRequired, "%s was detached from it and must be copied, so its rows would lose the values of the subscriber-only columns %s; "+
 		"save those first", removal.Partition, ddl.JoinIdentifiers(names)).WithTable(root.Name)
+}
+
+// listFilledLocalColumns returns the names of the subscriber-only columns that have a value in a row that satisfies condition.
+func (e rowRemover) listFilledLocalColumns(change *schema.TableChange, table *ddl.Table, condition string) (names []string, err error) {
+	for _, column := range table.ListKeptColumns(change) {
+		if table.IsColumnReplicated(column) {
+			continue
+		}
+		if hasValues, err := e.hasMatchingRows(table, condition+" AND num_nonnulls("+pg.QuoteIdentifier(column.Name)+") > 0"); err != nil {
+			return nil, err
+		} else if hasValues {
+			names = append(names, column.Name)
+		}
+	}
+	return names, nil
+}
+
+// addLocalColumns gives a detached table the subscriber-only columns in which its rows in root have values, and returns it.
+func (e rowRemover) addLocalColumns(former, change *schema.TableChange, root, table *ddl.Table, condition string) (*ddl.Table, error) {
+	names, err := e.listFilledLocalColumns(former, root, condition)
+	if names = slices.DeleteFunc(names, func(name string) bool { return table.FindColumn(name) != nil }); len(names) == 0 {
+		return table, err
+	}
+	sql, err := ddl.ReadColumnAdditionSQL(e.sessionContext, e.store.Conn, root, table, names)
+	if err != nil {
+		return nil, err
+	}
+	if e.mode == config.SchemaChangesNone {
+		return nil, failure.New(failure.CodeSubscriberSchema, "it was detached from %s, where its rows have values in the subscriber-only columns %s, and it lacks those",
+			root.Name, ddl.JoinIdentifiers(names)).WithTable(table.Name).WithRepairSQL(sql)
+	}
+	if err = e.runSQL(sql); err != nil {
+		return nil, err
+	}
+	return e.readTable(change)
 }
 
 // requireRemovable succeeds if condition selects no rows but those of the removal.
@@ -183,6 +210,9 @@ func (e rowRemover) moveRows(former, change *schema.TableChange, condition strin
 		if err != nil {
 			return err
 		}
+	}
+	if table, err = e.addLocalColumns(former, change, root, table, condition); err != nil {
+		return err
 	}
 	return e.executeWrite(table, getTransferSQL(root, table, root.GetSQLName()+" WHERE "+condition))
 }

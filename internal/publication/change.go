@@ -233,7 +233,11 @@ func canMoveRows(former, formerNow, detached *Table, change *schema.Change) bool
 	if former == nil || formerNow == nil || detached.IsPartitioned || slices.Contains(change.Rewritten, oid) {
 		return false
 	}
-	hasSameColumns := len(former.Table.Columns) == len(detached.Table.Columns) && former.members[oid].Table.ID == detached.relation.ID &&
+	earlier := former.members[oid].Table
+	if earlier.Name != detached.relation.Name {
+		earlier = (&schema.Table{OID: oid, Name: detached.relation.Name, Identity: earlier.Identity, Columns: earlier.Columns}).Seal()
+	}
+	hasSameColumns := len(former.Table.Columns) == len(detached.Table.Columns) && earlier.ID == detached.relation.ID &&
 		!slices.ContainsFunc(detached.Table.Columns, func(column schema.Column) bool { return former.Table.FindColumn(column.Name) < 0 })
 	return hasSameColumns && former.IsFullyPublished && detached.IsFullyPublished && former.CopyFilters == nil && detached.CopyFilters == nil &&
 		former.Table.ID == formerNow.Table.ID && findCopyReason(former, formerNow, change) == "" && !isRewritten(formerNow, change) &&

@@ -32,6 +32,21 @@ func findRefill(change *schema.Change, table pg.OID) (schema.Refill, bool) {
 	return change.Refills[index], true
 }
 
+func describeRewrite(target *Table, change *schema.Change) (rewrite schema.Rewrite) {
+	for _, refill := range change.Refills {
+		if target.members[refill.Table].Table != nil && !target.isOutsideSlice(refill.Table) {
+			rewrite.FileNode = max(rewrite.FileNode, refill.FileNode)
+			rewrite.WasUnlogged = rewrite.WasUnlogged || slices.Contains(change.Relogged, refill.Table)
+		}
+	}
+	for _, conversion := range change.Conversions {
+		if rewrite.FileNode != 0 && conversion.Table == target.Table.OID && target.Table.FindColumnByNumber(conversion.Column) >= 0 {
+			rewrite.ConvertedColumns = append(rewrite.ConvertedColumns, conversion.Column)
+		}
+	}
+	return rewrite
+}
+
 // awaitRefills omits the changes of the target's sources that the entry refills, and returns those that existed before.
 func (d *changeDescriber) awaitRefills(target *Table) (existingOIDs []pg.OID) {
 	change := d.details.change

@@ -181,6 +181,7 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 	result.Inheritance = d.compareInheritance(previous, target)
 	result.Partitions = listChangedPartitions(previous, target)
 	result.Members = listMemberChanges(previous, target)
+	result.Rewrite = describeRewrite(target, d.details.change)
 	for index, partition := range result.Partitions {
 		// It may have been published under its own name so far.
 		member := target.members[partition.OID]
@@ -232,9 +233,6 @@ func (d *changeDescriber) listRemovals(kind schema.RemovalKind, target *Table, s
 	}
 	for _, oid := range slices.DeleteFunc(slices.Clone(sourceOIDs), func(oid pg.OID) bool { return hasStableBounds && target.isOutsideSlice(oid) }) {
 		removal := schema.Removal{Kind: kind, Partition: d.state.Relations.Get(oid).Table.Name}
-		if kind == schema.RemovalRewritten {
-			removal.FileNode = d.details.awaitedRefills[oid].FileNode
-		}
 		if hasStableBounds {
 			removal.Bound = target.findBound(oid)
 		}
@@ -242,7 +240,7 @@ func (d *changeDescriber) listRemovals(kind schema.RemovalKind, target *Table, s
 	}
 	lacksBound := slices.ContainsFunc(removals, func(removal schema.Removal) bool { return removal.Bound == nil })
 	if len(sourceOIDs) > 0 && len(sourceOIDs) == len(target.Sources) && (lacksBound || kind == schema.RemovalRewritten) {
-		return []schema.Removal{{Kind: kind, FileNode: removals[0].FileNode, Partition: target.Table.Name, Bound: &schema.Bound{}}}
+		return []schema.Removal{{Kind: kind, Partition: target.Table.Name, Bound: &schema.Bound{}}}
 	}
 	return removals
 }

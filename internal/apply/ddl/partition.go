@@ -150,11 +150,14 @@ func CanReproduceKey(ctx context.Context, conn *pgx.Conn, parent *schema.Parent)
 	return canReproduce && parent.KeySQL != "", err
 }
 
+// columnTypeSQL is the type and the collation of a pg_attribute row, as SQL.
+const columnTypeSQL = "format_type(atttypid, atttypmod) || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '')"
+
 // alignmentSQL selects the statements that give the tables $1 and $2 the same columns, and $1 the constraints of $2.
 const alignmentSQL = `
 WITH columns AS (
 	SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull, attidentity, attgenerated,
-		format_type(atttypid, atttypmod) || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') AS type_sql,
+		` + columnTypeSQL + ` AS type_sql,
 		(SELECT format(CASE attgenerated WHEN 's' THEN ' GENERATED ALWAYS AS (%s) STORED' WHEN 'v' THEN ' GENERATED ALWAYS AS (%s)' ELSE ' DEFAULT %s' END,
 			pg_get_expr(adbin, adrelid)) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)) AS value_sql
 	FROM pg_attribute WHERE attrelid IN ($1, $2) AND attnum > 0 AND NOT attisdropped)
@@ -189,6 +192,14 @@ func ListAlignmentStatements(ctx context.Context, conn *pgx.Conn, child, parent 
 		return nil
 	})
 	return statements, isLossy, err
+}
+
+// ReadColumnAdditionSQL returns the statement that gives destination the named columns of source, without defaults and constraints.
+func ReadColumnAdditionSQL(ctx context.Context, conn *pgx.Conn, source, destination *Table, names []string) (string, error) {
+	var clauses string
+	err := conn.QueryRow(ctx, "SELECT string_agg(format('ADD COLUMN %I %s', attname, "+columnTypeSQL+"), ', ' ORDER BY attnum) "+
+		"FROM pg_attribute WHERE attrelid = $1 AND attname = ANY ($2::text[])", source.OID, names).Scan(&clauses)
+	return "ALTER TABLE " + destination.Name.Quote() + " " + clauses, err
 }
 
 // Descendant is a partition or an inheritance child, at any level.

@@ -22,6 +22,7 @@ const (
 	KeyUnchanged                 // its indexes have kept their OIDs
 	KeyRewritten                 // ALTER COLUMN TYPE has computed it, by an expression that WAL does not show
 	KeyUpdated                   // row changes before the rewrite have changed or reused some of them
+	KeyUnlogged                  // row changes that WAL lacks may have done so
 )
 
 // Pairing tells how the rows of a rewrite find the previous rows whose unpublished columns they keep.
@@ -89,9 +90,7 @@ func (t *Table) HasLocalValues(change *schema.TableChange) bool {
 // identifyRewrite returns one identity for the rewrites of a message, so that an operator confirms all partitions of a table at once.
 func identifyRewrite(messageChanges []*schema.TableChange) (source store.SourceExpression) {
 	for _, change := range messageChanges {
-		for _, removal := range change.Removals {
-			source.OID = max(source.OID, removal.FileNode)
-		}
+		source.OID = max(source.OID, change.Rewrite.FileNode)
 	}
 	return source
 }
@@ -102,8 +101,13 @@ func (t *Table) PlanPairing(change *schema.TableChange, messageChanges []*schema
 	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
 	kept, rewrite := pairing.KeptColumns[0], identifyRewrite(messageChanges)
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
-	// A table that returns to the slice is paired by its keys, as by a copy.
-	pairing.isConfirmed = change.Before == nil || slices.Contains(kept.ConfirmedExpressions, rewrite)
+	pairing.isConfirmed = slices.Contains(kept.ConfirmedExpressions, rewrite)
+	if change.Rewrite.WasUnlogged && key != nil && pairing.KeyState != KeyRewritten {
+		pairing.KeyState = KeyUnlogged
+		if pairing.isConfirmed {
+			pairing.KeyState = KeyUnchanged
+		}
+	}
 	for index, column := range pairing.KeptColumns {
 		if !t.IsColumnReplicated(column) {
 			pairing.localIndexes = append(pairing.localIndexes, index)
@@ -118,13 +122,18 @@ func (t *Table) PlanPairing(change *schema.TableChange, messageChanges []*schema
 		case slices.Contains(key, after):
 			pairing.keyNumbers = append(pairing.keyNumbers, after.Number)
 			pairing.keyValues = append(pairing.keyValues, value)
-		case hasChangedType(change, after):
+		case isConverted(change, after):
 			pairing.convertedValues = append(pairing.convertedValues, value)
 		default:
 			pairing.unconvertedValues = append(pairing.unconvertedValues, value)
 		}
 	}
 	return pairing
+}
+
+// isConverted reports whether a USING clause may have computed a column. A change log before version 3 shows only changed types.
+func isConverted(change *schema.TableChange, after schema.Column) bool {
+	return slices.Contains(change.Rewrite.ConvertedColumns, after.Number) || hasChangedType(change, after)
 }
 
 // formatComparedValue gives a number the same text in every scale.
@@ -203,7 +212,7 @@ func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 	case len(key) > 0 && len(unproven) == 0:
 		return KeyUnchanged
 	case slices.ContainsFunc(unproven, func(column schema.Column) bool {
-		return hasChangedType(change, column) || slices.Contains(indexedNumbers, column.Number)
+		return isConverted(change, column) || slices.Contains(indexedNumbers, column.Number)
 	}):
 		return KeyRewritten
 	}

@@ -190,6 +190,9 @@ func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relati
 			change.Rewritten = append(change.Rewritten, oid)
 		}
 	}
+	if len(change.Rewritten) > 0 {
+		change.Conversions, change.Relogged = ending.listConversions(), ending.listMarkers(reloggedClasses)
+	}
 	return change
 }
 

@@ -42,6 +42,8 @@ const (
 	refilledClasses    // 0, class OID: the last schema.Refill
 	startedRefills     // like refilledClasses, until TakeRefills returns it
 	overwrittenClasses // 0, class OID; see admission.go
+	convertedColumns   // class OID, attnum
+	reloggedClasses    // 0, class OID
 
 	catalogIDCount
 )

@@ -163,6 +163,7 @@ func (c heapChange) applyInferredUpdate(update *wal.Update, old summary) error {
 	}
 	if c.record.LSN >= c.mirror.overlayStartLSN {
 		c.writeFields(before, after)
+		c.markConversion(old, nil, after)
 	}
 	_, err = c.file.storeTuple(update.NewBlock, update.NewLinePointer, newSummary(after.getKey(id), update.PrefixLength+len(middle)+update.SuffixLength))
 	return err
@@ -214,7 +215,15 @@ func (c heapChange) writeOverlay(oldTuple, newTuple []byte) (err error) {
 		}
 	}
 	c.writeFields(before, after)
+	c.markConversion(oldTuple, newTuple, after)
 	return nil
+}
+
+// markConversion records a column that may have a USING clause. after has the fields of newTuple, which is not read if oldTuple is a summary.
+func (c heapChange) markConversion(oldTuple, newTuple []byte, after *fields) {
+	if c.file.catalog == pgAttribute && oldTuple != nil && after != nil && after.getInt16(attributeNumber) > 0 && c.mirror.layouts[pgAttribute].mayBeConversion(oldTuple, newTuple) {
+		c.getTransaction().writeRow(c.record.XID, makeKey(convertedColumns, after.getOID(attributeClass), pg.OID(after.getInt16(attributeNumber))), marker)
+	}
 }
 
 // getTransaction returns the record's transaction, which it creates for the first catalog change.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -55,6 +56,7 @@ func (t *transaction) markClassUpdate(xid pg.XID, before, after *fields) {
 	switch isEntering := t.isPublishable(after) && !t.isPublishable(before); {
 	case isEntering && isSwap:
 		t.setMarker(xid, rewrittenClasses, oid)
+		t.setMarker(xid, reloggedClasses, oid)
 	case isEntering:
 		t.markValuesUnknown(xid, oid)
 	}
@@ -86,6 +88,20 @@ func (t *transaction) listRefills(id catalogID) (refills []schema.Refill) {
 		}
 	}
 	return refills
+}
+
+// listConversions returns the rows of convertedColumns, sorted by table.
+func (t *transaction) listConversions() (conversions []schema.Conversion) {
+	for group, items := range t.overlay {
+		if group.catalog != convertedColumns {
+			continue
+		}
+		for _, marked := range items {
+			conversions = append(conversions, schema.Conversion{Table: group.oid, Column: int16(marked.member)})
+		}
+	}
+	slices.SortStableFunc(conversions, func(a, b schema.Conversion) int { return cmp.Compare(a.Table, b.Table) })
+	return conversions
 }
 
 // isRefillable is like isPublishable, but includes an unlogged table, which SET LOGGED refills.

@@ -43,13 +43,19 @@ const (
 type Removal struct {
 	Kind      RemovalKind
 	OID       pg.OID // of a dropped or detached partition
-	FileNode  pg.OID // the new file of a rewritten table or of one of its partitions, which identifies the rewrite
 	Partition TableName
 	Bound     *Bound // nil if no condition provably selects the rows; without terms if it selects all
 	// IsUnpublished is true if the subscription receives no deletes of the partition, and so keeps the rows.
 	IsUnpublished bool
 	// FormerName is the name that a dropped or detached partition had before its transaction.
 	FormerName TableName
+}
+
+// Rewrite describes the refills of a table or of its partitions.
+type Rewrite struct {
+	FileNode         pg.OID  // one of the new files, which identifies the rewrite
+	ConvertedColumns []int16 // the numbers of the published columns that have a Conversion
+	WasUnlogged      bool    // so rows may have changed in any way
 }
 
 // AddedValue is the value that ADD COLUMN gave to the existing rows.
@@ -68,6 +74,7 @@ type TableChange struct {
 	// IsFullyPublished is false if the subscriber may be meant to keep rows that the publisher no longer has.
 	IsFullyPublished bool
 	Removals         []Removal
+	Rewrite          Rewrite // zero without a refill
 	// IsListed reports that a publication names the table or an ancestor, instead of only its schema or all tables.
 	IsListed bool
 	// HasNewParent reports that the table was attached, detached or both.
@@ -161,7 +168,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendInteger(dst, change.Rows), change.IsFullyPublished)
 	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
 		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
-		dst = codec.AppendInteger(AppendTableName(dst, removal.FormerName), removal.FileNode)
+		dst = AppendTableName(dst, removal.FormerName)
 		return codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished)
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
@@ -171,7 +178,8 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendList(dst, change.Members, func(dst []byte, member TableChange) []byte {
 		return codec.AppendBool(codec.AppendInteger(appendSliceTable(appendSliceTable(dst, member.Before), member.After), member.Rows), member.IsFullyPublished)
 	})
-	dst = codec.AppendList(dst, change.UpdatedColumns, codec.AppendInteger)
+	dst = codec.AppendList(codec.AppendInteger(dst, change.Rewrite.FileNode), change.Rewrite.ConvertedColumns, codec.AppendInteger)
+	dst = codec.AppendList(codec.AppendBool(dst, change.Rewrite.WasUnlogged), change.UpdatedColumns, codec.AppendInteger)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
@@ -186,7 +194,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
 			return Removal{
 				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r), FormerName: ReadTableName(r),
-				FileNode: codec.ReadInteger[pg.OID](r), Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
+				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
 			}
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(), IsPartitioned: r.ReadBool(),
@@ -194,6 +202,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Members: codec.ReadList(r, func(r *codec.Reader) TableChange {
 			return TableChange{Before: readSliceTable(r), After: readSliceTable(r), Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool()}
 		}),
+		Rewrite:        Rewrite{FileNode: codec.ReadInteger[pg.OID](r), ConvertedColumns: codec.ReadList(r, codec.ReadInteger[int16]), WasUnlogged: r.ReadBool()},
 		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}

@@ -98,7 +98,7 @@ type changeFlags uint8
 const (
 	changeIsComplete changeFlags = 1 << iota
 	changeIsVersion2             // the fields of appendVersion2Fields follow those of version 1
-	changeIsVersion3             // each Definition has its constraints and the OIDs of its indexes; see also enumLabels
+	changeIsVersion3             // Relogged and Conversions follow, and each Definition has its constraints and the OIDs of its indexes; see also enumLabels
 )
 
 // AppendChange appends the encoding of change.
@@ -132,7 +132,10 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 		dst = appendOptional(dst, labels.omitLabels(relation.Definition), appendDefinition)
 	}
 	dst = codec.AppendList(codec.AppendList(dst, change.Refills, AppendRefill), change.Withdrawn, codec.AppendInteger)
-	return codec.AppendList(dst, change.Reattached, codec.AppendInteger)
+	dst = codec.AppendList(codec.AppendList(dst, change.Reattached, codec.AppendInteger), change.Relogged, codec.AppendInteger)
+	return codec.AppendList(dst, change.Conversions, func(dst []byte, conversion Conversion) []byte {
+		return codec.AppendInteger(codec.AppendInteger(dst, conversion.Table), conversion.Column)
+	})
 }
 
 // ReadChange reads a value written by AppendChange, of version 1 to 3.
@@ -180,6 +183,12 @@ func readVersion2Fields(r *codec.Reader, change *Change, flags changeFlags) {
 	change.Refills = codec.ReadList(r, ReadRefill)
 	change.Withdrawn = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	change.Reattached = codec.ReadList(r, codec.ReadInteger[pg.OID])
+	if flags&changeIsVersion3 != 0 {
+		change.Relogged = codec.ReadList(r, codec.ReadInteger[pg.OID])
+		change.Conversions = codec.ReadList(r, func(r *codec.Reader) Conversion {
+			return Conversion{Table: codec.ReadInteger[pg.OID](r), Column: codec.ReadInteger[int16](r)}
+		})
+	}
 }
 
 // AppendRefill appends the encoding of refill.

@@ -77,6 +77,15 @@ type Change struct {
 	// Reattached lists the members of Relations that were detached and attached again. In between, their rows
 	// and columns were independent of their parent's.
 	Reattached []pg.OID
+	// Conversions and Relogged tell why values of Rewritten may have changed. A change before version 3 lacks them.
+	Conversions []Conversion
+	Relogged    []pg.OID // by SET LOGGED, so WAL lacks their preceding row changes
+}
+
+// Conversion identifies a column that ALTER COLUMN TYPE may have named, with a new type or with the same.
+type Conversion struct {
+	Table  pg.OID
+	Column int16
 }
 
 // Refill identifies a table rewrite that logged all rows of the table as inserts.
