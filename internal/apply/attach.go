@@ -205,12 +205,16 @@ func (e partitionEditor) createPartitionTable(change *schema.TableChange) (isCre
 	}
 	// The entry may write rows of the new range to the default partition before it moves them. Only the parent's
 	// triggers need the partition to be attached before the rows.
-	var hasTriggers bool
-	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND tgenabled IN ('R', 'A'))", parent.OID).Scan(&hasTriggers)
+	hasTriggers, err := e.hasReplicaTriggers(parent)
 	if err == nil && (hasTriggers || !parent.HasDefaultPartition && !partition.Values.IsDefault) {
 		_, err = e.tryAttach(parent, []string{parent.GetAttachSQL(partition)}, sqlconn.CodeInsufficientPrivilege)
 	}
 	return true, err
+}
+
+func (e partitionEditor) hasReplicaTriggers(table *ddl.Table) (hasTriggers bool, err error) {
+	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1 AND tgenabled IN ('R', 'A'))", table.OID).Scan(&hasTriggers)
+	return hasTriggers, err
 }
 
 // tryAttach runs statements that end with an ATTACH PARTITION, all or none. rangeErr is an error with one of

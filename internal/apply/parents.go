@@ -177,7 +177,7 @@ func (e partitionEditor) canTakePartitions(parent *parentTable, table *ddl.Table
 // addsOnlyTables reports whether the message changes no partition of parent that the subscriber has.
 func (e partitionEditor) addsOnlyTables(parent *parentTable) (bool, error) {
 	for _, partition := range parent.partitions {
-		if partition.HasNewBound || e.schema.messageTables[partition.Name] {
+		if partition.HasNewBound || partition.IsReattached || e.schema.messageTables[partition.Name] {
 			if occupant, err := tableNamer(e).findNameOccupant(partition.Name); occupant != "" || err != nil {
 				return false, err
 			}
@@ -208,7 +208,7 @@ func (e partitionEditor) claimMovedMembers(parent *parentTable, table *ddl.Table
 	return err
 }
 
-// detachFormerPartitions detaches the tables that have left a parent or have a new bound.
+// detachFormerPartitions detaches the tables that have left a parent, even for a part of the transaction, or have a new bound.
 func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.Table, isHistoryUnknown bool) error {
 	if onlyAdds, err := e.addsOnlyTables(parent); err != nil || onlyAdds && !isHistoryUnknown {
 		return err
@@ -217,6 +217,11 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 		return err
 	}
 	descendants, err := e.readDescendants(table.OID)
+	if err != nil {
+		return err
+	}
+	// A detached partition lacks the parent's triggers, so one that keeps its bound then stays attached.
+	hasTriggers, err := e.hasReplicaTriggers(table)
 	if err != nil {
 		return err
 	}
@@ -230,7 +235,8 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 		ownership, isOwned := ownerships[descendant.OID]
 		if partition, isListed := listed[name]; isListed {
 			// An operator who has detached and attached the table must not be asked to detach it again.
-			mayHaveNewBound := partition.HasNewBound || ownership.State == store.ObjectRetired || ownership.PublisherOID != 0 && ownership.PublisherOID != partition.OID
+			mayHaveNewBound := partition.HasNewBound || partition.IsReattached && !hasTriggers ||
+				ownership.State == store.ObjectRetired || ownership.PublisherOID != 0 && ownership.PublisherOID != partition.OID
 			return !isOwned || !mayHaveNewBound || !descendant.IsDirect || !table.HasKeyOf(partition) || e.mode == config.SchemaChangesNone
 		}
 		isFormer := slices.ContainsFunc(parent.change.Parent.FormerPartitions, func(former schema.Partition) bool {
@@ -245,7 +251,10 @@ func (e partitionEditor) detachFormerPartitions(parent *parentTable, table *ddl.
 	children, err := e.readTables(names...)
 	for index := 0; err == nil && index < len(names); index++ {
 		partition, isListed := listed[names[index]]
-		if child := children[names[index]]; isListed && !partition.HasNewBound { // it returns to the slice, most often with the same bound
+		if child := children[names[index]]; isListed && !partition.HasNewBound { // it returns to the slice or to its parent, most often with the same bound
+			if partition.IsReattached {
+				e.schema.detachedNames = append(e.schema.detachedNames, child.Name)
+			}
 			err = e.runSQL(child.GetDetachSQL(), sqlconn.CodeInsufficientPrivilege, codeForeignKeyViolation)
 		} else {
 			err = e.detachFormerPartition(child, !isListed && !parent.change.Parent.IsNew)

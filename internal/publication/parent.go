@@ -246,7 +246,8 @@ func (s *slice) listChildren(state *schema.State, oid pg.OID) map[pg.OID]schema.
 // describeParentChanges returns what the entry's Schema message does to parents.
 func (d *changeDescriber) describeParentChanges(effect transition) []schema.TableChange {
 	changes := describeTrees(&d.state.Database, effect.parents, effect.replaced.parents, d.slice.findTarget, func(parent *parentTable) bool {
-		return !parent.hasSameState(effect.replaced.parents[parent.relation.Table.OID])
+		return !parent.hasSameState(effect.replaced.parents[parent.relation.Table.OID]) ||
+			slices.ContainsFunc(d.details.change.Reattached, func(oid pg.OID) bool { return parent.children[oid].Table != nil })
 	})
 	for index := range changes {
 		change := &changes[index]
@@ -263,6 +264,7 @@ func (d *changeDescriber) describeParentChanges(effect transition) []schema.Tabl
 		for position, partition := range change.Partitions {
 			child, wasChild := earlierChildren[partition.OID]
 			change.Partitions[position].HasNewBound = wasChild && !hasSameBound(child, later.children[partition.OID])
+			change.Partitions[position].IsReattached = wasChild && slices.Contains(d.details.change.Reattached, partition.OID)
 		}
 		hasDefault := slices.ContainsFunc(change.Partitions, func(partition schema.Partition) bool { return partition.Values.IsDefault })
 		for _, childOID := range slices.Sorted(maps.Keys(earlierChildren)) {
