@@ -70,12 +70,30 @@ func (e dependentEditor) restoreSuspended() error {
 		if err != nil {
 			return err
 		}
-		if refusal != nil {
+		if refusal != nil && dependent.IsRequired {
+			return e.explainLostDependent(dependent, refusal)
+		} else if refusal != nil {
 			e.logStatement(dependent.CreateSQL, refusal)
 		}
 	}
 	e.schema.suspendedDependents = nil
 	return nil
+}
+
+// explainLostDependent rolls back the entry, so that the failure names dependent as an operator sees it.
+func (e dependentEditor) explainLostDependent(dependent ddl.ReplacedDependent, refusal error) error {
+	if err := e.executeSQL("ROLLBACK"); err != nil {
+		return err
+	}
+	committed, err := ddl.ReadDependents(e.sessionContext, e.store.Conn, dependent.Subject, ddl.AnyState)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(committed, func(other ddl.Dependent) bool { return other.OID == dependent.OID }); index >= 0 {
+		dependent.Dependent = committed[index]
+	}
+	return failure.New(failure.CodeSubscriberSchema, "%s does not fit the new type of a column (%s), although the publisher still has one of that name; "+
+		"drop it, and create it for the new type after the change", dependent.Description, describeCause(refusal)).WithRepairSQL(dependent.DropSQL)
 }
 
 // dependentEditor creates the indexes, constraints and saved objects that depend on a table.

@@ -27,7 +27,7 @@ type schemaState struct {
 	// detached and dropped before the end of the entry.
 	referencedPartitions, droppedPartitions []pg.OID
 	// suspendedDependents has the objects that executeConversion has dropped.
-	suspendedDependents []ddl.Dependent
+	suspendedDependents []ddl.ReplacedDependent
 	// formerGeneratedColumns has those that have followed DROP EXPRESSION, and so hold no values of the subscriber's own.
 	formerGeneratedColumns []store.ColumnID
 	// tablesByName has the last of changedTables that has had each name.

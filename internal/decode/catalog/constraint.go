@@ -81,7 +81,10 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 				ExpressionDigest: digestIndex(&source, 0), ConstantsDigest: digestIndex(&source, 4),
 			})
 		} else if !source.getBool(indexIsUnique) && !source.getBool(indexIsExclusion) && (class.getOID(classAccessMethod) != btreeAccessMethodOID || !isPlainIndex(&source)) {
-			constraints = append(constraints, schema.Constraint{OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintOtherIndex})
+			constraints = append(constraints, schema.Constraint{
+				OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintOtherIndex,
+				ConstantsDigest: digestIndex(&source, 4) ^ uint32(class.getOID(classAccessMethod)),
+			})
 		}
 	}
 	slices.SortStableFunc(constraints, func(a, b schema.Constraint) int { return cmp.Compare(a.Name, b.Name) })

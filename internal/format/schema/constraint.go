@@ -26,7 +26,7 @@ type Constraint struct {
 	Domain  pg.OID  // 0 for a constraint of the table
 	Columns []int16 // attnums; nil if unknown
 	// The digests are checksums of the expression of a CHECK or an index, and of its constants. They are 0 for a very long one.
-	// The constants of a foreign key are the table and the columns that it references.
+	// The constants of a foreign key are the table and the columns that it references. Those of a ConstraintOtherIndex include its access method.
 	ExpressionDigest, ConstantsDigest uint32
 }
 
