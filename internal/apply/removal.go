@@ -76,20 +76,28 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 	return nil
 }
 
-// requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy will bring back in a table of its own.
+// requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy or SET LOGGED will restore.
 func (e rowRemover) requireNoDetachedValues(change *schema.TableChange, root *ddl.Table, removal schema.Removal, condition string) error {
 	isCopied := func(other *schema.TableChange) bool {
 		return other.GetTableOID() == removal.OID && other.Rows == schema.RowsCopied
 	}
-	if removal.Kind != schema.RemovalDetached || !slices.ContainsFunc(e.messageChanges, isCopied) || e.isHandedOver(root.Name) {
+	var cause string
+	switch {
+	case e.isHandedOver(root.Name):
+		return nil
+	case removal.IsWithdrawn:
+		cause = "has become unlogged and leaves the slice"
+	case removal.Kind == schema.RemovalDetached && slices.ContainsFunc(e.messageChanges, isCopied):
+		cause = "was detached from it and must be copied"
+	default:
 		return nil
 	}
 	names, err := e.listFilledLocalColumns(change, root, condition)
 	if names == nil {
 		return err
 	}
-	return failure.New(failure.CodeCopyRequired, "%s was detached from it and must be copied, so its rows would lose the values of the subscriber-only columns %s; "+
-		"save those first", removal.Partition, ddl.JoinIdentifiers(names)).WithTable(root.Name)
+	return failure.New(failure.CodeCopyRequired, "%s %s, so its rows would lose the values of the subscriber-only columns %s; "+
+		"save those first", removal.Partition, cause, ddl.JoinIdentifiers(names)).WithTable(root.Name)
 }
 
 // listFilledLocalColumns returns the names of the subscriber-only columns that have a value in a row that satisfies condition.

@@ -175,6 +175,7 @@ func (d *changeDescriber) listRemovedPartitions(previous, target *Table) (remova
 		removal := schema.Removal{
 			OID: oid, Partition: source.Table.Name, Bound: renameBound(previous.findBound(oid), previous.Table, target.Table),
 			IsUnpublished: source.Actions&schema.ActionDelete == 0, FormerName: source.Table.Name,
+			IsWithdrawn: slices.Contains(d.details.change.Withdrawn, oid),
 		}
 		if _, exists := d.state.Relations.Find(oid); exists {
 			removal.Kind = schema.RemovalDetached

@@ -100,7 +100,8 @@ func (r *columnRound) runStep(ctx context.Context, conn *pgx.Conn, isInitial boo
 			}
 		}
 		sql := strings.Join(c.log[firstLine:], "")
-		c.mayLoseKey = c.mayLoseKey || strings.Contains(sql, "DELETE") && strings.Contains(sql, "INSERT") || strings.Contains(sql, "item_pkey") || strings.Contains(sql, "by_tag")
+		c.mayLoseKey = c.mayLoseKey || strings.Contains(sql, "DELETE") && strings.Contains(sql, "INSERT") || strings.Contains(sql, "item_pkey") || strings.Contains(sql, "by_tag") ||
+			strings.Contains(sql, "UNLOGGED")
 	}
 	if err := r.waitUntilApplied(ctx); err != nil {
 		return err
@@ -213,7 +214,7 @@ func (r *columnRound) followRemedy(ctx context.Context, stop topology.Subscripti
 // unusedDomainPattern matches a case whose domain may have lost its constraint while it was outside the slice.
 var unusedDomainPattern = regexp.MustCompile(`(?s)(ALTER c3 TYPE|DROP c3).*DROP CONSTRAINT is_positive`)
 
-var lostKeyPattern = regexp.MustCompile("cannot keep the values of|has no key by which|may have exchanged the keys")
+var lostKeyPattern = regexp.MustCompile("cannot keep the values of|has no key by which|may have exchanged the keys|while it was unlogged")
 
 // doubledSQL selects the values of the generated column doubled, or NULL if there is none.
 const doubledSQL = `SELECT string_agg(to_jsonb(item) ->> 'doubled', ' ' ORDER BY tag) FROM item, pg_attribute

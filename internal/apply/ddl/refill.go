@@ -19,7 +19,7 @@ type KeyState uint8
 // The states of a key.
 const (
 	KeyUnknown   KeyState = iota // there is none, or no index of the publisher shows what happened to it
-	KeyUnchanged                 // its indexes have kept their OIDs
+	KeyUnchanged                 // it identifies the previous rows, and none of its columns is converted
 	KeyRewritten                 // ALTER COLUMN TYPE has computed it, by an expression that WAL does not show
 	KeyUpdated                   // row changes before the rewrite have changed or reused some of them
 	KeyUnlogged                  // row changes that WAL lacks may have done so
@@ -98,7 +98,7 @@ func identifyRewrite(messageChanges []*schema.TableChange) (source store.SourceE
 // PlanPairing requires HasLocalValues. It follows ConvertLosslessly, which gives the previous rows the text of the new ones.
 func (t *Table) PlanPairing(change *schema.TableChange, messageChanges []*schema.TableChange) Pairing {
 	key := t.listKeyColumns(change)
-	pairing := Pairing{KeyState: getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
+	pairing := Pairing{KeyState: t.getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
 	kept, rewrite := pairing.KeptColumns[0], identifyRewrite(messageChanges)
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
 	pairing.isConfirmed = slices.Contains(kept.ConfirmedExpressions, rewrite)
@@ -196,7 +196,7 @@ func (p *Pairing) listConstantValues() []string {
 	return p.unconvertedValues
 }
 
-func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
+func (t *Table) getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 	var unchangedNumbers, indexedNumbers []int16
 	for _, before := range listIndexes(change.Before) {
 		if before.OID == 0 {
@@ -215,8 +215,19 @@ func getKeyState(change *schema.TableChange, key []schema.Column) KeyState {
 		return isConverted(change, column) || slices.Contains(indexedNumbers, column.Number)
 	}):
 		return KeyRewritten
+	case change.Before != nil && change.Before.Definition != nil && !change.Before.Definition.IsVersion2 && t.isPrimaryKey(key):
+		return KeyUnchanged // ConvertedColumns is complete
 	}
 	return KeyUnknown
+}
+
+// isPrimaryKey reports whether key is the subscriber's primary key, and has no column that SET EXPRESSION could change.
+func (t *Table) isPrimaryKey(key []schema.Column) bool {
+	primary := t.findPrimaryKey()
+	return primary != nil && len(primary.Columns) == len(key) &&
+		!slices.ContainsFunc(key, func(column schema.Column) bool {
+			return column.Generated != 0 || !slices.Contains(primary.Columns, column.Name)
+		})
 }
 
 func formatDigest(values []string) string {

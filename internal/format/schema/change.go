@@ -47,6 +47,8 @@ type Removal struct {
 	Bound     *Bound // nil if no condition provably selects the rows; without terms if it selects all
 	// IsUnpublished is true if the subscription receives no deletes of the partition, and so keeps the rows.
 	IsUnpublished bool
+	// IsWithdrawn marks a RemovalDropped whose partition still exists, as in Change.Withdrawn.
+	IsWithdrawn bool
 	// FormerName is the name that a dropped or detached partition had before its transaction.
 	FormerName TableName
 }
@@ -169,7 +171,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
 		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
 		dst = AppendTableName(dst, removal.FormerName)
-		return codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished)
+		return codec.AppendBool(codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished), removal.IsWithdrawn)
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
 	dst = codec.AppendBool(dst, change.IsPartitioned)
@@ -194,7 +196,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
 			return Removal{
 				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r), FormerName: ReadTableName(r),
-				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(),
+				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(), IsWithdrawn: r.ReadBool(),
 			}
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(), IsPartitioned: r.ReadBool(),
