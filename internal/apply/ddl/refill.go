@@ -234,7 +234,7 @@ func formatDigest(values []string) string {
 	if len(values) == 0 {
 		return "''::bytea"
 	}
-	return "sha256(textsend(ROW(" + strings.Join(values, ", ") + ")::text))"
+	return pg.FormatRowDigest(strings.Join(values, ", "))
 }
 
 // FormatInsertion returns the statement that inserts the rows of staged, which has the given columns, into table, with
@@ -275,7 +275,7 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 		}
 		return "INSERT INTO " + table + list + " SELECT " + strings.Join(aliases, ", ") + " FROM paired WHERE " + condition
 	}
-	hasValues := "num_nonnulls(" + strings.Join(keptValues, ") + num_nonnulls(") + ") > 0"
+	hasValues := pg.FormatAnyNotNull(keptValues)
 	isUnpaired, isAmbiguous := "false", "false"
 	formatHaving := func(values []string) string {
 		return " HAVING bool_or(is_previous AND is_staged) AND count(DISTINCT " + formatDigest(values) + ") > 1"
