@@ -48,6 +48,15 @@ func (b *queuedBatch) hasUnsentPrepare() bool {
 	return slices.ContainsFunc(b.prepares, func(prepare *queuedPrepare) bool { return prepare.worker == nil })
 }
 
+// getMinGroupSize lets any two PREPAREs share a flush unless the subscriber is behind. Otherwise its lag would
+// have to grow until a full group has queued.
+func (s *Scheduler) getMinGroupSize() int {
+	if len(s.batches) <= 3*roundLength {
+		return min(2, s.limits.MinGroupSize)
+	}
+	return s.limits.MinGroupSize
+}
+
 // assignGroup reports false, and assigns nothing, if too few PREPAREs can join leader.
 func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
 	groupIndex := max(leader.dependency, GetCommitIndex(max(leader.sequence-prepareLead, 0)), s.GetCompletedIndex())
@@ -60,7 +69,7 @@ func (s *Scheduler) assignGroup(leader *queuedPrepare) bool {
 			group = append(group, prepare)
 		}
 	}
-	if len(group) < s.limits.MinGroupSize {
+	if len(group) < s.getMinGroupSize() {
 		return false
 	}
 	s.workers.requestConnections(s.workers.ahead, firstFollowerIndex+len(group)-1)
