@@ -71,3 +71,22 @@ With the low fillfactor, the TID hints were suspected of costing more than they 
 | None, two machines | 6.1, 6.4 |
 
 They stay. The statement on the docks remains serial: it occupied 0.8 backends with 1,000 prepared transactions and 1.1 with 5,000, while a third of the CPU time was idle.
+
+## What the docks still cost
+
+Equal machines differed by a factor of two, so a temporary build changed its variant every 0.4 to 1.5 s of one run, on a backlog with 1,000 transactions in doubt. A variant that
+omits all updates of the docks gives the limit of any design for hot rows. Each figure is from one 8-core machine.
+
+| Variant | Change of the rate | Decision |
+|---|---|---|
+| Hints only in statements that change a hot row; a sketch in the applier counts each key's changes | +7%, in 13 of 15 intervals of 20 s | Taken. The updates of orders had paid for hints too. The other rows compare with this one. |
+| Hot and cold docks in separate statements | 0% | |
+| Hints from scans of 15 µs instead of 60 | -2% | |
+| A statement for every 2 dependent rows instead of 8; for every 50 | 0%; -2% | |
+| `MERGE ... RETURNING` passes each new TID through the applier to all backends | +1%, +3%, +7%; after a restart, with more noise, +9% and +16% | Not taken: it needs PostgreSQL 17, so both mechanisms would remain. The prototype served only this table. |
+| No update of the docks | +12%, +25%, +28% | The limit |
+
+The rate is therefore 78% to 89% of that limit, and the guess that the serial statement on the docks bounds it was wrong. The rest is the [cycle of a verdict](verdict-cycle.md).
+
+The fillfactor was restored 11 to 13 s after it had been lowered, and lowered again after 35 to 48 s, on all four machines. One insert for every ten updates counted as a growing table, and the open
+transactions of a slow recording insert about that many docks. With a threshold of one in four it stayed low.

@@ -118,3 +118,20 @@ and ends the session. A dial also starts a new attempt every 500 ms; its gain by
 | Publisher | 1,188 | 770 |
 | Relay | 813 | 761 |
 | Subscriber | 12,495 | 585 |
+
+## Replacing a stream within the session
+
+At [the peak](paced-peak.md#the-loss-of-a-relay), with 5,000 prepared transactions, the loss of a relay cost billing and analytics up to 4.2 s. The new session had no connections,
+plans or TID hints. It also lacked the keys of the prepared transactions, so every row after one of their verdicts waited for its flush.
+
+| Design | Result |
+|---|---|
+| A second stream that is always read | Not built. It doubles the filtering and the traffic, and could save only the 17 to 42 ms that opening one took. |
+| The receiver reopens the stream at the last entry that it has received | Rejected on paper. The next relay would mark the slot as lost for an erased entry that the subscriber has not applied. |
+| **The sequencer completes its batches, and continues at the applied position** | Chosen. The request is that of a new session, so all checks of history remain, and the simulation runs the decision. |
+
+One check is new: the next relay must have the verdict of every deferred transaction, because a failover can leave it in doubt again. The simulation finds a violation of P3 without it.
+A failure during a copy, among the PREPAREs to resend, or inside an entry that is applied alone still ends the session.
+
+Two campaigns with 164 faults, among them 28 failovers and restores of the publisher, had 104 replaced streams and no violation. The remaining delay is the 0.3 s after which
+a silent relay is abandoned.
