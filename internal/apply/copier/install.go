@@ -182,7 +182,7 @@ func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Tabl
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
 	case table.isSuccessor, table.isReturning && table.hasLocalColumns:
 		return destination.GetSuccessionCheckSQL(rows)
-	case r.tracksKeys && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
+	case r.tracksKeys && table.hasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
 		return destination.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
 	}
 	return ""
