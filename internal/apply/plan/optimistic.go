@@ -99,7 +99,11 @@ func (p *Planner) addReleases(released []Key, batch *Batch, next *step, scope, r
 			continue
 		}
 		released = append(released, key)
-		if isKnown || next.Kind == target.Delete && (table.Key == nil || table.HasOpaqueUniqueIndex) {
+		switch {
+		case !isKnown && (next.Kind != target.Delete || table.Key != nil && !table.HasOpaqueUniqueIndex):
+		case !isKnown && p.Earlier != nil:
+			p.releaseKeys = append(p.releaseKeys, key)
+		default:
 			p.orderAfterEarlierBatches(batch, next, key) // the release replaces the last one in the tracker
 			p.tracker.set(key, write{commitIndex: batch.commitIndex, index: int32(len(batch.steps))})
 		}

@@ -393,3 +393,31 @@ func TestVerdictKeepsUniqueValuesThatItsTransactionKept(t *testing.T) {
 		}
 	}
 }
+
+// The index's values are opaque, so any INSERT may need the value of any deleted row.
+func TestOnlyInsertsAwaitAPreparedDelete(t *testing.T) {
+	table := loadVariants(t)[2].table
+	table.HasOpaqueUniqueIndex = true
+	var planner Planner
+	for index, test := range []struct {
+		operation target.Operation
+		expected  schedule.CommitIndex
+	}{
+		{operation: target.Operation{Kind: target.Delete, Old: row{"1"}.encode()}},
+		{operation: target.Operation{Kind: target.Delete, Old: row{"2"}.encode()}},
+		{operation: target.Operation{Kind: target.Update, New: row{"3", "c", "0"}.encode()}},
+		{operation: target.Operation{Kind: target.Insert, New: row{"4", "d", "0"}.encode()}, expected: schedule.GetVerdictIndex(2)},
+	} {
+		sequence := int64(index + 1)
+		preparePlanner := Planner{Earlier: &planner}
+		batch := NewBatch(sequence+1, false, 0)
+		if err := preparePlanner.Add(batch, table, test.operation); err != nil {
+			t.Fatal(err)
+		}
+		keys := preparePlanner.TakeKeys(nil)
+		if actual := max(getLastDependency(batch), planner.GetDependency(keys)); actual != test.expected {
+			t.Errorf("dependency of transaction %d: expected %d, actual %d", sequence, test.expected, actual)
+		}
+		planner.AddVerdict(preparePlanner.TakeReleases(keys), schedule.GetVerdictIndex(sequence))
+	}
+}
