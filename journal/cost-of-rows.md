@@ -31,12 +31,30 @@ On 32 idle cores, 14 workers were 6% to 17% slower than seven on each of four wo
 |---|---|---|---|
 | A verdict keeps the unique values that its transaction kept, and a PREPARE sees them | `three_unique_indexes` | 2,123 | 1,814 |
 | An UPDATE of an unknown row awaits no earlier batch's DELETE | `unique_expression_two_phase_10` | 2,100 | 1,736 |
+| A prepared DELETE does not wait for the previous one | `unique_expression_two_phase_10` | 1,304 | 1,205 |
+| A batch ends at 12 unmerged versions instead of 32 | `unique_partial`; `exclusion_bookings` | 1,513; 1,711 | 1,306; 1,377 |
 | INSERTs beside a second unique index get their own statement | `events` | 856 | 724 |
 | Tuples are preloaded before they are encoded; the applier's CPU time | freight | 1,460 | 1,270 |
 | The tracker reuses its slots; the applier's CPU time, and MiB of RSS | freight | 1,330; 150 | 1,290; 140 |
 | | `order_lines` | 430; 84 | 380; 76 |
 
-The first two and the preloading were in one build. Neither of the last two changed freight's rate measurably.
+The first two and the preloading were in one build. Neither of the last two changed freight's rate measurably. The lower limit of versions slowed none of
+`hot_unique_column`, `caseless_emails` and `versioned_rows`.
+
+## The size of a batch
+
+Small batches keep updates HOT, and large ones merge hot rows and sort INSERTs. No fixed policy won: over eleven workloads, growth by 1/4, 1/16 and 1/64 of the stream gave 2.74x, 2.79x and 2.79x.
+Slow growth whenever few operations depend on the previous batch cost freight 6% and `follower_feeds` 12%, so it also requires that at most half are INSERTs.
+
+| Workload | Fast growth | Slow growth for such batches | They shrink the size (chosen) |
+|---|---|---|---|
+| `tenant_index_skewed_2_percent` | 1,259 | 792 | |
+| `versioned_rows` | 1,325 | 1,063 | |
+| `keyless_links`; `mixed_types`; `wide_rows` | 822; 668; 661 | 765; 635; 674 | |
+| `tenant_index_skewed_2_percent`, ten times the backlog, on 32 loaded cores | 9,907 | 10,907 | 7,029 |
+| ... its HOT updates | 50% | 56% | 95% |
+
+Slow growth was tried first, and only postponed the large batches. The short backlogs were not repeated with the chosen rule.
 
 ## What failed
 
