@@ -110,7 +110,7 @@ subscription then stops if a column is dropped, renamed or converted in only one
 - A role that does not own a table skips dropped constraints and defaults; a row that violates one is then a conflict.
 - A constraint or partition bound that one transaction removes and restores unchanged stays in force, so a row that violates it in between is a conflict.
 - A column with the row type of another table becomes `text` in a dropped table, and in a new table if the other has different columns on the subscriber.
-- If a composite type gets a field while only a prepared `ADD COLUMN` uses it, the subscription stops until the field is added on the subscriber.
+- If a composite type gets a field while only a prepared `ADD COLUMN` uses it, the table is copied.
 - With `schema_changes = "none"`, a renamed enum label copies the table unless it is already renamed, and a retired table whose name is reused only has its rows replaced.
 - A partition that is detached from a published root and stays in the slice takes its rows from the subscriber's root. It is copied instead if
   its transaction also removes rows that reference it through that root.
