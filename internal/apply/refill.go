@@ -46,7 +46,16 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 		return e.executeWrite(table, "DELETE"+rowsSQL)
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
-	staged.pairing = table.PlanPairing(change, e.messageChanges)
+	// The entry's own conversions may have replaced the table's files.
+	err = e.outerConnection.runWithTimeout(func(ctx context.Context) error {
+		rewrite := ddl.IdentifyRewrite(e.messageChanges)
+		request, err := e.outerConnection.store.ReadRewriteRequest(ctx, table.ListKeptColumns(change)[0].OwnerOID, rewrite)
+		staged.pairing = table.PlanPairing(change, rewrite, request)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	staged.change, staged.previous = change, table
 	err = e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS SELECT *" + rowsSQL + " FOR UPDATE")
 	if err != nil {
@@ -189,9 +198,9 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 		return err
 	})
 	if raised, isFailure := errors.AsType[*failure.Error](err); isFailure && raised.Cause == unpairedError.Cause && staged.pairing.KeyState != ddl.KeyUnlogged {
-		// The rows pair only after an operator has given them their new keys, which then need no confirmation.
+		// An operator who has repeated the rewrite might run it twice if a confirmation were needed as well.
 		return cmp.Or(w.runWithTimeout(func(ctx context.Context) error {
-			_, err := w.store.Conn.Exec(ctx, staged.pairing.ConsentSQL)
+			_, err := w.store.Conn.Exec(ctx, staged.pairing.RequestSQL)
 			return err
 		}), err)
 	}

@@ -31,7 +31,9 @@ type Pairing struct {
 	// KeptColumns lists the unpublished columns.
 	KeptColumns []*Column
 	// ConsentSQL records that the previous rows have the keys of the new ones wherever no value can show that.
-	ConsentSQL        string
+	ConsentSQL string
+	// RequestSQL gives the next rewrite of the subscriber's table the effect of ConsentSQL.
+	RequestSQL        string
 	keyNumbers        []int16
 	localIndexes      []int // into KeptColumns, for those that the publisher has never had
 	hasUpdates        bool  // rows were updated before the rewrite
@@ -87,8 +89,8 @@ func (t *Table) HasLocalValues(change *schema.TableChange) bool {
 	return slices.ContainsFunc(t.ListKeptColumns(change), func(column *Column) bool { return hasKey || !t.IsColumnReplicated(column) })
 }
 
-// identifyRewrite returns one identity for the rewrites of a message, so that an operator confirms all partitions of a table at once.
-func identifyRewrite(messageChanges []*schema.TableChange) (source store.SourceExpression) {
+// IdentifyRewrite returns one identity for the rewrites of a message, so that an operator confirms all partitions of a table at once.
+func IdentifyRewrite(messageChanges []*schema.TableChange) (source store.SourceExpression) {
 	for _, change := range messageChanges {
 		source.OID = max(source.OID, change.Rewrite.FileNode)
 	}
@@ -96,12 +98,13 @@ func identifyRewrite(messageChanges []*schema.TableChange) (source store.SourceE
 }
 
 // PlanPairing requires HasLocalValues. It follows ConvertLosslessly, which gives the previous rows the text of the new ones.
-func (t *Table) PlanPairing(change *schema.TableChange, messageChanges []*schema.TableChange) Pairing {
+func (t *Table) PlanPairing(change *schema.TableChange, rewrite store.SourceExpression, request store.RewriteRequest) Pairing {
 	key := t.listKeyColumns(change)
 	pairing := Pairing{KeyState: t.getKeyState(change, key), KeptColumns: t.ListKeptColumns(change), hasDroppedColumns: len(change.DroppedColumns) > 0}
-	kept, rewrite := pairing.KeptColumns[0], identifyRewrite(messageChanges)
+	kept := pairing.KeptColumns[0]
 	pairing.ConsentSQL = store.GetExpressionConsentSQL(kept.OwnerOID, rewrite)
-	pairing.isConfirmed = slices.Contains(kept.ConfirmedExpressions, rewrite)
+	pairing.RequestSQL = request.GetRecordSQL(kept.OwnerOID)
+	pairing.isConfirmed = slices.Contains(kept.ConfirmedExpressions, rewrite) || request.IsFulfilled(kept.ConfirmedExpressions)
 	if change.Rewrite.WasUnlogged && key != nil && pairing.KeyState != KeyRewritten {
 		pairing.KeyState = KeyUnlogged
 		if pairing.isConfirmed {

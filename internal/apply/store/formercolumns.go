@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,8 +20,29 @@ type ColumnID struct {
 
 // SourceExpression identifies an expression of the publisher, which the applier does not have.
 type SourceExpression struct {
-	Number int16  // of a generated column, or 0 for the USING clauses of a rewrite
+	Number int16  // of a generated column, 0 for the USING clauses of a rewrite, or negative in a RewriteRequest
 	OID    pg.OID // of the pg_attrdef row, or the file node of the rewrite
+}
+
+// RewriteRequest is the pair of records which tell that an operator was asked to repeat a rewrite, and which files the table had then.
+type RewriteRequest struct{ rewrite, files SourceExpression }
+
+// ReadRewriteRequest returns the request for rewrite with the present files of table and its descendants. It locks none of them.
+func (s *Store) ReadRewriteRequest(ctx context.Context, table pg.OID, rewrite SourceExpression) (RewriteRequest, error) {
+	var digest pg.OID
+	err := s.Conn.QueryRow(ctx, `WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+		SELECT hash_array(array_agg(relfilenode ORDER BY oid) || $2::oid)::oid FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree))`, table, rewrite.OID).Scan(&digest)
+	return RewriteRequest{SourceExpression{-1, rewrite.OID}, SourceExpression{-2, digest}}, err
+}
+
+// GetRecordSQL returns the statements that record the request for table.
+func (r RewriteRequest) GetRecordSQL(table pg.OID) string {
+	return GetExpressionConsentSQL(table, r.rewrite) + "; " + GetExpressionConsentSQL(table, r.files)
+}
+
+// IsFulfilled reports whether recorded has a request for the same rewrite, after which the table has been rewritten.
+func (r RewriteRequest) IsFulfilled(recorded []SourceExpression) bool {
+	return slices.Contains(recorded, r.rewrite) && !slices.Contains(recorded, r.files)
 }
 
 // ColumnHistory is what appliers have done to a column.
