@@ -228,17 +228,22 @@ func removeAddedColumns(previous, target *Table) *schema.Table {
 	return target.newDescriptor(columns, target.Table)
 }
 
+// identifyColumns returns an ID that depends on neither the name nor the replica identity of table.
+func identifyColumns(table *schema.Table) schema.TableID {
+	columns := slices.Clone(table.Columns)
+	for index := range columns {
+		columns[index].IsKey = false
+	}
+	return (&schema.Table{Columns: columns}).Seal().ID
+}
+
 // canMoveRows reports whether a subscriber can take the rows of a detached partition from its former target.
 func canMoveRows(former, formerNow, detached *Table, change *schema.Change) bool {
 	oid := detached.Table.OID
 	if former == nil || formerNow == nil || detached.IsPartitioned || slices.Contains(change.Rewritten, oid) {
 		return false
 	}
-	earlier := former.members[oid].Table
-	if earlier.Name != detached.relation.Name {
-		earlier = (&schema.Table{OID: oid, Name: detached.relation.Name, Identity: earlier.Identity, Columns: earlier.Columns}).Seal()
-	}
-	hasSameColumns := len(former.Table.Columns) == len(detached.Table.Columns) && earlier.ID == detached.relation.ID &&
+	hasSameColumns := len(former.Table.Columns) == len(detached.Table.Columns) && identifyColumns(former.members[oid].Table) == identifyColumns(detached.relation) &&
 		!slices.ContainsFunc(detached.Table.Columns, func(column schema.Column) bool { return former.Table.FindColumn(column.Name) < 0 })
 	return hasSameColumns && former.IsFullyPublished && detached.IsFullyPublished && former.CopyFilters == nil && detached.CopyFilters == nil &&
 		former.Table.ID == formerNow.Table.ID && findCopyReason(former, formerNow, change) == "" && !isRewritten(formerNow, change) &&

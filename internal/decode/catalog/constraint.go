@@ -1,11 +1,9 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"hash/crc32"
-	"regexp"
 	"slices"
 
 	"pgfanout/internal/format/schema"
@@ -14,32 +12,6 @@ import (
 // maxExpressionSize is the largest stored size, without the varlena header, of a node tree that has digests. A
 // larger one can be out of line, where only SQL could read it.
 const maxExpressionSize = 1500
-
-// The layout of the result of digestExpression.
-const structureDigestOffset, digestsSize = 8, 12
-
-var (
-	// tokenPattern omits locations and types, and castPattern the casts without a function. ALTER COLUMN TYPE prints and
-	// parses an expression again, which moves those even if the type stays the same.
-	tokenPattern    = regexp.MustCompile(`\{\w+|:(?:opno|funcid|op|boolop|useOr|nulltesttype|booltesttype|varattno|fieldnum|collOid) \w+|` + constantPattern.String())
-	castPattern     = regexp.MustCompile(`\{(?:RELABELTYPE|ARRAYCOERCEEXPR|CASETESTEXPR)`)
-	constantPattern = regexp.MustCompile(`:constvalue \d+ \[[^]]*\]`)
-)
-
-// digestExpression returns the stored form of a node tree: its checksum, that of its constants, and one without its column numbers.
-// An unknown tree is one byte, as every index predicate is in a version 2 checkpoint.
-func digestExpression(tree []byte) []byte {
-	if len(tree) == 0 {
-		return []byte{1}
-	}
-	tokens := tokenPattern.FindAll(castPattern.ReplaceAll(tree, nil), -1)
-	structure := slices.DeleteFunc(slices.Clone(tokens), func(token []byte) bool { return bytes.HasPrefix(token, []byte(":varattno")) })
-	var digests []byte
-	for _, parts := range [][][]byte{tokens, constantPattern.FindAll(tree, -1), structure} {
-		digests = binary.LittleEndian.AppendUint32(digests, crc32.ChecksumIEEE(slices.Concat(parts...)))
-	}
-	return digests
-}
 
 // listConstraints returns the constraints of a table and of its domains.
 func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema.Constraint) {
@@ -57,7 +29,7 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 			OID: source.getOID(constraintOID), Name: source.getString(constraintName), Kind: schema.ConstraintKind(source.getByte(constraintKind)),
 			Domain: source.getOID(constraintDomain), Columns: source.getVector(constraintColumns),
 		}
-		if digests := source[constraintExpression]; len(digests) == digestsSize {
+		if digests := source[constraintExpression]; len(digests) == schema.DigestsSize {
 			constraint.ExpressionDigest = binary.LittleEndian.Uint32(digests)
 			constraint.ConstantsDigest = binary.LittleEndian.Uint32(digests[4:])
 		} else if constraint.Kind == schema.ConstraintForeignKey {
@@ -83,7 +55,7 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 		} else if !source.getBool(indexIsUnique) && !source.getBool(indexIsExclusion) && (class.getOID(classAccessMethod) != btreeAccessMethodOID || !isPlainIndex(&source)) {
 			constraints = append(constraints, schema.Constraint{
 				OID: source.getOID(indexOID), Name: class.getString(className), Kind: schema.ConstraintOtherIndex,
-				ConstantsDigest: digestIndex(&source, 4) ^ uint32(class.getOID(classAccessMethod)),
+				ExpressionDigest: digestIndex(&source, 0), ConstantsDigest: digestIndex(&source, 4) ^ uint32(class.getOID(classAccessMethod)),
 			})
 		}
 	}
@@ -91,15 +63,10 @@ func (d *descriptors) listConstraints(table *schema.Table) (constraints []schema
 	return constraints
 }
 
-// digestIndex returns a checksum of the columns of an index, and of the digests of its expressions from offset on.
-// It returns 0 if an expression is unknown.
+// digestIndex is schema.DigestIndex for a pg_index row. It returns 0 if an expression is unknown.
 func digestIndex(index *fields, offset int) uint32 {
 	if len(index[indexPredicate]) == 1 || slices.Contains(getKeyColumns(index), 0) && len(index[indexExpressions]) <= 1 {
 		return 0
 	}
-	data := slices.Clone(index[indexColumns])
-	for _, digests := range [][]byte{index[indexExpressions], index[indexPredicate]} {
-		data = append(data, digests[min(offset, len(digests)):min(structureDigestOffset, len(digests))]...)
-	}
-	return crc32.ChecksumIEEE(data)
+	return schema.DigestIndex(index[indexColumns], index[indexExpressions], index[indexPredicate], offset)
 }

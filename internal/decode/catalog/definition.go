@@ -61,7 +61,7 @@ const (
 	kindVector                      // an int2vector or int2[], stored as its little-endian elements
 	kindOIDVector                   // an oidvector, stored like kindVector
 	kindMissing                     // attmissingval; see missing.go
-	kindExpression                  // a node tree, stored as the result of digestExpression
+	kindExpression                  // a node tree, stored as the result of schema.DigestExpression
 )
 
 type columnDefinition struct {

@@ -56,8 +56,8 @@ func (v view) describeGeneratedColumn(table pg.OID, column schema.Column) schema
 	if stored := v.getRow(makeKey(pgAttrdef, table, pg.OID(column.Number))); stored != nil {
 		source := stored.split()
 		generated.ExpressionOID = source.getOID(defaultOID)
-		if digests := source[defaultExpression]; len(digests) == digestsSize {
-			generated.StructureDigest = binary.LittleEndian.Uint32(digests[structureDigestOffset:])
+		if digests := source[defaultExpression]; len(digests) == schema.DigestsSize {
+			generated.StructureDigest = binary.LittleEndian.Uint32(digests[schema.StructureDigestOffset:])
 			generated.ExpressionDigest = binary.LittleEndian.Uint32(digests)
 		}
 	}

@@ -65,7 +65,7 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 		}
 		column := definitions[id].columns[attribute.field]
 		if column.kind == kindExpression && (form == datum.FormExternal || len(data) > maxExpressionSize) {
-			values[attribute.field] = digestExpression(nil)
+			values[attribute.field] = schema.DigestExpression(nil)
 			continue
 		}
 		if id == pgConstraint && form == datum.FormExternal { // its TOAST relation is not mirrored
@@ -85,7 +85,7 @@ func (l layout) parseTuple(id catalogID, tuple []byte, readExternal externalRead
 		case kindVector, kindOIDVector:
 			data = data[min(len(data), vectorHeaderSize):]
 		case kindExpression:
-			data = digestExpression(data)
+			data = schema.DigestExpression(data)
 		case kindMissing:
 			data = append([]byte{missingOnDisk}, data...)
 		}

@@ -116,7 +116,7 @@ func convertSentValue(kind valueKind, sent []byte) []byte {
 		return convertSentVector(sent, 4)
 	case kindExpression:
 		if sent != nil {
-			return digestExpression(sent)
+			return schema.DigestExpression(sent)
 		}
 	}
 	return sent
