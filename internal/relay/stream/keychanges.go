@@ -23,7 +23,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	if len(tracker.tables) == 0 {
 		return nil
 	}
-	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}}
+	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, wasUnlogged: map[pg.OID]bool{}}
 	earlier, err := readState(ctx, w.Log, w.Position)
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	for _, target := range selected.targets {
 		name := target.Table.Name
 		hasUnknownKeys := func(oid pg.OID) bool {
-			return hasRewrittenKey(oid) || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid] ||
+			return hasRewrittenKey(oid) || history.wasUnlogged[oid] || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid] ||
 				tracker.tables[name].unboundedRemovalLSN != 0 && history.isRefilled[oid] // its inserts are not new rows
 		}
 		switch table := tracker.tables[name]; {
@@ -76,9 +76,10 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 
 // relationHistory is what the unfiltered log shows of each relation.
 type relationHistory struct {
-	oids       map[schema.TableID]pg.OID
-	isRefilled map[pg.OID]bool // has a key for each rewritten relation
-	hasOldKeys map[pg.OID]bool // a change has an old tuple, so it may have released a key
+	oids        map[schema.TableID]pg.OID
+	isRefilled  map[pg.OID]bool // has a key for each rewritten relation
+	hasOldKeys  map[pg.OID]bool // a change has an old tuple, so it may have released a key
+	wasUnlogged map[pg.OID]bool // within one transaction, and so without leaving the slice
 }
 
 // observeMessage selects every message for newMessageFilter.
@@ -100,6 +101,7 @@ func (h *relationHistory) observeMessage(message entry.Message) (bool, error) {
 		change, err := entry.ParseSchema(message)
 		for index := 0; err == nil && index < len(change.Rewritten); index++ {
 			oid := change.Rewritten[index]
+			h.wasUnlogged[oid] = h.wasUnlogged[oid] || slices.Contains(change.Relogged, oid) && !slices.Contains(change.Created, oid)
 			h.isRefilled[oid] = h.isRefilled[oid] || slices.ContainsFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
 		}
 		return true, err
