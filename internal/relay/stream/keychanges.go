@@ -28,6 +28,9 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	if err != nil {
 		return err
 	}
+	for _, table := range tracker.tables {
+		table.findStoredNames(earlier)
+	}
 	var slice *sliceHistory
 	visitChanges := func(visit func(entry.KeyChange) error) error {
 		slice = newSliceHistory(w.Publications, tracker.tables, earlier)

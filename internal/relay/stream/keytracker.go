@@ -54,6 +54,7 @@ type trackedTable struct {
 	target      *publication.Table
 	definition  *schema.Definition // may be nil
 	columnNames [][]byte
+	storedNames []string // those of columnNames that existed at the stream's position
 	// unboundedRemovalLSN is that of the first entry that truncates or removes a partition whose rows no condition selects, or 0.
 	unboundedRemovalLSN pg.LSN
 	isUnknown           bool // see entry.KeyUnknown
@@ -68,6 +69,32 @@ func (t *trackedTable) addUnboundedRemoval(lsn pg.LSN) {
 
 func (t *trackedTable) followsUnboundedRemoval(lsn pg.LSN) bool {
 	return t.unboundedRemovalLSN != 0 && t.unboundedRemovalLSN <= lsn
+}
+
+// findStoredNames takes the state at the stream's position.
+func (t *trackedTable) findStoredNames(earlier *schema.State) {
+	stored := earlier.Relations.Get(t.target.Table.OID).Table
+	for _, name := range t.columnNames {
+		index := t.target.Table.FindColumn(string(name))
+		if index >= 0 && (stored == nil || stored.FindColumnByNumber(t.target.Table.Columns[index].Number) >= 0) {
+			t.storedNames = append(t.storedNames, string(name))
+		}
+	}
+}
+
+// checkIdentity takes the descriptor of an UPDATE, which does not show whether a column outside its replica identity has changed.
+func (t *trackedTable) checkIdentity(descriptor *schema.Table) {
+	t.isUnknown = t.isUnknown || slices.ContainsFunc(t.storedNames, func(name string) bool {
+		index := descriptor.FindColumn(name)
+		return index >= 0 && !descriptor.Columns[index].IsKey && !hasSingleValue(descriptor.Bound, name)
+	})
+}
+
+// hasSingleValue reports whether bound, which may be nil, permits only one value in a column.
+func hasSingleValue(bound *schema.Bound, columnName string) bool {
+	return bound != nil && slices.ContainsFunc(bound.Terms, func(term schema.BoundTerm) bool {
+		return !term.IsNegated && len(term.Values.List) == 1 && term.Columns[0].Name == columnName
+	})
 }
 
 // isKeyUnique reports whether the key and the Bound of a descriptor identify a row after every change. A key
@@ -128,8 +155,15 @@ func (t *keyTracker) observeMessage(message entry.Message) error {
 		return err
 	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
 		row, err := entry.ParseRow(message)
-		if err != nil || kind == entry.MessageUpdate && len(row.Old) == 0 {
+		if err != nil {
 			return err
+		}
+		if kind == entry.MessageUpdate {
+			descriptor := t.descriptors[row.Table]
+			t.tables[descriptor.Name].checkIdentity(descriptor)
+			if len(row.Old) == 0 {
+				return nil
+			}
 		}
 		return t.observeRow(kind, row)
 	case entry.MessageTruncate:

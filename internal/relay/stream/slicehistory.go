@@ -27,14 +27,14 @@ type targetVersions struct {
 	// latest is the last version that has been in the slice, or nil. comparisonCount is that of the sliceHistory at that time.
 	latest          *publication.Table
 	comparisonCount int
-	hasBeenSource   map[pg.OID]bool
-	filterChangeLSN pg.LSN // of the last entry that changes the row filter
+	isSource        map[pg.OID]bool // of latest
+	filterChangeLSN pg.LSN          // of the last entry that changes the row filter
 }
 
 func newSliceHistory(publications []string, tables map[schema.TableName]*trackedTable, state *schema.State) *sliceHistory {
 	h := &sliceHistory{publications: publications, targets: map[pg.OID]*targetVersions{}, state: state, firstNames: map[pg.OID]schema.TableName{}}
 	for _, table := range tables {
-		h.targets[table.target.Table.OID] = &targetVersions{trackedTable: table, hasBeenSource: map[pg.OID]bool{}}
+		h.targets[table.target.Table.OID] = &targetVersions{trackedTable: table}
 	}
 	h.compareSlice(nil)
 	return h
@@ -82,13 +82,14 @@ func (h *sliceHistory) compareSlice(createdOIDs []pg.OID) {
 		if versions.latest != nil {
 			h.compareVersion(versions, &target)
 		}
+		isSource := map[pg.OID]bool{}
 		for _, oid := range target.GetSourceOIDs() {
-			// The log need not have the rows of an attached table, which may reuse the keys of the removed partition.
-			isAttached := !versions.hasBeenSource[oid] && !slices.Contains(createdOIDs, oid)
+			// The log need not have the rows of a table that is attached, even again, and they may reuse the keys of the removed partition.
+			isAttached := !versions.isSource[oid] && !slices.Contains(createdOIDs, oid)
 			versions.isUnknown = versions.isUnknown || isAttached && versions.followsUnboundedRemoval(h.header.LSN)
-			versions.hasBeenSource[oid] = true
+			isSource[oid] = true
 		}
-		versions.latest = &target
+		versions.latest, versions.isSource = &target, isSource
 		versions.comparisonCount = h.comparisonCount + 1
 	}
 	h.comparisonCount++
