@@ -32,12 +32,17 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	if e.header.Kind != entry.Copy {
 		cause.LSN = e.header.LSN
 	}
+	statements = slices.Concat(e.typeStatements, statements)
+	// The Copy entry of a held stream has many transactions, and the earlier ones need the columns and types as they are.
+	if settings := e.getSettings(); e.header.Kind == entry.Copy && settings.Generation != 0 && settings.IsHeld() {
+		statements = nil
+	}
 	descriptions := make([]string, len(dependents))
 	for index, dependent := range dependents {
 		descriptions[index] = dependent.Description
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the subscriber refused a schema change: %s; drop and create again: %s", describeCause(err), strings.Join(descriptions, ", ")).
-		WithRepairSQL(ddl.FormatRebuildScript(cause, dependents, slices.Concat(e.typeStatements, statements)))
+		WithRepairSQL(ddl.FormatRebuildScript(cause, dependents, statements))
 }
 
 // executeConversion runs ALTER COLUMN TYPE. If that is refused, it drops the constraints and indexes that the

@@ -127,6 +127,7 @@ func ReadDependents(ctx context.Context, conn *pgx.Conn, subject Subject, sqlSta
 
 // FormatRebuildScript returns a script that drops dependents, runs statements, and creates dependents again. Only
 // the drops are needed for the applier to continue, so after a later error the script saves the remaining objects for it.
+// Without statements, it saves all of them. It includes the internal statements that have a ScriptSQL.
 func FormatRebuildScript(cause store.DropCause, dependents []Dependent, statements []Statement) string {
 	const body = `DECLARE refusal text; dropped record; BEGIN %s BEGIN %s; EXCEPTION WHEN OTHERS THEN refusal := SQLERRM; END; ` +
 		`FOR dropped IN VALUES %s LOOP BEGIN IF refusal IS NOT NULL THEN RAISE '%%', refusal; END IF; EXECUTE dropped.column2; EXCEPTION WHEN OTHERS THEN %s; ` +
@@ -139,8 +140,15 @@ func FormatRebuildScript(cause store.DropCause, dependents []Dependent, statemen
 	rows := joinFormatted(dependents, ", ", func(dependent Dependent) string {
 		return "(" + pg.QuoteLiteral(dependent.Description) + ", " + pg.QuoteLiteral(dependent.CreateSQL) + ")"
 	})
-	return formatBlock(fmt.Sprintf(body, strings.Join(drops, " "), cmp.Or(FormatScript(statements), "NULL"), rows,
-		store.GetDroppedObjectSQL(cause, "dropped.column1", "dropped.column2")))
+	saveSQL := store.GetDroppedObjectSQL(cause, "dropped.column1", "dropped.column2")
+	if statements == nil {
+		return formatBlock(fmt.Sprintf("DECLARE dropped record; BEGIN %s FOR dropped IN VALUES %s LOOP %s; END LOOP; END", strings.Join(drops, " "), rows, saveSQL))
+	}
+	statements = slices.Clone(statements)
+	for index, statement := range statements {
+		statements[index].IsInternal = statement.IsInternal && statement.ScriptSQL == ""
+	}
+	return formatBlock(fmt.Sprintf(body, strings.Join(drops, " "), cmp.Or(FormatScript(statements), "NULL"), rows, saveSQL))
 }
 
 // formatBlock returns the DO statement for a PL/pgSQL block, which ends with END.

@@ -194,5 +194,8 @@ func (g *Generator) createType(version *schema.SliceTable, t *schema.Type) {
 		}
 		g.addStatement("CREATE TYPE %s AS RANGE (%s)", name, options)
 	}
-	g.recordType(created)
+	// A script that also converts a column must record the type, because the name binds only an unused one.
+	if record := g.recordType(created); record != nil {
+		record.ScriptSQL = formatBlock("BEGIN " + record.SQL + "; EXCEPTION WHEN insufficient_privilege THEN END")
+	}
 }
