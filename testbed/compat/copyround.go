@@ -99,7 +99,7 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+
 			chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)"))
 		r.changeRows(ctx)
-		r.runStep("-- comparison", func() error { return r.compareSubscriber(ctx) })
+		r.runStep("-- comparison", func() error { return r.compareSubscriber(ctx, false) })
 		r.executeSQL(ctx, r.subscriber.Database, `DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM $name t LEFT JOIN noted USING (token)
 			WHERE note IS DISTINCT FROM noted.token), 'a row has lost its note, or has that of another'; END $$`)
 		r.hasSuccessor = false
@@ -156,10 +156,15 @@ func (r *copyRound) runFirstCopy(ctx context.Context, name string, hasRecurringD
 			return err
 		})
 	})
-	configure(name, topology.Keys{"two_phase": drawPercent(r.random, 70)}, daemons[:r.random.IntN(len(daemons)+1)]...)
+	isTwoPhase := drawPercent(r.random, 70)
+	configure(name, topology.Keys{"two_phase": isTwoPhase}, daemons[:r.random.IntN(len(daemons)+1)]...)
 	r.runStep("-- comparison", func() error {
-		// A running relay needs a moment to read the file.
-		return topology.WaitUntil(ctx, func(ctx context.Context) error { return r.compareSubscriber(ctx) })
+		// Until a running relay has read the file, the subscription streams with the previous definition of its slot.
+		return topology.WaitUntil(ctx, func(ctx context.Context) error {
+			_, err := topology.QueryValue[int](ctx, r.top.Publisher.GetDSN(),
+				fmt.Sprintf("SELECT 1 FROM pgfanout.slots WHERE publications = '{%s}' AND two_phase = %t", name, isTwoPhase))
+			return errors.Join(err, r.compareSubscriber(ctx, true))
+		})
 	})
 }
 
@@ -184,8 +189,9 @@ func (r *copyRound) changeRows(ctx context.Context) {
 	}
 }
 
-// compareSubscriber follows the remedies for a duplicate key, for a replaced table, and for a copy that committed before the configuration changed.
-func (r *copyRound) compareSubscriber(ctx context.Context) error {
+// compareSubscriber follows the remedies for a duplicate key, for a replaced table, and with allowsResync for a copy that committed
+// before the configuration changed. A resync pairs rows by their present keys, so it must precede the first note.
+func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) error {
 	lsn, err := r.top.MarkPosition(ctx)
 	if err = errors.Join(err, r.subscriber.Applier.Start()); err != nil {
 		return err
@@ -208,7 +214,7 @@ func (r *copyRound) compareSubscriber(ctx context.Context) error {
 		case code == failure.CodeCopyRequired && r.hasSuccessor:
 			r.log = append(r.log, "-- delete the subscriber's rows")
 			repairErr = r.subscriber.Exec(ctx, r.replacer.Replace("DELETE FROM $name; DELETE FROM noted"))
-		case code == failure.CodeSlotDefinition:
+		case code == failure.CodeSlotDefinition && allowsResync:
 			r.statistics.ResyncCount.Add(1)
 			repairErr = r.requestResync(ctx)
 		}

@@ -307,11 +307,10 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 					table = actual.Failure.Table.String()
 				}
 				stopErr = r.resyncTable(ctx, name, table)
-			case strings.Contains(actual.Error, "subscriber's own type") && r.hasOwnSubscriberTables(actual.Error): // of a table or column that is prepared, but not published
+			case r.isExplainedByLocalObject(actual.Error):
 				if !repaired[stop] {
 					repaired[stop] = true
-					r.statistics.RepairCount.Add(1)
-					stopErr = r.top.GetSubscriber(name).Exec(ctx, actual.Failure.RepairSQL)
+					stopErr = r.followRemedy(ctx, actual)
 				}
 			case match == nil && slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State) && !transientStopPattern.MatchString(actual.Error):
 				stopErr = pendingErr
@@ -325,11 +324,34 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 	return errors.Join(err, stopErr)
 }
 
-// hasOwnSubscriberTables reports whether the subscribers' owners have created the tables of the case that message names.
-func (r *round) hasOwnSubscriberTables(message string) bool {
-	return slices.ContainsFunc(r.scripts, func(s *script) bool {
-		return s.hasOwnSubscriberTables && caseIndexPattern.FindString(s.namespace) == caseIndexPattern.FindString(message)
-	})
+// localObjectStops has the stops that protect the types and columns of a subscriber's own tables, each with the statements that can cause it.
+var localObjectStops = map[string]*regexp.Regexp{
+	"subscriber's own type":                             regexp.MustCompile("ALTER TYPE"), // of a table or column that is prepared, but not published
+	"may have exchanged the keys":                       regexp.MustCompile(`" TYPE |random\(\) < 2`),
+	"keys may have changed while it was unlogged":       regexp.MustCompile("SET UNLOGGED"),
+	"another table of the publisher has taken its name": regexp.MustCompile(`DROP TABLE "`),
+}
+
+// isExplainedByLocalObject reports whether message is one of localObjectStops, and names a case that has its cause.
+func (r *round) isExplainedByLocalObject(message string) bool {
+	for fragment, causePattern := range localObjectStops {
+		if strings.Contains(message, fragment) {
+			return slices.ContainsFunc(r.scripts, func(s *script) bool {
+				return s.hasOwnSubscriberTables && caseIndexPattern.FindString(s.namespace) == caseIndexPattern.FindString(message) &&
+					slices.ContainsFunc(s.log, causePattern.MatchString)
+			})
+		}
+	}
+	return false
+}
+
+// followRemedy runs the repair SQL of a stop, or else copies its table.
+func (r *round) followRemedy(ctx context.Context, stop topology.SubscriptionStatus) error {
+	if stop.Failure.RepairSQL == "" {
+		return r.resyncTable(ctx, stop.Name, stop.Failure.Table.String())
+	}
+	r.statistics.RepairCount.Add(1)
+	return r.top.GetSubscriber(stop.Name).Exec(ctx, stop.Failure.RepairSQL)
 }
 
 func (r *round) resyncTable(ctx context.Context, subscription, table string) error {
