@@ -76,6 +76,27 @@ stored, and which values fit an index.
 `exchanged_values` passes a temporary value through every transaction, and the unique index serializes its writers. Replacing the two UPDATEs of such a row by
 a DELETE and an INSERT would spare a third of the writes, but local writers and downstream publications could tell. It was not built.
 
+## Result
+
+Ratios to built-in replication on `sample`, on 8 cores. Each version alternated with built-in replication, f969fc0 twice and the later one three times, but not with the other version.
+The later one includes the applier's other changes, and its last five workloads ran on another machine.
+
+| Workload | f969fc0 | After |
+|---|---|---|
+| `chat` | 3.16 | 3.68 |
+| `checkout_two_phase_2` | 1.81 | 1.90 |
+| `telemetry` | 4.38 | 5.87 |
+| `helpdesk` | 3.36 | 3.97 |
+| `wallets_two_phase_5` | 1.44 | 1.72 |
+| `wiki` | 3.61 | 3.59 |
+| `rides` | 2.54 | 2.45 |
+| `contacts` | 2.73 | 3.05 |
+| `logins` | 3.15 | 3.25 |
+| `metering_two_phase_1` | 2.38 | 2.61 |
+| Geometric mean | 2.73 | 3.02 |
+
+The target of 4x is missed, and so is freight's 10x. Nothing was built for `tables_2500` or `reordered_lists`.
+
 ## Wrong guesses
 
 - Most sleeps of `pgbench` are in `heap_update`, which looked like backends meeting on the same heap pages. Shuffling did not remove the cost. The page of the visibility map is the next suspect.
