@@ -97,6 +97,9 @@ The later one includes the applier's other changes, and its last five workloads 
 
 The target of 4x is missed, and so is freight's 10x. Nothing was built for `tables_2500` or `reordered_lists`.
 
+In three alternating runs, `unique_expression_two_phase_10` is at 1.15x and `exchanged_values` at 0.79x; single runs of the latter at f969fc0 gave 0.82x to 1.14x.
+With ten times its backlog, `tenant_index_skewed_2_percent` went from 3.4x to 7.4x, in one run each. Longer backlogs give higher ratios anyway: `mixed_types` reached 5.6x at f969fc0.
+
 ## Wrong guesses
 
 - Most sleeps of `pgbench` are in `heap_update`, which looked like backends meeting on the same heap pages. Shuffling did not remove the cost. The page of the visibility map is the next suspect.
