@@ -172,18 +172,18 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 		r.tables[index].isReturning = true
 		return ""
 	case change.Kind == entry.KeyReused:
-		return destination.GetKeyReuseSQL(change, isForced)
+		return target.NewCopyGenerator(destination).GetKeyReuseSQL(change, isForced)
 	}
-	return destination.GetKeyChangeSQL(change, isForced)
+	return target.NewCopyGenerator(destination).GetKeyChangeSQL(change, isForced)
 }
 
 // getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
 func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
 	case table.isSuccessor, table.isReturning && table.hasLocalColumns:
-		return destination.GetSuccessionCheckSQL(rows)
+		return target.NewCopyGenerator(destination).GetSuccessionCheckSQL(rows)
 	case r.tracksKeys && table.hasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
-		return destination.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
+		return target.NewCopyGenerator(destination).GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
 	}
 	return ""
 }
@@ -193,10 +193,10 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
 	rows := table.staging.GetTableName().Quote()
 	if table.destination == nil {
-		rows = destination.GetConversionSQL(rows)
+		rows = target.NewCopyGenerator(destination).GetConversionSQL(rows)
 	}
 	isForced := r.policy.IsRequested(table.source.Name)
-	statements := destination.ListMergeStatements(rows, parseDefinition(table.plan), isForced)
+	statements := target.NewCopyGenerator(destination).ListMergeStatements(rows, parseDefinition(table.plan), isForced)
 	if check := r.getPairingCheckSQL(table, destination, rows); check != "" && !isForced {
 		statements = slices.Insert(statements, 0, check)
 	}
@@ -205,7 +205,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 		sql = store.GetExecutionWithIdentitySQL(destination.OID, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(sql)+")")
 		merge.WriteString("EXECUTE " + pg.QuoteLiteral(sql) + ";")
 	}
-	insert := pg.QuoteLiteral(destination.GetInsertSQL(rows))
+	insert := pg.QuoteLiteral(target.NewCopyGenerator(destination).GetInsertSQL(rows))
 	insertCall := "execute_bulk(" + insert + ")"
 	analyze := ""
 	if table.staging.RowCount >= minLargeRowCount {

@@ -339,7 +339,7 @@ func (l *loader) createStaging(ctx context.Context, table *stagedTable, snapshot
 	case shouldSwap:
 		sql = fmt.Sprintf("SELECT pgfanout.create_replacement(%d::oid, '%s')", table.destination.OID, table.staging.Name)
 	case table.destination != nil:
-		sql = table.destination.GetStagingSQL(name)
+		sql = target.NewCopyGenerator(table.destination).GetStagingSQL(name)
 	default:
 		sql = target.GetUnmappedStagingSQL(table.source, name)
 	}
@@ -354,7 +354,7 @@ func (l *loader) createKeyTable(ctx context.Context, table *stagedTable, snapsho
 		return nil
 	}
 	keyTable := table.staging.GetKeyTableName()
-	if _, err = l.Conn.Exec(ctx, table.model.GetKeyTableSQL(keyTable.Quote(), table.keyColumns)); err != nil {
+	if _, err = l.Conn.Exec(ctx, target.NewCopyGenerator(table.model).GetKeyTableSQL(keyTable.Quote(), table.keyColumns)); err != nil {
 		return err
 	}
 	table.keyModel, err = target.Load(ctx, l.Conn, renameDescriptor(table.source, keyTable, table.keyColumns))

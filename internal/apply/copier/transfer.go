@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
@@ -178,7 +179,7 @@ func (t *tableTransfer) refreshRows(ctx context.Context, w *worker) error {
 		deleteKeys := func() {
 			if !areKeysDeleted {
 				w.queueStatement(getAnalyzeSQL(table.staging.GetKeyTableName()))
-				w.queueStatement(table.model.GetKeyDeletionSQL(table.staging.GetKeyTableName().Quote(), table.keyColumns))
+				w.queueStatement(target.NewCopyGenerator(table.model).GetKeyDeletionSQL(table.staging.GetKeyTableName().Quote(), table.keyColumns))
 			}
 			areKeysDeleted = true
 		}

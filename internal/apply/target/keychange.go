@@ -29,7 +29,7 @@ func ListTrackedColumns(source *schema.Table, definition *schema.Definition, des
 // GetKeyChangeSQL returns a statement that repeats a change on the stored rows, so that a merge pairs each with its own
 // later version. Any row that has an updated row's new key is outdated. For entry.KeyUnknown, or if the subscriber rejects the
 // key, the statement fails unless isForced is true or all unpublished values are NULL. It is "" if there is nothing to do.
-func (t *Table) GetKeyChangeSQL(change entry.KeyChange, isForced bool) string {
+func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool) string {
 	if len(t.unpublishedColumns) == 0 {
 		return ""
 	}

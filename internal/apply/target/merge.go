@@ -14,6 +14,12 @@ import (
 // The statements of this file replace the contents of a table. A parameter named rows is a table or a
 // parenthesized query with the published columns.
 
+// CopyGenerator generates the statements that stage and install a copy of a table.
+type CopyGenerator struct{ *Table }
+
+// NewCopyGenerator returns the generator for table.
+func NewCopyGenerator(table *Table) CopyGenerator { return CopyGenerator{table} }
+
 // formatColumns joins format over the given columns. Its arguments are a column's name, index, equality operator,
 // base type, stored type and collation.
 func (t *Table) formatColumns(indexes []int, format, separator string) string {
@@ -39,7 +45,7 @@ func joinList(items ...string) string {
 }
 
 // getInsertPrefix returns an INSERT without its query.
-func (t *Table) getInsertPrefix(otherColumns ...string) string {
+func (t CopyGenerator) getInsertPrefix(otherColumns ...string) string {
 	columns := joinList(t.formatAllColumns("%[1]s"), strings.Join(otherColumns, ", "))
 	if columns == "" {
 		return "INSERT INTO " + t.Source.Name.Quote()
@@ -48,7 +54,7 @@ func (t *Table) getInsertPrefix(otherColumns ...string) string {
 }
 
 // GetInsertSQL returns the statement that inserts all of rows.
-func (t *Table) GetInsertSQL(rows string) string {
+func (t CopyGenerator) GetInsertSQL(rows string) string {
 	return t.ConfineBulkStatement(func(rows ...string) string {
 		return t.getInsertPrefix() + " SELECT " + t.formatAllColumns("%[1]s") + " FROM " + rows[0] + " s" + t.formatContextClause()
 	}, rows)
@@ -58,7 +64,7 @@ func (t *Table) GetInsertSQL(rows string) string {
 // only the rows that differ, and keep the unpublished columns of those that remain. They fail if two of rows have the
 // same Key. If no key tells which row keeps an unpublished value, they also fail, or with isForced count the row as
 // new. definition is the publisher's, or nil.
-func (t *Table) ListMergeStatements(rows string, definition *schema.Definition, isForced bool) []string {
+func (t CopyGenerator) ListMergeStatements(rows string, definition *schema.Definition, isForced bool) []string {
 	return t.ShareRows(func(rows ...string) []string { return newMerge(t, rows[0], definition, isForced).listStatements() }, rows)
 }
 
@@ -82,7 +88,7 @@ func listPublisherKey(source *schema.Table, definition *schema.Definition) (inde
 }
 
 // impliesKey reports whether an index of the publisher makes Key unique there.
-func (t *Table) impliesKey(index schema.Index) bool {
+func (t CopyGenerator) impliesKey(index schema.Index) bool {
 	return isPlainUniqueIndex(index) && !slices.ContainsFunc(index.Columns, func(number int16) bool { return !slices.Contains(t.Key, t.Source.FindColumnByNumber(number)) })
 }
 
@@ -92,7 +98,7 @@ func isPlainUniqueIndex(index schema.Index) bool {
 
 // merge builds the statements of ListMergeStatements. They call the table t, and the new rows s.
 type merge struct {
-	*Table
+	CopyGenerator
 	source   string // the FROM item s, whose column names differ from any of t
 	isForced bool
 	// A stored and a new row are versions of one row if they agree in keyColumns and in extraColumns. The latter are
@@ -100,8 +106,8 @@ type merge struct {
 	keyColumns, extraColumns []int
 }
 
-func newMerge(table *Table, rows string, definition *schema.Definition, isForced bool) *merge {
-	m := &merge{Table: table, isForced: isForced, keyColumns: table.Key}
+func newMerge(table CopyGenerator, rows string, definition *schema.Definition, isForced bool) *merge {
+	m := &merge{CopyGenerator: table, isForced: isForced, keyColumns: table.Key}
 	m.source = "(SELECT " + table.formatAllColumns("%[1]s AS pgfanout_%[2]d") + " FROM " + rows + " s" + table.formatContextClause() + ") s"
 	switch publisherKey := listPublisherKey(table.Source, definition); {
 	case table.Key == nil:

@@ -35,7 +35,7 @@ func ListLookupColumns(source *schema.Table, destination *Table) (names []string
 }
 
 // GetStagingSQL returns the statement that creates an empty table with the published columns.
-func (t *Table) GetStagingSQL(name string) string {
+func (t CopyGenerator) GetStagingSQL(name string) string {
 	return formatStagingCreation(name, "AS SELECT "+t.formatAllColumns("%[1]s")+" FROM "+t.name+" WITH NO DATA")
 }
 
@@ -65,7 +65,7 @@ func containsTimestamptz(builtIn *schema.Type) bool {
 }
 
 // GetConversionSQL returns the rows of a table from GetUnmappedStagingSQL with the subscriber's types.
-func (t *Table) GetConversionSQL(name string) string {
+func (t CopyGenerator) GetConversionSQL(name string) string {
 	values := make([]string, len(t.Columns))
 	for index := range t.Columns {
 		column := &t.Columns[index]
@@ -80,14 +80,14 @@ func (t *Table) GetConversionSQL(name string) string {
 }
 
 // GetKeyTableSQL returns the statement that creates a table for values of the given columns, unless it exists.
-func (t *Table) GetKeyTableSQL(name string, keyColumns []int) string {
+func (t CopyGenerator) GetKeyTableSQL(name string, keyColumns []int) string {
 	return formatStagingCreation(name, "AS SELECT "+t.formatColumns(keyColumns, "%[1]s", ", ")+" FROM "+t.name+" WITH NO DATA") +
 		" WHERE to_regclass(" + pg.QuoteLiteral(name) + ") IS NULL"
 }
 
 // GetKeyDeletionSQL returns the statement that deletes the rows whose keys are in a table from GetKeyTableSQL.
 // It also compares bytes, because the subscriber's operator can equate keys that the publisher's does not.
-func (t *Table) GetKeyDeletionSQL(name string, keyColumns []int) string {
+func (t CopyGenerator) GetKeyDeletionSQL(name string, keyColumns []int) string {
 	return fmt.Sprintf("DELETE FROM %s t USING %s s WHERE %s AND record_image_eq(ROW(%s), ROW(%s))", t.name, name,
 		t.formatColumns(keyColumns, "t.%[1]s %[3]s s.%[1]s", " AND "), t.formatColumns(keyColumns, "t.%[1]s", ", "), t.formatColumns(keyColumns, "s.%[1]s", ", "))
 }

@@ -14,7 +14,7 @@ import (
 
 // GetSuccessionCheckSQL returns a statement that fails unless rows, which no known changes connect with
 // the stored ones, include every stored row that has an unpublished value. It is "" if there is nothing to check.
-func (t *Table) GetSuccessionCheckSQL(rows string) string {
+func (t CopyGenerator) GetSuccessionCheckSQL(rows string) string {
 	if len(t.unpublishedColumns) == 0 {
 		return ""
 	}
@@ -29,7 +29,7 @@ func (t *Table) GetSuccessionCheckSQL(rows string) string {
 // GetKeyReuseSQL is GetKeyChangeSQL for entry.KeyReused. If the columns are unique on the subscriber, a stored row with
 // their values is from the removed partition. Otherwise it may be from another one, so the statement fails if that row
 // has an unpublished value, unless isForced is true.
-func (t *Table) GetKeyReuseSQL(change entry.KeyChange, isForced bool) string {
+func (t CopyGenerator) GetKeyReuseSQL(change entry.KeyChange, isForced bool) string {
 	lacksColumn := func(index int) bool {
 		return !slices.ContainsFunc(change.Columns, func(column entry.KeyColumn) bool { return column.Name == t.Source.Columns[index].Name })
 	}
