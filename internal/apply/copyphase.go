@@ -63,8 +63,8 @@ func (a *copyAttempt) pauseStream(sequencer *order.Sequencer) error {
 
 // copyFallbacks select slower ways to apply the Copy entry, after it has failed.
 type copyFallbacks struct {
-	// wasRejected reports any failure, which its merged changes can have caused.
-	wasRejected bool
+	// hasEntryFailed reports any failure, which its merged changes can have caused.
+	hasEntryFailed bool
 	// mayLackPartition reports that it failed with the SQLSTATE of a row without a partition.
 	mayLackPartition bool
 }
@@ -104,7 +104,7 @@ func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 func (f *copyFallbacks) addFallbacks(rejection error) bool {
 	const codeCheckViolation = "23514"
 	previous := *f
-	f.wasRejected = true
+	f.hasEntryFailed = true
 	f.mayLackPartition = f.mayLackPartition || sqlconn.HasErrorCode(rejection, codeCheckViolation)
 	return *f != previous
 }

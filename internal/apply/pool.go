@@ -17,7 +17,6 @@ const (
 	// defaultPooledMaxConnections leaves about half of PgBouncer's default pool of 20 to other clients.
 	defaultPooledMaxConnections = 8
 	minWriterCount              = 2
-	codeTooManyConnections      = "53300"
 )
 
 // poolLimit is the number of writers that the subscriber's connection pooler can serve. No query
@@ -75,7 +74,9 @@ func connectWithinPool(ctx context.Context, first *pgx.Conn) (*pgx.Conn, error) 
 }
 
 // isConnectionRefused reports whether the subscriber has no free connection for the server, the database or the role.
-func isConnectionRefused(err error) bool { return sqlconn.HasErrorCode(err, codeTooManyConnections) }
+func isConnectionRefused(err error) bool {
+	return sqlconn.HasErrorCode(err, sqlconn.CodeTooManyConnections)
+}
 
 func convertPoolError(err error) error {
 	if errors.Is(err, sqlconn.ErrPoolExhausted) {

@@ -14,12 +14,12 @@ import (
 // when a row is rejected, so the first attempt considers only the tables that could not be mapped.
 // A copy with a position needs this only if the relay could not send the entries that its stream skipped.
 func (w *entryWriter) reconcileTables() error {
-	if w.copy.settings.Generation != 0 && !w.copy.wasRejected || w.schema.subscription.GetSchemaChanges() == config.SchemaChangesNone {
+	if w.copy.settings.Generation != 0 && !w.copy.hasEntryFailed || w.schema.subscription.GetSchemaChanges() == config.SchemaChangesNone {
 		return nil
 	}
 	w.writer.Conn.ParseUnnamed(w.copy.staged.GetLockSQL(w.copy.mayLackPartition))
 	w.writer.Conn.QueueUnnamed()
-	for _, message := range w.copy.staged.ListDefinitions(w.copy.wasRejected) {
+	for _, message := range w.copy.staged.ListDefinitions(w.copy.hasEntryFailed) {
 		changes, err := entry.ParseSchemaChange(message)
 		for index := 0; err == nil && index < len(changes); index++ {
 			err = w.reconcileExistingTable(changes[index])

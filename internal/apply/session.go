@@ -243,7 +243,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 
 func (s *session) newEntryWriter(current order.Entry, tables *tableCache, connector *connector, info *protocol.StreamInfo) *entryWriter {
 	parts := newPartWriter(current.Header, s.control.activity)
-	parts.isRowByRow = current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.wasRejected
+	parts.isRowByRow = current.IsRowByRow || current.Header.Kind == entry.Copy && s.attempt.hasEntryFailed
 	w := &entryWriter{
 		controlConnection: s.control, partWriter: parts, tables: tables, sequencer: s.sequencer, logger: s.logger, relay: s.relay, info: info,
 		locked: map[schema.TableName]*target.Table{}, schema: schemaState{subscription: s.subscription}, lockOrder: &s.lockOrder,
@@ -267,7 +267,7 @@ func (s *session) startCopyStep(loader *stagingLoader) error {
 		case loader.settings.IsHeld():
 			// Such a transaction has ended by the time of the snapshot, or else it is prepared again.
 			lsns, err := s.control.store.ListExclusivePrepares(ctx)
-			if err = cmp.Or(err, s.sequencer.ReleasePrepares(lsns)); err != nil {
+			if err = cmp.Or(err, s.sequencer.RollBackPreparesToResend(lsns)); err != nil {
 				return err
 			}
 		case len(loader.settings.CopyTables) == 0:

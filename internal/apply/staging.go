@@ -91,7 +91,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		FollowsSchema:      s.subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
-			if !attempt.wasRejected {
+			if !attempt.hasEntryFailed {
 				s.progress.clearCopyProblem()
 			}
 		},
@@ -141,7 +141,7 @@ func (s *stagingLoader) dropStaging() error {
 	}
 }
 
-// awaitPendingChange ends the session once a record has committed that adds or settles a pending copy.
+// awaitPendingChange ends the session once a record has committed that adds or completes a pending copy.
 func (s *stagingLoader) awaitPendingChange() error {
 	for {
 		select {

@@ -24,7 +24,7 @@ const maxSelectiveAttemptCount = 3
 
 // Memory is what a session passes to the next one of its process. Its loss costs only repeated attempts.
 type Memory struct {
-	recoveredSequence int64 // see SettleVerdicts
+	recoveredSequence int64 // see RunAnnouncedVerdicts
 	// hasStopped and blockingLSNs are instructions for the next Recover.
 	hasStopped   bool
 	blockingLSNs []pg.LSN

@@ -9,10 +9,10 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// SettleVerdicts runs the verdicts that the last record announces. It returns the resulting state and the
+// RunAnnouncedVerdicts runs the verdicts that the last record announces. It returns the resulting state and the
 // transactions that remain prepared. The store must be fenced. The record recoveredSequence is known to be
 // complete and durable, so nothing is written while it is the last one.
-func SettleVerdicts(ctx context.Context, store Store, recoveredSequence int64) (*State, map[pg.LSN]OwnTransaction, error) {
+func RunAnnouncedVerdicts(ctx context.Context, store Store, recoveredSequence int64) (*State, map[pg.LSN]OwnTransaction, error) {
 	state, verdicts, err := store.LoadState(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -55,7 +55,7 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, own, err := SettleVerdicts(ctx, options.Store, memory.recoveredSequence)
+	state, own, err := RunAnnouncedVerdicts(ctx, options.Store, memory.recoveredSequence)
 	if err != nil {
 		return nil, err
 	}
@@ -103,9 +103,9 @@ func releaseBeforeVerdicts(ctx context.Context, options Options, lsns []pg.LSN) 
 	if index := slices.IndexFunc(verdicts, func(verdict Verdict) bool { _, isPrepared := own[verdict.PrepareLSN]; return isPrepared }); index >= 0 {
 		verdicts = verdicts[:index]
 	}
-	s := &Sequencer{options: options, recordBuilder: newRecordBuilder(state, options.CompactionInterval), unsettledVerdicts: verdicts}
+	s := &Sequencer{options: options, recordBuilder: newRecordBuilder(state, options.CompactionInterval), announcedVerdicts: verdicts}
 	s.table.addOwnTransactions(own)
-	return s.ReleasePrepares(lsns)
+	return s.RollBackPreparesToResend(lsns)
 }
 
 func (p *preparedTable) addOwnTransactions(own map[pg.LSN]OwnTransaction) {

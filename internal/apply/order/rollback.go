@@ -69,7 +69,7 @@ func (s *Sequencer) endAdopted(t *transaction, isCommit, isSkipped bool) error {
 func (s *Sequencer) StoreState() error {
 	s.table.needsCompleteRecord = true
 	batch := s.finishRecord()
-	batch.Record.Verdicts = s.unsettledVerdicts
+	batch.Record.Verdicts = s.announcedVerdicts
 	err := s.options.RunWithTimeout(func(ctx context.Context) error {
 		return s.options.Store.InsertRecord(ctx, batch.Sequence, &batch.Record)
 	})
@@ -81,9 +81,9 @@ func (s *Sequencer) StoreState() error {
 	return err
 }
 
-// ReleasePrepares rolls back the given transactions, and those that are prepared ahead. Each is prepared again,
+// RollBackPreparesToResend rolls back the given transactions, and those that are prepared ahead. Each is prepared again,
 // unless a Copy entry commits its outcome. No other entry may follow in the session.
-func (s *Sequencer) ReleasePrepares(lsns []pg.LSN) error {
+func (s *Sequencer) RollBackPreparesToResend(lsns []pg.LSN) error {
 	return s.rollBackPrepares(slices.Concat(lsns, s.table.listLSNs((*transaction).isAhead)), released)
 }
 
@@ -100,7 +100,7 @@ func (s *Sequencer) RollBackPreparesForCopy(unresolved []entry.UnresolvedPrepare
 			s.resentAfterCopy = append(s.resentAfterCopy, t.LSN)
 		}
 	}
-	return s.resentAfterCopy, s.ReleasePrepares(s.table.listLSNs(func(t *transaction) bool { return t.isPending() && !isKept[t.LSN] }))
+	return s.resentAfterCopy, s.RollBackPreparesToResend(s.table.listLSNs(func(t *transaction) bool { return t.isPending() && !isKept[t.LSN] }))
 }
 
 // WasCopyBlocked reports whether an attempt at the pending copies has waited for a prepared transaction.

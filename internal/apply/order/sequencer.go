@@ -66,7 +66,7 @@ type Sequencer struct {
 	// isAborted means that the state describes a part of an entry, so no further record may be stored.
 	isAborted bool
 
-	unsettledVerdicts []Verdict // see releaseBeforeVerdicts
+	announcedVerdicts []Verdict // see releaseBeforeVerdicts
 
 	hasSeenNewEntry bool
 	aheadLSNs       []pg.LSN // ascending; has the transactions that an earlier session prepared ahead
@@ -201,7 +201,7 @@ func (s *Sequencer) startNewEntry() error {
 	if err := s.requireExpectedEntry(); err != nil {
 		return err
 	}
-	// The relay omits an entry of which nothing is in the present slice. A copy settles them by itself.
+	// The relay omits an entry of which nothing is in the present slice. A copy resolves them by itself.
 	if !s.hasSeenNewEntry && s.header.Kind != entry.Copy && !s.settings.IsHeld() {
 		s.hasSeenNewEntry = true
 		for _, lsn := range s.table.listLSNs(func(t *transaction) bool { return t.isRequested }) {

@@ -86,9 +86,9 @@ func (s *Store) EndPrepared(ctx context.Context, gid string, isCommit bool) erro
 	return s.Conn.PgConn().Exec(ctx, GetVerdictSQL(gid, isCommit)).Close()
 }
 
-// Recover is order.SettleVerdicts for an operator's command.
+// Recover is order.RunAnnouncedVerdicts for an operator's command.
 func (s *Store) Recover(ctx context.Context) (*order.State, map[pg.LSN]order.OwnTransaction, error) {
-	return order.SettleVerdicts(ctx, s, 0)
+	return order.RunAnnouncedVerdicts(ctx, s, 0)
 }
 
 // ListCommitted returns the prepare LSNs that have a marker. After Recover, these transactions were

@@ -11,7 +11,7 @@ import (
 )
 
 // A failure between a record's COMMIT and its verdict is too brief a state for a fault to hit reliably.
-func TestRecoverSettlesAnnouncedVerdict(t *testing.T) {
+func TestRecoverRunsAnnouncedVerdict(t *testing.T) {
 	const prepareLSN, verdictLSN = 800, 1600
 	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
 	requireNoError := func(err error) {

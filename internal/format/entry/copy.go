@@ -82,7 +82,7 @@ type UnresolvedPrepare struct {
 	Messages []byte
 }
 
-// CopyStart is the first message of a Copy entry. The entry settles every pending copy.
+// CopyStart is the first message of a Copy entry. The entry completes every pending copy.
 type CopyStart struct {
 	Prepares []UnresolvedPrepare // in LSN order
 	// AlteredTables has the results of ListAlteredTables for the entries that a held stream has skipped.
