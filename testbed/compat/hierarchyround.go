@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -144,15 +145,26 @@ func (r *hierarchyRound) runTransaction(ctx context.Context, conn *pgx.Conn, c *
 }
 
 // waitUntilApplied waits for the running appliers. It follows the remedy of a stop at a local object or at a
-// changed key, and fails at any other stop.
+// changed key, and fails at any other stop. Each remedy restarts the timeout: one held copy can include the stops of
+// all cases, and applies its skipped entries again after each.
 func (r *hierarchyRound) waitUntilApplied(ctx context.Context) error {
 	lsn, err := r.top.MarkPosition(ctx)
 	if err != nil {
 		return err
 	}
-	var stopErr error
 	isRepaired := map[[2]string]bool{}
-	err = topology.WaitUntil(ctx, func(ctx context.Context) (pendingErr error) {
+	for remedyCount := -1; err == nil && remedyCount < len(isRepaired); {
+		remedyCount = len(isRepaired)
+		err = r.waitUntilAppliedOrRepaired(ctx, lsn, isRepaired)
+	}
+	return err
+}
+
+// waitUntilAppliedOrRepaired also returns once it has added a subscription and a table to isRepaired.
+func (r *hierarchyRound) waitUntilAppliedOrRepaired(ctx context.Context, lsn pg.LSN, isRepaired map[[2]string]bool) error {
+	var stopErr error
+	remedyCount := len(isRepaired)
+	err := topology.WaitUntil(ctx, func(ctx context.Context) (pendingErr error) {
 		status, err := r.top.GetStatus(ctx)
 		if err != nil {
 			return err
@@ -181,6 +193,9 @@ func (r *hierarchyRound) waitUntilApplied(ctx context.Context) error {
 				stopErr = errors.Join(pendingErr, stopErr)
 				return nil
 			}
+		}
+		if len(isRepaired) > remedyCount {
+			return nil
 		}
 		return pendingErr
 	})
