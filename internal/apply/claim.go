@@ -182,20 +182,6 @@ func (e tableClaimer) findTableGuard(table *ddl.Table) (*copier.Guard, error) {
 	return guard, nil
 }
 
-// requireNoLaterRows refuses a retired table that the subscriber has written since.
-func (e tableClaimer) requireNoLaterRows(table *ddl.Table) error {
-	// The applier itself can route rows to a retired partition.
-	if table.Ownership.State != store.ObjectRetired || table.IsPartition {
-		return nil
-	}
-	guard := copier.NewRetirementGuard(e.store.ID, table.OID, table.Name)
-	var hasRows bool
-	if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT "+guard.Condition, pgx.QueryExecModeExec).Scan(&hasRows); !hasRows {
-		return err
-	}
-	return guard.Failure
-}
-
 // emptyTable removes the rows that a table has from an earlier time in the slice, or from its predecessor.
 func (e tableClaimer) emptyTable(change *schema.TableChange, table *ddl.Table) error {
 	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {

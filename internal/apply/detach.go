@@ -69,14 +69,19 @@ func (e tableDetacher) finishDrop(oid pg.OID) error {
 	return e.runRequired(func(g *ddl.Generator) { g.DropTables(table) })
 }
 
-// runInAnyOrder repeats the steps that the subscriber refuses without aborting the transaction, as long as another one succeeds.
-func (e tableDetacher) runInAnyOrder(steps []func() error) error {
+// isRepeatableRefusal reports whether the subscriber has refused a step without aborting the transaction.
+func (e *ddlRunner) isRepeatableRefusal(err error) bool {
 	const statusInTransaction = 'T'
+	return failure.HasCode(err, failure.CodeSubscriberSchema) && e.store.Conn.PgConn().TxStatus() == statusInTransaction
+}
+
+// runInAnyOrder repeats the steps that the subscriber refuses, as long as another one succeeds.
+func (e tableDetacher) runInAnyOrder(steps []func() error) error {
 	for len(steps) > 0 {
 		var refusals []error
 		var refused []func() error
 		for _, step := range steps {
-			if err := step(); failure.HasCode(err, failure.CodeSubscriberSchema) && e.store.Conn.PgConn().TxStatus() == statusInTransaction {
+			if err := step(); e.isRepeatableRefusal(err) {
 				refusals, refused = append(refusals, err), append(refused, step)
 			} else if err != nil {
 				return err

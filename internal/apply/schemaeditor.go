@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -27,17 +28,14 @@ func (e schemaEditor) applyChanges() error {
 		if err := dependentEditor(e).restoreSuspended(); err != nil {
 			return err
 		}
+		if err := partitionEditor(e).attachKeptPartitions(); err != nil {
+			return err
+		}
 	}
 	if err := e.readCatalog(); err != nil {
 		return err
 	}
-	for _, change := range e.changes {
-		if change.After == nil {
-			delete(e.schema.parents, change.GetTableOID())
-		} else if change.Parent != nil {
-			e.schema.trackParent(change)
-		}
-	}
+	e.schema.updateTrees(e.changes)
 	e.omitReadyTables()
 	for _, step := range []func() error{tableClaimer(e).adoptParents, typeEditor(e).commitLabels, tableNamer(e).acceptReleasedNames, tableNamer(e).recordFormerNames} {
 		if err := step(); err != nil {
@@ -62,6 +60,10 @@ func (e schemaEditor) applyChanges() error {
 	if err == nil {
 		err = tableNamer(e).requireNoStaleReaders()
 	}
+	var unwrittenOIDs []pg.OID
+	if err == nil {
+		unwrittenOIDs, err = tableClaimer{e.selectChanges(e.changes...)}.listUnwrittenTables()
+	}
 	remaining := slices.DeleteFunc(slices.Clone(e.changes), func(change *schema.TableChange) bool { return change.After == nil })
 	if err == nil {
 		err = tableDetacher(e).removeAllInheritance(remaining)
@@ -75,10 +77,13 @@ func (e schemaEditor) applyChanges() error {
 			err = schemaEditor{e.selectChanges(change)}.applyTableChange(change, remaining)
 		}
 	}
+	if err == nil {
+		err = columnEditor(e).finishConversions(remaining)
+	}
 	if err != nil {
 		return err
 	}
-	return columnEditor(e).finishConversions(remaining)
+	return tableClaimer(e).renewRetirements(unwrittenOIDs)
 }
 
 // getChangeRank orders the changes of a message. Parents release their former partitions before any column changes,
