@@ -181,9 +181,9 @@ invalidates the catalog for all of them. Separate packages would let the compile
 |---|---|
 | `ddl.Generator` has 75 methods, and `store.Store` about 70. | The first only appends statements, and the second is a list of queries. |
 | `target`, `copier` and `apply/refill.go` call functions of the schema `pgfanout`. `slicequery` reads `table_origins`, and `publisher` has its own tables there. | The calls are parts of generated statements. The other two run on the publisher. |
-| `Fill`, `refill`, "vacate" and "held stream" are not standard terms. | The first two run through the log format, the decoder and the applier, where `rewrite` is taken. The glossary defines the last. "Vacate" and `SettleVerdicts` are open. |
+| `Fill`, `refill` and "held stream" are not standard terms. | The first two run through the log format, the decoder and the applier, where `rewrite` is taken. The glossary defines the last. |
 | `chooseItem` and `MustExec` are each in two packages of the testbed. `monitor.runQueries` resembles `runWithTimeout`, and two generators describe failures alike. | They are short, or differ in their context or output. |
-| The packages under `cmd`, `entrytest` and `targettest` have no tests of their own. | They connect flags to other packages, or serve tests. |
+| `entrytest` and `targettest` have no tests of their own. | They serve tests. |
 
 ## The relay's god objects
 
@@ -195,3 +195,57 @@ invalidates the catalog for all of them. Separate packages would let the compile
 | `stream.Options` | 29 to 9 | `copyErrorClassifier`; `copyPlanner` and `switchWriter`, which still embed the options. |
 
 [Decoding](decode-speed.md) is as fast as in 59b1c9e on idle cores.
+
+## A second review of release 0.3.0
+
+### Method
+
+The 6,500 lines added since f969fc0 were read where they belong to `internal`. A large type was judged by its fields, and by
+which of its methods write them.
+
+| Tool | Result |
+|---|---|
+| The detector of repeated runs | Imports, constant blocks and tables of test cases |
+| Similar token sequences of functions | About 50 pairs. Most are accessors under a mutex, or loops that collect one field. |
+| `deadcode`, with and without `-test` | Nothing in the product |
+| A `go/types` list of definitions, fields and parameters that nothing reads | `Writer.WriteBulk`, `CodeInvalidSchemaName` and two fields of `published.Column`, which are removed. The others are mostly map keys and interface methods. |
+
+### Types with several jobs
+
+| Type | Own methods | Separated |
+|---|---|---|
+| `target.Table` | 77 to 51 | `tableBuilder` has the methods that set its fields, and `CopyGenerator` the statements of a copy. Both embed the table, in which only a cache and a counter change later. |
+| `changelog.Log` | 67 to 47 | `readerMemory` and `prepareRegistry` do not refer to the log. `appender` does, to publish its blocks. |
+| `cli.application` | 46 to 28 | It defines the commands. Their bodies receive a `console`, except those that need the shared flags. |
+
+`target/build.go` also modeled indexes, and `target/trigger.go` also chose roles. Those are now in `indexes.go` and `ownercode.go`.
+
+### Large types with one job
+
+| Type | Methods | Why it stays whole |
+|---|---|---|
+| `ddl.Generator` | 77 | It has no I/O. Its methods append statements and update one catalog, so every part would need both. |
+| `store.Store` | 73 | It holds a connection and a subscription's ID. Its methods are queries that share almost no other state. |
+| `order.Sequencer` | 70 | It is the one state machine that the simulation runs. Records, the table of PREPAREs and the memory between sessions are already types. |
+| `faults.actor` | 66 | It holds one fault's context and random source, and its methods are the faults and their steps. |
+
+### Also fixed
+
+| Finding | Copies | Now |
+|---|---|---|
+| The condition that a row has a subscriber-only value | 4 | `pg.FormatAnyNotNull` |
+| The digest of a row | 2 | `pg.FormatRowDigest` |
+| The identity of a column in its owner | 4 | `ddl.Column.GetOwnerColumnID` |
+| The OIDs of truncated tables | 2 | `joinMemberOIDs` |
+| Five SQLSTATE constants; reading an error's SQLSTATE | 2 to 5; 2 | `sqlconn` |
+| One statement on a new connection | 4 | `pgserver.ExecuteSQL` |
+| `SettleVerdicts`, `ReleasePrepares`, `wasRejected` | | `RunAnnouncedVerdicts`, `RollBackPreparesToResend`, `hasEntryFailed` |
+| `cmd/testbed` and `cmd/coordinator` had no tests. `schemadiff.Compare`, the recovery of slots and the pool of row buffers had none of their own. | | Each has some. They found no defect. |
+
+### Remaining
+
+| Finding | Why it remains |
+|---|---|
+| The own tests of `verify`, `adopt`, `ingest` and `datastore` cover 2% to 5% of their statements. | The rest needs running daemons. The tests of `cli` cover 80% of `verify` and 76% of `adopt`. Those of `relay` run the other two in a child process, where coverage was not measured. |
+| The generators of hierarchies and of columns have similar loops of ten lines for a transaction. | Sharing the loop through a callback was tried, and added about 20 lines. |
+| `cmd/pgfanout` has no test. | It has 17 lines, and calls `cli.Run`. |
