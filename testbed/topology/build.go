@@ -58,7 +58,7 @@ func buildBinary(name string) (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", path, "./cmd/"+name)
+	command := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", path, "./cmd/"+name)
 	command.Dir = moduleDirectory
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
