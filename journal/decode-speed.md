@@ -99,3 +99,12 @@ schema's creation and run with `-fuzzminimizetime 0`.
 
 On idle cores the rates are equal, with 3% to 8% more CPU time. On 32 cores the median is 18% lower, and the slowest run of each commit is the one that
 waited longest. Neither commit reaches 1,000,000 txn/s or 1/68 on these machines.
+
+## Profile-guided optimization after all
+
+The loss on 32 cores was first blamed on the host, and was real. On an idle one, 59b1c9e decoded 1.5 million transactions at 1,024,218, 973,737 and 1,062,219 txn/s, and
+b71e115 at 871,238, 896,874 and 788,550. The total CPU time was nearly equal, but the decoding goroutine had 15% more samples, spread over the calls that isolate
+unpublished tables and over those between the decoder's parts.
+
+With a profile (`scripts/update-profile`), three alternating runs took 1.66, 1.72 and 1.79 s instead of 2.01, 1.81 and 1.94. The applier's rate did not change
+(173,321 against 173,877 txn/s). The profile has 62 kB. Tests build without it, since it recompiles every package; the fault campaigns and benchmarks use it.
