@@ -158,6 +158,9 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 	for _, after := range change.After.Table.Columns {
 		if column := table.FindColumn(after.Name); column != nil && (change.IsColumnNew(after.Number) || change.Rows == schema.RowsCopied) {
 			numbers[after.Number] = column.Number
+			if err = e.recordReplacedColumn(change, table, after); err != nil {
+				return err
+			}
 		}
 	}
 	if change.Before == nil {
@@ -167,6 +170,17 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 		return err
 	}
 	return e.executeSQL(e.store.ID.GetColumnNumbersSQL(table.OID, change.GetTableOID(), numbers))
+}
+
+// recordReplacedColumn records the retirement of the former counterpart of after, which repair SQL only renames. Once
+// its successor is recorded, it would otherwise count as subscriber-only.
+func (e columnEditor) recordReplacedColumn(change *schema.TableChange, table *ddl.Table, after schema.Column) error {
+	number := table.Records[change.GetTableOID()][after.Number]
+	column := table.FindColumn(ddl.FormatSuffixedName(after.Name, "dropped", number))
+	if column == nil || column.Number != number || column.IsDropped {
+		return nil
+	}
+	return e.executeSQL(store.GetFormerColumnSQL(column.OwnerOID, column.OwnerNumber, after.Name, true))
 }
 
 // requireNoLocalValues refuses a column that has a value other than NULL and the given ones, which are in text form.
