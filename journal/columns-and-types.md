@@ -147,3 +147,28 @@ These still stop: rows that violate a constraint or a partition bound that their
 dropped while no published column had the domain; a `CHECK` whose operator changes together with a
 conversion; and an added column whose default exceeds 500 bytes,
 on a keyless table that the subscriber publishes.
+
+## What the reviews left silent
+
+Both reviews assumed that WAL does not name the columns of a rewrite. It does: `ALTER COLUMN TYPE` updates the `pg_attribute` tuple even if
+no byte changes, and the mirror had discarded such updates. `testdata/local_values.txt` has the cases.
+
+| Rule for a converted column | Result |
+|---|---|
+| Its type differs | The former rule. It misses `ALTER number TYPE int USING 3 - number`. |
+| Its tuple was updated | Rejected: `SET DEFAULT` or `GRANT` beside a wider key would need a confirmation. |
+| Its tuple was updated with the same bytes | Rejected: the statement also resets the collation and the storage. |
+| The update changed at most properties of the type | Chosen. `SET STORAGE`, `SET COMPRESSION` and statements without an effect count too, which costs a confirmation. |
+
+| Finding | Change |
+|---|---|
+| `SET UNLOGGED` and `SET LOGGED` in one transaction keep the index OID, which was taken for proof of unchanged keys. | The change lists such tables. Their rows must agree in all columns and differ in more than their keys; otherwise an operator confirms them. |
+| An unlogged partition below a root counted as dropped. | Stop if its rows have subscriber-only values. |
+| The stop for unpaired rows recorded the confirmation, whatever the operator did next. | It counts only once the subscriber's table has other files. |
+| A detached partition was copied if it had another name, and was created without subscriber-only columns if the root was not partitioned. | It is moved, and gets those columns. Only stopping was tried first, and failed the scenario of a partition that loses its key when it is archived. |
+| Every constraint and index of a converted column has a new OID, so the subscriber's own definition under the same name was dropped with a warning. | Stop if the publisher's has kept its name, columns and constants. That alone stopped an exclusion that went from `tsrange` to `tstzrange`, so a definition with the checksum of the publisher's replaced one still follows. |
+| Rows violated a bound that their transaction removed and restored (`--hierarchies`, seeds 20074 and 24042). | The partition is detached for the transaction, unless a privilege or a foreign key prevents it, or it would lose its parent's replica triggers. |
+| A column that repair SQL had added and later retired counted as subscriber-only (`--columns`, seed 22136). The first guess, an uncommitted column, was wrong. | Its retirement is recorded together with its successor. |
+
+Rows that exchange all of their published values while the table is unlogged remain undetected. Stopping for that would stop every
+`SET LOGGED` of a table with subscriber-only values.

@@ -7,7 +7,7 @@ CREATE TABLE pgfanout.former_columns (
     is_dropped     boolean NOT NULL DEFAULT false,
     is_discardable boolean NOT NULL DEFAULT false, -- an operator has accepted the loss of its values
     is_readable    boolean NOT NULL DEFAULT false, -- an operator has accepted that objects go on reading it
-    source_attnum  smallint, -- with attnum 0: an operator has confirmed this generated column of the publisher, or with 0 the keys of a rewrite
+    source_attnum  smallint, -- with attnum 0: an operator has confirmed this generated column of the publisher, or with 0 the keys of a rewrite; negative in a store.RewriteRequest
     source_oid     oid       -- the publisher's pg_attrdef row with that expression, or the file node of that rewrite
 );
 CREATE INDEX ON pgfanout.former_columns (table_oid);
