@@ -102,9 +102,8 @@ func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 
 // addFallbacks reports whether the rejection of a Copy entry has selected a new one.
 func (f *copyFallbacks) addFallbacks(rejection error) bool {
-	const codeCheckViolation = "23514"
 	previous := *f
 	f.hasEntryFailed = true
-	f.mayLackPartition = f.mayLackPartition || sqlconn.HasErrorCode(rejection, codeCheckViolation)
+	f.mayLackPartition = f.mayLackPartition || sqlconn.HasErrorCode(rejection, sqlconn.CodeCheckViolation)
 	return *f != previous
 }

@@ -49,7 +49,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 // publisher's transaction has dropped too, and tries again. restoreSuspended creates those that still fit.
 func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
 	refusal, err := e.tryStatement(statement.SQL)
-	if refusal == nil || err != nil {
+	if refusal == nil || err != nil || sqlconn.HasErrorCode(refusal, statement.IgnoredStates...) {
 		return err
 	}
 	dependents, err := ddl.ReadReplacedDependents(e.sessionContext, e.store, statement.Subject, e.messageChanges)
@@ -62,7 +62,7 @@ func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
 		}
 	}
 	e.schema.suspendedDependents = append(e.schema.suspendedDependents, dependents...)
-	return e.executeStatement(ddl.Statement{SQL: statement.SQL})
+	return e.executeStatement(ddl.Statement{SQL: statement.SQL, IgnoredStates: statement.IgnoredStates})
 }
 
 // restoreSuspended follows the rows and keys of all tables. A foreign key that the slice does not satisfy becomes NOT VALID.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
 )
 
@@ -149,6 +150,10 @@ func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 	for _, owner := range slices.Sorted(maps.Keys(clauses)) {
 		statement := g.addStatement("ALTER TABLE %s %s", owner, strings.Join(clauses[owner], ", "))
 		statement.HierarchyRoot, statement.Subject, statement.IsConversion = owner, subjects[owner], true
+		// A domain can reject the values that are about to be replaced. The columns are then converted as for any other type.
+		if change.Rewrite.FileNode != 0 || change.Rows == schema.RowsCopied {
+			statement.IgnoredStates = []string{sqlconn.CodeNotNullViolation, sqlconn.CodeCheckViolation}
+		}
 	}
 }
 

@@ -78,6 +78,8 @@ func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
 
 // The SQLSTATE codes that pgfanout distinguishes.
 const (
+	CodeNotNullViolation      = "23502"
+	CodeCheckViolation        = "23514"
 	CodeInvalidAuthorization  = "28000"
 	CodeInsufficientPrivilege = "42501"
 	CodeSyntaxError           = "42601"
