@@ -31,7 +31,11 @@ func newCompatCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		start := time.Now()
 		statistics, err := compat.Run(command.Context(), options)
-		fmt.Printf("Passed in %s: %s\n", time.Since(start).Round(time.Second), statistics)
+		result := "Passed"
+		if err != nil {
+			result = "Failed"
+		}
+		fmt.Printf("%s in %s: %s\n", result, time.Since(start).Round(time.Second), statistics)
 		return err
 	}
 	return command
