@@ -32,6 +32,7 @@ These were found here; [columns and types](columns-and-types.md) has the rules.
 - An ordinary local column with the name of an unpublished generated column was overwritten.
 - A new parent bypassed its child's row security. The row security of a new partition stopped every reuse of its name.
 - `DROP COLUMN` and a later `ALTER id TYPE bigint` stopped a subscriber that had no column of its own.
+- A reader once kept seeing a dropped inheritance child through its parent. That `NO INHERIT` lacked the lock of e39e0cc; the race was not reproduced.
 
 ## The relay
 

@@ -38,7 +38,7 @@ func (e tableDetacher) removeInheritance(change *schema.TableChange, child *ddl.
 		err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = to_regclass($2))",
 			child.OID, link.Parent.Quote()).Scan(&isLinked)
 		if isLinked {
-			err = e.runSQL("ALTER TABLE " + child.Name.Quote() + " NO INHERIT " + link.Parent.Quote())
+			err = e.runSQL((&ddl.Table{Name: child.Name, Ancestors: []string{link.Parent.Quote()}}).GetDetachSQL())
 		}
 		if err != nil {
 			return err
