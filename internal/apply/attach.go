@@ -72,8 +72,8 @@ func (e partitionEditor) completeTree(parent *parentTable, ancestor *ddl.Table) 
 	if err == nil && table == nil && parent.change.Parent.IsPublished {
 		constraints.change.Before = nil
 		table, err = e.createParent(parent, ancestor)
-	} else if constraints.change.Before == nil {
-		constraints.change.Before = constraints.change.After
+	} else {
+		constraints.change.Before = parent.baseline
 	}
 	if table != nil && parent.change.Parent.IsPublished {
 		ancestor = table

@@ -21,6 +21,7 @@ import (
 type parentTable struct {
 	change     *schema.TableChange // without Partitions, so that its catalog does not include them
 	partitions []schema.Partition  // sorted by OID
+	baseline   *schema.SliceTable  // its first state in the entry, which the subscriber's constraints have followed
 	isNew      bool                // the entry has created it on the publisher, or has published it without leaves
 }
 
@@ -32,7 +33,11 @@ func (s *schemaState) trackParent(change *schema.TableChange) {
 	earlier := s.parents[change.GetTableOID()]
 	withoutPartitions := *change
 	withoutPartitions.Partitions = nil
-	s.parents[change.GetTableOID()] = &parentTable{&withoutPartitions, change.Partitions, change.Parent.IsNew || change.Parent.EntersEmpty || earlier != nil && earlier.isNew}
+	parent := &parentTable{&withoutPartitions, change.Partitions, cmp.Or(change.Before, change.After), change.Parent.IsNew || change.Parent.EntersEmpty}
+	if earlier != nil {
+		parent.baseline, parent.isNew = earlier.baseline, parent.isNew || earlier.isNew
+	}
+	s.parents[change.GetTableOID()] = parent
 }
 
 // findParent returns the parent that lists a table of the publisher, or nil.

@@ -38,12 +38,22 @@ func (s *schemaState) updateTrees(changes []*schema.TableChange) {
 	}
 }
 
-// attachKeptPartitions precedes updateTrees. It completes the trees that the message takes a partition from, if the
-// subscriber keeps that one attached: no later state lists it. finishParents reports a refusal of any other partition.
+// attachKeptPartitions precedes updateTrees. It completes the trees whose partitions the subscriber keeps attached
+// although no later state lists them: the message removes their parent from the slice, or them from an archive.
+// It reports a refusal only for the latter; finishParents repeats the step for the trees that remain in the slice.
 func (e partitionEditor) attachKeptPartitions() error {
 	for _, change := range e.changes {
 		earlier := e.schema.parents[change.GetTableOID()]
-		if earlier == nil || change.Parent == nil || len(change.Parent.FormerPartitions) == 0 || earlier.change.IsFullyPublished && !e.keepsPartitions() {
+		if earlier == nil || change.Parent == nil {
+			continue
+		}
+		if isArchive := !earlier.change.IsFullyPublished || e.keepsPartitions(); change.After != nil && (!isArchive || len(change.Parent.FormerPartitions) == 0) {
+			continue
+		}
+		// A departing parent that the subscriber lacks has no readers.
+		if table, err := e.readParent(earlier); err != nil {
+			return err
+		} else if table == nil && change.After == nil {
 			continue
 		}
 		if ancestors := e.schema.listAncestors(change.GetTableOID()); len(ancestors) > 0 {

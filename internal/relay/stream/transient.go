@@ -33,6 +33,11 @@ func (t *transientTables) newCollector() messageHandler {
 				t.isDropped[oid] = change.After == nil
 			}
 		}
+		for _, change := range changes {
+			for _, partition := range change.Partitions {
+				delete(t.isDropped, partition.OID)
+			}
+		}
 		return err
 	}
 	return func(messages []byte) error { return entry.ForEachMessage(messages, observeMessage) }
