@@ -79,6 +79,7 @@ If the subscriber has a publication `FOR ALL TABLES`, staging tables are unlogge
 
 Added, dropped and renamed columns, wider types, new enum labels and indexes restart a table at most twice. The third restart for an attached
 partition, a row filter or a replica identity pauses the stream. Removing a list or range partition causes no restart, if the relay's role may read the partitions.
+A copy with a paused stream finds its stops one at a time, and applies the skipped transactions again after each; staged rows are kept.
 
 ## Schema changes
 
@@ -108,7 +109,8 @@ subscription then stops if a column is dropped, renamed or converted in only one
 
 - From PostgreSQL 18 a table that enters the slice with rows gets `NOT NULL` only on its primary key, because the publisher's constraints may be `NOT VALID`.
 - A role that does not own a table skips dropped constraints and defaults; a row that violates one is then a conflict.
-- A constraint or partition bound that one transaction removes and restores unchanged stays in force, so a row that violates it in between is a conflict.
+- A constraint that one transaction removes and restores unchanged stays in force, so a row that violates it in between is a conflict.
+  So does a partition's bound, if a missing privilege, a foreign key or a replica trigger of the parent prevents detaching the partition meanwhile.
 - A column with the row type of another table becomes `text` in a dropped table, and in a new table if the other has different columns on the subscriber.
 - If a composite type gets a field while only a prepared `ADD COLUMN` uses it, the table is copied.
 - With `schema_changes = "none"`, a renamed enum label copies the table unless it is already renamed, and a retired table whose name is reused only has its rows replaced.
