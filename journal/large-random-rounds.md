@@ -23,6 +23,7 @@ The first guess, that a paused stream had lost key changes, was wrong: the cases
 |---|---|---|
 | 2000001, 2000038 | "may have exchanged the keys", after a volatile default on a root of which only the partitions have keys | Needless. The change log now lists the converted columns, and the subscriber's primary key pairs the rows. |
 | 2000026 | "another table of the publisher has taken its name", for a table without a key and with a subscriber-only column | As documented. The generator runs the remedy if the case has dropped a table. |
+| 37, 38, 44 | The same stop, for a table that left the slice and returned while the stream was paused | Right, because its keys can have changed meanwhile. The generator runs the remedy. |
 | `--columns` 1600000 | A column "does not exist on the subscriber" | Needless; see the next section. |
 | `--columns` 1600002 | "a different type of that name" | Needless. Repair SQL had created the type and a view that uses it, so it counted as the subscriber's own. The script now records it. |
 | `--columns` 1600000, later | A conversion from `int` to a domain violates the domain's constraint | Needless, because `USING` had replaced those values. The applier now converts such a column once the table is empty. |

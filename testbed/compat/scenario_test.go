@@ -157,7 +157,8 @@ func (s *scenario) runStep(ctx context.Context, step string) error {
 	case "expect":
 		query, expected, _ := strings.Cut(argument, " => ")
 		return topology.WaitUntil(ctx, func(context.Context) error {
-			if actual := pgserver.MustQueryValue[string](s.t, s.getConn("s>"), "SELECT coalesce(("+query+")::text, 'NULL')"); actual != expected {
+			// A cached plan keeps a child table if it was made while NO INHERIT held that table's lock.
+			if actual := pgserver.MustQueryValue[string](s.t, s.getConn("s>"), "SELECT coalesce(("+query+")::text, 'NULL')", pgx.QueryExecModeExec); actual != expected {
 				return fmt.Errorf("expected %q, actual %q", expected, actual)
 			}
 			return nil
