@@ -47,4 +47,10 @@ each new table or remedy moved the failure to a later point, and an attempt took
 The relay could add the tables with unbounded removals in advance; that was not built, and would not remove the attempts for name collisions.
 
 The generator now restarts its timeout after each remedy. It still runs at most one remedy for each subscription and table in a wait, fails at
-any other stop, and compares the same rows. All five seeds pass.
+any other stop, and compares the same rows. All five seeds then passed, in 5 to 11 minutes each.
+
+## A remedy for a table that does not exist yet
+
+Later runs of seeds 1500000 and 2100007 met the stop for the keys of a table that was unlogged, which protects the values of a retired column.
+That stop is right, and the generator now runs its repair SQL. But that SQL names the subscriber's table by OID, and a table that the
+Copy entry creates has another OID in each attempt. For such a table the stop now names `resync --table` instead.

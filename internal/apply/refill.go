@@ -26,6 +26,8 @@ type refill struct {
 	pairing                  ddl.Pairing
 	change                   *schema.TableChange
 	previous                 *ddl.Table
+	// isCommitted is false if the entry has created the table, so that no repair SQL can refer to it.
+	isCommitted bool
 
 	// table and staging are nil until the first row.
 	table, staging *target.Table
@@ -49,9 +51,13 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 	// The entry's own conversions may have replaced the table's files.
 	err = e.outerConnection.runWithTimeout(func(ctx context.Context) error {
 		rewrite := ddl.IdentifyRewrite(e.messageChanges)
-		request, err := e.outerConnection.store.ReadRewriteRequest(ctx, table.ListKeptColumns(change)[0].OwnerOID, rewrite)
+		ownerOID := table.ListKeptColumns(change)[0].OwnerOID
+		request, err := e.outerConnection.store.ReadRewriteRequest(ctx, ownerOID, rewrite)
+		if err != nil {
+			return err
+		}
 		staged.pairing = table.PlanPairing(change, rewrite, request)
-		return err
+		return e.outerConnection.store.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1)", ownerOID).Scan(&staged.isCommitted)
 	})
 	if err != nil {
 		return err
@@ -65,6 +71,10 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 }
 
 func (r *refill) newAmbiguityError() *failure.Error {
+	if !r.isCommitted {
+		return failure.New(failure.CodeCopyRequired, "it was created and rewritten before the subscriber could commit it, "+
+			"and its rows cannot keep the values of the columns that are no longer published").WithTable(r.previous.Name)
+	}
 	if r.pairing.KeyState == ddl.KeyUnlogged {
 		return failure.New(failure.CodeSubscriberSchema, "its keys may have changed while it was unlogged, and the other published columns do not show "+
 			"to which rows its subscriber-only values belong; repeat any such key changes on the subscriber; then confirm the rows").

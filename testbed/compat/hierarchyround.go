@@ -179,9 +179,14 @@ func (r *hierarchyRound) waitUntilAppliedOrRepaired(ctx context.Context, lsn pg.
 			switch key := [2]string{subscriber.Name, table.String()}; {
 			case !slices.Contains([]string{"conflict", "blocked", "lost"}, actual.State), transientStopPattern.MatchString(actual.Error), isRepaired[key]:
 			case strings.Contains(actual.Error, "has no key by which"), strings.Contains(actual.Error, "has also changed keys"),
+				strings.Contains(actual.Error, "it was created and rewritten"),
 				strings.Contains(actual.Error, "its rows differ from those that have values"): // in retired columns
 				isRepaired[key] = true
 				stopErr = (&round{top: r.top, statistics: r.statistics}).resyncTable(ctx, subscriber.Name, table.String())
+			case strings.Contains(actual.Error, "keys may have changed while it was unlogged"): // no case updates an unlogged table
+				isRepaired[key] = true
+				r.statistics.RepairCount.Add(1)
+				stopErr = subscriber.Exec(ctx, actual.Failure.RepairSQL)
 			case localObjects[table.Name] == "":
 				stopErr = pendingErr
 			default:
