@@ -38,7 +38,7 @@ var remedies = map[Code]remedy{
 	CodeOutdatedExtension:  {"update the extension on the publisher", commandCheck},
 	CodeRowFilter:          {"correct the filter or the row on the publisher", commandResync},
 	CodeReplicaIdentity:    {"correct the table's replica identity on the publisher", commandResync},
-	CodeIncompleteRow:      {command: commandResync},
+	CodeIncompleteRow:      {"if the transaction is prepared, wait until it has ended on the publisher", commandResync},
 	CodeOutdatedValue:      {"wait until the transaction has ended on the publisher", commandResync},
 	CodeCopyRequired:       {command: commandResync},
 
