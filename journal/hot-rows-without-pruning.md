@@ -79,7 +79,7 @@ omits all updates of the docks gives the limit of any design for hot rows. Each 
 
 | Variant | Change of the rate | Decision |
 |---|---|---|
-| Hints only in statements that change a hot row; a sketch in the applier counts each key's changes | +7%, in 13 of 15 intervals of 20 s | Taken. The updates of orders had paid for hints too. The other rows compare with this one. |
+| Hints only in statements that change a hot row; a sketch in the applier counts each key's changes | +7%, in 14 of 15 intervals of 20 s | Taken. The updates of orders had paid for hints too. The other rows compare with this one. |
 | Hot and cold docks in separate statements | 0% | |
 | Hints from scans of 15 µs instead of 60 | -2% | |
 | A statement for every 2 dependent rows instead of 8; for every 50 | 0%; -2% | |
