@@ -95,3 +95,45 @@ The hosts took up to 35% of a machine's CPU time for seconds, also of the relays
 The keepalive interval fell from 250 to 100 ms, and the first reconnection has no delay. With 5,000 prepared transactions, one run had a pause, a partition and a power loss. The warehouses' highest
 lag was 0.4 to 0.6 s, and that of billing and analytics 2.7 to 4.2 s, so **the target of 1 s is missed**. These were already 0.4 to 0.8 s behind before the first fault, and the rest of their delay was not traced.
 The gain of the two changes by themselves was below the differences between machines. A second stream that is kept open, and a switch within the session, were not built.
+
+## A third recording
+
+It has 4.2 million commits with 5,000 prepared transactions, during which each relay is paused for 5 s and later killed, and then 24.8 million as above. One run was lost to a wrong
+setting of the publisher, and the lag of another to a lost machine. Analytics ran on four machines, always listed in the same order.
+
+| Commit | Settings of analytics | p50, ms | p99 | p99.9 |
+|---|---|---|---|---|
+| faa1c2e | The machines' own. The first has no autovacuum, and the fourth no checkpoint and too little preallocated WAL | 23, 22, 26, 22 | 364, 144, 319, 1,097 | 1,140, 971, 1,746, 1,182 |
+| f6c0018 | `vm.dirty_background_bytes` of 64 MiB, except on the fourth. The second has a slower autovacuum, and the third none | 19, 20, 23, 22 | 55, 51, 54, 369 | 103, 82, 78, 1,657 |
+| a421c7c | 64 MiB on all. The second has a slower autovacuum | 21, 26, 44, 31 | **44**, 112, 2,304, 7,663 | **63**, 176, 5,053, 8,245 |
+
+In the last run all 17 subscribers equalled their slices, and billing and the warehouses met both targets. **Analytics met them on one machine of four.** Its host took no CPU time, that of the second
+up to 5% of a minute, and those of the others up to 11%. The third was also still 5 s behind when the ten minutes began.
+
+### The pause at the end of a checkpoint
+
+The first guess was `CheckPointTwoPhase`, which syncs a file for each old PREPARE while it holds `TwoPhaseStateLock`. A forced checkpoint seemed to confirm it: on three machines `COMMIT PREPARED` waited for that
+lock while the checkpointer was in `TwophaseFileSync`, for 0.5 to 0.6 s. No applier can avoid that, because P2 lets no commit pass a verdict. But in the ordinary runs no PREPARE outlived a whole checkpoint, and the pause remained.
+
+It is the sync phase. These machines keep dirty pages for 600 s, so that phase wrote 2.3 GB at once, and took 1.6 to 2.2 s. With early writeback it takes 0.02 to 0.2 s, and the pause is gone.
+
+### The lag while current
+
+A PREPARE joined a group only once eight had queued. A temporary build changed its variant every second; the columns are three machines, with p50, p90 and the maximum in ms.
+
+| Variant | First | Second | Third |
+|---|---|---|---|
+| Unchanged | 30, 56, 124 | 45, 77, 211 | 23, 31, 53 |
+| Each PREPARE on another worker | 27, 47, 97 | 43, 117, 197 | 21, 28, 48 |
+| Polling from a queue of three batches | 29, 52, 84 | 45, 110, 153 | 22, 30, 51 |
+| Groups from two PREPAREs | 25, 49, 115 | 41, 76, 140 | 21, 29, 48 |
+| The last two together | 26, 43, 87 | 34, 58, 82 | 21, 29, 43 |
+
+### 5,000 prepared transactions
+
+With [the stream replaced within the session](relay-failover.md#replacing-a-stream-within-the-session), the highest lag of billing and the warehouses during the four faults was 0.35 to 0.42 s at a421c7c, and that of analytics 0.72, 0.39,
+2.86 and 0.36 s. Partitions and power loss were not repeated.
+
+**Analytics has no reserve with that many, even without a fault:** after the last one its lag rose to 1.6, 4.5, 15.8 and 3.6 s. Every snapshot and PREPARE scans the prepared transactions, and so does autovacuum, under `ProcArrayLock`, for
+versions without hint bits. In two earlier runs billing fell 1.5 to 2.4 s behind once a minute, and in the one that logged autovacuum, the first of these coincided with a vacuum. One machine had 2.6 s during the faults with autovacuum and 0.45 s without.
+The applier does not disable it, because with overlapping PREPAREs it would never run.
