@@ -50,9 +50,10 @@ type copyAttempt struct {
 	phase    copyPhase
 	staged   *copier.Result // of the last copier.Load that has succeeded
 	copyFallbacks
-	swapTimeoutCount int
-	wasReloaded      bool             // after a failure that was not reported
-	pausingTable     schema.TableName // in copyPausing
+	swapTimeoutCount  int
+	wasReloaded       bool             // after a failure that was not reported
+	pausingTable      schema.TableName // in copyPausing
+	lockConflictCount int              // see maxStagingConflictCount
 }
 
 // pauseStream performs copyPausing.

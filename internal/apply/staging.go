@@ -23,6 +23,10 @@ import (
 // DefaultMaxCopyConnections is the default of max_copy_connections.
 const DefaultMaxCopyConnections = 16
 
+// maxStagingConflictCount bounds the successive restarts for a lock of the subscription's own prepared transactions. Behind
+// a backlog their verdicts follow at once, so only a lock that outlasts the restarts is reported.
+const maxStagingConflictCount = 8
+
 // stagingSettings leaves the flush of the staging tables to a later commit. copier.Result.CheckStaging detects their loss.
 const stagingSettings = "SET synchronous_commit = off; SET session_replication_role = replica; SET lock_timeout = '5s'"
 
@@ -101,6 +105,12 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		s.logger.Warn("the stream pauses for a copy that DDL keeps restarting", "table", pause.Table)
 		attempt.phase = copyPausing
 		attempt.pausingTable = pause.Table
+		return errRestart
+	}
+	if len(s.activity.lockCancellation.listBlockers(err)) == 0 {
+		attempt.lockConflictCount = 0
+	} else if attempt.lockConflictCount++; attempt.lockConflictCount <= maxStagingConflictCount {
+		s.logger.Info("staging restarts because a prepared transaction locks its table")
 		return errRestart
 	}
 	if _, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal && isRejection(err) {
