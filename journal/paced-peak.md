@@ -137,3 +137,9 @@ With [the stream replaced within the session](relay-failover.md#replacing-a-stre
 **Analytics has no reserve with that many, even without a fault:** after the last one its lag rose to 1.6, 4.5, 15.8 and 3.6 s. Every snapshot and PREPARE scans the prepared transactions, and so does autovacuum, under `ProcArrayLock`, for
 versions without hint bits. In two earlier runs billing fell 1.5 to 2.4 s behind once a minute, and in the one that logged autovacuum, the first of these coincided with a vacuum. One machine had 2.6 s during the faults with autovacuum and 0.45 s without.
 The applier does not disable it, because with overlapping PREPAREs it would never run.
+
+### 80,000 txn/s
+
+Released at 80,000 txn/s for five minutes, analytics applied 76,500, 54,500, 58,800 and 58,900 txn/s, so it fell behind on all four machines. Billing followed with a p99 of 1.5 s, and the warehouses with at most 35 ms.
+**The target is missed** at a421c7c. One faster machine had followed that rate with an earlier build, and was then lost. [Five designs for hot rows](hot-rows-without-pruning.md#what-the-docks-still-cost) were measured; no run compared
+this commit with an earlier one on the same machine.
