@@ -300,3 +300,26 @@ with the same symptom: a wait of 0.32 s counted as 19.9 s. Each copy now starts 
 the lock. That command then passed, and so did seed 2405 with 65 faults, both with PostgreSQL 18 on the subscribers. No check of the campaign changed.
 
 A failed campaign now restarts the daemons, and checks the final state if they recover.
+
+## After the guards, the confinement and the switch of relays within a session
+
+| Commit | Campaigns | Commits a second | Faults | Result |
+|---|---|---|---|---|
+| a421c7c | 12 on 8 cores each, with adoption, failovers of both sides, and upgrades from 199f98b and 59b1c9e | 470 to 4,000 | 1,083 | No violation |
+| a421c7c | Four on 32 cores, two at a time | 16,700 to 20,700 | 229 | No violation |
+| a421c7c | Eight machines, with power losses and partitions | 8,600 | 21 | No violation |
+| 7f39a83 | 15 on 8 cores each | Not recorded | 1,337 | No violation in the histories; seeds 3405 and 3416 failed |
+| 7f39a83 | Eight machines; the background load commits asynchronously | 20,500 | 20 | No violation |
+| 37536c9 | 13 on 8 cores each, including seed 3405, and seed 3416 twice | 545 to 790 | 1,307 | No violation |
+| 37536c9 | Two on 32 cores | 17,300 and 19,400 | 114 | No violation |
+| 37536c9 | Eight machines | 20,800 | 11 | No violation |
+
+No campaign above 15,000 commits a second had an adoption, an upgrade or a failover of the publisher.
+
+**Seed 3405.** A copy created its staging table while the stream, behind a backlog, had a prepared transaction that locked the table. The lock watcher
+cancelled the wait, and the copy reported `blocked` for a second. Staging now restarts up to eight times before it reports such a lock (37536c9).
+
+**Seed 3416 is unexplained.** The final comparison found the three rows of `history.event_day` missing on the subscriber of `history_columns`. No statement of the campaign
+adds that table to that publication, yet the publisher's `pg_publication_tables` must have listed it. The last round had run `VACUUM FULL pg_publication_rel`
+during two failovers of PostgreSQL 15, and the view trusts an index of that catalog, so a damaged index on the publisher would explain it. That is a guess: the next campaign
+overwrote the servers' logs. The two later runs of that seed prove little, since a seed does not fix the schedule.

@@ -140,3 +140,20 @@ Medians and ranges of three alternating runs, in txn/s. Later commits of the rel
 any remaining cost is below the noise. The private memory of freight's backends rose from 132 to 168 MiB.
 
 The first working version, 09b6133, ran `catchup-1 --scale 0.2` on 8 cores at 18,299, 20,418 and 19,105 txn/s, alternating with 48,444, 59,658 and 56,919.
+
+## Release 0.3.0
+
+Medians and ranges of three alternating runs on 32 cores, with `--scale 0.2`, in txn/s. The host delayed the cores by 11 to 275 s in each run of about four minutes.
+
+| Scenario | 59b1c9e | a421c7c |
+|---|---|---|
+| `catchup-0` | 253,626 (236,463 to 256,353) | 297,553 (294,749 to 388,119) |
+| `catchup-1` | 124,579 (122,754 to 129,143) | 142,459 (137,264 to 144,253) |
+| `catchup-5` | 40,520 (38,364 to 43,860) | 40,569 (40,177 to 41,803) |
+| `catchup-30` | 9,019 (8,706 to 9,077) | 8,945 (8,038 to 9,303) |
+| `slow-flush-1` | 41,237 (41,034 to 41,732) | 43,652 (43,310 to 45,607) |
+| `fanout-1` | 68,275 (67,843 to 83,969) | 64,550 (48,637 to 72,799) |
+
+`fanout-1` was lower in each pair. Another series, as contended, had 42,622 to 74,096 against 37,879 to 68,821 for 59b1c9e, so neither a gain nor a loss is shown. On an idle host,
+1.5 million transactions of `catchup-1` gave 174,166 (160,924 to 184,450) against 135,496 (124,601 to 138,704), and their decoding 915,201 against 901,199.
+Against 09b6133, `catchup-1` gave 141,378 (140,603 to 150,064) instead of 43,041 (41,395 to 46,919).
