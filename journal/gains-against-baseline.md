@@ -157,3 +157,13 @@ Medians and ranges of three alternating runs on 32 cores, with `--scale 0.2`, in
 `fanout-1` was lower in each pair. Another series, as contended, had 42,622 to 74,096 against 37,879 to 68,821 for 59b1c9e, so neither a gain nor a loss is shown. On an idle host,
 1.5 million transactions of `catchup-1` gave 174,166 (160,924 to 184,450) against 135,496 (124,601 to 138,704), and their decoding 915,201 against 901,199.
 Against 09b6133, `catchup-1` gave 141,378 (140,603 to 150,064) instead of 43,041 (41,395 to 46,919).
+
+`long-prepares` at its real size, in which 12 million commits pass each PREPARE, in three alternating runs on 8 cores:
+
+| Machine | 59b1c9e | Then | Ratio of the medians |
+|---|---|---|---|
+| The first, with f969fc0 | 45,240; 55,159; 57,788 | 121,307; 111,957; 127,695 | 2.20 |
+| A slower one, with a421c7c | 28,972; 32,455; 45,382 | 56,088; 61,216; 89,268 | 1.89 |
+
+The target of 2 is missed in the later series. The two commits were not compared on one machine, so a regression between them is not excluded. With 3 million commits,
+three alternating pairs gave 90%, 93% and 92% of the rate without long PREPAREs.
