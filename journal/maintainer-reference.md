@@ -62,7 +62,7 @@ The server runs one flush at a time, and waking a backend can take longer than a
 |---|---|
 | A batch | The last one that becomes free early enough to write its rows, by an estimate from their number. Small batches stay on one worker, as does one that depends almost wholly on its predecessor. |
 | A verdict | During a backlog with `busy_wait`, the *flush worker*, which polls for the batch's commit. Otherwise the batch's worker. |
-| At least 8 PREPAREs whose dependencies allow it | A *group*, with a worker for each. They write their rows early, and the first releases the others during a verdict's flush, so that they share the next flush. |
+| At least 8 PREPAREs whose dependencies allow it, or 2 while the subscriber is current | A *group*, with a worker for each. They write their rows early, and the first releases the others during a verdict's flush, so that they share the next flush. |
 | Any other PREPARE | That of the verdicts, or one of its own if it has many rows |
 
 Workers connect when they are first needed. The first one can run everything, so a connection that the subscriber refuses for lack of

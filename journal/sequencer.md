@@ -33,3 +33,9 @@ Twelve bugs in the scheduler's output run in every test. `testdata/mutations.txt
 all, 27 of them within 100 seeds, and the last (an unfinished rollback of an adopted transaction) at seed 1,802. 40,000 seeds take 42 s.
 
 The simulation does not cover the SQL of the store, the planner, or the rewind of a position. Compaction's SQL has a test of its own.
+
+## A mutation that survives
+
+`go test ./internal/apply/order -run Mutations -mutate` fails for "the next relay continues inside the PREPAREs to resend", which removes the test of
+`hasSeenNewEntry` from `GetContinuationRequest`. 445,000 seeds found no violation. Either the test for released transactions beside it covers the same states,
+or the simulation does not reach the difference; which one was not determined. The guard and the mutation both stay. The simulation finds all other mutations.
