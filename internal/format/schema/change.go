@@ -51,6 +51,9 @@ type Removal struct {
 	IsWithdrawn bool
 	// FormerName is the name that a dropped or detached partition had before its transaction.
 	FormerName TableName
+	// HasUnsentRows reports that a dropped or detached partition has changes that the subscriber lacks. They follow
+	// in the entry, unless the table awaits a copy.
+	HasUnsentRows bool
 }
 
 // Rewrite describes the refills of a table or of its partitions.
@@ -170,7 +173,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	dst = codec.AppendBool(codec.AppendInteger(dst, change.Rows), change.IsFullyPublished)
 	dst = codec.AppendList(dst, change.Removals, func(dst []byte, removal Removal) []byte {
 		dst = AppendTableName(codec.AppendInteger(codec.AppendInteger(dst, removal.Kind), removal.OID), removal.Partition)
-		dst = AppendTableName(dst, removal.FormerName)
+		dst = codec.AppendBool(AppendTableName(dst, removal.FormerName), removal.HasUnsentRows)
 		return codec.AppendBool(codec.AppendBool(appendOptional(dst, removal.Bound, AppendBound), removal.IsUnpublished), removal.IsWithdrawn)
 	})
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, change.StillExists), change.IsListed), change.HasNewParent)
@@ -196,7 +199,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 		Removals: codec.ReadList(r, func(r *codec.Reader) Removal {
 			return Removal{
 				Kind: codec.ReadInteger[RemovalKind](r), OID: codec.ReadInteger[pg.OID](r), Partition: ReadTableName(r), FormerName: ReadTableName(r),
-				Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(), IsWithdrawn: r.ReadBool(),
+				HasUnsentRows: r.ReadBool(), Bound: readOptional(r, ReadBound), IsUnpublished: r.ReadBool(), IsWithdrawn: r.ReadBool(),
 			}
 		}),
 		StillExists: r.ReadBool(), IsListed: r.ReadBool(), HasNewParent: r.ReadBool(), IsPartitioned: r.ReadBool(),

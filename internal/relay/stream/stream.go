@@ -57,6 +57,7 @@ type Options struct {
 	Publications     []string // in the server encoding
 	IsTwoPhase       bool
 	MarksAllResolved bool // see protocol.StreamRequest
+	KeepsPartitions  bool // see protocol.StreamRequest
 	Generation       protocol.Generation
 	// Send transmits whole messages, which are valid only during the call.
 	Send func(messages []byte) error
