@@ -37,7 +37,7 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 		}
 		isPartitionGone := removal.Kind == schema.RemovalDropped || removal.Kind == schema.RemovalDetached
 		if removal.IsUnpublished || isPartitionGone && e.keepsPartitions() {
-			if err = e.retainRows(change, table, condition); err == nil {
+			if err = e.retainRows(change, table, removal, condition); err == nil {
 				err = tableClaimer(e).retireMember(table, removal)
 			}
 			if err != nil {
@@ -167,8 +167,8 @@ func (e rowRemover) requireRemovable(change *schema.TableChange, table *ddl.Tabl
 }
 
 // retainRows protects the rows that satisfy condition from automatic copies and later removals.
-func (e rowRemover) retainRows(change *schema.TableChange, table *ddl.Table, condition string) error {
-	if hasRows, err := e.hasMatchingRows(table, condition); !hasRows {
+func (e rowRemover) retainRows(change *schema.TableChange, table *ddl.Table, removal schema.Removal, condition string) error {
+	if hasRows, err := e.hasMatchingRows(table, condition); err != nil || !hasRows && !removal.HasUnsentRows {
 		return err
 	}
 	if change.Rows == schema.RowsCopied && !e.isCopyRequested(table.Name) {
