@@ -9,7 +9,7 @@
 // The latest heartbeat is kept beside the tail and in the manifest. It enters a block only when
 // another kind of entry follows it, so an idle log does not grow.
 //
-// # Format, version 2
+// # Format, version 3
 //
 // A directory holds a manifest, segments and, from version 2, row files. Integers of fixed size are little-endian, and
 // checksums are CRC-32C.

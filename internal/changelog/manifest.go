@@ -17,7 +17,7 @@ import (
 const (
 	manifestName       = "manifest"
 	manifestMagic      = "PGFANLOG"
-	formatVersion      = 2
+	formatVersion      = 3
 	manifestHeaderSize = 20
 	manifestCopySize   = 4096
 )

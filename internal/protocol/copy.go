@@ -43,8 +43,9 @@ func (n TableName) ToSchema() schema.TableName {
 // PendingCopy is an entry.PendingCopy in a request.
 type PendingCopy struct {
 	TableName
-	Mode entry.CopyMode `json:"mode"`
-	LSN  pg.LSN         `json:"lsn"`
+	Mode        entry.CopyMode `json:"mode"`
+	LSN         pg.LSN         `json:"lsn"`
+	IsRequested bool           `json:"is_requested,omitzero"`
 }
 
 // SnapshotID is a random identifier of a CopySnapshot.

@@ -13,6 +13,7 @@ const (
 	PathOrigins   = "/" + Version + "/origins"    // SlotRequest
 	PathSequences = "/" + Version + "/sequences"  // SlotRequest
 	PathAdoptSlot = "/" + Version + "/slot/adopt" // AdoptRequest
+	PathPosition  = "/" + Version + "/position"   // PositionRequest
 )
 
 // GetSubscription returns the subscription whose credential permits the request.
@@ -82,6 +83,20 @@ type UnresolvedPrepare struct {
 	LSN  pg.LSN       `json:"lsn"`
 	XID  pg.XID       `json:"xid"`
 	Time pg.Timestamp `json:"time,string"`
+}
+
+// PositionRequest has the stored position of a subscriber.
+type PositionRequest struct {
+	SlotRequest
+	Generation Generation  `json:"generation"`
+	Position   pg.Position `json:"position"`
+}
+
+// CheckPosition returns nil if the relay would admit an applier at exactly the request's position, and otherwise
+// the refusal. It opens no stream and moves no slot.
+func (c *Client) CheckPosition(ctx context.Context, request PositionRequest) error {
+	_, err := postRequest[struct{}](ctx, c, PathPosition, request)
+	return err
 }
 
 // GetVerdicts returns one verdict for each transaction of the request.

@@ -61,6 +61,8 @@ type StreamRequest struct {
 	ContendedLSNs []pg.LSN `json:"contended_lsns,omitzero"`
 	// MarksAllResolved requests entry.Header.IsResolved even if the verdict follows closely.
 	MarksAllResolved bool `json:"marks_all_resolved,omitzero"`
+	// KeepsPartitions reports removed_partitions = "keep", so the stream has a partition's changes up to its removal.
+	KeepsPartitions bool `json:"keeps_partitions,omitzero"`
 	// CopyTables lists the pending copies. A stream that is held for one has no entries, unless Staged is set.
 	CopyTables []PendingCopy `json:"copy_tables"`
 	// Staged requests the Copy entry for staged tables. Its last element has the latest snapshot.

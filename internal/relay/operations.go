@@ -56,6 +56,25 @@ func newOperationHandler[Request subscriptionRequest, Response any](s *server, r
 	}
 }
 
+// checkAdmission runs the checks of a stream request, without its effects.
+func (o operation) checkAdmission(ctx context.Context, request protocol.PositionRequest) (struct{}, error) {
+	if request.Generation == 0 {
+		return struct{}{}, protocol.NewError(protocol.CodeBlocked, "the subscriber has no position, because its initial copy has not ended")
+	}
+	candidate := &subscriptionStream{
+		relay: o.relay, subscription: o.subscription, log: o.log, generation: int64(request.Generation),
+		request: protocol.StreamRequest{Subscription: request.Subscription, Generation: request.Generation, Position: request.Position},
+	}
+	if err := (slotAdministrator{o.relay}).checkSlot(ctx, request.Subscription, candidate.generation, request.Position.LSN); err != nil {
+		return struct{}{}, err
+	}
+	options, err := candidate.buildOptions()
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, candidate.checkSubscriber(ctx, options)
+}
+
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {
 	return querySlice(ctx, o, slicequery.ReadOrigins)
 }

@@ -59,6 +59,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathResetSlot:    s.newSlotHandler(s.administrator.resetSlot),
 		"POST " + protocol.PathDropSlot:     s.newSlotHandler(s.administrator.dropSlot),
 		"POST " + protocol.PathAdoptSlot:    newOperationHandler(s, operation.adoptSlot),
+		"POST " + protocol.PathPosition:     newOperationHandler(s, operation.checkAdmission),
 		"POST " + protocol.PathVerdicts:     newOperationHandler(s, operation.findVerdicts),
 		"POST " + protocol.PathOrigins:      newOperationHandler(s, operation.readOrigins),
 		"POST " + protocol.PathSequences:    newOperationHandler(s, operation.readSequences),

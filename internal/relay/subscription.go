@@ -63,7 +63,8 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 	if opened.log == nil {
 		return s.health.newNotReadyError()
 	}
-	options, err := opened.buildOptions(output)
+	options, err := opened.buildOptions()
+	options.Send = output.SendMessages
 	if err == nil {
 		err = s.supervisor.checkPreferredRelay(subscription.Name)
 	}
@@ -99,10 +100,10 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 	return opened.HandleLogError(ctx, err)
 }
 
-func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Options, error) {
+func (s *subscriptionStream) buildOptions() (stream.Options, error) {
 	options := stream.Options{
 		Log: s.log, Relay: s, Logger: s.logger.With("subscription", s.subscription.Name),
-		IsTwoPhase: s.subscription.IsTwoPhase(), Send: output.SendMessages, OnCorruption: s.health.recordCorruption,
+		IsTwoPhase: s.subscription.IsTwoPhase(), OnCorruption: s.health.recordCorruption,
 	}
 	var err error
 	options.Publications, err = publication.EncodeNames(s.log.GetState(), s.subscription.Publications)
@@ -110,6 +111,7 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 		return options, protocol.NewError(protocol.CodeBlocked, "%v", err)
 	}
 	options.Staged = s.request.Staged
+	options.KeepsPartitions = s.request.KeepsPartitions
 	if s.request.Generation == 0 {
 		return options, nil
 	}
@@ -119,7 +121,7 @@ func (s *subscriptionStream) buildOptions(output *protocol.Sender) (stream.Optio
 		return options, protocol.NewError(protocol.CodeBlocked, "invalid stream request: expected 0 < prepares_to_resend < position, actual position %s", options.Position)
 	}
 	for _, table := range s.request.CopyTables {
-		options.PendingCopies = append(options.PendingCopies, entry.PendingCopy{Table: table.ToSchema(), Mode: table.Mode, LSN: table.LSN})
+		options.PendingCopies = append(options.PendingCopies, entry.PendingCopy{Table: table.ToSchema(), Mode: table.Mode, LSN: table.LSN, IsRequested: table.IsRequested})
 	}
 	options.PreparedLSNs = slices.Concat(s.request.PreparedLSNs, options.PreparesToResend)
 	options.MarksAllResolved = s.request.MarksAllResolved
@@ -145,16 +147,22 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 	return err
 }
 
-func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Options) error {
+// checkSubscriber returns nil if the subscriber's rows are those of its slot at the request's position.
+func (s *subscriptionStream) checkSubscriber(ctx context.Context, options stream.Options) error {
 	name := s.subscription.Name
-	position := s.request.Position
 	if err := checkDefinition(s.slots.GetSlot(name), s.subscription); err != nil {
 		return err
 	}
-	if expected := s.log.GetEnd().SystemID; position.SystemID != expected {
-		return &slot.LostError{Name: name, Reason: fmt.Sprintf("the subscriber replicated system identifier %d, expected %d", position.SystemID, expected)}
+	if actual, expected := s.request.Position.SystemID, s.log.GetEnd().SystemID; actual != expected {
+		return &slot.LostError{Name: name, Reason: fmt.Sprintf("the subscriber replicated system identifier %d, expected %d", actual, expected)}
 	}
-	err := s.checkPosition(ctx, options)
+	return s.checkPosition(ctx, options)
+}
+
+func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Options) error {
+	name := s.subscription.Name
+	position := s.request.Position
+	err := s.checkSubscriber(ctx, options)
 	if err != nil {
 		return err
 	}
