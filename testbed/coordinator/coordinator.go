@@ -2,10 +2,10 @@
 // database. It is part of the test workload, and the product does not import it.
 //
 // A payment is prepared on the publisher and then on the ledger, and waits for its verdict without
-// a connection. The protocol is presumed abort: a commit is durable in the decision log before any
-// participant receives it, and a prepared transaction without such a record is rolled back. A commit
-// is forgotten once both participants have acknowledged it, so a participant must not lose what it
-// acknowledged, as it may in a failover to an asynchronous standby.
+// a connection. A commit is durable in the decision log before any participant receives it. A prepared
+// transaction without such a record is rolled back, unless the other participant has committed it
+// (recovery.go). A commit is forgotten once both participants durably have it, so a participant must
+// not lose what it acknowledged, as it may in a failover to an asynchronous standby.
 //
 // A GID is NAME:LOG-RUN:SEQUENCE:PARTICIPANT, and its first three parts are the payment's key. LOG
 // identifies the decision log, so that a coordinator that has lost its log presumes nothing.
@@ -52,8 +52,9 @@ type coordinator struct {
 	logger            *slog.Logger
 	log               *decisionLog
 	history           *history
+	fence             *fence
 	publisher, ledger *participant
-	runPrefix         string      // NAME:LOG-
+	logMarker         string      // :LOG-
 	run               string      // NAME:LOG-RUN
 	fail              func(error) // stops all work and makes Run return the error
 	prepareSlots      *semaphore.Weighted
@@ -94,15 +95,18 @@ func Run(ctx context.Context, options Options, logger *slog.Logger) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, c.log.closeFile()) }()
-	c.runPrefix = options.Name + ":" + c.log.id + "-"
-	c.run = c.runPrefix + newIdentifier()
+	c.logMarker = ":" + c.log.id + "-"
+	c.run = options.Name + c.logMarker + newIdentifier()
+	c.fence = &fence{logID: c.log.id, run: c.run, fail: fail}
 	connectionCount := 2 * options.Concurrency
-	c.publisher, err = newParticipant(ParticipantPublisher, options.PublisherDSN, publisherSetup, c.run, connectionCount, c.history)
+	c.publisher = &participant{name: ParticipantPublisher, setup: publisherSetup, committedQuery: publisherCommitted, history: c.history}
+	err = c.publisher.openPool(options.PublisherDSN, c.run, connectionCount, nil)
 	if err != nil {
 		return err
 	}
 	defer c.publisher.pool.Close()
-	c.ledger, err = newParticipant(ParticipantLedger, options.LedgerDSN, ledgerSetup, c.run, connectionCount, c.history)
+	c.ledger = &participant{name: ParticipantLedger, setup: fenceSetup + ledgerSetup, committedQuery: ledgerCommitted, history: c.history}
+	err = c.ledger.openPool(options.LedgerDSN, c.run, connectionCount, c.fence.checkConnection)
 	if err != nil {
 		return err
 	}
@@ -139,16 +143,12 @@ func (c *coordinator) runPhases(ctx, work context.Context) error {
 		return errors.Join(err, context.Cause(work))
 	}
 	var watchers sync.WaitGroup
-	for _, p := range c.getParticipants() {
-		watchers.Go(func() { c.watchOrphans(stop, p) })
-	}
+	watchers.Go(func() { c.watchOrphans(stop) })
 	c.runPayments(work, stop)
 	requestStop()
 	watchers.Wait()
-	for _, p := range c.getParticipants() {
-		if err := c.retryOperation(work, func() error { return c.rollBackOrphans(work, p) }); err != nil {
-			c.fail(err)
-		}
+	if err := c.retryOperation(work, func() error { return c.resolveOrphans(work, nil) }); err != nil {
+		c.fail(err)
 	}
 	c.logger.Info("stopped", "commit_count", c.commitCount.Load(), "rollback_count", c.rollbackCount.Load())
 	return context.Cause(work)
@@ -187,8 +187,6 @@ func (c *coordinator) runPayments(ctx, stop context.Context) {
 		})
 	}
 }
-
-func (c *coordinator) getParticipants() []*participant { return []*participant{c.publisher, c.ledger} }
 
 // retryOperation calls operation until it succeeds or returns errSetup, or ctx ends.
 func (c *coordinator) retryOperation(ctx context.Context, operation func() error) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,25 +30,45 @@ var errSetup = errors.New("invalid setup")
 
 // participant is one database of the distributed transactions.
 type participant struct {
-	name    string
-	setup   string // SQL that creates or checks the tables
-	pool    *pgxpool.Pool
-	history *history
+	name           string
+	setup          string // SQL that creates or checks the tables
+	committedQuery string // selects those of the keys $1 whose payment has a row
+	pool           *pgxpool.Pool
+	history        *history
 }
 
-// newParticipant does not connect. Its connections have run as their application_name.
-func newParticipant(name, dsn, setup, run string, connectionCount int, history *history) (*participant, error) {
+// warningKey is the key in a connection's CustomData of the warning that its current command has received.
+const warningKey = "warning"
+
+// openPool does not connect. Its connections have run as their application_name, and must pass checkConnection unless that is nil.
+func (p *participant) openPool(dsn, run string, connectionCount int, checkConnection func(context.Context, *pgx.Conn) error) error {
 	config, err := pgxpool.ParseConfig(dsn)
 	if err != nil {
-		return nil, fmt.Errorf("--%s is not a valid connection string", name) // err may quote a password
+		return fmt.Errorf("--%s is not a valid connection string", p.name) // err may quote a password
 	}
 	config.MaxConns = int32(connectionCount)
+	config.AfterConnect = checkConnection
 	config.ConnConfig.RuntimeParams["application_name"] = run
+	config.ConnConfig.RuntimeParams["synchronous_commit"] = "on"
+	config.ConnConfig.RuntimeParams["client_min_messages"] = "warning"
+	config.ConnConfig.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) { conn.CustomData()[warningKey] = notice.Message }
 	if config.ConnConfig.ConnectTimeout == 0 {
 		config.ConnConfig.ConnectTimeout = requestTimeout
 	}
-	pool, err := pgxpool.NewWithConfig(context.Background(), config)
-	return &participant{name: name, setup: setup, pool: pool, history: history}, err
+	p.pool, err = pgxpool.NewWithConfig(context.Background(), config)
+	return err
+}
+
+// executeDurably runs sql, which ends a transaction. The server reports a canceled wait for its synchronous standby only by a warning.
+func executeDurably(ctx context.Context, conn *pgx.Conn, sql string, arguments ...any) error {
+	delete(conn.PgConn().CustomData(), warningKey)
+	if _, err := conn.Exec(ctx, sql, arguments...); err != nil {
+		return err
+	}
+	if warning, isFound := conn.PgConn().CustomData()[warningKey]; isFound {
+		return fmt.Errorf("the transaction may not be durable: %s", warning)
+	}
+	return nil
 }
 
 // useConnection calls use with a connection and a timeout. The pool closes a connection that is
@@ -61,24 +82,32 @@ func (p *participant) useConnection(ctx context.Context, use func(context.Contex
 	return nil
 }
 
-// initialize checks the server, and ends the backends of earlier runs, whose application_name
-// begins with runPrefix: one of them may still be executing a PREPARE.
-func (p *participant) initialize(ctx context.Context, runPrefix string) error {
+// terminateOtherRuns ends the backends of other runs, whose application_name contains logMarker:
+// one of them may still be executing a PREPARE or a verdict.
+func (p *participant) terminateOtherRuns(ctx context.Context, logMarker string) error {
+	return p.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		var backendCount int
+		err := conn.QueryRow(ctx, `
+			SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+			WHERE strpos(application_name, $1) > 0 AND application_name <> current_setting('application_name')`,
+			logMarker).Scan(&backendCount)
+		if backendCount > 0 {
+			return fmt.Errorf("%d backends of an earlier run have not exited", backendCount)
+		}
+		return err
+	})
+}
+
+// initialize checks the server and its tables.
+func (p *participant) initialize(ctx context.Context) error {
 	return p.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		var canPrepare bool
-		var oldBackendCount int
-		err := conn.QueryRow(ctx, `
-			SELECT current_setting('max_prepared_transactions')::int > 0, count(pg_terminate_backend(pid))
-			FROM pg_stat_activity
-			WHERE starts_with(application_name, $1) AND application_name <> current_setting('application_name')`,
-			runPrefix).Scan(&canPrepare, &oldBackendCount)
+		err := conn.QueryRow(ctx, "SELECT current_setting('max_prepared_transactions')::int > 0").Scan(&canPrepare)
 		switch {
 		case err != nil:
 			return err
 		case !canPrepare:
 			return fmt.Errorf("%w: max_prepared_transactions is 0: set it to at least --max-in-doubt and restart the server", errSetup)
-		case oldBackendCount > 0:
-			return fmt.Errorf("%d backends of an earlier run have not exited", oldBackendCount)
 		}
 		_, err = conn.Exec(ctx, p.setup)
 		if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound && strings.HasPrefix(serverError.Code, "42") {
@@ -113,32 +142,61 @@ func (p *participant) prepareTransaction(ctx context.Context, key, query string,
 	return details, isSent, err
 }
 
-// sendVerdict makes one attempt at verdict, which is OperationCommit or OperationRollback. Only
-// this coordinator ends its transactions, so one that is not prepared needs no verdict.
+// sendVerdict makes one attempt at verdict, which is OperationCommit or OperationRollback. A
+// transaction that is not prepared counts as committed only if its row is present.
 func (p *participant) sendVerdict(ctx context.Context, key string, verdict Operation) error {
 	err := p.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		return p.sendCommand(ctx, conn, string(verdict)+" PREPARED ", p.newEvent(verdict, key))
 	})
-	if serverError, isFound := errors.AsType[*pgconn.PgError](err); isFound && serverError.Code == sqlconn.CodeUndefinedObject {
+	if !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedObject) {
+		return err
+	}
+	if verdict == OperationRollback {
 		return nil
 	}
-	return err
+	committed, err := p.listCommitted(ctx, []string{key})
+	if err != nil {
+		return err
+	}
+	return p.requirePayments([]string{key}, committed)
+}
+
+// requirePayments returns errSetup unless each key of logged, whose verdict is commit, is in present.
+func (p *participant) requirePayments(logged, present []string) error {
+	for _, key := range logged {
+		if !slices.Contains(present, key) {
+			return fmt.Errorf("%w: the verdict on payment %s is commit, but it is neither prepared nor committed on the %s: correct --%[3]s; "+
+				"if a coordinator with a copy of the decision log has taken over, use its --data-directory or an empty one", errSetup, key, p.name)
+		}
+	}
+	return nil
 }
 
 func (p *participant) sendCommand(ctx context.Context, conn *pgx.Conn, command string, event Event) error {
-	return p.history.recordRequest(event, func() error {
-		_, err := conn.Exec(ctx, command+pg.QuoteLiteral(event.GID))
-		return err
-	})
+	return p.history.recordRequest(event, func() error { return executeDurably(ctx, conn, command+pg.QuoteLiteral(event.GID)) })
 }
 
-// listPrepared returns the keys of the prepared payments that begin with prefix.
-func (p *participant) listPrepared(ctx context.Context, prefix string) (keys []string, err error) {
+// listCommitted returns those of keys whose payment is durably committed. A row is visible even if the wait
+// for the synchronous standby was interrupted, so a later transaction that writes WAL repeats that wait.
+func (p *participant) listCommitted(ctx context.Context, keys []string) (committed []string, err error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	err = p.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		if err := conn.QueryRow(ctx, p.committedQuery, keys).Scan(&committed); err != nil {
+			return err
+		}
+		return executeDurably(ctx, conn, "SELECT pg_logical_emit_message(true, 'coordinator', '')")
+	})
+	return committed, err
+}
+
+// listPrepared returns the keys of the prepared payments of all coordinators.
+func (p *participant) listPrepared(ctx context.Context) (keys []string, err error) {
 	err = p.useConnection(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, `
-			SELECT array_agg(left(gid, -length($2))) FROM pg_prepared_xacts
-			WHERE database = current_database() AND starts_with(gid, $1) AND right(gid, length($2)) = $2`,
-			prefix, ":"+p.name).Scan(&keys)
+			SELECT array_agg(left(gid, -length($1))) FROM pg_prepared_xacts
+			WHERE database = current_database() AND right(gid, length($1)) = $1`, ":"+p.name).Scan(&keys)
 	})
 	return keys, err
 }

@@ -27,6 +27,8 @@ const publisherPayment = `
 	SELECT region, nextval('payment_id_seq'), order_id, 10, $1, clock_timestamp() FROM paid
 	RETURNING xmin, payment_id, order_id, region`
 
+const publisherCommitted = `SELECT array_agg(card_token) FROM payments WHERE card_token = ANY ($1)`
+
 const ledgerSetup = `
 	CREATE TABLE IF NOT EXISTS ledger_entries (
 		payment_key text          PRIMARY KEY,
@@ -37,6 +39,8 @@ const ledgerSetup = `
 	)`
 
 const ledgerPayment = `INSERT INTO ledger_entries VALUES ($1, $2, $3, $4, 10) RETURNING xmin, payment_id, order_id, region`
+
+const ledgerCommitted = `SELECT array_agg(payment_key) FROM ledger_entries WHERE payment_key = ANY ($1)`
 
 // payment is the plan for one distributed transaction.
 type payment struct {
@@ -100,7 +104,10 @@ func (c *coordinator) deliverVerdict(ctx context.Context, key string, verdict Op
 		})
 	}
 	deliveries.Wait()
-	if errors.Join(errs...) != nil {
+	if err := errors.Join(errs...); err != nil {
+		if errors.Is(err, errSetup) {
+			c.fail(err)
+		}
 		return
 	}
 	if verdict == OperationCommit {

@@ -7,82 +7,117 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"pgfanout/internal/base/task"
 )
 
 // orphanInterval is the time between searches for orphans.
 const orphanInterval = time.Second
 
-// recoverPayments ends the payments of earlier runs: it commits those in the decision log and rolls
-// back the others. A participant that is down does not delay the recovery of the other.
+// recoverPayments fences off the earlier runs of the decision log, and ends their payments.
 func (c *coordinator) recoverPayments(ctx context.Context) error {
-	committed := c.log.listCommitted()
-	for _, key := range committed {
-		c.active.Store(key, nil)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, p := range c.getParticipants() {
-		group.Go(func() error {
-			return c.retryOperation(ctx, func() error { return c.recoverParticipant(ctx, p, committed) })
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, key := range committed {
-		c.log.forgetCommit(key)
-		c.active.Delete(key)
-	}
-	c.logger.Info("recovery is complete", "logged_commit_count", len(committed))
-	return nil
-}
-
-func (c *coordinator) recoverParticipant(ctx context.Context, p *participant, committed []string) error {
-	if err := p.initialize(ctx, c.runPrefix); err != nil {
-		return err
-	}
-	for _, key := range committed {
-		if err := p.sendVerdict(ctx, key, OperationCommit); err != nil {
+	logged := c.log.listCommitted()
+	for _, step := range []func() error{
+		func() error { return c.publisher.initialize(ctx) },
+		func() error { return c.ledger.initialize(ctx) },
+		func() error { return c.ledger.useConnection(ctx, c.fence.claimLedger) },
+		func() error { return c.ledger.terminateOtherRuns(ctx, c.logMarker) },
+		func() error { return c.publisher.terminateOtherRuns(ctx, c.logMarker) },
+		func() error { return c.resolveOrphans(ctx, logged) },
+		func() error { return c.checkForeignPayments(ctx, c.publisher) },
+		func() error { return c.checkForeignPayments(ctx, c.ledger) },
+	} {
+		if err := c.retryOperation(ctx, step); err != nil {
 			return err
 		}
 	}
-	return c.rollBackOrphans(ctx, p)
+	for _, key := range logged {
+		c.log.forgetCommit(key)
+	}
+	c.logger.Info("recovery is complete", "logged_commit_count", len(logged))
+	return nil
 }
 
-// rollBackOrphans rolls back the transactions of p that belong to no active payment. They are from
-// an earlier run, or their PREPARE timed out and took effect after the rollback was sent.
-func (c *coordinator) rollBackOrphans(ctx context.Context, p *participant) error {
-	prefix := c.options.Name + ":"
-	candidates, err := p.listPrepared(ctx, prefix)
-	candidates = slices.DeleteFunc(candidates, func(key string) bool {
-		_, isActive := c.active.Load(key)
-		return isActive
-	})
-	if err != nil || len(candidates) == 0 {
-		return err
-	}
-	if index := slices.IndexFunc(candidates, func(key string) bool { return !strings.HasPrefix(key, c.runPrefix) }); index >= 0 {
-		return fmt.Errorf("%s: %w: the verdict on prepared payment %s is in a decision log other than %s: "+
-			"use the --data-directory that holds it, or another --name", p.name, errSetup, candidates[index], c.log.path)
-	}
-	// A candidate may have ended normally since it was listed. It cannot become active again, so it
-	// is an orphan if it is still prepared.
-	prepared, err := p.listPrepared(ctx, prefix)
-	slices.Sort(prepared)
-	for _, key := range candidates {
-		if _, isPrepared := slices.BinarySearch(prepared, key); isPrepared && err == nil {
-			err = p.sendVerdict(ctx, key, OperationRollback)
+// checkForeignPayments refuses a prepared payment that has this coordinator's name and another decision log.
+func (c *coordinator) checkForeignPayments(ctx context.Context, p *participant) error {
+	keys, err := p.listPrepared(ctx)
+	for _, key := range keys {
+		if strings.HasPrefix(key, c.options.Name+":") && !strings.Contains(key, c.logMarker) {
+			return fmt.Errorf("%s: %w: the verdict on prepared payment %s is in a decision log other than %s: "+
+				"use the --data-directory that holds it, or another --name", p.name, errSetup, key, c.log.path)
 		}
 	}
 	return err
 }
 
-// watchOrphans rolls back the orphans of p at intervals, until ctx ends.
-func (c *coordinator) watchOrphans(ctx context.Context, p *participant) {
+// resolveOrphans ends the prepared transactions that belong to no active payment. They are from an earlier run,
+// or their PREPARE timed out and took effect after the rollback was sent. logged has the commits of earlier runs.
+//
+// The decision log may be an outdated copy, and the run that has the original may still reach the publisher. That
+// run cannot reach the ledger, so the publisher's transactions are ended first, and the ledger's get the same outcome.
+func (c *coordinator) resolveOrphans(ctx context.Context, logged []string) error {
+	// A payment is prepared on the publisher first, so one in the first list is also in the second, or has ended there.
+	ledgerOrphans, err := c.listOrphans(ctx, c.ledger)
+	if err != nil {
+		return err
+	}
+	publisherOrphans, err := c.listOrphans(ctx, c.publisher)
+	if err != nil {
+		return err
+	}
+	committed, err := c.ledger.listCommitted(ctx, slices.Concat(publisherOrphans, logged))
+	if err != nil {
+		return err
+	}
+	if err := c.ledger.requirePayments(logged, slices.Concat(committed, ledgerOrphans)); err != nil {
+		return err
+	}
+	if err := c.publisher.sendVerdicts(ctx, publisherOrphans, slices.Concat(committed, logged)); err != nil {
+		return err
+	}
+	committed, err = c.publisher.listCommitted(ctx, slices.Concat(ledgerOrphans, logged))
+	if err != nil {
+		return err
+	}
+	if err := c.publisher.requirePayments(logged, committed); err != nil {
+		return err
+	}
+	return c.ledger.sendVerdicts(ctx, ledgerOrphans, committed)
+}
+
+// sendVerdicts commits those of keys that are in committed, and rolls back the others.
+func (p *participant) sendVerdicts(ctx context.Context, keys, committed []string) error {
+	for _, key := range keys {
+		verdict := OperationRollback
+		if slices.Contains(committed, key) {
+			verdict = OperationCommit
+		}
+		if err := p.sendVerdict(ctx, key, verdict); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listOrphans returns the prepared payments of the decision log, under any name, that are not active.
+func (c *coordinator) listOrphans(ctx context.Context, p *participant) ([]string, error) {
+	candidates, err := p.listPrepared(ctx)
+	candidates = slices.DeleteFunc(candidates, func(key string) bool {
+		_, isActive := c.active.Load(key)
+		return isActive || !strings.Contains(key, c.logMarker)
+	})
+	if err != nil || len(candidates) == 0 {
+		return nil, err
+	}
+	// A candidate may have ended normally since it was listed. It cannot become active again, so it
+	// is an orphan if it is still prepared.
+	prepared, err := p.listPrepared(ctx)
+	return slices.DeleteFunc(candidates, func(key string) bool { return !slices.Contains(prepared, key) }), err
+}
+
+// watchOrphans resolves orphans at intervals, until ctx ends.
+func (c *coordinator) watchOrphans(ctx context.Context) {
 	for task.Sleep(ctx, orphanInterval) == nil {
-		if err := c.rollBackOrphans(ctx, p); err != nil && ctx.Err() == nil {
+		if err := c.resolveOrphans(ctx, nil); err != nil && ctx.Err() == nil {
 			c.logFailure(err)
 		}
 	}
