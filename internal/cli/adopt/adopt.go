@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -67,6 +68,8 @@ type adopter struct {
 	logStartLSN  pg.LSN
 	wasStreaming bool // the built-in subscription was using its slot when the command began
 	keptSlotName string
+	// resentGIDs were prepared in a backup, and are prepared again by the applier.
+	resentGIDs []string
 }
 
 // Run adopts a subscriber.
@@ -76,6 +79,12 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	defer publisher.Close(ctx)
+	// StartMaintenance writes, so the dsn must first be known not to name the publisher.
+	conn, err := publisher.ConnectSubscriber(ctx, options.Subscription)
+	if err != nil {
+		return nil, err
+	}
+	sqlconn.Close(conn)
 	maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
 	if err != nil {
 		return nil, err
@@ -86,7 +95,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, errors.New(publisher.DecodeText(failure.DescribeError(err, options.Subscription.Name)))
 	}
 	pending, err := a.ListPending(ctx)
-	result := &Result{LSN: a.State.Position.LSN, KeptSlotName: a.keptSlotName}
+	result := &Result{LSN: a.State.Position.LSN, PendingGIDs: a.resentGIDs, KeptSlotName: a.keptSlotName}
 	for _, transaction := range pending {
 		result.PendingGIDs = append(result.PendingGIDs, transaction.GID)
 	}
@@ -184,7 +193,7 @@ func (a *adopter) planHandover(adoption protocol.Adoption, localXIDs map[pg.XID]
 	return h, nil
 }
 
-func (a *adopter) storeHandover(ctx context.Context, h *handover) error {
+func (a *adopter) storeHandover(ctx context.Context, h *handover, source string) error {
 	names := make([]schema.TableName, len(a.targets))
 	for index, target := range a.targets {
 		names[index] = target.Table.Name
@@ -208,7 +217,7 @@ func (a *adopter) storeHandover(ctx context.Context, h *handover) error {
 		if err := a.protectRetainedRows(ctx); err != nil {
 			return err
 		}
-		if err := a.Store.SetAdoptionSource(ctx, a.describeSource()); err != nil {
+		if err := a.Store.SetAdoptionSource(ctx, source); err != nil {
 			return err
 		}
 		return a.Store.ReplaceState(ctx, h.state)
@@ -238,14 +247,16 @@ func (a *adopter) describeSource() string {
 	return "LSN " + a.LSN.String()
 }
 
-// isHandoverStored reports whether an earlier run has stored the position. It refuses any other position.
-func (a *adopter) isHandoverStored(ctx context.Context) (bool, error) {
+// isHandoverStored reports whether an earlier run has stored the position from expectedSource, which may omit
+// the details in parentheses. It refuses any other position.
+func (a *adopter) isHandoverStored(ctx context.Context, expectedSource string) (bool, error) {
 	if a.State.Generation == 0 {
 		return false, nil
 	}
 	source, err := a.Store.ReadAdoptionSource(ctx)
-	if err == nil && source != a.describeSource() {
-		err = fmt.Errorf("subscription %s already has the position %s, so there is nothing to adopt", a.Subscription.Name, a.State.Position.LSN)
+	if err == nil && source != expectedSource && !strings.HasPrefix(source, expectedSource+" (") {
+		err = fmt.Errorf("subscription %s already has the position %s, so there is nothing to adopt; to replace that position, stop its applier and run `pgfanout drop %[1]s` first",
+			a.Subscription.Name, a.State.Position.LSN)
 	}
 	return err == nil, err
 }

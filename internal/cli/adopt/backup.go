@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -14,7 +15,7 @@ import (
 
 // adoptBackup adopts a subscriber that was restored to the LSN of the options.
 func (a *adopter) adoptBackup(ctx context.Context) error {
-	isStored, err := a.isHandoverStored(ctx)
+	isStored, err := a.isHandoverStored(ctx, a.describeSource())
 	if err != nil {
 		return err
 	}
@@ -23,14 +24,13 @@ func (a *adopter) adoptBackup(ctx context.Context) error {
 		if err != nil {
 			return a.dropUnusedSlot(ctx, err)
 		}
-		if err := a.storeHandover(ctx, planned); err != nil {
+		if err := a.storeHandover(ctx, planned, a.describeSource()); err != nil {
 			return err
 		}
 	}
 	return a.dropRestoredRelayTables(ctx)
 }
 
-// planBackupHandover adopts the transactions that recovery left prepared. They have the publisher's XID and time.
 func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
 	if err := errors.Join(a.Store.RequireUnpromoted(ctx), a.requireOnlyWriter(ctx)); err != nil {
 		return nil, err
@@ -46,22 +46,38 @@ func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := a.requireRowsAtLSN(ctx, adoption); err != nil {
+		return nil, err
+	}
+	if err := a.rollBackRestoredPrepares(ctx, adoption); err != nil {
+		return nil, err
+	}
+	return a.planHandover(adoption, nil)
+}
+
+// rollBackRestoredPrepares ends the transactions that recovery left prepared, which have the publisher's XID and time.
+// They include the changes outside the slice, so the applier prepares them again from the change log.
+func (a *adopter) rollBackRestoredPrepares(ctx context.Context, adoption protocol.Adoption) error {
 	xidsByGID, err := a.readLocalXIDs(ctx, "")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	times, err := publisher.ReadPrepareTimes(ctx, a.Store.Conn)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	localXIDs := map[pg.XID]pg.XID{}
 	for gid, xid := range xidsByGID {
 		if !slices.ContainsFunc(adoption.Unresolved, func(prepare protocol.UnresolvedPrepare) bool { return prepare.XID == xid && times[prepare.Time] }) {
-			return nil, fmt.Errorf("transaction %q is prepared on the subscriber, but was not on the publisher at %s; check --lsn", gid, a.LSN)
+			return fmt.Errorf("transaction %q is prepared on the subscriber, but was not on the publisher at %s; check --lsn", gid, a.LSN)
 		}
-		localXIDs[xid] = xid
 	}
-	return a.planHandover(adoption, localXIDs)
+	for _, gid := range slices.Sorted(maps.Keys(xidsByGID)) {
+		if _, err := a.Store.Conn.Exec(ctx, "ROLLBACK PREPARED "+pg.QuoteLiteral(gid)); err != nil {
+			return err
+		}
+		a.resentGIDs = append(a.resentGIDs, a.publisher.DecodeText(gid))
+	}
+	return nil
 }
 
 // dropRestoredRelayTables drops the copy of the relays' tables that a backup of the publisher includes.

@@ -17,18 +17,25 @@ import (
 )
 
 func (a *adopter) adoptBuiltIn(ctx context.Context) error {
-	isStored, err := a.isHandoverStored(ctx)
-	if err != nil {
-		return err
-	}
 	name, err := datum.FromUTF8(a.publisher.State.Database.Encoding, a.BuiltInName)
 	if err != nil {
 		return err
 	}
 	source, err := builtin.ReadSubscription(ctx, a.Store.Conn, string(name))
-	if isStored && errors.Is(err, builtin.ErrNoSubscription) {
+	if errors.Is(err, builtin.ErrNoSubscription) && a.State.Generation != 0 {
+		if _, err := a.isHandoverStored(ctx, a.describeSource()); err != nil {
+			return err
+		}
 		return builtin.DropPlaceholders(ctx, a.Store.Conn)
 	} else if err != nil {
+		return err
+	}
+	identity, err := a.identifySource(ctx, source)
+	if err != nil {
+		return err
+	}
+	isStored, err := a.isHandoverStored(ctx, identity)
+	if err != nil {
 		return err
 	}
 	if !isStored {
@@ -40,6 +47,15 @@ func (a *adopter) adoptBuiltIn(ctx context.Context) error {
 		return fmt.Errorf("the subscriber is adopted, but its disabled built-in subscription remains; do not enable it, and run the command again: %w", err)
 	}
 	return builtin.DropPlaceholders(ctx, a.Store.Conn)
+}
+
+// identifySource returns a text that differs for another subscription of that name, and once this one has applied a transaction.
+func (a *adopter) identifySource(ctx context.Context, source *builtin.Subscription) (string, error) {
+	if err := checkOptions(source); err != nil {
+		return "", err
+	}
+	position, err := source.ReadLocalPosition(ctx, a.Store.Conn)
+	return fmt.Sprintf("%s (OID %d at %s)", a.describeSource(), source.OID, position.AppliedLSN), err
 }
 
 func (a *adopter) takeOver(ctx context.Context, source *builtin.Subscription) error {
@@ -62,7 +78,11 @@ func (a *adopter) takeOver(ctx context.Context, source *builtin.Subscription) er
 		return a.dropUnusedSlot(ctx, errors.Join(err, a.restoreSource(context.WithoutCancel(ctx), source)))
 	}
 	// The outcome of a failed commit is unknown, so the subscription stays disabled.
-	if err := a.storeHandover(ctx, planned); err != nil {
+	identity, err := a.identifySource(ctx, source)
+	if err == nil {
+		err = a.storeHandover(ctx, planned, identity)
+	}
+	if err != nil {
 		return fmt.Errorf("built-in subscription %q is disabled; run the command again: %w", source.Name, err)
 	}
 	return nil

@@ -78,8 +78,8 @@ func (a *adopter) isPositionProven(ctx context.Context, position builtin.Positio
 	return activity.LastCommitLSN == 0 && (a.wasStreaming || err == nil && selected.StartLSN == position.AppliedLSN && !activity.HasUnknownCommit)
 }
 
-// requireEqualRows proves a position by the subscriber's rows.
-func (a *adopter) requireEqualRows(ctx context.Context, source *builtin.Subscription, adoption protocol.Adoption) error {
+// compareRows returns an error unless the subscriber's rows are those of the adoption's position.
+func (a *adopter) compareRows(ctx context.Context, adoption protocol.Adoption) error {
 	state := &order.State{}
 	state.Generation = adoption.Generation
 	state.Position = adoption.Position
@@ -91,7 +91,12 @@ func (a *adopter) requireEqualRows(ctx context.Context, source *builtin.Subscrip
 			err = fmt.Errorf("%d rows of table %s differ there", result.DifferenceCount, result.Table)
 		}
 	}
-	if err != nil {
+	return err
+}
+
+// requireEqualRows proves the position of a built-in subscription by the subscriber's rows.
+func (a *adopter) requireEqualRows(ctx context.Context, source *builtin.Subscription, adoption protocol.Adoption) error {
+	if err := a.compareRows(ctx, adoption); err != nil {
 		return fmt.Errorf("slot %q is at %s, beyond the last transaction that the subscriber has recorded, and %w; "+
 			"if no other subscriber has used the slot, let built-in subscription %q apply one more transaction and run the command again",
 			source.SlotName, adoption.Position.LSN, err, source.Name)

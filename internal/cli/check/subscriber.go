@@ -47,11 +47,8 @@ func (c *checker) checkSubscription(ctx context.Context, subscription *config.Su
 	if err != nil {
 		return "", err
 	}
-	switch {
-	case s.IsStandby:
+	if s.IsStandby {
 		return "", errors.New("the subscriber is a read-only standby: set dsn to its primary")
-	case s.Instance == c.primary.Instance && s.Database == c.primary.Database:
-		return "", errors.New("its dsn names the publisher's own database: set dsn to the subscriber")
 	}
 	c.checkSettings(s)
 	if isUsable, err := c.checkStoreOwner(ctx, conn, s); !isUsable {

@@ -4,6 +4,7 @@ package published
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -24,6 +25,8 @@ import (
 type Publisher struct {
 	Conn  *pgx.Conn
 	State *schema.State
+
+	databaseID string
 }
 
 // Connect opens a connection to the publisher's primary server.
@@ -43,6 +46,9 @@ func OpenPublisher(ctx context.Context, cfg *config.Config) (*Publisher, error) 
 	p := &Publisher{Conn: conn}
 	p.State, err = catalog.LoadState(ctx, conn)
 	if err == nil {
+		p.databaseID, err = readDatabaseID(ctx, conn)
+	}
+	if err == nil {
 		err = sqlconn.SetEncoding(ctx, conn, p.State.Database.Encoding)
 	}
 	if err != nil {
@@ -56,8 +62,26 @@ func OpenPublisher(ctx context.Context, cfg *config.Config) (*Publisher, error) 
 func (p *Publisher) Close(ctx context.Context) { _ = p.Conn.Close(ctx) }
 
 // ConnectSubscriber opens a connection to a subscriber, on which text is in the publisher's encoding.
+// It refuses the publisher's own database, so that no command changes that through a mistaken dsn.
 func (p *Publisher) ConnectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {
-	return connectSubscriber(ctx, subscription, p.State.Database.Encoding)
+	conn, err := connectSubscriber(ctx, subscription, p.State.Database.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	databaseID, err := readDatabaseID(ctx, conn)
+	if err == nil && databaseID == p.databaseID {
+		err = errors.New("the subscription's dsn names the publisher's own database: set dsn to the subscriber")
+	}
+	if err != nil {
+		sqlconn.Close(conn)
+		return nil, err
+	}
+	return conn, nil
+}
+
+func readDatabaseID(ctx context.Context, conn *pgx.Conn) (databaseID string, err error) {
+	err = conn.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL).Scan(&databaseID)
+	return databaseID, err
 }
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription, encoding string) (*pgx.Conn, error) {

@@ -84,13 +84,22 @@ func (p Position) GetLSN() pg.LSN { return max(p.AppliedLSN, p.ConfirmedLSN) }
 
 // ReadPosition returns the subscription's position, and makes the transactions up to it durable.
 func (s *Subscription) ReadPosition(ctx context.Context, conn, publisherConn *pgx.Conn) (position Position, err error) {
+	var confirmedLSN pg.LSN
+	var isSlotActive bool
 	err = publisherConn.QueryRow(ctx, "SELECT (confirmed_flush_lsn - '0/0')::int8, active FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database()",
-		s.SlotName).Scan(&position.ConfirmedLSN, &position.IsSlotActive)
+		s.SlotName).Scan(&confirmedLSN, &isSlotActive)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return position, fmt.Errorf("%w %q, so built-in subscription %q does not replicate it", ErrNoSlot, s.SlotName, s.Name)
 	} else if err != nil {
 		return position, err
 	}
+	position, err = s.ReadLocalPosition(ctx, conn)
+	position.ConfirmedLSN, position.IsSlotActive = confirmedLSN, isSlotActive
+	return position, err
+}
+
+// ReadLocalPosition is ReadPosition without the fields of the slot.
+func (s *Subscription) ReadLocalPosition(ctx context.Context, conn *pgx.Conn) (position Position, err error) {
 	err = conn.QueryRow(ctx, `SELECT (greatest(pg_replication_origin_progress('pg_' || $1::oid, true), max(srsublsn), '0/0') - '0/0')::int8,
 			EXISTS (SELECT FROM pg_stat_subscription WHERE subid = $1 AND relid IS NULL AND received_lsn IS NOT NULL)
 		FROM pg_subscription_rel WHERE srsubid = $1 AND srsubstate = 'r'`, s.OID).Scan(&position.AppliedLSN, &position.IsStreaming)

@@ -1,0 +1,105 @@
+package cli_test
+
+import (
+	"fmt"
+	"testing"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/testbed/pgserver"
+	"pgfanout/testbed/topology"
+)
+
+// promoteBaseBackup makes a promoted standby the subscriber, and returns the end of its recovery.
+func promoteBaseBackup(t *testing.T, top *topology.Topology) (forkLSN string) {
+	t.Helper()
+	server, err := top.Publisher.Server.StartStandby(t.Context(), "seed", pgserver.Options{})
+	topology.RequireNoError(t, err)
+	server.CloseAfterTest(t)
+	subscriber := top.Subscribers[0]
+	subscriber.Database = topology.Database{Server: server, DatabaseName: top.Publisher.DatabaseName}
+	topology.RequireNoError(t, top.WriteConfig())
+	subscriber.MustExec(t, "SELECT pg_promote()")
+	return subscriber.MustQueryText(t, "SELECT pg_last_wal_replay_lsn()")
+}
+
+func TestAdoptRefusesAnLSNAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	startRelay(t, top)
+	forkLSN := promoteBaseBackup(t, top)
+	top.Publisher.MustExec(t, "INSERT INTO event DEFAULT VALUES")
+	requireCommand(t, top, "adopt replica --lsn "+top.Publisher.MustQueryText(t, "SELECT pg_current_wal_lsn()"), 1, "use --lsn "+forkLSN)
+	requireCommand(t, top, "adopt replica --lsn "+forkLSN, 0)
+	topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
+	top.RequireConverged(t)
+}
+
+func TestAdoptComparesTheRowsOfALogicalCopy(t *testing.T) {
+	t.Parallel()
+	for _, isCopied := range []bool{false, true} {
+		t.Run(fmt.Sprint("resync=", isCopied), func(t *testing.T) {
+			t.Parallel()
+			top := topology.CreateForTest(t, newOptions(moveSchema))
+			startRelay(t, top)
+			top.Publisher.MustExec(t, "INSERT INTO event VALUES (1)")
+			top.Subscribers[0].MustExec(t, "INSERT INTO event VALUES (1)")
+			remedy := "adopt replica --lsn " + top.Publisher.MustQueryText(t, "SELECT pg_current_wal_lsn()")
+			if isCopied {
+				remedy = "resync replica"
+			}
+			top.Publisher.MustExec(t, "INSERT INTO event VALUES (2)")
+			requireCommand(t, top, "adopt replica --lsn "+top.Publisher.MustQueryText(t, "SELECT pg_current_wal_lsn()"), 1, "1 rows of table", "pgfanout resync replica")
+			requireCommand(t, top, remedy, 0)
+			topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
+			top.RequireConverged(t)
+		})
+	}
+}
+
+func TestAdoptRefusesThePublishersOwnDatabase(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	startRelay(t, top)
+	top.Subscribers[0].Database = top.Publisher
+	topology.RequireNoError(t, top.WriteConfig())
+	const tablesQuery = "SELECT array_agg(tablename ORDER BY tablename) FROM pg_tables WHERE schemaname = 'pgfanout'"
+	tables := top.Publisher.MustQueryText(t, tablesQuery)
+	requireCommand(t, top, "adopt replica --lsn "+top.Publisher.MustQueryText(t, "SELECT pg_current_wal_lsn()"), 1, "the publisher's own database")
+	waitForValue(t, top.Publisher, tablesQuery, tables)
+}
+
+func TestAdoptedBackupCommitsOnlyTheSliceOfAPreparedTransaction(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	top.Publisher.MustExec(t, "DROP PUBLICATION everything; CREATE PUBLICATION everything FOR TABLE item WHERE (id = 1)")
+	startRelay(t, top)
+	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (1), (2); PREPARE TRANSACTION 'transfer'")
+	requireCommand(t, top, "adopt replica --lsn "+promoteBaseBackup(t, top), 0)
+	subscriber := top.Subscribers[0]
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	waitForValue(t, subscriber.Database, "SELECT gid FROM pg_prepared_xacts", "transfer")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'transfer'")
+	requireCommand(t, top, "wait --timeout 2m", 0)
+	waitForValue(t, subscriber.Database, "SELECT array_agg(id) FROM item", "{1}")
+}
+
+func TestSecondAdoptRefusesANewSubscriptionOfTheSameName(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	subscriber := top.Subscribers[0]
+	top.Publisher.MustExec(t, "DROP PUBLICATION everything; CREATE PUBLICATION everything FOR TABLE item, event")
+	createBuiltInSubscription(t, top, false)
+	startRelay(t, top)
+	const command = "adopt replica --from-subscription builtin"
+	requireCommand(t, top, command, 0)
+	subscriber.MustExec(t, "CREATE SUBSCRIPTION builtin CONNECTION "+pg.QuoteLiteral(top.Publisher.GetDSN())+" PUBLICATION everything WITH (copy_data = false)")
+	top.Publisher.MustExec(t, "INSERT INTO event DEFAULT VALUES")
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM event", "1")
+
+	requireCommand(t, top, command, 1, "pgfanout drop replica")
+	waitForValue(t, subscriber.Database, "SELECT subenabled FROM pg_subscription", "true")
+	requireCommand(t, top, "drop replica", 0)
+	requireCommand(t, top, command, 0)
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+}
