@@ -38,12 +38,9 @@ type Host struct {
 }
 
 func parseDSN(dsn string) (*pgx.ConnConfig, error) {
-	if err := config.CheckDSN(dsn); err != nil {
-		return nil, fmt.Errorf("publisher.dsn: %w", err)
-	}
-	parsed, err := pgx.ParseConfig(dsn)
+	parsed, err := config.ParseDSN(dsn)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("publisher.dsn: %w", err)
 	}
 	if parsed.ConnectTimeout == 0 {
 		parsed.ConnectTimeout = defaultConnectTimeout
