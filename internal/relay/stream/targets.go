@@ -1,0 +1,28 @@
+package stream
+
+import (
+	"context"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/changelog"
+	"pgfanout/internal/protocol"
+	"pgfanout/internal/publication"
+)
+
+// ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.
+func ListTargets(ctx context.Context, log *changelog.Log, publications []string, lsn pg.LSN) ([]protocol.TableName, error) {
+	state, err := readState(ctx, log, lsn)
+	if err != nil {
+		return nil, err
+	}
+	encodedPublications, err := publication.EncodeNames(state, publications)
+	if err != nil {
+		return nil, err
+	}
+	targets, _ := publication.ResolveSlice(state, encodedPublications) // the stream reports a missing publication
+	names := make([]protocol.TableName, len(targets))
+	for index, target := range targets {
+		names[index] = protocol.NewTableName(target.Table.Name)
+	}
+	return names, nil
+}
