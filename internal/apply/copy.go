@@ -42,10 +42,12 @@ type copyWriter struct {
 	preparesToResend []pg.LSN
 	alteredTables    []schema.TableName // see entry.CopyStart
 	shouldSwap       bool
-	isInstalled      bool
+	installedTables  map[schema.TableName]bool
 	claimedTables    map[schema.TableName]*target.Table
 	// stagingIDs is not nil while the changes of the entry go to the staging tables.
 	stagingIDs map[schema.TableID]schema.TableID // by the ID of the published descriptor
+	// redirectedTables lists the tables whose staging tables have received changes.
+	redirectedTables []schema.TableName
 }
 
 func (w *copyWriter) applyMessage(message entry.Message) error {
@@ -82,6 +84,7 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	}
 	w.alteredTables = start.AlteredTables
 	w.claimedTables = map[schema.TableName]*target.Table{}
+	w.installedTables = map[schema.TableName]bool{}
 	var ids []schema.TableID
 	for _, source := range w.staged.ListSources() {
 		w.tables.putSource(source)
@@ -148,27 +151,26 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 
 // startCopyChanges decides where the changes go that the staged rows lack. They go to the staging tables, so that a merge
 // never undoes a change that the stream has applied. A copy without a position has no such change, and installs the
-// rows first unless it swaps, which spares the staging tables an index.
+// rows first, which spares the staging tables an index, unless it swaps or only a staging table can complete the changes.
 func (w *copyWriter) startCopyChanges() error {
 	if !w.shouldSwap {
 		if err := w.entry.reconcileTables(); err != nil {
 			return err
 		}
 		if w.settings.Generation == 0 {
-			return w.installTables()
+			if err := w.installTables(w.staged.HasAddedValues); err != nil {
+				return err
+			}
 		}
 	}
 	w.stagingIDs = map[schema.TableID]schema.TableID{}
 	return nil
 }
 
-// finishCopyChanges installs the staged rows, unless startCopyChanges has.
+// finishCopyChanges installs the tables that startCopyChanges has not.
 func (w *copyWriter) finishCopyChanges() error {
 	w.stagingIDs = nil
-	if w.isInstalled {
-		return nil
-	}
-	return w.installTables()
+	return w.installTables(func(int) bool { return false })
 }
 
 // maxQueuedKeyChangeCount is the number of statements of applyKeyChange that are sent together.
@@ -225,39 +227,50 @@ func (w *copyWriter) claimTable(index int, source *schema.Table) (*target.Table,
 
 // redirectTable returns the descriptor under which the changes of a published one are written.
 func (w *copyWriter) redirectTable(id schema.TableID) schema.TableID {
-	if w.stagingIDs == nil || w.tables.getSource(id) == nil {
+	if w.stagingIDs == nil || w.tables.getSource(id) == nil || w.installedTables[w.tables.getSource(id).Name] {
 		return id
 	}
 	if _, isKnown := w.stagingIDs[id]; !isKnown {
 		descriptor := w.staged.GetStagingDescriptor(w.tables.getSource(id))
 		w.tables.putSource(descriptor)
 		w.stagingIDs[id] = descriptor.ID
+		w.redirectedTables = append(w.redirectedTables, w.tables.getSource(id).Name)
 	}
 	return w.stagingIDs[id]
 }
 
-// installTables makes the subscriber's tables equal to the staging tables.
-func (w *copyWriter) installTables() error {
+// installTables makes the subscriber's tables equal to the staging tables, except those that are installed or deferred.
+// isDeferred takes an index into copier.Result.ListSources.
+func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 	staged := w.staged
-	w.isInstalled = true
 	if err := w.sendPart(); err != nil {
 		return err
 	}
+	canRetrySwap := w.swapTimeoutCount < maxSwapTimeoutCount
 	if w.shouldSwap {
+		for _, sql := range staged.MarkChanged(w.redirectedTables) {
+			w.writer.Conn.Queue(sql)
+			canRetrySwap = false // each attempt would read the table from the publisher again
+		}
 		w.writer.Conn.Queue("COMMIT AND CHAIN")
 	}
-	var tables []*target.Table
-	for index, source := range staged.ListSources() {
-		table, err := w.claimTable(index, source)
-		if err != nil {
+	var indexes []int
+	sources := staged.ListSources()
+	for index, source := range sources {
+		if w.installedTables[source.Name] || isDeferred(index) {
+			continue
+		}
+		if _, err := w.claimTable(index, source); err != nil {
 			return err
 		}
-		tables = append(tables, table)
+		w.installedTables[source.Name] = true
+		indexes = append(indexes, index)
 	}
 	if w.shouldSwap {
-		w.writer.Conn.Queue(staged.GetSwapSQL(w.swapTimeoutCount < maxSwapTimeoutCount))
+		w.writer.Conn.Queue(staged.GetSwapSQL(canRetrySwap))
 	}
-	for index, table := range tables {
+	for _, index := range indexes {
+		table := w.claimedTables[sources[index].Name]
 		w.queueTableSQL(table, staged.GetInstallSQL(index, table))
 		if len(table.DeferrableKeys) == 0 {
 			continue

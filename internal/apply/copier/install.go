@@ -30,7 +30,8 @@ const (
 	initialSwapTimeout = 3 * time.Second
 )
 
-// ErrStagingLost reports that a crash or a failover of the subscriber has undone a part of Load.
+// ErrStagingLost reports that a crash or a failover of the subscriber has undone a part of Load, or that
+// a failed Copy entry has changed the staged rows.
 var ErrStagingLost = errors.New("the subscriber has lost staged rows")
 
 // Result is the outcome of Load.
@@ -71,7 +72,7 @@ func (r *Result) FindSource(name schema.TableName) (index int, source *schema.Ta
 	return 0, nil
 }
 
-// CheckStaging returns ErrStagingLost unless the subscriber still has everything that Load committed.
+// CheckStaging returns ErrStagingLost unless the subscriber still has exactly what Load committed.
 func (r *Result) CheckStaging(ctx context.Context, conn *pgx.Conn) error {
 	stored, err := r.policy.StoreID.ListStaging(ctx, conn)
 	if err != nil {
@@ -88,6 +89,24 @@ func (r *Result) CheckStaging(ctx context.Context, conn *pgx.Conn) error {
 	}
 	return nil
 }
+
+// MarkChanged precedes the commit of changes to the staging tables of names, which no later Copy entry may repeat.
+// A table with a key then needs a refresh. The result has a statement for each other one, which invalidates its rows.
+func (r *Result) MarkChanged(names []schema.TableName) (statements []string) {
+	for _, table := range r.tables {
+		if !slices.Contains(names, table.source.Name) {
+			continue
+		}
+		table.hasEntryChanges = true
+		if table.keyColumns == nil {
+			statements = append(statements, table.staging.GetRefreshedSQL(0, table.listScanIDs()))
+		}
+	}
+	return statements
+}
+
+// HasAddedValues reports whether an INSERT of the Copy entry may lack a column whose value is a default of the staging table.
+func (r *Result) HasAddedValues(index int) bool { return r.tables[index].hasAddedValues() }
 
 // GetDestination returns the model that Load has read of the subscriber's table for a copied descriptor.
 func (r *Result) GetDestination(id schema.TableID) (*target.Table, error) {

@@ -54,15 +54,30 @@ type stagedTable struct {
 	hasLocalColumns bool // see store.TableHistory
 	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.
 	hasKeyChanges bool
+	// hasEntryChanges reports that a Copy entry may have committed changes to the staging table.
+	hasEntryChanges bool
 	// See protocol.StagedTable.
 	planLSN, readLSN pg.LSN
 	trackedColumns   []int // indexes into source.Columns
 }
 
-// isStoredAs reports whether stored, which may be nil, has all that a finished table has committed.
+// isStoredAs reports whether stored, which may be nil, has exactly what a finished table has committed.
 func (t *stagedTable) isStoredAs(stored *store.Staging) bool {
-	return stored != nil && stored.Name == t.staging.Name && stored.SnapshotID == t.staging.SnapshotID && len(stored.Ranges) == 0 &&
-		slices.Equal(stored.Descriptor, t.staging.Descriptor)
+	return stored != nil && !t.hasEntryChanges && stored.Name == t.staging.Name && stored.SnapshotID == t.staging.SnapshotID && len(stored.Ranges) == 0 &&
+		slices.Equal(stored.Descriptor, t.staging.Descriptor) && len(t.selectPlannedScans(stored.ScanIDs)) == len(stored.ScanIDs)
+}
+
+// selectPlannedScans returns ids without those of removed partitions.
+func (t *stagedTable) selectPlannedScans(ids []protocol.ScanID) []protocol.ScanID {
+	plannedIDs := slices.Sorted(slices.Values(t.listScanIDs()))
+	return slices.DeleteFunc(slices.Clone(ids), func(id protocol.ScanID) bool {
+		_, isPlanned := slices.BinarySearch(plannedIDs, id)
+		return !isPlanned
+	})
+}
+
+func (t *stagedTable) hasAddedValues() bool {
+	return t.destination == nil && len(t.plan.AddedValues) > 0
 }
 
 func (t *stagedTable) getSize() (size int64) {
@@ -321,7 +336,7 @@ func (l *loader) inspectStagingTables(ctx context.Context, result *Result, table
 			table.isReplacement = true
 			table.indexStatements, err = table.listMissingIndexes(ctx, l.Conn)
 			table.needsStatistics = table.needsStatistics || len(table.indexStatements) > 0
-		case !l.Policy.IsInitial:
+		case !l.Policy.IsInitial || table.hasAddedValues():
 			table.indexStatements = table.listLookupIndexes()
 		}
 	}
@@ -354,7 +369,9 @@ func (l *loader) createKeyTable(ctx context.Context, table *stagedTable, snapsho
 		return nil
 	}
 	keyTable := table.staging.GetKeyTableName()
-	if _, err = l.Conn.Exec(ctx, target.NewCopyGenerator(table.model).GetKeyTableSQL(keyTable.Quote(), table.keyColumns)); err != nil {
+	// The key table of an earlier refresh can have the columns of another key.
+	sql := "DROP TABLE IF EXISTS " + keyTable.Quote() + "; " + target.NewCopyGenerator(table.model).GetKeyTableSQL(keyTable.Quote(), table.keyColumns)
+	if _, err = l.Conn.Exec(ctx, sql); err != nil {
 		return err
 	}
 	table.keyModel, err = target.Load(ctx, l.Conn, renameDescriptor(table.source, keyTable, table.keyColumns))

@@ -86,7 +86,8 @@ func (t *tableTransfer) reuseRows(ctx context.Context) error {
 			}
 		}
 		deletion := "DELETE FROM " + table.staging.GetTableName().Quote() + " WHERE " + condition
-		statements = append(statements, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(deletion)+")", table.staging.RemoveOtherScans(scanIDs))
+		statements = append(statements, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(deletion)+")", table.staging.RemoveOtherScans(scanIDs),
+			table.staging.GetRefreshedSQL(table.staging.SnapshotID, table.selectPlannedScans(table.staging.ScanIDs)))
 	}
 	if !table.plan.HasChanges {
 		statements = append(statements, table.staging.GetRefreshedSQL(t.snapshotID, scanIDs))

@@ -79,10 +79,9 @@ func (t CopyGenerator) GetConversionSQL(name string) string {
 	return "(SELECT " + strings.Join(values, ", ") + " FROM " + name + ")"
 }
 
-// GetKeyTableSQL returns the statement that creates a table for values of the given columns, unless it exists.
+// GetKeyTableSQL returns the statement that creates a table for values of the given columns.
 func (t CopyGenerator) GetKeyTableSQL(name string, keyColumns []int) string {
-	return formatStagingCreation(name, "AS SELECT "+t.formatColumns(keyColumns, "%[1]s", ", ")+" FROM "+t.name+" WITH NO DATA") +
-		" WHERE to_regclass(" + pg.QuoteLiteral(name) + ") IS NULL"
+	return formatStagingCreation(name, "AS SELECT "+t.formatColumns(keyColumns, "%[1]s", ", ")+" FROM "+t.name+" WITH NO DATA")
 }
 
 // GetKeyDeletionSQL returns the statement that deletes the rows whose keys are in a table from GetKeyTableSQL.
