@@ -75,8 +75,13 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 	if err != nil {
 		return err
 	}
-	if len(parsed) == 1 && len(parsed[0].UpdatedColumns) > 0 {
-		w.schema.changedTables[parsed[0].GetTableOID()].markColumnsUpdated(parsed[0].UpdatedColumns)
+	if len(parsed) == 1 && parsed[0].IsRefillNotice() {
+		changed := w.schema.changedTables[parsed[0].GetTableOID()]
+		if parsed[0].EndsRefill {
+			return w.finishRefill(changed)
+		} else if len(parsed[0].UpdatedColumns) > 0 {
+			changed.markColumnsUpdated(parsed[0].UpdatedColumns)
+		}
 		return nil
 	}
 	changes := make([]*schema.TableChange, len(parsed))
