@@ -45,7 +45,7 @@ func TestRecoveryWithOtherLedgerKeepsCommits(t *testing.T) {
 	c := startCluster(t)
 	c.commitOnlyOn(c.startInDoubt(3), ParticipantPublisher, ParticipantLedger)
 	mistaken := c.options
-	mistaken.LedgerDSN = c.servers[ParticipantLedger].GetDSN("template1")
+	mistaken.LedgerDSN = c.servers[ParticipantPublisher].GetDSN("template1")
 	c.requireRefusedRecovery(mistaken, "--ledger")
 	c.runRecovery()
 	c.checkPaymentCount(3)
