@@ -72,9 +72,10 @@ func printSchemaDifferences(output console, name string, differences []schemadif
 		output.printf("-- %s: the schema has no difference\n", name)
 		return nil
 	}
-	output.printf("-- %s: the schema differs\n", name)
+	output.printf("-- %s: the schema differs\n%s", name, schemadiff.ScriptStart)
 	for _, difference := range differences {
 		output.printf("%s", difference.Format())
 	}
+	output.printf("%s", schemadiff.ScriptEnd)
 	return nil
 }

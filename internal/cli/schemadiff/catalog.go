@@ -41,6 +41,10 @@ type table struct {
 	Bound           string // empty unless it is a partition
 	Parents         []string
 
+	HasRowSecurity, ForcesRowSecurity bool
+	// IsOwned and BypassesRowSecurity describe the connection's role.
+	IsOwned, BypassesRowSecurity bool
+
 	partitionKey string
 	partitions   []*table // those that are compared
 	columns      []*column
@@ -85,15 +89,6 @@ type index struct {
 	Columns                          []int16
 }
 
-// requirement is a function or extension that a default, constraint or index of a table uses.
-type requirement struct {
-	TableOID  pg.OID
-	User      string // the name of the column, constraint or index
-	Name      string
-	Namespace string
-	SQL       string
-}
-
 type sequence struct {
 	OID                                 pg.OID
 	Name, Namespace, Type               string
@@ -116,7 +111,8 @@ const userNamespaceCondition = ` NOT IN (SELECT oid FROM pg_namespace WHERE nspn
 const (
 	tablesSQL = `SELECT oid, oid::regclass::text, relnamespace::regnamespace::text, relowner::regrole::text,
 			relkind = 'p', relkind = 'r' AND relpersistence = 'p', coalesce(pg_get_expr(relpartbound, 0), ''),
-			ARRAY(SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno)
+			ARRAY(SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno),
+			relrowsecurity, relforcerowsecurity, pg_has_role(relowner, 'USAGE'), (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user)
 		FROM pg_class c WHERE relkind IN ('r', 'p') AND relnamespace` + userNamespaceCondition
 
 	sequencesSQL = `SELECT seqrelid, seqrelid::regclass::text, namespace::regnamespace::text, format_type(seqtypid, NULL),
@@ -153,20 +149,9 @@ const (
 			LATERAL (SELECT quote_ident(relname), pg_get_indexdef(oid), ' ' || indrelid::regclass || ' USING ' FROM pg_class WHERE oid = indexrelid OFFSET 0) c (name, definition, prefix)
 		WHERE indrelid = ANY ($1) AND indisvalid ORDER BY indrelid, NOT indisprimary, name`
 
-	requirementsSQL = `SELECT DISTINCT table_oid, quote_ident(user_name), coalesce('extension ' || quote_ident(extname), 'function ' || p.oid::regprocedure),
-			coalesce(extnamespace, pronamespace)::regnamespace::text,
-			CASE WHEN extname IS NULL THEN rtrim(pg_get_functiondef(p.oid), E'\n') ELSE format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace) END
-		FROM (SELECT adrelid, tableoid, oid, (SELECT attname FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum) FROM pg_attrdef WHERE adrelid = ANY ($1)
-			UNION ALL SELECT conrelid, tableoid, oid, conname FROM pg_constraint WHERE conrelid = ANY ($1)
-			UNION ALL SELECT indrelid, 'pg_class'::regclass::oid, indexrelid, (SELECT relname FROM pg_class WHERE oid = indexrelid) FROM pg_index WHERE indrelid = ANY ($1)
-		) part (table_oid, class, id, user_name)
-		CROSS JOIN LATERAL (SELECT refclassid, refobjid FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) used
-		LEFT JOIN LATERAL (SELECT refobjid, deptype FROM pg_depend WHERE classid = used.refclassid AND objid = used.refobjid OFFSET 0) member ON deptype = 'e'
-		LEFT JOIN pg_extension e ON e.oid = member.refobjid
-		LEFT JOIN pg_proc p ON p.oid = used.refobjid AND used.refclassid = 'pg_proc'::regclass
-		WHERE extname IS NOT NULL OR p.oid IS NOT NULL ORDER BY 3`
+	granteeSQL = `CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END`
 
-	grantsSQL = `SELECT kind, object, column_name, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, privilege_type FROM (
+	grantsSQL = `SELECT kind, object, column_name, ` + granteeSQL + `, privilege_type FROM (
 			SELECT CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, oid::regclass::text, '',
 				coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)) FROM pg_class WHERE oid = ANY ($1) OR relkind = 'S'
 			UNION ALL SELECT 'TABLE', attrelid::regclass::text, quote_ident(attname), attacl FROM pg_attribute WHERE attrelid = ANY ($1) AND attacl IS NOT NULL

@@ -43,13 +43,32 @@ func (c *comparison) compareGrants() {
 		privileges[key] = append(privileges[key], expected.formatPrivilege())
 	}
 	for _, key := range missing {
-		if _, exists := c.subscriber.isSuperuser[key.Role]; !exists {
-			c.subscriber.isSuperuser[key.Role] = false
-			c.addDifference(isWriter[key.Role], "role "+key.Role+" is missing; its login, password and memberships are not compared", "CREATE ROLE "+key.Role)
-		}
+		c.requireRole(key.Role, isWriter[key.Role])
 		c.addDifference(isWriter[key.Role] || key.Role == "PUBLIC" && key.Kind == "SCHEMA" && slices.Contains(slices.Collect(maps.Values(isWriter)), true),
 			fmt.Sprintf("role %s lacks privileges on %s %s", key.Role, strings.ToLower(key.Kind), key.Object),
 			fmt.Sprintf("GRANT %s ON %s %s TO %s", strings.Join(privileges[key], ", "), key.Kind, key.Object, key.Role))
+		c.deferLastDifference(key.Kind == "TABLE" && c.publisher.tables[key.Object].HasRowSecurity && !c.subscriber.tables[key.Object].HasRowSecurity)
+	}
+}
+
+func (c *comparison) requireRole(role string, affectsWrites bool) {
+	if _, exists := c.subscriber.isSuperuser[role]; !exists {
+		c.subscriber.isSuperuser[role] = false
+		c.addDifference(affectsWrites, "role "+role+" is missing; its login, password and memberships are not compared", "CREATE ROLE "+role)
+	}
+}
+
+// compareRowSecurity precedes the grants, which would otherwise expose every row. Row security that would
+// apply to the applier's role must wait for the promotion.
+func (c *comparison) compareRowSecurity(expected, actual *table) {
+	if expected.HasRowSecurity && !actual.HasRowSecurity {
+		actual.HasRowSecurity = actual.BypassesRowSecurity || actual.IsOwned && !actual.ForcesRowSecurity
+		c.addDifference(true, "table "+actual.Name+" lacks row security, which hides every row until you add the policies", "ALTER TABLE "+actual.Name+" ENABLE ROW LEVEL SECURITY")
+		c.deferLastDifference(!actual.HasRowSecurity)
+	}
+	if expected.HasRowSecurity && expected.ForcesRowSecurity && !actual.ForcesRowSecurity {
+		c.addDifference(true, "table "+actual.Name+" exempts its owner from row security", "ALTER TABLE "+actual.Name+" FORCE ROW LEVEL SECURITY")
+		c.deferLastDifference(!actual.BypassesRowSecurity)
 	}
 }
 

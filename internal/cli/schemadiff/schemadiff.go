@@ -35,6 +35,13 @@ type Difference struct {
 	IsAfterPromotion bool `json:"after_promotion"`
 }
 
+// The statements before and after the differences of a script. The publisher prints definitions for these settings.
+const (
+	ScriptStart = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\nSET search_path = pg_catalog;\nSET array_nulls = on;\n" +
+		"SET transform_null_equals = off;\nSET IntervalStyle = postgres;\nSET lc_monetary = 'C';\nSET xmloption = content;\n"
+	ScriptEnd = "RESET search_path;\n"
+)
+
 // Format returns the difference as part of an SQL script.
 func (d *Difference) Format() string {
 	formatComment := func(text string) string {
@@ -182,6 +189,7 @@ func (c *comparison) compareTables() {
 		if actual == nil {
 			actual = c.createTable(expected)
 		}
+		c.compareOwner(expected, actual)
 		for _, partition := range expected.partitions {
 			c.comparePartition(partition, c.subscriber.tables[partition.Name])
 		}
@@ -194,10 +202,16 @@ func (c *comparison) compareTables() {
 	for _, expected := range c.tables {
 		c.compareInheritance(expected, c.subscriber.tables[expected.Name])
 		c.compareConstraints(expected, c.subscriber.tables[expected.Name], true)
+		c.compareRowSecurity(expected, c.subscriber.tables[expected.Name])
 	}
 	c.compareGrants()
 }
 
 func (c *comparison) addDifference(affectsWrites bool, description string, statements ...string) {
 	c.differences = append(c.differences, Difference{Description: description, SQL: strings.Join(statements, ";\n") + ";", AffectsWrites: affectsWrites})
+}
+
+// deferLastDifference sets IsAfterPromotion of the difference that was added last.
+func (c *comparison) deferLastDifference(isAfterPromotion bool) {
+	c.differences[len(c.differences)-1].IsAfterPromotion = isAfterPromotion
 }

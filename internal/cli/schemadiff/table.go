@@ -35,26 +35,10 @@ func (c *comparison) requireNamespace(name string) {
 	}
 }
 
-// addRequirements creates the functions and extensions that a part of a table uses.
-func (c *comparison) addRequirements(expected *table, partName string) {
-	for _, required := range expected.requirements {
-		if required.User == partName {
-			c.addRequirement(required)
-		}
-	}
-}
-
-func (c *comparison) addRequirement(required *requirement) {
-	if !c.subscriber.requirements[required.Name] {
-		c.subscriber.requirements[required.Name] = true
-		c.requireNamespace(required.Namespace)
-		c.addDifference(false, required.Name+" is missing", "SET check_function_bodies = off", required.SQL)
-	}
-}
-
 // createTable creates only the columns. A parent gets those of its first partition, as ATTACH PARTITION requires.
 func (c *comparison) createTable(expected *table) *table {
 	actual := &table{Name: expected.Name, Namespace: expected.Namespace, Owner: "CURRENT_USER", IsPartitioned: len(expected.partitions) > 0}
+	actual.BypassesRowSecurity = c.subscriber.isSuperuser[c.subscriber.role]
 	model := expected
 	suffix := ""
 	if actual.IsPartitioned {
@@ -140,13 +124,14 @@ func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *
 	alterSQL := "ALTER TABLE " + actualTable.Name
 	if actualTable.findColumn(expected.Name) == nil {
 		root := c.subscriber.findDefiningTable(actualTable, expected.Name)
-		c.addDifference(true, subject+" is missing", "ALTER TABLE "+root.Name+" ADD IF NOT EXISTS "+c.defineColumn(expectedTable, actualTable, expected))
+		statement := "ALTER TABLE " + root.Name + " ADD IF NOT EXISTS " + c.defineColumn(expectedTable, actualTable, expected)
+		c.addDifference(true, subject+" is missing", c.confineColumn(expectedTable, expected, statement)...)
 	}
 	actual := actualTable.findColumn(expected.Name)
 	if expected.Generation != "" && (actual.Generation == "" || actual.Expression != expected.Expression) && actualTable.Bound == "" {
 		c.addDifference(true, subject+" is not generated as on the publisher",
 			fmt.Sprintf("%s DROP %s, ADD %s", alterSQL, actual.Name, c.defineColumn(expectedTable, &table{}, expected)))
-		c.differences[len(c.differences)-1].IsAfterPromotion = true
+		c.deferLastDifference(true)
 	}
 	pair := columnPair{expectedTable, actualTable, expected, actual}
 	c.compareType(pair, subject)
@@ -186,8 +171,12 @@ func (c *comparison) compareIndexes(expectedTable, actualTable *table) {
 		}
 		c.addDifference(expected.IsUnique || expected.IsExclusion, fmt.Sprintf("table %s lacks the %s %s", actualTable.Name, kind, expected.Name),
 			append(statements, c.formatIndex(actualTable, expected))...)
+		c.deferLastDifference(expected.IsExclusion && expected.Timing != immediateTiming)
 	}
 }
+
+// immediateTiming is index.Timing unless the constraint is deferrable.
+const immediateTiming = "ff"
 
 var storageOptionsPattern = regexp.MustCompile(` WITH \(\w+=[^()]*\)`)
 
@@ -256,7 +245,9 @@ func (c *comparison) compareConstraints(expectedTable, actualTable *table, isFor
 		statement := "ALTER TABLE " + actualTable.Name + action + " " + expected.Definition
 		// Before version 18, a foreign key of a partitioned table is always validated.
 		canSkipValidation := !isForeignKey || !actualTable.IsPartitioned || c.subscriber.version >= 18
-		if (!expected.IsValid || isForeignKey && !c.isComplete[expected.Referenced]) && canSkipValidation {
+		// The publisher has validated the rows. Here that would run a function with the script's role and search_path.
+		hasFunction := len(expectedTable.listFunctions(expected.Name)) > 0
+		if (!expected.IsValid || hasFunction || isForeignKey && !c.isComplete[expected.Referenced]) && canSkipValidation {
 			statement += " NOT VALID"
 		}
 		c.addRequirements(expectedTable, expected.Name)

@@ -1,0 +1,128 @@
+package schemadiff
+
+import (
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+)
+
+// requirement is a function, extension or collation that a default, constraint or index of a table uses.
+type requirement struct {
+	TableOID  pg.OID
+	User      string // the name of the column, constraint or index
+	Name      string // its kind and name, as in ALTER
+	Namespace string
+	SQL       string
+	// The other fields are those of a function outside extensions.
+	Owner     string
+	IsDefiner bool
+	Executors []string // the roles with the privilege EXECUTE
+}
+
+// requirementsSQL lists a function after those that its body is known to call.
+const requirementsSQL = `WITH RECURSIVE used (table_oid, user_name, class, id, depth) AS (
+		SELECT *, 0 FROM (
+			SELECT adrelid, (SELECT attname FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum), tableoid, oid FROM pg_attrdef WHERE adrelid = ANY ($1)
+			UNION ALL SELECT conrelid, conname, tableoid, oid FROM pg_constraint WHERE conrelid = ANY ($1)
+			UNION ALL SELECT indrelid, (SELECT relname FROM pg_class WHERE oid = indexrelid), 'pg_class'::regclass::oid, indexrelid FROM pg_index WHERE indrelid = ANY ($1)
+		) part
+		UNION ALL SELECT table_oid, user_name, refclassid, refobjid, depth + 1
+		FROM used CROSS JOIN LATERAL (SELECT refclassid, refobjid FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) dependency
+		WHERE depth = 0 OR class = 'pg_proc'::regclass
+	) CYCLE class, id SET is_cycle USING path
+	SELECT table_oid, quote_ident(user_name), coalesce('extension ' || quote_ident(extname), 'function ' || p.oid::regprocedure),
+		coalesce(extnamespace, pronamespace)::regnamespace::text,
+		CASE WHEN extname IS NULL THEN rtrim(pg_get_functiondef(p.oid), E'\n') ELSE format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace) END,
+		coalesce(proowner::regrole::text, ''), coalesce(prosecdef, false), executors
+	FROM used LEFT JOIN LATERAL (SELECT refobjid, deptype FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) member ON deptype = 'e'
+	LEFT JOIN pg_extension e ON e.oid = member.refobjid
+	LEFT JOIN pg_proc p ON p.oid = id AND class = 'pg_proc'::regclass AND extname IS NULL AND prokind <> 'a'
+	CROSS JOIN LATERAL (SELECT ARRAY(SELECT DISTINCT ` + granteeSQL + ` FROM aclexplode(nullif(coalesce(proacl, acldefault('f', proowner)), '{}')) ORDER BY 1)) acl (executors)
+	WHERE depth > 0 AND NOT is_cycle AND (extname IS NOT NULL OR p.oid IS NOT NULL) GROUP BY 1, 2, 3, 4, 5, 6, 7, 8 ORDER BY max(depth) DESC, 3`
+
+// listFunctions returns the functions outside extensions that a part of the table uses.
+func (t *table) listFunctions(partName string) []*requirement {
+	return slices.DeleteFunc(slices.Clone(t.requirements), func(required *requirement) bool { return required.User != partName || required.Owner == "" })
+}
+
+// listUnprivilegedFunctions returns those of listFunctions that no superuser owns.
+func (c *comparison) listUnprivilegedFunctions(expected *table, partName string) []*requirement {
+	return slices.DeleteFunc(expected.listFunctions(partName), func(function *requirement) bool { return c.publisher.isSuperuser[function.Owner] })
+}
+
+// addRequirements creates the functions and extensions that a part of a table uses.
+func (c *comparison) addRequirements(expected *table, partName string) {
+	for _, required := range expected.requirements {
+		if required.User == partName {
+			c.addRequirement(required)
+		}
+	}
+}
+
+func (c *comparison) addRequirement(required *requirement) {
+	if c.subscriber.requirements[required.Name] {
+		return
+	}
+	c.subscriber.requirements[required.Name] = true
+	c.requireNamespace(required.Namespace)
+	statements := []string{"SET check_function_bodies = off", required.SQL}
+	if required.Owner != "" {
+		statements = formatTransaction(append(statements, c.formatFunctionPrivileges(required)...))
+	}
+	c.addDifference(false, required.Name+" is missing", statements...)
+}
+
+func formatTransaction(statements []string) []string {
+	return slices.Concat([]string{"BEGIN"}, statements, []string{"COMMIT"})
+}
+
+// formatFunctionPrivileges returns the statements that give a new function its owner and privileges.
+// That of a superuser stays with the role that runs them.
+func (c *comparison) formatFunctionPrivileges(function *requirement) (statements []string) {
+	if !slices.Contains(function.Executors, "PUBLIC") {
+		statements = append(statements, "REVOKE ALL ON "+function.Name+" FROM PUBLIC")
+		for _, role := range function.Executors {
+			if !c.publisher.isSuperuser[role] {
+				c.requireRole(role, false)
+				statements = append(statements, fmt.Sprintf("GRANT EXECUTE ON %s TO %s", function.Name, role))
+			}
+		}
+		if role := c.subscriber.role; !c.subscriber.isSuperuser[role] {
+			statements = append(statements, fmt.Sprintf("GRANT EXECUTE ON %s TO %s", function.Name, role))
+		}
+	}
+	if !c.publisher.isSuperuser[function.Owner] {
+		c.requireRole(function.Owner, false)
+		statements = append(statements, fmt.Sprintf("ALTER %s OWNER TO %s", function.Name, function.Owner))
+	}
+	return statements
+}
+
+// compareOwner takes a table from a superuser before it gets an ordinary role's function, because the
+// applier and the server run a table's code with the role of its owner.
+func (c *comparison) compareOwner(expected, actual *table) {
+	isSuperuser := c.subscriber.isSuperuser
+	if c.publisher.isSuperuser[expected.Owner] || actual.Owner == expected.Owner || !isSuperuser[c.subscriber.role] || actual.OID != 0 && !isSuperuser[actual.Owner] ||
+		!slices.ContainsFunc(expected.requirements, func(required *requirement) bool { return len(c.listUnprivilegedFunctions(expected, required.User)) > 0 }) {
+		return
+	}
+	c.requireRole(expected.Owner, false)
+	actual.Owner = expected.Owner
+	c.addDifference(false, "table "+actual.Name+" would run an ordinary role's function as a superuser", "ALTER TABLE "+actual.Name+" OWNER TO "+actual.Owner)
+}
+
+// confineColumn makes statement, which computes a generated column for every row, run each function with its owner's role.
+func (c *comparison) confineColumn(expected *table, source *column, statement string) []string {
+	var before, after []string
+	for _, function := range c.listUnprivilegedFunctions(expected, source.Name) {
+		if source.Generation != "" && !function.IsDefiner {
+			before = append(before, "ALTER "+function.Name+" SECURITY DEFINER")
+			after = append(after, "ALTER "+function.Name+" SECURITY INVOKER")
+		}
+	}
+	if len(before) == 0 {
+		return []string{statement}
+	}
+	return formatTransaction(slices.Concat(before, []string{statement}, after))
+}
