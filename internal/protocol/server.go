@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -101,7 +102,7 @@ func WriteResponse(writer http.ResponseWriter, value any, err error) {
 	writer.Header().Set("Content-Type", jsonContentType)
 	if err != nil {
 		refusal := toRefusal(err)
-		writer.WriteHeader(statusByCode[refusal.Code])
+		writer.WriteHeader(cmp.Or(statusByCode[refusal.Code], http.StatusConflict))
 		value = refusal
 	}
 	_ = json.NewEncoder(writer).Encode(value) // fails only if the client has disconnected

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/publication"
 	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/slicequery"
+	"pgfanout/internal/relay/stream"
 )
 
 // subscriptionRequest is a request that its subscription and the operator may send.
@@ -73,6 +74,10 @@ func (o operation) checkAdmission(ctx context.Context, request protocol.Position
 		return struct{}{}, err
 	}
 	return struct{}{}, candidate.checkSubscriber(ctx, options)
+}
+
+func (o operation) listTargets(ctx context.Context, request protocol.TargetsRequest) ([]protocol.TableName, error) {
+	return stream.ListTargets(ctx, o.log, o.subscription.Publications, request.LSN)
 }
 
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {

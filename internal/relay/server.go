@@ -60,6 +60,7 @@ func (s *server) serveRequests(ctx context.Context, listener net.Listener) error
 		"POST " + protocol.PathDropSlot:     s.newSlotHandler(s.administrator.dropSlot),
 		"POST " + protocol.PathAdoptSlot:    newOperationHandler(s, operation.adoptSlot),
 		"POST " + protocol.PathPosition:     newOperationHandler(s, operation.checkAdmission),
+		"POST " + protocol.PathTargets:      newOperationHandler(s, operation.listTargets),
 		"POST " + protocol.PathVerdicts:     newOperationHandler(s, operation.findVerdicts),
 		"POST " + protocol.PathOrigins:      newOperationHandler(s, operation.readOrigins),
 		"POST " + protocol.PathSequences:    newOperationHandler(s, operation.readSequences),
