@@ -35,6 +35,9 @@ var (
 type stopError struct {
 	state protocol.State
 	lsn   pg.LSN // of the transaction that cannot be applied, or 0
+	// entryTime and isPrepare describe the entry at lsn.
+	entryTime pg.Timestamp
+	isPrepare bool
 	// isAtEntry reports that the stream opens, and the error occurs at one of its entries.
 	isAtEntry bool
 	isCopy    bool   // the error is that of a copy, which cannot be skipped
@@ -135,8 +138,14 @@ func newStopError(header *entry.Header, subject string, cause error) *stopError 
 		return &stopError{state: protocol.StateBlocked, isAtEntry: true, isCopy: true, cause: cause, text: "copy: " + subject + describeCause(cause)}
 	}
 	text := fmt.Sprintf("transaction %d at LSN %s", header.XID, header.LSN)
-	if header.Kind != entry.Commit {
+	if header.XID == 0 {
+		text = fmt.Sprintf("the transaction at LSN %s", header.LSN)
+	}
+	if header.Kind != entry.Commit && (header.XID != 0 || header.GID != "") {
 		text += fmt.Sprintf(" with GID %q", header.GID)
 	}
-	return &stopError{state: classifyError(cause), lsn: header.LSN, isAtEntry: true, cause: cause, text: text + ": " + subject + describeCause(cause)}
+	return &stopError{
+		state: classifyError(cause), lsn: header.LSN, entryTime: header.Time, isPrepare: header.Kind == entry.Prepare, isAtEntry: true,
+		cause: cause, text: text + ": " + subject + describeCause(cause),
+	}
 }

@@ -34,13 +34,13 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	if err != nil {
 		return nil, err
 	}
-	skipLSN, err := subscriberStore.ReadSkip(ctx)
+	skipped, err := subscriberStore.ReadSkippedEntry(ctx)
 	if err != nil {
 		return nil, err
 	}
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory,
-		SkipLSN: skipLSN, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
+		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
 		OnAdoptedEnd: a.progress.removeAdopted,
 		OnRollback: func(count int) {
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -233,6 +234,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	}
 	err = s.sequencer.Start(order.Session{
 		Stream: messages, Batcher: batcher, Writer: direct, SystemID: info.SystemID, ResolvedLSNs: info.ResolvedLSNs, MaxPreparedCount: limits.maxPreparedCount,
+		IsRolledBack: s.isRolledBack,
 	})
 	if err != nil {
 		return err
@@ -311,10 +313,25 @@ func (s *session) recordStop(cause error) error {
 	if s.sequencer.ShouldRetryStop() {
 		return errRestart
 	}
+	stopped := order.EntryID{LSN: stop.lsn, Time: stop.entryTime}
 	err := s.control.runWithTimeout(func(ctx context.Context) error {
-		return s.control.store.SetStop(ctx, stop.lsn, toUTF8(s.encoding, stop.text))
+		return s.control.store.SetStop(ctx, stopped, toUTF8(s.encoding, stop.text))
 	})
+	if err == nil && stop.isPrepare && s.sequencer.IsNewStop(stop.lsn) && s.isRolledBack(stopped) {
+		return errRestart
+	}
 	return cmp.Or(err, cause)
+}
+
+// isRolledBack implements order.Session.IsRolledBack. After an error, the next session asks again.
+func (s *session) isRolledBack(prepare order.EntryID) bool {
+	ctx, cancel := context.WithTimeout(s.control.processContext, controlTimeout)
+	defer cancel()
+	verdicts, err := s.relay.getClient().GetVerdicts(ctx, protocol.VerdictRequest{
+		SlotRequest:  protocol.SlotRequest{Subscription: s.subscription.Name},
+		Transactions: []protocol.PreparedTransaction{{LSN: prepare.LSN, PreparedAt: prepare.Time.ToTime()}},
+	})
+	return err == nil && slices.Equal(verdicts, []protocol.Verdict{protocol.VerdictRollback})
 }
 
 // toUTF8 converts text for display. Text that cannot be converted is quoted instead.

@@ -48,7 +48,9 @@ func (s *Sequencer) writeEntry() error {
 	case header.IsVerdict():
 		return s.finishVerdict()
 	case current.IsSkipped:
-		s.removeTransaction(header.LSN)
+		if header.Kind == entry.Prepare {
+			s.recordSkip(s.table.getTransaction(header.LSN))
+		}
 		s.removeTransaction(header.PrepareLSN)
 		s.advancePosition(header)
 		return s.drainBatches()

@@ -148,6 +148,7 @@ func (m *Memory) markContended(lsns ...pg.LSN) (hasChanged bool) {
 // deferContended rolls back the contended transactions whose verdicts the relay has.
 func (s *Sequencer) deferContended() error {
 	s.resolvedLSNs = slices.DeleteFunc(slices.Sorted(slices.Values(s.session.ResolvedLSNs)), s.isDue)
+	s.resolvedLSNs = slices.DeleteFunc(s.resolvedLSNs, func(lsn pg.LSN) bool { return !s.memory.isContended[lsn] })
 	return s.rollBackPrepares(s.resolvedLSNs, preempted)
 }
 

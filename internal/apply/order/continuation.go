@@ -31,5 +31,6 @@ func (s *Sequencer) AcceptContinuation(resolvedLSNs []pg.LSN) error {
 	if !slices.Equal(resolvedLSNs, s.listAssumedResolved()) {
 		return ErrRestart
 	}
+	s.session.ResolvedLSNs = resolvedLSNs
 	return nil
 }

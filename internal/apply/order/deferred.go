@@ -63,12 +63,13 @@ func isRowChange(message entry.Message) bool {
 // deferPrepare consumes the current Prepare entry if it can be deferred.
 func (s *Sequencer) deferPrepare() (isDeferred bool, err error) {
 	_, isContended := slices.BinarySearch(s.resolvedLSNs, s.header.LSN)
-	if !s.header.IsResolved && !isContended || s.isSkipped() || s.isDue(s.header.LSN) {
+	isRolledBack := s.isStopRolledBack()
+	if !isRolledBack && (!s.header.IsResolved && !isContended || s.isSkipped() || s.isDue(s.header.LSN)) {
 		return false, nil
 	}
 	t := s.table.getTransaction(s.header.LSN)
 	switch {
-	case isContended:
+	case isContended, isRolledBack:
 		err = s.discardChanges()
 	case t.recorded == released || t.actual != absent || s.settings.NeedsCopy():
 		return false, nil
@@ -87,7 +88,10 @@ func (s *Sequencer) deferPrepare() (isDeferred bool, err error) {
 		return false, err
 	}
 	s.hasChanges = s.hasChanges || t.recorded == released
-	if !t.isDeferred() {
+	if isRolledBack {
+		s.table.setRecorded(t, preempted)
+		s.hasChanges = true
+	} else if !t.isDeferred() {
 		s.table.setRecorded(t, deferred)
 	}
 	s.advancePosition(&s.header)

@@ -68,7 +68,7 @@ func (s *subscriberState) checkEntries(actualLSNs []pg.LSN, endLSN pg.LSN) error
 			expectedLSNs = append(expectedLSNs, passed.LSN)
 			last = passed
 		case !passed.IsVerdict() || s.isSkipped[lsn] || s.isEnded[lsn]:
-		case passed.Kind == entry.RollbackPrepared && s.contendedRollbacks[s.log.getEntry(lsn).GetAnchor()] && s.prepared[lsn] == nil && !s.markers[lsn]:
+		case passed.Kind == entry.RollbackPrepared && (s.isDiscarded[lsn] || s.contendedRollbacks[s.log.getEntry(lsn).GetAnchor()]) && s.prepared[lsn] == nil && !s.markers[lsn]:
 		case !s.isCoalescing || s.prepared[lsn] != nil || s.markers[lsn]:
 			return newViolation("P2", "a commit passes verdict %d, which has not run", passed.LSN)
 		case passed.Kind == entry.CommitPrepared:

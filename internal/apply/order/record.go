@@ -43,7 +43,7 @@ type Cleanup struct {
 // recordBuilder holds the state after all entries read so far, and builds the record of each batch.
 type recordBuilder struct {
 	table    preparedTable
-	settings Settings // without PreparesToResend and Preempted, which table has
+	settings Settings // without PreparesToResend, Preempted and Skipped, which table has
 	sequence int64    // of the last record
 	position pg.Position
 
@@ -74,6 +74,9 @@ func newRecordBuilder(state *State, compactionInterval int) recordBuilder {
 			b.table.byLSN[lsn].recorded = preempted
 		}
 	}
+	for _, stored := range state.Skipped {
+		b.table.putTransaction(&transaction{Prepared: Prepared{LSN: stored.LSN}, recorded: skipped, copiedTables: stored.CopiedTables})
+	}
 	for _, stored := range state.Prepared {
 		b.table.setActual(&transaction{Prepared: stored, recorded: tracked}, prepared)
 	}
@@ -83,6 +86,7 @@ func newRecordBuilder(state *State, compactionInterval int) recordBuilder {
 func (s *Settings) clearPrepares() {
 	s.PreparesToResend = nil
 	s.Preempted = nil
+	s.Skipped = nil
 }
 
 // GetState returns a copy of the state after all entries read so far.
@@ -90,6 +94,9 @@ func (b *recordBuilder) GetState() *State {
 	state := &State{Settings: b.settings, Sequence: b.sequence, Position: b.position, Prepared: make(map[pg.LSN]Prepared, b.table.preparedCount)}
 	state.PreparesToResend = b.table.listLSNs(func(t *transaction) bool { return t.recorded == released })
 	state.Preempted = b.table.listLSNs(func(t *transaction) bool { return t.recorded == preempted })
+	for _, lsn := range b.table.listLSNs(func(t *transaction) bool { return t.recorded == skipped }) {
+		state.Skipped = append(state.Skipped, SkippedPrepare{LSN: lsn, CopiedTables: b.table.byLSN[lsn].copiedTables})
+	}
 	for lsn, t := range b.table.byLSN {
 		switch t.recorded {
 		case tracked:
@@ -141,7 +148,7 @@ func (b *recordBuilder) addEntry(header *entry.Header) {
 	case entry.Commit:
 		b.progress.TransactionCount++
 		b.removeTransaction(header.PrepareLSN)
-	case entry.RollbackPrepared:
+	case entry.CommitPrepared, entry.RollbackPrepared:
 		b.removeTransaction(header.PrepareLSN)
 	case entry.Prepare:
 		t := b.table.getTransaction(header.LSN)

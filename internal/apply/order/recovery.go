@@ -118,12 +118,8 @@ func (p *preparedTable) addOwnTransactions(own map[pg.LSN]OwnTransaction) {
 }
 
 func (s *Sequencer) loadActualStates(ctx context.Context, own map[pg.LSN]OwnTransaction) error {
-	committedLSNs, err := s.options.Store.ListCommitted(ctx)
-	if err != nil {
+	if err := s.loadManualCommits(ctx, nil); err != nil {
 		return err
-	}
-	for _, lsn := range committedLSNs {
-		s.table.setActual(s.table.getTransaction(lsn), externallyCommitted)
 	}
 	s.table.addOwnTransactions(own)
 	adoptions, err := s.options.Store.ListAdopted(ctx)
@@ -150,7 +146,7 @@ func (s *Sequencer) ListAdopted() map[pg.LSN]Adopted {
 type Request struct {
 	// ResentLSNs has the entries with which the stream begins, and AwaitedLSNs the others whose verdicts it needs.
 	ResentLSNs, AwaitedLSNs []pg.LSN
-	// SkippedLSNs has the entries that must not be prepared after a copy.
+	// SkippedLSNs has the entries that a Copy entry must not commit.
 	SkippedLSNs []pg.LSN
 	// ContendedLSNs has the entries from which Session.ResolvedLSNs is selected.
 	ContendedLSNs []pg.LSN
@@ -160,14 +156,18 @@ type Request struct {
 
 // GetRequest must precede Start.
 func (s *Sequencer) GetRequest() Request {
+	isHeld := s.settings.IsHeld()
 	request := Request{
 		ResentLSNs:    s.table.listLSNs(func(t *transaction) bool { return t.isRequested }),
-		AwaitedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.isPending() || s.isWithheld(t) }),
-		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted }),
+		AwaitedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.isPending() || s.isWithheld(t) || t.recorded == skipped && !isHeld }),
+		SkippedLSNs:   s.table.listLSNs(func(t *transaction) bool { return t.actual == externallyCommitted || t.recorded == skipped }),
 		ContendedLSNs: slices.Sorted(maps.Keys(s.memory.isContended)), MarksAllResolved: s.options.IsCoalescing || s.memory.hasSeenContention(),
 	}
-	if s.options.SkipLSN != 0 {
-		request.SkippedLSNs = append(request.SkippedLSNs, s.options.SkipLSN)
+	if lsn := s.options.Skip.LSN; lsn != 0 && s.isOmittedByCopy(s.table.getTransaction(lsn)) {
+		request.SkippedLSNs = append(request.SkippedLSNs, lsn)
+	}
+	if s.mayStopAtPrepare() && !s.memory.isContended[s.options.StopLSN] {
+		request.ContendedLSNs = append(request.ContendedLSNs, s.options.StopLSN)
 	}
 	return request
 }

@@ -43,8 +43,11 @@ func (s *Sequencer) rollBackPrepares(lsns []pg.LSN, next recordedState) error {
 		return nil
 	}
 	return s.options.RunWithTimeout(func(ctx context.Context) error {
-		_, err := s.options.Store.RollBackPrepared(ctx, func(lsn pg.LSN) bool { return isSelected[lsn] })
-		return err
+		gids, err := s.options.Store.RollBackPrepared(ctx, func(lsn pg.LSN) bool { return isSelected[lsn] })
+		if err != nil || len(gids) == len(isSelected) {
+			return err
+		}
+		return s.loadManualCommits(ctx, lsns)
 	})
 }
 
@@ -92,15 +95,22 @@ func (s *Sequencer) RollBackPreparesToResend(lsns []pg.LSN) error {
 func (s *Sequencer) RollBackPreparesForCopy(unresolved []entry.UnresolvedPrepare) ([]pg.LSN, error) {
 	isKept := map[pg.LSN]bool{}
 	s.resentAfterCopy = nil
+	s.skippedAtCopy = nil
+	s.copiedTables = s.settings.CopyTables
 	for _, prepare := range unresolved {
 		switch t := s.table.getTransaction(prepare.LSN); {
+		case s.isOmittedByCopy(t):
+			s.skippedAtCopy = append(s.skippedAtCopy, prepare)
 		case t.isPending() && prepare.Effect != entry.PrepareChanged && !s.memory.wasCopyBlocked:
 			isKept[t.LSN] = true
 		case t.isPending(), prepare.Effect != entry.PrepareUnaffected, t.isDeferred() && !t.isRequested:
 			s.resentAfterCopy = append(s.resentAfterCopy, t.LSN)
 		}
 	}
-	return s.resentAfterCopy, s.RollBackPreparesToResend(s.table.listLSNs(func(t *transaction) bool { return t.isPending() && !isKept[t.LSN] }))
+	if err := s.RollBackPreparesToResend(s.table.listLSNs(func(t *transaction) bool { return t.isPending() && !isKept[t.LSN] })); err != nil {
+		return nil, err
+	}
+	return s.resentAfterCopy, s.refuseManualCommits()
 }
 
 // WasCopyBlocked reports whether an attempt at the pending copies has waited for a prepared transaction.
@@ -108,11 +118,20 @@ func (s *Sequencer) WasCopyBlocked() bool { return s.memory.wasCopyBlocked }
 
 // recordCopy leaves unprepared only the transactions whose outcome the current Copy entry lacks.
 func (s *Sequencer) recordCopy() {
+	var skippedTransactions []*transaction
+	for _, prepare := range s.skippedAtCopy {
+		skippedTransactions = append(skippedTransactions, s.table.getTransaction(prepare.LSN))
+	}
 	for _, lsn := range s.table.listLSNs(func(t *transaction) bool { return t.recorded != tracked }) {
 		s.removeTransaction(lsn)
 	}
 	for _, lsn := range s.resentAfterCopy {
 		s.table.setRecorded(s.table.getTransaction(lsn), released)
+	}
+	for index, t := range skippedTransactions {
+		if s.recordSkip(t); s.skippedAtCopy[index].Effect != entry.PrepareUnaffected {
+			s.addCopiedTables(t)
+		}
 	}
 	s.table.needsCompleteRecord = true
 }

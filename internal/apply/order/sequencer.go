@@ -21,7 +21,7 @@ type Options struct {
 	RunWithTimeout func(func(context.Context) error) error
 	Memory         *Memory
 
-	SkipLSN pg.LSN // of the entry that an operator has skipped, or 0
+	Skip EntryID // of the last stop, if an operator has skipped it
 	// StopLSN is the entry of the last stop. It is tried alone, so that no later PREPARE runs ahead of it.
 	StopLSN pg.LSN
 	// Replayed has the entries that are applied alone and one row at a time.
@@ -48,6 +48,8 @@ type Session struct {
 	SystemID pg.SystemID
 	// ResolvedLSNs has those of Request.ContendedLSNs whose verdicts the relay has.
 	ResolvedLSNs []pg.LSN
+	// IsRolledBack reports whether the verdict of a Prepare entry is known to be a rollback.
+	IsRolledBack func(EntryID) bool
 	// MaxPreparedCount is the part of max_prepared_transactions that other transactions leave free.
 	MaxPreparedCount int
 }
@@ -73,7 +75,9 @@ type Sequencer struct {
 	resolvedLSNs    []pg.LSN // ascending; has the contended transactions that this session defers
 	lockedLSN       pg.LSN   // of the last PREPARE that was applied alone and not in doubt
 	resentAfterCopy []pg.LSN
-	bufferedSize    int // of all bufferedEntry values
+	skippedAtCopy   []entry.UnresolvedPrepare
+	copiedTables    []entry.PendingCopy // of the current Copy entry
+	bufferedSize    int                 // of all bufferedEntry values
 }
 
 // GetPreparedCount returns the number of transactions that the subscription has prepared.
@@ -83,6 +87,9 @@ func (s *Sequencer) GetPreparedCount() int { return s.table.preparedCount }
 func (s *Sequencer) Start(session Session) error {
 	s.session = &session
 	s.position.SystemID = session.SystemID
+	if err := s.refuseManualCommits(); err != nil {
+		return err
+	}
 	return s.deferContended()
 }
 
@@ -142,7 +149,7 @@ func isTransaction(header *entry.Header) bool {
 }
 
 func (s *Sequencer) isSkipped() bool {
-	return s.header.LSN == s.options.SkipLSN && isTransaction(&s.header)
+	return s.options.Skip.matchesHeader(&s.header) && isTransaction(&s.header)
 }
 
 func (s *Sequencer) isReplayed() bool {
@@ -247,10 +254,12 @@ func (s *Sequencer) startVerdict(t *transaction) error {
 	switch {
 	case t.recorded == released, t.isDeferred() && t.buffered == nil && !t.isCoalesced:
 		// A second PREPARE could conflict with the entries that have committed since the first was rolled back.
-		if s.header.Kind == entry.RollbackPrepared && t.recorded == preempted {
+		if s.header.Kind == entry.RollbackPrepared && t.recorded == preempted && t.actual != externallyCommitted {
 			return nil
 		}
 		return s.requestDuePrepare()
+	case t.recorded == skipped:
+		return s.repeatCopies(t)
 	case t.actual != adopted:
 		return nil
 	case s.header.XID != t.adoption.PublisherXID:

@@ -105,7 +105,7 @@ func newSimulation(random *rand.Rand, bug plantedBug) *simulation {
 	s.log = &modelLog{entries: generateStream(random, s.shape), endLSN: 1}
 	s.subscriber = &modelSubscriber{}
 	s.subscriber.subscriberSettings = &subscriberSettings{
-		log: s.log, maxPreparedCount: s.shape.maxPreparedCount, isCoalescing: isChosen(5), isSkipped: map[pg.LSN]bool{},
+		log: s.log, maxPreparedCount: s.shape.maxPreparedCount, isCoalescing: isChosen(5), isSkipped: map[pg.LSN]bool{}, isDiscarded: map[pg.LSN]bool{},
 	}
 	if isChosen(4) {
 		s.log.appendEntries(random.IntN(20))
@@ -143,7 +143,7 @@ func (s *simulation) runSession() (err error) {
 	s.hasSentDuplicate = false
 	s.sequencer, err = Recover(context.Background(), Options{
 		Store: modelStore{s}, RunWithTimeout: func(run func(context.Context) error) error { return run(context.Background()) },
-		Memory: &s.memory, SkipLSN: s.skipLSN, StopLSN: s.stopLSN, Replayed: s.replayed, IsCoalescing: s.subscriber.isCoalescing,
+		Memory: &s.memory, Skip: EntryID{LSN: s.skipLSN}, StopLSN: s.stopLSN, Replayed: s.replayed, IsCoalescing: s.subscriber.isCoalescing,
 		CompactionInterval: s.compactionInterval, OnRollback: func(int) {}, OnAdoptedEnd: func(pg.LSN) {},
 	})
 	if err != nil {
@@ -163,6 +163,7 @@ func (s *simulation) runSession() (err error) {
 	err = s.sequencer.Start(Session{
 		Stream: stream, Batcher: writer, Writer: writer,
 		ResolvedLSNs:     s.log.selectResolved(request.ContendedLSNs),
+		IsRolledBack:     s.isRolledBack,
 		MaxPreparedCount: s.shape.maxPreparedCount - len(s.subscriber.prepared) + s.sequencer.GetPreparedCount() + s.bug.extraPreparedCount,
 	})
 	if err != nil {
@@ -174,6 +175,16 @@ func (s *simulation) runSession() (err error) {
 		}
 	}
 	return err
+}
+
+// isRolledBack permits a commit to pass the rollback of a PREPARE that has stopped the subscription.
+func (s *simulation) isRolledBack(id EntryID) bool {
+	prepare := s.log.getEntry(id.LSN)
+	if id.LSN != s.stopLSN || s.log.getEntry(prepare.verdictLSN).Kind != entry.RollbackPrepared {
+		return false
+	}
+	s.subscriber.isDiscarded[id.LSN] = true
+	return true
 }
 
 // continueStream replaces the stream by that of a relay which may have followed a failover.

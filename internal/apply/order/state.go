@@ -33,6 +33,7 @@ type Settings struct {
 	// Preempted lists the members of State.Deferred that the subscriber has prepared once, and rolled back for a later entry.
 	// It can also list former members.
 	Preempted  []pg.LSN
+	Skipped    []SkippedPrepare
 	CopyTables []entry.PendingCopy
 }
 

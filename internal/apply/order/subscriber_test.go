@@ -68,7 +68,8 @@ type subscriberSettings struct {
 	// canAheadConflict reports transactions that were prepared before a PREPARE which their session had coalesced.
 	canAheadConflict bool
 	isSkipped        map[pg.LSN]bool
-	manuallyEndedLSN pg.LSN // of the transaction that an operator has ended, or 0
+	isDiscarded      map[pg.LSN]bool // the rolled-back PREPAREs that have stopped the subscription
+	manuallyEndedLSN pg.LSN          // of the transaction that an operator has ended, or 0
 }
 
 // modelSubscriber models PostgreSQL's locks, prepared transactions and asynchronous commits.

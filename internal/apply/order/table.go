@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
 )
 
 // Identity distinguishes the transactions that different histories of the publisher prepared at one LSN.
@@ -39,7 +40,8 @@ type Adopted struct {
 //	tracked    --> released    DDL or a copy needs its locks
 //	tracked    --> preempted   another entry needs its locks, and the relay has its verdict
 //	released, deferred, preempted --> tracked
-//	any        --> unrecorded  its verdict or a copy is applied, or it is skipped
+//	any        --> skipped     an operator has skipped it
+//	any        --> unrecorded  its verdict is applied, or a copy that has its outcome
 type recordedState uint8
 
 const (
@@ -48,6 +50,7 @@ const (
 	released                 // in Settings.PreparesToResend
 	deferred                 // in State.Deferred
 	preempted                // in State.Deferred and Settings.Preempted
+	skipped                  // in Settings.Skipped
 )
 
 // actualState is what the subscriber has of a transaction, once everything that was submitted is complete.
@@ -70,6 +73,8 @@ type transaction struct {
 	keys     Keys           // if this session planned it
 	adoption *Adopted       // if actual is adopted
 	buffered *bufferedEntry // if it is deferred in memory
+	// copiedTables is SkippedPrepare.CopiedTables.
+	copiedTables []schema.TableName
 	// isRequested means that it is released or deferred, and the stream has yet to deliver it.
 	isRequested bool
 	// isCoalesced means that it is deferred, and the current entry ends it without a PREPARE.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/migration"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -17,9 +18,12 @@ import (
 
 // SetStop records the transaction at which the subscription is stopped, which Skip then accepts.
 // The cause is stored quoted and in ASCII, because the subscriber's encoding may lack its characters.
-func (s *Store) SetStop(ctx context.Context, lsn pg.LSN, cause string) error {
-	_, err := s.Conn.Exec(ctx, `UPDATE pgfanout.subscriptions SET stop_lsn = $2::text::pg_lsn, stop_error = $3
-		WHERE id = $1 AND (stop_lsn, stop_error) IS DISTINCT FROM ($2::text::pg_lsn, $3)`, s.ID, lsn.String(), strconv.QuoteToASCII(cause))
+func (s *Store) SetStop(ctx context.Context, stopped order.EntryID, cause string) error {
+	_, err := s.Conn.Exec(ctx, `WITH stop_time AS (INSERT INTO pgfanout.stop_times SELECT $1, $4
+			WHERE NOT EXISTS (SELECT FROM pgfanout.stop_times WHERE subscription_id = $1 AND entry_time = $4)
+			ON CONFLICT (subscription_id) DO UPDATE SET entry_time = $4)
+		UPDATE pgfanout.subscriptions SET stop_lsn = $2::text::pg_lsn, stop_error = $3
+		WHERE id = $1 AND (stop_lsn, stop_error) IS DISTINCT FROM ($2::text::pg_lsn, $3)`, s.ID, stopped.LSN.String(), strconv.QuoteToASCII(cause), int64(stopped.Time))
 	return err
 }
 
@@ -43,24 +47,40 @@ func (s *Store) Skip(ctx context.Context, lsn pg.LSN) error {
 	if err != nil {
 		return err
 	}
+	committedLSNs, err := s.ListCommitted(ctx)
+	if err != nil {
+		return err
+	}
 	stop, err := s.ReadStop(ctx)
+	_, isTracked := state.Prepared[stop]
+	isManualCommit := state.IsHeld() && isTracked && slices.Contains(committedLSNs, stop)
 	switch {
 	case err != nil:
 		return err
-	case stop == 0 || stop < state.Position.LSN && !slices.Contains(state.ListUnprepared(), stop):
+	case stop == 0 || stop < state.Position.LSN && !slices.Contains(state.ListUnprepared(), stop) && !isManualCommit:
 		return errors.New("the subscription is not stopped at a transaction, so there is nothing to skip")
 	case stop != lsn:
 		return fmt.Errorf("the subscription is stopped at LSN %s, not %s; only that transaction can be skipped", stop, lsn)
 	}
-	_, err = s.Conn.Exec(ctx, `INSERT INTO pgfanout.skips (subscription_id, lsn, error)
-		SELECT id, $2::text::pg_lsn, stop_error FROM pgfanout.subscriptions WHERE id = $1 ON CONFLICT DO NOTHING`, s.ID, lsn.String())
+	_, err = s.Conn.Exec(ctx, `INSERT INTO pgfanout.skips (subscription_id, lsn, error, entry_time)
+		SELECT id, stop_lsn, stop_error, coalesce(entry_time, 0) FROM pgfanout.subscriptions LEFT JOIN pgfanout.stop_times ON subscription_id = id
+		WHERE id = $1 AND stop_lsn = $2::text::pg_lsn ON CONFLICT DO NOTHING`, s.ID, lsn.String())
 	return err
 }
 
 // ReadSkip returns the LSN of the transaction to skip, or 0.
 func (s *Store) ReadSkip(ctx context.Context) (pg.LSN, error) {
-	return s.queryLSN(ctx, `SELECT coalesce(max(lsn), '0/0')::text FROM pgfanout.skips
-		JOIN pgfanout.subscriptions ON id = subscription_id AND lsn = stop_lsn WHERE id = $1`)
+	skipped, err := s.ReadSkippedEntry(ctx)
+	return skipped.LSN, err
+}
+
+// ReadSkippedEntry returns the entry of the last SetStop if Skip has accepted it, or else zero.
+func (s *Store) ReadSkippedEntry(ctx context.Context) (order.EntryID, error) {
+	var lsn, entryTime int64
+	err := s.Conn.QueryRow(ctx, `SELECT coalesce(max(lsn - '0/0'), 0)::int8, coalesce(max(k.entry_time), 0) FROM pgfanout.skips k
+		JOIN pgfanout.subscriptions ON id = subscription_id AND lsn = stop_lsn LEFT JOIN pgfanout.stop_times t USING (subscription_id)
+		WHERE id = $1 AND k.entry_time = coalesce(t.entry_time, 0)`, s.ID).Scan(&lsn, &entryTime)
+	return order.EntryID{LSN: pg.LSN(lsn), Time: pg.Timestamp(entryTime)}, err
 }
 
 // ListSkips returns the LSNs of all transactions that Skip has recorded, in ascending order.

@@ -37,12 +37,18 @@ func appendRecord(dst []byte, record *order.Record) []byte {
 	for _, pending := range listPendingCopies(record) {
 		dst = codec.AppendBool(codec.AppendInteger(codec.AppendInteger(dst, pending.Mode), pending.LSN), pending.IsRequested)
 	}
-	if len(record.Deferred)+len(record.Undeferred) == 0 {
+	hasSkips := record.Settings != nil && len(record.Settings.Skipped) > 0
+	if len(record.Deferred)+len(record.Undeferred) == 0 && !hasSkips {
 		return dst
 	}
 	dst = codec.AppendList(codec.AppendList(dst, record.Deferred, codec.AppendInteger), record.Undeferred, codec.AppendInteger)
-	if record.Settings != nil && len(record.Settings.Preempted) > 0 {
+	if record.Settings != nil && len(record.Settings.Preempted) > 0 || hasSkips {
 		dst = codec.AppendList(dst, record.Settings.Preempted, codec.AppendInteger)
+	}
+	if hasSkips {
+		dst = codec.AppendList(dst, record.Settings.Skipped, func(dst []byte, skipped order.SkippedPrepare) []byte {
+			return codec.AppendList(codec.AppendInteger(dst, skipped.LSN), skipped.CopiedTables, schema.AppendTableName)
+		})
 	}
 	return dst
 }
@@ -84,6 +90,11 @@ func parseRecord(src []byte) (*order.Record, error) {
 	}
 	if r.HasInput() && record.Settings != nil {
 		record.Settings.Preempted = codec.ReadList(r, codec.ReadInteger[pg.LSN])
+	}
+	if r.HasInput() && record.Settings != nil { // from format version 4
+		record.Settings.Skipped = codec.ReadList(r, func(r *codec.Reader) order.SkippedPrepare {
+			return order.SkippedPrepare{LSN: codec.ReadInteger[pg.LSN](r), CopiedTables: codec.ReadList(r, schema.ReadTableName)}
+		})
 	}
 	return record, r.Finish()
 }

@@ -5,8 +5,8 @@
 // whenever they or the functions on the server have changed.
 //
 // Processes of the previous release keep running during and after a migration, and the transactions
-// that they prepared keep their locks. A migration therefore only adds: tables, or nullable columns
-// of tables that no prepared transaction locks. A function whose contract changes gets a new name.
+// that they prepared keep their locks. A migration therefore only adds tables, or alters
+// tables that no prepared transaction locks. A function whose contract changes gets a new name.
 // For the same reason, a release ignores the migrations of later releases.
 package migration
 
