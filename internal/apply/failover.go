@@ -76,12 +76,24 @@ func PinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Su
 	if err := timeline.checkConnection(ctx, conn); !errors.Is(err, errUnknownPrimary) {
 		return err
 	}
+	if err := RequireAllHosts(ctx, subscription); err != nil {
+		return fmt.Errorf("%w, and %w", errUnknownPrimary, err)
+	}
+	return nil
+}
+
+// RequireAllHosts fails unless every host of the subscriber's DSN answers, since any other may have been promoted.
+func RequireAllHosts(ctx context.Context, subscription *config.Subscription) error {
+	hosts, err := listHosts(subscription)
+	if len(hosts) < 2 {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, sqlconn.ConnectTimeout)
 	defer cancel()
 	for _, host := range hosts {
 		other, err := pgx.ConnectConfig(ctx, host)
 		if err != nil {
-			return fmt.Errorf("%w, and %s may have been promoted; start a relay or that host, or remove it from dsn: %w", errUnknownPrimary, formatHostAddress(host), err)
+			return fmt.Errorf("%s may have been promoted; start that host, or remove it from dsn: %w", formatHostAddress(host), err)
 		}
 		sqlconn.Close(other)
 	}
@@ -89,9 +101,9 @@ func PinPrimary(ctx context.Context, cfg *config.Config, subscription *config.Su
 }
 
 func listHosts(subscription *config.Subscription) ([]*pgx.ConnConfig, error) {
-	connConfig, err := pgx.ParseConfig(subscription.DSN)
+	connConfig, err := config.ParseDSN(subscription.DSN)
 	if err != nil {
-		return nil, config.CheckDSN(subscription.DSN)
+		return nil, err
 	}
 	return sqlconn.SplitHosts(connConfig), nil
 }

@@ -63,6 +63,7 @@ func (s *session) continueStream(cause error) (*protocol.Stream, error) {
 	if !isPossible || state.Position.LSN == s.streamStartLSN || s.attempt.phase == copySwitching || classifyError(cause) != protocol.StateDisconnected {
 		return nil, cause
 	}
+	s.progress.renewSessionID()
 	s.switchRelay()
 	s.streamStartLSN = state.Position.LSN
 	stream, err := s.relay.getClient().OpenStream(s.group.ctx, newStreamRequest(s.subscription, state, prepares, s.progress.getSessionID()))

@@ -81,10 +81,12 @@ func newStreamRequest(subscription *config.Subscription, state *order.State, pre
 	request := protocol.StreamRequest{
 		Subscription: subscription.Name, Generation: state.Generation, Position: state.Position, SessionID: sessionID,
 		PreparesToResend: prepares.ResentLSNs, PreparedLSNs: prepares.AwaitedLSNs, SkippedLSNs: prepares.SkippedLSNs, ContendedLSNs: prepares.ContendedLSNs,
-		MarksAllResolved: prepares.MarksAllResolved,
+		MarksAllResolved: prepares.MarksAllResolved, KeepsPartitions: subscription.GetRemovedPartitions() == config.RemovedPartitionsKeep,
 	}
 	for _, pending := range state.CopyTables {
-		request.CopyTables = append(request.CopyTables, protocol.PendingCopy{TableName: protocol.NewTableName(pending.Table), Mode: pending.Mode, LSN: pending.LSN})
+		request.CopyTables = append(request.CopyTables, protocol.PendingCopy{
+			TableName: protocol.NewTableName(pending.Table), Mode: pending.Mode, LSN: pending.LSN, IsRequested: pending.IsRequested,
+		})
 	}
 	return request
 }

@@ -115,6 +115,13 @@ func (p *statusTracker) startSession(state *order.State, adopted map[pg.LSN]orde
 	p.sessionID = protocol.SessionID(rand.Uint64())
 }
 
+// renewSessionID keeps a relay that admitted an earlier stream from accepting the positions of the next one.
+func (p *statusTracker) renewSessionID() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sessionID = protocol.SessionID(rand.Uint64())
+}
+
 func (p *statusTracker) getSessionID() protocol.SessionID {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -135,7 +135,7 @@ func (id ID) GetOtherWriterRemovalSQL(table schema.TableName) string {
 // of removed partitions, or all if it has missed deletes or has another writer. source is the table as a FROM item.
 // conn must not be in a transaction.
 func (id ID) ReadKeptCondition(ctx context.Context, conn *pgx.Conn, table pg.OID, source string) (condition string, err error) {
-	if writers, err := id.ListOtherWriters(ctx, conn, table); err != nil || len(writers) > 0 {
+	if writers, err := id.ListOtherWriters(ctx, conn, table); err != nil || slices.ContainsFunc(writers, func(writer Writer) bool { return writer.IsEnabled || writer.HasSlot }) {
 		return "true", err
 	}
 	// RetainRows gets the condition "false" for rows that no condition describes.

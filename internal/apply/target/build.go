@@ -44,6 +44,8 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 	case d.relation.UnloggedMember != "" && name.Namespace != "pgfanout": // the loss of a staging table is detected
 		return nil, failure.New(failure.CodeSubscriberSchema, "%s is UNLOGGED, so a crash of the subscriber would remove its rows but not the position",
 			d.relation.UnloggedMember).WithTable(name).WithRepairSQL("ALTER TABLE " + d.relation.UnloggedMember + " SET LOGGED")
+	case d.relation.ForeignMember != "":
+		return nil, t.newSchemaError("its partition %s is a foreign table, whose rows would not commit with the position; replace it with an ordinary table", d.relation.ForeignMember)
 	case d.relation.HasRowSecurity:
 		return nil, failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to the subscriber's role").WithTable(name).
 			WithRepairSQL("ALTER ROLE " + pg.QuoteIdentifier(d.relation.Role) + " BYPASSRLS")

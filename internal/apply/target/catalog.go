@@ -57,6 +57,7 @@ type relationRow struct {
 	MayBePublished bool   // the subscriber's database has a publication
 	Role           string // of the connection
 	UnloggedMember string // the quoted name of the table or of a partition, if that is UNLOGGED
+	ForeignMember  string // the quoted name of a partition that is a foreign table
 	// AssumableOwner is the table's owner, if that is another role than Role, and SET ROLE accepts it.
 	AssumableOwner string
 	// UnprivilegedOwner is the table's owner, if that lacks the privileges of Role.
@@ -77,6 +78,7 @@ SELECT c.oid, members, c.relkind = 'p',
   c.relhasrules, EXISTS (SELECT FROM pg_catalog.pg_publication WHERE oid > 0), current_user::text,
   coalesce((SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class
     WHERE oid = ANY (members) AND relkind = 'r' AND relpersistence = 'u' LIMIT 1), ''),
+  coalesce((SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class WHERE oid = ANY (members) AND relkind = 'f' LIMIT 1), ''),
   coalesce(CASE WHEN pg_catalog.pg_has_role(session_user, c.relowner, CASE WHEN pg_catalog.current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
     THEN nullif(pg_catalog.pg_get_userbyid(c.relowner), current_user) END::text, ''),
   CASE WHEN pg_catalog.pg_has_role(c.relowner, current_user, 'USAGE') OR $1 = 'pgfanout' THEN '' ELSE pg_catalog.pg_get_userbyid(c.relowner)::text END,

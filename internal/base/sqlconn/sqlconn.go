@@ -24,9 +24,9 @@ const (
 // ConnectSubscriber opens a connection with the settings of Configure.
 // applicationName applies unless the DSN has one.
 func ConnectSubscriber(ctx context.Context, subscription *config.Subscription, applicationName string, overrides Settings) (*pgx.Conn, error) {
-	connConfig, err := pgx.ParseConfig(subscription.DSN)
+	connConfig, err := config.ParseDSN(subscription.DSN)
 	if err != nil {
-		return nil, config.CheckDSN(subscription.DSN)
+		return nil, err
 	}
 	Configure(&connConfig.Config, overrides)
 	connConfig.DialFunc = netio.Dial
