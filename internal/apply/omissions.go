@@ -30,3 +30,11 @@ func (f *omissionFilter) isOmitted(message entry.Message) bool {
 	}
 	return false
 }
+
+// filterMessage returns the message to apply, or nil.
+func (f *omissionFilter) filterMessage(message entry.Message) entry.Message {
+	if f.isOmitted(message) {
+		return nil
+	}
+	return message
+}

@@ -39,3 +39,6 @@ func (s *Store) LoadOmissions(ctx context.Context, position pg.LSN) (map[Omissio
 	})
 	return omissions, err
 }
+
+// Omissions holds the result of LoadOmissions.
+type Omissions = map[Omission]pg.LSN
