@@ -16,7 +16,7 @@ import (
 
 // writerSettings leaves durability to store.Flush, and lock waits to the lockWatcher. Without the connection
 // check, which some operating systems lack, a lock request would outlast the applier and keep blocking readers.
-var writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off;
+var writerSettings = `SET session_replication_role = replica; SET synchronous_commit = off; SET client_min_messages = error;
 	DO $$ BEGIN SET client_connection_check_interval = '1s'; EXCEPTION WHEN invalid_parameter_value THEN END $$;` + target.LookupSettings
 
 func connectSubscriber(ctx context.Context, subscription *config.Subscription) (*pgx.Conn, error) {

@@ -20,8 +20,8 @@ import (
 	"pgfanout/internal/protocol/credential"
 )
 
-// promotionCheckInterval is the interval at which the hosts of a subscriber's DSN are compared.
-const promotionCheckInterval = 3 * time.Second
+// promotionCheckInterval is the interval at which the hosts of a subscriber's DSN are compared. `pgfanout wait` needs one comparison.
+const promotionCheckInterval = time.Second
 
 // primaryRequestTimeout limits the wait for each relay's record of the subscriber's primary.
 const primaryRequestTimeout = time.Second
@@ -40,20 +40,35 @@ type subscriberTimeline struct {
 // checkConnection refuses a former primary, which is chosen only while its successor is unreachable. The relays
 // know the successors that earlier appliers have written.
 func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn) error {
-	actual := protocol.SubscriberPrimary{Address: formatHostAddress(conn.Config()), Timeline: sqlconn.GetTimeline(conn)}
+	if sqlconn.GetTimeline(conn) == 0 {
+		return nil
+	}
+	actual, err := readPrimary(ctx, conn)
+	if err != nil {
+		return err
+	}
 	expected := t.latest
-	if actual.Timeline > expected.Timeline {
-		var err error
+	if !expected.Supersedes(actual) {
 		if expected, err = t.recordPrimary(ctx, actual); err != nil {
 			return err
 		}
 	}
-	if actual.Timeline < expected.Timeline {
+	if expected.Supersedes(actual) && expected.Timeline == actual.Timeline {
+		return fmt.Errorf("the subscriber's hosts %s and %s were both promoted to timeline %d, and the applier has last written %[1]s; "+
+			"stop the one that is a former primary, and if that is %[1]s, also remove it from dsn and restart the applier", expected.Address, actual.Address, actual.Timeline)
+	}
+	if expected.Supersedes(actual) {
 		return fmt.Errorf("the subscriber's primary %s on timeline %d is unreachable, and %s is a former primary on timeline %d; "+
 			"start %[1]s, or if it is permanently gone, remove it from dsn and restart the applier", expected.Address, expected.Timeline, actual.Address, actual.Timeline)
 	}
 	t.latest = actual
 	return nil
+}
+
+func readPrimary(ctx context.Context, conn *pgx.Conn) (protocol.SubscriberPrimary, error) {
+	primary := protocol.SubscriberPrimary{Address: formatHostAddress(conn.Config()), Timeline: sqlconn.GetTimeline(conn)}
+	err := conn.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL).Scan(&primary.DatabaseID)
+	return primary, err
 }
 
 // PinPrimary keeps all later connections of a command from a former primary of the subscriber, and fails if only
@@ -112,7 +127,7 @@ func formatHostAddress(host *pgx.ConnConfig) string {
 	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
 }
 
-// recordPrimary sends primary to all relays, and returns the answer with the highest timeline. One must answer.
+// recordPrimary sends primary to all relays, and returns it unless an answer supersedes it. One relay must answer.
 func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol.SubscriberPrimary) (protocol.SubscriberPrimary, error) {
 	hosts, err := listHosts(t.subscription)
 	if err != nil {
@@ -145,23 +160,51 @@ func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol
 	if !slices.Contains(errs, nil) {
 		return primary, fmt.Errorf("%w: %w", errUnknownPrimary, errors.Join(errs...))
 	}
-	return slices.MaxFunc(answers, func(left, right protocol.SubscriberPrimary) int { return cmp.Compare(left.Timeline, right.Timeline) }), nil
+	latest := primary
+	for _, answer := range answers {
+		if answer.Supersedes(primary) && answer.Timeline >= latest.Timeline {
+			latest = answer
+		}
+	}
+	return latest, nil
 }
 
 // watchPromotions returns errRestart once another host of the subscriber has been promoted, or nil when
 // ctx is done. The former primary may still accept the session's writes.
-func (t *subscriberTimeline) watchPromotions(ctx context.Context, subscription *config.Subscription) error {
+func (t *subscriberTimeline) watchPromotions(ctx context.Context, progress *statusTracker) error {
 	for t.latest.Timeline != 0 && task.Sleep(ctx, promotionCheckInterval) == nil {
-		_, _ = t.recordPrimary(ctx, t.latest) // for a relay that was down or has lost its disk; repeated if it fails
-		conn, err := connectSubscriber(ctx, subscription)
-		if err != nil {
-			continue // the session's own connections detect a failure of its host
-		}
-		isPromoted := sqlconn.GetTimeline(conn) > t.latest.Timeline
-		sqlconn.Close(conn)
-		if isPromoted {
+		progress.startHostCheck()
+		// The request also informs a relay that was down or has lost its disk.
+		stored, relayErr := t.recordPrimary(ctx, t.latest)
+		if stored.Supersedes(t.latest) {
 			return errRestart
+		}
+		conn, err := connectSubscriber(ctx, t.subscription)
+		if err == nil {
+			sqlconn.Close(conn)
+			if sqlconn.GetTimeline(conn) > t.latest.Timeline {
+				return errRestart
+			}
+		}
+		// After err no other primary is reachable, and the session's own connections detect a failure of its host.
+		if relayErr == nil && ctx.Err() == nil {
+			progress.finishHostCheck(true)
 		}
 	}
 	return nil
+}
+
+// startHostCheck precedes a comparison of the subscriber's hosts.
+func (p *statusTracker) startHostCheck() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.checkTimes.hostCheckStartedAfter = p.checkTimes.lastReceipt
+}
+
+// finishHostCheck records that the comparison after startHostCheck has found no later primary.
+func (p *statusTracker) finishHostCheck(hasSeveralHosts bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.hasSeveralHosts = hasSeveralHosts
+	p.checkTimes.hostsCheckedAfter = p.checkTimes.hostCheckStartedAfter
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/format/failure"
 )
 
@@ -17,7 +18,7 @@ const (
 	maxFileCheckPause    = 3 * time.Second
 )
 
-// fileChecker reports the tables of the slice that were dropped, replaced or truncated on the subscriber. The
+// fileChecker reports the tables of the slice that were dropped, replaced, truncated or set UNLOGGED on the subscriber. The
 // stream continues, because the same command may be about to arrive from the publisher. It outlasts sessions.
 type fileChecker struct {
 	progress      *statusTracker
@@ -36,11 +37,13 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 	if err != nil {
 		return err
 	}
+	unlogged, err := id.ListUnloggedTables(ctx, conn)
 	var cause *failure.Error
-	if len(tables) > 0 {
-		if cause, err = c.findFailure(ctx, conn, id, tables); err != nil {
-			return err
-		}
+	if err == nil && len(tables)+len(unlogged) > 0 {
+		cause, err = c.findFailure(ctx, conn, id, tables, unlogged)
+	}
+	if err != nil {
+		return err
 	}
 	c.progress.setMissingRows(cause)
 	c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
@@ -49,7 +52,7 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 
 // findFailure forgets the tables that have left the slice, and describes the first of the others. While the
 // relay cannot list the slice, all tables count as part of it.
-func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable) (*failure.Error, error) {
+func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.ID, tables []store.IncompleteTable, unlogged []store.UnloggedTable) (*failure.Error, error) {
 	relayCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	slice, relayErr := c.relay.getClient().GetOrigins(relayCtx, c.progress.subscription)
@@ -59,6 +62,11 @@ func (c *fileChecker) findFailure(ctx context.Context, conn *pgx.Conn, id store.
 		}
 		if err := id.ForgetTableFiles(ctx, conn, table.OID); err != nil {
 			return nil, err
+		}
+	}
+	for _, table := range unlogged {
+		if relayErr != nil || containsTable(slice, table.Name.Quote()) {
+			return target.NewUnloggedFailure(table.Name, table.LeafName), nil
 		}
 	}
 	return nil, nil

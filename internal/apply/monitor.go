@@ -9,6 +9,7 @@ import (
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/sqlconn"
 )
@@ -109,9 +110,12 @@ func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 	}
 	mark, isConfirmed := m.progress.getApplied()
 	if isConfirmed {
-		err = m.conn.Ping(ctx)
+		err = store.RequireSameStore(ctx, m.conn)
 	} else {
 		err = store.Flush(ctx, m.conn)
+	}
+	if target.IsOutdatedModel(err) {
+		return errRestart
 	}
 	if err == nil {
 		m.progress.finishCheck(mark)

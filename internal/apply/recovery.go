@@ -24,6 +24,7 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	if err := a.subscriberTimeline.checkConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
+	a.progress.finishHostCheck(a.subscriberTimeline.latest.Timeline != 0)
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
 		return nil, err
 	}

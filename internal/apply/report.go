@@ -39,6 +39,9 @@ func (p *statusTracker) getReport() protocol.Report {
 		report.AppliedTime = p.total.Time.ToTime()
 	}
 	report.Check = &protocol.StateCheck{After: p.checkTimes.checkedAfter, HasPendingCopy: p.getMark().hasPendingCopy || p.confirmed.hasPendingCopy || p.hasManyStagingTables.Load()}
+	if p.hasSeveralHosts {
+		report.Check.After = min(report.Check.After, p.checkTimes.hostsCheckedAfter)
+	}
 	switch current := p.getProblem(); {
 	case current != nil:
 		report.State = current.state

@@ -40,6 +40,7 @@ type session struct {
 }
 
 func (a *applier) runSession(ctx context.Context) error {
+	a.progress.startHostCheck()
 	conn, err := connectSubscriber(ctx, a.subscription)
 	if err != nil {
 		return err
@@ -290,7 +291,7 @@ func (s *session) startCopyStep(loader *stagingLoader) error {
 func (s *session) startMonitor(connector *connector, tables *tableCache) func(*order.Batch) {
 	cleanups := make(chan order.Cleanup, 16)
 	s.group.startTask((&monitor{connector: connector, progress: s.progress, files: &s.files, tables: tables, cleanups: cleanups}).runChecks)
-	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.subscription) })
+	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.progress) })
 	return func(batch *order.Batch) {
 		s.progress.applyBatch(batch)
 		if batch.Obsolete.EndSequence != 0 {

@@ -30,6 +30,8 @@ type checkTimes struct {
 	lastReceipt       protocol.RelayTime
 	checkStartedAfter protocol.RelayTime
 	checkedAfter      protocol.RelayTime
+	// These two are the same for the comparisons of the subscriber's hosts.
+	hostCheckStartedAfter, hostsCheckedAfter protocol.RelayTime
 }
 
 // statusTracker is the applier's state as the relay and the metrics see it.
@@ -64,10 +66,11 @@ type statusTracker struct {
 	// sessions that do not reach that transaction, as while an operator's command fences the applier.
 	stop *problem
 	// answeredAt is when the subscriber last completed a batch or a check of the monitor.
-	answeredAt  time.Time
-	missingRows *problem // set by fileChecker
-	checkTimes  checkTimes
-	lossReport  error // a relay's answer that the slot is lost
+	answeredAt      time.Time
+	missingRows     *problem // set by fileChecker
+	checkTimes      checkTimes
+	hasSeveralHosts bool
+	lossReport      error // a relay's answer that the slot is lost
 }
 
 func newStatusTracker(subscription string) *statusTracker {

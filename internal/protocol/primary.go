@@ -14,6 +14,14 @@ const PathPrimary = "/" + Version + "/subscriber-primary"
 type SubscriberPrimary struct {
 	Address  string        `json:"address"`
 	Timeline pg.TimelineID `json:"timeline"`
+	// DatabaseID is equal for two addresses of one server.
+	DatabaseID DatabaseID `json:"database_id,omitzero"`
+}
+
+// Supersedes reports whether other can be a former primary, given that an applier has written p. Two standbys that are
+// promoted independently can choose the same timeline.
+func (p SubscriberPrimary) Supersedes(other SubscriberPrimary) bool {
+	return p.Timeline > other.Timeline || p.Timeline == other.Timeline && p.Timeline > 1 && p.Address != other.Address && p.DatabaseID != other.DatabaseID
 }
 
 // PrimaryRequest stores a subscriber's primary on a relay, because a former primary has no record of its successor.
@@ -25,7 +33,7 @@ type PrimaryRequest struct {
 
 // IsSupersededBy reports whether the request's primary is a former one, given a stored primary.
 func (r *PrimaryRequest) IsSupersededBy(stored SubscriberPrimary) bool {
-	return stored.Timeline > r.Primary.Timeline && stored.Address != r.Primary.Address && slices.Contains(r.Addresses, stored.Address)
+	return stored.Supersedes(r.Primary) && stored.Address != r.Primary.Address && slices.Contains(r.Addresses, stored.Address)
 }
 
 // RecordPrimary stores the request's primary unless the stored one supersedes it, and returns the one that remains.

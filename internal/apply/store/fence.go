@@ -25,7 +25,7 @@ const maxEpochIncrement = 1_000_000
 // StartSession joins the store's own connection, and lets others join for as long as that lasts.
 func (s *Store) StartSession(ctx context.Context, epoch Epoch) error {
 	s.sessionLockKey = s.ID.getLockKey(lockFence, 1+rand.Int64N(1<<lockValueBits-1))
-	if _, err := s.Conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_lock($1)", s.sessionLockKey); err != nil {
+	if err := s.Conn.QueryRow(ctx, "SELECT "+positionsFileSQL+"::text FROM pg_catalog.pg_advisory_lock($1)", s.sessionLockKey).Scan(&s.positionsFile); err != nil {
 		return err
 	}
 	return s.Join(ctx, s.Conn, epoch)
@@ -35,12 +35,14 @@ func (s *Store) StartSession(ctx context.Context, epoch Epoch) error {
 // the store's own connection is still open. If it is not, an operator's command, a crash or a failover
 // may have changed the state that the session has read.
 func (s *Store) Join(ctx context.Context, conn *pgx.Conn, epoch Epoch) error {
-	if _, err := conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_lock_shared($1)", s.ID.getLockKey(lockFence, 0)); err != nil {
+	_, err := conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_lock_shared($1), pg_catalog.set_config('pgfanout.positions_file', $2, false)",
+		s.ID.getLockKey(lockFence, 0), s.positionsFile)
+	if err != nil {
 		return err
 	}
 	var current Epoch
 	var isSessionLockFree bool
-	err := conn.QueryRow(ctx, "SELECT epoch, pg_catalog.pg_try_advisory_xact_lock_shared($2) FROM pgfanout.subscriptions WHERE id = $1",
+	err = conn.QueryRow(ctx, "SELECT epoch, pg_catalog.pg_try_advisory_xact_lock_shared($2) FROM pgfanout.subscriptions WHERE id = $1",
 		s.ID, s.sessionLockKey).Scan(&current, &isSessionLockFree)
 	switch {
 	case err != nil:

@@ -40,3 +40,20 @@ func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.Table
 		id, table.Quote())
 	return err
 }
+
+// UnloggedTable is a replicated table that a crash would empty.
+type UnloggedTable struct {
+	Name     schema.TableName // in UTF-8
+	LeafName string           // of the table or a partition, quoted and in UTF-8
+}
+
+// ListUnloggedTables returns those that the last CheckTableFiles has found.
+func (id ID) ListUnloggedTables(ctx context.Context, conn *pgx.Conn) ([]UnloggedTable, error) {
+	rows, _ := conn.Query(ctx, `SELECT convert_to(namespace_name, 'UTF8'), convert_to(table_name, 'UTF8'), convert_to(format('%s.%I', relnamespace::regnamespace, relname), 'UTF8')
+		FROM pgfanout.table_files JOIN pg_class ON oid = leaf_oid WHERE subscription_id = $1 AND is_unlogged ORDER BY oid`, id) // CollectRows returns the error
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (UnloggedTable, error) {
+		var namespace, name, leafName []byte
+		err := row.Scan(&namespace, &name, &leafName)
+		return UnloggedTable{Name: schema.TableName{Namespace: string(namespace), Name: string(name)}, LeafName: string(leafName)}, err
+	})
+}

@@ -109,17 +109,15 @@ func (s *Store) ReplaceState(ctx context.Context, state *order.State) error {
 	for _, lsn := range state.ListUnresolved() {
 		unresolvedLSNs = append(unresolvedLSNs, int64(lsn))
 	}
-	_, err := s.Conn.Exec(ctx, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
+	return execDurably(ctx, s.Conn, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
 		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1 AND prepare_lsn < $4 AND prepare_lsn NOT IN (SELECT pg_catalog.unnest($5::int8[])))
 		INSERT INTO pgfanout.positions VALUES ($1, $2, $3)`,
 		s.ID, state.Sequence, appendRecord(nil, state.ToRecord()), int64(state.Position.LSN), unresolvedLSNs)
-	return err
 }
 
-// InsertRecord durably adds a record in a transaction of its own.
+// InsertRecord durably adds a record in a transaction of its own. It must follow StartSession.
 func (s *Store) InsertRecord(ctx context.Context, sequence int64, record *order.Record) error {
-	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.positions VALUES ($1, $2, $3)", s.ID, sequence, appendRecord(nil, record))
-	return err
+	return execDurably(ctx, s.Conn, "INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $3::bytea WHERE "+isSameStoreSQL, s.ID, sequence, appendRecord(nil, record))
 }
 
 // DeleteObsolete deletes a range of records, and the markers of the transactions that were committed in it.
@@ -130,18 +128,11 @@ func DeleteObsolete(ctx context.Context, conn *pgx.Conn, id ID, obsolete order.C
 	return err
 }
 
-// Flush returns when every transaction that committed before the call is durable. It writes a
-// message because a commit waits for the WAL only if its transaction wrote some.
-func Flush(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "SELECT pg_catalog.pg_logical_emit_message(true, 'pgfanout', '')")
-	return err
-}
-
 // Clear rolls back the subscription's prepared transactions, whose GIDs it returns, and deletes its
 // position. The store must be fenced.
 func (s *Store) Clear(ctx context.Context, isDropped bool) (gids []string, err error) {
 	// The position goes first: without it, an applier rolls back whatever a crash here leaves prepared.
-	_, err = s.Conn.Exec(ctx, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
+	err = execDurably(ctx, s.Conn, `WITH positions AS (DELETE FROM pgfanout.positions WHERE subscription_id = $1),
 		markers AS (DELETE FROM pgfanout.markers WHERE subscription_id = $1),
 		adopted AS (DELETE FROM pgfanout.adopted_transactions WHERE subscription_id = $1)
 		UPDATE pgfanout.subscriptions SET may_replace_rows = true, is_dropped = $2, stop_lsn = NULL, stop_error = NULL WHERE id = $1`,

@@ -10,7 +10,7 @@ import (
 
 // QueueRecord queues the insertion of a record, and takes the lock of its sequence number.
 func (id ID) QueueRecord(conn *pipeline.Conn, sequence int64, record *order.Record) {
-	conn.StartStatement("INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $4::bytea WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL", 4)
+	conn.StartStatement("INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $4::bytea WHERE pg_catalog.pg_advisory_xact_lock($3::int8) IS NOT NULL AND "+isSameStoreSQL, 4)
 	conn.AppendInt8(int64(id))
 	conn.AppendInt8(sequence)
 	conn.AppendInt8(id.getLockKey(lockSequence, sequence))

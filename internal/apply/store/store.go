@@ -55,11 +55,15 @@ type Store struct {
 	IsDropped      bool
 
 	formatVersion  int
-	sessionLockKey int64 // set by StartSession
+	sessionLockKey int64  // set by StartSession
+	positionsFile  string // see positionsFileSQL; set by StartSession
 }
 
 // Find returns the subscription's store, or nil if it has none. It upgrades an existing schema.
 func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
+	if err := requireCompleteRestore(ctx, conn); err != nil {
+		return nil, err
+	}
 	store, err := Inspect(ctx, conn, name)
 	if store == nil {
 		return nil, err

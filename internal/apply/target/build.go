@@ -42,8 +42,7 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, failure.New(failure.CodeSubscriberPrivilege, "the subscriber's role lacks privileges on it").WithTable(name).
 			WithRepairSQL("GRANT ALL ON " + name.Quote() + " TO " + pg.QuoteIdentifier(d.relation.Role))
 	case d.relation.UnloggedMember != "" && name.Namespace != "pgfanout": // the loss of a staging table is detected
-		return nil, failure.New(failure.CodeSubscriberSchema, "%s is UNLOGGED, so a crash of the subscriber would remove its rows but not the position",
-			d.relation.UnloggedMember).WithTable(name).WithRepairSQL("ALTER TABLE " + d.relation.UnloggedMember + " SET LOGGED")
+		return nil, NewUnloggedFailure(name, d.relation.UnloggedMember)
 	case d.relation.ForeignMember != "":
 		return nil, t.newSchemaError("its partition %s is a foreign table, whose rows would not commit with the position; replace it with an ordinary table", d.relation.ForeignMember)
 	case d.relation.HasRowSecurity:
@@ -70,6 +69,12 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		t.BarrierKinds |= Insert | Update | Delete
 	}
 	return t.Table, nil
+}
+
+// NewUnloggedFailure refuses a table because it or a partition, whose quoted name is memberName, is UNLOGGED.
+func NewUnloggedFailure(name schema.TableName, memberName string) *failure.Error {
+	return failure.New(failure.CodeSubscriberSchema, "%s is UNLOGGED, so a crash of the subscriber would remove its rows but not the position", memberName).
+		WithTable(name).WithRepairSQL("ALTER TABLE " + memberName + " SET LOGGED")
 }
 
 func (t tableBuilder) mapColumns(rows []columnRow) error {

@@ -43,6 +43,7 @@ var commonSettings = Settings{
 	"transform_null_equals":       "off",
 
 	// Transactions.
+	"client_min_messages":            "warning", // see RunDurably
 	"default_transaction_deferrable": "off",
 	"default_transaction_isolation":  "read committed",
 	"default_transaction_read_only":  "off",
@@ -62,9 +63,8 @@ var commonSettings = Settings{
 	"tcp_user_timeout":        "0", // it would also end a connection whose client reads slowly
 
 	// Overhead.
-	"client_min_messages": "error",
-	"jit":                 "off",
-	"plan_cache_mode":     "auto",
+	"jit":             "off",
+	"plan_cache_mode": "auto",
 }
 
 // versionedSettings are like commonSettings, but only some versions of PostgreSQL have them.
@@ -77,6 +77,8 @@ var versionedSettings = Settings{
 
 const (
 	backendPIDKey = "backend_pid"
+	// settingsStatementCount is the number of statements of buildSettingsScript.
+	settingsStatementCount = 5
 	// setupTimeout limits the first query of a connection, unless the DSN has a longer connect_timeout.
 	setupTimeout = ConnectTimeout / 2
 )
@@ -89,6 +91,7 @@ var ErrPoolExhausted = errors.New("the login succeeded but the first query timed
 // overrides. They are set by SQL, because a connection pooler refuses most startup parameters.
 func Configure(connConfig *pgconn.Config, overrides Settings) {
 	connConfig.RuntimeParams["client_encoding"] = "UTF8"
+	connConfig.OnNotice = observeNotice
 	script := buildSettingsScript(overrides)
 	timeout := max(setupTimeout, connConfig.ConnectTimeout)
 	connConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
@@ -100,6 +103,10 @@ func Configure(connConfig *pgconn.Config, overrides Settings) {
 		}
 		if err != nil {
 			return err
+		}
+		// A connection pooler can pass on the unread results of the backend's previous client.
+		if len(results) != settingsStatementCount || len(results[len(results)-1].Rows) != 1 {
+			return fmt.Errorf("results of the connection's first query: expected %d, the last with one row, actual %d", settingsStatementCount, len(results))
 		}
 		pid, err := strconv.ParseUint(string(results[len(results)-1].Rows[0][0]), 10, 32)
 		conn.CustomData()[backendPIDKey] = uint32(pid)

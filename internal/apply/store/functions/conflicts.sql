@@ -11,3 +11,8 @@ CREATE OR REPLACE FUNCTION pgfanout.raise_conflict(cause text) RETURNS boolean L
 BEGIN
     RAISE EXCEPTION USING ERRCODE = 'integrity_constraint_violation', MESSAGE = cause;
 END $$;
+
+CREATE OR REPLACE FUNCTION pgfanout.raise_replaced_store() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE EXCEPTION 'pgfanout.positions has just been restored or rewritten' USING ERRCODE = 'PF002';
+END $$;

@@ -6,18 +6,32 @@ BEGIN
     INSERT INTO pgfanout.accepted_tables VALUES (accepted);
 END $$;
 
--- Whether the first or last 8 blocks have a row, or NULL if the table cannot be read at once.
+-- Whether the table has a row, or NULL if it cannot be read at once. Of a large table it reads the first and last
+-- blocks and a sample of the others, and then relies on the statistics.
 CREATE OR REPLACE FUNCTION pgfanout.probe_rows(leaf regclass) RETURNS boolean LANGUAGE plpgsql
 SET lock_timeout = '1ms' SET enable_seqscan = off AS $$
 DECLARE
     has_rows boolean;
+    block_count bigint;
 BEGIN
-    EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %1$s WHERE ctid < ''(8,0)'' UNION ALL SELECT FROM ONLY %1$s WHERE ctid > ''(%2$s,0)'')',
-        leaf, greatest(pg_relation_size(leaf) / current_setting('block_size')::int - 8, 8)) INTO has_rows;
+    block_count := pg_relation_size(leaf) / current_setting('block_size')::int;
+    IF block_count > 0 THEN
+        EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %1$s WHERE ctid < ''(8,0)'' UNION ALL SELECT FROM ONLY %1$s WHERE ctid > ''(%2$s,0)''
+            UNION ALL SELECT FROM ONLY %1$s TABLESAMPLE SYSTEM (%3$s))', leaf, greatest(block_count - 8, 8), least(100, 100 * 256.0 / block_count)) INTO has_rows;
+        has_rows := has_rows OR block_count > 256 AND pg_stat_get_live_tuples(leaf) > 0;
+    ELSIF block_count = 0 THEN
+        has_rows := false;
+    END IF;
     RAISE EXCEPTION 'release the lock on the table';
 EXCEPTION WHEN raise_exception OR lock_not_available OR syntax_error_or_access_rule_violation OR invalid_schema_name THEN
     RETURN has_rows;
 END $$;
+
+-- The number of VACUUM and ANALYZE runs, which overwrite reltuples. VACUUM FULL is not among them.
+CREATE OR REPLACE FUNCTION pgfanout.count_maintenance(leaf oid) RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN current_setting('track_counts')::boolean THEN
+        pg_stat_get_vacuum_count(leaf) + pg_stat_get_autovacuum_count(leaf) + pg_stat_get_analyze_count(leaf) + pg_stat_get_autoanalyze_count(leaf) END
+$$;
 
 -- A text that changes whenever ALTER TABLE gives the table a new file.
 CREATE OR REPLACE FUNCTION pgfanout.describe_layout(leaf oid) RETURNS text LANGUAGE sql STABLE AS $$
@@ -31,9 +45,19 @@ CREATE OR REPLACE FUNCTION pgfanout.list_table_files(id bigint) RETURNS SETOF pg
         SELECT table_oid::oid, table_oid::oid FROM pgfanout.replicated_tables WHERE subscription_id = id
         UNION ALL
         SELECT root, inhrelid FROM members JOIN pg_partitioned_table ON partrelid = member JOIN pg_inherits ON inhparent = member)
-    SELECT id, root::regclass, root, nspname, t.relname, member, m.relfilenode, NULL::boolean, NULL::text, false
+    SELECT id, root::regclass, root, nspname, t.relname, member, m.relfilenode, NULL::boolean, NULL::text, false, NULL::bigint, m.relpersistence = 'u' AND m.relkind = 'r'
     FROM members JOIN pg_class t ON t.oid = root JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_class m ON m.oid = member
     WHERE m.relkind = 'r' OR member = root
+$$;
+
+-- Whether a leaf whose file has changed was truncated, or NULL if that cannot be decided at once. TRUNCATE resets
+-- reltuples to -1, and a VACUUM or ANALYZE directly after it sets 0. Every other command keeps the rows.
+CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files) RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN has_same_layout AND reltuples < 0 THEN true
+        WHEN stored.has_rows IS FALSE OR has_same_layout AND stored.maintenance_count = pgfanout.count_maintenance(oid) THEN false
+        WHEN has_same_layout AND reltuples = 0 THEN true
+        ELSE NOT pgfanout.probe_rows(oid) END
+    FROM pg_class, LATERAL (SELECT pgfanout.describe_layout(oid) = stored.layout) compared (has_same_layout) WHERE oid = stored.leaf_oid
 $$;
 
 -- Updates pgfanout.table_files, and returns the tables that have lost rows. Their names are in UTF-8.
@@ -44,8 +68,11 @@ DECLARE
     stored pgfanout.table_files;
     actual pgfanout.table_files;
     successor oid;
+    has_lost_rows boolean;
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
+    UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND is_unlogged AND NOT is_truncated
+        AND id NOT IN (TABLE pgfanout.unlogged_markers);
     -- One snapshot shows an applier's DDL together with its row in accepted_tables.
     FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
             WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid),
@@ -53,8 +80,8 @@ BEGIN
         SELECT s.file AS stored, a AS actual, leaf_oid IN (TABLE accepted_leaves) AS is_accepted
         FROM (SELECT f AS file, recorded_oid, leaf_oid FROM pgfanout.table_files f WHERE subscription_id = id) s
             FULL JOIN pgfanout.list_table_files(id) a USING (recorded_oid, leaf_oid)
-        WHERE ((s.file).table_oid, (s.file).namespace_name, (s.file).table_name, (s.file).file_node)
-            IS DISTINCT FROM (a.table_oid, a.namespace_name, a.table_name, a.file_node) OR leaf_oid IN (TABLE accepted_leaves)
+        WHERE ((s.file).table_oid, (s.file).namespace_name, (s.file).table_name, (s.file).file_node, (s.file).is_unlogged, (s.file).is_truncated)
+            IS DISTINCT FROM (a.table_oid, a.namespace_name, a.table_name, a.file_node, a.is_unlogged, false) OR leaf_oid IN (TABLE accepted_leaves)
     LOOP
         stored := pair.stored;
         actual := pair.actual;
@@ -66,30 +93,36 @@ BEGIN
         ELSIF stored.table_oid = stored.recorded_oid AND NOT pair.is_accepted THEN
             successor := (SELECT oid FROM pg_class WHERE relname = stored.table_name
                 AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
+            has_lost_rows := stored.is_truncated OR CASE WHEN stored.file_node <> actual.file_node THEN pgfanout.was_truncated(stored) ELSE false END;
+            CONTINUE WHEN has_lost_rows IS NULL;
             cause := CASE
                 WHEN successor <> stored.recorded_oid THEN (SELECT 'it was created again'
                     WHERE NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = id AND table_oid = successor))
                 WHEN NOT EXISTS (SELECT FROM pg_class WHERE oid = stored.recorded_oid) THEN 'it was dropped'
-                WHEN stored.has_rows IS NOT TRUE
-                    OR EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = id AND table_oid = stored.table_oid) THEN NULL
-                WHEN actual.leaf_oid IS NULL THEN 'a partition was dropped or detached'
-                -- TRUNCATE resets reltuples to -1. VACUUM FULL and CLUSTER set it.
-                WHEN stored.is_truncated OR (SELECT reltuples < 0 AND pgfanout.describe_layout(oid) = stored.layout FROM pg_class WHERE oid = actual.leaf_oid)
-                    THEN 'it or one of its partitions was truncated'
+                WHEN EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = id AND table_oid = stored.table_oid) THEN NULL
+                WHEN actual.leaf_oid IS NULL THEN CASE WHEN stored.has_rows OR has_lost_rows THEN 'a partition was dropped or detached' END
+                WHEN has_lost_rows AND (stored.is_unlogged OR actual.is_unlogged) THEN 'it or one of its partitions was UNLOGGED during a crash or truncation'
+                WHEN has_lost_rows THEN 'it or one of its partitions was truncated'
             END;
         END IF;
         IF cause IS NULL THEN
             DELETE FROM pgfanout.table_files WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid);
+            actual.layout := pgfanout.describe_layout(actual.leaf_oid);
             INSERT INTO pgfanout.table_files SELECT actual.* WHERE actual.leaf_oid IS NOT NULL;
+            INSERT INTO pgfanout.unlogged_markers SELECT id WHERE actual.is_unlogged ON CONFLICT DO NOTHING;
         ELSE
             UPDATE pgfanout.table_files SET is_truncated = true WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid)
                 AND NOT is_truncated AND file_node <> actual.file_node;
             RETURN QUERY SELECT stored.recorded_oid, convert_to(stored.namespace_name, 'UTF8'), convert_to(stored.table_name, 'UTF8'), cause;
         END IF;
     END LOOP;
-    WITH probed AS MATERIALIZED (SELECT ctid AS location, pgfanout.probe_rows(leaf_oid) AS result, pgfanout.describe_layout(leaf_oid) AS new_layout
-        FROM (SELECT ctid, leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)
-            ORDER BY random() - (has_rows IS NULL)::int / 2.0 LIMIT 16) sample)
-    UPDATE pgfanout.table_files SET has_rows = result, layout = new_layout FROM probed
-    WHERE ctid = location AND (has_rows, layout) IS DISTINCT FROM (result, new_layout) AND result IS NOT NULL;
+    -- An outdated has_rows hides a loss only if it is false, so a sample of the other leaves suffices.
+    WITH leaves AS (SELECT ctid AS location, leaf_oid, has_rows FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)),
+    probed AS MATERIALIZED (SELECT location, pgfanout.probe_rows(leaf_oid) AS result, pgfanout.describe_layout(leaf_oid) AS new_layout,
+            pgfanout.count_maintenance(leaf_oid) AS new_count
+        FROM (SELECT * FROM leaves WHERE has_rows IS NOT TRUE UNION ALL (SELECT * FROM leaves WHERE has_rows ORDER BY random() LIMIT 16)) sample)
+    UPDATE pgfanout.table_files SET has_rows = result, layout = new_layout, maintenance_count = new_count FROM probed
+    WHERE ctid = location AND (has_rows, layout, maintenance_count) IS DISTINCT FROM (result, new_layout, new_count)
+        -- The probe may have read the file of a later TRUNCATE.
+        AND CASE WHEN result IS NOT NULL THEN file_node = pg_relation_filenode(leaf_oid) END;
 END $$;

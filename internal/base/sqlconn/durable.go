@@ -1,0 +1,32 @@
+package sqlconn
+
+import (
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const canceledWaitKey = "canceled_standby_wait"
+
+// ErrStandbyWaitCanceled reports a commit that is visible on the primary, but that a failover can erase.
+var ErrStandbyWaitCanceled = errors.New("the wait of a commit for a synchronous standby was canceled")
+
+// observeNotice records a canceled wait for a synchronous standby, which the server reports as a warning before a
+// successful result. The warning has no SQLSTATE of its own, and its text depends on lc_messages.
+func observeNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.Routine == "SyncRepWaitForLSN" {
+		conn.CustomData()[canceledWaitKey] = true
+	}
+}
+
+// RunDurably calls commit, which must commit on conn, and fails unless the synchronous standbys have that commit.
+func RunDurably(conn *pgx.Conn, commit func() error) error {
+	data := conn.PgConn().CustomData()
+	delete(data, canceledWaitKey)
+	err := commit()
+	if err == nil && data[canceledWaitKey] != nil {
+		return ErrStandbyWaitCanceled
+	}
+	return err
+}
