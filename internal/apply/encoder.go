@@ -56,6 +56,7 @@ func (e *stepEncoder) queueTransaction(current transaction, steps []schedule.Ste
 	}
 	conn := e.writer.Conn
 	conn.Begin()
+	_, e.waits.IsInPrepare = current.(*prepareTransaction)
 	if hasStep(steps, schedule.EndPrepared) {
 		current.(*batchTransaction).parseVerdict(conn, 0) // before the waits
 	}

@@ -6,7 +6,6 @@ import (
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 )
@@ -15,7 +14,7 @@ import (
 type recoveredState struct {
 	sequencer *order.Sequencer
 	state     *order.State
-	omissions map[store.Omission]pg.LSN
+	omissions store.Omissions
 }
 
 // recoverState fences the earlier sessions and reads the state that they left.
@@ -39,14 +38,21 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	if err != nil {
 		return nil, err
 	}
+	hasCrashed, err := subscriberStore.HasCrashed(ctx)
+	if err != nil {
+		return nil, err
+	}
 	sequencer, err := order.Recover(ctx, order.Options{
-		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory,
+		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, HasCrashed: hasCrashed,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
 		OnAdoptedEnd: a.progress.removeAdopted,
 		OnRollback: func(count int) {
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)
 		},
 	})
+	if err == nil && hasCrashed {
+		err = subscriberStore.RecordRecovery(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -171,6 +171,7 @@ func (p *statusTracker) applyBatch(batch *order.Batch) {
 	p.applied.Sequence = batch.Sequence
 	p.recurring = nil
 	p.stop = nil
+	previousLSN := p.applied.Position.LSN
 	wasCopying := p.applied.NeedsCopy()
 	p.applied.Apply(record)
 	if wasCopying && !p.applied.NeedsCopy() {
@@ -184,7 +185,8 @@ func (p *statusTracker) applyBatch(batch *order.Batch) {
 	}
 	p.applied.ApplyVerdicts(record.Verdicts...)
 	p.total = order.Progress{Time: max(p.total.Time, batch.Time), TransactionCount: p.total.TransactionCount + batch.TransactionCount, ResumeLSN: batch.ResumeLSN}
-	if p.problem != nil && p.problem.lsn != 0 && !p.problem.isCopy && p.applied.Position.LSN > p.problem.lsn {
+	// A stop follows all earlier entries, so the position advances below it only after a failover or restore.
+	if lsn := p.applied.Position.LSN; p.problem != nil && p.problem.lsn != 0 && !p.problem.isCopy && lsn > min(p.problem.lsn, previousLSN) {
 		p.problem = nil
 	}
 }

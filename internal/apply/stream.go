@@ -98,8 +98,10 @@ func (r *streamReader) ReadMessage() (entry.Message, error) {
 		}
 		message, rest, err := entry.CutMessage(r.buffer)
 		r.buffer = rest
-		if err == nil && r.omissions.isOmitted(message) {
-			continue
+		if err == nil {
+			if message = r.omissions.filterMessage(message); message == nil {
+				continue
+			}
 		}
 		if err != nil || message.GetKind() != entry.MessageTable {
 			return message, err

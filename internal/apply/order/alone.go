@@ -20,6 +20,9 @@ func (s *Sequencer) applyAlone() error {
 		if conflict, isConflict := errors.AsType[*LockConflict](err); isConflict {
 			return s.resolveConflict(conflict)
 		}
+		if required, isRequired := errors.AsType[*VerdictRequired](err); isRequired {
+			return s.deferUntilVerdict(required)
+		}
 		return err
 	}
 	if s.header == s.memory.ddl {

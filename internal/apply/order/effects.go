@@ -22,7 +22,7 @@ type Store interface {
 	ListOwnTransactions(context.Context) (map[pg.LSN]OwnTransaction, error)
 	// ListCommitted returns the prepare LSNs that have a marker.
 	ListCommitted(context.Context) ([]pg.LSN, error)
-	// ListBlockingDDL returns the transactions for which another process's DDL waits.
+	// ListBlockingDDL returns the transactions for which another process's DDL waits, and those that are prepared twice.
 	ListBlockingDDL(context.Context) ([]pg.LSN, error)
 	// HasUnlockedParent reports whether a transaction has attached a partition without excluding the parent's readers.
 	HasUnlockedParent(ctx context.Context, prepareLSN pg.LSN) (bool, error)

@@ -29,6 +29,8 @@ func RunAnnouncedVerdicts(ctx context.Context, store Store, recoveredSequence in
 	}
 	for _, verdict := range verdicts {
 		if pending, isPrepared := own[verdict.PrepareLSN]; isPrepared {
+			// A transaction with a marker has committed, so this is a duplicate of it.
+			verdict.IsCommit = verdict.IsCommit && !slices.Contains(committedLSNs, verdict.PrepareLSN)
 			if err = store.EndPrepared(ctx, pending.GID, verdict.IsCommit); err != nil {
 				return nil, nil, err
 			}
@@ -71,7 +73,10 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	if memory.hasStopped || state.Generation == 0 || len(releasedLSNs) > 0 {
 		releasedLSNs = append(releasedLSNs, s.table.listLSNs((*transaction).isAhead)...)
 	}
-	isInterrupted := func(t *transaction) bool { return t.actual == adopted && t.recorded != unrecorded }
+	isInterrupted := func(t *transaction) bool {
+		_, exists := own[t.LSN]
+		return t.actual == adopted && t.recorded != unrecorded || options.HasCrashed && t.actual == prepared && !exists
+	}
 	if err = s.rollBackPrepares(append(releasedLSNs, s.table.listLSNs(isInterrupted)...), released); err != nil {
 		return nil, err
 	}

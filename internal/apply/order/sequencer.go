@@ -21,6 +21,10 @@ type Options struct {
 	RunWithTimeout func(func(context.Context) error) error
 	Memory         *Memory
 
+	// HasCrashed reports that the subscriber may have crashed since the last Recover. The crash recovery of PostgreSQL 17
+	// and 18 can lose a prepared transaction whose state file an incomplete checkpoint has written.
+	HasCrashed bool
+
 	Skip EntryID // of the last stop, if an operator has skipped it
 	// StopLSN is the entry of the last stop. It is tried alone, so that no later PREPARE runs ahead of it.
 	StopLSN pg.LSN

@@ -14,8 +14,8 @@ import (
 const positionsFileSQL = "pg_catalog.pg_relation_filenode('pgfanout.positions')"
 
 // isSameStoreSQL fails unless pgfanout.positions is the table whose records the connection's session has read; see Join.
-const isSameStoreSQL = "CASE WHEN " + positionsFileSQL + ` = pg_catalog.current_setting('pgfanout.positions_file')::oid THEN true
-	ELSE pgfanout.raise_replaced_store() END`
+const isSameStoreSQL = "CASE WHEN " + positionsFileSQL + ` <> nullif(pg_catalog.current_setting('pgfanout.positions_file', true), '')::oid
+	THEN pgfanout.raise_replaced_store() ELSE true END`
 
 // execDurably runs a statement in a transaction of its own, which a synchronous failover cannot erase.
 func execDurably(ctx context.Context, conn *pgx.Conn, sql string, arguments ...any) error {
@@ -50,5 +50,17 @@ func requireCompleteRestore(ctx context.Context, conn *pgx.Conn) error {
 	if err == nil && isIncomplete {
 		return errors.New("pgfanout.positions has no primary key, so a restore of the subscriber is incomplete; let it finish, or repeat it")
 	}
+	return err
+}
+
+// HasCrashed reports whether the subscriber may have crashed or failed over since the last RecordRecovery.
+func (s *Store) HasCrashed(ctx context.Context) (hasCrashed bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT ($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)", s.ID).Scan(&hasCrashed)
+	return hasCrashed, err
+}
+
+// RecordRecovery makes HasCrashed false.
+func (s *Store) RecordRecovery(ctx context.Context) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.unlogged_markers VALUES ($1, 'recovery') ON CONFLICT DO NOTHING", s.ID)
 	return err
 }

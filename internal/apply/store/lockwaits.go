@@ -157,8 +157,12 @@ const blockedDDLSQL = `WITH blocked AS MATERIALIZED (SELECT pid FROM pg_catalog.
 	WHERE EXISTS (TABLE blocked) AND pid = ANY (ARRAY(TABLE blocked)) AND locktype = 'relation' AND CASE WHEN granted
 		THEN mode = 'ShareUpdateExclusiveLock' ELSE mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock') END`
 
-// ListBlockingDDL returns the subscription's prepared transactions for which another process's DDL waits.
+// ListBlockingDDL returns the subscription's prepared transactions for which another process's DDL waits, and the
+// result of listDuplicatePrepares.
 func (s *Store) ListBlockingDDL(ctx context.Context) (lsns []pg.LSN, err error) {
+	if lsns, err = s.listDuplicatePrepares(ctx); err != nil {
+		return nil, err
+	}
 	rows, _ := s.Conn.Query(ctx, blockedDDLSQL)
 	waits, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*LockWait, error) {
 		wait := &LockWait{}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -143,4 +144,21 @@ func (s *Store) RollBackPrepared(ctx context.Context, isSelected func(pg.LSN) bo
 		gids = append(gids, gid)
 	}
 	return gids, nil
+}
+
+// listDuplicatePrepares returns the transactions whose GID exists twice. A restart can restore one that a crash has
+// lost (see order.Options.HasCrashed), beside its replacement and without the rows that have been pruned since.
+func (s *Store) listDuplicatePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
+	var duplicateGIDs []string
+	err = s.Conn.QueryRow(ctx, "SELECT ARRAY(SELECT gid FROM pg_catalog.pg_prepared_xacts GROUP BY gid HAVING pg_catalog.count(*) > 1)").Scan(&duplicateGIDs)
+	if err != nil || len(duplicateGIDs) == 0 {
+		return nil, err
+	}
+	gids, err := s.ListPrepared(ctx)
+	for lsn, gid := range gids {
+		if slices.Contains(duplicateGIDs, gid) {
+			lsns = append(lsns, lsn)
+		}
+	}
+	return lsns, err
 }

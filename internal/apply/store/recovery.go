@@ -115,7 +115,7 @@ func (s *Store) ReplaceState(ctx context.Context, state *order.State) error {
 		s.ID, state.Sequence, appendRecord(nil, state.ToRecord()), int64(state.Position.LSN), unresolvedLSNs)
 }
 
-// InsertRecord durably adds a record in a transaction of its own. It must follow StartSession.
+// InsertRecord durably adds a record in a transaction of its own.
 func (s *Store) InsertRecord(ctx context.Context, sequence int64, record *order.Record) error {
 	return execDurably(ctx, s.Conn, "INSERT INTO pgfanout.positions SELECT $1::int8, $2::int8, $3::bytea WHERE "+isSameStoreSQL, s.ID, sequence, appendRecord(nil, record))
 }

@@ -20,6 +20,9 @@ type Waits struct {
 	// PermitsSequentialScans reports that enable_seqscan has its default, with which a wait could cache a plan for a small table.
 	PermitsSequentialScans func() bool
 
+	// IsInPrepare reports that the current transaction will be prepared.
+	IsInPrepare bool
+
 	sql        []byte
 	parameters []int64
 	callCount  int
@@ -66,7 +69,11 @@ func (w *Waits) QueueCalls() {
 
 // AddCommit waits until the batch with the given sequence number has committed.
 func (w *Waits) AddCommit(sequence int64, pollTime time.Duration) {
-	w.addCall("pgfanout.await_commit(?, ?, ?, ?)", w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, pollTime.Microseconds())
+	call := "pgfanout.await_commit(?, ?, ?, ?)"
+	if w.IsInPrepare {
+		call = "pgfanout.await_commit_unlocked(?, ?, ?, ?)"
+	}
+	w.addCall(call, w.ID.getLockKey(lockSequence, sequence), int64(w.ID), sequence, pollTime.Microseconds())
 }
 
 // LockGroup makes AddGroup wait until UnlockGroup. leaderLSN identifies a group of PREPAREs.

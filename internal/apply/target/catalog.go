@@ -118,11 +118,11 @@ type columnRow struct {
 // columnsSQL takes the table as $1 and its MemberOIDs as $2.
 var columnsSQL = `
 WITH RECURSIVE typed AS (
-  SELECT attnum, attname, atthasdef OR attidentity <> '' AS has_default, attidentity, attgenerated, attcollation, attstorage,
+  SELECT attnum, attname, atthasdef OR attidentity <> '' AS has_default, attidentity, attcollation, attstorage,
     atttypid AS type, atttypmod AS modifier
   FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
   UNION ALL
-  SELECT attnum, attname, true, attidentity, attgenerated, attcollation, attstorage, typbasetype, typtypmod
+  SELECT attnum, attname, true, attidentity, attcollation, attstorage, typbasetype, typtypmod
   FROM typed, LATERAL (SELECT typbasetype, typtypmod, typnotnull FROM pg_catalog.pg_type WHERE oid = type AND typtype = 'd' OFFSET 0) t
 ), computed AS (
   SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = number)
@@ -146,7 +146,8 @@ SELECT attnum, attname::text, pg_catalog.format_type(type, modifier), type,
   typtype::text, modifier, CASE WHEN typcategory = 'A' THEN typelem ELSE 0 END,
   ARRAY(SELECT enumlabel::text FROM pg_catalog.pg_enum WHERE enumtypid = type),
   attname = ANY (ARRAY(SELECT DISTINCT attname FROM pg_catalog.pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND attnotnull)),
-  has_default, attidentity = 'a', attgenerated <> '', (attname IN (TABLE computed)) IS TRUE,
+  has_default, attidentity = 'a',
+  attname = ANY (ARRAY(SELECT DISTINCT attname FROM pg_catalog.pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0 AND attgenerated <> '')), (attname IN (TABLE computed)) IS TRUE,
   coalesce((SELECT pg_catalog.format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_catalog.pg_collation WHERE oid = attcollation), ''),
   (SELECT collisdeterministic FROM pg_catalog.pg_collation WHERE oid = attcollation) IS NOT FALSE, typlen < 0, attstorage = 'p',
   attnum <> ALL (ARRAY(SELECT attnum FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND attnotnull))

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -71,9 +72,10 @@ const (
 	codeUntranslatableCharacter = "22P05"
 	codeUniqueViolation         = "23505"
 	codeConflict                = "23000" // of pgfanout.raise_conflict
-	// causePrefix marks a cause in the error of an invalid cast.
-	causePrefix = "pgfanout: "
 )
+
+// causePrefix marks a cause in the error of an invalid cast. It is random because such an error also quotes the value of a row.
+var causePrefix = "pgfanout " + rand.Text() + ": "
 
 // formatRaise returns a boolean expression whose evaluation fails with cause. A table's owner has no access
 // to the schema pgfanout, so its statements fail by an invalid cast, whose error TranslateError converts.

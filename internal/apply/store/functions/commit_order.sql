@@ -53,6 +53,16 @@ BEGIN
     RAISE EXCEPTION 'batch % did not commit', expected_sequence USING ERRCODE = 'query_canceled';
 END $$;
 
+-- This is await_commit for a transaction that is then prepared. Its verdict needs a record, which could not pass a
+-- VACUUM FULL of pgfanout.positions that waits for the transaction.
+CREATE OR REPLACE FUNCTION pgfanout.await_commit_unlocked(lock_key bigint, id bigint, expected_sequence bigint, poll_microseconds bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pgfanout.await_commit(lock_key, id, expected_sequence, poll_microseconds);
+    RAISE EXCEPTION 'release the lock on pgfanout.positions';
+EXCEPTION WHEN raise_exception THEN
+END $$;
+
 -- While no connection is preparing the transaction, its own lock is held exactly if it is prepared.
 CREATE OR REPLACE FUNCTION pgfanout.await_prepare(preparing_key bigint, prepare_key bigint, poll_microseconds bigint)
 RETURNS void LANGUAGE plpgsql AS $$

@@ -57,6 +57,8 @@ BEGIN
     IF NOT FOUND THEN
         RAISE EXCEPTION 'function % has just been altered', executor_oid::regproc USING ERRCODE = 'PF002';
     END IF;
+    RAISE EXCEPTION 'release the lock on the catalog';
+EXCEPTION WHEN raise_exception THEN
     RETURN ARRAY[current_setting('search_path'), current_setting('client_encoding'), current_setting('DateStyle')];
 END $$;
 
@@ -83,14 +85,19 @@ END $$;
 -- Returns the statement that fires the deferred triggers on the tables of one role, or, for NULL, of all that have
 -- the applier's privileges. From version 18, the server itself runs a deferred trigger as the role that caused it.
 CREATE OR REPLACE FUNCTION pgfanout.format_trigger_firing(owner_oid oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    statement text;
 BEGIN
     IF current_setting('server_version_num')::int >= 180000 THEN
         RETURN '';
     END IF;
-    RETURN (SELECT coalesce('SET CONSTRAINTS ' || string_agg(name, ', ') || ' IMMEDIATE', '') FROM (
+    statement := (SELECT coalesce('SET CONSTRAINTS ' || string_agg(name, ', ') || ' IMMEDIATE', '') FROM (
         SELECT (SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint WHERE oid = tgconstraint
             AND has_schema_privilege(coalesce(owner_oid, quote_ident(current_user)::regrole), connamespace, 'USAGE'))
         FROM pg_trigger, LATERAL (SELECT relowner FROM pg_class WHERE oid = tgrelid OFFSET 0) owner
         WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A')
         GROUP BY 1 HAVING bool_and(coalesce(relowner = owner_oid, pg_has_role(relowner, current_user, 'USAGE')))) constraints(name));
+    RAISE EXCEPTION 'release the locks on the catalogs';
+EXCEPTION WHEN raise_exception THEN
+    RETURN statement;
 END $$;

@@ -38,12 +38,15 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- Fails unless the first element of guard is the sum of the fingerprints of the others. As a volatile function, it takes a new snapshot.
+-- A prepared transaction must keep no lock on a catalog: its verdict would wait behind a VACUUM FULL that waits for it.
 CREATE OR REPLACE FUNCTION pgfanout.require_definition(guard bigint[]) RETURNS boolean LANGUAGE plpgsql
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET enable_memoize = off SET jit = off AS $$
 BEGIN
     IF guard[1] IS DISTINCT FROM (SELECT sum(fingerprint)::bigint FROM pgfanout.list_fingerprints(guard[2:]::oid[])) THEN
         RAISE EXCEPTION 'the definition of table % has just changed on the subscriber', guard[2]::regclass USING ERRCODE = 'PF002';
     END IF;
+    RAISE EXCEPTION 'release the locks on the catalogs';
+EXCEPTION WHEN raise_exception THEN
     RETURN true;
 END $$;
 

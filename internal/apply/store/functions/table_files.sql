@@ -69,14 +69,15 @@ DECLARE
     actual pgfanout.table_files;
     successor oid;
     has_lost_rows boolean;
+    restored_truncated_oids oid[];
 BEGIN
     PERFORM set_config('synchronous_commit', 'off', true);
     UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND is_unlogged AND NOT is_truncated
-        AND id NOT IN (TABLE pgfanout.unlogged_markers);
+        AND (id, 'unlogged table') NOT IN (TABLE pgfanout.unlogged_markers);
     -- One snapshot shows an applier's DDL together with its row in accepted_tables.
     FOR pair IN WITH accepted AS (DELETE FROM pgfanout.accepted_tables
             WHERE table_oid IN (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = id) RETURNING table_oid),
-        accepted_leaves AS (SELECT leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND recorded_oid IN (TABLE accepted))
+        accepted_leaves AS (SELECT leaf_oid FROM pgfanout.table_files WHERE subscription_id = id AND table_oid IN (TABLE accepted))
         SELECT s.file AS stored, a AS actual, leaf_oid IN (TABLE accepted_leaves) AS is_accepted
         FROM (SELECT f AS file, recorded_oid, leaf_oid FROM pgfanout.table_files f WHERE subscription_id = id) s
             FULL JOIN pgfanout.list_table_files(id) a USING (recorded_oid, leaf_oid)
@@ -87,6 +88,9 @@ BEGIN
         actual := pair.actual;
         cause := NULL;
         IF stored.table_oid <> stored.recorded_oid THEN
+            IF stored.is_truncated AND NOT pair.is_accepted THEN
+                restored_truncated_oids := restored_truncated_oids || stored.table_oid::oid;
+            END IF;
             -- After a dump and restore, the former OIDs can identify other tables.
             DELETE FROM pgfanout.created_columns WHERE table_oid IN (stored.recorded_oid, stored.leaf_oid);
             DELETE FROM pgfanout.former_columns WHERE table_oid IN (stored.recorded_oid, stored.leaf_oid);
@@ -109,13 +113,17 @@ BEGIN
             DELETE FROM pgfanout.table_files WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid);
             actual.layout := pgfanout.describe_layout(actual.leaf_oid);
             INSERT INTO pgfanout.table_files SELECT actual.* WHERE actual.leaf_oid IS NOT NULL;
-            INSERT INTO pgfanout.unlogged_markers SELECT id WHERE actual.is_unlogged ON CONFLICT DO NOTHING;
+            INSERT INTO pgfanout.unlogged_markers SELECT id, 'unlogged table' WHERE actual.is_unlogged ON CONFLICT DO NOTHING;
         ELSE
             UPDATE pgfanout.table_files SET is_truncated = true WHERE (subscription_id, recorded_oid, leaf_oid) = (id, stored.recorded_oid, stored.leaf_oid)
                 AND NOT is_truncated AND file_node <> actual.file_node;
             RETURN QUERY SELECT stored.recorded_oid, convert_to(stored.namespace_name, 'UTF8'), convert_to(stored.table_name, 'UTF8'), cause;
         END IF;
     END LOOP;
+    IF restored_truncated_oids IS NOT NULL THEN
+        UPDATE pgfanout.table_files SET is_truncated = true WHERE subscription_id = id AND recorded_oid = ANY (restored_truncated_oids);
+        RETURN QUERY SELECT * FROM pgfanout.check_table_files(id);
+    END IF;
     -- An outdated has_rows hides a loss only if it is false, so a sample of the other leaves suffices.
     WITH leaves AS (SELECT ctid AS location, leaf_oid, has_rows FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)),
     probed AS MATERIALIZED (SELECT location, pgfanout.probe_rows(leaf_oid) AS result, pgfanout.describe_layout(leaf_oid) AS new_layout,

@@ -1,0 +1,13 @@
+# A crash during a checkpoint lost a prepared transaction
+
+**Found by** an independent power loss test, by a model (`tester-core/subscriber_crash_in_checkpoint_loses_prepared`).
+
+**Symptom.** Later commits were applied without the transaction, and its commit was reported as a manual verdict.
+
+**Cause.** PostgreSQL 17.10 and 18.6 ignore a PREPARE record whose state file an incomplete checkpoint has written. The applier took every recorded transaction as prepared.
+
+**Fix.** An unlogged marker shows whether the server has crashed since the last recovery. If so, a recorded transaction that is neither prepared nor committed is prepared again. The state file can restore the original at a later restart, so a GID that exists twice is rolled back and prepared once more.
+
+**Test.** "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the script for the crash itself.
+
+**Cost.** A manual rollback directly before a crash is undone instead of reported.
