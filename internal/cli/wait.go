@@ -33,11 +33,9 @@ with exit code 3. After a timeout the exit code is that of status, or 1 if the s
 				return err
 			}
 			defer collector.Relays.Close()
-			lsn, err := resolveLSN(ctx, cfg, target)
+			collector.RequiresCurrentPrimary = true
+			lsn, err := waitForTarget(ctx, collector, target, timeout)
 			if err != nil {
-				return err
-			}
-			if err := waitForLSN(ctx, collector, lsn, timeout); err != nil {
 				return err
 			}
 			a.printf("applied %s\n", lsn)
@@ -47,6 +45,22 @@ with exit code 3. After a timeout the exit code is that of status, or 1 if the s
 	command.Flags().Var(&target, "lsn", "the position to wait for (default: the publisher's current position)")
 	command.Flags().DurationVar(&timeout, "timeout", 0, "fail after this time, such as 30s (default: no timeout)")
 	return command
+}
+
+func waitForTarget(ctx context.Context, collector *status.Collector, target lsnFlag, timeout time.Duration) (lsn pg.LSN, err error) {
+	if target.lsn != nil {
+		return *target.lsn, waitForLSN(ctx, collector, *target.lsn, timeout)
+	}
+	conn, err := published.Connect(ctx, collector.Config)
+	if err != nil {
+		return 0, fmt.Errorf("%w; without a connection to the publisher, pass --lsn", err)
+	}
+	defer conn.Close(ctx)
+	err = runWait(ctx, timeout, func(ctx context.Context) (err error) {
+		lsn, err = collector.WaitForCurrentLSN(ctx, conn)
+		return err
+	})
+	return lsn, err
 }
 
 func resolveLSN(ctx context.Context, cfg *config.Config, flag lsnFlag) (pg.LSN, error) {
@@ -63,12 +77,16 @@ func resolveLSN(ctx context.Context, cfg *config.Config, flag lsnFlag) (pg.LSN, 
 
 // waitForLSN returns an error with the exit code of the subscription that has not applied lsn.
 func waitForLSN(ctx context.Context, collector *status.Collector, lsn pg.LSN, timeout time.Duration) error {
+	return runWait(ctx, timeout, func(ctx context.Context) error { return collector.WaitForLSN(ctx, lsn) })
+}
+
+func runWait(ctx context.Context, timeout time.Duration, wait func(context.Context) error) error {
 	if timeout != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	err := collector.WaitForLSN(ctx, lsn)
+	err := wait(ctx)
 	waitError, isPending := errors.AsType[*status.WaitError](err)
 	if !isPending {
 		return err

@@ -38,6 +38,7 @@ type RelayStatus struct {
 	// BootstrapID identifies the bootstrap from which the change log descends.
 	BootstrapID int64         `json:"lineage,string"`
 	SystemID    pg.SystemID   `json:"system_id,string"`
+	Database    pg.OID        `json:"database_oid"`
 	Timeline    pg.TimelineID `json:"timeline"`
 	// Incarnation is that of the primary against whose WAL the change log and the slots have been
 	// checked, or zero. Only that server's LSNs are comparable with those of this status.
@@ -47,8 +48,10 @@ type RelayStatus struct {
 	// PublisherIncarnation is that of the last primary that the relay has seen, or zero.
 	PublisherIncarnation pg.Incarnation `json:"publisher_incarnation,omitzero"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.
-	PublisherLSN    pg.LSN        `json:"publisher_lsn"`
-	PublisherAge    time.Duration `json:"publisher_age_nanoseconds"`
+	PublisherLSN pg.LSN        `json:"publisher_lsn"`
+	PublisherAge time.Duration `json:"publisher_age_nanoseconds"`
+	// PrimaryCheckAge is the time since the relay last knew that no host had replaced that primary.
+	PrimaryCheckAge time.Duration `json:"primary_check_age_nanoseconds"`
 	FloorLSN        pg.LSN        `json:"floor_lsn"`      // the oldest position that the relay serves
 	CheckpointLSN   pg.LSN        `json:"checkpoint_lsn"` // the change log is durable up to here
 	EndLSN          pg.LSN        `json:"end_lsn"`        // the end of the change log; 0 if there is none

@@ -3,10 +3,13 @@ package publisher
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher/slot"
 )
 
@@ -16,12 +19,45 @@ type SlotChange struct {
 	Next     slot.Slot `json:"next"`
 }
 
+// rewoundPrefix precedes slot.Slot.RewoundLSN in the column lost_reason.
+const rewoundPrefix = "not lost; rewound from "
+
+// encodeSlot stores AnchorLSN and RewoundLSN in the columns that only a lost slot needs. A new column
+// would stop every built-in subscription to FOR ALL TABLES, whose copy of the table lacks it.
+func encodeSlot(current slot.Slot) slot.Slot {
+	if current.State != slot.StateLost {
+		current.LostLSN = current.AnchorLSN
+		if current.RewoundLSN != 0 {
+			current.LostReason = rewoundPrefix + current.RewoundLSN.String()
+		}
+	}
+	return current
+}
+
+// decodeSlot reverses encodeSlot.
+func decodeSlot(stored *slot.Slot) (err error) {
+	if stored.State == slot.StateLost {
+		return nil
+	}
+	if text, isRewound := strings.CutPrefix(stored.LostReason, rewoundPrefix); isRewound {
+		stored.RewoundLSN, err = pg.ParseLSN(text)
+	}
+	stored.AnchorLSN = stored.LostLSN
+	stored.LostLSN = 0
+	stored.LostReason = ""
+	return err
+}
+
 // ReadSlots returns all slots, sorted by name.
 func ReadSlots(ctx context.Context, conn *pgx.Conn) ([]slot.Slot, error) {
 	// The columns have the names of the JSON fields of slot.Slot.
 	const query = `SELECT coalesce(json_agg(s ORDER BY name COLLATE "C"), '[]') FROM pgfanout.slots s`
 	var slots []slot.Slot
-	if err := conn.QueryRow(ctx, query).Scan(&slots); err != nil {
+	err := conn.QueryRow(ctx, query).Scan(&slots)
+	for index := range slots {
+		err = errors.Join(err, decodeSlot(&slots[index]))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read pgfanout.slots: %w", err)
 	}
 	return slots, nil
@@ -43,12 +79,16 @@ func WriteSlots(ctx context.Context, conn *pgx.Conn, changes []SlotChange) (int,
 				((next).generation, (next).publications, (next).two_phase, (next).state, (next).restart_lsn, (next).confirmed_lsn,
 				(next).lost_reason, (next).lost_lsn)
 			FROM changes
-			WHERE (s.name, s.generation, s.state, s.restart_lsn, s.confirmed_lsn) =
-				((previous).name, (previous).generation, (previous).state, (previous).restart_lsn, (previous).confirmed_lsn)
+			WHERE (s.name, s.generation, s.state, s.restart_lsn, s.confirmed_lsn, s.lost_reason) =
+				((previous).name, (previous).generation, (previous).state, (previous).restart_lsn, (previous).confirmed_lsn, (previous).lost_reason)
 			RETURNING 1
 		)
 		SELECT (SELECT count(*) FROM inserted) + (SELECT count(*) FROM updated)`
-	text, err := json.Marshal(changes)
+	encoded := make([]SlotChange, len(changes))
+	for index, change := range changes {
+		encoded[index] = SlotChange{Previous: encodeSlot(change.Previous), Next: encodeSlot(change.Next)}
+	}
+	text, err := json.Marshal(encoded)
 	appliedCount := 0
 	if err == nil {
 		err = conn.QueryRow(ctx, query, string(text)).Scan(&appliedCount)

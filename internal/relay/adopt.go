@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
@@ -41,7 +42,7 @@ func (o operation) adoptSlot(ctx context.Context, request protocol.AdoptRequest)
 		restartLSN = adoption.Unresolved[0].LSN
 	}
 	created, err := o.slots.Update(ctx, o.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
-		next, err := current.StartCopy(o.subscription.Publications, restartLSN)
+		next, err := current.StartCopy(o.subscription.Publications, restartLSN, time.Now())
 		if err != nil {
 			return current, protocol.NewError(protocol.CodeBlocked, "slot %q is already %s; if no subscriber uses it, run `pgfanout drop %[1]s`", current.Name, current.State)
 		}

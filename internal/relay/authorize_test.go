@@ -89,13 +89,17 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	peer := server.connect(t, credential.RoleRelay, "relay1")
 	receiveCopy(t, own, "own")
 	receiveCopy(t, server.connect(t, credential.RoleSubscription, "other"), "other")
+	initial, err := operator.GetStatus(ctx)
+	requireNoError(t, err)
+	otherGeneration := initial.Slots[0].Generation
+	ownGeneration := initial.Slots[1].Generation
 
 	for name, client := range map[string]*protocol.Client{"subscription": own, "relay": peer} {
 		for request, err := range map[string]error{
 			"stream":    getError(client.OpenStream(ctx, protocol.StreamRequest{Subscription: "other"})),
 			"snapshot":  getError(client.OpenSnapshot(ctx, protocol.SnapshotRequest{Subscription: "other"})),
 			"range":     getError(client.ReadRange(ctx, protocol.RangeRequest{Subscription: "other"}, nil)),
-			"report":    getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: 1, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
+			"report":    getError(client.SendReport(ctx, protocol.Report{Subscription: "other", Generation: otherGeneration, RestartLSN: 1 << 60, ConfirmedLSN: 1 << 60})),
 			"reset":     client.ResetSlot(ctx, "other"),
 			"adopt":     getError(client.AdoptSlot(ctx, protocol.AdoptRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
 			"verdicts":  getError(client.GetVerdicts(ctx, protocol.VerdictRequest{SlotRequest: protocol.SlotRequest{Subscription: "other"}})),
@@ -111,7 +115,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	requireCode(t, "subscription data", protocol.CodeForbidden, getError(own.OpenBody(ctx, protocol.PathData)))
 	requireCode(t, "removed subscription", protocol.CodeBlocked, getError(server.connect(t, credential.RoleSubscription, "removed").GetStatus(ctx)))
 	requireCode(t, "large report", protocol.CodeBlocked, getError(own.SendReport(ctx, protocol.Report{Subscription: "own", Error: strings.Repeat("x", 260<<10)})))
-	requireCode(t, "position 0", protocol.CodeBlocked, getError(own.OpenStream(ctx, protocol.StreamRequest{Subscription: "own", Generation: 1})))
+	requireCode(t, "position 0", protocol.CodeBlocked, getError(own.OpenStream(ctx, protocol.StreamRequest{Subscription: "own", Generation: ownGeneration})))
 
 	body, err := peer.OpenBody(ctx, protocol.PathData)
 	requireNoError(t, err)
@@ -126,7 +130,7 @@ func TestCredentialsPermitOnlyTheirOwnRequests(t *testing.T) {
 	requireNoError(t, err)
 	other := status.Slots[0]
 	reset := status.Slots[1]
-	if other.Generation != 1 || other.ConfirmedLSN != 0 || reset.Generation != 2 {
+	if other.Generation != otherGeneration || other.ConfirmedLSN != 0 || reset.Generation <= ownGeneration {
 		t.Errorf("expected the other slot unchanged and the own slot reset, actual %+v", status.Slots)
 	}
 	requireNoError(t, operator.DropSlot(ctx, "other"))
@@ -246,7 +250,7 @@ func TestStreamOmitsTheGIDsOutsideItsSlice(t *testing.T) {
 	}
 	top.Publisher.MustExec(t, "BEGIN; INSERT INTO item DEFAULT VALUES; PREPARE TRANSACTION 'inside'")
 	stream, err := newClient(t, &config.Config{}, top.Relays[0].Address, credential.Identity{}).OpenStream(t.Context(), protocol.StreamRequest{
-		Subscription: "copy", Generation: 1, Position: pg.Position{SystemID: current.SystemID, Timeline: current.Timeline, LSN: current.EndLSN},
+		Subscription: "copy", Generation: readGeneration(t, top, "copy"), Position: pg.Position{SystemID: current.SystemID, Timeline: current.Timeline, LSN: current.EndLSN},
 	})
 	requireNoError(t, err)
 	defer stream.Close()

@@ -112,7 +112,7 @@ func BenchmarkLatency(b *testing.B) {
 			status := waitForStatus(b, top.Relays[0], "any status", func(*protocol.Status) bool { return true }).Relay
 			position := pg.Position{SystemID: status.SystemID, Timeline: status.Timeline, LSN: status.EndLSN}
 			stream, err := newClient(b, &config.Config{}, top.Relays[0].Address, credential.Identity{}).
-				OpenStream(b.Context(), protocol.StreamRequest{Subscription: "copy", Generation: 1, Position: position})
+				OpenStream(b.Context(), protocol.StreamRequest{Subscription: "copy", Generation: readGeneration(b, top, "copy"), Position: position})
 			requireNoError(b, err)
 			defer stream.Close()
 			conn := top.Publisher.ConnectForTest(b)

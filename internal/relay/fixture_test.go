@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -123,8 +124,25 @@ func resyncSubscriber(t *testing.T, top *topology.Topology, subscriber *topology
 func requireFirstGeneration(t *testing.T, top *topology.Topology, subscribers ...*topology.Subscriber) {
 	t.Helper()
 	for _, subscriber := range subscribers {
-		waitForQuery(t, top.Publisher, "1 active", "SELECT generation || ' ' || state FROM pgfanout.slots WHERE name = "+pg.QuoteLiteral(subscriber.Name))
+		waitForQuery(t, top.Publisher, "active", "SELECT state FROM pgfanout.slots WHERE name = "+pg.QuoteLiteral(subscriber.Name))
+		generations := map[string]bool{}
+		pattern := regexp.MustCompile(`stream started.* subscription=` + subscriber.Name + ` generation=(\d+)`)
+		for _, relay := range top.Relays {
+			for _, match := range pattern.FindAllStringSubmatch(relay.ReadLog(), -1) {
+				generations[match[1]] = true
+			}
+		}
+		if expected := fmt.Sprint(readGeneration(t, top, subscriber.Name)); len(generations) != 1 || !generations[expected] {
+			t.Fatalf("streams of %s: expected only generation %s, actual %v", subscriber.Name, expected, generations)
+		}
 	}
+}
+
+func readGeneration(t testing.TB, top *topology.Topology, name string) protocol.Generation {
+	t.Helper()
+	generation, err := topology.QueryValue[int64](t.Context(), top.Publisher.GetDSN(), "SELECT generation FROM pgfanout.slots WHERE name = "+pg.QuoteLiteral(name))
+	requireNoError(t, err)
+	return protocol.Generation(generation)
 }
 
 func requireContains(t *testing.T, text, expected string) {

@@ -67,8 +67,15 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 			Name: peer.Name, Floor: peer.Status.FloorLSN, SyncedLSN: peer.Status.CheckpointLSN, MaxLogSize: peer.Status.MaxLogSize,
 		})
 	}
-	m.foreignPrepareFloor.Store(uint64(max(log.GetFloorForSize(maxLogSize/2), input.EndLSN-min(input.EndLSN, pg.LSN(input.MaxSlotLag/2)))))
+	optionalFloor := max(log.GetFloorForSize(maxLogSize/2), input.EndLSN-min(input.EndLSN, pg.LSN(input.MaxSlotLag/2)))
+	m.foreignPrepareFloor.Store(uint64(optionalFloor))
 	plan := slot.PlanRetention(input)
+	// A failover returns the log to the promoted standby's checkpoint, which must not be below the floor.
+	for _, standby := range m.hosts.ListStandbys(m.hosts.GetLastPrimary()) {
+		if lsn := m.store.FindCheckpointLSN(standby.ReplayLSN); !standby.WasPrimary && lsn >= optionalFloor {
+			plan.DeleteBefore = min(plan.DeleteBefore, lsn)
+		}
+	}
 	if len(plan.Lost) > 0 {
 		err = m.slots.WriteLosses(ctx, plan.Lost)
 	}

@@ -237,7 +237,7 @@ func TestRelayReturnsWithOldDisk(t *testing.T) {
 	}
 }
 
-// The old disk's copy of the slots has a higher generation than a slot that was dropped and created again.
+// The old disk's copy of the slots has another generation than a slot that was dropped and created again.
 func TestOldDiskDoesNotReportCurrentSlotAsLost(t *testing.T) {
 	t.Parallel()
 	top := startTwoRelays(t, newItemOptions("copy"))
@@ -250,7 +250,7 @@ func TestOldDiskDoesNotReportCurrentSlotAsLost(t *testing.T) {
 	top.MustRunCommand(t, "drop", subscriber.Name)
 	resyncSubscriber(t, top, subscriber)
 	stopApplier(t, top, subscriber)
-	request := protocol.StreamRequest{Subscription: subscriber.Name, Generation: 1}
+	request := protocol.StreamRequest{Subscription: subscriber.Name, Generation: readGeneration(t, top, subscriber.Name)}
 	request.Position.LSN = top.RequireState(t, subscriber.Name, "disconnected").ConfirmedLSN
 	insertItems(t, top.Publisher, 1)
 
@@ -267,7 +267,7 @@ func TestOldDiskDoesNotReportCurrentSlotAsLost(t *testing.T) {
 	top.Relays[1].Kill()
 	requireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
-	requireFirstGeneration(t, top, subscriber)
+	waitForQuery(t, top.Publisher, fmt.Sprint(request.Generation, " active"), "SELECT generation || ' ' || state FROM pgfanout.slots")
 }
 
 // A relay reads the slots and the WAL on separate connections, so its log can be newer than its copy of the slots.
@@ -279,17 +279,18 @@ func TestOutdatedSlotCopyDoesNotReportResyncedSlotAsLost(t *testing.T) {
 	stopApplier(t, top, subscriber)
 	top.MustRunCommand(t, "resync", subscriber.Name)
 	slotsPath := filepath.Join(relay.DataDirectory, "slots")
+	generation := readGeneration(t, top, subscriber.Name)
 	var outdatedSlots []byte
 	requireNoError(t, topology.WaitUntil(t.Context(), func(context.Context) (err error) {
-		if outdatedSlots, err = os.ReadFile(slotsPath); err == nil && !strings.Contains(string(outdatedSlots), `"generation": 2`) {
-			err = fmt.Errorf("%s: expected generation 2, actual %q", slotsPath, outdatedSlots)
+		if outdatedSlots, err = os.ReadFile(slotsPath); err == nil && !strings.Contains(string(outdatedSlots), fmt.Sprint(`"generation": `, generation)) {
+			err = fmt.Errorf("%s: expected generation %d, actual %q", slotsPath, generation, outdatedSlots)
 		}
 		return err
 	}))
 	requireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
 	stopApplier(t, top, subscriber)
-	request := protocol.StreamRequest{Subscription: subscriber.Name, Generation: 2}
+	request := protocol.StreamRequest{Subscription: subscriber.Name, Generation: generation}
 	request.Position.LSN = top.RequireState(t, subscriber.Name, "disconnected").ConfirmedLSN
 	waitForCheckpoint(t, top, relay)
 

@@ -123,15 +123,16 @@ func (s *subscriptionStream) checkPosition(ctx context.Context, options stream.O
 		return err
 	}
 	sharedLSN, err := s.findSharedLSN()
-	if err != nil || sharedLSN == position.LSN {
+	if err != nil {
 		return err
 	}
+	// The WAL beyond the log's end may yet be replaced by that of another history.
 	endLSN := min(position.LSN, s.log.GetEnd().LSN)
-	if endLSN < position.LSN && s.store.GetMetadata().History.Contains(position) && !s.isBeyondPrimary(position.LSN, requestedAt) {
+	if endLSN < sharedLSN || endLSN < position.LSN && s.store.GetMetadata().History.Contains(position) && !s.isBeyondPrimary(position.LSN, requestedAt) {
 		return s.newBehindError(s.log, position.LSN)
 	}
 	options.Position = sharedLSN
-	rewindLSN, err := stream.SkipHeartbeats(ctx, options, max(sharedLSN, endLSN))
+	rewindLSN, err := stream.SkipHeartbeats(ctx, options, endLSN)
 	switch {
 	case err != nil || rewindLSN == position.LSN:
 		return err
@@ -157,8 +158,8 @@ func (s *subscriptionStream) checkTimeline() error {
 	return err
 }
 
-// findSharedLSN returns an LSN between the subscriber's anchor and its position, up to which the
-// subscriber is known to have followed the history of this log.
+// findSharedLSN returns an LSN between the subscriber's anchor and its position, up to which this
+// log is known to have no further entry of its slice.
 func (s *subscriptionStream) findSharedLSN() (pg.LSN, error) {
 	position := s.request.Position
 	anchor := position.GetAnchor()
@@ -171,10 +172,15 @@ func (s *subscriptionStream) findSharedLSN() (pg.LSN, error) {
 	if position.Anchor.LSN != 0 && anchor.LSN <= floor && max(current.RestartLSN, current.ConfirmedLSN) < floor {
 		return 0, fmt.Errorf("relay %s cannot check the subscriber's position, because its change log starts at %s", s.name, floor)
 	}
-	var confirmedLSN pg.LSN
-	// A slot of another incarnation, or one that is ahead of a restored subscriber, may be of another history.
-	if s.slots.GetIncarnation() == metadata.Incarnation && current.ConfirmedLSN <= position.LSN {
-		confirmedLSN = min(current.ConfirmedLSN, metadata.History.GetEndLSN(position.Timeline))
+	// The slot's subscriber has passed the floor, but this is an earlier copy of it, possibly of an erased history.
+	isErased := position.LSN <= current.RewoundLSN || metadata.History.GetEndLSN(position.Timeline) < floor
+	if isErased && anchor.LSN < min(floor, current.AnchorLSN) {
+		return 0, &stream.ReadError{LSN: anchor.LSN, Cause: changelog.ErrBelowFloor}
 	}
-	return max(min(anchor.LSN, position.LSN), floor, confirmedLSN), nil
+	sharedLSN := max(anchor.LSN, floor)
+	// A slot of another incarnation may be of another history.
+	if s.slots.GetIncarnation() == metadata.Incarnation && current.AnchorLSN == anchor.LSN {
+		sharedLSN = max(sharedLSN, current.ConfirmedLSN)
+	}
+	return min(sharedLSN, position.LSN), nil
 }

@@ -202,8 +202,8 @@ func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, 
 	if err != nil {
 		return inspected, err
 	}
-	if status.GetIncarnation() != observed.Status.GetIncarnation() {
-		return inspected, fmt.Errorf("publisher %s has restarted or changed its role", observed.Host)
+	if status.GetIncarnation() != observed.Status.GetIncarnation() || status.Database != observed.Status.Database {
+		return inspected, fmt.Errorf("publisher %s has restarted, changed its role or replaced the database", observed.Host)
 	}
 	inspected.primary = observed
 	inspected.primary.Status = status
@@ -264,8 +264,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 		OnStatistics: func(statistics decode.Statistics) { p.statistics.Store(&statistics) },
 	})
 	if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
-		return fmt.Errorf("%w: the publisher has removed WAL that it needs; check max_slot_wal_keep_size, and ignore_slots under Patroni: %w",
-			datastore.ErrUnusable, err)
+		return datastore.NewRemovedWALError(err)
 	}
 	if errors.Is(err, wal.ErrInvalid) {
 		return fmt.Errorf("%w; if this persists, the publisher's WAL has been replaced: empty the data directory of every relay", err)

@@ -64,7 +64,7 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string) error {
 	}
 	next, err := a.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
 		current.Publications = subscription.Publications
-		return current.Reset(), nil
+		return current.Reset(time.Now()), nil
 	})
 	if err == nil {
 		a.slots.DiscardReport(name)

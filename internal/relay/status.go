@@ -28,7 +28,7 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, BootstrapID: metadata.BootstrapID, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, OldestActiveLSN: metadata.OldestActive.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
-		AcceptedIncarnation: metadata.AcceptedIncarnation,
+		AcceptedIncarnation: metadata.AcceptedIncarnation, Database: metadata.Database, PrimaryCheckAge: time.Since(r.hosts.GetPrimaryCheckTime()),
 	}
 	if current.err != nil {
 		status.Error = failure.DescribeError(current.err, "NAME")
@@ -82,6 +82,11 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 		status.ReportAge = time.Since(report.ReceivedAt)
 		status.AppliedLSN = max(status.AppliedLSN, report.AppliedLSN)
 		status.ConfirmedLSN = max(status.ConfirmedLSN, report.ConfirmedLSN)
+		// The slot of a restored subscriber moves back only while a primary is reachable.
+		if report.ConfirmedLSN != 0 && status.ReportAge <= maxReportAge {
+			status.AppliedLSN = report.AppliedLSN
+			status.ConfirmedLSN = report.ConfirmedLSN
+		}
 		if report.Check != nil {
 			// A time of an earlier process can be ahead of the clock.
 			status.CheckAge = time.Duration(readClock() - report.Check.After).Abs()

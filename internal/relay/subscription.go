@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,7 +137,7 @@ func (s *subscriptionStream) createSlot(ctx context.Context) error {
 		if earlier := current.RestartLSN; earlier >= s.log.GetFloor() && earlier < oldestActiveLSN && uint64(oldestActiveLSN-earlier) < uint64(s.config.getConfig().MaxSlotLag)/2 {
 			oldestActiveLSN = earlier
 		}
-		next, err := current.StartCopy(s.subscription.Publications, oldestActiveLSN)
+		next, err := current.StartCopy(s.subscription.Publications, oldestActiveLSN, time.Now())
 		next.IsTwoPhase = s.subscription.IsTwoPhase()
 		if err != nil {
 			return current, err
@@ -163,6 +164,9 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 	name := s.subscription.Name
 	position := s.request.Position
 	err := s.checkSubscriber(ctx, options)
+	if protocol.HasCode(err, protocol.CodeRewind) {
+		return cmp.Or(s.recordRewind(ctx), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -183,12 +187,22 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 			oldestLSN = min(oldestLSN, lsn)
 		}
 	}
-	if s.slots.GetReport(name).RestartLSN > oldestLSN {
+	if report := s.slots.GetReport(name); report.RestartLSN > oldestLSN || report.ConfirmedLSN > position.LSN {
 		s.slots.DiscardReport(name) // the subscriber was restored from a backup
 	}
-	if oldestLSN < s.slots.GetSlot(name).RestartLSN {
-		_, err = s.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) { return current.Resume(s.generation, oldestLSN) })
+	// Without a primary the log can still be drained, unless the slot would have to retain more of it.
+	if current := s.slots.GetSlot(name); oldestLSN < current.RestartLSN || position.LSN < current.ConfirmedLSN && s.canUseTables() {
+		_, err = s.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) { return current.Resume(s.generation, oldestLSN, position) })
 	}
+	return err
+}
+
+// recordRewind stores that the request's position is of an erased history.
+func (s *subscriptionStream) recordRewind(ctx context.Context) error {
+	_, err := s.slots.Update(ctx, s.subscription.Name, func(current slot.Slot) (slot.Slot, error) {
+		current.RewoundLSN = max(current.RewoundLSN, s.request.Position.LSN)
+		return current, current.CheckGeneration(s.generation)
+	})
 	return err
 }
 

@@ -1,7 +1,6 @@
 package status
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -10,6 +9,7 @@ import (
 	"pgfanout/internal/apply"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
 )
 
 var (
@@ -22,8 +22,12 @@ var (
 // waitPosition is a position to wait for.
 type waitPosition struct {
 	lsn pg.LSN
-	// incarnation is that of the publisher's primary. If it is zero, the relay's last observation counts.
-	incarnation pg.Incarnation
+	// primary describes the publisher. If it is zero, the relay's last observation counts.
+	primary publisher.HostStatus
+	// requiresCurrentPrimary requires that observation to have been valid at since or later.
+	requiresCurrentPrimary bool
+	// maxTimeline is the highest on which any relay has seen a primary.
+	maxTimeline pg.TimelineID
 	// since follows every command, such as resync, whose effect the wait must include.
 	since time.Time
 }
@@ -36,7 +40,7 @@ func (s *Subscription) checkApplied(expected waitPosition) error {
 		return apply.ErrLost
 	case s.view.SlotStatus == nil || s.view.Report == nil:
 		return errNoReport
-	case !s.view.hasHistory(expected.incarnation):
+	case !s.view.hasHistory(expected):
 		return errOtherHistory
 	case s.view.Report.ConfirmedLSN < max(expected.lsn, 1):
 		return fmt.Errorf("applied_lsn is %s and confirmed_lsn is %s, expected at least %s", s.AppliedLSN, s.view.Report.ConfirmedLSN, expected.lsn)
@@ -49,10 +53,17 @@ func (s *Subscription) checkApplied(expected waitPosition) error {
 	}
 }
 
-// hasHistory reports whether the slot's LSNs are those of the given primary, or with a zero incarnation
-// of the last primary that the relay has seen.
-func (s relaySlot) hasHistory(incarnation pg.Incarnation) bool {
-	return s.relay.Incarnation == cmp.Or(incarnation, s.relay.PublisherIncarnation)
+// hasHistory reports whether the slot's LSNs are those of the expected primary, and that is not a former one.
+func (s relaySlot) hasHistory(expected waitPosition) bool {
+	relay := s.relay
+	switch {
+	case relay.Incarnation.Timeline < expected.maxTimeline && relay.Incarnation != relay.AcceptedIncarnation:
+		return false
+	case expected.primary.IsPrimary:
+		return relay.Incarnation == expected.primary.GetIncarnation() && relay.Database == expected.primary.Database
+	default:
+		return relay.Incarnation == relay.PublisherIncarnation && (!expected.requiresCurrentPrimary || s.primaryCheckTime.After(expected.since))
+	}
 }
 
 // getCheck returns the age of the applier's last check of its subscriber, and whether a copy was outstanding.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"pgfanout/internal/apply"
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
 )
 
 const subscriberTimeout = 2 * time.Second
@@ -22,10 +22,13 @@ type Collector struct {
 	Relays *relayset.Set
 	// Names selects subscriptions; if it is empty, a report has every subscription and every slot.
 	Names []string
+	// RequiresCurrentPrimary makes a wait fail if neither it nor a relay can tell which host is the primary.
+	RequiresCurrentPrimary bool
 
 	firstWaitTime   time.Time
-	incarnation     pg.Incarnation // of the publisher, as last read
-	incarnationTime time.Time      // of the last attempt to read it
+	primary         publisher.HostStatus // as last read
+	primaryTime     time.Time            // of the end of the last attempt to read it
+	isPrimaryPinned bool
 }
 
 // Collect returns the current report. A relay that does not answer has the state RelayUnreachable.

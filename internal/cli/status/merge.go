@@ -15,7 +15,8 @@ import (
 // relaySlot is one relay's view of a slot.
 type relaySlot struct {
 	*protocol.SlotStatus
-	relay *protocol.RelayStatus
+	relay            *protocol.RelayStatus
+	primaryCheckTime time.Time // see protocol.RelayStatus.PrimaryCheckAge
 }
 
 // isBetterThan orders the views of one slot by accuracy.
@@ -42,7 +43,7 @@ func mergeStatuses(cfg *config.Config, statuses []*protocol.Status, now time.Tim
 		report.Relays = append(report.Relays, Relay{RelayStatus: status.Relay, Address: cfg.Relays[index].Address})
 		publisherLSN = max(publisherLSN, status.Relay.PublisherLSN)
 		for slotIndex := range status.Slots {
-			if slot := (relaySlot{&status.Slots[slotIndex], &status.Relay}); slot.isBetterThan(slots[slot.Name]) {
+			if slot := (relaySlot{&status.Slots[slotIndex], &status.Relay, now.Add(-status.Relay.PrimaryCheckAge)}); slot.isBetterThan(slots[slot.Name]) {
 				slots[slot.Name] = slot
 			}
 		}

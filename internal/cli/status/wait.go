@@ -3,7 +3,10 @@ package status
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -16,7 +19,8 @@ const (
 	pollInterval = 25 * time.Millisecond
 	// publisherPollInterval is the interval at which a wait looks for a restart or failover of the publisher.
 	publisherPollInterval = 2 * time.Second
-	publisherTimeout      = time.Second
+	// publisherTimeout exceeds the time for which a connection waits for a silent host of the DSN.
+	publisherTimeout = 3 * time.Second
 )
 
 // WaitError reports a subscription that has not applied an LSN.
@@ -32,14 +36,74 @@ func (e *WaitError) Error() string {
 // WaitForLSN returns when every configured subscription of a report has applied lsn, as checkApplied
 // defines it. It returns a *WaitError when a slot is lost, or when ctx is done.
 func (c *Collector) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
+	return c.waitForPosition(ctx, &lsn, c.readPrimary)
+}
+
+// WaitForCurrentLSN is WaitForLSN for everything that the publisher has committed, starting with conn's server. It
+// reads the LSN again from each new primary, because conn may lead to a former one.
+func (c *Collector) WaitForCurrentLSN(ctx context.Context, conn *pgx.Conn) (lsn pg.LSN, err error) {
+	readPosition := func(ctx context.Context, conn *pgx.Conn) error {
+		primary, err := publisher.ReadHostStatus(ctx, conn)
+		if err != nil || lsn != 0 && primary.GetIncarnation() == c.primary.GetIncarnation() {
+			return err
+		}
+		currentLSN, err := published.ReadCurrentLSN(ctx, conn)
+		if err == nil {
+			lsn = currentLSN
+			c.primary = primary
+		}
+		return err
+	}
+	if err := readPosition(ctx, conn); err != nil {
+		return 0, err
+	}
+	c.primaryTime = time.Now()
+	err = c.waitForPosition(ctx, &lsn, readPosition)
+	return lsn, err
+}
+
+// PinPublisher makes later waits succeed only with positions of conn's server and database. It fails if a relay
+// knows that the server has been replaced.
+func (c *Collector) PinPublisher(ctx context.Context, conn *pgx.Conn) error {
+	if err := c.readPrimary(ctx, conn); err != nil {
+		return err
+	}
+	c.isPrimaryPinned = true
+	report := c.Collect(ctx)
+	isAccepted := slices.ContainsFunc(report.Relays, func(relay Relay) bool { return relay.AcceptedIncarnation == c.primary.GetIncarnation() })
+	if timeline := report.getMaxTimeline(); timeline > c.primary.Timeline && !isAccepted {
+		return fmt.Errorf("the publisher that answered is a former primary: expected timeline %d, actual %d; run the command again when the primary is reachable", timeline, c.primary.Timeline)
+	}
+	return nil
+}
+
+func (c *Collector) readPrimary(ctx context.Context, conn *pgx.Conn) error {
+	primary, err := publisher.ReadHostStatus(ctx, conn)
+	if err == nil {
+		c.primary = primary
+	}
+	return err
+}
+
+func (r *Report) getMaxTimeline() (timeline pg.TimelineID) {
+	for _, relay := range r.Relays {
+		timeline = max(timeline, relay.PublisherIncarnation.Timeline)
+	}
+	return timeline
+}
+
+// waitForPosition periodically calls readPublisher, which may change *lsn.
+func (c *Collector) waitForPosition(ctx context.Context, lsn *pg.LSN, readPublisher func(context.Context, *pgx.Conn) error) error {
 	if c.firstWaitTime.IsZero() {
 		c.firstWaitTime = time.Now()
 	}
 	for {
-		c.refreshIncarnation(ctx)
+		c.pollPublisher(ctx, readPublisher)
 		// A request that ctx cancelled would misreport its relay as unreachable.
 		report := c.Collect(context.WithoutCancel(ctx))
-		pending := c.findPending(report, waitPosition{lsn: lsn, incarnation: c.incarnation, since: c.firstWaitTime})
+		pending := c.findPending(report, waitPosition{
+			lsn: *lsn, primary: c.primary, requiresCurrentPrimary: c.RequiresCurrentPrimary, maxTimeline: report.getMaxTimeline(), since: c.firstWaitTime,
+		})
 		if pending == nil {
 			return nil
 		}
@@ -65,21 +129,16 @@ func (c *Collector) findPending(report *Report, expected waitPosition) (worst *W
 	return worst
 }
 
-// refreshIncarnation asks the publisher for its incarnation. A wait for a given LSN also works without
-// a connection, so an error keeps the last value.
-func (c *Collector) refreshIncarnation(ctx context.Context) {
-	if time.Since(c.incarnationTime) < publisherPollInterval {
+// pollPublisher calls read if that is due. A wait also works without a connection, so an error keeps the last values.
+func (c *Collector) pollPublisher(ctx context.Context, read func(context.Context, *pgx.Conn) error) {
+	if c.isPrimaryPinned || time.Since(c.primaryTime) < publisherPollInterval {
 		return
 	}
-	c.incarnationTime = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, publisherTimeout)
 	defer cancel()
-	conn, err := published.Connect(ctx, c.Config)
-	if err != nil {
-		return
+	if conn, err := published.Connect(ctx, c.Config); err == nil {
+		_ = read(ctx, conn)
+		sqlconn.Close(conn)
 	}
-	defer sqlconn.Close(conn)
-	if host, err := publisher.ReadHostStatus(ctx, conn); err == nil {
-		c.incarnation = host.GetIncarnation()
-	}
+	c.primaryTime = time.Now()
 }

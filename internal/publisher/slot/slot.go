@@ -12,8 +12,10 @@
 package slot
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -39,8 +41,14 @@ type Slot struct {
 	// log, between Reset and StartCopy. In StateActive, RestartLSN <= ConfirmedLSN.
 	RestartLSN   pg.LSN `json:"restart_lsn"`
 	ConfirmedLSN pg.LSN `json:"confirmed_lsn"` // durable on the subscriber
-	LostReason   string `json:"lost_reason"`
-	LostLSN      pg.LSN `json:"lost_lsn"`
+	// AnchorLSN is the end of the subscriber's last transaction at ConfirmedLSN, so the slice has no entry
+	// between the two. It is 0 if it is unknown.
+	AnchorLSN pg.LSN `json:"anchor_lsn"`
+	// RewoundLSN is the highest position of an erased history that the subscriber has had, or 0. Its backups
+	// and standbys may still have such a position.
+	RewoundLSN pg.LSN `json:"rewound_lsn"`
+	LostReason string `json:"lost_reason"`
+	LostLSN    pg.LSN `json:"lost_lsn"`
 }
 
 // LostError reports that a subscriber cannot continue without a new copy.
@@ -79,7 +87,7 @@ func (s Slot) CheckStarted(generation int64) error {
 
 // StartCopy admits a subscriber that has no position, and retains the log from oldestActiveLSN. It creates
 // an absent slot. It returns a *LostError if the slot is lost or has confirmed a position.
-func (s Slot) StartCopy(publications []string, oldestActiveLSN pg.LSN) (Slot, error) {
+func (s Slot) StartCopy(publications []string, oldestActiveLSN pg.LSN, now time.Time) (Slot, error) {
 	switch s.State {
 	case StateLost:
 		return s, s.CheckGeneration(s.Generation)
@@ -88,42 +96,48 @@ func (s Slot) StartCopy(publications []string, oldestActiveLSN pg.LSN) (Slot, er
 		return s, &LostError{Name: s.Name, Reason: reason, LSN: s.ConfirmedLSN}
 	default:
 		return Slot{
-			Name: s.Name, Generation: max(s.Generation, 1), Publications: slices.Clone(publications),
+			Name: s.Name, Generation: cmp.Or(s.Generation, s.getNextGeneration(now)), Publications: slices.Clone(publications),
 			State: StateCopying, RestartLSN: oldestActiveLSN,
 		}, nil
 	}
 }
 
-// Resume admits a subscriber that has a position. oldestLSN is the oldest position that its request
-// reads. If that is below RestartLSN, as after a restored backup, the slot moves back so that the
-// log is retained; the caller first checks that the log still has oldestLSN.
-func (s Slot) Resume(generation int64, oldestLSN pg.LSN) (Slot, error) {
+// Resume admits a subscriber at position. oldestLSN is the oldest position that its request reads, which the
+// caller has found in the log. After a restore or a failover of the subscriber, the slot moves back to them.
+func (s Slot) Resume(generation int64, oldestLSN pg.LSN, position pg.Position) (Slot, error) {
 	if err := s.CheckGeneration(generation); err != nil {
 		return s, err
 	}
-	if oldestLSN < s.RestartLSN {
-		s.RestartLSN = oldestLSN
-		s.ConfirmedLSN = min(s.ConfirmedLSN, oldestLSN)
+	s.RestartLSN = min(s.RestartLSN, oldestLSN)
+	if position.LSN < s.ConfirmedLSN {
+		s.ConfirmedLSN = position.LSN
+		s.AnchorLSN = position.Anchor.LSN
 	}
 	return s, nil
 }
 
 // Advance records a subscriber's report. Positions never move back, so reports may be repeated or
 // reordered. A zero LSN leaves its field unchanged.
-func (s Slot) Advance(generation int64, restartLSN, confirmedLSN pg.LSN) (Slot, error) {
-	if err := s.CheckGeneration(generation); err != nil || confirmedLSN == 0 {
+func (s Slot) Advance(generation int64, restartLSN pg.LSN, confirmed pg.Position) (Slot, error) {
+	if err := s.CheckGeneration(generation); err != nil || confirmed.LSN == 0 {
 		return s, err
 	}
 	s.State = StateActive
-	s.ConfirmedLSN = max(s.ConfirmedLSN, confirmedLSN)
+	if confirmed.LSN >= s.ConfirmedLSN {
+		s.ConfirmedLSN = confirmed.LSN
+		s.AnchorLSN = confirmed.Anchor.LSN
+	}
 	s.RestartLSN = min(max(s.RestartLSN, restartLSN), s.ConfirmedLSN)
 	return s, nil
 }
 
 // Reset returns the next generation of the slot, which awaits a copy.
-func (s Slot) Reset() Slot {
-	return Slot{Name: s.Name, Generation: s.Generation + 1, Publications: s.Publications, IsTwoPhase: s.IsTwoPhase, State: StateCopying}
+func (s Slot) Reset(now time.Time) Slot {
+	return Slot{Name: s.Name, Generation: s.getNextGeneration(now), Publications: s.Publications, IsTwoPhase: s.IsTwoPhase, State: StateCopying}
 }
+
+// getNextGeneration uses the clock, because a counter repeats after drop, or after a failover that erased a resync.
+func (s Slot) getNextGeneration(now time.Time) int64 { return max(s.Generation+1, now.UnixMicro()) }
 
 // MarkLost returns the slot in StateLost. A slot that is already lost keeps its first reason.
 func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
@@ -131,13 +145,15 @@ func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 		s.State = StateLost
 		s.LostReason = reason
 		s.LostLSN = lsn
+		s.AnchorLSN = 0
+		s.RewoundLSN = 0
 	}
 	return s
 }
 
 // IsEqual compares the fields of which every transition changes at least one.
 func (s Slot) IsEqual(other Slot) bool {
-	return s.HasSameState(other) && s.RestartLSN == other.RestartLSN && s.ConfirmedLSN == other.ConfirmedLSN &&
+	return s.HasSameState(other) && s.RestartLSN == other.RestartLSN && s.ConfirmedLSN == other.ConfirmedLSN && s.RewoundLSN == other.RewoundLSN &&
 		s.IsTwoPhase == other.IsTwoPhase && slices.Equal(s.Publications, other.Publications)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -13,16 +14,16 @@ import (
 func TestTransitions(t *testing.T) {
 	type step func(Slot) (Slot, error)
 	startCopy := func(oldestActiveLSN pg.LSN) step {
-		return func(s Slot) (Slot, error) { return s.StartCopy(nil, oldestActiveLSN) }
+		return func(s Slot) (Slot, error) { return s.StartCopy(nil, oldestActiveLSN, time.Time{}) }
 	}
 	resume := func(generation int64, lsn pg.LSN) step {
-		return func(s Slot) (Slot, error) { return s.Resume(generation, lsn) }
+		return func(s Slot) (Slot, error) { return s.Resume(generation, lsn, pg.Position{LSN: lsn}) }
 	}
 	advance := func(generation int64, restartLSN, confirmedLSN pg.LSN) step {
-		return func(s Slot) (Slot, error) { return s.Advance(generation, restartLSN, confirmedLSN) }
+		return func(s Slot) (Slot, error) { return s.Advance(generation, restartLSN, pg.Position{LSN: confirmedLSN}) }
 	}
 	markLost := func(reason string) step { return func(s Slot) (Slot, error) { return s.MarkLost(reason, 1), nil } }
-	reset := func(s Slot) (Slot, error) { return s.Reset(), nil }
+	reset := func(s Slot) (Slot, error) { return s.Reset(time.Time{}), nil }
 
 	current := Slot{Name: "billing"}
 	for index, expected := range []struct {
@@ -80,7 +81,7 @@ func TestPlanRetention(t *testing.T) {
 			input.SizeFloor = 250
 		}, 250, ""},
 		"stored as lost":     {func(input *RetentionInput) { input.Slots[0].State = StateLost }, 800, ""},
-		"awaiting a copy":    {func(input *RetentionInput) { input.Slots[0] = input.Slots[0].Reset() }, 800, ""},
+		"awaiting a copy":    {func(input *RetentionInput) { input.Slots[0] = input.Slots[0].Reset(time.Time{}) }, 800, ""},
 		"at the lag cap":     {func(input *RetentionInput) { input.MaxSlotLag = 700 }, 300, ""},
 		"above the lag cap":  {func(input *RetentionInput) { input.MaxSlotLag = 699 }, 300, "max_slot_lag = 699"},
 		"ahead of the relay": {func(input *RetentionInput) { input.EndLSN = 200 }, 300, ""},

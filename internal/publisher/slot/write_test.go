@@ -20,7 +20,7 @@ func TestShouldWrite(t *testing.T) {
 		"transaction, not due":           {activityLSN: 250, confirmedLSN: 300},
 		"large advance":                  {confirmedLSN: 1200, expected: true},
 	} {
-		next, _ := current.Advance(1, test.restartLSN, test.confirmedLSN)
+		next, _ := current.Advance(1, test.restartLSN, pg.Position{LSN: test.confirmedLSN})
 		policy := WritePolicy{ActivityLSN: test.activityLSN, IsDue: test.isDue, MinDistance: 1000}
 		if actual := policy.ShouldWrite(current, next); actual != test.expected {
 			t.Errorf("%s: expected %t, actual %t", name, test.expected, actual)

@@ -30,6 +30,16 @@ func (s *Store) GetCheckpoints() []pg.Position {
 	return slices.Compact(append(slices.Clone(s.fallbacks), s.checkpoint))
 }
 
+// FindCheckpointLSN returns the position of the last checkpoint at or below maxLSN, or 0.
+func (s *Store) FindCheckpointLSN(maxLSN pg.LSN) (lsn pg.LSN) {
+	for _, checkpoint := range s.GetCheckpoints() {
+		if checkpoint.LSN <= maxLSN {
+			lsn = checkpoint.LSN
+		}
+	}
+	return lsn
+}
+
 // CommitCheckpoint syncs the log and makes checkpoint the latest. standbyLSNs holds the replay
 // position of each other host, or 0 if it is unknown; earlier checkpoints are kept for those behind.
 func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, fingerprint wal.Fingerprint, standbyLSNs []pg.LSN) error {

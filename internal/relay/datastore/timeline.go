@@ -17,6 +17,11 @@ import (
 // noFork is the fork of data that the primary's WAL contains entirely.
 const noFork pg.LSN = math.MaxUint64
 
+// NewRemovedWALError returns an ErrUnusable for the publisher's report of a missing WAL segment.
+func NewRemovedWALError(cause error) error {
+	return fmt.Errorf("%w: the publisher has removed WAL that it needs; check max_slot_wal_keep_size, and ignore_slots under Patroni: %w", ErrUnusable, cause)
+}
+
 // FindFork returns the position up to which the data is known to be part of the WAL of primary.
 // Timeline histories only bound it: a restored server keeps its history, and two standbys that are
 // promoted at one position have equal ones. isMatch compares a fingerprint with the WAL. The log must be open.
@@ -30,14 +35,19 @@ func (s *Store) FindFork(primary hosts.Primary, isMatch func(wal.Fingerprint) (b
 		}
 		isShared, err := isMatch(fingerprint)
 		if sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedFile) {
-			break // the WAL of the earlier fingerprints is removed too
+			// The WAL of the earlier fingerprints is removed too. A new standby may lack only the segment in which this one starts.
+			segmentSize := pg.LSN(primary.Status.SegmentSize)
+			if s.IsFollowing(primary) || fingerprint.StartLSN/segmentSize < fingerprint.EndLSN/segmentSize {
+				break
+			}
+			return 0, NewRemovedWALError(err)
 		}
 		switch {
 		case err != nil:
 			return 0, err
 		case !isShared:
 			hasDiverged = true
-		case hasDiverged || (log.GetFloor() <= fingerprint.EndLSN && fingerprint.EndLSN < log.GetEnd().LSN):
+		case hasDiverged || fingerprint.EndLSN < log.GetEnd().LSN:
 			return fingerprint.EndLSN, nil // the rest is decoded again
 		default:
 			return maxLSN, nil

@@ -89,6 +89,9 @@ func (c *controlConnection) checkIncarnation(ctx context.Context, conn *pgx.Conn
 	if err != nil {
 		return err
 	}
+	if status.Database != primary.Status.Database {
+		return fmt.Errorf("%w: the database on publisher %s has been replaced", errPrimaryChanged, primary.Host)
+	}
 	c.checkedConn = conn
 	c.incarnation = status.GetIncarnation()
 	if c.incarnation != expected {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,17 @@ import (
 
 // ErrNotContacted reports that the first poll of a host has not finished.
 var ErrNotContacted = errors.New("not contacted yet")
+
+const codeMissingDatabase = "3D000"
+
+// refusedHostError is an error of Options.CheckStatus.
+type refusedHostError struct{ error }
+
+// unreadablePrimaryError reports a primary whose timeline history cannot be read.
+type unreadablePrimaryError struct {
+	error
+	timeline pg.TimelineID
+}
 
 // Options configures a Monitor. The functions are called from several goroutines.
 type Options struct {
@@ -55,6 +67,7 @@ type Standby struct {
 	ReplayLSN   pg.LSN // 0 if unknown
 	RedoLSN     pg.LSN // 0 if unknown
 	IsFollowing bool   // reachable and in recovery
+	WasPrimary  bool   // at its last observation
 }
 
 // Monitor watches the hosts. Its methods are safe for concurrent use.
@@ -98,6 +111,9 @@ func (m *Monitor) Close() { m.control.close() }
 func (m *Monitor) GetPrimary() (Primary, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if err := m.requireNoSuccessor(); err != nil {
+		return Primary{}, err
+	}
 	var problems []error
 	for _, w := range m.watchers {
 		switch {
@@ -112,6 +128,37 @@ func (m *Monitor) GetPrimary() (Primary, error) {
 		}
 	}
 	return Primary{}, errors.Join(problems...)
+}
+
+// requireNoSuccessor returns an error for a host that has replaced lastPrimary but cannot be followed, or that has
+// not been polled yet. It requires the mutex.
+func (m *Monitor) requireNoSuccessor() error {
+	for _, w := range m.watchers {
+		unreadable, isUnreadable := errors.AsType[unreadablePrimaryError](w.err)
+		if errors.Is(w.err, ErrNotContacted) || isUnreadable && unreadable.timeline > m.lastPrimary.Status.Timeline {
+			return fmt.Errorf("publisher %s: %w", w.host, w.err)
+		}
+	}
+	return nil
+}
+
+// GetPrimaryCheckTime returns the last time at which the result of GetLastPrimary was known to have no successor: it was
+// running, or it was down and every other host was a standby.
+func (m *Monitor) GetPrimaryCheckTime() time.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lastPrimary.Host == nil || m.requireNoSuccessor() != nil {
+		return time.Time{}
+	}
+	var times []time.Time
+	for _, w := range m.watchers {
+		if w.host == m.lastPrimary.Host {
+			times = append(times, w.downAt)
+		} else {
+			times = append(times, w.readOnlyAt)
+		}
+	}
+	return slices.MaxFunc([]time.Time{m.lastPrimary.ObservedAt, slices.MinFunc(times, time.Time.Compare)}, time.Time.Compare)
 }
 
 // WaitForPrimary waits briefly for a primary, so that a request just after a restart succeeds.
@@ -133,17 +180,20 @@ func (m *Monitor) GetLastPrimary() Primary {
 }
 
 // CheckPrimary returns an error if the relay must stop receiving WAL from primary: another host has
-// been promoted, or the host has restarted, or is shutting down and waits for its walsenders.
+// been promoted, or the host has restarted, is shutting down and waits for its walsenders, or no longer has
+// the database. The WAL stream belongs to no database, and would outlast it.
 func (m *Monitor) CheckPrimary(primary Primary) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.lastPrimary.Status.GetIncarnation() != primary.Status.GetIncarnation() {
 		return fmt.Errorf("%w: publisher %s has started on timeline %d", errPrimaryChanged, m.lastPrimary.Host, m.lastPrimary.Status.Timeline)
 	}
-	if err := m.findWatcher(primary.Host).err; sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) {
+	err := m.findWatcher(primary.Host).err
+	_, isRefused := errors.AsType[refusedHostError](err)
+	if isRefused || sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) || sqlconn.HasErrorCode(err, codeMissingDatabase) {
 		return err
 	}
-	return nil
+	return m.requireNoSuccessor()
 }
 
 // ListStandbys returns the hosts other than primary.
@@ -153,7 +203,9 @@ func (m *Monitor) ListStandbys(primary Primary) []Standby {
 	var standbys []Standby
 	for _, w := range m.watchers {
 		if w.host != primary.Host {
-			standbys = append(standbys, Standby{ReplayLSN: w.status.ReplayLSN, RedoLSN: w.status.RedoLSN, IsFollowing: w.err == nil && !w.status.IsPrimary})
+			standbys = append(standbys, Standby{
+				ReplayLSN: w.status.ReplayLSN, RedoLSN: w.status.RedoLSN, IsFollowing: w.err == nil && !w.status.IsPrimary, WasPrimary: w.status.IsPrimary,
+			})
 		}
 	}
 	return standbys

@@ -3,11 +3,13 @@ package hosts
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/publisher"
 )
@@ -28,12 +30,16 @@ type watcher struct {
 	// The observation, guarded by monitor.mutex. status is that of the last successful poll.
 	status publisher.HostStatus
 	err    error
+	// readOnlyAt is the start of the last poll at which the host was a standby, and downAt that of the last at which
+	// its server was not running.
+	readOnlyAt, downAt time.Time
 }
 
 func (w *watcher) run(ctx context.Context) {
 	defer w.connection.close()
 	task.Repeat(ctx, pollInterval, w.monitor.options.Logger.With("host", w.host.String()), "poll the publisher", func(ctx context.Context) error {
 		isObserved := false
+		startedAt := time.Now()
 		err := w.connection.runOperation(ctx, w.host, func(ctx context.Context, conn *pgx.Conn) error {
 			observed, err := w.observeHost(ctx, conn)
 			if isObserved = err == nil; isObserved {
@@ -46,6 +52,9 @@ func (w *watcher) run(ctx context.Context) {
 			w.monitor.mutex.Lock()
 			defer w.monitor.mutex.Unlock()
 			w.err = err
+			if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT) || sqlconn.HasErrorCode(err, sqlconn.CodeCannotConnectNow) {
+				w.downAt = startedAt
+			}
 		}
 		return err
 	})
@@ -55,17 +64,20 @@ func (w *watcher) run(ctx context.Context) {
 func (w *watcher) observeHost(ctx context.Context, conn *pgx.Conn) (Primary, error) {
 	startedAt := time.Now()
 	status, err := publisher.ReadHostStatus(ctx, conn)
-	if err == nil {
-		err = w.monitor.options.CheckStatus(status)
+	if err != nil {
+		return Primary{}, err
+	}
+	if err := w.monitor.options.CheckStatus(status); err != nil {
+		return Primary{}, refusedHostError{err}
 	}
 	observed := Primary{Host: w.host, Status: status, ObservedAt: startedAt}
-	if err != nil || !status.IsPrimary {
-		return observed, err
+	if !status.IsPrimary {
+		return observed, nil
 	}
 	if w.historyIncarnation != status.GetIncarnation() {
 		history, err := w.host.ReadHistory(ctx, status.Timeline)
 		if err != nil {
-			return observed, err
+			return observed, unreadablePrimaryError{error: err, timeline: status.Timeline}
 		}
 		w.history = history
 		w.historyIncarnation = status.GetIncarnation()
@@ -86,6 +98,9 @@ func (w *watcher) recordObservation(observed Primary) {
 	defer m.mutex.Unlock()
 	w.status = observed.Status
 	w.err = nil
+	if !observed.Status.IsPrimary {
+		w.readOnlyAt = observed.ObservedAt
+	}
 	last := m.lastPrimary
 	if w.isPrimary() && (observed.Status.Timeline > last.Status.Timeline || last.Host == w.host || !m.findWatcher(last.Host).isPrimary()) {
 		m.lastPrimary = observed

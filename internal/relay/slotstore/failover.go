@@ -21,7 +21,11 @@ func recoverErasedProgress(current, former slot.Slot, floor pg.LSN) slot.Slot {
 	if !current.IsRetainingLog() || current.RestartLSN >= floor {
 		return current
 	}
-	next, _ := current.Advance(former.Generation, min(former.RestartLSN, floor), min(former.ConfirmedLSN, floor)) // another generation is unchanged
+	confirmed := pg.Position{LSN: min(former.ConfirmedLSN, floor)}
+	if former.AnchorLSN <= floor {
+		confirmed.Anchor.LSN = former.AnchorLSN
+	}
+	next, _ := current.Advance(former.Generation, min(former.RestartLSN, floor), confirmed) // another generation is unchanged
 	return next
 }
 

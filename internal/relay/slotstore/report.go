@@ -3,6 +3,7 @@ package slotstore
 import (
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
@@ -40,8 +41,8 @@ func (s *Store) HasAdmission(name string) bool {
 	return s.admissions[name].log != nil
 }
 
-// revokeAdmissions ends the admissions to slots that have been replaced. drop restarts the generations, so
-// a report for the earlier slot would otherwise activate the new one. It requires the mutex.
+// revokeAdmissions ends the admissions to slots that have been replaced, or that a failover has returned
+// to their copy. It requires the mutex.
 func (s *Store) revokeAdmissions(previousSlots, slots []slot.Slot) {
 	for _, previous := range previousSlots {
 		current := findSlot(slots, previous.Name)
@@ -112,7 +113,8 @@ func (s *Store) takeProgress(current slot.Slot, policy slot.WritePolicy) slot.Sl
 	if report.Anchor.LSN != 0 {
 		s.local.Anchors[current.Name] = ConfirmedAnchor{Generation: int64(report.Generation), Anchor: report.Anchor}
 	}
-	next, _ := current.Advance(int64(report.Generation), report.RestartLSN, report.ConfirmedLSN) // a refused report changes nothing
+	confirmed := pg.Position{LSN: report.ConfirmedLSN, Anchor: report.Anchor}
+	next, _ := current.Advance(int64(report.Generation), report.RestartLSN, confirmed) // a refused report changes nothing
 	// The last report of a stopped applier is written in any case.
 	policy.IsDue = policy.IsDue || time.Since(report.ReceivedAt) > maxPendingAge/2
 	if !policy.ShouldWrite(current, next) {

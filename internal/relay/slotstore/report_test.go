@@ -2,6 +2,7 @@ package slotstore
 
 import (
 	"testing"
+	"time"
 
 	"pgfanout/internal/publisher/slot"
 )
@@ -15,7 +16,7 @@ func TestReplacedSlotEndsAdmission(t *testing.T) {
 		"unchanged":           {slots: previous, expected: true},
 		"lost":                {slots: []slot.Slot{previous[0].MarkLost("reason", 0)}, expected: true},
 		"dropped":             {},
-		"reset":               {slots: []slot.Slot{previous[0].Reset()}},
+		"reset":               {slots: []slot.Slot{previous[0].Reset(time.Now())}},
 		"dropped and created": {slots: []slot.Slot{{Name: "copy", Generation: 1, State: slot.StateCopying}}},
 	} {
 		store := Store{admissions: map[string]admission{"copy": {}}}

@@ -135,7 +135,8 @@ func (p *copyPlanner) waitForPublisher(ctx context.Context, conn *pgx.Conn) (pg.
 	if end.Timeline != timeline {
 		return pg.Position{}, fmt.Errorf("the change log is on timeline %d, but the publisher is on timeline %d", end.Timeline, timeline)
 	}
-	return end, nil
+	// After a restart of the server, the log may have reached lsn in another history.
+	return end, conn.Ping(ctx)
 }
 
 func (s *Snapshot) planTables(ctx context.Context) error {
