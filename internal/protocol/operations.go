@@ -74,6 +74,8 @@ type Adoption struct {
 	Encoding   string      `json:"encoding"`
 	IsTwoPhase bool        `json:"two_phase"`
 	Position   pg.Position `json:"position"`
+	// Publications are those of the relay's configuration.
+	Publications []string `json:"publications"`
 	// Unresolved lists the transactions that are prepared on the publisher at Position, in LSN order.
 	Unresolved []UnresolvedPrepare `json:"unresolved"`
 }

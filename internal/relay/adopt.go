@@ -30,7 +30,7 @@ func (o operation) adoptSlot(ctx context.Context, request protocol.AdoptRequest)
 	if err != nil {
 		return protocol.Adoption{}, err
 	}
-	adoption := protocol.Adoption{Position: position, Encoding: o.log.GetState().Database.Encoding, IsTwoPhase: o.subscription.IsTwoPhase()}
+	adoption := protocol.Adoption{Position: position, Encoding: o.log.GetState().Database.Encoding, IsTwoPhase: o.subscription.IsTwoPhase(), Publications: o.subscription.Publications}
 	if request.LSN != 0 {
 		adoption.Unresolved, err = o.listUnresolved(ctx, request.LSN)
 		if err != nil {

@@ -148,7 +148,7 @@ func TestClientsWithoutCredentialAreRefused(t *testing.T) {
 	listenAddress := server.config.Relays[0].ListenAddress
 	identity := credential.Identity{Role: credential.RoleOperator}
 	for name, client := range map[string]*protocol.Client{
-		"no TLS": newClient(t, server.config, listenAddress, identity), "another authority": newClient(t, &foreign, server.address, identity),
+		"no TLS": newClient(t, &config.Config{}, listenAddress, identity), "another authority": newClient(t, &foreign, server.address, identity),
 	} {
 		if _, err := client.GetStatus(t.Context()); err == nil {
 			t.Errorf("%s: expected an error, actual none", name)
