@@ -3,20 +3,15 @@ package publisher
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 )
-
-// guardTimeout limits the time between two messages of guardSQL.
-const guardTimeout = 8 * time.Second
 
 // guardSQL terminates the backends that match a condition when DDL waits for one of their table locks, because all
 // writes to the table would queue behind that DDL. The loop runs on the server, so it outlasts a client that is
-// paused or cut off. Its messages tell either side when the connection has ended. It reads no view, whose
-// catalog locks it would keep.
+// paused or cut off. It would block once such a client's socket is full, so it sends messages only if nothing else
+// detects a closed connection. It reads no view, whose catalog locks it would keep.
 const guardSQL = `DO $$ BEGIN LOOP
 	PERFORM pg_sleep(0.15), pg_stat_clear_snapshot();
 	IF EXISTS (SELECT FROM pg_lock_status() WHERE locktype = 'relation' AND NOT granted AND mode = 'AccessExclusiveLock') THEN
@@ -25,7 +20,7 @@ const guardSQL = `DO $$ BEGIN LOOP
 			SELECT held.pid FROM locks held JOIN locks awaited USING (database, relation)
 			WHERE held.granted AND NOT awaited.granted AND awaited.mode = 'AccessExclusiveLock' AND held.pid <> pg_backend_pid());
 	END IF;
-	RAISE INFO '';
+	IF current_setting('client_connection_check_interval') = '0' THEN RAISE INFO ''; END IF;
 END LOOP; END $$`
 
 // GuardBackend keeps the backend pid from blocking DDL, until ctx or conn ends. conn must be closed afterwards.
@@ -40,16 +35,10 @@ func GuardCopy(ctx context.Context, conn *pgx.Conn) error {
 }
 
 func runGuard(ctx context.Context, conn *pgconn.PgConn, condition string) error {
-	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf(guardSQL, condition)})
-	err := conn.Frontend().Flush()
-	for err == nil {
-		receiveCtx, cancel := context.WithTimeout(ctx, guardTimeout)
-		var message pgproto3.BackendMessage
-		message, err = conn.ReceiveMessage(receiveCtx)
-		cancel()
-		if response, isError := message.(*pgproto3.ErrorResponse); isError {
-			err = pgconn.ErrorResponseToPgError(response)
-		}
+	// This setting ends the loop when its client is gone. A server on Windows rejects it.
+	const setupSQL = `DO $$ BEGIN SET client_connection_check_interval = '150ms'; EXCEPTION WHEN invalid_parameter_value THEN END $$`
+	if err := conn.Exec(ctx, setupSQL).Close(); err != nil {
+		return err
 	}
-	return err
+	return conn.Exec(ctx, fmt.Sprintf(guardSQL, condition)).Close()
 }

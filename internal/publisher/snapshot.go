@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,18 +95,26 @@ type Scan struct {
 	LeafOIDs      []pg.OID // the tables that store the selected rows
 }
 
-// ImportSnapshot starts a transaction with an exported snapshot, and locks the scan's tables. Unless the scan
-// is partitioned, its columns may have new names.
+// BeginAtSnapshot starts a transaction with an exported snapshot. It is not READ ONLY, for the sake of Confinement.
+func BeginAtSnapshot(ctx context.Context, conn *pgx.Conn, name string) error {
+	err := conn.PgConn().Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "+pg.QuoteLiteral(name)).Close()
+	if sqlconn.HasErrorCode(err, codeInvalidParameter) {
+		return errors.New("the transaction that exported the snapshot has ended")
+	}
+	return err
+}
+
+// ImportSnapshot calls BeginAtSnapshot, and locks the scan's tables. Unless the scan is partitioned, its
+// columns may have new names.
 func ImportSnapshot(ctx context.Context, conn *pgx.Conn, name string, scan Scan) error {
 	relation := scan.Table.Name.Quote()
 	if !scan.IsPartitioned {
 		relation = "ONLY " + relation
 	}
-	script := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " + pg.QuoteLiteral(name) +
-		"; LOCK TABLE " + relation + " IN ACCESS SHARE MODE"
-	if err := conn.PgConn().Exec(ctx, script).Close(); sqlconn.HasErrorCode(err, codeInvalidParameter) {
-		return errors.New("the transaction that exported the snapshot has ended")
-	} else if err != nil {
+	if err := BeginAtSnapshot(ctx, conn, name); err != nil {
+		return err
+	}
+	if err := conn.PgConn().Exec(ctx, "LOCK TABLE "+relation+" IN ACCESS SHARE MODE").Close(); err != nil {
 		return err
 	}
 	return requireUnchanged(ctx, conn, scan, !scan.IsPartitioned)
@@ -127,14 +136,18 @@ func requireUnchanged(ctx context.Context, conn *pgx.Conn, scan Scan, allowsRena
 	return err
 }
 
-// RunAndUnlock calls run inside conn's transaction, and then releases the locks that it has taken.
+// RunAndUnlock calls run in a transaction or subtransaction, whose rollback releases the locks that it has taken.
 func RunAndUnlock(ctx context.Context, conn *pgx.Conn, run func() error) error {
-	if _, err := conn.Exec(ctx, "SAVEPOINT unlocked"); err != nil {
+	beginSQL, rollbackSQL := "SAVEPOINT unlocked", "ROLLBACK TO unlocked; RELEASE unlocked"
+	if conn.PgConn().TxStatus() == 'I' {
+		beginSQL, rollbackSQL = "BEGIN", "ROLLBACK"
+	}
+	if _, err := conn.Exec(ctx, beginSQL); err != nil {
 		return err
 	}
 	runErr := run()
-	_, err := conn.Exec(ctx, "ROLLBACK TO unlocked; RELEASE unlocked")
-	return errors.Join(runErr, err)
+	_, err := conn.Exec(ctx, rollbackSQL)
+	return cmp.Or(runErr, err)
 }
 
 // CanReadDirectly reports whether the role may select all rows of each table by its own name. A
@@ -189,6 +202,45 @@ func EstimateRowCount(ctx context.Context, conn *pgx.Conn, query string) (int64,
 		return 0, nil
 	}
 	return strconv.ParseInt(string(match[1]), 10, 64)
+}
+
+// EstimateQueryRows returns the planner's estimate for a query of table. It fails if the query is not permitted.
+func EstimateQueryRows(ctx context.Context, conn *pgx.Conn, table pg.OID, query string) (int64, error) {
+	confinement, err := ChooseConfinement(ctx, conn, table)
+	if err != nil {
+		return 0, err
+	}
+	line, err := confinement.explainQuery(ctx, conn, query)
+	match := rowEstimatePattern.FindStringSubmatch(line)
+	if err != nil || match == nil {
+		return 0, err
+	}
+	return strconv.ParseInt(match[1], 10, 64)
+}
+
+// PlanScan returns the storage of a scan and the estimate for its query. It holds locks only until it returns.
+func PlanScan(ctx context.Context, conn *pgx.Conn, scan Scan, query string) (storage Storage, rowCount int64, err error) {
+	err = RunAndUnlock(ctx, conn, func() (err error) {
+		if storage, err = ReadStorage(ctx, conn, scan); err == nil {
+			rowCount, err = EstimateQueryRows(ctx, conn, scan.Table.OID, query)
+		}
+		return err
+	})
+	return storage, rowCount, err
+}
+
+// CopyScan is CopyRows for a query of scan in an exported snapshot. It holds locks only until it returns.
+func CopyScan(ctx context.Context, conn *pgx.Conn, snapshotName string, scan Scan, query string, writer io.Writer) error {
+	// The planner reads the current catalog, not that of the snapshot.
+	confinement, err := ChooseConfinement(ctx, conn, scan.Table.OID)
+	if err != nil {
+		return err
+	}
+	if err = ImportSnapshot(ctx, conn, snapshotName, scan); err == nil {
+		err = confinement.RunQuery(ctx, conn, query, func(query string) error { return CopyRows(ctx, conn, query, writer) })
+	}
+	_, _ = conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
+	return err
 }
 
 // CopyRows writes the result of a query in the binary COPY format. Each call of Write receives one

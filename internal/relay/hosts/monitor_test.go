@@ -30,7 +30,13 @@ func recordStatus(monitor *Monitor, hostIndex int, status publisher.HostStatus) 
 func TestHighestTimelineIsThePrimary(t *testing.T) {
 	monitor := newTestMonitor(t)
 	recordStatus(monitor, 1, publisher.HostStatus{})
-	if _, err := monitor.GetPrimary(); !errors.Is(err, ErrNotContacted) || !strings.Contains(err.Error(), "is a standby") {
+	recordStatus(monitor, 0, publisher.HostStatus{IsPrimary: true, Timeline: 1})
+	if _, err := monitor.GetPrimary(); !errors.Is(err, ErrNotContacted) {
+		t.Errorf("before the first poll of every host: error %v", err)
+	}
+	recordStatus(monitor, 0, publisher.HostStatus{})
+	recordStatus(monitor, 2, publisher.HostStatus{})
+	if _, err := monitor.GetPrimary(); err == nil || !strings.Contains(err.Error(), "is a standby") {
 		t.Errorf("without a primary: error %v", err)
 	}
 	former := recordStatus(monitor, 0, publisher.HostStatus{IsPrimary: true, Timeline: 1})

@@ -32,6 +32,9 @@ type Snapshot struct {
 	state       *schema.State
 	tables      map[schema.TableName]*copiedTable
 	connections *connectionPool
+	// The guard uses conn from the export until Close. guardCtx ends after it, with its error.
+	guardCtx  context.Context
+	stopGuard context.CancelFunc
 }
 
 // TakeSnapshot performs step 1. The caller closes the result.
@@ -49,6 +52,7 @@ func TakeSnapshot(ctx context.Context, options Options, resources *CopyResources
 	if err != nil {
 		err = s.planner.classifyAccessError(err)
 	} else {
+		s.startGuard(ctx)
 		err = s.planTables(ctx)
 	}
 	if err != nil {
@@ -62,13 +66,32 @@ func TakeSnapshot(ctx context.Context, options Options, resources *CopyResources
 // Close ends the exporting transaction.
 func (s *Snapshot) Close() {
 	s.connections.closeConnections()
+	if s.stopGuard != nil {
+		s.stopGuard()
+		<-s.guardCtx.Done()
+	}
 	if s.conn != nil {
 		sqlconn.Close(s.conn)
 	}
 }
 
-// Hold keeps the snapshot until ctx is done, and ends the ranges that block DDL.
-func (s *Snapshot) Hold(ctx context.Context) error { return publisher.GuardCopy(ctx, s.conn) }
+// startGuard ends the planning and the ranges when they block DDL.
+func (s *Snapshot) startGuard(ctx context.Context) {
+	guardCtx, reportEnd := context.WithCancelCause(context.WithoutCancel(ctx))
+	s.guardCtx = guardCtx
+	ctx, s.stopGuard = context.WithCancel(ctx)
+	go func() { reportEnd(publisher.GuardCopy(ctx, s.conn)) }()
+}
+
+// Hold keeps the snapshot until ctx is done or its connection fails.
+func (s *Snapshot) Hold(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.guardCtx.Done():
+		return context.Cause(s.guardCtx)
+	}
+}
 
 func (s *Snapshot) exportSnapshot(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
@@ -191,13 +214,8 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 			"table %s: its latest schema change, or a commit before that, is not yet visible on the publisher", target.Table.Name))
 		return plan, nil
 	}
-	err := publisher.RunAndUnlock(ctx, s.conn, func() (err error) {
-		plan.Scans, err = table.planScans(ctx, s.conn)
-		return err
-	})
-	if err != nil {
-		err = s.planner.classifyCopyError(table.describeError(ctx, s.conn, err))
-	}
+	var err error
+	plan.Scans, err = s.planGuardedScans(ctx, table)
 	if protocol.HasCode(err, protocol.CodeCopyOutdated) {
 		plan.OutdatedReason = err.Error()
 		return plan, nil
@@ -207,4 +225,21 @@ func (s *Snapshot) planTable(ctx context.Context, table *copiedTable, current *s
 		plan.DiscardReason = errTooManyChanges.Error()
 	}
 	return plan, err
+}
+
+// planGuardedScans plans on a connection for ranges, which the guard can terminate.
+func (s *Snapshot) planGuardedScans(ctx context.Context, table *copiedTable) (scans []protocol.Scan, err error) {
+	conn, err := s.connections.takeConnection(ctx)
+	if err != nil {
+		return nil, s.planner.classifyAccessError(err)
+	}
+	defer s.connections.returnConnection(conn)
+	if err = publisher.BeginAtSnapshot(ctx, conn, s.name); err == nil {
+		scans, err = table.planScans(ctx, conn)
+	}
+	_, _ = conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
+	if err != nil {
+		return nil, s.planner.classifyCopyError(table.describeError(ctx, conn, err))
+	}
+	return scans, nil
 }

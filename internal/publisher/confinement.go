@@ -1,0 +1,132 @@
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
+)
+
+// Confinement keeps the code of a table's owner from running with the privileges of pgfanout's role. The planner
+// evaluates the constant parts of the expressions in indexes, statistics, constraints and partition keys.
+//
+// A confined query becomes a temporary view, which reads with pgfanout's privileges and so without row security. A
+// SECURITY DEFINER function of the owner selects from it. Both are rolled back. The zero value confines nothing.
+type Confinement struct {
+	role string // quoted
+}
+
+// confinementSQL selects the role that a query of table $1 runs as, whether the session can give it a function, and
+// one function that a less privileged role owns. No owner may run the code of another, so several get pg_checkpoint.
+const confinementSQL = `WITH RECURSIVE descendants AS (
+		SELECT $1::oid AS oid UNION SELECT inhrelid FROM descendants JOIN pg_class USING (oid) JOIN pg_inherits ON inhparent = oid WHERE relkind = 'p'
+	), ancestors AS (
+		SELECT $1::oid AS oid UNION SELECT inhparent FROM ancestors JOIN pg_class USING (oid) JOIN pg_inherits ON inhrelid = oid WHERE relispartition
+	), tables AS (
+		SELECT ARRAY(TABLE descendants UNION TABLE ancestors) AS oids
+	), objects AS (
+		SELECT 'pg_class'::regclass::oid AS classid, unnest(oids) AS objid FROM tables
+		UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM tables, pg_index WHERE indrelid = ANY (oids)
+		UNION ALL SELECT s.tableoid, s.oid FROM tables, pg_statistic_ext s WHERE stxrelid = ANY (oids)
+		UNION ALL SELECT d.tableoid, d.oid FROM tables, pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+			WHERE adrelid = ANY (oids) AND attgenerated = 'v'
+	), functions AS (
+		SELECT p.oid, proowner FROM objects JOIN pg_depend USING (classid, objid) JOIN pg_proc p ON p.oid = CASE refclassid
+			WHEN 'pg_proc'::regclass THEN refobjid WHEN 'pg_operator'::regclass THEN (SELECT oprcode::oid FROM pg_operator WHERE oid = refobjid) END
+		WHERE NOT pg_has_role(proowner, current_user, 'USAGE')
+	), table_owners AS (
+		SELECT relowner FROM tables, pg_class WHERE oid = ANY (oids) AND NOT pg_has_role(relowner, current_user, 'USAGE')
+	), chosen AS (
+		SELECT CASE count(*) WHEN 1 THEN min(relowner) ELSE 'pg_checkpoint'::regrole::oid END AS oid
+		FROM (TABLE table_owners UNION SELECT proowner FROM functions WHERE NOT EXISTS (TABLE table_owners)) owners HAVING count(*) > 0
+	)
+	SELECT oid::regrole::text, current_setting('is_superuser')::bool
+			OR pg_has_role(oid, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END) AND pg_has_role(oid, 'USAGE')
+				AND has_database_privilege(oid, current_database(), 'TEMPORARY'),
+		coalesce((SELECT min(oid::regprocedure::text) FROM functions), ''), quote_ident(current_user), $1::regclass::text
+	FROM chosen`
+
+// ChooseConfinement returns the confinement for the queries of a table and its partitions. If conn's role cannot
+// become the owner, it refuses a table that has such code.
+func ChooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID) (Confinement, error) {
+	var owner, function, role, tableName string
+	var canConfine bool
+	switch err := conn.QueryRow(ctx, confinementSQL, table).Scan(&owner, &canConfine, &function, &role, &tableName); {
+	case errors.Is(err, pgx.ErrNoRows):
+		return Confinement{}, nil
+	case err != nil || canConfine:
+		return Confinement{role: owner}, err
+	case function != "":
+		return Confinement{}, failure.New(failure.CodeUnclassified, "a query of table %s would run function %s, which a less privileged role owns, as role %s; "+
+			"on the publisher, make a superuser the function's owner, or run: GRANT %s TO %[3]s", tableName, function, role, owner)
+	}
+	return Confinement{}, nil
+}
+
+// RunQuery calls run with an equivalent of query, which is one SELECT without parameters. Its columns may have other
+// names. conn must not be in a READ ONLY transaction. The locks that run takes are released.
+func (c Confinement) RunQuery(ctx context.Context, conn *pgx.Conn, query string, run func(query string) error) error {
+	// In a select list, a SQL function returns its rows without storing them.
+	return c.runFunction(ctx, conn, query, "SETOF pg_temp.pgfanout_rows LANGUAGE sql STABLE AS 'TABLE pg_temp.pgfanout_rows'", func() error {
+		if c.role == "" {
+			return run(query)
+		}
+		return run("SELECT (r).* FROM (SELECT pg_temp.pgfanout_read() AS r) confined")
+	})
+}
+
+// explainQuery returns the first line of the plan of query.
+func (c Confinement) explainQuery(ctx context.Context, conn *pgx.Conn, query string) (line string, err error) {
+	statement := "SELECT pg_temp.pgfanout_read()"
+	if c.role == "" {
+		statement = "EXPLAIN " + query
+	}
+	const definition = "text LANGUAGE plpgsql AS $$ DECLARE line text; BEGIN EXECUTE 'EXPLAIN TABLE pg_temp.pgfanout_rows' INTO line; RETURN line; END $$"
+	err = c.runFunction(ctx, conn, query, definition, func() error { return conn.QueryRow(ctx, statement, pgx.QueryExecModeExec).Scan(&line) })
+	return line, err
+}
+
+func (c Confinement) runFunction(ctx context.Context, conn *pgx.Conn, query, definition string, run func() error) error {
+	err := RunAndUnlock(ctx, conn, func() error {
+		if err := c.createFunction(ctx, conn, query, definition); err != nil {
+			return err
+		}
+		if _, err := conn.Exec(ctx, "SET LOCAL constraint_exclusion = off; SET LOCAL transaction_read_only = on"); err != nil {
+			return err
+		}
+		return run()
+	})
+	if c.role == "" || conn.IsClosed() {
+		return err
+	}
+	// The owner's code can replace a prepared statement, which no rollback restores.
+	return errors.Join(err, conn.DeallocateAll(ctx))
+}
+
+func (c Confinement) createFunction(ctx context.Context, conn *pgx.Conn, query, definition string) error {
+	if c.role == "" {
+		return nil
+	}
+	description, err := conn.PgConn().Prepare(ctx, "", query, nil)
+	if err != nil {
+		return err
+	}
+	columns := make([]string, len(description.Fields))
+	for index := range columns {
+		columns[index] = fmt.Sprint("column", index+1)
+	}
+	view := "pgfanout_rows"
+	if len(columns) > 0 {
+		view += " (" + strings.Join(columns, ", ") + ")"
+	}
+	// The setting keeps the publisher's event triggers from firing.
+	return conn.PgConn().Exec(ctx, fmt.Sprintf(`
+		SELECT set_config('session_replication_role', 'replica', true) WHERE has_parameter_privilege('session_replication_role', 'SET');
+		CREATE TEMPORARY VIEW %s AS %s; GRANT SELECT ON pg_temp.pgfanout_rows TO %s;
+		CREATE FUNCTION pg_temp.pgfanout_read() RETURNS %s SECURITY DEFINER; ALTER FUNCTION pg_temp.pgfanout_read() OWNER TO %[3]s`, view, query, c.role, definition)).Close()
+}

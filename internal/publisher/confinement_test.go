@@ -1,0 +1,57 @@
+package publisher
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+	"pgfanout/testbed/pgserver"
+)
+
+// ownerCodeSQL creates a table whose planning fails for any role but its owner, from whom a policy hides every row.
+const ownerCodeSQL = `CREATE ROLE app; CREATE ROLE reader BYPASSRLS IN ROLE pg_read_all_data; CREATE SCHEMA app AUTHORIZATION app; SET ROLE app;
+	CREATE FUNCTION app.require_owner(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+		IF current_user <> 'app' THEN RAISE 'executed as %', current_user; END IF; RETURN value; END $$;
+	CREATE TABLE app.item (id int, note text); INSERT INTO app.item VALUES (1, 'expected'); CREATE INDEX ON app.item (id) WHERE id > app.require_owner(0);
+	ALTER TABLE app.item ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; RESET ROLE`
+
+func TestOwnerCodeRunsAsOwner(t *testing.T) {
+	t.Parallel()
+	for _, version := range []int{15, 18} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			server := pgserver.StartForTest(t, pgserver.Options{Version: version})
+			admin := server.ConnectForTest(t, "postgres")
+			pgserver.MustExec(t, admin, ownerCodeSQL)
+			table := &schema.Table{Name: schema.TableName{Namespace: "app", Name: "item"}}
+			requireEqual(t, "OID", nil, admin.QueryRow(ctx, "SELECT 'app.item'::regclass::oid::int8").Scan(&table.OID), nil)
+			exported, err := ExportSnapshot(ctx, server.ConnectForTest(t, "postgres"))
+			requireEqual(t, "snapshot", nil, err, nil)
+			copyAsRole := func(role string) error {
+				const query = "SELECT note, note FROM ONLY app.item WHERE id > 0"
+				scan := Scan{Table: table, LeafOIDs: []pg.OID{table.OID}}
+				// A connection caches the evaluated expression.
+				planner, reader := server.ConnectForTest(t, "postgres"), server.ConnectForTest(t, "postgres")
+				pgserver.MustExec(t, planner, "SET row_security = off; SET SESSION AUTHORIZATION "+role)
+				pgserver.MustExec(t, reader, "SET row_security = off; SET SESSION AUTHORIZATION "+role)
+				_, rowCount, err := PlanScan(ctx, planner, scan, query)
+				if err != nil {
+					return err
+				}
+				var output bytes.Buffer
+				err = CopyScan(ctx, reader, exported.Name, scan, query, &output)
+				requireEqual(t, "estimate and values", []any{true, 2}, []any{rowCount > 0, strings.Count(output.String(), "expected")}, err)
+				return nil
+			}
+			requireEqual(t, "copy by a superuser", nil, copyAsRole("postgres"), nil)
+			_, remedy, _ := strings.Cut(fmt.Sprint(copyAsRole("reader")), "run: ")
+			requireEqual(t, "remedy", "GRANT app TO reader", remedy, nil)
+			pgserver.MustExec(t, admin, remedy)
+			requireEqual(t, "copy after the remedy", nil, copyAsRole("reader"), nil)
+		})
+	}
+}
