@@ -63,5 +63,6 @@ func TestWaitRequiresCurrentPrimary(t *testing.T) {
 	promoteStandby(t, top, standby)
 	top.MustRunCommand(t, "wait", "--timeout", "1m")
 	requireNoError(t, former.Server.Start(t.Context()))
-	requireWaitFails(t, top, "--config", formerConfig)
+	top.ConfigPath = formerConfig
+	requireWaitFails(t, top)
 }

@@ -171,6 +171,7 @@ func TestFullDiskOnlyStopsIngestion(t *testing.T) {
 	insertItems(t, top.Publisher, 10)
 	waitForCheckpoint(t, top, top.Relays[0])
 
+	generation := readGeneration(t, top, subscriber.Name)
 	filesystem.SetCapacity(0)
 	insertItems(t, top.Publisher, 10)
 	waitForError(t, top.Relays[0], "no space left on device")
@@ -182,7 +183,7 @@ func TestFullDiskOnlyStopsIngestion(t *testing.T) {
 	insertItems(t, top.Publisher, 1)
 	top.RequireConverged(t)
 	waitForGauge(t, registry, "pgfanout_slot_state", "streaming")
-	requireFirstGeneration(t, top, subscriber)
+	waitForQuery(t, top.Publisher, fmt.Sprint(generation, " active"), "SELECT generation || ' ' || state FROM pgfanout.slots")
 }
 
 // waitForGauge waits until the named gauge is 1 for the given state.
