@@ -19,8 +19,15 @@ import (
 )
 
 // finishParents follows the entry's rows and constraints. Afterwards, each published parent that the subscriber has
-// contains the rows of all its partitions.
+// contains the rows of all its partitions, and no other changed table shares rows with a table of the slice.
 func (w *entryWriter) finishParents() error {
+	if err := w.completeHierarchies(); err != nil {
+		return err
+	}
+	return w.checkChangedTables()
+}
+
+func (w *entryWriter) completeHierarchies() error {
 	if len(w.schema.parents)+len(w.schema.detachedNames)+len(w.schema.inheritance) == 0 {
 		return nil
 	}

@@ -120,9 +120,10 @@ func (e tableClaimer) findClaimRefusal(change *schema.TableChange, table *ddl.Ta
 		return nil, nil
 	}
 	after := change.After.Table
-	hasOwnColumn := slices.ContainsFunc(table.Columns, func(column ddl.Column) bool { return after.FindColumn(column.Name) < 0 })
-	missing := slices.DeleteFunc(slices.Clone(after.Columns), func(column schema.Column) bool { return table.FindColumn(column.Name) != nil })
-	if hasOwnColumn && len(missing) > 0 && 2*len(missing) >= len(after.Columns) && e.mode != config.SchemaChangesNone {
+	sharedCount := len(slices.DeleteFunc(slices.Clone(after.Columns), func(column schema.Column) bool { return table.FindColumn(column.Name) == nil }))
+	localCount, missingCount := len(table.Columns)-sharedCount, len(after.Columns)-sharedCount
+	hasDescriptor := change.Parent == nil || change.Parent.IsPublished
+	if hasDescriptor && (localCount > sharedCount || localCount > 0 && missingCount >= sharedCount && e.mode != config.SchemaChangesNone) {
 		return refuse("which has other columns"), nil
 	}
 	if isTrusted, err := e.store.IsOwnerTrusted(e.sessionContext, table.OID); isTrusted || err != nil {

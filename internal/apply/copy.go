@@ -24,6 +24,8 @@ type entryTables interface {
 	getTable(schema.TableID) (*target.Table, error)
 	getColumnNumbersSQL(*target.Table) string
 	reconcileTables() error
+	runBinder(func(*tableBinder) error) error
+	bindTables() error
 	finishParents() error
 }
 
@@ -81,6 +83,11 @@ func (w *copyWriter) startCopy(message entry.Message) error {
 	}
 	if err = w.runWithTimeout(func(ctx context.Context) error { return w.staged.CheckStaging(ctx, w.store.Conn) }); err != nil {
 		return err
+	}
+	if w.settings.Generation == 0 && w.store.MayReplaceRows {
+		if err = w.runWithTimeout(func(ctx context.Context) error { return w.store.ReplacePublisher(ctx, w.info.SystemID) }); err != nil {
+			return err
+		}
 	}
 	w.alteredTables = start.AlteredTables
 	w.claimedTables = map[schema.TableName]*target.Table{}
@@ -154,6 +161,9 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 // rows first, which spares the staging tables an index, unless it swaps or only a staging table can complete the changes.
 func (w *copyWriter) startCopyChanges() error {
 	if !w.shouldSwap {
+		if err := w.entry.runBinder((*tableBinder).detachPublishedPartitions); err != nil {
+			return err
+		}
 		if err := w.entry.reconcileTables(); err != nil {
 			return err
 		}
@@ -254,6 +264,11 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 		}
 		w.writer.Conn.Queue("COMMIT AND CHAIN")
 	}
+	if len(w.installedTables) == 0 {
+		if err := w.entry.bindTables(); err != nil {
+			return err
+		}
+	}
 	var indexes []int
 	sources := staged.ListSources()
 	for index, source := range sources {
@@ -269,18 +284,41 @@ func (w *copyWriter) installTables(isDeferred func(int) bool) error {
 	if w.shouldSwap {
 		w.writer.Conn.Queue(staged.GetSwapSQL(canRetrySwap))
 	}
-	for _, index := range indexes {
-		table := w.claimedTables[sources[index].Name]
-		w.queueTableSQL(table, staged.GetInstallSQL(index, table))
-		if len(table.DeferrableKeys) == 0 {
-			continue
+	return w.queueInstallations(indexes)
+}
+
+// queueInstallations queues the statements that install claimed tables, and then compare their row counts with those of
+// the staging tables. A trigger may write any table, so with one each table is counted before the next is installed.
+func (w *copyWriter) queueInstallations(indexes []int) error {
+	sources := w.staged.ListSources()
+	getTable := func(index int) *target.Table { return w.claimedTables[sources[index].Name] }
+	hasTriggers := func(index int) bool { return target.NewCopyGenerator(getTable(index)).HasTriggers() }
+	groupSize := max(1, len(indexes))
+	if slices.ContainsFunc(indexes, hasTriggers) {
+		groupSize = 1
+	}
+	for group := range slices.Chunk(indexes, groupSize) {
+		for _, index := range group {
+			if err := w.queueInstallation(index, getTable(index)); err != nil {
+				return err
+			}
 		}
-		w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
-		if err := w.writer.Write(table, []target.Operation{{Kind: target.VerifyUnique}}, false); err != nil {
-			return err
+		for _, index := range group {
+			if !hasTriggers(index) {
+				w.queueTableSQL(getTable(index), w.staged.GetRowCountCheckSQL(index, getTable(index)))
+			}
 		}
 	}
 	return nil
+}
+
+func (w *copyWriter) queueInstallation(index int, table *target.Table) error {
+	w.queueTableSQL(table, w.staged.GetInstallSQL(index, table))
+	if len(table.DeferrableKeys) == 0 {
+		return nil
+	}
+	w.queued[w.writer.Conn.GetStatementCount()] = plan.Statement{Table: table}
+	return w.writer.Write(table, []target.Operation{{Kind: target.VerifyUnique}}, false)
 }
 
 // finishCopy sets the state that commits with the copied rows.
@@ -289,6 +327,9 @@ func (w *copyWriter) finishCopy() error {
 		return newSequenceError("a copy of tables that are not staged")
 	}
 	if err := w.entry.finishParents(); err != nil {
+		return err
+	}
+	if err := w.entry.runBinder((*tableBinder).addMissingLinks); err != nil {
 		return err
 	}
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)

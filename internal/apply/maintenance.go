@@ -120,6 +120,11 @@ func (m *Maintenance) EndPending(ctx context.Context, transaction PendingTransac
 // ClearState deletes the position, after the pending transactions have ended. The applier then copies all
 // tables again, or if isDropped, exits with ErrLost.
 func (m *Maintenance) ClearState(ctx context.Context, isDropped bool) error {
+	if m.State.Generation != 0 {
+		if err := m.Store.RecordPublisher(ctx, m.State.Position.SystemID); err != nil {
+			return err
+		}
+	}
 	if _, err := m.Store.Clear(ctx, isDropped); err != nil {
 		return err
 	}

@@ -81,8 +81,17 @@ func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Tabl
 		return err
 	}
 	oids := make([]pg.OID, len(tables))
+	names := make([]schema.TableName, len(tables))
 	for index, table := range tables {
-		oids[index] = table.OID
+		oids[index], names[index] = table.OID, table.Source.Name
+	}
+	overlaps, err := t.store.ListOverlaps(ctx, names)
+	if err != nil {
+		return err
+	}
+	mayOverlap := map[schema.TableName]bool{}
+	for _, overlap := range overlaps {
+		mayOverlap[overlap.Ancestor], mayOverlap[overlap.Partition] = true, true
 	}
 	records, err := t.store.ReadTableRecords(ctx, oids...)
 	if err != nil {
@@ -90,7 +99,7 @@ func (t *tableCache) prefetchSources(ctx context.Context, sources []*schema.Tabl
 	}
 	for _, table := range tables {
 		t.addModel(table, false)
-		t.descriptors[table.Source.ID].isRecorded = isRecorded(table, records[table.OID])
+		t.descriptors[table.Source.ID].isRecorded = isRecorded(table, records[table.OID]) && !mayOverlap[table.Source.Name]
 	}
 	return nil
 }

@@ -199,7 +199,7 @@ func (e tableNamer) acquireName(change *schema.TableChange, occupant, renamed *d
 // the table enters the slice anew, and renamed, which may be nil, is retired.
 func (e tableNamer) reuseTable(change *schema.TableChange, table, renamed *ddl.Table) error {
 	if change.Before != nil && change.Rows == schema.RowsCopied {
-		change.Before, change.Removals, change.DroppedColumns = nil, nil, nil
+		change.Before, change.Removals, change.DroppedColumns, change.Members = nil, nil, nil, nil
 		if renamed != nil {
 			if err := tableClaimer(e).recordOwnership(renamed, store.ObjectRetired, change.GetTableOID()); err != nil {
 				return err

@@ -28,6 +28,8 @@ type tableCache struct {
 	// are loaded only after all earlier entries, never by prefetchTables.
 	alteredSources    map[pg.OID]bool
 	hasOutdatedTables atomic.Bool
+	// isTarget has the tables that receive rows. It is nil after a schema change, until requireNoOverlap needs it.
+	isTarget map[schema.TableName]bool
 
 	mutex  sync.Mutex // guards tables against the monitor, which reads the fingerprints
 	tables map[pg.OID]*cachedTable
@@ -130,6 +132,7 @@ func (t *tableCache) discardSourceModels(sourceOID pg.OID, name schema.TableName
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.alteredSources[sourceOID] = true
+	t.isTarget = nil
 	for _, descriptor := range slices.Concat(t.descriptorsByOID[sourceOID], t.descriptorsByName[name]) {
 		if descriptor.model != nil {
 			t.discardTable(descriptor.model.OID, false)
@@ -305,6 +308,9 @@ func (w *entryWriter) loadModel(source *schema.Table, isUncommitted bool) (model
 // recordTable refuses a table that is not the subscription's, and records its columns.
 func (w *entryWriter) recordTable(table *target.Table) error {
 	if err := w.requireOriginalTable(table); err != nil {
+		return err
+	}
+	if err := w.requireNoOverlap(table.Source.Name); err != nil {
 		return err
 	}
 	if err := w.requireReplaceable(table); err != nil {

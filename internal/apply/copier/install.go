@@ -141,6 +141,9 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 	if err != nil {
 		return "", err
 	}
+	if table.localPartitions, err = r.listLocalPartitions(ctx, conn, table, destination); err != nil {
+		return "", err
+	}
 	body := r.policy.StoreID.GetCopyRecordSQL(getRegclassSQL(table.source.Name), table.plan.IsFullyPublished)
 	if guard != nil {
 		body += "EXECUTE " + pg.QuoteLiteral(guard.GetSQL()) + ";"
@@ -219,6 +222,9 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	if check := r.getPairingCheckSQL(table, destination, rows); check != "" && !isForced {
 		statements = slices.Insert(statements, 0, check)
 	}
+	if len(table.localPartitions) > 0 {
+		statements = slices.Insert(statements, 0, target.NewCopyGenerator(destination).GetLocalRowCheckSQL(rows, table.localPartitions))
+	}
 	var merge strings.Builder
 	for _, sql := range statements {
 		sql = store.GetExecutionWithIdentitySQL(destination.OID, "SELECT pgfanout.execute_bulk("+pg.QuoteLiteral(sql)+")")
@@ -236,4 +242,13 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR EXISTS (SELECT FROM %s) THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
 		getRegclassSQL(table.source.Name), table.model.OID, table.hasKeyChanges, destination.GetSQLName(), merge.String(), insertCall, analyze))
+}
+
+// GetRowCountCheckSQL returns the statement that fails unless an installed table has as many rows as were staged.
+func (r *Result) GetRowCountCheckSQL(index int, destination *target.Table) string {
+	table := r.tables[index]
+	cause := failure.New(failure.CodeCopyRejected, "it would have another number of rows than the publisher's table, because a function, another table's copy "+
+		"or a session of the subscriber also writes it").WithTable(table.source.Name)
+	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF NOT pgfanout.has_staged_row_count(%s, %[2]d::oid) THEN PERFORM %[4]s; END IF;",
+		getRegclassSQL(table.source.Name), table.model.OID, pg.QuoteLiteral(destination.GetSQLName()), target.GetRaiseSQL(cause)))
 }

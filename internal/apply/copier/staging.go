@@ -52,6 +52,8 @@ type stagedTable struct {
 	// isReturning reports that the table has been outside the slice or unlogged, so the log may lack changes of its keys.
 	isReturning     bool
 	hasLocalColumns bool // see store.TableHistory
+	// localPartitions has the conditions of listLocalPartitions. GetClaimSQL sets it.
+	localPartitions []string
 	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.
 	hasKeyChanges bool
 	// hasEntryChanges reports that a Copy entry may have committed changes to the staging table.

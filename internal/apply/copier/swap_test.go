@@ -33,7 +33,9 @@ func TestFailedSwapAppliesChangesOfKeylessTableOnce(t *testing.T) {
 			if killsApplier {
 				waitForRow(t, subscriber.Database, "pg_locks WHERE relation = 'event'::regclass AND NOT granted")
 				subscriber.Applier.Kill()
-				pgserver.MustExec(t, reader, "COMMIT")
+				// The server would otherwise run the rest of the pipeline, which commits the copy.
+				pgserver.MustExec(t, reader, `SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+					WHERE datname = current_database() AND state = 'active' AND pid <> pg_backend_pid(); COMMIT`)
 			}
 			startAndConverge(t, top)
 			if !killsApplier {

@@ -51,8 +51,11 @@ func (id ID) ReadTableHistory(ctx context.Context, conn *pgx.Conn, table pg.OID)
 // GetCopyRecordSQL returns the PL/pgSQL statements that record a copied table as the subscription's.
 func (id ID) GetCopyRecordSQL(regclassSQL string, isFullyPublished bool) string {
 	record := fmt.Sprintf("%d, %s", id, regclassSQL)
-	// The claim serializes the copies of two subscriptions, neither of which ReadTableHistory could see.
-	return fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY['table ' || %s::oid]), pgfanout.accept_table(%[1]s);
+	// The claim serializes the copies of two subscriptions, neither of which ReadTableHistory could see. It includes the partitions.
+	return fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY(WITH RECURSIVE tree (member) AS (SELECT %s::oid UNION ALL
+				SELECT pg_catalog.unnest(ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = member))
+				FROM tree WHERE pg_catalog.pg_partition_root(member) IS NOT NULL)
+			SELECT 'table ' || member FROM tree)), pgfanout.accept_table(%[1]s);
 		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
 		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
 		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);
@@ -70,4 +73,24 @@ func MayReconcileTable(ctx context.Context, conn *pgx.Conn, name schema.TableNam
 	(SELECT has_schema_privilege(oid, 'CREATE') FROM pg_namespace WHERE nspname = $3), has_database_privilege(current_database(), 'CREATE'))`
 	err = conn.QueryRow(ctx, query, name.Quote(), columnNames, name.Namespace).Scan(&mayReconcile)
 	return mayReconcile, err
+}
+
+// Leaf is a partition of the subscriber that stores rows.
+type Leaf struct {
+	OID pg.OID
+	schema.TableName
+	IsRecorded    bool  // it is or was a table of the subscription
+	AttachmentXID int64 // of the transaction that has put it below its root
+}
+
+// ListLeaves returns the leaves of a partitioned table. It takes no lock on them.
+func (id ID) ListLeaves(ctx context.Context, conn *pgx.Conn, root pg.OID) ([]Leaf, error) {
+	rows, _ := conn.Query(ctx, `WITH RECURSIVE tree (member, attachment_xid) AS (SELECT inhrelid, xmin FROM pg_catalog.pg_inherits WHERE inhparent = $2
+			UNION ALL SELECT child.* FROM tree, LATERAL (SELECT inhrelid, CASE WHEN pg_catalog.age(xmin) < pg_catalog.age(attachment_xid) THEN xmin ELSE attachment_xid END
+				FROM pg_catalog.pg_inherits WHERE inhparent = member OFFSET 0) child)
+		SELECT member, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text,
+			(pgfanout.get_ownership($1, member)).id IS NOT NULL OR (SELECT true FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = member) IS TRUE,
+			attachment_xid::text::int8
+		FROM tree, LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member AND relkind = 'r' OFFSET 0) leaf`, id, root) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[Leaf])
 }

@@ -20,6 +20,9 @@ type CopyGenerator struct{ *Table }
 // NewCopyGenerator returns the generator for table.
 func NewCopyGenerator(table *Table) CopyGenerator { return CopyGenerator{table} }
 
+// HasTriggers reports whether a REPLICA or ALWAYS trigger of the table or of a partition is enabled.
+func (t CopyGenerator) HasTriggers() bool { return t.definition.relation.HasTriggers }
+
 // formatColumns joins format over the given columns. Its arguments are a column's name, index, equality operator,
 // base type, stored type and collation.
 func (t *Table) formatColumns(indexes []int, format, separator string) string {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/provision"
 	"pgfanout/internal/cli/published"
@@ -137,6 +138,9 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 	if err != nil {
 		return err
 	}
+	if err = c.checkOverlaps(ctx, conn, existing); err != nil {
+		return err
+	}
 	for index, reason := range reasons {
 		if reason != nil {
 			c.addEncodedFinding(SeverityError, failure.DescribeError(reason, s.Name), "")
@@ -163,4 +167,16 @@ func (c *checker) checkEmptiness(ctx context.Context, conn *pgx.Conn, name schem
 			fmt.Sprintf("on the subscriber: TRUNCATE %s; or let `pgfanout resync NAME` replace the rows, or `pgfanout adopt NAME` keep them", name.Quote()))
 	}
 	return nil
+}
+
+func (c *checker) checkOverlaps(ctx context.Context, conn *pgx.Conn, tables []*schema.Table) error {
+	names := make([]schema.TableName, len(tables))
+	for index, table := range tables {
+		names[index] = table.Name
+	}
+	overlaps, err := store.ListOverlaps(ctx, conn, names)
+	for _, overlap := range overlaps {
+		c.addEncodedFinding(SeverityError, overlap.NewError().Error(), "on the subscriber: "+overlap.GetDetachSQL()+";")
+	}
+	return err
 }

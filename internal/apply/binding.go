@@ -1,0 +1,206 @@
+package apply
+
+import (
+	"maps"
+	"slices"
+
+	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// Each table of the slice has one table of the subscriber, which is bound to its OID. Schema changes maintain that in the
+// stream. A copy matches tables by name, so it must restore it: no stream has delivered the DDL before a copy of all
+// tables, and any other copy can replace a rename.
+
+// tableBinder compares the subscription's records with the tables of a copy.
+type tableBinder struct {
+	*ddlRunner
+	copied map[schema.TableName]*schema.TableChange
+	// expectedNames has the copied tables and the entry's parents, by the publisher's OID.
+	expectedNames map[pg.OID]schema.TableName
+	isExpected    map[schema.TableName]bool // the values of expectedNames
+	isResync      bool                      // the copy has all tables, and an earlier one may have had others
+}
+
+// runBinder calls step in the transaction of the Copy entry.
+func (w *entryWriter) runBinder(step func(*tableBinder) error) error {
+	return w.queryTransaction(func() error {
+		b := &tableBinder{
+			ddlRunner: newDDLRunner(w), copied: map[schema.TableName]*schema.TableChange{}, expectedNames: map[pg.OID]schema.TableName{},
+			isExpected: map[schema.TableName]bool{}, isResync: w.copy.settings.Generation == 0 && w.store.MayReplaceRows,
+		}
+		addExpected := func(change *schema.TableChange) {
+			b.expectedNames[change.GetTableOID()] = change.After.Table.Name
+			b.isExpected[change.After.Table.Name] = true
+		}
+		for _, parent := range w.schema.parents {
+			addExpected(parent.change)
+		}
+		for _, message := range w.copy.staged.ListDefinitions(true) {
+			changes, err := entry.ParseSchemaChange(message)
+			if err != nil {
+				return err
+			}
+			for _, change := range changes {
+				b.copied[change.After.Table.Name] = &change
+				addExpected(&change)
+			}
+		}
+		return step(b)
+	})
+}
+
+// bindTables follows the DDL of a Copy entry, and precedes the installation of its rows.
+func (w *entryWriter) bindTables() error {
+	return w.runBinder(func(b *tableBinder) error {
+		w.tables.isTarget = nil
+		if err := w.requireNoOverlap(b.listCopiedNames()...); err != nil {
+			return err
+		}
+		tables, err := b.store.ListBoundTables(b.sessionContext)
+		byOID := map[pg.OID]*store.BoundTable{}
+		for _, table := range tables {
+			byOID[table.OID] = table
+		}
+		for index := 0; err == nil && index < len(tables); index++ {
+			err = b.bindTable(tables[index], byOID)
+		}
+		return err
+	})
+}
+
+func (b *tableBinder) listCopiedNames() []schema.TableName {
+	return slices.Collect(maps.Keys(b.copied))
+}
+
+// detachPublishedPartitions follows, in a resync, the DETACH PARTITION of the tables that have stayed in the slice.
+func (b *tableBinder) detachPublishedPartitions() error {
+	if !b.isResync {
+		return nil
+	}
+	overlaps, err := store.ListOverlaps(b.sessionContext, b.store.Conn, b.listCopiedNames())
+	isDetached := map[schema.TableName]bool{}
+	for _, overlap := range overlaps {
+		if err == nil && b.copied[overlap.Ancestor].IsPartitioned && !isDetached[overlap.Partition] {
+			isDetached[overlap.Partition] = true
+			err = b.separateTables(overlap.GetDetachSQL(), overlap.Ancestor, overlap.Partition)
+		}
+	}
+	return err
+}
+
+// separateTables runs sql, which locks the named tables, so that only the entry's transaction can load their models.
+func (b *tableBinder) separateTables(sql string, names ...schema.TableName) error {
+	b.schema.detachedNames = append(b.schema.detachedNames, names...)
+	for _, name := range names {
+		if change := b.copied[name]; change != nil {
+			b.discardModels(change)
+		}
+	}
+	return b.runSQL(sql)
+}
+
+// bindTable retires a table whose counterpart the copy has under another name, or that a resync lacks.
+func (b *tableBinder) bindTable(table *store.BoundTable, byOID map[pg.OID]*store.BoundTable) error {
+	for _, oid := range table.InheritedOIDs {
+		if parent := byOID[oid]; parent != nil && b.copied[parent.TableName] != nil {
+			if err := b.removeFormerLink(table, b.copied[parent.TableName]); err != nil {
+				return err
+			}
+		}
+	}
+	receivesRows := slices.ContainsFunc(table.PartitionAncestorOIDs, func(oid pg.OID) bool { return byOID[oid] != nil && b.copied[byOID[oid].TableName] != nil })
+	newName, isRenamed := b.expectedNames[table.PublisherOID]
+	if b.isExpected[table.TableName] || receivesRows || !table.IsOwned() || !isRenamed && !b.isResync {
+		return nil
+	}
+	if parent := b.schema.parents[table.PublisherOID]; isRenamed && (parent == nil || parent.change.Parent.IsPublished) {
+		if err := b.requireUnusedTable(table, newName); err != nil {
+			return err
+		}
+	}
+	b.schema.hasRetiredTable = true
+	return b.store.RetireTable(b.sessionContext, table.OID, table.PublisherOID)
+}
+
+// requireUnusedTable refuses to let the table newName take the place of former, if that would keep a reader, subscriber-only
+// values or partitions. An operator who has handed over another table has accepted the last two.
+func (b *tableBinder) requireUnusedTable(former *store.BoundTable, newName schema.TableName) error {
+	usage, err := tableNamer{b.ddlRunner}.readUsage(former.OID)
+	if err != nil {
+		return err
+	}
+	// An operator does not see a table that the entry has created.
+	occupantKind, err := tableNamer{&ddlRunner{controlConnection: b.outerConnection}}.findNameOccupant(newName)
+	if err != nil {
+		return err
+	}
+	dependent := usage.Reader
+	if dependent == "" && (occupantKind == "" || !b.isHandedOver(newName)) {
+		dependent, err = b.describeContents(former.TableName, b.copied[newName])
+	}
+	if dependent == "" {
+		return err
+	}
+	repairSQL := ddl.GetTableRenameSQL(former.TableName, newName, former.OID)
+	if occupantKind != "" {
+		repairSQL = newOccupiedNameError(occupantKind, newName, "").RepairSQL + "; " + repairSQL
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s has received its rows so far, and %s would stay with that table after the copy; "+
+		"give that table the name, or remove what would stay", former.TableName, dependent).WithTable(newName).WithRepairSQL(repairSQL)
+}
+
+// describeContents names what only the subscriber's table of a name has, or returns "". change is nil for a parent.
+func (b *tableBinder) describeContents(name schema.TableName, change *schema.TableChange) (string, error) {
+	tables, err := b.readTables(name)
+	switch table := tables[name]; {
+	case table == nil:
+	case table.PartitionStrategy != 0 && table.HasChildren, change == nil && table.HasChildren:
+		return "its partitions", nil
+	case change != nil:
+		var columns []string
+		if columns, err = (rowRemover{b.ddlRunner}).listFilledLocalColumns(change, table, "true"); columns != nil {
+			return "the values of the subscriber-only columns " + ddl.JoinIdentifiers(columns), nil
+		}
+	}
+	return "", err
+}
+
+// removeFormerLink ends the inheritance of child from a copied table, if a schema change would have.
+func (b *tableBinder) removeFormerLink(child *store.BoundTable, parent *schema.TableChange) error {
+	inheritsParent := func(change *schema.TableChange) bool {
+		return slices.ContainsFunc(change.Inheritance, func(link schema.Inheritance) bool { return link.ParentOID == parent.GetTableOID() })
+	}
+	switch change := b.copied[child.TableName]; {
+	case parent.IsPartitioned: // the parent now receives the rows that its children did
+	case !b.isResync || b.keepsPartitions() || !parent.IsFullyPublished, change == nil && !child.IsOwned():
+		return nil
+	case change == nil:
+	case inheritsParent(change) || !change.IsFullyPublished:
+		return nil
+	case child.State != store.ObjectCreated && !slices.ContainsFunc(slices.Collect(maps.Values(b.copied)), inheritsParent):
+		return nil // the subscriber's owner has arranged the tables
+	}
+	parentName := parent.After.Table.Name
+	return b.separateTables((&ddl.Table{Name: child.TableName, Ancestors: []string{parentName.Quote()}}).GetDetachSQL(), parentName, child.TableName)
+}
+
+// addMissingLinks follows, in a resync, the INHERIT of copied tables.
+func (b *tableBinder) addMissingLinks() error {
+	if !b.isResync {
+		return nil
+	}
+	for _, oid := range slices.Sorted(maps.Keys(b.expectedNames)) {
+		change := b.copied[b.expectedNames[oid]]
+		for index := 0; change != nil && index < len(change.Inheritance); index++ {
+			if err := (partitionEditor{b.ddlRunner}).addInheritance(&changedTable{change: *change}, change.Inheritance[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

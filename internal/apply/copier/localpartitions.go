@@ -1,0 +1,52 @@
+package copier
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// listLocalPartitions returns a condition for each partition of destination that only the subscriber has. It selects the
+// rows of the alias t that the subscription cannot have written there: those that the partition had when it was attached,
+// and those outside all of the publisher's partitions. A requested copy may replace them, and so has no such condition.
+func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (conditions []string, err error) {
+	if r.policy.IsRequested(table.source.Name) || !target.NewCopyGenerator(destination).IsPartitioned() {
+		return nil, nil
+	}
+	changes, err := entry.ParseSchemaChange(table.plan.Definition)
+	if err != nil {
+		return nil, err
+	}
+	isPublished := map[schema.TableName]bool{}
+	publishedRanges := "false"
+	for _, change := range changes {
+		for _, partition := range change.Partitions {
+			isPublished[partition.Name] = true
+			if partition.Parent == table.source.Name {
+				publishedRanges += " OR " + cmp.Or(partition.Bound, &schema.Bound{}).FormatCondition("t.")
+			}
+		}
+	}
+	leaves, err := r.policy.StoreID.ListLeaves(ctx, conn, destination.OID)
+	// A returning table may have the rows of partitions that were removed meanwhile.
+	followsRanges := !table.isReturning && !table.isSuccessor && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return isPublished[leaf.TableName] })
+	for _, leaf := range leaves {
+		if leaf.IsRecorded || isPublished[leaf.TableName] {
+			continue
+		}
+		condition := fmt.Sprintf("pg_catalog.age(t.xmin) >= pg_catalog.age('%d'::pg_catalog.xid)", leaf.AttachmentXID)
+		if followsRanges {
+			condition += " OR (" + publishedRanges + ") IS NOT TRUE"
+		}
+		conditions = append(conditions, fmt.Sprintf("t.tableoid = %d::pg_catalog.oid AND (%s)", leaf.OID, condition))
+	}
+	return conditions, err
+}

@@ -1,0 +1,61 @@
+package apply
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol"
+)
+
+// No two tables of a slice may share rows on the subscriber. The applier checks a table at its first change in a session
+// and after local DDL, at the end of an entry that changes its schema, and before it installs a copy.
+
+// requireNoOverlap refuses a named table that is a partition or an ancestor of another table of the slice.
+func (w *entryWriter) requireNoOverlap(names ...schema.TableName) error {
+	var overlaps []store.Overlap
+	err := w.runWithTimeout(func(ctx context.Context) (err error) {
+		if overlaps, err = w.store.ListOverlaps(ctx, names); len(overlaps) > 0 && w.tables.isTarget == nil {
+			err = w.loadTargets(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, overlap := range overlaps {
+		if w.tables.isTarget[overlap.Ancestor] && w.tables.isTarget[overlap.Partition] {
+			return overlap.NewError()
+		}
+	}
+	return nil
+}
+
+// loadTargets sets tableCache.isTarget. The entry precedes the position if it is a PREPARE that the relay sends again.
+func (w *entryWriter) loadTargets(ctx context.Context) error {
+	state, _, err := w.tables.store.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	names, err := w.relay.getClient().ListTargets(ctx, protocol.TargetsRequest{
+		SlotRequest: protocol.SlotRequest{Subscription: w.subscriptionName}, LSN: max(w.header.EndLSN, state.Position.LSN),
+	})
+	if err != nil {
+		return err
+	}
+	w.tables.isTarget = make(map[schema.TableName]bool, len(names))
+	for _, name := range names {
+		w.tables.isTarget[name.ToSchema()] = true
+	}
+	return nil
+}
+
+// checkChangedTables is requireNoOverlap for the tables whose schema the entry has changed.
+func (w *entryWriter) checkChangedTables() error {
+	if len(w.schema.tablesByName) == 0 {
+		return nil
+	}
+	return w.queryTransaction(func() error { return w.requireNoOverlap(slices.Collect(maps.Keys(w.schema.tablesByName))...) })
+}

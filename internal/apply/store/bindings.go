@@ -1,0 +1,60 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// BoundTable is an existing table of the subscriber that a subscription has recorded.
+type BoundTable struct {
+	OID pg.OID
+	schema.TableName
+	Ownership
+	PartitionAncestorOIDs []pg.OID // from the table itself to its root; empty unless it is a partition or partitioned
+	InheritedOIDs         []pg.OID // its direct inheritance parents
+	HasUnrecordedColumn   bool
+}
+
+// Earlier releases and `pgfanout adopt` record the publisher's OID only with the columns.
+const boundTablesSQL = `SELECT c.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text, coalesce(state, 'provided'),
+	coalesce(nullif(o.publisher_oid, 0), (SELECT pg_catalog.min(publisher_oid) FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = c.oid
+		HAVING pg_catalog.min(publisher_oid) = pg_catalog.max(publisher_oid) AND pg_catalog.count(*) > 0), 0),
+	ARRAY(SELECT pg_catalog.pg_partition_ancestors(c.oid)::oid),
+	ARRAY(SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = c.oid AND NOT relispartition),
+	relnatts > (SELECT pg_catalog.count(DISTINCT attnum) FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = c.oid)
+FROM (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = $1
+		UNION SELECT table_oid FROM pgfanout.owned_objects WHERE subscription_id = $1) recorded,
+	LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = recorded.table_oid AND relkind IN ('r', 'p') OFFSET 0) c, pgfanout.get_ownership($1, c.oid) o`
+
+// ListBoundTables returns the subscription's tables, including the retired ones, in the order of their OIDs.
+func (s *Store) ListBoundTables(ctx context.Context) ([]*BoundTable, error) {
+	rows, _ := s.Conn.Query(ctx, boundTablesSQL, s.ID) // CollectRows returns the error
+	tables, err := pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[BoundTable])
+	slices.SortFunc(tables, func(left, right *BoundTable) int { return cmp.Compare(left.OID, right.OID) })
+	return tables, err
+}
+
+const publisherUpsertSQL = "INSERT INTO pgfanout.publishers VALUES ($1, $2) ON CONFLICT (subscription_id) DO UPDATE SET system_id = excluded.system_id"
+
+// RecordPublisher records that the publisher's OIDs in the subscription's records are those of the cluster systemID.
+func (s *Store) RecordPublisher(ctx context.Context, systemID pg.SystemID) error {
+	_, err := s.Conn.Exec(ctx, publisherUpsertSQL, s.ID, fmt.Sprint(systemID))
+	return err
+}
+
+// ReplacePublisher is RecordPublisher that first discards the recorded OIDs, unless they are known to be those of systemID.
+// Tables, columns and types are then matched by name.
+func (s *Store) ReplacePublisher(ctx context.Context, systemID pg.SystemID) error {
+	_, err := s.Conn.Exec(ctx, `WITH known AS (SELECT FROM pgfanout.publishers WHERE subscription_id = $1 AND system_id = $2),
+		objects AS (UPDATE pgfanout.owned_objects SET publisher_oid = 0 WHERE subscription_id = $1 AND NOT EXISTS (TABLE known)),
+		columns AS (DELETE FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND NOT EXISTS (TABLE known))
+		`+publisherUpsertSQL, s.ID, fmt.Sprint(systemID))
+	return err
+}

@@ -1,0 +1,16 @@
+# An automatic copy emptied the subscriber's own partition
+
+**Found by** an independent test of copies, by a model (`copies/copy_empties_local_partition`).
+
+**Symptom.** The subscriber had attached an archive to a replicated root. The next automatic copy deleted all of its rows.
+
+**Cause.** The guard considered only the root's history, whereas the merge covers all partitions.
+
+**Fix.** An automatic copy stops before it deletes a row that the subscription cannot have written, from a partition that only the subscriber has.
+That is a row older than the partition's attachment, or outside all ranges of the publisher's partitions. Stopping at every such partition would stop
+each narrowed filter on a subscriber with its own partitioning.
+
+**Test.** Scenarios in `testbed/compat/testdata/table_identity.txt`.
+
+**Cost.** One more scan of such partitions. After repartitioning or pg_upgrade, replicated rows can also look older than their partition, and then
+need `resync --table` to be deleted.

@@ -1,0 +1,15 @@
+# A resync kept the OIDs of the former publisher
+
+**Found by** an independent test of the operator's commands, by a model (`operator/resync_keeps_type_oids_of_former_publisher`).
+
+**Symptom.** After a dump and restore of the publisher, two enums had exchanged their OIDs. A later `RENAME VALUE` changed the label of the wrong
+type.
+
+**Cause.** The records did not say to which cluster their OIDs refer, and a recorded OID takes precedence over a name.
+
+**Fix.** `resync` stores the system identifier of the deleted position in `pgfanout.publishers`. A copy from any other cluster discards the recorded
+OIDs of tables, columns and types, which are then matched by name.
+
+**Test.** A scenario in `testbed/compat/testdata/table_identity.txt` with such records, and the script with a second cluster.
+
+**Cost.** A new table in the store.
