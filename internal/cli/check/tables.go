@@ -66,7 +66,7 @@ func (c *checker) checkStoredRows(ctx context.Context, target *publication.Table
 func (c *checker) checkReadAccess(ctx context.Context, target *publication.Table) error {
 	query, err := target.BuildQuery(ctx, c.publisher.Conn)
 	if err == nil {
-		_, err = publisher.EstimateRowCount(ctx, c.publisher.Conn, query)
+		_, err = publisher.EstimateQueryRows(ctx, c.publisher.Conn, target.Table.OID, query)
 	}
 	if cause, isFailure := errors.AsType[*failure.Error](err); isFailure {
 		c.addEncodedFinding(SeverityError, cause.Describe("NAME"), "")
