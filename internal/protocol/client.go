@@ -30,12 +30,15 @@ type Client struct {
 	relay   config.Relay
 	loadTLS func() (*tls.Config, error)
 	http    *http.Client
+	// mayOmitTLS is true for a loopback relay without a credentials_directory.
+	mayOmitTLS bool
 }
 
 // NewClient returns a client that authenticates as identity. It opens no connection.
 func NewClient(cfg *config.Config, relay *config.Relay, identity credential.Identity) (*Client, error) {
 	client := &Client{relay: *relay, loadTLS: func() (*tls.Config, error) { return credential.LoadClientTLS(cfg, identity) }}
-	if !config.IsLoopbackAddress(relay.Address) {
+	client.mayOmitTLS = config.IsLoopbackAddress(relay.Address) && cfg.CredentialsDirectory == ""
+	if !client.mayOmitTLS {
 		if _, err := client.loadTLS(); err != nil {
 			return nil, err
 		}
@@ -82,24 +85,19 @@ func (c *Client) OpenBody(ctx context.Context, path string) (io.ReadCloser, erro
 	return body, wrapError(c.relay.Name, err)
 }
 
-// dial omits TLS only if a loopback relay trusts this process's user.
+// dial omits TLS only if the users of this process and of the relay trust each other.
 func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil || config.IsLoopbackAddress(c.relay.Address) && socketowner.IsTrustedByServer(conn) {
+	if err != nil || c.mayOmitTLS && socketowner.IsTrustMutual(conn, c.relay.DataDirectory) {
 		return conn, err
 	}
 	tlsConfig, err := c.loadTLS()
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("the relay runs as another user or on another machine, so a credential is required: %w", err), conn.Close())
+		return nil, errors.Join(fmt.Errorf("a credential is required, except for the relay's own user, and for root if that user owns data_directory: %w", err), conn.Close())
 	}
-	secure := tls.Client(conn, tlsConfig)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		_ = conn.Close() // a timeout has already closed it
-		return nil, err
-	}
-	return secure, nil
+	return credential.SecureConnection(ctx, conn, tlsConfig)
 }
 
 // newRequest always uses the scheme http, because dial has already added TLS.

@@ -26,8 +26,7 @@ const (
 // listener adds TLS where it is required and limits the connections.
 type listener struct {
 	net.Listener
-	tlsConfig      *tls.Config // nil without a credentials_directory
-	isAlwaysSecure bool        // the relay's address is not loopback, so every client uses TLS
+	tlsConfig *tls.Config // nil without a credentials_directory
 
 	mutex       sync.Mutex // guards the fields below and each connection's client
 	connections map[*countedConn]bool
@@ -38,16 +37,15 @@ type listener struct {
 type countedConn struct {
 	net.Conn
 	listener    *listener
-	isLocal     bool                             // from the relay's own user or root, through a loopback address
+	isLocal     bool                             // from the relay's own user or root, through a loopback address, without a credentials_directory
 	client      string                           // the key in clientCount; empty if isLocal
 	certificate atomic.Pointer[x509.Certificate] // nil before the first authenticated request
 }
 
 func newListener(cfg *config.Config, settings *config.Relay) (*listener, error) {
-	isAlwaysSecure := !config.IsLoopbackAddress(settings.Address)
-	// A loopback relay without a credential serves only its own user and root.
+	// Only a loopback relay without a credentials_directory trusts its own user and root, who may run a forwarder for others.
 	tlsConfig, err := credential.LoadServerTLS(cfg, settings.Name)
-	if err != nil && (isAlwaysSecure || !config.IsLoopbackAddress(settings.ListenAddress)) {
+	if err != nil && (cfg.CredentialsDirectory != "" || !config.IsLoopbackAddress(settings.Address) || !config.IsLoopbackAddress(settings.ListenAddress)) {
 		return nil, err
 	}
 	socket, err := net.Listen("tcp", settings.ListenAddress)
@@ -55,7 +53,7 @@ func newListener(cfg *config.Config, settings *config.Relay) (*listener, error) 
 		return nil, fmt.Errorf("listen on the address of relay %s: %w", settings.Name, err)
 	}
 	return &listener{
-		Listener: socket, tlsConfig: tlsConfig, isAlwaysSecure: isAlwaysSecure,
+		Listener: socket, tlsConfig: tlsConfig,
 		connections: map[*countedConn]bool{}, clientCount: map[string]int{},
 	}, nil
 }
@@ -67,7 +65,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		isLocal := !l.isAlwaysSecure && config.IsLoopbackAddress(conn.LocalAddr().String()) && socketowner.IsClientTrusted(conn)
+		isLocal := l.tlsConfig == nil && config.IsLoopbackAddress(conn.LocalAddr().String()) && socketowner.IsClientTrusted(conn)
 		counted := &countedConn{Conn: conn, listener: l, isLocal: isLocal}
 		l.mutex.Lock()
 		l.connections[counted] = true
@@ -77,7 +75,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		switch {
 		case !isAdmitted || !isLocal && counted.assignClient("address "+remoteHost) != nil:
 			_ = counted.Close()
-		case isLocal || l.tlsConfig == nil:
+		case l.tlsConfig == nil:
 			return counted, nil
 		default:
 			return tls.Server(counted, l.tlsConfig), nil

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // UID identifies an operating system user.
@@ -23,11 +25,18 @@ func IsClientTrusted(conn net.Conn) bool {
 	return err == nil && isTrusted(client, UID(os.Geteuid()))
 }
 
-// IsTrustedByServer reports what IsClientTrusted returns at the other end of a dialed connection.
-func IsTrustedByServer(conn net.Conn) bool {
+// IsTrustMutual reports whether the server of a dialed connection trusts this process, and itself runs as
+// this process's user or as the owner of serverDirectory. Any user can listen on a free port.
+func IsTrustMutual(conn net.Conn, serverDirectory string) bool {
 	// The server's socket has no owner until it is accepted, so the listening socket is looked up.
 	server, err := findOwner(toAddrPort(conn.RemoteAddr()), netip.AddrPort{})
-	return err == nil && isTrusted(UID(os.Geteuid()), server)
+	client := UID(os.Geteuid())
+	return err == nil && isTrusted(client, server) && (server == client || isOwner(server, serverDirectory))
+}
+
+func isOwner(user UID, path string) bool {
+	var status unix.Stat_t
+	return unix.Stat(path, &status) == nil && UID(status.Uid) == user
 }
 
 func isTrusted(client, server UID) bool { return client == server || client == rootUID }
