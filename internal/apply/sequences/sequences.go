@@ -123,9 +123,11 @@ func (s *Sequence) advanceSequence(ctx context.Context, conn *pgx.Conn, value *i
 	if value == nil || *value < s.MinValue || *value > s.MaxValue {
 		return nil
 	}
-	_, err := conn.Exec(ctx, `SELECT setval(s.tableoid, least(greatest(last_value + step_count * $2::int8, $3::int8), $4::int8)::int8)
-		FROM `+s.SQLName+` s, CAST(($1::numeric - last_value) * sign($2::numeric) AS numeric) distance, div(distance + abs($2::numeric) - 1, abs($2::numeric)) step_count
-		WHERE distance > 0 OR distance = 0 AND NOT is_called`, pgx.QueryExecModeExec, *value, s.Increment, s.MinValue, s.MaxValue)
+	// The first statement takes the lock of setval, so that the second reads the result of any ALTER SEQUENCE.
+	_, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_sequence_last_value(%s);
+		SELECT setval(s.tableoid, least(greatest(last_value + step_count * step, %d), %d)::int8)
+		FROM %s s, CAST(%d AS numeric) step, CAST(((%d)::numeric - last_value) * sign(step) AS numeric) distance, div(distance + abs(step) - 1, abs(step)) step_count
+		WHERE distance > 0 OR distance = 0 AND NOT is_called`, pg.QuoteLiteral(s.SQLName), s.MinValue, s.MaxValue, s.SQLName, s.Increment, *value))
 	if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
 		return fmt.Errorf("%w; run GRANT SELECT, UPDATE ON SEQUENCE %s TO the subscriber's role", err, s.SQLName)
 	}

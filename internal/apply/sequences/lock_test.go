@@ -1,0 +1,27 @@
+package sequences
+
+import (
+	"math"
+	"testing"
+
+	"pgfanout/testbed/pgserver"
+)
+
+func TestConcurrentRestartIsNotReverted(t *testing.T) {
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	client, follower := server.ConnectForTest(t, "postgres"), server.ConnectForTest(t, "postgres")
+	pgserver.MustExec(t, client, "CREATE SEQUENCE keys")
+	pgserver.MustExec(t, client, "BEGIN; ALTER SEQUENCE keys RESTART 1000")
+	result := make(chan error)
+	go func() {
+		sequence := Sequence{SQLName: "keys", Increment: 1, MinValue: 1, MaxValue: math.MaxInt64}
+		result <- sequence.advanceSequence(t.Context(), follower, new(int64(5)))
+	}()
+	pgserver.MustExec(t, client, "DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.01); END LOOP; END'; COMMIT")
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+	if actual := pgserver.MustQueryValue[int](t, client, "SELECT nextval('keys')"); actual != 1000 {
+		t.Errorf("nextval: expected 1000, actual %d", actual)
+	}
+}
