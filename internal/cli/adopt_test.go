@@ -103,3 +103,26 @@ func TestSecondAdoptRefusesANewSubscriptionOfTheSameName(t *testing.T) {
 	topology.RequireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
 }
+
+func TestRestoredSubscriberStopsAtTheCommitOfAnAdoptedTransaction(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	subscriber := top.Subscribers[0]
+	createBuiltInSubscription(t, top, true)
+	startRelay(t, top)
+	prepareInsert(t, top, "payment")
+	waitForValue(t, subscriber.Database, "SELECT count(*) FROM pg_prepared_xacts", "1")
+	requireCommand(t, top, "adopt replica --from-subscription builtin", 0)
+	// This is the state after a restore of a dump that precedes the commit.
+	subscriber.MustExec(t, subscriber.MustQueryText(t, "SELECT format('COMMIT PREPARED %L', gid) FROM pg_prepared_xacts"))
+	subscriber.MustExec(t, `DELETE FROM item;
+		WITH dumped AS (DELETE FROM pgfanout.adopted_transactions RETURNING *) INSERT INTO pgfanout.adopted_transactions TABLE dumped`)
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.RequireState(t, "replica", "conflict")
+	requireCommand(t, top, "status", 5, "restored from a dump")
+	topology.RequireNoError(t, subscriber.Applier.Stop(t.Context()))
+	requireCommand(t, top, "resync replica", 0)
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.RequireConverged(t)
+}

@@ -26,7 +26,7 @@ func (s *Store) ListAdopted(ctx context.Context) (map[pg.LSN]order.Adopted, erro
 
 // AddAdopted records a transaction as the subscription's own.
 func (s *Store) AddAdopted(ctx context.Context, adopted order.Adopted) error {
-	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.adopted_transactions VALUES ($1, $2, $3, $4, $5)",
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.adopted_transactions VALUES ($1, $2, $3, $4, $5, pg_catalog.pg_current_xact_id()::xid)",
 		s.ID, int64(adopted.LSN), adopted.Time, adopted.PublisherXID, adopted.LocalXID)
 	return err
 }
@@ -34,6 +34,17 @@ func (s *Store) AddAdopted(ctx context.Context, adopted order.Adopted) error {
 // EndAdopted ends an adopted transaction and deletes its row. If the transaction has already ended, as
 // after a crash between the two, it must have had the same outcome.
 func (s *Store) EndAdopted(ctx context.Context, adopted order.Adopted, isCommit bool) error {
+	var isRestored bool
+	err := s.Conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pgfanout.adopted_transactions
+		WHERE subscription_id = $1 AND prepare_lsn = $2 AND xmin <> recorded_xid)`, s.ID, int64(adopted.LSN)).Scan(&isRestored)
+	switch {
+	case err != nil:
+		return err
+	case isRestored && isCommit:
+		return failure.New(failure.CodeConflict, "the subscriber was restored from a dump, which lacks the adopted prepared transaction; copy the rows again with `pgfanout resync`")
+	case isRestored:
+		return s.DeleteAdopted(ctx, adopted.LSN)
+	}
 	statuses, err := sqlconn.ReadTransactionStatuses(ctx, s.Conn, []pg.XID{adopted.LocalXID})
 	if err != nil {
 		return err
