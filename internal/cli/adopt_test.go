@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"testing"
 
 	"pgfanout/internal/base/pg"
@@ -125,4 +127,18 @@ func TestRestoredSubscriberStopsAtTheCommitOfAnAdoptedTransaction(t *testing.T) 
 	requireCommand(t, top, "resync replica", 0)
 	topology.RequireNoError(t, subscriber.Applier.Start())
 	top.RequireConverged(t)
+}
+
+func TestAdoptRefusesOtherPublicationsThanTheRelays(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	top.Publisher.MustExec(t, "CREATE PUBLICATION items FOR TABLE item")
+	startRelay(t, top)
+	command := "adopt replica --lsn " + promoteBaseBackup(t, top)
+	text, err := os.ReadFile(top.ConfigPath)
+	topology.RequireNoError(t, err)
+	otherPath := top.ConfigPath + ".other"
+	topology.RequireNoError(t, os.WriteFile(otherPath, bytes.ReplaceAll(text, []byte("everything"), []byte("items")), 0o600))
+	requireCommand(t, top, command+" -c "+otherPath, 1, "make both files equal")
+	requireCommand(t, top, command, 0)
 }

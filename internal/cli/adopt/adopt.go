@@ -141,6 +141,9 @@ func (a *adopter) requestSlot(ctx context.Context, lsn pg.LSN) (adoption protoco
 		return err
 	})
 	a.hasSlot = a.hasSlot || err == nil
+	if own := a.Subscription.Publications; err == nil && !slices.Equal(slices.Sorted(slices.Values(own)), slices.Sorted(slices.Values(adoption.Publications))) {
+		err = fmt.Errorf("the relay's configuration has the publications %q, but that of this command has %q; make both files equal", adoption.Publications, own)
+	}
 	return adoption, err
 }
 
