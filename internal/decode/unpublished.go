@@ -18,7 +18,7 @@ type omitter struct {
 	// recentXIDs holds, for each table, the commits with omitted changes that may not be visible on the
 	// publisher yet; see entry.Omitted.
 	recentXIDs map[pg.OID][]pg.XID
-	// keepsNextChange is true from the removal of a publication until the next change of an unpublished
+	// keepsNextChange is true from the removal of a publication until the next row change of an unpublished
 	// table, at which the subscriptions to that publication must stop.
 	keepsNextChange bool
 
@@ -74,9 +74,11 @@ func (o *omitter) omitMessage(message entry.Message) bool {
 	if len(o.selected) == 0 || !o.isUnpublished(message) {
 		return false
 	}
-	isKept := o.keepsNextChange
+	if kind := message.GetKind(); !o.keepsNextChange || kind == entry.MessageFill || kind == entry.MessageFailure {
+		return true
+	}
 	o.keepsNextChange = false
-	return !isKept
+	return false
 }
 
 func (o *omitter) isSelected(id schema.TableID) bool {

@@ -50,6 +50,7 @@ func (f *Filter) requireCopyInMode(dst []byte, target *Table, reason string, isS
 	}
 	dst = f.startEntry(dst)
 	if !isSafe {
+		f.details.isUsed, f.details.hasFailed = true, true
 		cause := failure.NewUnsafeCopy(reason)
 		return entry.AppendFailure(dst, entry.Failure{Table: target.Table.OID, Error: cause.WithTable(name)})
 	}
@@ -58,6 +59,11 @@ func (f *Filter) requireCopyInMode(dst []byte, target *Table, reason string, isS
 	}
 	f.discardRoutes()
 	return entry.AppendCopyRequired(dst, entry.CopyRequired{Table: name, Reason: reason, Mode: mode})
+}
+
+// appendHold holds the stream until the pending copies commit. name is that of one of them, or the zero value.
+func (f *Filter) appendHold(dst []byte, name schema.TableName, reason string) []byte {
+	return entry.AppendCopyRequired(f.startEntry(dst), entry.CopyRequired{Table: name, Reason: reason, Mode: entry.CopyModeHold})
 }
 
 // processCopyRequired excludes the target of a table that a prepared transaction has rewritten. A target

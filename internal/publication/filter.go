@@ -27,6 +27,13 @@ type Filter struct {
 	OnFilterCrossing func(target schema.TableName, entryLSN pg.LSN, isEntering bool)
 	// CanCopyMissingRows, unless nil, reports whether the filter requires a copy instead of returning ErrMissingRows.
 	CanCopyMissingRows func() bool
+	// HasOmittedPrepare, unless nil, reports whether a stream has omitted the Prepare entry whose rows are missing.
+	HasOmittedPrepare func() bool
+	// VisitStates, unless nil, makes a verdict hold the stream if the subscriber may have prepared other rows than it needs.
+	VisitStates StateVisitor
+	// IsPublicationOverdue, unless nil, makes the filter omit the heartbeats while a publication is missing. If it returns true,
+	// each transaction of that time ends with a Failure message, because the log lacks its changes of unpublished tables.
+	IsPublicationOverdue func() bool
 	// GetMaxRouteCount, unless nil, limits the tables for which the filter keeps a plan, of about 1.5 KiB each.
 	GetMaxRouteCount func() int
 
@@ -34,7 +41,8 @@ type Filter struct {
 	routeCache
 	openEntry
 
-	isFixed bool // Schema messages do not change state
+	isFixed   bool   // Schema messages do not change state
+	stableLSN pg.LSN // the end of the last entry for which MayAffectOtherTables holds, or 0
 
 	handleRowBlock RowBlockHandler // may be nil
 
@@ -54,6 +62,9 @@ type sliceState struct {
 // GetState returns the state after the last Schema message.
 func (s *sliceState) GetState() *schema.State { return s.state }
 
+// LacksPublication reports whether one of the publications does not exist in that state.
+func (s *sliceState) LacksPublication() bool { return s.slice.missingErr != nil }
+
 // GetExcluded returns the sorted names of the targets that the filter omits: those that it was
 // given, and those of its CopyRequired messages.
 func (s *sliceState) GetExcluded() []schema.TableName {
@@ -72,6 +83,10 @@ type entryDetails struct {
 	hasFailed bool // a row was replaced by a Failure message
 	change    *schema.Change
 	replaced  *slice // as in transition, for change
+	// previousState and previousStableLSN precede change.
+	previousState     *schema.State
+	previousStableLSN pg.LSN
+	changedTables     entry.ChangedTables // of a verdict
 	// awaitedRefills holds the refill before which the changes of a source are omitted.
 	awaitedRefills map[pg.OID]schema.Refill
 	omittedChanges map[pg.OID]*omittedChanges // for each source in awaitedRefills
@@ -133,9 +148,10 @@ func (f *Filter) Process(dst, messages []byte) ([]byte, error) {
 		case kind == entry.MessageInsert || kind == entry.MessageUpdate || kind == entry.MessageDelete:
 			dst, err = f.processRow(dst, message)
 		case kind == entry.MessageBegin:
+			f.isUnproven = f.IsPublicationOverdue != nil && f.LacksPublication()
 			dst, err = f.processBegin(dst, message)
 		case kind == entry.MessageEnd:
-			dst = f.processEnd(dst)
+			dst, err = f.processEnd(dst)
 		case kind == entry.MessageChangedTables:
 			dst, err = f.processChangedTables(dst, message)
 		default:
@@ -157,9 +173,14 @@ func newUnexpectedError(message entry.Message) error {
 	return fmt.Errorf("unexpected message of kind %q and length %d: %w", message[0], len(message), codec.ErrMalformed)
 }
 
-func (f *Filter) processEnd(dst []byte) []byte {
+func (f *Filter) processEnd(dst []byte) (_ []byte, err error) {
+	if kind := f.getEntryKind(); f.isUnproven && f.isStarted && (kind == entry.Commit || kind == entry.Prepare) && f.LacksPublication() && f.IsPublicationOverdue() {
+		dst = f.failChange(dst, &route{}, f.slice.missingErr)
+	}
 	if f.details.isUsed {
-		dst = f.finishDetails(dst)
+		if dst, err = f.finishDetails(dst); err != nil {
+			return dst, err
+		}
 		f.limitMemory()
 	}
 	if f.isStarted {
@@ -167,7 +188,7 @@ func (f *Filter) processEnd(dst []byte) []byte {
 	}
 	f.begin = nil
 	f.isStarted = false
-	return dst
+	return dst, nil
 }
 
 // getRoute returns the route of a log descriptor in the open entry.

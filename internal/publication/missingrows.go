@@ -2,6 +2,7 @@ package publication
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -28,20 +29,37 @@ func (f *Filter) ReceivesTable(oid pg.OID) bool {
 }
 
 func (f *Filter) processChangedTables(dst []byte, message entry.Message) ([]byte, error) {
-	if f.getEntryKind() != entry.Commit {
+	if f.getEntryKind() != entry.Commit && f.details.change == nil {
 		return dst, nil
 	}
 	tables, err := entry.ParseChangedTables(message)
-	for index, oid := range tables {
-		if !f.ReceivesAny(tables[index : index+1]) {
-			continue
-		}
-		target := f.slice.bySource[oid].target
-		if target == nil || f.CanCopyMissingRows == nil || !f.CanCopyMissingRows() {
-			return dst, ErrMissingRows
-		}
-		isCreated := f.details.change != nil && slices.Contains(f.details.change.Created, target.Table.OID)
-		dst = f.requireCopy(dst, target, ErrMissingRows.Error(), isCreated || target.IsFullyPublished)
+	if f.getEntryKind() != entry.Commit {
+		f.details.changedTables = tables
+		return dst, err
 	}
-	return dst, err
+	if f.HasOmittedPrepare != nil && f.HasOmittedPrepare() {
+		// The transaction had no row of the slice. A table whose target another transaction has changed since is copied anyway.
+		tables = slices.DeleteFunc(tables, func(oid pg.OID) bool {
+			return f.details.change == nil || !f.isAlteredByEntry(oid) && !f.hasOtherRules(f.details.previousState, []pg.OID{oid})
+		})
+	}
+	if !f.ReceivesAny(tables) {
+		return dst, err
+	}
+	if f.CanCopyMissingRows == nil || !f.CanCopyMissingRows() {
+		return dst, ErrMissingRows
+	}
+	if slices.Contains(tables, 0) {
+		f.slice.loadTargets()
+		tables = slices.Sorted(maps.Keys(f.slice.bySource))
+	}
+	for _, oid := range tables {
+		if member, isPublished := f.slice.findMember(oid); isPublished {
+			isCreated := f.details.change != nil && slices.Contains(f.details.change.Created, member.target.Table.OID)
+			dst = f.requireCopy(dst, member.target, ErrMissingRows.Error(), isCreated || member.target.IsFullyPublished)
+		} else if f.LacksPublication() && !f.isFixed {
+			dst = f.failChange(dst, &route{}, f.slice.missingErr)
+		}
+	}
+	return dst, nil
 }

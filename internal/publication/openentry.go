@@ -9,12 +9,19 @@ type openEntry struct {
 	begin        entry.Message
 	beginStorage []byte
 	isStarted    bool // the output has the Begin message of the open entry
+	isUnproven   bool // see Filter.IsPublicationOverdue
 }
 
 // IsInEntry reports whether the input so far ends inside an entry.
 func (e *openEntry) IsInEntry() bool { return e.begin != nil }
 
 func (e *openEntry) getEntryKind() entry.Kind { return entry.Kind(e.begin[entry.MessageHeaderSize]) }
+
+// getHeader returns the zero value for a malformed Begin message, which every reader of the output reports.
+func (e *openEntry) getHeader() (header entry.Header) {
+	_ = entry.ParseBegin(e.begin, &header)
+	return header
+}
 
 func (e *openEntry) processBegin(dst []byte, message entry.Message) ([]byte, error) {
 	if len(message.GetBody()) == 0 {
@@ -26,9 +33,13 @@ func (e *openEntry) processBegin(dst []byte, message entry.Message) ([]byte, err
 		return dst, nil
 	case entry.CommitPrepared, entry.RollbackPrepared:
 		return e.startVerdict(dst)
+	case entry.Heartbeat:
+		if e.isUnproven {
+			return dst, nil
+		}
 	default:
-		return e.startEntry(dst), nil
 	}
+	return e.startEntry(dst), nil
 }
 
 // startVerdict appends the Begin message of a verdict without its GID. The filter may not have seen the

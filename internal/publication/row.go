@@ -82,9 +82,7 @@ func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Messa
 		}
 	}
 	if f.OnFilterCrossing != nil && err == nil && wasMatch != isMatch {
-		var header entry.Header
-		err = entry.ParseBegin(f.begin, &header)
-		f.OnFilterCrossing(r.target.Table.Name, header.LSN, isMatch)
+		f.OnFilterCrossing(r.target.Table.Name, f.getHeader().LSN, isMatch)
 	}
 	switch {
 	case err != nil:

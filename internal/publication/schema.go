@@ -49,6 +49,10 @@ func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error
 	if err != nil || f.isFixed {
 		return dst, err
 	}
+	f.details.previousStableLSN = f.stableLSN
+	if f.VisitStates != nil && MayAffectOtherTables(effect.previousState, change, f.publications) {
+		f.stableLSN = f.getHeader().EndLSN
+	}
 	return f.appendTransition(dst, change, effect), nil
 }
 
@@ -91,6 +95,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	f.details.isUsed = true
 	f.details.change = change
 	f.details.replaced = effect.replaced
+	f.details.previousState = effect.previousState
 	changes := append(f.listDepartedTables(change, effect.replaced), f.describeParentChanges(effect)...)
 	var requireCopies []func([]byte) []byte
 	for index := range effect.targets {
@@ -252,8 +257,11 @@ func (f *Filter) hasDroppedKey(r *route) bool {
 }
 
 // finishDetails ends an entry that has entryDetails.
-func (f *Filter) finishDetails(dst []byte) []byte {
+func (f *Filter) finishDetails(dst []byte) (_ []byte, err error) {
 	dst = f.requireMissingRefills(dst)
+	if f.getEntryKind() == entry.CommitPrepared && f.details.change != nil && f.VisitStates != nil {
+		dst, err = f.checkVerdict(dst)
+	}
 	if f.details.committedState != nil {
 		f.state = f.details.committedState
 		f.slice = f.details.committedSlice
@@ -262,5 +270,5 @@ func (f *Filter) finishDetails(dst []byte) []byte {
 		f.discardRoutes()
 	}
 	f.details = entryDetails{}
-	return dst
+	return dst, err
 }

@@ -50,6 +50,12 @@ func EncodeNames(state *schema.State, publications []string) ([]string, error) {
 	return names, nil
 }
 
+// CheckPublications returns an error that names those of publications which state lacks, or nil.
+func CheckPublications(state *schema.State, publications []string) error {
+	_, err := selectPublications(state, publications)
+	return err
+}
+
 func selectPublications(state *schema.State, publications []string) ([]*schema.Publication, error) {
 	var selected []*schema.Publication
 	var errs []error

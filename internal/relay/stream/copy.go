@@ -104,7 +104,7 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 	start := entry.CopyStart{Prepares: prepares, AlteredTables: selected.altered.listNames()}
 	output := &outputBuffer{next: w.Send, messages: entry.AppendCopyStart(entry.AppendBegin(nil, &header), start)}
 	if w.IsHeld() && selected.excluded != nil {
-		if _, err = w.readSkippedEntries(ctx, end.LSN, selected.excluded, selected.transient.newRemover(output.write)); err != nil {
+		if err = w.sendSkippedEntries(ctx, selected, end.LSN, output.write); err != nil {
 			return err
 		}
 	}
@@ -131,6 +131,15 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 	}
 	w.Logger.Info("copy sent", "lsn", end.LSN, "table_count", len(selected.targets), "unresolved_prepare_count", len(prepares))
 	return output.flush()
+}
+
+// sendSkippedEntries fails if the entries need a copy of more tables than were selected, because the log has lost a Prepare entry since.
+func (w *switchWriter) sendSkippedEntries(ctx context.Context, selected *selection, endLSN pg.LSN, next messageHandler) error {
+	required, err := w.readSkippedEntries(ctx, endLSN, selected.excluded, selected.transient.newRemover(next))
+	if err == nil && slices.ContainsFunc(required, func(name schema.TableName) bool { return !selected.excluded[name] }) {
+		return protocol.NewError(protocol.CodeCopyOutdated, "the change log no longer has a prepared transaction that committed during the copy")
+	}
+	return err
 }
 
 // sendMissingChanges sends the changes that the tables of one snapshot lack. A snapshot whose tables were all
@@ -184,7 +193,8 @@ func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *sel
 		}
 		return false
 	}, newFilterHandler(newSourceFilter(selected), markOverlapping))
-	if err := readRange(ctx, w.getLogSource(), oldestActiveLSN, endLSN, trackPrepares); err != nil {
+	redefinitionLSN, err := w.findLastRedefinition(ctx, selected, oldestActiveLSN, endLSN, trackPrepares)
+	if err != nil {
 		return nil, err
 	}
 	hasSliceChanged := slices.ContainsFunc(w.PendingCopies, func(pending entry.PendingCopy) bool { return pending.LSN != 0 }) ||
@@ -194,7 +204,7 @@ func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *sel
 		isUnsent := w.IsHeld() && (lsn >= w.Position || slices.Contains(w.PreparesToResend, lsn)) && !slices.Contains(w.SkippedLSNs, lsn)
 		prepare := entry.UnresolvedPrepare{LSN: lsn}
 		switch {
-		case isUnsent, isOverlapping[lsn] && hasSliceChanged:
+		case isUnsent, isOverlapping[lsn] && (hasSliceChanged || lsn < redefinitionLSN):
 			prepare.Effect = entry.PrepareChanged
 		case isOverlapping[lsn]:
 			prepare.Effect = entry.PrepareOverlapping
@@ -202,6 +212,35 @@ func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *sel
 		prepares = append(prepares, prepare)
 	}
 	return prepares, nil
+}
+
+// findLastRedefinition passes a range of the log to next, and returns the LSN of its last entry that changes a selected target, or 0.
+func (w *switchWriter) findLastRedefinition(ctx context.Context, selected *selection, startLSN, endLSN pg.LSN, next messageHandler) (lsn pg.LSN, err error) {
+	source, err := openCursor(ctx, w.getLogSource(), startLSN)
+	if err != nil {
+		return 0, err
+	}
+	defer source.close()
+	filter := publication.NewFilter(w.Publications, source.reader.GetState(), nil)
+	isRedefinition := func(change publication.TargetChange) bool {
+		return change.Kind != publication.PartitionsAdded && selected.excluded[change.Name]
+	}
+	var header entry.Header
+	err = source.readUntil(ctx, endLSN, newMessageFilter(func(message entry.Message) (bool, error) {
+		switch message.GetKind() {
+		case entry.MessageBegin:
+			return true, entry.ParseBegin(message, &header)
+		case entry.MessageSchema:
+			changes, err := filter.ListTargetChanges(message)
+			if slices.ContainsFunc(changes, isRedefinition) {
+				lsn = header.LSN
+			}
+			return true, err
+		default:
+			return true, nil
+		}
+	}, next))
+	return lsn, err
 }
 
 // attachEarlyPrepares sets the Messages of the prepared transactions that only insert into copied tables.

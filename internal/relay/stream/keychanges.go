@@ -37,11 +37,10 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 		tracker.visit = visit
 		filter := publication.NewFixedFilter(w.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
-		filter.CanCopyMissingRows = func() bool { return true } // the table's keys are then unknown
 		filter.OnFilterCrossing = tracker.observeFilterCrossing
 		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
 		filtered = newDeliveredRemover(publication.NewFilter(w.Publications, earlier, selected.excluded.listNames()), filtered)
-		resolved := w.newForeignVerdictHandler(newResolver(ctx, w.getLogSource(), filtered))
+		resolved := w.newHeldResolver(ctx, filter, filtered)
 		observed := newMessageFilter(slice.observeMessage, newMessageFilter(history.observeMessage, resolved))
 		return readRange(ctx, w.getLogSource(), w.Position, endLSN, observed)
 	}

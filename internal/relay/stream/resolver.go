@@ -31,6 +31,8 @@ type resolver struct {
 	output        outputBuffer
 	maxOutputSize int
 	retention     *prepareRetention // nil if the heartbeats reach no applier
+	// canCopyAnyTable makes a verdict without a ChangedTables message stand for changes of all tables.
+	canCopyAnyTable bool
 
 	header        entry.Header // of the open entry
 	changedTables []byte       // its ChangedTables message; empty if it has none
@@ -149,6 +151,9 @@ func (r *resolver) writePreparedContents() error {
 	err := readPrepares(r.ctx, r.log, []pg.LSN{r.header.PrepareLSN}, newUnwrapper(newMessageFilter(r.isNewMessage, func(messages []byte) error {
 		return entry.ForEachMessage(messages, r.writeMessage)
 	})))
+	if len(r.changedTables) == 0 && r.canCopyAnyTable {
+		r.changedTables = entry.AppendChangedTables(r.changedTables, entry.ChangedTables{0})
+	}
 	if !errors.Is(err, changelog.ErrBelowFloor) || len(r.changedTables) == 0 {
 		return err
 	}

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -94,10 +93,7 @@ func (p *copyPlanner) listExcluded(ctx context.Context, endLSN pg.LSN, newCollec
 	for previousCount := 0; p.IsHeld() && len(excluded) > previousCount; {
 		previousCount = len(excluded)
 		required, err := p.readSkippedEntries(ctx, endLSN, excluded, newCollector())
-		// The log may no longer have the Prepare entry of a verdict, which only a copy of all tables replaces.
-		if unreadable, isUnreadable := errors.AsType[*ReadError](err); isUnreadable && unreadable.LSN < p.Position {
-			return nil, nil
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		for _, name := range required {
@@ -127,34 +123,20 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exc
 			isSkipped[header.LSN] = true
 		}
 		return true
-	}, p.newForeignVerdictHandler(newResolver(ctx, p.getLogSource(), newFilterHandler(filter, unskipped)))))
+	}, p.newHeldResolver(ctx, filter, newFilterHandler(filter, unskipped))))
 	return filter.ListAwaitingCopy(), err
 }
 
-// newForeignVerdictHandler converts a CommitPrepared entry to a Commit entry without rows if the log no longer has its
-// Prepare entry, and the subscriber has passed that entry without preparing it. It then had no row of the slice.
-func (p *copyPlanner) newForeignVerdictHandler(next messageHandler) messageHandler {
-	output := outputBuffer{next: next}
-	var header entry.Header
-	convertMessage := func(message entry.Message) error {
-		if message.GetKind() != entry.MessageBegin || !p.IsTwoPhase {
-			return output.write(message)
-		}
-		if err := entry.ParseBegin(message, &header); err != nil {
-			return err
-		}
-		if lsn := header.PrepareLSN; header.Kind == entry.CommitPrepared && lsn != 0 && lsn < min(p.Position, p.Log.GetFloor()) && !slices.Contains(p.PreparedLSNs, lsn) {
-			header.Kind = entry.Commit
-			message = entry.AppendBegin(nil, &header)
-		}
-		return output.write(message)
+// newHeldResolver returns the resolver for the entries that a held stream skips. next passes them to filter, which requires
+// a copy of the tables whose rows were in a Prepare entry that the log no longer has.
+func (p *copyPlanner) newHeldResolver(ctx context.Context, filter *publication.Filter, next messageHandler) messageHandler {
+	r := buildResolver(ctx, p.getLogSource(), next)
+	r.canCopyAnyTable = true
+	filter.CanCopyMissingRows = func() bool { return true }
+	filter.HasOmittedPrepare = func() bool {
+		return p.IsTwoPhase && r.header.PrepareLSN < p.Position && !slices.Contains(p.PreparedLSNs, r.header.PrepareLSN)
 	}
-	return func(messages []byte) error {
-		if err := entry.ForEachMessage(messages, convertMessage); err != nil {
-			return err
-		}
-		return output.flush()
-	}
+	return r.processMessages
 }
 
 // lacksEntry reports whether the transaction of an entry had not ended when the snapshot was taken.

@@ -130,11 +130,21 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 		return err
 	}
 	filter.ReadEarlierState = nil
-	return source.readUntil(ctx, limit, output)
+	filter.VisitStates = o.newStateVisitor(ctx)
+	if limit != noLimit {
+		return source.readUntil(ctx, limit, output)
+	}
+	guard := o.newPublicationGuard(filter)
+	return source.readUntil(ctx, limit, func(messages []byte) error {
+		if err := output(messages); err != nil {
+			return err
+		}
+		return guard.checkPosition(ctx, filter, source.position)
+	})
 }
 
 // holdForDeletedPrepare replaces a Prepare entry that the log no longer has with one that holds the stream. The copy
-// names no table: it has all of them if the transaction commits (see listExcluded), and none if it rolls back.
+// names no table: it has those of the transaction if that commits (see listExcluded), and none if it rolls back.
 func (o *Options) holdForDeletedPrepare(ctx context.Context, lsn pg.LSN) error {
 	messages := entry.AppendBegin(nil, &entry.Header{Kind: entry.Prepare, LSN: lsn, EndLSN: lsn + 1})
 	required := entry.CopyRequired{Reason: "the change log no longer has the transaction that was prepared at LSN " + lsn.String(), Mode: entry.CopyModeHold}

@@ -1,11 +1,55 @@
 package stream
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+	"pgfanout/internal/publication"
 )
+
+// newStateVisitor returns a visitor that reads the log only if the slice may have changed since the PREPARE.
+func (o *Options) newStateVisitor(ctx context.Context) publication.StateVisitor {
+	return func(prepareLSN, stableLSN pg.LSN, visit func(*schema.State)) (isComplete bool, err error) {
+		if stableLSN = max(stableLSN, o.Position); prepareLSN < stableLSN {
+			err = o.visitStates(ctx, prepareLSN, stableLSN, visit)
+		}
+		if errors.Is(err, changelog.ErrBelowFloor) {
+			return false, nil
+		}
+		return true, err
+	}
+}
+
+// visitStates visits the state at startLSN, and each up to endLSN for which publication.MayAffectOtherTables holds.
+func (o *Options) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visit func(*schema.State)) error {
+	source, err := openCursor(ctx, logSource{Log: o.Log, keepsRowBlocks: true}, startLSN)
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	state := source.reader.GetState()
+	visit(state)
+	visitMessage := func(message entry.Message) error {
+		if message.GetKind() != entry.MessageSchema {
+			return nil
+		}
+		change, err := entry.ParseSharedSchema(message)
+		if err != nil {
+			return err
+		}
+		previous := state
+		if state = state.Apply(change); publication.MayAffectOtherTables(previous, change, o.Publications) {
+			visit(state)
+		}
+		return nil
+	}
+	return source.readUntil(ctx, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, visitMessage) })
+}
 
 // twoPhaseEditor edits the output of a filter in place. It removes the empty verdicts of transactions that the
 // subscriber has not received, which would otherwise tie it to a part of the history that is outside its slice. It

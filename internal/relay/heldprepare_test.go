@@ -1,0 +1,28 @@
+package relay_test
+
+import (
+	"testing"
+
+	"pgfanout/testbed/topology"
+)
+
+func TestHeldCopyAddsOnlyTheTablesOfDeletedPrepare(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newForeignPrepareOptions("max_log_size"))
+	top.Publisher.MustExec(t, "CREATE SCHEMA billing; CREATE TABLE shared.rate (id int PRIMARY KEY)")
+	top.Publisher.MustExec(t, "BEGIN; CREATE TABLE billing.invoice AS SELECT 1 AS id; PREPARE TRANSACTION 'old'")
+	passRetentionLimits(t, top)
+	for _, subscriber := range top.Subscribers {
+		stopApplier(t, top, subscriber)
+	}
+	top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item WHERE (id < 9), TABLES IN SCHEMA shared, billing")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'old'")
+	top.Publisher.MustExec(t, "ALTER TABLE shared.rate RENAME TO price")
+	for _, subscriber := range top.Subscribers {
+		requireNoError(t, subscriber.Applier.Start())
+	}
+	top.RequireConverged(t)
+	for _, subscriber := range top.Subscribers {
+		waitForQuery(t, subscriber.Database, "true", "SELECT to_regclass('shared.rate') IS NULL")
+	}
+}
