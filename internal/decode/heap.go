@@ -111,7 +111,7 @@ func (h *heapDecoder) decodeRow(t *transaction, record *wal.Record, change *rowC
 	case relation.Kind == catalog.KindToast:
 		return h.bufferToastChunk(t, relation, change.new)
 	case relation.Kind == catalog.KindTable:
-		err = h.bufferRow(t, record, relation, change)
+		err = h.bufferRow(t, record, h.mirror.AddOrigin(relation, t.xid), change)
 	}
 	if len(t.toastValues) > 0 && !change.isInBatch {
 		h.transactions.resetToastValues(t)
@@ -208,6 +208,7 @@ func (h *heapDecoder) decodeTruncate(t *transaction, record *wal.Record) error {
 			return h.rowFiles.bufferMessage(t, record.XID, h.encoder.encodeFailure(t, nil, err))
 		}
 		if relation.Kind == catalog.KindTable {
+			relation = h.mirror.AddOrigin(relation, t.xid)
 			h.mirror.RecordOverwrite(t.xid, record.XID, oid)
 			if _, isRetained := h.addTable(t, relation.Table); isRetained {
 				truncate.Tables = append(truncate.Tables, relation.Table.ID)

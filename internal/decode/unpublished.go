@@ -90,7 +90,7 @@ func (o *omitter) isUnpublished(message entry.Message) bool {
 		failure, err := entry.ParseFailure(message)
 		return err == nil && slices.Contains(slices.Collect(maps.Values(o.selected)), failure.Table)
 	}
-	o.tableIDs = appendTableIDs(o.tableIDs[:0], message)
+	o.tableIDs = entry.AppendTableIDs(o.tableIDs[:0], message)
 	return len(o.tableIDs) > 0 && !slices.ContainsFunc(o.tableIDs, func(id schema.TableID) bool { return !o.isSelected(id) })
 }
 
@@ -99,30 +99,8 @@ func (o *omitter) listSelectedTables(message entry.Message) []schema.TableID {
 	if len(o.selected) == 0 {
 		return nil
 	}
-	o.tableIDs = slices.DeleteFunc(appendTableIDs(o.tableIDs[:0], message), func(id schema.TableID) bool { return !o.isSelected(id) })
+	o.tableIDs = slices.DeleteFunc(entry.AppendTableIDs(o.tableIDs[:0], message), func(id schema.TableID) bool { return !o.isSelected(id) })
 	return o.tableIDs
-}
-
-// appendTableIDs appends the descriptors that a message of the decoder's own encoding refers to.
-func appendTableIDs(ids []schema.TableID, message entry.Message) []schema.TableID {
-	switch message.GetKind() {
-	case entry.MessageInsert, entry.MessageUpdate, entry.MessageDelete:
-		row, _ := entry.ParseRow(message)
-		ids = append(ids, row.Table)
-	case entry.MessageFill:
-		fill, _ := entry.ParseFill(message)
-		ids = append(ids, fill.Table)
-	case entry.MessageRowBlock:
-		block, _ := entry.ParseRowBlock(message)
-		for _, table := range block.Tables {
-			ids = append(ids, table.ID)
-		}
-	case entry.MessageTruncate:
-		truncate, _ := entry.ParseTruncate(message)
-		ids = append(ids, truncate.Tables...)
-	default:
-	}
-	return ids
 }
 
 // finishCommit records the commit for its unpublished tables.

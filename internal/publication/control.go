@@ -45,17 +45,22 @@ func (f *Filter) requireCopy(dst []byte, target *Table, reason string, isSafe bo
 
 func (f *Filter) requireCopyInMode(dst []byte, target *Table, reason string, isSafe bool, mode entry.CopyMode) []byte {
 	name := target.Table.Name
-	if f.excluded[name] {
+	if f.excluded[name] || slices.Contains(f.details.unsafeCopies, name) {
 		return dst
 	}
 	dst = f.startEntry(dst)
 	if !isSafe {
 		f.details.isUsed, f.details.hasFailed = true, true
+		f.details.unsafeCopies = append(f.details.unsafeCopies, name)
 		cause := failure.NewUnsafeCopy(reason)
 		return entry.AppendFailure(dst, entry.Failure{Table: target.Table.OID, Error: cause.WithTable(name)})
 	}
 	if mode != entry.CopyModeWiden {
 		f.excluded[name] = true
+	}
+	if f.getEntryKind() == entry.Prepare && !f.isFixed {
+		f.details.isUsed = true
+		f.details.preparedCopies = append(f.details.preparedCopies, name)
 	}
 	f.discardRoutes()
 	return entry.AppendCopyRequired(dst, entry.CopyRequired{Table: name, Reason: reason, Mode: mode})
@@ -93,6 +98,10 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	hasExcluded := false
 	for _, id := range truncate.Tables {
 		r, err := f.getRoute(id)
+		if err == nil && errors.Is(r.insert.err, errNeedsRefillNotice) {
+			dst = f.appendRefillNotice(dst, r)
+			r, err = f.getRoute(id)
+		}
 		switch {
 		case err != nil:
 			return dst, err
@@ -151,73 +160,13 @@ func (f *Filter) appendPartialTruncate(dst []byte, target *Table, sourceOIDs []p
 	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change})
 }
 
-type fillKey struct {
-	target *Table
-	column string
-}
-
-// processFill adds a published column. Every partition of a target has its own Fill,
-// but the applier assigns the value to the whole target, so only the first is passed.
-func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) {
-	fill, err := entry.ParseFill(message)
-	if err != nil {
-		return dst, err
-	}
-	r, err := f.getRoute(fill.Table)
-	if err != nil {
-		return dst, err
-	}
-	index := slices.Index(r.inputIndexes, int(fill.ColumnIndex))
-	if index < 0 {
-		return dst, nil
-	}
-	if r.columnErr != nil {
-		return f.failChange(dst, r, r.columnErr), nil
-	}
-	if cause := checkType(r.output.Columns[index]); cause != nil && !fill.Value.IsNull() {
-		return f.failChange(dst, r, r.wrapError(cause)), nil
-	}
-	if r.target.IsPartitioned {
-		key := fillKey{r.target, r.output.Columns[index].Name}
-		sentValue, isSent := f.details.fills[key]
-		// A table that this transaction created may have gained the column before it was attached.
-		isCreated := f.details.change != nil && slices.Contains(f.details.change.Created, r.input.OID)
-		if isSent && sentValue == string(fill.Value) {
-			return dst, nil
-		}
-		if isSent || isCreated || f.lacksRefilledRows(r.target) {
-			return f.requireCopy(dst, r.target, "a column was added to one of its partitions separately", r.target.IsFullyPublished), nil
-		}
-		if f.details.fills == nil {
-			f.details.isUsed = true
-			f.details.fills = map[fillKey]string{}
-		}
-		f.details.fills[key] = string(fill.Value)
-	}
-	columns := slices.Clone(r.output.Columns)
-	// A later change of the type without a rewrite keeps the meaning of the value.
-	if finalIndex := r.target.Table.FindColumnByNumber(columns[index].Number); finalIndex >= 0 {
-		final := r.target.Table.Columns[finalIndex]
-		columns[index].TypeModifier = final.TypeModifier
-		if final.Type.OID != columns[index].Type.OID {
-			columns[index].Type = final.Type
-		}
-	}
-	after := r.target.newDescriptor(columns, r.output)
-	before := r.target.newDescriptor(slices.Delete(slices.Clone(columns), index, index+1), r.output)
-	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{{
-		Before: r.target.describeColumns(before), After: r.target.describeColumns(after), IsFullyPublished: r.target.IsFullyPublished,
-		AddedValue: &schema.AddedValue{Column: r.output.Columns[index].Name, Value: fill.Value},
-	}}), nil
-}
-
 func (f *Filter) processFailure(dst []byte, message entry.Message) ([]byte, error) {
 	failure, err := entry.ParseFailure(message)
 	if err != nil {
 		return dst, err
 	}
 	member, isPublished := f.slice.findMember(failure.Table)
-	if failure.Table == 0 || (isPublished && !f.excluded[member.target.Table.Name]) {
+	if _, isRemoved := f.details.removedSources[failure.Table]; isRemoved || failure.Table == 0 || (isPublished && !f.excluded[member.target.Table.Name]) {
 		dst = append(f.startEntry(dst), message...)
 	}
 	return dst, nil

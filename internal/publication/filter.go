@@ -34,6 +34,12 @@ type Filter struct {
 	// IsPublicationOverdue, unless nil, makes the filter omit the heartbeats while a publication is missing. If it returns true,
 	// each transaction of that time ends with a Failure message, because the log lacks its changes of unpublished tables.
 	IsPublicationOverdue func() bool
+	// EntryReader, unless nil, lets the filter deliver the rows of a partition at the place in their transaction at which they belong to its root.
+	EntryReader EntryReader
+	// KeepsPartitions reports that the subscriber keeps the rows of removed partitions.
+	KeepsPartitions bool
+	// GetLatestState, unless nil, returns the state in which an operator would run the remedy of a failure.
+	GetLatestState func() *schema.State
 	// GetMaxRouteCount, unless nil, limits the tables for which the filter keeps a plan, of about 1.5 KiB each.
 	GetMaxRouteCount func() int
 
@@ -81,8 +87,12 @@ type changeDescriber struct {
 type entryDetails struct {
 	isUsed    bool // any other field is set
 	hasFailed bool // a row was replaced by a Failure message
+	isHeld    bool // by holdForWidening
 	change    *schema.Change
 	replaced  *slice // as in transition, for change
+	// unsafeCopies has the targets for which requireCopy has output a failure. preparedCopies has those that it has excluded
+	// until the end of a Prepare entry: an applier that reads on has deferred that entry, and has recorded no copy.
+	unsafeCopies, preparedCopies []schema.TableName
 	// previousState and previousStableLSN precede change.
 	previousState     *schema.State
 	previousStableLSN pg.LSN
@@ -94,6 +104,11 @@ type entryDetails struct {
 	committedState *schema.State
 	committedSlice *slice
 	fills          map[fillKey]string // the values already sent
+	awaitedFills   map[fillKey]bool   // the columns that the subscriber adds only at their Fill message
+	// deferredTargets has the results of orderCreatedRows, and removedSources those of routeRemovedSources.
+	deferredTargets map[pg.OID]bool
+	removedSources  map[pg.OID]member
+	sentNotices     map[refillNotice]bool
 }
 
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
@@ -240,7 +255,14 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 			r.update.err = errInterleavedRefill
 			r.delete.err = errInterleavedRefill
 		}
+		if f.details.change != nil && member.target.IsPartitioned && slices.Contains(f.details.change.Created, table.OID) {
+			f.restrictCreatedSource(r)
+		}
+		f.requireRefillNotice(r, member.target)
 		return r
+	}
+	if removed, isRemoved := f.details.removedSources[table.OID]; isRemoved && table.Origin == 0 {
+		return removed.target.newRoute(removed.source, table, false)
 	}
 	r := &route{id: table.ID, input: table}
 	if f.slice.missingErr != nil && !isPublished && !f.isFixed {
@@ -254,12 +276,19 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		r.insert = rule{isPublished: true, err: errAwaitsRefill}
 		r.update = r.insert
 		r.delete = r.insert
+		f.requireRefillNotice(r, member.target)
 	}
 	return r
 }
 
 // failChange replaces a change with a Failure message, unless the entry already has one.
 func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
+	if f.hasEarlierFilter(r) {
+		return f.holdForWidening(dst, r)
+	}
+	if errors.Is(cause, errSeparateColumn) {
+		return f.requireCopy(dst, r.target, cause.Error(), r.target.IsFullyPublished)
+	}
 	// A copy would resend a Prepare entry, which would then require the next copy.
 	canCopy := r.target != nil && r.target.IsFullyPublished && !f.isFixed && f.getEntryKind() == entry.Commit
 	if canCopy && failure.HasCode(cause, failure.CodeOutdatedValue) {
@@ -282,6 +311,11 @@ func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	message := entry.Failure{Error: failure.FromError(cause, failure.CodeUnclassified)}
 	if r.target != nil {
 		message.Table = r.target.Table.OID
+		states := []*schema.State{f.state}
+		if f.GetLatestState != nil {
+			states = append(states, f.GetLatestState())
+		}
+		message.Error = removeHarmfulRemedy(message.Error, r.input.OID, states...)
 	}
 	return entry.AppendFailure(f.startEntry(dst), message)
 }

@@ -28,6 +28,12 @@ func (f *Filter) ReceivesTable(oid pg.OID) bool {
 	return isPublished && !f.excluded[member.target.Table.Name]
 }
 
+// FindSource returns the source with the given OID and its target, which is nil if the table is not published.
+func (f *Filter) FindSource(oid pg.OID) (*Table, Source) {
+	member, _ := f.slice.findMember(oid)
+	return member.target, member.source
+}
+
 func (f *Filter) processChangedTables(dst []byte, message entry.Message) ([]byte, error) {
 	if f.getEntryKind() != entry.Commit && f.details.change == nil {
 		return dst, nil
@@ -42,6 +48,11 @@ func (f *Filter) processChangedTables(dst []byte, message entry.Message) ([]byte
 		tables = slices.DeleteFunc(tables, func(oid pg.OID) bool {
 			return f.details.change == nil || !f.isAlteredByEntry(oid) && !f.hasOtherRules(f.details.previousState, []pg.OID{oid})
 		})
+	}
+	for _, oid := range tables {
+		if removed, isRemoved := f.details.removedSources[oid]; isRemoved {
+			dst = f.failChange(dst, &route{}, newLastChangesFailure(removed.target))
+		}
 	}
 	if !f.ReceivesAny(tables) {
 		return dst, err

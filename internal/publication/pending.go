@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -106,6 +107,74 @@ func (s *sliceState) findWideningConflict(previous, target *Table, change *schem
 	return ""
 }
 
+// hasEarlierFilter reports whether a route has row filters that entry.CopyModeWiden keeps in force.
+func (s *sliceState) hasEarlierFilter(r *route) bool {
+	if len(s.earlierTargets) == 0 || r.target == nil || s.earlierTargets[r.target.Table.Name] != r.target {
+		return false
+	}
+	if r.widened == nil {
+		r.widened = r
+		if later, _ := s.slice.findMember(r.input.OID); !later.target.HasSameFilters(r.target) {
+			r.widened = later.target.newRoute(later.source, r.input, false)
+		}
+	}
+	return r.widened != r
+}
+
+// mayMatchLaterFilter takes a route for which hasEarlierFilter holds, and the new tuple of an UPDATE. If that matches,
+// the row stays in the slice, and a DELETE would remove its subscriber-only values.
+func (s *sliceState) mayMatchLaterFilter(r *route, tuple entry.Tuple) bool {
+	if r.widened.update.predicate == nil {
+		return true
+	}
+	isMatch, err := r.widened.update.predicate.Evaluate(tuple)
+	return isMatch || err != nil
+}
+
+// holdForWidening replaces a change that is wrong, or fails, only under the earlier row filters.
+func (f *Filter) holdForWidening(dst []byte, r *route) []byte {
+	if f.details.isHeld {
+		return dst
+	}
+	f.details.isUsed, f.details.isHeld = true, true
+	return f.appendHold(dst, r.target.Table.Name, "a change cannot be delivered under its earlier row filter")
+}
+
+// findOmissionConflict tells why readers would notice, after the open entry's change, that the changes of an excluded
+// target are omitted. It returns "" if they would not.
+func (d *changeDescriber) findOmissionConflict(target *Table) string {
+	name, oid := target.Table.Name, target.Table.OID
+	earlier := d.details.replaced.byName[name]
+	wasReplicated := func(source Source) bool {
+		member, wasPublished := d.details.replaced.bySource[source.Table.OID]
+		return wasPublished && member.target != earlier
+	}
+	listParents := func(state *schema.State) (names []schema.TableName) {
+		relation := state.Relations.Get(oid)
+		parents := listAncestors(state, relation)
+		for _, inherited := range cmp.Or(relation.Definition, &schema.Definition{}).InheritedOIDs {
+			parents = append(parents, state.Relations.Get(inherited))
+		}
+		for _, parent := range parents[1:] {
+			if parent.Table != nil {
+				names = append(names, parent.Table.Name)
+			}
+		}
+		return names
+	}
+	switch {
+	case !d.excluded[name]:
+		return ""
+	case earlier == nil || earlier.Table.OID != oid || slices.ContainsFunc(target.Sources, wasReplicated):
+		return "another table took its place while it awaited a copy"
+	case slices.ContainsFunc(listParents(d.state), func(parent schema.TableName) bool {
+		return !slices.Contains(listParents(d.details.previousState), parent)
+	}):
+		return "it got a parent while it awaited a copy"
+	}
+	return ""
+}
+
 // KeepEarlierTarget resumes entry.CopyModeWiden: the filter passes the rows and columns that the named
 // target had in earlierState. Call it between entries.
 func (f *Filter) KeepEarlierTarget(name schema.TableName, earlierState *schema.State) {
@@ -113,6 +182,26 @@ func (f *Filter) KeepEarlierTarget(name schema.TableName, earlierState *schema.S
 	earlier.addTargets(earlierState, f.publications)
 	f.earlierTargets[name] = earlier.byName[name]
 	f.discardRoutes()
+}
+
+// AddEarlierFilters makes a fixed filter also pass the rows that its targets had in earlierState.
+func (f *Filter) AddEarlierFilters(earlierState *schema.State) {
+	f.slice.loadTargets()
+	for name, target := range f.slice.byName {
+		if f.excluded[name] || target.CopyFilters == nil {
+			continue
+		}
+		if earlier := resolveRules(earlierState, f.publications, target.Table.OID); earlier != nil && earlier.Table.OID == target.Table.OID && !coversRows(target, earlier) {
+			union := *target
+			union.actionFilters = map[schema.Action][]RowFilter{}
+			for action, filters := range target.actionFilters {
+				if earlier.CopyFilters != nil {
+					union.actionFilters[action] = slices.Concat(filters, earlier.CopyFilters)
+				}
+			}
+			f.earlierTargets[name] = &union
+		}
+	}
 }
 
 // getMemberInForce returns the version of a source and its target that the stream follows.

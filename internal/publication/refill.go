@@ -157,6 +157,47 @@ func (o *omittedChanges) addUpdate(r *route, message entry.Message) error {
 	return nil
 }
 
+// refillNotice identifies a change for which schema.TableChange.IsRefillNotice holds.
+type refillNotice struct {
+	target     pg.OID
+	endsRefill bool // otherwise HasOmittedChanges
+}
+
+// errNeedsRefillNotice directs a change to appendRefillNotice first.
+var errNeedsRefillNotice = errors.New("the change is not a row of the rewrite")
+
+// getRefillNotice returns the notice for a change of a rewritten target that is not a row of a refill.
+func (d *changeDescriber) getRefillNotice(target *Table, source pg.OID) refillNotice {
+	_, isOmitted := d.details.awaitedRefills[source]
+	return refillNotice{target: target.Table.OID, endsRefill: !isOmitted && !d.lacksRefilledRows(target)}
+}
+
+// requireRefillNotice diverts the changes of a route if their notice is still to be sent.
+func (d *changeDescriber) requireRefillNotice(r *route, target *Table) {
+	change := d.details.change
+	if change == nil || len(change.Refills) == 0 || !change.HasOrigins || r.input.Origin&schema.OriginRefill != 0 || !isRewritten(target, change) {
+		return
+	}
+	if notice := d.getRefillNotice(target, r.input.OID); !d.details.sentNotices[notice] {
+		if r.insert.err = errNeedsRefillNotice; !notice.endsRefill {
+			r.update.err, r.delete.err = errNeedsRefillNotice, errNeedsRefillNotice
+		}
+	}
+}
+
+func (f *Filter) appendRefillNotice(dst []byte, r *route) []byte {
+	target := f.slice.bySource[r.input.OID].target
+	notice := f.getRefillNotice(target, r.input.OID)
+	if f.details.sentNotices == nil {
+		f.details.sentNotices = map[refillNotice]bool{}
+	}
+	f.details.sentNotices[notice] = true
+	f.discardRoutes()
+	change := newTableChange(target, target)
+	change.EndsRefill, change.HasOmittedChanges = notice.endsRefill, !notice.endsRefill
+	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change})
+}
+
 func (f *Filter) processRefill(message entry.Message) error {
 	refill, err := entry.ParseRefill(message)
 	if omitted := f.details.omittedChanges[refill.Table]; omitted != nil {

@@ -1,6 +1,8 @@
 package publication
 
 import (
+	"slices"
+
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
@@ -13,7 +15,8 @@ func findOutdatedShape(earlier, later schema.Column) *datum.Shape {
 		return nil
 	}
 	earlierTable := &schema.Table{Columns: []schema.Column{earlier}}
-	if !hasOutdatedValues(earlierTable, &schema.Table{Columns: []schema.Column{later}}) {
+	laterTable := &schema.Table{Columns: []schema.Column{later}}
+	if !hasOutdatedValues(earlierTable, laterTable) && !earlierTable.HasChangedType(laterTable, hasOtherFields) {
 		return nil
 	}
 	shape := &datum.Shape{FieldIndexes: map[pg.OID][]int{}}
@@ -25,17 +28,30 @@ func findOutdatedShape(earlier, later schema.Column) *datum.Shape {
 }
 
 // reshapeValues replaces the outdated ones among the route's values.
-func (r *route) reshapeValues() error {
-	for index, shape := range r.outdatedShapes {
+func (r *route) reshapeValues() (err error) {
+	for index := range r.outdatedShapes {
 		value := &r.values[r.inputIndexes[index]]
-		if value.IsNull() || value.IsUnchanged() {
-			continue
+		if *value, err = r.reshapeValue(index, *value); err != nil {
+			return err
 		}
-		data, err := shape.AppendReshaped(nil, r.output.Columns[index].Type, value.GetData())
-		if err != nil {
-			return errOutdatedValue
-		}
-		*value = entry.AppendValue(nil, data)
 	}
 	return nil
+}
+
+// reshapeValue converts an input value to the type of the output column at index.
+func (r *route) reshapeValue(index int, value entry.Value) (entry.Value, error) {
+	shape := r.outdatedShapes[index]
+	if shape == nil || value.IsNull() || value.IsUnchanged() {
+		return value, nil
+	}
+	data, err := shape.AppendReshaped(nil, r.output.Columns[index].Type, value.GetData())
+	if err != nil {
+		return nil, errOutdatedValue
+	}
+	return entry.AppendValue(nil, data), nil
+}
+
+// hasOtherFields reports whether a composite type has gained or lost a field.
+func hasOtherFields(earlier, later *schema.Type) bool {
+	return !slices.Equal(datum.ListFieldIndexes(earlier), datum.ListFieldIndexes(later))
 }

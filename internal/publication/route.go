@@ -32,6 +32,7 @@ type route struct {
 	// wrote them, if input has columns beyond those of the state.
 	// Such a column was dropped later in a committed transaction, but was added by a prepared one.
 	prepared *route
+	widened  *route // under the later version of target; see mayMatchLaterFilter
 
 	insert, update, delete rule
 

@@ -42,10 +42,7 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	case !rule.isPublished:
 		return dst, nil
 	case rule.err != nil:
-		if errors.Is(rule.err, errAwaitsRefill) {
-			return f.processOmittedChange(dst, r, message)
-		}
-		return f.failChange(dst, r, rule.err), nil
+		return f.divertRow(dst, r, message, rule.err)
 	case rule.predicate == nil:
 		return f.passRow(dst, r, message)
 	case kind == entry.MessageUpdate:
@@ -62,6 +59,24 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 		return dst, nil
 	}
 	return f.passRow(dst, r, message)
+}
+
+// divertRow handles a change whose rule has an error.
+func (f *Filter) divertRow(dst []byte, r *route, message entry.Message, cause error) (_ []byte, err error) {
+	switch {
+	case errors.Is(cause, errAwaitsRefill):
+		return f.processOmittedChange(dst, r, message)
+	case errors.Is(cause, errUnknownOrder):
+		dst, err = f.orderCreatedRows(dst, r.target.Table.OID)
+	case errors.Is(cause, errNeedsRefillNotice):
+		dst = f.appendRefillNotice(dst, r)
+	default:
+		return f.failChange(dst, r, cause), nil
+	}
+	if err != nil {
+		return dst, err
+	}
+	return f.processRow(dst, message)
 }
 
 // processIdentityUpdate filters an Update that has an old tuple, and so may move across the filter.
@@ -89,6 +104,8 @@ func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Messa
 		return f.failEvaluation(dst, r, err)
 	case wasMatch && isMatch:
 		return f.passRow(dst, r, message)
+	case wasMatch && f.hasEarlierFilter(r) && f.mayMatchLaterFilter(r, row.New):
+		return f.holdForWidening(dst, r), nil
 	case wasMatch:
 		return f.appendRow(dst, r, entry.MessageDelete, entry.Row{Old: row.Old})
 	case isMatch:

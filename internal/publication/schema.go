@@ -53,7 +53,7 @@ func (f *Filter) processSchema(dst []byte, message entry.Message) ([]byte, error
 	if f.VisitStates != nil && MayAffectOtherTables(effect.previousState, change, f.publications) {
 		f.stableLSN = f.getHeader().EndLSN
 	}
-	return f.appendTransition(dst, change, effect), nil
+	return f.appendTransition(dst, change, effect)
 }
 
 // processPreparedSchema puts a prepared transaction's schema in force until the end of its Prepare entry.
@@ -74,7 +74,7 @@ func (f *Filter) processPreparedSchema(dst []byte, message entry.Message) ([]byt
 	f.details.committedSlice = f.slice
 	f.slice = f.slice.cloneIndexes()
 	f.discardRoutes()
-	return f.appendTransition(dst, change, f.applyChange(change, f.state.Apply(change))), nil
+	return f.appendTransition(dst, change, f.applyChange(change, f.state.Apply(change)))
 }
 
 // rebaseChange adapts the change of a Prepare entry that is sent again to the DDL that has committed since.
@@ -91,7 +91,7 @@ func (f *Filter) rebaseChange(change *schema.Change) error {
 }
 
 // appendTransition appends the SchemaChange message of a transition, and requires the copies that remain.
-func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect transition) []byte {
+func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect transition) ([]byte, error) {
 	f.details.isUsed = true
 	f.details.change = change
 	f.details.replaced = effect.replaced
@@ -103,6 +103,14 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		previous := effect.replaced.findPredecessor(target)
 		reason := cmp.Or(findCopyReason(previous, target, change), f.findWideningConflict(previous, target, change), f.findPendingRename(previous, target))
 		tableChange := f.describeTableChange(previous, target, reason != "")
+		if cause, err := f.routeRemovedSources(previous, target, &tableChange); err != nil {
+			return dst, err
+		} else if cause != nil {
+			dst = f.failChange(dst, &route{}, cause)
+		}
+		if conflict := f.findOmissionConflict(target); conflict != "" && f.getEntryKind() != entry.Prepare {
+			dst = f.appendHold(dst, target.Table.Name, conflict)
+		}
 		// The subscriber records a table that ceases to be fully published.
 		if tableChange.HasEffect() || previous != nil && previous.IsFullyPublished && !target.IsFullyPublished {
 			changes = append(changes, tableChange)
@@ -123,7 +131,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	for _, requireCopy := range requireCopies {
 		dst = requireCopy(dst)
 	}
-	return dst
+	return dst, nil
 }
 
 // findPendingRename returns the reason for a copy of a target that awaited one under another name, or "".
@@ -219,6 +227,7 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 		result.Removals = append(result.Removals, d.listRemovals(schema.RemovalRewritten, target, refilledOIDs)...)
 		if len(refilledOIDs) < len(listExistingOIDs(target, d.details.change)) {
 			result.After.Table = removeAddedColumns(previous, target)
+			d.awaitFills(target, result.After.Table)
 		}
 	}
 	return result
@@ -258,15 +267,18 @@ func (f *Filter) hasDroppedKey(r *route) bool {
 
 // finishDetails ends an entry that has entryDetails.
 func (f *Filter) finishDetails(dst []byte) (_ []byte, err error) {
-	dst = f.requireMissingRefills(dst)
-	if f.getEntryKind() == entry.CommitPrepared && f.details.change != nil && f.VisitStates != nil {
+	dst, err = f.appendDeferredRows(f.requireMissingRefills(dst))
+	if err == nil && f.getEntryKind() == entry.CommitPrepared && f.details.change != nil && f.VisitStates != nil {
 		dst, err = f.checkVerdict(dst)
 	}
 	if f.details.committedState != nil {
 		f.state = f.details.committedState
 		f.slice = f.details.committedSlice
 	}
-	if f.details.change != nil {
+	for _, name := range f.details.preparedCopies {
+		delete(f.excluded, name)
+	}
+	if f.details.change != nil || f.details.preparedCopies != nil {
 		f.discardRoutes()
 	}
 	f.details = entryDetails{}

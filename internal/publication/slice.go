@@ -32,6 +32,7 @@ func ResolveSlice(state *schema.State, publications []string) ([]Table, error) {
 		byOID[targets[index].Table.OID] = &targets[index]
 	}
 	for _, target := range byOID {
+		target.state = state
 		target.inheritance = target.listInheritance(func(oid pg.OID) *Table { return byOID[oid] }, schema.LinkAdded)
 	}
 	return targets, err

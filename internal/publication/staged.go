@@ -14,6 +14,7 @@ type TargetChange struct {
 	Name     schema.TableName
 	Kind     TargetChangeKind
 	Previous *Table // the target before the message; nil for TargetRedefined
+	Target   *Table // the target after the message; nil like Previous
 	// IsHiddenFromSnapshots reports for TargetRedefined that a query in an earlier snapshot either fails or has the same result.
 	IsHiddenFromSnapshots bool
 }
@@ -50,13 +51,13 @@ func (f *Filter) ListTargetChanges(message entry.Message) (changes []TargetChang
 		previous := effect.replaced.byName[name]
 		switch {
 		case previous != nil && previous.Table.ID != target.Table.ID && hasSameValues(previous, target, change):
-			changes = append(changes, TargetChange{Name: name, Kind: ColumnsChanged, Previous: previous})
+			changes = append(changes, TargetChange{Name: name, Kind: ColumnsChanged, Previous: previous, Target: target})
 		case previous == nil || !hasSameRows(omitRemovedSources(previous, target), target, change):
 			changes = append(changes, TargetChange{Name: name, IsHiddenFromSnapshots: previous != nil && keepsStoredValues(previous, target, change)})
 		case !hasSameRows(previous, target, change):
-			changes = append(changes, TargetChange{Name: name, Kind: PartitionsRemoved, Previous: previous})
+			changes = append(changes, TargetChange{Name: name, Kind: PartitionsRemoved, Previous: previous, Target: target})
 		case len(previous.members) != len(target.members):
-			changes = append(changes, TargetChange{Name: name, Kind: PartitionsAdded, Previous: previous})
+			changes = append(changes, TargetChange{Name: name, Kind: PartitionsAdded, Previous: previous, Target: target})
 		}
 	}
 	return changes, nil
@@ -72,13 +73,11 @@ func keepsStoredValues(previous, target *Table, change *schema.Change) bool {
 		index := earlier.FindColumnByNumber(column.Number)
 		return index >= 0 && earlier.Columns[index].Type.OID != column.Type.OID && (!isText(earlier.Columns[index].Type) || !isText(column.Type))
 	})
-	hasOtherFields := earlier.HasChangedType(later, func(before, after *schema.Type) bool {
-		return !slices.Equal(datum.ListFieldIndexes(before), datum.ListFieldIndexes(after))
-	})
 	hasOtherSource := slices.ContainsFunc(previous.GetSourceOIDs(), func(oid pg.OID) bool {
 		return target.members[oid].Table == nil || slices.Contains(change.Rewritten, oid)
 	})
-	return earlier.OID == later.OID && !hasOtherType && !hasOtherFields && !hasOutdatedValues(earlier, later) && !hasOtherSource && !hasReattachedPartition(target, change)
+	return earlier.OID == later.OID && !hasOtherType && !earlier.HasChangedType(later, hasOtherFields) &&
+		!hasOutdatedValues(earlier, later) && !hasOtherSource && !hasReattachedPartition(target, change)
 }
 
 // hasSameValues reports whether change has only added, dropped or renamed columns, or extended their types.

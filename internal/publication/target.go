@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -28,6 +29,7 @@ type Table struct {
 	actionFilters      map[schema.Action][]RowFilter
 	isListed           bool                 // as in schema.TableChange
 	inheritance        []schema.Inheritance // set only by ResolveSlice
+	state              *schema.State        // set only by ResolveSlice
 	hasColumnList      bool
 	hasStoredGenerated bool
 	columnListErr      error
@@ -154,6 +156,11 @@ func (t *Table) setSources(sources []Source) {
 	})
 }
 
+// PublishesAllDeletes reports whether the subscriber follows each DELETE of a source's rows in the slice.
+func (t *Table) PublishesAllDeletes(source Source) bool {
+	return source.Actions&schema.ActionDelete != 0 && areFiltersEqual(t.actionFilters[schema.ActionDelete], t.CopyFilters)
+}
+
 // Check returns the reason why the target cannot be replicated, with the remedy, or nil.
 func (t *Table) Check() error {
 	if table := t.findNonHeapSource(); table != nil {
@@ -174,12 +181,12 @@ func (t *Table) findNonHeapSource() *schema.Table {
 }
 
 // CheckIdentity returns the reason why a published UPDATE or DELETE would stop the subscription,
-// with the remedy, or nil.
+// with the remedy, or nil. The target must be a result of ResolveSlice.
 func (t *Table) CheckIdentity() error {
 	for _, source := range t.Sources {
 		route := t.newRoute(source, source.Table, false)
 		if err := cmp.Or(route.update.identityErr, route.delete.identityErr); err != nil {
-			return err
+			return removeHarmfulRemedy(failure.FromError(err, failure.CodeUnclassified), source.Table.OID, t.state)
 		}
 	}
 	return nil

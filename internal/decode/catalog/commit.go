@@ -157,7 +157,7 @@ func (m *Mirror) discardDescriptors(nodes map[groupKey]bool) {
 
 // describeChange returns the difference between the descriptors in previous and those in next.
 func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relation, next *descriptors) *schema.Change {
-	change := &schema.Change{Publications: m.publications, Refills: ending.listRefills(refilledClasses)}
+	change := &schema.Change{Publications: m.publications, Refills: ending.listRefills(refilledClasses), HasOrigins: true}
 	wasUnbound := ending.findUnboundClasses()
 	// The final rows of a reattached partition can equal the committed ones.
 	for oid := range wasUnbound {

@@ -46,6 +46,9 @@ type Relation struct {
 	schema.Relation
 	ToastOID   pg.OID      // 0 if there is no TOAST relation
 	Attributes []Attribute // in attnum order, including dropped attributes
+
+	isTransient bool      // the heap of a rewrite
+	withOrigin  *Relation // caches the result of Mirror.AddOrigin
 }
 
 // Attribute describes one position of a heap tuple.
@@ -138,7 +141,7 @@ func (d *descriptors) getRelation(oid pg.OID) *Relation {
 	case class.getOID(classRewrite) != 0:
 		// The rows of a transient heap are those of its table, whose columns have already changed.
 		if rewritten, _ := d.getObject(pgClass, class.getOID(classRewrite)); d.isRefillable(rewritten) {
-			relation.OID = rewritten.getOID(classOID)
+			relation.OID, relation.isTransient = rewritten.getOID(classOID), true
 			d.describeTable(relation, rewritten)
 		}
 	case isUserTable(class):

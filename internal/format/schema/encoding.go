@@ -15,8 +15,11 @@ func ReadTableName(r *codec.Reader) TableName {
 	return TableName{Namespace: r.ReadString(), Name: r.ReadString()}
 }
 
-// hasBoundFlag marks an encoded Identity that a Bound follows.
-const hasBoundFlag Identity = 0x80
+// These mark an encoded Identity that a Bound or an Origin follows.
+const (
+	hasBoundFlag  Identity = 0x80
+	hasOriginFlag Identity = 0x10
+)
 
 // AppendTable appends the encoding of t, which excludes ID.
 func AppendTable(dst []byte, t *Table) []byte {
@@ -28,10 +31,13 @@ func AppendTable(dst []byte, t *Table) []byte {
 
 func (e *typeEncoder) appendTable(dst []byte, t *Table) []byte {
 	dst = AppendTableName(codec.AppendInteger(dst, t.OID), t.Name)
-	if t.Bound == nil {
-		dst = codec.AppendInteger(dst, t.Identity)
-	} else {
+	switch {
+	case t.Bound != nil:
 		dst = AppendBound(codec.AppendInteger(dst, t.Identity|hasBoundFlag), t.Bound)
+	case t.Origin != 0:
+		dst = codec.AppendInteger(codec.AppendInteger(dst, t.Identity|hasOriginFlag), t.Origin)
+	default:
+		dst = codec.AppendInteger(dst, t.Identity)
 	}
 	return codec.AppendList(dst, t.Columns, func(dst []byte, column Column) []byte {
 		dst = codec.AppendInteger(codec.AppendBytes(dst, column.Name), column.Number)
@@ -56,6 +62,11 @@ func (d typeDecoder) readTable(r *codec.Reader) *Table {
 	if t.Identity&hasBoundFlag != 0 {
 		t.Identity &^= hasBoundFlag
 		t.Bound = ReadBound(r)
+	} else if t.Identity&hasOriginFlag != 0 {
+		t.Identity &^= hasOriginFlag
+		if t.Origin = codec.ReadInteger[Origin](r); t.Origin == 0 {
+			r.Fail()
+		}
 	}
 	t.Columns = codec.ReadList(r, func(r *codec.Reader) Column {
 		column := Column{
@@ -99,6 +110,7 @@ const (
 	changeIsComplete changeFlags = 1 << iota
 	changeIsVersion2             // the fields of appendVersion2Fields follow those of version 1
 	changeIsVersion3             // Relogged and Conversions follow, and each Definition has its constraints and the OIDs of its indexes; see also enumLabels
+	changeHasOrigins             // version 4: Discarded follows
 )
 
 // AppendChange appends the encoding of change.
@@ -107,6 +119,9 @@ func AppendChange(dst []byte, change *Change) []byte {
 	flags := changeIsVersion2 | changeIsVersion3
 	if change.IsComplete {
 		flags |= changeIsComplete
+	}
+	if change.HasOrigins {
+		flags |= changeHasOrigins
 	}
 	dst = codec.AppendInteger(codec.AppendInteger(dst, flags), database.MajorVersion)
 	dst = codec.AppendInteger(codec.AppendBytes(dst, database.Encoding), database.LocaleProvider)
@@ -120,7 +135,10 @@ func AppendChange(dst []byte, change *Change) []byte {
 	for _, oids := range [][]pg.OID{change.Dropped, change.Created, change.Rewritten} {
 		dst = codec.AppendList(dst, oids, codec.AppendInteger)
 	}
-	return appendVersion2Fields(dst, change)
+	if dst = appendVersion2Fields(dst, change); change.HasOrigins {
+		dst = codec.AppendList(dst, change.Discarded, codec.AppendInteger)
+	}
+	return dst
 }
 
 func appendVersion2Fields(dst []byte, change *Change) []byte {
@@ -138,12 +156,12 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 	})
 }
 
-// ReadChange reads a value written by AppendChange, of version 1 to 3.
+// ReadChange reads a value written by AppendChange, of version 1 to 4.
 func ReadChange(r *codec.Reader) *Change {
 	flags := codec.ReadInteger[changeFlags](r)
 	types := typeDecoder{}
 	change := &Change{
-		IsComplete: flags&changeIsComplete != 0,
+		IsComplete: flags&changeIsComplete != 0, HasOrigins: flags&changeHasOrigins != 0,
 		Database: Database{
 			MajorVersion: codec.ReadInteger[int](r), Encoding: r.ReadString(), LocaleProvider: codec.ReadInteger[uint8](r),
 			Collate: r.ReadString(), CharacterType: r.ReadString(), Locale: r.ReadString(),
@@ -161,6 +179,9 @@ func ReadChange(r *codec.Reader) *Change {
 	}
 	if flags&changeIsVersion2 != 0 {
 		readVersion2Fields(r, change, flags)
+	}
+	if change.HasOrigins {
+		change.Discarded = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	}
 	return change
 }

@@ -80,6 +80,11 @@ type Change struct {
 	// Conversions and Relogged tell why values of Rewritten may have changed. A change before version 3 lacks them.
 	Conversions []Conversion
 	Relogged    []pg.OID // by SET LOGGED, so WAL lacks their preceding row changes
+	// HasOrigins reports that the descriptors of the transaction's rows have their Origin, and that Discarded is
+	// complete. Releases up to 0.3.0 did not set it.
+	HasOrigins bool
+	// Discarded lists the members of Rewritten of which the decoder has discarded row changes.
+	Discarded []pg.OID
 }
 
 // Conversion identifies a column that ALTER COLUMN TYPE may have named, with a new type or with the same.

@@ -105,6 +105,15 @@ const (
 	IdentityFull Identity = 'f' // all columns; duplicate rows are possible
 )
 
+// Origin is a set of circumstances in which a transaction with DDL has written a row.
+type Origin uint8
+
+// The origins of rows.
+const (
+	OriginRefill   Origin = 1 << iota // by a rewrite of the table
+	OriginDetached                    // after it detached the table from a partition ancestor
+)
+
 // TableName is a schema-qualified name.
 type TableName struct {
 	Namespace string `json:"namespace"`
@@ -128,6 +137,8 @@ type Table struct {
 	Columns  []Column // in attnum order
 	// Bound is set in a stream to an applier if the key is unique only among the rows of one partition.
 	Bound *Bound
+	// Origin is set only in the descriptors of the change log's rows.
+	Origin Origin
 
 	encodedSize       int  // set by Seal
 	repeatsLargeTypes bool // ID is the hash of an encoding of an earlier format; see sharesNoTypes

@@ -51,6 +51,11 @@ func (e *keyExtractor) extractKey(tuple entry.Tuple) (entry.Tuple, error) {
 	return e.key, nil
 }
 
+// isInIdentity reports whether an UPDATE or DELETE under the extractor's descriptor shows the old key.
+func (e *keyExtractor) isInIdentity() bool {
+	return !slices.ContainsFunc(e.columns, func(index int) bool { return !e.table.Columns[index].IsKey })
+}
+
 // convertTo returns the extractor of the same columns for another descriptor of the table.
 func (e *keyExtractor) convertTo(table *schema.Table) (*keyExtractor, error) {
 	converted := &keyExtractor{table: table, values: make([]entry.Value, len(table.Columns))}
@@ -144,6 +149,9 @@ func (r *rangeReader) readChangedKeys(ctx context.Context, extractor *keyExtract
 			return errNotRefreshable
 		}
 		row, err := entry.ParseRow(message)
+		if err == nil && message.GetKind() != entry.MessageInsert && !extractors[row.Table].isInIdentity() {
+			return errNotRefreshable
+		}
 		for _, tuple := range [...]entry.Tuple{row.Old, row.New} {
 			if err != nil || len(tuple) == 0 {
 				continue

@@ -59,8 +59,23 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 	var isMissing, lacksCommit bool
 	var lastID schema.TableID
 	var lastWrites *tableWrites
-	observeMessage := func(message entry.Message) error {
+	var changes []publication.TargetChange // of the open entry
+	loads := tableLoads{}
+	observeMessage := func(message entry.Message) (err error) {
+		if err = loads.observeMessage(message, header.XID, oids); err != nil {
+			return err
+		}
 		switch message.GetKind() {
+		case entry.MessageEnd:
+			for index := 0; lacksCommit && index < len(changes); index++ {
+				if load := loads[header.XID]; isMissing && load != nil && changes[index].Target != nil && !load.isReplayable(changes[index].Target) {
+					changes[index] = publication.TargetChange{Name: changes[index].Name, IsHiddenFromSnapshots: changes[index].Kind != publication.PartitionsRemoved}
+				}
+				comparison.addChange(changes[index], header.LSN, isMissing)
+			}
+			if changes = nil; header.Kind != entry.Prepare {
+				delete(loads, header.XID)
+			}
 		case entry.MessageBegin:
 			err := entry.ParseBegin(message, &header)
 			isMissing = lacksEntry(snapshot, &header)
@@ -77,10 +92,7 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 			return comparison.added.addFill(message, descriptors)
 		case entry.MessageSchema:
 			clear(descriptors)
-			changes, err := filter.ListTargetChanges(message)
-			for index := 0; lacksCommit && index < len(changes); index++ {
-				comparison.addChange(changes[index], header.LSN, isMissing)
-			}
+			changes, err = filter.ListTargetChanges(message)
 			return err
 		case entry.MessageOmitted:
 			omitted, err := entry.ParseOmitted(message)

@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publication"
@@ -117,7 +118,7 @@ func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, o
 		return err
 	}
 	for _, staged := range w.Staged {
-		if err = w.sendMissingChanges(ctx, &staged, end.LSN, selected.state, output.write); err != nil {
+		if err = w.sendMissingChanges(ctx, &staged, end.LSN, selected, output.write); err != nil {
 			return err
 		}
 	}
@@ -144,7 +145,7 @@ func (w *switchWriter) sendSkippedEntries(ctx context.Context, selected *selecti
 
 // sendMissingChanges sends the changes that the tables of one snapshot lack. A snapshot whose tables were all
 // staged again no longer retains the log.
-func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, state *schema.State, next messageHandler) error {
+func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.StagedTables, endLSN pg.LSN, selected *selection, next messageHandler) error {
 	if len(staged.Tables) == 0 {
 		return nil
 	}
@@ -152,8 +153,11 @@ func (w *switchWriter) sendMissingChanges(ctx context.Context, staged *protocol.
 	for index, name := range staged.Tables {
 		names[index] = name.ToSchema()
 	}
-	err := w.readMissingChanges(ctx, &staged.Snapshot, endLSN, state, names, next)
-	if _, isUnreadable := errors.AsType[*ReadError](err); isUnreadable {
+	err := w.sendKeptRows(ctx, selected, &staged.Snapshot, names, endLSN, next)
+	if err == nil {
+		err = w.readMissingChanges(ctx, &staged.Snapshot, endLSN, selected.state, names, next)
+	}
+	if _, isUnreadable := errors.AsType[*ReadError](err); isUnreadable || failure.HasCode(err, failure.CodeCopyRequired) {
 		return w.classifyCopyError(err)
 	}
 	return err

@@ -23,7 +23,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	if len(tracker.tables) == 0 {
 		return nil
 	}
-	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, wasUnlogged: map[pg.OID]bool{}}
+	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, lacksChanges: map[pg.OID]bool{}}
 	earlier, err := readState(ctx, w.Log, w.Position)
 	if err != nil {
 		return err
@@ -37,6 +37,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 		tracker.visit = visit
 		filter := publication.NewFixedFilter(w.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
+		filter.AddEarlierFilters(earlier) // the subscriber still stores their rows
 		filter.OnFilterCrossing = tracker.observeFilterCrossing
 		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
 		filtered = newDeliveredRemover(publication.NewFilter(w.Publications, earlier, selected.excluded.listNames()), filtered)
@@ -56,7 +57,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 	for _, target := range selected.targets {
 		name := target.Table.Name
 		hasUnknownKeys := func(oid pg.OID) bool {
-			return hasRewrittenKey(oid) || history.wasUnlogged[oid] || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid] ||
+			return hasRewrittenKey(oid) || history.lacksChanges[oid] || tracker.hasFailedChange[target.Table.OID] && history.hasOldKeys[oid] ||
 				tracker.tables[name].unboundedRemovalLSN != 0 && history.isRefilled[oid] // its inserts are not new rows
 		}
 		switch table := tracker.tables[name]; {
@@ -78,10 +79,10 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 
 // relationHistory is what the unfiltered log shows of each relation.
 type relationHistory struct {
-	oids        map[schema.TableID]pg.OID
-	isRefilled  map[pg.OID]bool // has a key for each rewritten relation
-	hasOldKeys  map[pg.OID]bool // a change has an old tuple, so it may have released a key
-	wasUnlogged map[pg.OID]bool // within one transaction, and so without leaving the slice
+	oids         map[schema.TableID]pg.OID
+	isRefilled   map[pg.OID]bool // has a key for each rewritten relation
+	hasOldKeys   map[pg.OID]bool // a change has an old tuple, so it may have released a key
+	lacksChanges map[pg.OID]bool // it was unlogged within one transaction, or the decoder has discarded rows
 }
 
 // observeMessage selects every message for newMessageFilter.
@@ -101,9 +102,12 @@ func (h *relationHistory) observeMessage(message entry.Message) (bool, error) {
 		return true, err
 	case entry.MessageSchema:
 		change, err := entry.ParseSchema(message)
+		for index := 0; err == nil && index < len(change.Discarded); index++ {
+			h.lacksChanges[change.Discarded[index]] = true
+		}
 		for index := 0; err == nil && index < len(change.Rewritten); index++ {
 			oid := change.Rewritten[index]
-			h.wasUnlogged[oid] = h.wasUnlogged[oid] || slices.Contains(change.Relogged, oid) && !slices.Contains(change.Created, oid)
+			h.lacksChanges[oid] = h.lacksChanges[oid] || slices.Contains(change.Relogged, oid) && !slices.Contains(change.Created, oid)
 			h.isRefilled[oid] = h.isRefilled[oid] || slices.ContainsFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
 		}
 		return true, err

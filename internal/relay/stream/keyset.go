@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"io"
 	"maps"
 	"os"
@@ -21,13 +22,21 @@ type keySet struct {
 	keys          map[string]bool
 	size, maxSize int
 
+	seed         maphash.Seed
 	file         *os.File // nil until the first run
 	runOffsets   []int64  // of the start of each run, and of the end of the last
 	spilledCount int64    // the sum of the lengths of the runs
 }
 
 func newKeySet(directory string, maxSize int) *keySet {
-	return &keySet{directory: directory, keys: map[string]bool{}, maxSize: maxSize, runOffsets: []int64{0}}
+	return &keySet{directory: directory, keys: map[string]bool{}, maxSize: maxSize, runOffsets: []int64{0}, seed: maphash.MakeSeed()}
+}
+
+var errDamagedKeyFile = errors.New("the relay's temporary file of changed keys is damaged")
+
+// hashKey returns the checksum that follows a key in the file, at offset.
+func (s *keySet) hashKey(offset int64, key string) uint64 {
+	return maphash.String(s.seed, key) ^ uint64(offset)
 }
 
 func (s *keySet) close() {
@@ -59,6 +68,7 @@ func (s *keySet) spillKeys() (err error) {
 	var run []byte
 	for _, key := range slices.Sorted(maps.Keys(s.keys)) {
 		run = append(binary.AppendUvarint(run, uint64(len(key))), key...)
+		run = binary.LittleEndian.AppendUint64(run, s.hashKey(s.runOffsets[len(s.runOffsets)-1]+int64(len(run)), key))
 	}
 	s.runOffsets = append(s.runOffsets, s.runOffsets[len(s.runOffsets)-1]+int64(len(run)))
 	s.spilledCount += int64(len(s.keys))
@@ -85,18 +95,31 @@ func (s *keySet) openRuns() []*runCursor {
 		return key, nil
 	}}}
 	for index, endOffset := range s.runOffsets[1:] {
-		reader := bufio.NewReader(io.NewSectionReader(s.file, s.runOffsets[index], endOffset-s.runOffsets[index]))
-		cursors = append(cursors, &runCursor{readKey: func() (string, error) {
-			length, err := binary.ReadUvarint(reader)
-			if err != nil {
-				return "", err
-			}
-			key := make([]byte, length)
-			_, err = io.ReadFull(reader, key)
-			return string(key), err
-		}})
+		cursors = append(cursors, s.openRun(s.runOffsets[index], endOffset))
 	}
 	return cursors
+}
+
+func (s *keySet) openRun(offset, endOffset int64) *runCursor {
+	const checksumSize = 8
+	reader := bufio.NewReader(io.NewSectionReader(s.file, offset, endOffset-offset))
+	return &runCursor{readKey: func() (string, error) {
+		if offset == endOffset {
+			return "", io.EOF
+		}
+		length, err := binary.ReadUvarint(reader)
+		if err != nil || length > uint64(endOffset-offset) {
+			return "", errDamagedKeyFile
+		}
+		stored := make([]byte, length+checksumSize)
+		_, err = io.ReadFull(reader, stored)
+		key := string(stored[:length])
+		offset += int64(len(binary.AppendUvarint(nil, length)) + len(stored))
+		if err != nil || binary.LittleEndian.Uint64(stored[length:]) != s.hashKey(offset-checksumSize, key) {
+			return "", errDamagedKeyFile
+		}
+		return key, nil
+	}}
 }
 
 // visitChunks passes each key to visit once, in ascending order and up to chunkLength at a time.

@@ -30,3 +30,27 @@ func TestKeySetYieldsEachKeyOnceWithinItsSize(t *testing.T) {
 		t.Fatalf("expected %d distinct sorted keys, actual %v, error %v", keyCount, actual, err)
 	}
 }
+
+func TestKeySetDetectsDamage(t *testing.T) {
+	keys := newKeySet(t.TempDir(), 3*keyOverhead)
+	defer keys.close()
+	for _, key := range []string{"alpha", "beta", "gamma"} {
+		if err := keys.addKey([]byte(key)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	stored := make([]byte, keys.runOffsets[1])
+	if _, err := keys.file.ReadAt(stored, 0); err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(stored) {
+		damaged := slices.Clone(stored)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := keys.file.WriteAt(damaged, 0); err != nil {
+			t.Fatal(err)
+		}
+		if err := keys.visitChunks(1, func([]string) error { return nil }); err == nil {
+			t.Errorf("bit %d: expected an error", bit)
+		}
+	}
+}

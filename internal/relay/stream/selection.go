@@ -118,6 +118,7 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exc
 	// The resolver does not keep the LSN of a Prepare entry, so the verdict is noted before it.
 	isSkipped := map[pg.LSN]bool{}
 	unskipped := newSelector(func(header *entry.Header) bool { return !isSkipped[header.LSN] }, contents)
+	p.connectFilter(ctx, filter, unskipped)
 	err = source.readUntil(ctx, endLSN, newSelector(func(header *entry.Header) bool {
 		if header.Kind != entry.Heartbeat && (slices.Contains(p.SkippedLSNs, header.LSN) || slices.Contains(p.SkippedLSNs, header.PrepareLSN)) {
 			isSkipped[header.LSN] = true

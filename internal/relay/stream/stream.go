@@ -121,10 +121,12 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 	if err != nil {
 		return err
 	}
-	output := newSkippingFilterHandler(ctx, log, filter, o.newTwoPhaseHandler(o.Send))
+	send := o.newTwoPhaseHandler(o.Send)
+	output := newSkippingFilterHandler(ctx, log, filter, send)
 	if !o.IsTwoPhase {
-		output = newOnePhaseHandler(ctx, log, o.Relay, filter, o.Send)
+		send, output = o.Send, newOnePhaseHandler(ctx, log, o.Relay, filter, o.Send)
 	}
+	o.connectFilter(ctx, filter, send)
 	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return readState(ctx, o.Log, lsn) }
 	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {
 		return err

@@ -37,7 +37,11 @@ func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	if t.target.IsPartitioned && !canReadSources {
-		query, err := t.target.BuildQuery(ctx, conn)
+		visible, err := omitLaterSources(ctx, conn, *t.target)
+		if err != nil {
+			return err
+		}
+		query, err := visible.BuildQuery(ctx, conn)
 		t.scans = []tableScan{{Scan: publisher.Scan{Table: t.target.Table, IsPartitioned: true, LeafOIDs: t.target.GetSourceOIDs()}, query: query}}
 		return cmp.Or(err, publisher.RequireAttached(ctx, conn, t.target.GetSourceOIDs()))
 	}
@@ -49,6 +53,14 @@ func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
 		t.scans = append(t.scans, tableScan{Scan: publisher.Scan{Table: source, LeafOIDs: []pg.OID{source.OID}}, query: query})
 	}
 	return err
+}
+
+// omitLaterSources returns target without the sources that were created after conn's snapshot. COPY FREEZE makes their rows visible in it.
+func omitLaterSources(ctx context.Context, conn *pgx.Conn, target publication.Table) (*publication.Table, error) {
+	rows, _ := conn.Query(ctx, "SELECT pg_catalog.unnest($1::pg_catalog.oid[]) EXCEPT SELECT oid FROM pg_catalog.pg_class", target.GetSourceOIDs())
+	laterOIDs, err := pgx.CollectRows(rows, pgx.RowTo[pg.OID])
+	target.Sources = slices.DeleteFunc(slices.Clone(target.Sources), func(source publication.Source) bool { return slices.Contains(laterOIDs, source.Table.OID) })
+	return &target, err
 }
 
 // planScans sets scans, and describes them.

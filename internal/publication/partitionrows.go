@@ -1,0 +1,210 @@
+package publication
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
+)
+
+// An entry's DDL precedes its rows, but a table's rows belong to a published root only between its ATTACH and its
+// removal. Where that matters, the filter reads ahead in the open entry.
+
+// EntryReader gives a filter a second view of its open entry.
+type EntryReader interface {
+	// ReadContents passes the messages between Begin and End to visit; for a verdict, those of its Prepare entry.
+	// It returns ErrMissingRows if the log no longer has that.
+	ReadContents(header entry.Header, visit func(entry.Message) error) error
+	// FlushOutput may consume the filter's output so far, and returns what remains.
+	FlushOutput(dst []byte) ([]byte, error)
+}
+
+// visitEntry calls visit for each table that a message of the open entry changes.
+func (f *Filter) visitEntry(visit func(message entry.Message, table *schema.Table) error) error {
+	tables := map[schema.TableID]*schema.Table{}
+	var ids []schema.TableID
+	return f.EntryReader.ReadContents(f.getHeader(), func(message entry.Message) error {
+		switch message.GetKind() {
+		case entry.MessageTable:
+			table, err := entry.ParseSharedTable(message)
+			if err == nil {
+				tables[table.ID] = table
+			}
+			return err
+		case entry.MessageRefill:
+			refill, err := entry.ParseRefill(message)
+			return errors.Join(err, visit(message, &schema.Table{OID: refill.Table}))
+		case entry.MessageFailure:
+			failed, err := entry.ParseFailure(message)
+			return errors.Join(err, visit(message, &schema.Table{OID: failed.Table}))
+		default:
+		}
+		ids = entry.AppendTableIDs(ids[:0], message)
+		for _, id := range ids {
+			if tables[id] == nil {
+				return newUnexpectedError(message)
+			}
+			if err := visit(message, tables[id]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// errUnknownOrder directs the first change of a new partition to orderCreatedRows.
+var errUnknownOrder = errors.New("the default partition may still have the rows of the new one")
+
+// IsInDefaultPartition reports whether a member's bound narrows when the target gains a partition.
+func (t *Table) IsInDefaultPartition(oid pg.OID) bool {
+	for ; oid != t.Table.OID && t.members[oid].Definition != nil; oid = t.members[oid].Parent {
+		if strings.Contains(t.members[oid].Definition.PartitionBound, ":is_default true") {
+			return true
+		}
+	}
+	return false
+}
+
+// defaultSplit detects that a transaction fills new partitions of a target, and only then removes rows from a default
+// partition. In that order, the target would have those rows twice in between.
+type defaultSplit struct {
+	target      *Table
+	createdOIDs []pg.OID
+	isLoaded    bool
+	isFound     bool
+}
+
+func (s *defaultSplit) isDestination(oid pg.OID) bool {
+	return slices.Contains(s.createdOIDs, oid) && s.target.members[oid].Table != nil
+}
+
+// AddChange takes the transaction's messages in order.
+func (s *defaultSplit) AddChange(kind entry.MessageKind, oid pg.OID) {
+	switch {
+	case s.isDestination(oid):
+		s.isLoaded = s.isLoaded || kind == entry.MessageInsert
+	case s.isLoaded && (kind == entry.MessageUpdate || kind == entry.MessageDelete || kind == entry.MessageTruncate):
+		s.isFound = s.isFound || s.target.IsInDefaultPartition(oid)
+	}
+}
+
+// restrictCreatedSource completes the route of a partition that the open entry has created.
+func (f *Filter) restrictCreatedSource(r *route) {
+	isDeferred, isOrdered := f.details.deferredTargets[r.target.Table.OID]
+	hasDefault := func(source Source) bool { return r.target.IsInDefaultPartition(source.Table.OID) }
+	switch {
+	case isDeferred:
+		r.insert, r.update, r.delete = rule{}, rule{}, rule{}
+	case f.hasOtherColumns(r):
+		r.insert.err = errSeparateColumn
+	case !isOrdered && f.EntryReader != nil && slices.ContainsFunc(r.target.Sources, hasDefault):
+		r.insert.err = errUnknownOrder
+	}
+}
+
+// orderCreatedRows precedes the first insert into a new partition of a target. After a defaultSplit, the rows of
+// the new partitions follow at the end of the entry, or by a copy if other messages depend on their order.
+func (f *Filter) orderCreatedRows(dst []byte, targetOID pg.OID) ([]byte, error) {
+	split := defaultSplit{target: f.slice.byOID[targetOID], createdOIDs: f.details.change.Created}
+	canDefer := true
+	err := f.visitEntry(func(message entry.Message, table *schema.Table) error {
+		kind := message.GetKind()
+		split.AddChange(kind, table.OID)
+		if split.target.members[table.OID].Table != nil && !kind.IsRow() && (kind != entry.MessageTruncate || split.isDestination(table.OID)) {
+			canDefer = canDefer && !split.isLoaded
+		}
+		return nil
+	})
+	if f.details.deferredTargets == nil {
+		f.details.deferredTargets = map[pg.OID]bool{}
+	}
+	canDefer = canDefer && !slices.ContainsFunc(f.details.change.Refills, func(refill schema.Refill) bool { return split.isDestination(refill.Table) })
+	f.details.deferredTargets[targetOID] = split.isFound && canDefer
+	f.discardRoutes()
+	if split.isFound && !canDefer {
+		dst = f.requireCopy(dst, split.target, "a transaction split its default partition and altered it", split.target.IsFullyPublished)
+	}
+	return dst, err
+}
+
+// appendDeferredRows outputs the rows that orderCreatedRows has deferred.
+func (f *Filter) appendDeferredRows(dst []byte) ([]byte, error) {
+	isDeferred := map[pg.OID]bool{}
+	for targetOID, hasDeferredRows := range f.details.deferredTargets {
+		f.details.deferredTargets[targetOID] = false
+		for _, oid := range f.details.change.Created {
+			if hasDeferredRows && f.slice.byOID[targetOID].members[oid].Table != nil {
+				isDeferred[oid] = true
+			}
+		}
+	}
+	if len(isDeferred) == 0 {
+		return dst, nil
+	}
+	f.discardRoutes()
+	err := f.visitEntry(func(message entry.Message, table *schema.Table) (err error) {
+		if !isDeferred[table.OID] || !message.GetKind().IsRow() {
+			return nil
+		}
+		if dst, err = f.processRow(dst, message); err == nil {
+			dst, err = f.EntryReader.FlushOutput(dst)
+		}
+		return err
+	})
+	return dst, err
+}
+
+// routeRemovedSources keeps the partitions that leave a target on their earlier routes if the subscriber keeps their
+// rows. It marks their removals, and returns a failure if row changes cannot complete those rows.
+func (f *Filter) routeRemovedSources(previous, target *Table, change *schema.TableChange) (cause *failure.Error, err error) {
+	removals := map[pg.OID]*schema.Removal{}
+	for index, removal := range change.Removals {
+		if _, isSource := f.details.replaced.bySource[removal.OID]; isSource && (f.KeepsPartitions || removal.IsUnpublished) {
+			if _, isPublished := f.slice.findMember(removal.OID); !isPublished {
+				removals[removal.OID] = &change.Removals[index]
+			}
+		}
+	}
+	if len(removals) == 0 || f.EntryReader == nil || !f.details.change.HasOrigins || f.getEntryKind() == entry.CommitPrepared {
+		return nil, nil
+	}
+	isReplaced := map[pg.OID]bool{}
+	err = f.visitEntry(func(message entry.Message, table *schema.Table) error {
+		switch kind, removal := message.GetKind(), removals[table.OID]; {
+		case removal == nil || table.Origin&schema.OriginDetached != 0:
+		case table.Origin&schema.OriginRefill != 0:
+			isReplaced[table.OID] = true
+		case kind == entry.MessageTruncate:
+			isReplaced[table.OID] = isReplaced[table.OID] || previous.Actions&schema.ActionTruncate != 0
+		case kind.IsRow() || kind == entry.MessageFailure:
+			removal.HasUnsentRows = true
+		}
+		return nil
+	})
+	for oid, removal := range removals {
+		switch {
+		case errors.Is(err, ErrMissingRows): // see processChangedTables
+		case !removal.HasUnsentRows || change.Rows == schema.RowsCopied:
+			continue
+		case isReplaced[oid] || previous.Table.ID != target.Table.ID || change.HasRemoval(schema.RemovalRewritten):
+			cause = newLastChangesFailure(target)
+			continue
+		}
+		if f.details.removedSources == nil {
+			f.details.removedSources = map[pg.OID]member{}
+		}
+		f.details.removedSources[oid] = f.details.replaced.bySource[oid]
+	}
+	if errors.Is(err, ErrMissingRows) {
+		return nil, nil
+	}
+	return cause, err
+}
+
+func newLastChangesFailure(target *Table) *failure.Error {
+	return failure.NewUnsafeCopy("the last changes of a partition whose rows it keeps cannot be delivered with the transaction that removed it").WithTable(target.Table.Name)
+}
