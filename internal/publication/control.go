@@ -98,10 +98,6 @@ func (f *Filter) processTruncate(dst []byte, message entry.Message) ([]byte, err
 	hasExcluded := false
 	for _, id := range truncate.Tables {
 		r, err := f.getRoute(id)
-		if err == nil && errors.Is(r.insert.err, errNeedsRefillNotice) {
-			dst = f.appendRefillNotice(dst, r)
-			r, err = f.getRoute(id)
-		}
 		switch {
 		case err != nil:
 			return dst, err

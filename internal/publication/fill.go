@@ -58,12 +58,14 @@ func (f *Filter) processFill(dst []byte, message entry.Message) ([]byte, error) 
 		f.details.fills[key] = string(fill.Value)
 	}
 	columns := slices.Clone(r.output.Columns)
-	// A later change of the type without a rewrite keeps the meaning of the value.
-	if finalIndex := r.target.Table.FindColumnByNumber(columns[index].Number); finalIndex >= 0 {
-		final := r.target.Table.Columns[finalIndex]
-		columns[index].TypeModifier = final.TypeModifier
-		if final.Type.OID != columns[index].Type.OID {
-			columns[index].Type = final.Type
+	for position, column := range columns {
+		// The subscriber's types already have their final names. A later change of the added column's type without a rewrite keeps the meaning of the value.
+		if finalIndex := r.target.Table.FindColumnByNumber(column.Number); finalIndex >= 0 {
+			if final := r.target.Table.Columns[finalIndex]; position == index {
+				columns[position].Type, columns[position].TypeModifier = final.Type, final.TypeModifier
+			} else if final.Type.OID == column.Type.OID {
+				columns[position].Type = final.Type
+			}
 		}
 	}
 	after := r.target.newDescriptor(columns, r.output)

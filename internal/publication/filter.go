@@ -108,7 +108,7 @@ type entryDetails struct {
 	// deferredTargets has the results of orderCreatedRows, and removedSources those of routeRemovedSources.
 	deferredTargets map[pg.OID]bool
 	removedSources  map[pg.OID]member
-	sentNotices     map[refillNotice]bool
+	refilledTargets []*Table // until appendRefillEnd
 }
 
 // NewFilter returns a filter that starts at an entry boundary where state is in force. It omits the
@@ -258,7 +258,9 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		if f.details.change != nil && member.target.IsPartitioned && slices.Contains(f.details.change.Created, table.OID) {
 			f.restrictCreatedSource(r)
 		}
-		f.requireRefillNotice(r, member.target)
+		if r.insert.err == nil && f.endsRefill(r) {
+			r.insert.err = errEndsRefill
+		}
 		return r
 	}
 	if removed, isRemoved := f.details.removedSources[table.OID]; isRemoved && table.Origin == 0 {
@@ -276,7 +278,6 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 		r.insert = rule{isPublished: true, err: errAwaitsRefill}
 		r.update = r.insert
 		r.delete = r.insert
-		f.requireRefillNotice(r, member.target)
 	}
 	return r
 }

@@ -111,6 +111,9 @@ func describeChange(change schema.TableChange) string {
 		}
 		return describeTable(version.Table)
 	}
+	if change.EndsRefill {
+		return "end_refill " + change.After.Table.Name.Name
+	}
 	line := "change " + describeVersion(change.Before) + " to " + describeVersion(change.After) + []string{"", " created", " detached", " copied"}[change.Rows]
 	for _, removal := range change.Removals {
 		line += " " + []string{"drop", "detach", "truncate", "rewrite"}[removal.Kind] + "=" + removal.Partition.Name

@@ -12,15 +12,26 @@ import (
 )
 
 // SQL can read a jsonpath only as the server's text, which omits some parentheses, as in $ ? ((@ - $.b).abs() > 1).
-// A copy therefore fails at a value whose text parses as another path, or not at all.
+// A copy therefore fails at a value whose text parses as another path, or not at all. It also fails at an xml value
+// with a leading newline that buildSendableExpression cannot reach.
 
-// buildPathCheck returns a condition that is true, or raises sqlconn.CodeSyntaxError if value contains such a path.
-// It returns "" if valueType contains no jsonpath.
+// buildValueCheck is buildPathCheck for a column.
+func buildValueCheck(column schema.Column) string {
+	if base := column.Type.GetBaseType(); base.OID == datum.XMLOID || isXMLArray(base) {
+		return ""
+	}
+	return buildPathCheck(pg.QuoteIdentifier(column.Name), column.Type)
+}
+
+// buildPathCheck returns a condition that is true, or raises sqlconn.CodeSyntaxError if value contains such a value.
+// It returns "" if valueType contains neither jsonpath nor xml.
 func buildPathCheck(value string, valueType *schema.Type) string {
 	var checks []string
 	switch base := valueType.GetBaseType(); {
 	case base.OID == datum.JSONPathOID:
 		return fmt.Sprintf("(CASE WHEN record_image_eq(ROW(%[1]s::jsonpath), ROW(%[1]s::text::jsonpath)) THEN '$' ELSE '(' END)::jsonpath IS NOT NULL", value)
+	case base.OID == datum.XMLOID:
+		return fmt.Sprintf("(CASE WHEN %s THEN '(' ELSE '$' END)::jsonpath IS NOT NULL", formatNewlineTest(value))
 	case base.Kind == schema.KindArray:
 		if check := buildPathCheck("pgfanout_element", base.Element); check != "" {
 			return fmt.Sprintf("(SELECT bool_and(%s) IS NOT FALSE FROM (SELECT unnest(%s)) elements (pgfanout_element))", check, value)
@@ -41,14 +52,18 @@ func buildPathCheck(value string, valueType *schema.Type) string {
 // FindPathFailure returns the failure for an error that buildPathCheck has caused in a query of the table, or nil.
 func (t *Table) FindPathFailure(err error) error {
 	var names []string
+	value := "a jsonpath value that the publisher prints without necessary parentheses"
 	for _, column := range t.Table.Columns {
-		if buildPathCheck("", column.Type) != "" {
+		if buildValueCheck(column) != "" {
+			if datum.ContainsType(column.Type, datum.XMLOID) {
+				value = "a nested xml value whose leading newline, or a jsonpath value whose parentheses, the publisher does not print"
+			}
 			names = append(names, pg.QuoteIdentifier(column.Name))
 		}
 	}
 	if len(names) == 0 || !sqlconn.HasErrorCode(err, sqlconn.CodeSyntaxError) {
 		return nil
 	}
-	return failure.New(failure.CodeUnsupportedType, "column %s has a jsonpath value that the publisher prints without necessary parentheses, "+
-		"so it arrives unchanged only if it is written after the copy", strings.Join(names, " or ")).WithTable(t.Table.Name)
+	return failure.New(failure.CodeUnsupportedType, "column %s has %s, "+
+		"so it arrives unchanged only if it is written after the copy", strings.Join(names, " or "), value).WithTable(t.Table.Name)
 }

@@ -68,7 +68,7 @@ func (t *Table) buildSelect(ctx context.Context, conn *pgx.Conn) (string, error)
 		if err != nil {
 			return "", err
 		}
-		if check := buildPathCheck(pg.QuoteIdentifier(column.Name), column.Type); check != "" {
+		if check := buildValueCheck(column); check != "" {
 			columns[index] = "CASE WHEN " + check + " THEN " + columns[index] + " END"
 		}
 	}

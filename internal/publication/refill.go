@@ -157,44 +157,22 @@ func (o *omittedChanges) addUpdate(r *route, message entry.Message) error {
 	return nil
 }
 
-// refillNotice identifies a change for which schema.TableChange.IsRefillNotice holds.
-type refillNotice struct {
-	target     pg.OID
-	endsRefill bool // otherwise HasOmittedChanges
+// errEndsRefill directs an insert to appendRefillEnd first.
+var errEndsRefill = errors.New("the insert follows the rows of the rewrite")
+
+// endsRefill reports whether an insert of a route is the first that follows the last refill of its target.
+func (d *changeDescriber) endsRefill(r *route) bool {
+	return slices.Contains(d.details.refilledTargets, r.target) && d.details.change.HasOrigins && r.input.Origin&schema.OriginRefill == 0 && !d.lacksRefilledRows(r.target)
 }
 
-// errNeedsRefillNotice directs a change to appendRefillNotice first.
-var errNeedsRefillNotice = errors.New("the change is not a row of the rewrite")
-
-// getRefillNotice returns the notice for a change of a rewritten target that is not a row of a refill.
-func (d *changeDescriber) getRefillNotice(target *Table, source pg.OID) refillNotice {
-	_, isOmitted := d.details.awaitedRefills[source]
-	return refillNotice{target: target.Table.OID, endsRefill: !isOmitted && !d.lacksRefilledRows(target)}
-}
-
-// requireRefillNotice diverts the changes of a route if their notice is still to be sent.
-func (d *changeDescriber) requireRefillNotice(r *route, target *Table) {
-	change := d.details.change
-	if change == nil || len(change.Refills) == 0 || !change.HasOrigins || r.input.Origin&schema.OriginRefill != 0 || !isRewritten(target, change) {
-		return
-	}
-	if notice := d.getRefillNotice(target, r.input.OID); !d.details.sentNotices[notice] {
-		if r.insert.err = errNeedsRefillNotice; !notice.endsRefill {
-			r.update.err, r.delete.err = errNeedsRefillNotice, errNeedsRefillNotice
-		}
-	}
-}
-
-func (f *Filter) appendRefillNotice(dst []byte, r *route) []byte {
-	target := f.slice.bySource[r.input.OID].target
-	notice := f.getRefillNotice(target, r.input.OID)
-	if f.details.sentNotices == nil {
-		f.details.sentNotices = map[refillNotice]bool{}
-	}
-	f.details.sentNotices[notice] = true
+func (f *Filter) appendRefillEnd(dst []byte, target *Table) []byte {
+	f.details.refilledTargets = slices.DeleteFunc(f.details.refilledTargets, func(other *Table) bool { return other == target })
 	f.discardRoutes()
+	if f.excluded[target.Table.Name] || f.getEntryKind() == entry.CommitPrepared {
+		return dst
+	}
 	change := newTableChange(target, target)
-	change.EndsRefill, change.HasOmittedChanges = notice.endsRefill, !notice.endsRefill
+	change.EndsRefill = true
 	return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change})
 }
 

@@ -68,8 +68,8 @@ func (f *Filter) divertRow(dst []byte, r *route, message entry.Message, cause er
 		return f.processOmittedChange(dst, r, message)
 	case errors.Is(cause, errUnknownOrder):
 		dst, err = f.orderCreatedRows(dst, r.target.Table.OID)
-	case errors.Is(cause, errNeedsRefillNotice):
-		dst = f.appendRefillNotice(dst, r)
+	case errors.Is(cause, errEndsRefill):
+		dst = f.appendRefillEnd(dst, r.target)
 	default:
 		return f.failChange(dst, r, cause), nil
 	}

@@ -225,6 +225,9 @@ func (d *changeDescriber) describeTableChange(predecessor, target *Table, needsC
 		refilledOIDs := d.awaitRefills(target)
 		result.Removals = d.listRemovedPartitions(previous, target)
 		result.Removals = append(result.Removals, d.listRemovals(schema.RemovalRewritten, target, refilledOIDs)...)
+		if result.HasRemoval(schema.RemovalRewritten) {
+			d.details.refilledTargets = append(d.details.refilledTargets, target)
+		}
 		if len(refilledOIDs) < len(listExistingOIDs(target, d.details.change)) {
 			result.After.Table = removeAddedColumns(previous, target)
 			d.awaitFills(target, result.After.Table)
@@ -267,7 +270,10 @@ func (f *Filter) hasDroppedKey(r *route) bool {
 
 // finishDetails ends an entry that has entryDetails.
 func (f *Filter) finishDetails(dst []byte) (_ []byte, err error) {
-	dst, err = f.appendDeferredRows(f.requireMissingRefills(dst))
+	for dst = f.requireMissingRefills(dst); len(f.details.refilledTargets) > 0; {
+		dst = f.appendRefillEnd(dst, f.details.refilledTargets[0])
+	}
+	dst, err = f.appendDeferredRows(dst)
 	if err == nil && f.getEntryKind() == entry.CommitPrepared && f.details.change != nil && f.VisitStates != nil {
 		dst, err = f.checkVerdict(dst)
 	}

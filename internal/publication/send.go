@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -26,6 +27,14 @@ var sendExpressions = map[string]string{
 // buildSendableExpression returns an expression for which a binary COPY writes the column's send format.
 func buildSendableExpression(ctx context.Context, conn *pgx.Conn, table schema.TableName, column schema.Column) (string, error) {
 	name := pg.QuoteIdentifier(column.Name)
+	// xml_send omits a leading newline. The send format of text is otherwise the same.
+	switch base := column.Type.GetBaseType(); {
+	case base.OID == datum.XMLOID:
+		return fmt.Sprintf("CASE WHEN %s THEN pg_catalog.textsend(%s::pg_catalog.text) ELSE pg_catalog.xml_send(%[2]s) END", formatNewlineTest(name), name), nil
+	case isXMLArray(base):
+		return fmt.Sprintf("CASE WHEN EXISTS (SELECT FROM pg_catalog.unnest(%s) pgfanout_element WHERE %s) "+
+			"THEN pg_catalog.array_send(%[1]s::pg_catalog.text[]) ELSE pg_catalog.array_send(%[1]s) END", name, formatNewlineTest("pgfanout_element")), nil
+	}
 	typeOIDs := listExtensionTypes(column.Type)
 	if len(typeOIDs) == 0 {
 		return name, nil
@@ -43,6 +52,14 @@ func buildSendableExpression(ctx context.Context, conn *pgx.Conn, table schema.T
 		return "", failure.New(failure.CodeOutdatedExtension, "type %s has no binary send function on the publisher, so the table cannot be copied", typeName).
 			WithTable(table).WithColumn(column.Name).WithRepairSQL("ALTER EXTENSION " + pg.QuoteIdentifier(typeName) + " UPDATE")
 	}
+}
+
+func isXMLArray(t *schema.Type) bool {
+	return t.Kind == schema.KindArray && t.Element.GetBaseType().OID == datum.XMLOID
+}
+
+func formatNewlineTest(value string) string {
+	return "pg_catalog.starts_with(" + value + `::pg_catalog.text, E'\n')`
 }
 
 // listExtensionTypes returns the base types within t that are not built in.

@@ -10,6 +10,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -27,7 +28,14 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		maxLength = int(modifier - pg.TypeModifierOffset)
 		modifier = -1
 	}
-	if !isLossless(source.Type, source.TypeModifier, row.columnType, modifier) {
+	columnType := new(*row.columnType)
+	columnType.checkedTypes, columnType.retiredFields = row.columnType.listCheckedTypes(), findRetiredFields(sourceType, row.columnType)
+	columnType.mayMergeRanges = hasOwnRangeOrder(sourceType) && sourceType.Kind == columnType.Kind
+	publishedType := columnType
+	if columnType.retiredFields != nil {
+		publishedType = columnType.retiredFields.getPublishedType()
+	}
+	if !isLossless(source.Type, source.TypeModifier, publishedType, modifier) {
 		return Column{}, fmt.Errorf("has type %s on the subscriber, which would round or truncate, pad or reinterpret the publisher's values of type %s; "+
 			"give it the publisher's type, with the same modifiers and fields", row.DeclaredType, source.Type.Name)
 	}
@@ -46,8 +54,8 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		IsNotNull:    row.IsNotNull,
 		HasSizeLimit: row.IsVariableLength && row.IsPlainStorage,
 		IsRestricted: (!isSameType || lacksLabel || hasOtherModifier) && !isWidening(source, row) || row.IsComputedFrom || row.IsIdentityAlways ||
-			row.mayLackCharacters && row.IsVariableLength,
-		columnType:       row.columnType,
+			row.mayLackCharacters && row.IsVariableLength || columnType.checkedTypes != nil,
+		columnType:       columnType,
 		normalize:        chooseNormalizer(sourceType, row),
 		name:             pg.QuoteIdentifier(row.Name),
 		baseType:         pg.QuoteIdentifier(row.TypeNamespace, row.TypeName),
@@ -80,6 +88,27 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		column.parameterType = datum.TextOID
 	}
 	return column, nil
+}
+
+// hasOwnRangeOrder reports whether t is a multirange of strings, or an array of one. The relay does not know the collation of
+// its range type, and under another order the subscriber would sort and merge its ranges differently.
+func hasOwnRangeOrder(t *schema.Type) bool {
+	if t.Kind == schema.KindArray {
+		t = t.Element.GetBaseType()
+	}
+	return t.Kind == schema.KindMultirange && t.Element.Kind == schema.KindRange &&
+		slices.Contains([]pg.OID{datum.TextOID, datum.VarcharOID, datum.BpcharOID, datum.NameOID}, t.Element.Element.GetBaseType().OID)
+}
+
+// checkValue refuses the values that typeNode.checkValue does.
+func (t *Table) checkValue(index int, data []byte) error {
+	for _, checked := range t.Columns[index].columnType.checkedTypes {
+		source := &t.Source.Columns[index]
+		if err := datum.VisitValues(source.Type, data, checked.OID, checked.checkValue); err != nil {
+			return failure.FromError(err, failure.CodeUnsupportedType).WithTable(t.Source.Name).WithColumn(source.Name)
+		}
+	}
+	return nil
 }
 
 // isWidening reports whether the subscriber's column is known to accept every value of source.

@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -24,6 +25,13 @@ type typeNode struct {
 	PartModifiers []int32
 
 	parts []*typeNode
+	// checkValue, unless nil, refuses a value of this base type that the subscriber would silently change.
+	checkValue func(data []byte) error
+
+	// These are set only in the copy that a Column has.
+	checkedTypes   []*typeNode
+	retiredFields  *fieldMapping
+	mayMergeRanges bool
 }
 
 const typesSQL = `
@@ -75,10 +83,47 @@ func loadColumnTypes(ctx context.Context, conn *pgx.Conn, definitions []*definit
 			for _, oid := range node.PartOIDs {
 				node.parts = append(node.parts, getNode(oid))
 			}
+			node.checkValue = chooseValueCheck(node.OID, getParameter)
 			*nodes[node.OID] = node
 		}
 	}
 	return nil
+}
+
+// chooseValueCheck returns typeNode.checkValue for a connection with the given parameters.
+func chooseValueCheck(oid pg.OID, getParameter func(string) string) func(data []byte) error {
+	const maxNameSize = 63
+	encoding := getParameter("client_encoding")
+	switch {
+	case oid == datum.IntervalOID:
+		var majorVersion int
+		if _, _ = fmt.Sscanf(getParameter("server_version"), "%d", &majorVersion); majorVersion < datum.FirstInfiniteIntervalVersion {
+			return datum.CheckInterval
+		}
+	case oid == datum.NameOID && encoding != "UTF8" && getParameter("server_encoding") == "UTF8":
+		return func(data []byte) error {
+			if name, err := datum.ToUTF8(encoding, data); err == nil && len(name) > maxNameSize {
+				return fmt.Errorf("a value of type name has %d bytes in the subscriber's encoding: the limit is %d", len(name), maxNameSize)
+			}
+			return nil
+		}
+	}
+	return nil
+}
+
+// listCheckedTypes returns the types within n that have a checkValue.
+func (n *typeNode) listCheckedTypes() (checked []*typeNode) {
+	if n.checkValue != nil {
+		return []*typeNode{n}
+	}
+	for _, part := range n.parts {
+		for _, contained := range part.listCheckedTypes() {
+			if !slices.Contains(checked, contained) {
+				checked = append(checked, contained)
+			}
+		}
+	}
+	return checked
 }
 
 // losslessTargets lists, for a publisher's type, the other built-in types whose input function either
@@ -123,11 +168,21 @@ func isLossless(source *schema.Type, sourceModifier int32, target *typeNode, tar
 	case source.Element != nil:
 		return isLossless(source.Element, sourceModifier, target.parts[0], targetModifier)
 	case source.OID >= pg.FirstNormalOID:
-		return target.OID >= pg.FirstNormalOID && source.Name == target.Name
+		return target.OID >= pg.FirstNormalOID && source.Name == target.Name &&
+			(source.Name != "geometry" && source.Name != "geography" || isSpatialModifierLossless(sourceModifier, targetModifier))
 	case source.OID != target.OID && !slices.Contains(losslessTargets[source.OID], target.OID):
 		return false
 	}
 	return targetModifier < 0 || isModifierLossless(source.OID, sourceModifier, target.OID, targetModifier)
+}
+
+// isSpatialModifierLossless is false if PostGIS could give a value the target's SRID, or convert it between a single shape and a collection.
+func isSpatialModifierLossless(sourceModifier, targetModifier int32) bool {
+	const sridMask, shapeMask = 0x1FFFFF00, 0xFC
+	isKept := func(mask int32) bool {
+		return targetModifier&mask == 0 || sourceModifier >= 0 && sourceModifier&mask == targetModifier&mask
+	}
+	return targetModifier < 0 || isKept(sridMask) && isKept(shapeMask)
 }
 
 // getIntermediateType returns, as SQL, the type in which the server must read and print a value of source

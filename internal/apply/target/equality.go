@@ -141,5 +141,5 @@ func (c *Column) compareWith(operator, value string) string {
 // types that have no equality operator, and tells 1.0 from 1.00. The text of a row comes from output
 // functions, whereas a cast would remove the padding of a bpchar.
 func (c *Column) compareText(value string) string {
-	return fmt.Sprintf(`ROW(t.%s)::pg_catalog.text COLLATE pg_catalog."C" = ROW(%s::%s)::pg_catalog.text`, c.name, value, c.storedType)
+	return fmt.Sprintf(`ROW(%s)::pg_catalog.text COLLATE pg_catalog."C" = ROW(%s::%s)::pg_catalog.text`, c.formatPublishedValue(), value, c.storedType)
 }

@@ -123,11 +123,14 @@ func (t *Table) appendValue(dst []byte, index int, value entry.Value) ([]byte, e
 		return binary.BigEndian.AppendUint32(dst, nullLength), nil
 	}
 	data := value.GetData()
+	if err := t.checkValue(index, data); err != nil {
+		return nil, err
+	}
 	if !t.Columns[index].isText {
 		return append(binary.BigEndian.AppendUint32(dst, uint32(len(data))), data...), t.checkLength(index, data)
 	}
 	start := len(dst)
-	dst, err := datum.AppendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
+	dst, err := t.Columns[index].appendText(append(dst, 0, 0, 0, 0), t.Source.Columns[index].Type, data)
 	if err != nil {
 		return nil, t.newSchemaError("convert a value to text: %v", err).WithColumn(t.Source.Columns[index].Name)
 	}

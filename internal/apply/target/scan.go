@@ -26,7 +26,7 @@ func (b *builder) buildScanSource() string {
 	var columns, values, hashedColumns, hashedValues []string
 	for _, index := range b.matchColumns {
 		column := &b.Columns[index]
-		columns = append(columns, "t."+column.name)
+		columns = append(columns, column.formatPublishedValue())
 		values = append(values, b.oldValues[index]+"::"+column.storedType)
 		if column.isHashable() {
 			hashedColumns = append(hashedColumns, "t."+column.name)

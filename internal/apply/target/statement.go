@@ -80,6 +80,10 @@ func (b *builder) addColumnInput(column *Column) string {
 	if column.intermediateType != "" {
 		text = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_catalog.concat(%[1]s::%s) END", text, column.intermediateType)
 	}
+	if column.columnType.mayMergeRanges {
+		text = fmt.Sprintf(`CASE WHEN pg_catalog.textne(%s::%s::pg_catalog.text, %[1]s) IS NOT TRUE THEN %[1]s WHEN %[3]s THEN NULL END`, text, column.baseType,
+			formatInvalidCast("the subscriber's range type orders its values in another collation than the publisher's"))
+	}
 	return text + "::" + column.baseType
 }
 
@@ -145,10 +149,11 @@ func (b *builder) getInsertValues() string {
 // getUpdatedValue returns the value of a column after an update of row t.
 func (b *builder) getUpdatedValue(index int) string {
 	isToastable := b.Source.Columns[index].Type.Storage.Length <= 0
+	value := b.Columns[index].columnType.retiredFields.formatMerge(b.newValues[index], "t."+b.Columns[index].name)
 	if b.mask == "" || !isToastable && b.shape.kinds != CountKey {
-		return b.newValues[index]
+		return value
 	}
-	return fmt.Sprintf("CASE WHEN pg_catalog.get_byte(%s, %d) = 1 THEN t.%s ELSE %s END", b.mask, index, b.Columns[index].name, b.newValues[index])
+	return fmt.Sprintf("CASE WHEN pg_catalog.get_byte(%s, %d) = 1 THEN t.%s ELSE %s END", b.mask, index, b.Columns[index].name, value)
 }
 
 // getAssignments returns the SET list, and the conditions under which it suffices: UPDATE cannot

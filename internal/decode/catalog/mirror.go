@@ -42,7 +42,7 @@ func newMirror(database schema.Database, databaseOID pg.OID) *Mirror {
 
 // buildDescriptors derives everything that follows from the committed rows.
 func (m *Mirror) buildDescriptors(rows store) {
-	m.committed = newDescriptors(view{committed: rows}, newDependencyGraph())
+	m.committed = m.newDescriptors(view{committed: rows}, newDependencyGraph())
 	m.publications = m.committed.buildPublications()
 	m.hasUnannouncedDefinitions = m.committed.getRow(unannouncedKey) != nil
 	for _, group := range slices.SortedFunc(maps.Keys(rows), compareGroupKeys) {
@@ -84,7 +84,7 @@ func (m *Mirror) getDescriptors(topLevelXID pg.XID) *descriptors {
 		return m.committed
 	}
 	if open.descriptors == nil || open.generation != m.generation {
-		open.descriptors = newDescriptors(open.view, nil)
+		open.descriptors = m.newDescriptors(open.view, nil)
 		open.generation = m.generation
 	}
 	return open.descriptors

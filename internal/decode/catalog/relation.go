@@ -89,6 +89,7 @@ func (v view) getNamespaceName(oid pg.OID) string {
 // descriptors builds and caches the descriptors of one view.
 type descriptors struct {
 	view
+	majorVersion    int
 	types           map[pg.OID]*typeEntry
 	relations       map[pg.OID]*Relation
 	files           map[fileKey]*Relation
@@ -100,8 +101,10 @@ type descriptors struct {
 // fileKey identifies a file within the mirrored database.
 type fileKey struct{ tablespace, fileNode pg.OID }
 
-func newDescriptors(source view, graph *dependencyGraph) *descriptors {
-	return &descriptors{view: source, types: map[pg.OID]*typeEntry{}, relations: map[pg.OID]*Relation{}, files: map[fileKey]*Relation{}, graph: graph}
+func (m *Mirror) newDescriptors(source view, graph *dependencyGraph) *descriptors {
+	return &descriptors{
+		view: source, types: map[pg.OID]*typeEntry{}, relations: map[pg.OID]*Relation{}, files: map[fileKey]*Relation{}, graph: graph, majorVersion: m.database.MajorVersion,
+	}
 }
 
 // findClass returns the OID of the class with the given reltablespace and relfilenode, or 0.

@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -44,10 +45,24 @@ func (d *descriptors) getType(oid pg.OID) *typeEntry {
 	if source, isFound := d.getObject(pgType, oid); isFound {
 		if built := d.buildType(oid, source); built.height < schema.MaxTypeDepth && built.nodeCount <= maxTypeNodeCount {
 			built.converter, _ = datum.NewConverter(built.descriptor, d) // the filter reports an unsupported type
+			if oid == datum.IntervalOID && d.majorVersion < datum.FirstInfiniteIntervalVersion {
+				built.converter = rejectExtremeIntervals(built.converter)
+			}
 			d.types[oid] = built
 		}
 	}
 	return d.types[oid]
+}
+
+// rejectExtremeIntervals wraps the converter of interval, because every later stage takes those values for infinite.
+func rejectExtremeIntervals(convert datum.Converter) datum.Converter {
+	return func(dst, data []byte, maxSize int) ([]byte, error) {
+		converted, err := convert(dst, data, maxSize)
+		if err == nil && datum.CheckInterval(converted[len(dst):]) != nil {
+			return nil, failure.FromError(datum.ErrExtremeInterval, failure.CodeUnsupportedType)
+		}
+		return converted, err
+	}
 }
 
 // FindConverter implements datum.Catalog.

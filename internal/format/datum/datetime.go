@@ -106,8 +106,7 @@ func appendIntervalText(dst, data []byte) ([]byte, error) {
 	microseconds := decodeSigned(data[:8])
 	days := decodeSigned(data[8:12])
 	months := decodeSigned(data[12:])
-	infinity := findInfinity(microseconds, math.MaxInt64)
-	if infinity != "" && days == months && findInfinity(days, math.MaxInt32) == infinity {
+	if infinity := findInfiniteInterval(data); infinity != "" {
 		return append(dst, infinity...), nil
 	}
 	start := len(dst)

@@ -55,8 +55,9 @@ func CheckSupported(t *schema.Type) error {
 // IsReceivable reports whether a server's receive function for t, a supported type, accepts every
 // value in send format and restores it exactly. If not, the server must be given text. It rejects
 // an empty tsquery, int2vector or oidvector, and reads XML as UTF-8 whatever client_encoding is.
+// That of PostGIS rejects degenerate shapes.
 func IsReceivable(t *schema.Type) bool {
-	if t.OID == XMLOID || t.OID == TsqueryOID || t.OID == Int2VectorOID || t.OID == OIDVectorOID {
+	if t.OID == XMLOID || t.OID == TsqueryOID || t.OID == Int2VectorOID || t.OID == OIDVectorOID || findBaseType(t) == spatialType {
 		return false
 	}
 	if t.Element != nil {

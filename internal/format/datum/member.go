@@ -56,8 +56,17 @@ func appendMemberText(dst []byte, t *schema.Type, data []byte, specialCharacters
 	if len(dst) == start || bytes.ContainsAny(dst[start:], specialCharacters) {
 		dst = quoteTail(dst, start, '"', quoteEscape)
 	}
-	return dst, checkSize(len(dst), MaxBufferSize)
+	if t.GetBaseType().Kind == schema.KindBase {
+		return dst, checkSize(len(dst), MaxBufferSize)
+	}
+	return dst, checkSize(len(dst), min(MaxBufferSize, start+max(minNestedTextLimit, maxNestedTextFactor*len(data))))
 }
+
+// Each level of nesting doubles the quotes of a text, so these limit that of a container inside another.
+const (
+	minNestedTextLimit  = 32 << 20
+	maxNestedTextFactor = 64
+)
 
 func checkSize(size, maxSize int) error {
 	if size > maxSize {

@@ -37,13 +37,9 @@ func (s Shape) AppendReshaped(dst []byte, t *schema.Type, data []byte) ([]byte, 
 		return s.appendLabel(dst, t, data)
 	case schema.KindComposite:
 		return s.appendFields(dst, t, data)
-	case schema.KindArray:
-		readArrayShape(&c)
-	case schema.KindRange:
-		c.readBytes(1)
-	case schema.KindMultirange:
-		c.readBytes(4)
 	default:
+	}
+	if !readContainerHeader(&c, t) {
 		return append(dst, data...), nil
 	}
 	dst = append(dst, data[:len(data)-len(c.rest)]...)

@@ -24,15 +24,17 @@ var operatorPrecedences = [...]int{operatorOr: 1, operatorAnd: 2, operatorPhrase
 // convertTsvector converts a TSVectorData: a count, a WordEntry for each lexeme (1 bit: has
 // positions; 11 bits: length; 20 bits: offset), and the lexemes, each followed by its 2-byte aligned
 // position count and positions.
-func convertTsvector(dst, data []byte, _ int) ([]byte, error) {
+func convertTsvector(dst, data []byte, maxSize int) ([]byte, error) {
 	c := cursor{rest: data}
 	count := c.readStored(4)
 	entries := cursor{rest: c.readBytes(4 * count)}
-	areaSize := len(c.rest)
+	area := c.rest
+	areaSize := len(area)
 	dst = sendOrder.AppendUint32(dst, uint32(count))
 	for len(entries.rest) > 0 && !c.hasFailed {
 		entry := entries.readStored(4)
-		c.readBytes(entry>>12 - (areaSize - len(c.rest)))
+		c.rest = area // tsvectorrecv sorts the entries, but not the lexemes
+		c.readBytes(entry >> 12)
 		dst = append(append(dst, c.readBytes(entry>>1&0x7ff)...), 0)
 		positionCount := 0
 		if entry&1 != 0 {
@@ -40,6 +42,9 @@ func convertTsvector(dst, data []byte, _ int) ([]byte, error) {
 			positionCount = c.readStored(2)
 		}
 		dst = appendSwapped(sendOrder.AppendUint16(dst, uint16(positionCount)), c.readBytes(2*positionCount), 2)
+		if err := checkSize(len(dst), maxSize); err != nil {
+			return nil, err
+		}
 	}
 	c.readBytes(len(c.rest)) // the server may leave unused space
 	return c.finish(dst, "tsvector")

@@ -24,8 +24,9 @@ func convertXML(dst, data []byte, _ int) ([]byte, error) {
 		case string(version) != "1.0":
 			return fmt.Appendf(dst, `<?xml version="%s"?>%s`, version, data), nil
 		}
+		data = bytes.TrimPrefix(data, []byte("\n"))
 	}
-	return append(dst, bytes.TrimPrefix(data, []byte("\n"))...), nil
+	return append(dst, data...), nil
 }
 
 // appendXMLText removes the encoding that the server declares to a client that does not use UTF8.

@@ -103,14 +103,11 @@ type TableChange struct {
 	UpdatedColumns []int16
 	// EndsRefill is set in a change without another effect. The inserts that follow are not rows of the table's rewrite.
 	EndsRefill bool
-	// HasOmittedChanges is set in a change without another effect. The transaction has changed rows of the table before its
-	// last rewrite, and the stream omits those changes, or sends them among the rows of the rewrite.
-	HasOmittedChanges bool
 }
 
 // IsRefillNotice reports whether the change only describes the rows of a rewrite that an earlier change has announced.
 func (c *TableChange) IsRefillNotice() bool {
-	return len(c.UpdatedColumns) > 0 || c.EndsRefill || c.HasOmittedChanges
+	return len(c.UpdatedColumns) > 0 || c.EndsRefill
 }
 
 // HasEffect reports whether a subscriber may have to do anything.
@@ -195,7 +192,7 @@ func AppendTableChange(dst []byte, change TableChange) []byte {
 	})
 	dst = codec.AppendList(codec.AppendInteger(dst, change.Rewrite.FileNode), change.Rewrite.ConvertedColumns, codec.AppendInteger)
 	dst = codec.AppendList(codec.AppendBool(dst, change.Rewrite.WasUnlogged), change.UpdatedColumns, codec.AppendInteger)
-	dst = codec.AppendBool(codec.AppendBool(dst, change.EndsRefill), change.HasOmittedChanges)
+	dst = codec.AppendBool(dst, change.EndsRefill)
 	dst = appendOptional(dst, change.AddedValue, func(dst []byte, added *AddedValue) []byte {
 		return codec.AppendBytes(codec.AppendBytes(dst, added.Column), added.Value)
 	})
@@ -219,7 +216,7 @@ func ReadTableChange(r *codec.Reader) TableChange {
 			return TableChange{Before: readSliceTable(r), After: readSliceTable(r), Rows: codec.ReadInteger[RowSource](r), IsFullyPublished: r.ReadBool()}
 		}),
 		Rewrite:        Rewrite{FileNode: codec.ReadInteger[pg.OID](r), ConvertedColumns: codec.ReadList(r, codec.ReadInteger[int16]), WasUnlogged: r.ReadBool()},
-		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]), EndsRefill: r.ReadBool(), HasOmittedChanges: r.ReadBool(),
+		UpdatedColumns: codec.ReadList(r, codec.ReadInteger[int16]), EndsRefill: r.ReadBool(),
 		AddedValue: readOptional(r, func(r *codec.Reader) *AddedValue {
 			return &AddedValue{Column: r.ReadString(), Value: bytes.Clone(r.ReadBytes())}
 		}),

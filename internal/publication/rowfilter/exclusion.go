@@ -62,7 +62,7 @@ func (c *compiler) mayMatchComparison(r *nodetree.Reader, values ValueRange) boo
 	}
 	column, err := c.compile(operands[0].Node)
 	list := c.compileConstants(operands[1].Node, isAny)
-	if err != nil || !column.isColumn || list == nil {
+	if err != nil || !column.isColumn || list == nil || column.getClass() != scalarTypes[values.Column.Type.GetBaseType().OID].class {
 		return true
 	}
 	site, _, err := c.resolveCall(r, "opfuncid", datum.BoolOID, []*expression{column, {typeOID: list.elementOID}})

@@ -63,7 +63,7 @@ func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange
 func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next messageHandler) error {
 	err := publisher.ImportSnapshot(ctx, r.conn, r.snapshot.name, scan.Scan)
 	if err == nil {
-		err = publisher.CopyRows(ctx, r.conn, scan.query+" AND "+condition, newRowWriter(r.table.target.Table, next))
+		err = publisher.CopyRows(ctx, r.conn, scan.query+" AND "+condition, newRowWriter(r.table.target.Table, r.snapshot.state.Database.MajorVersion, next))
 	}
 	_, _ = r.conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
 	return err

@@ -22,11 +22,14 @@ type rowWriter struct {
 	hasHeader bool
 	// unsupported has, for each column, the reason why only NULL can be replicated, or nil.
 	unsupported []error
+	// hasFiniteIntervals reports for each column that it needs datum.CheckInterval.
+	hasFiniteIntervals []bool
 }
 
-func newRowWriter(table *schema.Table, next messageHandler) *rowWriter {
+func newRowWriter(table *schema.Table, majorVersion int, next messageHandler) *rowWriter {
 	w := &rowWriter{table: table, next: next, unsupported: make([]error, len(table.Columns))}
 	for index, column := range table.Columns {
+		w.hasFiniteIntervals = append(w.hasFiniteIntervals, majorVersion < datum.FirstInfiniteIntervalVersion && datum.ContainsType(column.Type, datum.IntervalOID))
 		if err := datum.CheckSupported(column.Type); err != nil {
 			w.unsupported[index] = failure.FromError(err, failure.CodeUnsupportedType).WithTable(table.Name).WithColumn(column.Name)
 		}
@@ -60,7 +63,7 @@ func (w *rowWriter) convertRow(data []byte) (rest []byte, err error) {
 	}
 	data = data[2:]
 	output := entry.StartRow(w.message[:0], entry.MessageInsert, w.table.ID)
-	for _, unsupported := range w.unsupported {
+	for index, unsupported := range w.unsupported {
 		if len(data) < 4 {
 			return nil, w.newMalformedError()
 		}
@@ -71,6 +74,11 @@ func (w *rowWriter) convertRow(data []byte) (rest []byte, err error) {
 		case unsupported != nil:
 			return nil, unsupported
 		case size >= 0 && size <= len(data)-4:
+			if column := &w.table.Columns[index]; w.hasFiniteIntervals[index] {
+				if err := datum.VisitValues(column.Type, data[4:4+size], datum.IntervalOID, datum.CheckInterval); err != nil {
+					return nil, failure.FromError(err, failure.CodeUnsupportedType).WithTable(w.table.Name).WithColumn(column.Name)
+				}
+			}
 			output = entry.AppendValue(output, data[4:4+size])
 			data = data[4+size:]
 		default:

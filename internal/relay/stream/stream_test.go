@@ -134,7 +134,7 @@ func TestReadPreparesRefusesOtherEntries(t *testing.T) {
 func FuzzRowWriter(f *testing.F) {
 	f.Add([]byte("\x00\x01\x00\x00\x00\x02ab\x00\x01\xff\xff\xff\xff" + pg.CopyTrailer))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		writer := newRowWriter(itemTable, func(message []byte) error {
+		writer := newRowWriter(itemTable, itemState.Database.MajorVersion, func(message []byte) error {
 			row, err := entry.ParseRow(message)
 			if err = errors.Join(err, row.New.Split(make([]entry.Value, 1))); err != nil {
 				t.Errorf("converted row %q: %v", message, err)
