@@ -274,7 +274,7 @@ func (d *Decoder) decodeRecord(record *wal.Record) error {
 		return d.decodeControlRecord(record)
 	case wal.ManagerStandby:
 		if record.GetOpcode() == wal.OpcodeRunningTransactions {
-			return d.entries.omitter.removeVisibleXIDs(record)
+			return d.decodeRunningTransactions(record)
 		}
 	case wal.ManagerHeap, wal.ManagerHeap2:
 		if owner != nil && d.gap == noGap {

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"slices"
 
 	"pgfanout/internal/base/pg"
@@ -117,6 +118,30 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 		return err
 	}
 	return d.output.endEntry()
+}
+
+// decodeRunningTransactions rolls back the prepared transactions that have ended without a verdict record. Crash recovery
+// of PostgreSQL 17 and 18 loses one whose state file an unfinished checkpoint has written. Each entry gets one byte of the
+// record as its position, and those that do not fit are left to the next record.
+func (d *Decoder) decodeRunningTransactions(record *wal.Record) error {
+	snapshot, err := wal.ParseRunningTransactions(record)
+	if err != nil {
+		return err
+	}
+	d.entries.omitter.removeVisibleXIDs(snapshot)
+	ended := slices.DeleteFunc(slices.Clone(d.transactions.list), func(t *transaction) bool { return !t.hasPrepareEntry() || !snapshot.HasEnded(t.xid) })
+	slices.SortFunc(ended, func(a, b *transaction) int { return cmp.Compare(a.prepareLSN, b.prepareLSN) })
+	for index, t := range ended[:min(len(ended), int(record.EndLSN-record.LSN))] {
+		header := d.newHeader(entry.RollbackPrepared, record)
+		header.LSN += pg.LSN(index)
+		header.EndLSN, header.XID, header.PrepareLSN = header.LSN+1, t.xid, t.prepareLSN
+		if err = cmp.Or(d.output.beginEntry(&header, t.gid, nil), d.output.endEntry()); err != nil {
+			return err
+		}
+		d.entries.releaseUnpublishedRows(t, false)
+		d.discardTransaction(t)
+	}
+	return nil
 }
 
 // abortTransaction discards the transaction or subtransaction that is in d.transactionEnd.

@@ -7,7 +7,6 @@ import (
 	"pgfanout/internal/base/codec"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/catalog"
-	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -119,18 +118,13 @@ func (o *omitter) finishCommit(xid pg.XID) {
 }
 
 // removeVisibleXIDs forgets the commits that a snapshot of the publisher contains. A busy publisher logs one every 15 s.
-func (o *omitter) removeVisibleXIDs(record *wal.Record) error {
-	snapshot, err := wal.ParseRunningTransactions(record)
-	if err != nil {
-		return err
-	}
+func (o *omitter) removeVisibleXIDs(snapshot pg.Snapshot) {
 	for oid, xids := range o.recentXIDs {
 		o.recentXIDs[oid] = slices.DeleteFunc(xids, snapshot.HasEnded)
 		if len(o.recentXIDs[oid]) == 0 {
 			delete(o.recentXIDs, oid)
 		}
 	}
-	return nil
 }
 
 func (o *omitter) appendState(dst []byte) []byte {

@@ -37,7 +37,7 @@ func (n *typeNode) hasEquality() bool {
 		// The operator of an unknown extension can raise an error, as that of vector does for different dimensions.
 		return n.HasOperatorClass && n.OID < pg.FirstNormalOID || n.isBytewise() || n.isExtension("citext")
 	}
-	return !slices.ContainsFunc(n.parts, func(part *typeNode) bool { return !part.hasEquality() })
+	return n.retiredFields == nil && !slices.ContainsFunc(n.parts, func(part *typeNode) bool { return !part.hasEquality() })
 }
 
 // normalizer appends a form of a value's data that is the same for all values that the subscriber equates with it.

@@ -81,8 +81,9 @@ func (b *builder) addColumnInput(column *Column) string {
 		text = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_catalog.concat(%[1]s::%s) END", text, column.intermediateType)
 	}
 	if column.columnType.mayMergeRanges {
-		text = fmt.Sprintf(`CASE WHEN pg_catalog.textne(%s::%s::pg_catalog.text, %[1]s) IS NOT TRUE THEN %[1]s WHEN %[3]s THEN NULL END`, text, column.baseType,
-			formatInvalidCast("the subscriber's range type orders its values in another collation than the publisher's"))
+		text = fmt.Sprintf(`CASE WHEN pg_catalog.textne(%s::%s::pg_catalog.text, %[1]s) IS NOT TRUE THEN %[1]s WHEN %[3]s IS NULL THEN NULL END`, text, column.baseType,
+			GetRaiseSQL(b.newSchemaError("column %s would reorder or merge the ranges of a value, because its range type has another collation than the publisher's; "+
+				"create that type on the subscriber as it is on the publisher", column.name)))
 	}
 	return text + "::" + column.baseType
 }

@@ -13,11 +13,11 @@ func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 	writer := switchWriter{newCopyPlanner(&options)}
 	staged := protocol.StagedTables{Snapshot: protocol.CopySnapshot{OldestActiveLSN: options.Log.GetFloor() - 1}}
 	discard := func([]byte) error { return nil }
-	if err := writer.sendMissingChanges(t.Context(), &staged, 150, itemState, discard); err != nil {
+	if err := writer.sendMissingChanges(t.Context(), &staged, 150, &selection{state: itemState}, discard); err != nil {
 		t.Errorf("snapshot without tables: expected no error, actual %v", err)
 	}
 	staged.Tables = []protocol.StagedTable{{TableName: protocol.NewTableName(itemTable.Name)}}
-	err := writer.sendMissingChanges(t.Context(), &staged, 150, itemState, discard)
+	err := writer.sendMissingChanges(t.Context(), &staged, 150, &selection{state: itemState}, discard)
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code != protocol.CodeCopyOutdated {
 		t.Errorf("snapshot with a table: expected the code %s, actual error %v", protocol.CodeCopyOutdated, err)
 	}
