@@ -1,0 +1,19 @@
+# A pending copy lost rows that the subscriber is meant to keep
+
+Found by an independent test of copies, by a model: `copies/new_insert_only_table_loses_inserts`, `copies/paused_copy_loses_rows_of_kept_partition`.
+
+**Symptom.** An outbox that entered an insert-only publication received none of 100 inserts. A kept partition that was filled and dropped during a
+paused copy stayed empty.
+
+**Cause.** The stream omits a table's changes until its copy, but a snapshot replaces them only if the subscriber follows every removal.
+
+**Fix.** The Copy entry reads the omitted entries, follows each inserted row by its replica identity, and repeats the changes of those that an
+unpublished DELETE or TRUNCATE removed before the snapshot. It stops with `copy_required` if it cannot: without a replica identity, after DDL on the
+table, beyond 500,000 changes, or if a kept partition with such rows was removed. `resync --table` accepts their absence.
+
+**Test.** `new insert-only table receives the rows that are deleted before its copy` and `paused copy stops at a kept partition that it has not
+filled` in `testbed/compat/testdata/omitted_changes.txt`.
+
+**Cost.** Those stops, and up to two more reads of the omitted entries for such tables.
+
+Always stopping was rejected: it would happen to nearly every outbox, and its remedy loses the same rows.

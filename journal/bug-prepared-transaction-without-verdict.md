@@ -1,0 +1,13 @@
+# A prepared transaction that the publisher lost in a crash stayed prepared
+
+Found by an independent test of crashes (`publisher_crash_in_checkpoint_leaves_prepared`), by a model.
+
+**Symptom.** The subscriber awaited a verdict forever, and was blocked at the next change of the same row.
+
+**Cause.** Crash recovery of PostgreSQL 17 and 18 can abort a prepared transaction without a record, and the decoder ended one only at a verdict.
+
+**Fix.** A RUNNING_XACTS record that lacks the transaction yields its rollback.
+
+**Test.** `TestPreparedTransactionEndsWithoutVerdictRecord`.
+
+**Cost.** That entry has no time.
