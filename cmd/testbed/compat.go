@@ -25,6 +25,7 @@ func newCompatCommand() *cobra.Command {
 	flags.BoolVar(&options.HasHierarchies, "hierarchies", false, "change partition trees and table names, and compare parents and local objects")
 	flags.BoolVar(&options.HasCopies, "copies", false, "copy into tables with narrower keys and local columns, and edit the configuration inside copies")
 	flags.BoolVar(&options.HasPending, "pending", false, "change schemas and publications while transactions are prepared on their tables")
+	flags.BoolVar(&options.HasPublicationChanges, "publications", false, "change publications inside and beside prepared transactions")
 	flags.BoolVar(&options.HasCommands, "commands", false, "check the claims of repair, adopt and promote, one in each round")
 	flags.BoolVar(&options.HasColumns, "columns", false, "migrate columns, types and constraints, and check local columns, views and types")
 	flags.IntVar(&options.ParallelRoundCount, "parallel", 4, "number of rounds that run at the same time")

@@ -80,13 +80,12 @@ func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.R
 		case form == datum.FormNull:
 			dst = entry.AppendNull(dst)
 		case form == datum.FormAbsent:
-			dst = appendMissing(dst, attribute.Missing)
-			err = attribute.MissingErr
+			dst, err = appendMissing(dst, attribute.AbsentValue, e.rowSizeLimit)
 		default:
 			dst, err = e.appendToasted(dst, t, attribute, data, form, allowsUnchanged)
 		}
 		if err != nil {
-			if errors.Is(err, datum.ErrTooLarge) {
+			if errors.Is(err, datum.ErrTooLarge) && !failure.HasCode(err, failure.CodeRowTooLarge) {
 				return nil, e.newRowSizeError(e.rowSizeLimit + 1)
 			}
 			return nil, fmt.Errorf("attribute %d: %w", index+1, err)
@@ -95,12 +94,13 @@ func (e *rowEncoder) appendTuple(dst []byte, t *transaction, relation *catalog.R
 	return dst, nil
 }
 
-// appendMissing appends the value of catalog.Attribute.Missing.
-func appendMissing(dst, missing []byte) []byte {
+// appendMissing may return datum.ErrTooLarge if dst would exceed maxSize.
+func appendMissing(dst []byte, absent *catalog.AbsentValue, maxSize int) ([]byte, error) {
+	missing, err := absent.GetMissing(maxSize - len(dst))
 	if missing == nil {
-		return entry.AppendNull(dst)
+		return entry.AppendNull(dst), err
 	}
-	return entry.AppendValue(dst, missing)
+	return entry.AppendValue(dst, missing), err
 }
 
 // appendConverted appends the value of a plain payload, which is empty if its type is not supported.

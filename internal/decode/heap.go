@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/catalog"
 	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -135,6 +136,13 @@ func (h *heapDecoder) addTable(t *transaction, table *schema.Table) (isPublished
 	return isPublished, true
 }
 
+func (h *heapDecoder) getRowSizeLimit(isPublished bool) int {
+	if isPublished {
+		return h.maxRowSize
+	}
+	return maxUnpublishedRowSize
+}
+
 func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *catalog.Relation, change *rowChange) error {
 	if err := h.bufferSchemaEffects(t, record.XID); err != nil {
 		return err
@@ -146,10 +154,7 @@ func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *ca
 	if !isRetained {
 		return nil
 	}
-	h.encoder.rowSizeLimit = h.maxRowSize
-	if !isPublished {
-		h.encoder.rowSizeLimit = maxUnpublishedRowSize
-	}
+	h.encoder.rowSizeLimit = h.getRowSizeLimit(isPublished)
 	switch err := h.encoder.encodeRow(t, relation, change); {
 	case err == nil:
 	case errors.Is(err, errStorage):
@@ -225,13 +230,20 @@ func (h *heapDecoder) decodeTruncate(t *transaction, record *wal.Record) error {
 // a Refill message for each rewrite that it started.
 func (h *heapDecoder) bufferSchemaEffects(t *transaction, xid pg.XID) error {
 	for _, added := range h.mirror.TakeAddedColumns(t.xid, xid) {
-		if _, isRetained := h.addTable(t, added.Table); !isRetained {
+		isPublished, isRetained := h.addTable(t, added.Table)
+		if !isRetained {
 			continue
 		}
-		fill := entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: appendMissing(nil, added.Missing)}
-		message := entry.AppendFill(nil, fill)
-		if added.MissingErr != nil {
-			message = h.encoder.encodeFailure(t, added.Table, added.MissingErr)
+		value, err := appendMissing(nil, added.AbsentValue, h.getRowSizeLimit(isPublished))
+		message := entry.AppendFill(nil, entry.Fill{Table: added.Table.ID, ColumnIndex: uint16(added.ColumnIndex), Value: value})
+		switch {
+		case !isPublished && errors.Is(err, datum.ErrTooLarge):
+			t.unpublished.discardTable(added.Table.OID)
+			continue
+		case err != nil:
+			message = h.encoder.encodeFailure(t, added.Table, err)
+		case !isPublished:
+			t.unpublished.size += int64(len(message))
 		}
 		if err := h.rowFiles.bufferMessage(t, xid, message); err != nil {
 			return err

@@ -21,6 +21,9 @@ type entryWriter struct {
 // releaseTransaction outputs the entry of the Commit or Prepare record that is in w.transactionEnd.
 // A Commit entry without messages is omitted.
 func (w *entryWriter) releaseTransaction(t *transaction, header *entry.Header, change *schema.Change) error {
+	if header.Kind == entry.Commit && change == nil && w.omitter.omitsAll(t) {
+		return nil // without reading its files, so damage to them is harmless
+	}
 	err := w.rowFiles.finishBlock(t)
 	if err == nil && header.Kind == entry.Prepare && (t.unpublished.size > w.limits.maxInlineUnpublishedSize || len(t.unpublished.discardedOIDs) > 0) {
 		err = w.rowFiles.separateUnpublishedRows(t, w.transactionEnd.SubXIDs, header.EndLSN)

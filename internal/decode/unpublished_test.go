@@ -2,10 +2,14 @@ package decode
 
 import (
 	"bytes"
+	"errors"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/base/vfs/vfstest"
 	"pgfanout/internal/format/entry"
 	"pgfanout/testbed/pgserver"
@@ -94,5 +98,40 @@ func TestDescriptorsOfUnpublishedTablesAreLimitedAndOmitted(t *testing.T) {
 	r.requireSummary("c S", "c I", `c S I id="a"`)
 	if count := bytes.Count(r.messages, []byte("\x07added_1")); count != 1 {
 		t.Errorf("descriptors with the first added column: expected 1, in the Schema message, actual %d", count)
+	}
+}
+
+func TestUnpublishedCommitReadsNoSpillFile(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, itemsTable)
+	f.runScript("DROP PUBLICATION oracle_5\nINSERT INTO items VALUES ('kept')\na> BEGIN; INSERT INTO items SELECT generate_series(1, 20000)\nCHECKPOINT")
+	f.readWAL()
+	filesystem := vfstest.NewMemory()
+	r := f.startRun(filesystem, 64<<10)
+	requireNoError(t, errors.Join(r.feedRemainder(), r.commitCheckpoint(), r.Close()))
+	names, _ := filesystem.List(testDirectory)
+	path := filepath.Join(testDirectory, names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, spillFilePrefix) })])
+	contents, err := vfs.ReadFile(filesystem, path)
+	requireNoError(t, err)
+	contents[len(contents)/2] ^= 1
+	requireNoError(t, errors.Join(vfs.ReplaceFile(filesystem, path, contents), r.restore()))
+	f.runScript("a> COMMIT")
+	f.readWAL()
+	requireNoError(t, r.feedRemainder())
+	r.requireNothingHeld()
+}
+
+func TestLargeDefaultsOfUnpublishedTableAreNotRetained(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, pgserver.Options{}, itemsTable)
+	f.runScript("DROP PUBLICATION oracle_5\nINSERT INTO items VALUES ('kept')\nALTER TABLE items ADD large text DEFAULT repeat('x', 500000)")
+	r := f.decodeAll()
+	for oid := range r.mirror.GetState().Relations.All() {
+		relation, err := r.mirror.ResolveOID(oid, 0)
+		requireNoError(t, err)
+		added := relation.Attributes[len(relation.Attributes)-1]
+		if value, err := added.GetMissing(entry.MaxRowSize); err != nil || len(value) != 500000 || added.Missing != nil {
+			t.Errorf("expected 500000 bytes on demand, actual %d with %d retained, error %v", len(value), len(added.Missing), err)
+		}
 	}
 }

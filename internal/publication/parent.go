@@ -186,6 +186,7 @@ func formatKey(database *schema.Database, relation schema.Relation, requirements
 		switch {
 		case !isTypePortable, column.Generated != 0, !hasOwnOperatorClass(baseType, element, strategy):
 			return ""
+		case isBytewise && strategy != schema.PartitionByRange: // needs no collation, and a unique constraint needs that of the key
 		case isBytewise:
 			name += ` COLLATE pg_catalog."C"`
 		case element.Collation >= pg.FirstNormalOID, strategy == schema.PartitionByRange && element.Collation > defaultCollationOID:

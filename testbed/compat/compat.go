@@ -39,6 +39,8 @@ type Options struct {
 	HasHierarchies bool
 	// HasPending selects the cases of pending.go, whose DDL meets pending prepared transactions.
 	HasPending bool
+	// HasPublicationChanges selects those of pendingslices.go, whose publications change inside and beside such transactions.
+	HasPublicationChanges bool
 	// HasCopies selects the cases of copyround.go, with narrower keys and configuration edits inside copies.
 	HasCopies bool
 	// HasCommands selects the rounds of commands.go, each of which checks one run of repair, adopt or promote.
@@ -119,7 +121,7 @@ func newRunner(seed uint64, options *Options, statistics *Statistics) runner {
 	if options.HasCopies {
 		return newCopyRound(seed, options, statistics)
 	}
-	if options.HasPending {
+	if options.HasPending || options.HasPublicationChanges {
 		return newPendingRound(seed, options, statistics)
 	}
 	if options.HasColumns {

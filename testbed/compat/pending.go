@@ -7,8 +7,10 @@ import (
 	"strings"
 )
 
-// pendingPublications has the publications of a pendingRound. Each has a subscription of the same name.
-var pendingPublications = []struct{ name, clause string }{
+// pendingPublication is a publication of a pendingRound. It has a subscription of the same name.
+type pendingPublication struct{ name, clause string }
+
+var pendingPublications = []pendingPublication{
 	{"leaves", "FOR ALL TABLES"}, {"roots", "FOR ALL TABLES WITH (publish_via_partition_root)"}, {"lists", "WITH (publish_via_partition_root)"},
 }
 
@@ -28,9 +30,11 @@ var pendingRowTemplates = []string{
 	"UPDATE {schema}.day_0 SET amount = {n} WHERE id = (SELECT min(id) FROM {schema}.day_0 WHERE id > {old})",
 }
 
-// pendingDDLTemplates has statements that can need stronger locks on a subscriber than on the publisher. If one
-// commits, the name of its key changes to value.
-var pendingDDLTemplates = []struct{ sql, key, value string }{
+// pendingTemplate is a transaction with DDL. If it commits, the name of its key changes to value.
+type pendingTemplate struct{ sql, key, value string }
+
+// pendingDDLTemplates has statements that can need stronger locks on a subscriber than on the publisher.
+var pendingDDLTemplates = []pendingTemplate{
 	{sql: "ALTER PUBLICATION lists DROP TABLE {schema}.item; ALTER PUBLICATION lists ADD TABLE {schema}.item {columns}"},
 	{sql: "ALTER PUBLICATION lists DROP TABLE {schema}.item; ALTER PUBLICATION lists ADD TABLE {schema}.item {columns} WHERE (id <> -{n})"},
 	{"ALTER SCHEMA {schema} RENAME TO {prefix}{n}", "{schema}", "{prefix}{n}"},
@@ -44,10 +48,11 @@ var pendingDDLTemplates = []struct{ sql, key, value string }{
 
 // pendingCase generates the transactions of one SQL schema.
 type pendingCase struct {
-	random *rand.Rand
-	number int
-	names  map[string]string // by placeholder
-	log    []string
+	random       *rand.Rand
+	ddlTemplates []pendingTemplate
+	number       int
+	names        map[string]string // by placeholder
+	log          []string
 }
 
 // pendingTransaction is the statements of a transaction, with the change of a name that its commit makes.
@@ -57,11 +62,11 @@ type pendingTransaction struct {
 	hasDDL     bool
 }
 
-func newPendingCase(seed uint64, index int) *pendingCase {
+func newPendingCase(seed uint64, index int, ddlTemplates []pendingTemplate) *pendingCase {
 	prefix := fmt.Sprintf("case_%d_", index)
 	return &pendingCase{
-		random: rand.New(rand.NewPCG(seed, uint64(index)+1)),
-		names:  map[string]string{"{prefix}": prefix, "{schema}": prefix, "{root}": "event", "{label}": "open", "{day}": "0"},
+		random: rand.New(rand.NewPCG(seed, uint64(index)+1)), ddlTemplates: ddlTemplates,
+		names: map[string]string{"{prefix}": prefix, "{schema}": prefix, "{root}": "event", "{label}": "open", "{day}": "0"},
 	}
 }
 
@@ -80,7 +85,7 @@ func (c *pendingCase) generateTransaction(hasDDL bool) pendingTransaction {
 	replacer := c.newReplacer()
 	next := pendingTransaction{gid: replacer.Replace("{prefix}{n}"), sql: chooseItem(c.random, pendingRowTemplates...), hasDDL: hasDDL}
 	if hasDDL {
-		template := chooseItem(c.random, pendingDDLTemplates...)
+		template := chooseItem(c.random, c.ddlTemplates...)
 		next.sql = template.sql
 		next.key = template.key
 		next.value = replacer.Replace(template.value)

@@ -16,3 +16,9 @@ func TestRandomDDLBesidePreparedTransactions(t *testing.T) {
 		t.Fatalf("expected DDL that needs the locks of prepared transactions: %s", statistics)
 	}
 }
+
+func TestRandomPublicationChangesAndPreparedTransactions(t *testing.T) {
+	pgserver.SkipIfShort(t)
+	_, err := compat.Run(t.Context(), compat.Options{HasPublicationChanges: true, Seed: 1, RoundCount: 2, CasesPerRound: 4, ParallelRoundCount: 2, Output: t.Output()})
+	topology.RequireNoError(t, err)
+}

@@ -26,6 +26,12 @@ type pendingRound struct {
 	options    *Options
 	statistics *Statistics
 
+	publications  []pendingPublication
+	schema        string
+	ddlTemplates  []pendingTemplate
+	expectedCodes []string // the SQLSTATEs with which a generated statement may fail
+	flags         string
+
 	top      *topology.Topology
 	session  *session
 	current  *pendingCase
@@ -33,20 +39,28 @@ type pendingRound struct {
 }
 
 func newPendingRound(seed uint64, options *Options, statistics *Statistics) *pendingRound {
-	return &pendingRound{roundIdentity: newRoundIdentity(seed), options: options, statistics: statistics}
+	r := &pendingRound{
+		roundIdentity: newRoundIdentity(seed), options: options, statistics: statistics, flags: "--pending",
+		publications: pendingPublications, schema: pendingSchema, ddlTemplates: pendingDDLTemplates, expectedCodes: []string{sqlconn.CodeLockNotAvailable, codeQueryCanceled},
+	}
+	if options.HasPublicationChanges {
+		r.publications, r.schema, r.ddlTemplates, r.flags = changingPublications, changingSchema, changingTemplates, "--publications"
+		r.expectedCodes = append(r.expectedCodes, rejectedTemplateCodes...)
+	}
+	return r
 }
 
 func (r *pendingRound) generateOptions() topology.Options {
 	random := rand.New(rand.NewPCG(r.seed, 0))
-	options := topology.Options{PublisherOptions: pgserver.Options{Version: r.versions[0]}}
-	for _, publication := range pendingPublications {
+	options := topology.Options{PublisherOptions: pgserver.Options{Version: r.versions[0]}, PublisherSQL: "CREATE TABLE receipt (gid text PRIMARY KEY); "}
+	for _, publication := range r.publications {
 		options.PublisherSQL += "CREATE PUBLICATION " + publication.name + " " + publication.clause + "; "
 		options.Subscriptions = append(options.Subscriptions, topology.Subscription{
 			Name: publication.name, Publications: []string{publication.name},
 			Keys: topology.Keys{"schema_changes": chooseItem(random, "additive", "additive", "all"), "max_connections": 4},
 		})
 	}
-	options.PublisherSQL += "CREATE TABLE receipt (gid text PRIMARY KEY); ALTER PUBLICATION lists ADD TABLE receipt"
+	options.PublisherSQL += "ALTER PUBLICATION lists ADD TABLE receipt"
 	options.SubscriberOptions.Version = r.versions[1]
 	return options
 }
@@ -64,7 +78,7 @@ func (r *pendingRound) run(ctx context.Context) (err error) {
 		return err
 	}
 	for _, index := range r.options.listCaseIndexes() {
-		r.current = newPendingCase(r.seed, index)
+		r.current = newPendingCase(r.seed, index, r.ddlTemplates)
 		if err = r.runCase(ctx); err != nil {
 			return r.describeFailure(index, err)
 		}
@@ -79,7 +93,7 @@ func (r *pendingRound) run(ctx context.Context) (err error) {
 
 func (r *pendingRound) runCase(ctx context.Context) error {
 	c := r.current
-	_, err := r.executeSQL(ctx, c.newReplacer().Replace(pendingSchema))
+	_, err := r.executeSQL(ctx, c.newReplacer().Replace(r.schema))
 	for step := 0; err == nil && (step < pendingStepCount || len(r.prepared) > 0); step++ {
 		switch percentile := c.random.IntN(100); {
 		case len(r.prepared) > 0 && (percentile < 20 || step >= pendingStepCount):
@@ -107,7 +121,7 @@ func (r *pendingRound) executeSQL(ctx context.Context, sql string) (hasSucceeded
 		r.current.log = append(r.current.log, sql+";")
 		return true, nil
 	}
-	if !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable, codeQueryCanceled) {
+	if !sqlconn.HasErrorCode(err, r.expectedCodes...) {
 		return false, fmt.Errorf("%s: %w", sql, err)
 	}
 	r.statistics.FailedStatementCount.Add(1)
@@ -165,7 +179,7 @@ func (r *pendingRound) compareSubscribers(ctx context.Context) error {
 }
 
 func (r *pendingRound) describeFailure(index int, err error) error {
-	details := fmt.Sprintf("-- to run this case alone: testbed compat --pending --seed %d --rounds 1 --case %d\n%s\n", r.seed, index, strings.Join(r.current.log, "\n"))
+	details := fmt.Sprintf("-- to run this case alone: testbed compat %s --seed %d --rounds 1 --case %d\n%s\n", r.flags, r.seed, index, strings.Join(r.current.log, "\n"))
 	for _, subscriber := range r.top.Subscribers {
 		if strings.Contains(err.Error(), " "+subscriber.Name) {
 			details += fmt.Sprintf("-- log of %s, with %v\n%s", subscriber.Name, subscriber.Keys, subscriber.Applier.ReadLogTail())

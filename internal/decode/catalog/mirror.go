@@ -119,9 +119,8 @@ func (m *Mirror) ResolveOID(oid pg.OID, topLevelXID pg.XID) (*Relation, error) {
 // AddedColumn gives the value that ADD COLUMN assigned to a table's rows without writing them.
 type AddedColumn struct {
 	Table       *schema.Table
-	ColumnIndex int    // index into Table.Columns
-	Missing     []byte // as in Attribute
-	MissingErr  error
+	ColumnIndex int // index into Table.Columns
+	*AbsentValue
 }
 
 // TakeAddedColumns returns the columns that a transaction has added since the last call. Call it
@@ -154,8 +153,7 @@ func (m *Mirror) TakeAddedColumns(topLevelXID, currentXID pg.XID) []AddedColumn 
 			// The marker has the value in the type of ADD COLUMN. After a conversion, a refill supplies the values.
 			if column.Number == attribute.getInt16(attributeNumber) && column.Generated == 0 &&
 				open.getRepresentation(column.Type.OID) == open.getRepresentation(attribute.getOID(attributeType)) {
-				missing, err := convertMissingValue(&attribute, visible.getType(column.Type.OID))
-				columns = append(columns, AddedColumn{relation.Table, index, missing, err})
+				columns = append(columns, AddedColumn{relation.Table, index, newAbsentValue(&attribute, visible.getType(column.Type.OID))})
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -89,8 +90,28 @@ func decodeSentMissingValue(stored []byte, elementType *schema.Type) ([]byte, er
 	return shape.AppendReshaped([]byte{}, elementType, element)
 }
 
-// convertMissingValue returns the value of Attribute.Missing for a pg_attribute row.
-func convertMissingValue(attribute *fields, columnType *typeEntry) (value []byte, err error) {
+// A few stored bytes can stand for megabytes, so the mirror limits the missing values that it keeps converted.
+const (
+	maxCachedMissingSize = 8 << 10
+	// maxRetainedMissingSize applies where no later conversion is possible. A larger value is unknown.
+	maxRetainedMissingSize = 1 << 20
+)
+
+// newAbsentValue takes a pg_attribute row.
+func newAbsentValue(attribute *fields, columnType *typeEntry) *AbsentValue {
+	switch value, err := convertMissingValue(attribute, columnType, maxCachedMissingSize); {
+	case errors.Is(err, datum.ErrTooLarge):
+		retained := *attribute
+		return &AbsentValue{convertLarge: func(maxSize int) ([]byte, error) { return convertMissingValue(&retained, columnType, maxSize) }}
+	case value == nil && err == nil:
+		return nullAbsentValue
+	default:
+		return &AbsentValue{Missing: value, MissingErr: err}
+	}
+}
+
+// convertMissingValue returns the result of AbsentValue.GetMissing for a pg_attribute row.
+func convertMissingValue(attribute *fields, columnType *typeEntry, maxSize int) (value []byte, err error) {
 	stored := attribute[attributeMissing]
 	switch {
 	case !attribute.getBool(attributeHasMissing):
@@ -98,22 +119,22 @@ func convertMissingValue(attribute *fields, columnType *typeEntry) (value []byte
 	case columnType.converter == nil:
 		return []byte{}, nil
 	case len(stored) == 0:
-		err = fmt.Errorf("type %s had no send function at the relay's first start", columnType.descriptor.Name)
+		err = fmt.Errorf("at the relay's first start it exceeded %d bytes, or type %s had no send function", maxRetainedMissingSize, columnType.descriptor.Name)
 	case stored[0] == missingSent:
 		value, err = decodeSentMissingValue(stored[1:], columnType.descriptor)
 	default:
-		value, err = convertOnDiskMissingValue(stored[1:], columnType)
+		value, err = convertOnDiskMissingValue(stored[1:], columnType, maxSize)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, datum.ErrTooLarge) {
 		return nil, failure.New(failure.CodeUnknownDefault, "the value that ADD COLUMN gave to the older rows of column %s is unknown: %v",
 			pg.QuoteIdentifier(attribute.getString(attributeName)), err)
 	}
-	return value, nil
+	return value, err
 }
 
-func convertOnDiskMissingValue(payload []byte, elementType *typeEntry) (_ []byte, err error) {
+func convertOnDiskMissingValue(payload []byte, elementType *typeEntry, maxSize int) (_ []byte, err error) {
 	defer datum.RecoverPanic(&err)
-	array, err := datum.ConvertArray(nil, payload, elementType.descriptor.Storage, elementType.converter)
+	array, err := datum.ConvertArray(nil, payload, elementType.descriptor.Storage, elementType.converter, maxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +148,7 @@ func (d *descriptors) ListMissingFields(rowType pg.OID) []datum.MissingField {
 	for _, attribute := range d.listRows(pgAttribute, source.getOID(typeClass)) {
 		var missing datum.MissingField
 		if attribute.getBool(attributeHasMissing) && !attribute.getBool(attributeIsDropped) {
-			missing.Value, missing.Err = convertMissingValue(&attribute, d.getType(attribute.getOID(attributeType)))
+			missing.Value, missing.Err = convertMissingValue(&attribute, d.getType(attribute.getOID(attributeType)), maxRetainedMissingSize)
 		}
 		missingFields = append(missingFields, missing)
 	}
@@ -176,7 +197,8 @@ func (m *Mirror) queryMissingValues(ctx context.Context, conn *pgx.Conn) error {
 	var array []byte
 	rows := m.committed.committed
 	result, _ := conn.Query(ctx, `SELECT attrelid, attnum::oid, array_send(attmissingval) FROM pg_attribute
-		WHERE atthasmissing AND atttypid = ANY ($1::oid[])`, types)
+		WHERE atthasmissing AND CASE WHEN atttypid = ANY ($1::oid[]) THEN octet_length(array_send(attmissingval)) <= $2 END`,
+		types, maxRetainedMissingSize)
 	_, err = pgx.ForEachRow(result, []any{&class, &number, &array}, func() (err error) {
 		key := makeKey(pgAttribute, pg.OID(class), pg.OID(number))
 		attribute := m.committed.getRow(key).split()

@@ -66,7 +66,7 @@ type pageCache struct {
 // updatePage applies the image or the initialization of a block, if the record has either.
 func (f *catalogFile) updatePage(block *wal.Block, lsn pg.LSN) error {
 	cached := f.pages[block.Number]
-	if cached == nil || block.IsInitialized {
+	if cached == nil || block.IsInitialized || cached.lsn > lsn { // for the last case, see completePages
 		cached = &page{}
 		f.pages[block.Number] = cached
 	}

@@ -65,6 +65,16 @@ type AbsentValue struct {
 	// and empty if the type is not supported. If MissingErr is set, the value is unknown.
 	Missing    []byte
 	MissingErr error
+	// convertLarge, unless nil, replaces both for a value above maxCachedMissingSize.
+	convertLarge func(maxSize int) ([]byte, error)
+}
+
+// GetMissing returns Missing and MissingErr. It may return datum.ErrTooLarge for a value above maxSize.
+func (v *AbsentValue) GetMissing(maxSize int) ([]byte, error) {
+	if v.convertLarge != nil {
+		return v.convertLarge(maxSize)
+	}
+	return v.Missing, v.MissingErr
 }
 
 var nullAbsentValue = &AbsentValue{}
@@ -172,9 +182,7 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 			number := source.getInt16(attributeNumber)
 			attribute.ColumnIndex = len(table.Columns)
 			attribute.Converter = columnType.converter
-			if missing, err := convertMissingValue(&source, columnType); missing != nil || err != nil {
-				attribute.AbsentValue = &AbsentValue{missing, err}
-			}
+			attribute.AbsentValue = newAbsentValue(&source, columnType)
 			table.Columns = append(table.Columns, schema.Column{
 				Name: source.getString(attributeName), Number: number, Type: columnType.descriptor,
 				TypeModifier: int32(source.getInteger(attributeTypeModifier)), Generated: source.getByte(attributeGenerated),

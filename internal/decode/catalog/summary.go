@@ -119,7 +119,7 @@ func (m *Mirror) queryPages(ctx context.Context, conn *pgx.Conn) error {
 		if !file.catalog.isCommitted() {
 			continue
 		}
-		pages, err := querySummaries(ctx, conn, file.catalog, len(m.committed.listRows(pgAttribute, definitions[file.catalog].oid)))
+		pages, err := m.querySummaries(ctx, conn, file.catalog)
 		if err != nil {
 			return fmt.Errorf("query the TIDs of %s: %w", definitions[file.catalog].name, err)
 		}
@@ -129,7 +129,8 @@ func (m *Mirror) queryPages(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // querySummaries returns the pages of a catalog, with a summary of each tuple in conn's snapshot.
-func querySummaries(ctx context.Context, conn *pgx.Conn, id catalogID, attributeCount int) (map[uint32]*page, error) {
+func (m *Mirror) querySummaries(ctx context.Context, conn *pgx.Conn, id catalogID) (map[uint32]*page, error) {
+	attributeCount := len(m.committed.listRows(pgAttribute, definitions[id].oid))
 	keyColumns := []any{"0", "0", definitions[id].name}
 	for index, field := range []int{definitions[id].groupField, definitions[id].keyField} {
 		if field != noField {
@@ -202,7 +203,7 @@ func (l layout) inferUpdate(id catalogID, update *wal.Update, before *fields, ol
 		copy(data[suffixStart:], oldTail[len(oldTail)-update.SuffixLength:])
 	}
 	isTailLogged := update.PrefixLength <= fixedEnd && update.SuffixLength == 0
-	isTailUnchanged := !isSuffixMoved && suffixStart <= fixedEnd
+	isTailUnchanged := !isSuffixMoved && (suffixStart <= fixedEnd || len(middle) == 0)
 	parsedCount := fixedCount
 	if isTailLogged {
 		parsedCount = len(l)

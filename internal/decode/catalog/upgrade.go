@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 
 	"github.com/jackc/pgx/v5"
@@ -62,8 +63,10 @@ func (m *Mirror) LacksDefinitions() bool {
 func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error {
 	var current *Mirror
 	err := runInSnapshot(ctx, conn, func() (err error) {
-		current, err = queryMirror(ctx, conn)
-		return err
+		if current, err = queryMirror(ctx, conn); err != nil {
+			return err
+		}
+		return m.completePages(ctx, conn)
 	})
 	if err != nil {
 		return fmt.Errorf("read the publisher's table definitions: %w", err)
@@ -83,6 +86,33 @@ func (m *Mirror) CompleteDefinitions(ctx context.Context, conn *pgx.Conn) error 
 	m.generation++
 	m.encodedRows = nil
 	m.buildDescriptors(rows)
+	return nil
+}
+
+// completePages adds the summaries of the pages that the cache lacks. They have the publisher's present LSN, so that
+// an earlier record, for which they may be wrong, discards them.
+func (m *Mirror) completePages(ctx context.Context, conn *pgx.Conn) error {
+	for fileNode, file := range m.pages.files {
+		if !file.catalog.isCommitted() {
+			continue
+		}
+		pages, err := m.querySummaries(ctx, conn, file.catalog)
+		if err != nil {
+			return err
+		}
+		var currentFileNode pg.OID
+		var lsn pg.LSN
+		err = conn.QueryRow(ctx, `SELECT pg_catalog.pg_relation_filenode($1::pg_catalog.oid),
+			pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0')::pg_catalog.int8`, definitions[file.catalog].oid).Scan(&currentFileNode, &lsn)
+		if err != nil {
+			return err
+		}
+		for number, summarized := range pages {
+			if summarized.lsn = lsn; fileNode == currentFileNode && file.pages[number] == nil {
+				file.pages[number] = summarized
+			}
+		}
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 
 	"pgfanout/internal/base/largerow"
 	"pgfanout/internal/base/pg"
@@ -69,6 +70,9 @@ type Reader struct {
 	pageHeader []byte // the received part of an incomplete page header
 	partial    []byte // the received part of an incomplete record
 	partialLSN pg.LSN
+	// A logical message is of no use, so partial keeps only its start. discardedChecksum covers its whole body so far.
+	discardedLength   int
+	discardedChecksum uint32
 }
 
 // NewReader returns a reader that expects the stream to start at cursor.LSN.
@@ -97,7 +101,7 @@ func (r *Reader) RewindTo(cursor Cursor) pg.LSN {
 	r.input = nil
 	r.inputLSN = cursor.LSN
 	r.pageHeader = r.pageHeader[:0]
-	r.partial = r.partial[:0]
+	r.partial, r.discardedLength = r.partial[:0], 0
 	return cursor.LSN
 }
 
@@ -148,12 +152,20 @@ func (r *Reader) readFragment(record *Record, batch *Batch, available []byte) (i
 			return false, newLengthError(r.partialLSN, length)
 		}
 	}
-	fragment := available[:min(len(available), length-len(r.partial))]
-	if len(r.partial) > maxRetainedBufferSize { // page headers have confirmed the length
-		r.partial = largerow.GrowBuffer(r.partial, length-len(r.partial))
+	fragment := available[:min(len(available), length-len(r.partial)-r.discardedLength)]
+	switch {
+	case len(r.partial) > PageSize && ResourceManager(r.partial[17]) == managerMessage:
+		if r.discardedLength == 0 {
+			r.discardedChecksum = crc32.Update(0, castagnoliTable, r.partial[recordHeaderSize:])
+		}
+		r.discardedChecksum = crc32.Update(r.discardedChecksum, castagnoliTable, fragment)
+		r.discardedLength += len(fragment)
+	case len(r.partial) > maxRetainedBufferSize: // page headers have confirmed the length
+		r.partial = append(largerow.GrowBuffer(r.partial, length-len(r.partial)), fragment...)
+	default:
+		r.partial = append(r.partial, fragment...)
 	}
-	r.partial = append(r.partial, fragment...)
-	if length == lengthSize || len(r.partial) < length {
+	if length == lengthSize || len(r.partial)+r.discardedLength < length {
 		r.consumeInput(len(fragment))
 		return false, nil
 	}
@@ -173,7 +185,10 @@ func (r *Reader) finishRecord(record *Record, lsn pg.LSN, data []byte, inputLeng
 		return newLengthError(lsn, len(data))
 	}
 	expected := binary.LittleEndian.Uint32(data[20:])
-	actual := computeChecksum(data)
+	actual, discardedLength := computeChecksum(data), r.discardedLength
+	if discardedLength > 0 {
+		actual, r.discardedLength = crc32.Update(r.discardedChecksum, castagnoliTable, data[:20]), 0
+	}
 	if expected != actual {
 		return fmt.Errorf("%w: record at %s: checksum mismatch: expected 0x%08x, actual 0x%08x", ErrInvalid, lsn, expected, actual)
 	}
@@ -185,7 +200,7 @@ func (r *Reader) finishRecord(record *Record, lsn pg.LSN, data []byte, inputLeng
 	record.Info = data[16]
 	record.ResourceManager = ResourceManager(data[17])
 	record.checksum = binary.LittleEndian.Uint32(data[20:])
-	if !record.parseBody(data[recordHeaderSize:]) {
+	if !record.parseBody(data[recordHeaderSize:], discardedLength) {
 		return record.newMalformedError("header")
 	}
 	alignment := pg.LSN(8)
@@ -213,7 +228,7 @@ func (r *Reader) readPageHeader() error {
 	r.pageHeader = r.pageHeader[:0]
 	if binary.LittleEndian.Uint16(header[2:])&r.cluster.getOverwrittenFlag() != 0 {
 		// The publisher crashed before the rest of the record was durable.
-		r.partial = r.partial[:0]
+		r.partial, r.discardedLength = r.partial[:0], 0
 	}
 	return r.checkPageHeader(pageLSN, header)
 }
@@ -240,7 +255,7 @@ func (r *Reader) checkPageHeader(pageLSN pg.LSN, header []byte) (err error) {
 	}
 	checkField("flags", expectedFlags, uint64(binary.LittleEndian.Uint16(header[2:])&(pageIsContinuation|pageHasLongHeader)))
 	if len(r.partial) > 0 {
-		checkField("remaining length", uint64(getRecordLength(r.partial)-len(r.partial)), uint64(binary.LittleEndian.Uint32(header[16:])))
+		checkField("remaining length", uint64(getRecordLength(r.partial)-len(r.partial)-r.discardedLength), uint64(binary.LittleEndian.Uint32(header[16:])))
 	}
 	return err
 }

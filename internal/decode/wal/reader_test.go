@@ -141,7 +141,10 @@ func TestInvalidStreamIsRefused(t *testing.T) {
 	valid := recordWAL(t, 0, mixedQueries...)
 	var longRecordLSN, shortRecordLSN, shortRecordEndLSN pg.LSN
 	requireNoError(t, valid.visitRecords(1<<30, func(record *wal.Record) {
-		if len(record.MainData) > 1<<20 {
+		if record.EndLSN-record.LSN > 1<<20 {
+			if len(record.MainData) > 2*wal.PageSize {
+				t.Errorf("expected only the start of the logical message, actual %d bytes", len(record.MainData))
+			}
 			longRecordLSN = record.LSN
 		} else if record.LSN/wal.PageSize == record.EndLSN/wal.PageSize {
 			shortRecordLSN = record.LSN

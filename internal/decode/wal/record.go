@@ -27,6 +27,7 @@ const (
 	ManagerStandby     ResourceManager = 8
 	ManagerHeap2       ResourceManager = 9
 	ManagerHeap        ResourceManager = 10
+	managerMessage     ResourceManager = 21
 )
 
 // MainFork is the fork that holds a relation's tuples.
@@ -110,9 +111,9 @@ func (r *Record) newMalformedError(structure string) error {
 		ErrInvalid, r.LSN, r.ResourceManager, r.Info, structure)
 }
 
-// parseBody sets TopLevelXID, Blocks and MainData from the bytes after the record header. Blocks
+// parseBody sets TopLevelXID, Blocks and MainData from the bytes after the record header, which lack their last discardedLength. Blocks
 // must have a capacity above maxBlockID.
-func (r *Record) parseBody(body []byte) (ok bool) {
+func (r *Record) parseBody(body []byte, discardedLength int) (ok bool) {
 	r.TopLevelXID = 0
 	r.Blocks = r.Blocks[:0]
 	payloadLength := 0
@@ -143,7 +144,7 @@ func (r *Record) parseBody(body []byte) (ok bool) {
 			return false
 		}
 	}
-	if len(body) != payloadLength+mainLength {
+	if len(body)+discardedLength != payloadLength+mainLength || discardedLength > mainLength {
 		return false
 	}
 	for index := range r.Blocks {

@@ -11,8 +11,8 @@ import (
 const maxDimensionCount = 6
 
 // ConvertArray is the Converter of an array whose elements have the given storage and converter.
-func ConvertArray(dst, data []byte, storage schema.Storage, convertElement Converter) ([]byte, error) {
-	return member{storage, convertElement}.convertArray(dst, data, MaxBufferSize)
+func ConvertArray(dst, data []byte, storage schema.Storage, convertElement Converter, maxSize int) ([]byte, error) {
+	return member{storage, convertElement}.convertArray(dst, data, maxSize)
 }
 
 // convertArray converts an ArrayType of m: dimension count, data offset (0 if there is no null

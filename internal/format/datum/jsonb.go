@@ -1,5 +1,11 @@
 package datum
 
+import (
+	"errors"
+
+	"pgfanout/internal/format/failure"
+)
+
 // The bits of a JsonbContainer's header and of a JEntry.
 const (
 	jsonbSizeMask  = 1<<28 - 1 // a header's child count, or an entry's length or end offset
@@ -17,6 +23,25 @@ const (
 	jsonbNull
 	jsonbContainer
 )
+
+// The text of a number such as 1e131071 has all of its zeros. These limit the time that one value takes from the decoder,
+// which all subscriptions share.
+const (
+	minExpansionLimit  = 4 << 10
+	maxExpansionFactor = 100
+)
+
+// limitExpansion wraps the converter of a type that contains numbers and is sent as text.
+func limitExpansion(convert Converter) Converter {
+	return func(dst, data []byte, maxSize int) ([]byte, error) {
+		limit := minExpansionLimit + maxExpansionFactor*len(data)
+		converted, err := convert(dst, data, min(maxSize, len(dst)+limit))
+		if errors.Is(err, ErrTooLarge) && len(dst)+limit < maxSize {
+			return nil, errors.Join(err, failure.New(failure.CodeRowTooLarge, "the exponents in a JSON value of %d bytes give it a text of more than %d bytes", len(data), limit))
+		}
+		return converted, err
+	}
+}
 
 func convertJSONB(dst, data []byte, maxSize int) ([]byte, error) {
 	return appendJSONBContainer(append(dst, textVersion), data, 0, maxSize)

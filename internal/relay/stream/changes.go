@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -90,10 +91,29 @@ func (e *keyExtractor) buildCondition(keys []string) (string, error) {
 		}
 		rows[keyIndex] = strings.Join(items, ", ")
 	}
+	names := make([]string, len(e.columns))
 	for position, index := range e.columns {
-		items[position] = pg.QuoteIdentifier(e.table.Columns[index].Name)
+		columnType := e.table.Columns[index].Type.GetBaseType()
+		value := pg.QuoteIdentifier(e.table.Columns[index].Name)
+		if columnType.Kind == schema.KindEnum { // a domain over it has no operators
+			value += "::" + columnType.GetName().Quote()
+		}
+		names[position] = fmt.Sprint("pgfanout_key_", position)
+		items[position] = value + " " + findEqualityOperator(columnType) + " " + names[position]
 	}
-	return "(" + strings.Join(items, ", ") + ") IN (VALUES (" + strings.Join(rows, "), (") + "))", nil
+	return fmt.Sprintf("EXISTS (SELECT FROM (VALUES (%s)) pgfanout_keys (%s) WHERE %s)", strings.Join(rows, "), ("), strings.Join(names, ", "), strings.Join(items, " AND ")), nil
+}
+
+// findEqualityOperator returns the operator by which buildCondition compares keys of a base type, or "".
+func findEqualityOperator(t *schema.Type) string {
+	switch {
+	case t.OID < pg.FirstNormalOID, t.Kind == schema.KindEnum:
+		return "OPERATOR(pg_catalog.=)"
+	case t.Kind == schema.KindBase && (t.Name == "citext" || t.Name == "ltree"):
+		return "OPERATOR(" + pg.QuoteIdentifier(t.Namespace) + ".=)"
+	default:
+		return ""
+	}
 }
 
 var (

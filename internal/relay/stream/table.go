@@ -92,7 +92,7 @@ func (t *copiedTable) listIdentityColumns() (indexes []int) {
 			sourceIndex := source.Table.FindColumn(column.Name)
 			return sourceIndex < 0 || !source.Table.Columns[sourceIndex].IsKey
 		})
-		if t.target.IsFullyPublished && !isMissing && column.Type.GetBaseType().OID < pg.FirstNormalOID {
+		if t.target.IsFullyPublished && !isMissing && findEqualityOperator(column.Type.GetBaseType()) != "" {
 			indexes = append(indexes, index)
 		}
 	}
