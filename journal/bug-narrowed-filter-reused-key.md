@@ -6,8 +6,10 @@ Found by an independent test of copies, by a model: `copies/narrowed_filter_move
 
 **Cause.** Keys were tracked through the last filter only, but the subscriber still stored the rows of the earlier one.
 
-**Fix.** They are tracked through the union of both filters.
+**Fix.** A DELETE or key change that the narrower filter rejects also releases its key.
 
 **Test.** `copy for a narrower filter gives no local value to a new row with a reused key` in `testbed/compat/testdata/omitted_changes.txt`.
 
-**Cost.** The Copy entry can name keys of rows that only the earlier filter selects.
+**Cost.** None.
+
+A first attempt tracked keys through the union of both filters. A row that left the slice and returned then kept its values, against three existing scenarios.

@@ -57,7 +57,7 @@ func (d *Decoder) commitTransaction(t *transaction, header *entry.Header) (err e
 	if err = d.heap.bufferSchemaEffects(t, t.xid); err != nil {
 		return err
 	}
-	change := d.announceDefinitions(header, d.entries.commitCatalog(t))
+	change := d.announceDefinitions(t, header, d.entries.commitCatalog(t))
 	if d.gap != noGap {
 		err = d.entries.writeGap(*header, change)
 	} else {

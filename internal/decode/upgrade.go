@@ -34,11 +34,15 @@ func (d *Decoder) CompleteDefinitions(ctx context.Context, logEndLSN pg.LSN, con
 }
 
 // announceDefinitions adds the completed definitions to the change of the first new Commit entry.
-func (d *Decoder) announceDefinitions(header *entry.Header, change *schema.Change) *schema.Change {
+func (d *Decoder) announceDefinitions(t *transaction, header *entry.Header, change *schema.Change) *schema.Change {
 	if header.EndLSN <= d.logEndLSN {
 		return change
 	}
-	return d.mirror.AnnounceDefinitions(change)
+	announced := d.mirror.AnnounceDefinitions(change)
+	if change == nil && announced != nil && (t.changes.getSize()+t.block.getSize() == 0 || d.entries.omitter.omitsAll(t)) {
+		header.XID = entry.AnnouncementXID
+	}
+	return announced
 }
 
 // adaptToVersion1Prepare makes subscribers copy the tables that t created or refilled if version 1 may have sent

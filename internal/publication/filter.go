@@ -51,6 +51,7 @@ type Filter struct {
 	stableLSN pg.LSN // the end of the last entry for which MayAffectOtherTables holds, or 0
 
 	handleRowBlock RowBlockHandler // may be nil
+	isNarrowed     map[pg.OID]bool // see ReportRejectedChanges
 
 	mergedTuple entry.Tuple // scratch space
 }

@@ -184,24 +184,28 @@ func (f *Filter) KeepEarlierTarget(name schema.TableName, earlierState *schema.S
 	f.discardRoutes()
 }
 
-// AddEarlierFilters makes a fixed filter also pass the rows that its targets had in earlierState.
-func (f *Filter) AddEarlierFilters(earlierState *schema.State) {
+// MessageRejected precedes a row message that the row filters reject, in the output of a filter after ReportRejectedChanges.
+const MessageRejected entry.MessageKind = 'n'
+
+// ReportRejectedChanges makes a fixed filter also output each UPDATE and DELETE whose old tuple a target rejects, if that target
+// had further rows in earlierState.
+func (f *Filter) ReportRejectedChanges(earlierState *schema.State) {
 	f.slice.loadTargets()
-	for name, target := range f.slice.byName {
-		if f.excluded[name] || target.CopyFilters == nil {
-			continue
-		}
-		if earlier := resolveRules(earlierState, f.publications, target.Table.OID); earlier != nil && earlier.Table.OID == target.Table.OID && !coversRows(target, earlier) {
-			union := *target
-			union.actionFilters = map[schema.Action][]RowFilter{}
-			for action, filters := range target.actionFilters {
-				if earlier.CopyFilters != nil {
-					union.actionFilters[action] = slices.Concat(filters, earlier.CopyFilters)
-				}
-			}
-			f.earlierTargets[name] = &union
+	f.isNarrowed = map[pg.OID]bool{}
+	for oid, target := range f.slice.byOID {
+		if !f.excluded[target.Table.Name] && target.CopyFilters != nil {
+			earlier := resolveRules(earlierState, f.publications, oid)
+			f.isNarrowed[oid] = earlier != nil && !coversRows(target, earlier)
 		}
 	}
+}
+
+// reportRejectedChange takes a change whose old tuple does not match the row filters.
+func (f *Filter) reportRejectedChange(dst []byte, r *route, message entry.Message) ([]byte, error) {
+	if !f.isNarrowed[r.target.Table.OID] {
+		return dst, nil
+	}
+	return f.passRow(entry.StartMessage(f.defineOutput(dst, r), MessageRejected), r, message)
 }
 
 // getMemberInForce returns the version of a source and its target that the stream follows.

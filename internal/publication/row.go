@@ -55,10 +55,13 @@ func (f *Filter) processRow(dst []byte, message entry.Message) (_ []byte, err er
 	if err != nil {
 		return f.failEvaluation(dst, r, err)
 	}
-	if !isMatch {
-		return dst, nil
+	if isMatch {
+		return f.passRow(dst, r, message)
 	}
-	return f.passRow(dst, r, message)
+	if kind == entry.MessageDelete {
+		return f.reportRejectedChange(dst, r, message)
+	}
+	return dst, nil
 }
 
 // divertRow handles a change whose rule has an error.
@@ -98,6 +101,9 @@ func (f *Filter) processIdentityUpdate(dst []byte, r *route, message entry.Messa
 	}
 	if f.OnFilterCrossing != nil && err == nil && wasMatch != isMatch {
 		f.OnFilterCrossing(r.target.Table.Name, f.getHeader().LSN, isMatch)
+	}
+	if err == nil && !wasMatch {
+		dst, err = f.reportRejectedChange(dst, r, message)
 	}
 	switch {
 	case err != nil:

@@ -51,6 +51,10 @@ type Header struct {
 	Anchor pg.Anchor
 }
 
+// AnnouncementXID is the XID of a Commit entry that has only the definitions which a relay has read after its upgrade.
+// The logs of other relays lack that entry.
+const AnnouncementXID pg.XID = 2
+
 // IsVerdict reports whether the entry commits or rolls back a prepared transaction.
 func (h *Header) IsVerdict() bool { return h.Kind == CommitPrepared || h.Kind == RollbackPrepared }
 

@@ -82,6 +82,9 @@ func (w *switchWriter) readPresentPosition(ctx context.Context) (present pg.Posi
 // the changes that the staged rows lack, the key changes that a held stream has skipped, and CopyInstall.
 func (w *switchWriter) sendCopyEntry(ctx context.Context, selected *selection, oldestActiveLSN pg.LSN, end pg.Position) error {
 	anchor, err := w.Log.FindAnchor(ctx, end)
+	if err == nil && anchor.XID == entry.AnnouncementXID {
+		anchor, err = w.Log.FindAnchor(ctx, pg.Position{Timeline: anchor.Timeline, LSN: anchor.LSN - 1})
+	}
 	if err != nil {
 		return err
 	}

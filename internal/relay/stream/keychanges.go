@@ -37,7 +37,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 		tracker.visit = visit
 		filter := publication.NewFixedFilter(w.Publications, selected.state, slices.Collect(maps.Keys(tracker.tables)))
 		filter.TracksRows = true
-		filter.AddEarlierFilters(earlier) // the subscriber still stores their rows
+		filter.ReportRejectedChanges(earlier) // the subscriber still stores the rows of that time
 		filter.OnFilterCrossing = tracker.observeFilterCrossing
 		filtered := newFilterHandler(filter, func(messages []byte) error { return entry.ForEachMessage(messages, tracker.observeMessage) })
 		filtered = newDeliveredRemover(publication.NewFilter(w.Publications, earlier, selected.excluded.listNames()), filtered)

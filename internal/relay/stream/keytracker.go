@@ -116,6 +116,7 @@ type keyTracker struct {
 	tables      map[schema.TableName]*trackedTable
 	descriptors map[schema.TableID]*schema.Table
 	header      entry.Header // of the current entry
+	isRejected  bool         // the current message follows publication.MessageRejected
 	// hasFailedChange has the targets of the changes that the filter, which is of a later time, cannot evaluate.
 	hasFailedChange map[pg.OID]bool
 	// visit receives the deletion of a row only if its key is in reusedKeys, which takes a second pass.
@@ -144,6 +145,7 @@ func newKeyTracker(selected *selection, allStaged []protocol.StagedTables) *keyT
 }
 
 func (t *keyTracker) observeMessage(message entry.Message) error {
+	defer func() { t.isRejected = message.GetKind() == publication.MessageRejected }()
 	switch kind := message.GetKind(); kind {
 	case entry.MessageBegin:
 		return entry.ParseBegin(message, &t.header)
@@ -244,16 +246,17 @@ func (t *keyTracker) observeRow(kind entry.MessageKind, row entry.Row) error {
 			table.isUnknown = table.isUnknown || !isComplete || !table.isKeyUnique(descriptor)
 		}
 		return nil
-	case kind == entry.MessageDelete:
+	case kind == entry.MessageUpdate && !slices.ContainsFunc(columns, func(column entry.KeyColumn) bool { return column.Old != column.New }):
+		return nil
+	case kind == entry.MessageDelete || t.isRejected:
+		for index := range columns {
+			columns[index].New = columns[index].Old // the new key may be outside the slice
+		}
 		hash := t.hashOldKey(&change)
 		if t.deletedKeys.addHash(hash); !t.reusedKeys.mayContainHash(hash) {
 			return nil
 		}
 		change.Kind = entry.KeyDeleted
-	default:
-		if !slices.ContainsFunc(columns, func(column entry.KeyColumn) bool { return column.Old != column.New }) {
-			return nil
-		}
 	}
 	if !isComplete || !table.isKeyUnique(descriptor) {
 		table.isUnknown = true

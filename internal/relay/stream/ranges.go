@@ -61,10 +61,6 @@ func (r *rangeReader) sendBlocks(ctx context.Context, blocks protocol.BlockRange
 // readRows passes an Insert message to next for each row of the scan that satisfies condition. It holds
 // locks only until it returns.
 func (r *rangeReader) readRows(ctx context.Context, scan tableScan, condition string, next messageHandler) error {
-	err := publisher.ImportSnapshot(ctx, r.conn, r.snapshot.name, scan.Scan)
-	if err == nil {
-		err = publisher.CopyRows(ctx, r.conn, scan.query+" AND "+condition, newRowWriter(r.table.target.Table, r.snapshot.state.Database.MajorVersion, next))
-	}
-	_, _ = r.conn.Exec(ctx, "ROLLBACK") // it fails only if the connection has ended, and with it the transaction
-	return err
+	writer := newRowWriter(r.table.target.Table, r.snapshot.state.Database.MajorVersion, next)
+	return publisher.CopyScan(ctx, r.conn, r.snapshot.name, scan.Scan, scan.query+" AND "+condition, writer)
 }

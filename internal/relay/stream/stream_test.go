@@ -79,6 +79,9 @@ func TestStreamEntries(t *testing.T) {
 		"prepares to resend": {
 			Options{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100, 130}}, "p100 resolved undone p130 before_schema r150 k190",
 		},
+		"prepare to resend outside the slice": {
+			Options{IsTwoPhase: true, Position: 150, PreparesToResend: []pg.LSN{100}, PendingCopies: []entry.PendingCopy{{Table: itemTable.Name, Mode: entry.CopyModeOmit}}}, "",
+		},
 		"verdict in a later buffer": {
 			Options{IsTwoPhase: true, Position: 1}, "p100 resolved undone p110 resolved cached p120 resolved large p130 before_schema c140 ordinary r150 k160 k170 k190",
 		},

@@ -65,16 +65,12 @@ func omitLaterSources(ctx context.Context, conn *pgx.Conn, target publication.Ta
 
 // planScans sets scans, and describes them.
 func (t *copiedTable) planScans(ctx context.Context, conn *pgx.Conn) (scans []protocol.Scan, err error) {
-	if err := t.buildScans(ctx, conn); err != nil {
+	if err := publisher.RunAndUnlock(ctx, conn, func() error { return t.buildScans(ctx, conn) }); err != nil {
 		return nil, err
 	}
 	for index := range t.scans {
 		scan := &t.scans[index]
-		storage, err := publisher.ReadStorage(ctx, conn, scan.Scan)
-		if err != nil {
-			return nil, err
-		}
-		rowCount, err := publisher.EstimateRowCount(ctx, conn, scan.query)
+		storage, rowCount, err := publisher.PlanScan(ctx, conn, scan.Scan, scan.query)
 		if err != nil {
 			return nil, err
 		}

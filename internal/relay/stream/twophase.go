@@ -70,6 +70,9 @@ func (o *Options) newTwoPhaseHandler(next messageHandler) messageHandler {
 	for _, lsn := range o.PreparedLSNs {
 		editor.isAwaited[lsn] = true
 	}
+	for _, lsn := range o.PreparesToResend { // the filter may omit them
+		delete(editor.isAwaited, lsn)
+	}
 	return func(messages []byte) error {
 		messages, err := editor.editMessages(messages)
 		if err != nil || len(messages) == 0 {

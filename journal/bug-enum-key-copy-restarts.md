@@ -1,0 +1,15 @@
+# A copy with an enum or citext key did not resume
+
+Found by an independent test of copies, by a model: `copies/copy_with_enum_key_does_not_resume`.
+
+**Symptom.** It restarted, and logged that the table has no key.
+
+**Cause.** Changed rows were read again only by keys of built-in types.
+
+**Fix.** Enums, `citext` and `ltree` are compared by their own operators.
+
+**Test.** `TestEnumKeyPermitsRefresh`, and `copy resumes with keys of an enum and of an extension`.
+
+**Cost.** None.
+
+**Open.** Keys of other user-defined types still restart.
