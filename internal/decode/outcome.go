@@ -122,7 +122,8 @@ func (d *Decoder) resolvePreparedTransaction(t *transaction, header *entry.Heade
 
 // decodeRunningTransactions rolls back the prepared transactions that have ended without a verdict record. Crash recovery
 // of PostgreSQL 17 and 18 loses one whose state file an unfinished checkpoint has written. Each entry gets one byte of the
-// record as its position, and those that do not fit are left to the next record.
+// record as its position, and those that do not fit are left to the next record. A later start of the publisher
+// can restore the transaction, whose commit is then a Gap entry.
 func (d *Decoder) decodeRunningTransactions(record *wal.Record) error {
 	snapshot, err := wal.ParseRunningTransactions(record)
 	if err != nil {
@@ -139,7 +140,13 @@ func (d *Decoder) decodeRunningTransactions(record *wal.Record) error {
 			return err
 		}
 		d.entries.releaseUnpublishedRows(t, false)
-		d.discardTransaction(t)
+		t.isIncomplete, t.unpublished = true, unpublishedRows{}
+	}
+	for _, t := range slices.Clone(d.transactions.list) {
+		const maxXIDAge = 1 << 30 // long before the XID is reused
+		if t.isIncomplete && snapshot.HasEnded(t.xid) && snapshot.Xmax-t.xid > maxXIDAge {
+			d.discardTransaction(t)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,13 +17,21 @@ func TestPreparedTransactionEndsWithoutVerdictRecord(t *testing.T) {
 	requireNoError(t, f.server.Stop(t.Context()))
 	stateFiles, err := filepath.Glob(filepath.Join(f.server.DataDirectory, "pg_twophase", "*"))
 	requireNoError(t, err)
-	requireNoError(t, os.Remove(stateFiles[0]))
+	state, err := os.ReadFile(stateFiles[0])
+	requireNoError(t, errors.Join(err, os.Remove(stateFiles[0])))
 	f.startAgain()
 	f.runScript("CHECKPOINT\nCOMMIT PREPARED 'kept'")
 	r := f.decodeAll()
-	r.requireNothingHeld()
 	entries := r.parseOutput()
 	if len(entries) != 4 || entries[2].Kind != entry.RollbackPrepared || entries[2].GID != "lost" || entries[3].Kind != entry.CommitPrepared {
 		t.Errorf("expected two PREPAREs, the rollback of GID lost and a commit, actual %+v", entries)
+	}
+	requireNoError(t, errors.Join(f.server.Stop(t.Context()), os.WriteFile(stateFiles[0], state, 0o644)))
+	f.startAgain()
+	f.runScript("COMMIT PREPARED 'lost'")
+	r = f.decodeAll()
+	r.requireNothingHeld()
+	if last := r.parseOutput()[4]; last.Kind != entry.Gap {
+		t.Errorf("expected a Gap entry for the restored transaction, actual %+v", last)
 	}
 }

@@ -36,7 +36,7 @@ type transaction struct {
 	gid        []byte
 	// changedTables is complete and immutable from the PREPARE on. Before that, it lacks the members of tables.
 	changedTables entry.ChangedTables
-	// isIncomplete is true if the transaction was prepared during a gap, so it has no Prepare entry.
+	// isIncomplete is true if the transaction has no unresolved Prepare entry, because of a gap or decodeRunningTransactions.
 	isIncomplete bool
 }
 

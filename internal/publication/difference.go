@@ -33,7 +33,8 @@ func findCopyReason(previous, target *Table, change *schema.Change) string {
 		return "a schema change modified its values, or a large transaction wrote rows before it was published"
 	case previous.findNonHeapSource() != nil:
 		return "its table access method was not heap"
-	case !areFiltersEqual(previous.CopyFilters, target.CopyFilters):
+	case !areFiltersEqual(previous.CopyFilters, target.CopyFilters),
+		previous.Actions&target.Actions&schema.ActionInsert != 0 && !coversFilters(previous.actionFilters[schema.ActionInsert], target.actionFilters[schema.ActionInsert]):
 		return "its row filter changed"
 	case haveColumnsChanged(previous, target):
 		return "its published columns changed"

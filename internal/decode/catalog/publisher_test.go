@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -243,7 +244,9 @@ func (p *publisher) requireEqualRelations(expected *Mirror, topLevelXID pg.XID) 
 	removeConverters := func(relation Relation) Relation {
 		relation.Attributes = slices.Clone(relation.Attributes)
 		for index := range relation.Attributes {
-			relation.Attributes[index].Converter = nil
+			attribute := &relation.Attributes[index]
+			missing, err := attribute.GetMissing(math.MaxInt32)
+			attribute.Converter, attribute.AbsentValue = nil, &AbsentValue{Missing: missing, MissingErr: err}
 		}
 		return relation
 	}

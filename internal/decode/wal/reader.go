@@ -154,7 +154,7 @@ func (r *Reader) readFragment(record *Record, batch *Batch, available []byte) (i
 	}
 	fragment := available[:min(len(available), length-len(r.partial)-r.discardedLength)]
 	switch {
-	case len(r.partial) > PageSize && ResourceManager(r.partial[17]) == managerMessage:
+	case r.inputLSN/PageSize > r.partialLSN/PageSize+1 && ResourceManager(r.partial[17]) == managerMessage:
 		if r.discardedLength == 0 {
 			r.discardedChecksum = crc32.Update(0, castagnoliTable, r.partial[recordHeaderSize:])
 		}

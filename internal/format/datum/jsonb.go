@@ -37,7 +37,8 @@ func limitExpansion(convert Converter) Converter {
 		limit := minExpansionLimit + maxExpansionFactor*len(data)
 		converted, err := convert(dst, data, min(maxSize, len(dst)+limit))
 		if errors.Is(err, ErrTooLarge) && len(dst)+limit < maxSize {
-			return nil, errors.Join(err, failure.New(failure.CodeRowTooLarge, "the exponents in a JSON value of %d bytes give it a text of more than %d bytes", len(data), limit))
+			return nil, errors.Join(err, failure.New(failure.CodeRowTooLarge,
+				"a JSON value with large exponents has too long a text: the limit is %d bytes for its row, and %d for its %d stored bytes", maxSize, limit, len(data)))
 		}
 		return converted, err
 	}

@@ -33,7 +33,8 @@ type GapError struct {
 }
 
 func (e *GapError) Error() string {
-	return fmt.Sprintf("the publisher's WAL does not describe the changes at %s, because wal_level was not logical", e.LSN)
+	return fmt.Sprintf("the publisher's WAL does not describe the changes at %s, because wal_level was not logical, "+
+		"or a prepared transaction committed after a crash had hidden it", e.LSN)
 }
 
 // cursor reads the log up to an exact position and refuses to pass a Gap entry.
