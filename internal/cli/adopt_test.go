@@ -137,8 +137,26 @@ func TestAdoptRefusesOtherPublicationsThanTheRelays(t *testing.T) {
 	command := "adopt replica --lsn " + promoteBaseBackup(t, top)
 	text, err := os.ReadFile(top.ConfigPath)
 	topology.RequireNoError(t, err)
-	otherPath := top.ConfigPath + ".other"
-	topology.RequireNoError(t, os.WriteFile(otherPath, bytes.ReplaceAll(text, []byte("everything"), []byte("items")), 0o600))
-	requireCommand(t, top, command+" -c "+otherPath, 1, "make both files equal")
+	relayPath := top.ConfigPath
+	top.ConfigPath += ".other"
+	topology.RequireNoError(t, os.WriteFile(top.ConfigPath, bytes.ReplaceAll(text, []byte("everything"), []byte("items")), 0o600))
+	requireCommand(t, top, command, 1, "make both files equal")
+	top.ConfigPath = relayPath
 	requireCommand(t, top, command, 0)
+}
+
+func TestAdoptedBackupLosesAPartitionThatWasDroppedMeanwhile(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(`CREATE TABLE scan (day int PRIMARY KEY) PARTITION BY LIST (day);
+		CREATE TABLE day_1 PARTITION OF scan FOR VALUES IN (1); CREATE TABLE day_2 PARTITION OF scan FOR VALUES IN (2)`))
+	top.Publisher.MustExec(t, "INSERT INTO scan VALUES (1), (2)")
+	startRelay(t, top)
+	forkLSN := promoteBaseBackup(t, top)
+	top.Publisher.MustExec(t, "DROP TABLE day_1")
+	requireCommand(t, top, "adopt replica --lsn "+forkLSN, 0)
+	topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
+	top.RequireConverged(t)
+	if actual := top.Subscribers[0].MustQueryText(t, "SELECT array_agg(day) FROM scan"); actual != "{2}" {
+		t.Errorf("days: expected {2}, actual %s", actual)
+	}
 }

@@ -170,6 +170,7 @@ func (a *adopter) dropUnusedSlot(ctx context.Context, cause error) error {
 type handover struct {
 	state   *order.State
 	adopted []order.Adopted
+	tables  []schema.TableName // of the slice at the position, which later DDL may have changed
 }
 
 // planHandover matches the publisher's unresolved transactions with those that are prepared on the
@@ -196,11 +197,22 @@ func (a *adopter) planHandover(adoption protocol.Adoption, localXIDs map[pg.XID]
 	return h, nil
 }
 
-func (a *adopter) storeHandover(ctx context.Context, h *handover, source string) error {
-	names := make([]schema.TableName, len(a.targets))
-	for index, target := range a.targets {
-		names[index] = target.Table.Name
+// buildHandover is planHandover with the tables.
+func (a *adopter) buildHandover(ctx context.Context, adoption protocol.Adoption, localXIDs map[pg.XID]pg.XID) (*handover, error) {
+	h, err := a.planHandover(adoption, localXIDs)
+	if err != nil {
+		return nil, err
 	}
+	return h, a.Relays.CallAny(func(client *protocol.Client) error {
+		names, err := client.ListTargets(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: a.Subscription.Name}, LSN: adoption.Position.LSN})
+		for _, name := range names {
+			h.tables = append(h.tables, name.ToSchema())
+		}
+		return err
+	})
+}
+
+func (a *adopter) storeHandover(ctx context.Context, h *handover, source string) error {
 	a.State = h.state
 	if err := a.Store.ID.DropAllStaging(ctx, a.Store.Conn); err != nil {
 		return err
@@ -214,7 +226,7 @@ func (a *adopter) storeHandover(ctx context.Context, h *handover, source string)
 				return err
 			}
 		}
-		if err := a.Store.AddTables(ctx, names...); err != nil {
+		if err := a.Store.AddTables(ctx, h.tables...); err != nil {
 			return err
 		}
 		if err := a.protectRetainedRows(ctx); err != nil {

@@ -52,7 +52,7 @@ func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
 	if err := a.rollBackRestoredPrepares(ctx, adoption); err != nil {
 		return nil, err
 	}
-	return a.planHandover(adoption, nil)
+	return a.buildHandover(ctx, adoption, nil)
 }
 
 // rollBackRestoredPrepares ends the transactions that recovery left prepared, which have the publisher's XID and time.

@@ -205,7 +205,7 @@ func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) 
 			localXIDs[pg.XID(publisherXID)] = localXID
 		}
 	}
-	return a.planHandover(adoption, localXIDs)
+	return a.buildHandover(ctx, adoption, localXIDs)
 }
 
 // restoreSource opens a new connection, because a cancellation closes the one in use.
