@@ -74,7 +74,8 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 	} else {
 		var existing columnDefault
 		existing, err = columnEditor(e).checkExistingColumn(change, table, added, text != nil, text)
-		hasValue = existing.IsNew && (text == nil && len(existing.MissingValues) == 0 || text != nil && slices.Equal(existing.MissingValues, []string{*text}))
+		hasValue = existing.IsNew && !e.schema.hasWrittenTable(after.OID) &&
+			(text == nil && len(existing.MissingValues) == 0 || text != nil && slices.Equal(existing.MissingValues, []string{*text}))
 		if err == nil && !hasValue && text != nil && table.FindColumn(added.Name).HasTypeOf(added) {
 			// An UPDATE would fire statement triggers even if it changed no row.
 			name := pg.QuoteIdentifier(added.Name)
@@ -107,6 +108,8 @@ type columnDefault struct {
 	IsConstant    bool
 	// IsNew reports that the current transaction has added the column, for another table of the same hierarchy.
 	IsNew bool
+	// IsMerged reports that such a column has merged with one that the table had.
+	IsMerged bool
 }
 
 // columnDefaultSQL accepts a constant inside casts to a domain or a type modifier, which are immutable.
@@ -119,8 +122,10 @@ SELECT ARRAY(SELECT array_to_string(attmissingval, '') FROM leaves WHERE attmiss
 		SELECT FROM regexp_matches(adbin::text, '\{([A-Z]+) :[a-z]+ ([0-9]*)', 'g') node
 		WHERE CASE node[1] WHEN 'FUNCEXPR' THEN (SELECT provolatile <> 'i' OR oid >= 16384 FROM pg_proc WHERE oid = node[2]::oid)
 			ELSE node[1] NOT IN ('CONST', 'RELABELTYPE', 'COERCETODOMAIN') END),
-	a.xmin = pg_current_xact_id()::xid AND attinhcount > 0 AND a.xmin = (SELECT xmin FROM pg_attribute WHERE attrelid = $3 AND attname = $2)
-FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum WHERE attrelid = $1 AND attname = $2`
+	is_added AND NOT attislocal, is_added AND attislocal
+FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum, LATERAL (SELECT a.xmin = pg_current_xact_id()::xid AND attinhcount > 0
+	AND a.xmin = (SELECT xmin FROM pg_attribute WHERE attrelid = $3 AND attname = $2)) hierarchy (is_added)
+WHERE attrelid = $1 AND attname = $2`
 
 // checkExistingColumn refuses a column that has values of the subscriber's own, which are all that its default cannot have
 // given it. hasValues is false if the publisher's rows have NULL, so that its column has no default like the subscriber's.
@@ -142,6 +147,10 @@ func (e columnEditor) checkExistingColumn(change *schema.TableChange, table *ddl
 	existing, err = pgx.CollectOneRow(rows, pgx.RowToStructByPos[columnDefault])
 	if err != nil || existing.IsNew {
 		return existing, err
+	}
+	if existing.IsMerged { // repair SQL precedes the ancestor's column
+		defer func(owner string) { column.Owner = owner }(column.Owner)
+		column.Owner = table.Name.Quote()
 	}
 	values := existing.MissingValues
 	switch isTime := slices.Contains([]string{"date", "timestamp", "timestamptz"}, column.TypeName); {

@@ -7,7 +7,6 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/config"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
@@ -21,7 +20,14 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 	if err := e.requireNoReplacedColumn(change); err != nil {
 		return err
 	}
-	err := e.runOptional(func(g *ddl.Generator) {
+	table, err := e.readTable(change)
+	if err == nil {
+		err = e.widenRetention(change, table)
+	}
+	if err != nil {
+		return err
+	}
+	err = e.runOptional(func(g *ddl.Generator) {
 		changed.needsIdentity = g.SuspendIdentity(change) || changed.needsIdentity
 		changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsKept)...)
 		g.RetireColumns(change)
@@ -33,6 +39,9 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 	}
 	if err == nil {
 		err = e.requireNoOverwrittenValues(change)
+	}
+	if err == nil {
+		err = e.recordExpressions(change)
 	}
 	if err != nil {
 		return err
@@ -46,7 +55,7 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 // requireNoReplacedColumn refuses the result of ddl.Table.FindReplacedColumn.
 func (e columnEditor) requireNoReplacedColumn(change *schema.TableChange) error {
 	table, err := e.readTable(change)
-	if err != nil || e.mode == config.SchemaChangesNone {
+	if err != nil {
 		return err
 	}
 	column, source := table.FindReplacedColumn(change)

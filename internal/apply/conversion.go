@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -53,10 +54,13 @@ func hasDroppedKey(change *schema.TableChange) bool {
 	return change.Before != nil && slices.ContainsFunc(change.Before.Table.ListKeyNumbers(), func(number int16) bool { return slices.Contains(change.DroppedColumns, number) })
 }
 
-// emptyBeforeCopy deletes the rows of a table if its copy restores everything that they hold.
+// emptyBeforeCopy deletes the rows of a table if its copy restores everything that they hold, and no trigger would notice.
 func (e columnEditor) emptyBeforeCopy(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	if err != nil || !change.IsFullyPublished || table.HasLocalValues(change) {
+		return err
+	}
+	if triggers, err := ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID); err != nil || triggers.StartSQL != "" {
 		return err
 	}
 	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName())
@@ -107,9 +111,40 @@ func (e columnEditor) convertColumn(change *schema.TableChange, table *ddl.Table
 	case change.Rows == schema.RowsCopied && change.IsFullyPublished && table.HasLocalValues(change):
 		return newLostValuesError(change, table, "its type changed to "+conversion.FormatType()).WithColumn(column.Name)
 	}
-	if err = e.requireWholeHierarchy(column.Owner); err != nil {
+	if err = e.requireWholeHierarchy(column.Owner, ""); err != nil {
 		return err
 	}
 	return failure.New(failure.CodeSubscriberSchema, "its type changed to %s, and %s has rows whose new values are unknown; "+
 		manualConversionRemedy, conversion.FormatType(), column.Owner).WithColumn(column.Name)
+}
+
+// unreplacedTablesSQL selects the tables at or below $1 that store rows, apart from the tables $2 and their partitions.
+const unreplacedTablesSQL = `
+WITH RECURSIVE replaced AS MATERIALIZED (SELECT to_regclass(name)::oid FROM unnest($2::text[]) name WHERE to_regclass(name) IS NOT NULL),
+tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member
+	WHERE member NOT IN (TABLE replaced) OR (SELECT relkind = 'r' FROM pg_class WHERE oid = member))
+SELECT ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree EXCEPT TABLE replaced)) AND relkind = 'r')`
+
+// requireReplacedRows refuses to convert a column of root if that reaches rows for which the message has no new values,
+// such as those of a kept partition.
+func (e *ddlRunner) requireReplacedRows(root pg.OID) error {
+	var names []string
+	for _, change := range e.messageChanges {
+		if change.After != nil && change.Parent == nil {
+			names = append(names, change.After.Table.Name.Quote())
+		}
+	}
+	if err := e.store.Conn.QueryRow(e.sessionContext, unreplacedTablesSQL, root, names).Scan(&names); err != nil {
+		return err
+	}
+	for _, name := range names {
+		var hasRows bool
+		if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM ONLY "+name+")", pgx.QueryExecModeDescribeExec).Scan(&hasRows); err != nil {
+			return err
+		} else if hasRows {
+			return failure.New(failure.CodeSubscriberSchema, "the type of a column changed, and the subscriber shares that with %s, which has rows whose new values are unknown; "+
+				"detach that table, or "+manualConversionRemedy, name)
+		}
+	}
+	return nil
 }

@@ -26,6 +26,7 @@ type ddlRunner struct {
 	schema          *schemaState
 	logger          *slog.Logger
 	mode            config.SchemaChanges
+	isInDoubt       bool                  // the publisher may roll back the entry
 	messageChanges  []*schema.TableChange // unaffected by selectChanges
 
 	discardModels     func(...*schema.TableChange)
@@ -49,7 +50,7 @@ func newDDLRunner(w *entryWriter, changes ...*schema.TableChange) *ddlRunner {
 		listSliceTables: func() ([]protocol.TableOrigins, error) {
 			return w.relay.getClient().GetOrigins(w.sessionContext, w.subscriptionName)
 		},
-		changes: changes, messageChanges: changes,
+		changes: changes, messageChanges: changes, isInDoubt: w.header.Kind == entry.Prepare && !w.sequencer.IsCommitDue(w.header.LSN),
 	}
 }
 
@@ -65,6 +66,9 @@ func (e *ddlRunner) selectChanges(changes ...*schema.TableChange) *ddlRunner {
 // requestCopy holds the stream before the current entry until a table is copied.
 func (e *ddlRunner) requestCopy(change *schema.TableChange, reason string) error {
 	name := change.After.Table.Name
+	if e.isInDoubt { // the entry would follow the copy, and need another
+		return failure.New(failure.CodeSubscriberSchema, "it is copied once the transaction has committed, because %s", reason).WithTable(name)
+	}
 	if !change.IsFullyPublished {
 		return failure.NewUnsafeCopy(reason).WithTable(name)
 	}

@@ -33,9 +33,10 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 		cause.LSN = e.header.LSN
 	}
 	statements = slices.Concat(e.typeStatements, statements)
-	// The Copy entry of a held stream has many transactions, and the earlier ones need the columns and types as they are.
-	if settings := e.getSettings(); e.header.Kind == entry.Copy && settings.Generation != 0 && settings.IsHeld() {
+	// The applier can run the statements itself where an operator must not (repairsql.go).
+	if settings := e.getSettings(); e.isInDoubt || e.header.Kind == entry.Copy && settings.Generation != 0 && settings.IsHeld() {
 		statements = nil
+		e.schema.hasOnlyDrops = true
 	}
 	descriptions := make([]string, len(dependents))
 	for index, dependent := range dependents {

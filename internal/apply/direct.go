@@ -37,6 +37,9 @@ func (d *directApplier) WriteChanges(next order.Entry) error {
 		if err := w.finishSchemaChanges(); err != nil || next.Header.Kind != entry.Copy {
 			return err
 		}
+		if err := w.checkCopiedExpressions(); err != nil {
+			return err
+		}
 		return w.copy.finishCopy()
 	})
 }
@@ -108,7 +111,7 @@ func (d *directApplier) describeFailure(w *entryWriter, err error) error {
 		}
 		stop.text += w.tables.describeLockHolders()
 	}
-	return stop
+	return w.requireVerdict(stop)
 }
 
 func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err error) {
@@ -129,6 +132,11 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 		}
 		if d.hasDDL && w.isRowByRow && current.HasTransaction {
 			w.writer.OmitGuards() // TRUNCATE makes an invalid index valid
+		}
+		if hasSchemaChange || current.Header.Kind == entry.Copy {
+			if err = w.recordWrittenSources(message); err != nil {
+				break
+			}
 		}
 		err = w.applyMessage(message, current.IsSkipped)
 	}

@@ -10,7 +10,8 @@ import (
 
 // requireWholeHierarchy refuses to drop, rename or convert a column of rootSQL if that would also change a table of
 // the slice that the publisher has left as it was, such as a partition that the subscriber keeps after DETACH PARTITION.
-func (e *ddlRunner) requireWholeHierarchy(rootSQL string) error {
+// retiredColumn is as in ddl.Statement.
+func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 	// The partitions of a table that receives rows are not tables of the slice, though they may have been.
 	if len(e.changes) == 1 && e.changes[0].Parent == nil && e.changes[0].After != nil {
 		table, err := e.selectChanges(e.changes...).readTable(e.changes[0])
@@ -20,6 +21,11 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL string) error {
 	}
 	members, err := e.store.ListWrittenTables(e.sessionContext, rootSQL)
 	unchanged := slices.DeleteFunc(members, func(name schema.TableName) bool { return e.schema.messageTables[name] })
+	if len(unchanged) > 0 && retiredColumn != "" {
+		var receivers []schema.TableName
+		receivers, err = e.store.ListColumnReceivers(e.sessionContext, rootSQL, retiredColumn)
+		unchanged = slices.DeleteFunc(unchanged, func(name schema.TableName) bool { return !slices.Contains(receivers, name) })
+	}
 	if len(unchanged) == 0 {
 		return err
 	}

@@ -16,14 +16,15 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// refill keeps the values of a table's unpublished columns through a rewrite. The previous rows move to one table, and
-// the new ones are collected in another, until the first change of the table that is not such a row.
+// refill keeps the values of a table's unpublished columns through a rewrite, and hides that from its triggers. The previous rows
+// move to one table, and the new ones are collected in another, until the first change of the table that is not such a row.
 type refill struct {
 	condition string // selects the rows to replace
 
 	// startRefill sets these fields.
 	previousName, stagedName schema.TableName
-	pairing                  ddl.Pairing
+	pairing                  ddl.Pairing // zero if there are no values to keep
+	triggers                 ddl.Suspension
 	change                   *schema.TableChange
 	previous                 *ddl.Table
 	// isCommitted is false if the entry has created the table, so that no repair SQL can refer to it.
@@ -43,31 +44,41 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 	}
 	staged := changed.refill
 	rowsSQL := " FROM " + table.GetSQLName() + " WHERE " + staged.condition
-	if !table.HasLocalValues(change) {
+	if isStaged, err := e.needsStaging(change, table); err != nil {
+		return err
+	} else if !isStaged {
 		changed.refill = nil
 		return e.executeWrite(table, "DELETE"+rowsSQL)
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
-	// The entry's own conversions may have replaced the table's files.
-	err = e.outerConnection.runWithTimeout(func(ctx context.Context) error {
-		rewrite := ddl.IdentifyRewrite(e.messageChanges)
-		ownerOID := table.ListKeptColumns(change)[0].OwnerOID
-		request, err := e.outerConnection.store.ReadRewriteRequest(ctx, ownerOID, rewrite)
-		if err != nil {
+	staged.change, staged.previous = change, table
+	if table.HasLocalValues(change) {
+		if err = e.planPairing(staged); err != nil {
 			return err
 		}
-		staged.pairing = table.PlanPairing(change, rewrite, request)
-		return e.outerConnection.store.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1)", ownerOID).Scan(&staged.isCommitted)
-	})
-	if err != nil {
+	}
+	if staged.triggers, err = ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID); err != nil {
 		return err
 	}
-	staged.change, staged.previous = change, table
 	err = e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS SELECT *" + rowsSQL + " FOR UPDATE")
 	if err != nil {
 		return err
 	}
-	return e.executeWrite(table, "DELETE"+rowsSQL)
+	return e.writeWithoutTriggers(staged, func() error { return e.executeWrite(table, "DELETE"+rowsSQL) })
+}
+
+// planPairing reads outside the entry's transaction, whose conversions may have replaced the table's files.
+func (e columnEditor) planPairing(staged *refill) error {
+	return e.outerConnection.runWithTimeout(func(ctx context.Context) error {
+		rewrite := ddl.IdentifyRewrite(e.messageChanges)
+		ownerOID := staged.previous.ListKeptColumns(staged.change)[0].OwnerOID
+		request, err := e.outerConnection.store.ReadRewriteRequest(ctx, ownerOID, rewrite)
+		if err != nil {
+			return err
+		}
+		staged.pairing = staged.previous.PlanPairing(staged.change, rewrite, request)
+		return e.outerConnection.store.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1)", ownerOID).Scan(&staged.isCommitted)
+	})
 }
 
 func (r *refill) newAmbiguityError() *failure.Error {
@@ -191,18 +202,9 @@ func (w *entryWriter) finishRefill(changed *changedTable) error {
 			if err := staged.pairing.FindUpdatedValues(w.sessionContext, w.store.Conn, staged.previousName.Quote(), staged.stagedName.Quote()); err != nil {
 				return err
 			}
-			source := staged.table.Source
-			sql := staged.table.ConfineBulkStatement(func(tables ...string) string {
-				return staged.pairing.FormatInsertion(source.Name.Quote(), tables[0], tables[1],
-					listColumnNames(source), staged.table.GetRaiseSQL(unpairedError), staged.table.GetRaiseSQL(staged.newAmbiguityError()))
-			}, staged.previousName.Quote(), staged.stagedName.Quote())
-			if _, err := w.store.Conn.Exec(w.sessionContext, "SELECT pgfanout.execute_bulk($1)", sql); !errors.Is(err, target.ConvertRaisedFailure(err)) {
-				return target.ConvertRaisedFailure(err)
-			} else if isRefusal(err) {
-				return newStopError(w.header, "rewrite of table "+source.Name.String()+": ", err)
-			} else if err != nil {
-				return err
-			}
+		}
+		if err := newDDLRunner(w, staged.change).installRefill(staged); err != nil {
+			return err
 		}
 		_, err := w.store.Conn.Exec(w.sessionContext, "DROP TABLE "+names)
 		return err

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
@@ -57,10 +58,14 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 		if err = e.requireRemovable(change, table, removal, condition); err != nil {
 			return err
 		}
-		// ALTER COLUMN TYPE validates the foreign keys to the table, so it must find the rows.
-		if removal.Kind == schema.RemovalRewritten && (table.HasLocalValues(change) || table.IsReferenced) {
-			mergedConditions = append(mergedConditions, condition)
-			continue
+		if removal.Kind == schema.RemovalRewritten {
+			// ALTER COLUMN TYPE validates the foreign keys to the table, so it must find the rows.
+			if isStaged, err := e.needsStaging(change, table); err != nil {
+				return err
+			} else if isStaged || table.IsReferenced {
+				mergedConditions = append(mergedConditions, condition)
+				continue
+			}
 		}
 		err = e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+condition)
 		if err == nil && isPartitionGone {
@@ -79,7 +84,8 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 // requireNoDetachedValues refuses to delete the subscriber-only values of a partition whose rows a copy or SET LOGGED will restore.
 func (e rowRemover) requireNoDetachedValues(change *schema.TableChange, root *ddl.Table, removal schema.Removal, condition string) error {
 	isCopied := func(other *schema.TableChange) bool {
-		return other.GetTableOID() == removal.OID && other.Rows == schema.RowsCopied
+		isMember := slices.ContainsFunc(other.Partitions, func(partition schema.Partition) bool { return partition.OID == removal.OID })
+		return (other.GetTableOID() == removal.OID || other != change && isMember) && other.Rows == schema.RowsCopied
 	}
 	var cause string
 	switch {
@@ -156,7 +162,7 @@ func (e rowRemover) requireRemovable(change *schema.TableChange, table *ddl.Tabl
 	if len(retained) == 0 {
 		return err
 	}
-	// A condition is invalid after one of its columns was renamed.
+	// A condition of release 0.3 is invalid if one of its columns was renamed.
 	hasRetainedRows, err := e.hasMatchingRows(table, condition+" AND ("+strings.Join(retained, " OR ")+")")
 	if !hasRetainedRows && !sqlconn.HasErrorCode(err, sqlconn.CodeUndefinedColumn) {
 		return err
@@ -177,12 +183,26 @@ func (e rowRemover) retainRows(change *schema.TableChange, table *ddl.Table, rem
 	return e.store.RetainRows(e.sessionContext, table.Name, condition)
 }
 
+// widenRetention protects all rows of a table in place of each condition of retainRows that has a name or a label which
+// the change gives another meaning.
+func (e *ddlRunner) widenRetention(change *schema.TableChange, table *ddl.Table) error {
+	var fragments []string
+	if change.Before != nil {
+		fragments = ddl.ListOutdatedNames(change)
+	}
+	if fragments == nil {
+		return nil
+	}
+	return e.executeSQL(`UPDATE pgfanout.retained_rows SET condition = 'true' WHERE subscription_id = $1 AND table_oid = $2::oid
+		AND EXISTS (SELECT FROM pg_catalog.unnest($3::text[]) fragment WHERE pg_catalog.strpos(condition, fragment) > 0)`, e.store.ID, table.OID, fragments)
+}
+
 // moveDetachedRows fills a table that was a partition of another published one.
 func (e rowRemover) moveDetachedRows(change *schema.TableChange, allChanges []*schema.TableChange) error {
 	name := change.After.Table.Name
 	for _, former := range allChanges {
 		index := slices.IndexFunc(former.Removals, func(removal schema.Removal) bool {
-			return removal.Kind == schema.RemovalDetached && removal.Partition == name && removal.Bound != nil
+			return removal.Kind == schema.RemovalDetached && removal.OID == change.GetTableOID() && removal.Bound != nil
 		})
 		if index >= 0 {
 			return rowRemover{e.selectChanges(change, former)}.moveRows(former, change, former.Removals[index].Bound.FormatCondition(""))
@@ -202,6 +222,13 @@ func (e rowRemover) moveRows(former, change *schema.TableChange, condition strin
 	table := e.catalog.Tables[change.After.Table.Name]
 	if err = e.requireRemovable(former, root, schema.Removal{Kind: schema.RemovalDetached, Partition: table.Name, Bound: &schema.Bound{}}, condition); err != nil {
 		return err
+	}
+	for index, column := range change.After.Table.Columns {
+		if existing := table.FindColumn(column.Name); existing == nil || !existing.HasTypeOf(column) {
+			if err = target.CheckColumnType(e.sessionContext, e.store.Conn, change.After.Table, index); err != nil {
+				return err
+			}
+		}
 	}
 	if table.IsPartition {
 		if !table.IsPartitionOf(root) {

@@ -16,6 +16,7 @@ import (
 
 // schemaState is what an entryWriter remembers of the entry's SchemaChange messages.
 type schemaState struct {
+	repairState
 	subscription *config.Subscription
 	// changedTables is indexed by the publisher's OID. Only the entry's transaction sees their definitions.
 	changedTables map[pg.OID]*changedTable
@@ -110,13 +111,13 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 		return err
 	}
 	if len(changes) == 1 && changes[0].AddedValue != nil {
-		return w.applyAddedColumn(changes[0])
+		return w.copyMisreadTables(w.applyAddedColumn(changes[0]), changes)
 	}
 	if len(changes) != 1 || !changes[0].HasRemoval(schema.RemovalTruncated) {
 		// The message starts a transaction. In a Copy entry, the deferred checks of earlier ones use the old names.
 		w.partPlanner.FinishTransaction(w.part)
 	}
-	return w.queryTransaction(func() error { return schemaEditor{newDDLRunner(w, changes...)}.applyChanges() })
+	return w.copyMisreadTables(w.queryTransaction(func() error { return schemaEditor{newDDLRunner(w, changes...)}.applyChanges() }), changes)
 }
 
 // discardModels forgets the tables of changes, and those whose names they take.

@@ -53,6 +53,9 @@ func (e *ddlRunner) runRequired(generate func(*ddl.Generator)) error {
 	if len(generator.CopyReasons) > 0 {
 		return e.reportCopyReason(generator.CopyReasons[0])
 	}
+	if err = e.requireUnsharedTypes(generator); err != nil {
+		return err
+	}
 	for _, check := range generator.Checks {
 		if err = e.explainRefusal(e.executeSQL(check.SQL), check, generator.Statements); err != nil {
 			return e.addTableToRefusal(err)
@@ -64,7 +67,10 @@ func (e *ddlRunner) runRequired(generate func(*ddl.Generator)) error {
 	}
 	for _, statement := range generator.Statements {
 		if err == nil && statement.HierarchyRoot != "" {
-			err = e.requireWholeHierarchy(statement.HierarchyRoot)
+			err = e.requireWholeHierarchy(statement.HierarchyRoot, statement.RetiredColumn)
+		}
+		if err == nil && statement.NeedsNewRows {
+			err = e.requireReplacedRows(statement.Subject.Relation)
 		}
 		if err == nil {
 			err = e.explainRefusal(e.executeStatement(statement), statement, generator.Statements)

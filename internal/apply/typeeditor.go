@@ -2,6 +2,8 @@ package apply
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
@@ -81,4 +83,48 @@ func (e *ddlRunner) requireOwnTypes(generator *ddl.Generator) error {
 	return failure.New(failure.CodeSubscriberSchema, "the publisher's type %s differs from the subscriber's own type of that name, which other tables use; "+
 		"make the same change on the subscriber, or hand the type to the subscription", local.Name).
 		WithRepairSQL(e.store.ID.GetOwnershipSQL(store.ClassType, local.Name.Quote(), handover))
+}
+
+// requireUnsharedTypes refuses statements that would change the values of others. Each subscription has its own position, so
+// none of them can rename a label for all.
+func (e *ddlRunner) requireUnsharedTypes(generator *ddl.Generator) error {
+	for _, relabeled := range generator.RelabeledTypes {
+		if names, err := e.store.ListTypeWriters(e.sessionContext, relabeled.OID); err != nil {
+			return err
+		} else if len(names) > 0 {
+			return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed a label of type %s, whose values the subscriptions %q also write; "+
+				"wait until each of those has stopped at the same transaction, and then rename it once", relabeled.Name, names).
+				WithRepairSQL(ddl.FormatScript(generator.Statements))
+		}
+		if err := e.requireSourceType(relabeled, generator); err != nil {
+			return err
+		}
+	}
+	for _, reduced := range generator.ReducedTypes {
+		if columns, err := e.store.ListForeignColumns(e.sessionContext, reduced.OID); err != nil {
+			return err
+		} else if len(columns) > 0 {
+			return failure.New(failure.CodeSubscriberSchema, "the publisher has dropped a field of type %s, which would also erase it in: %s; "+
+				"save those values or give those columns another type first", reduced.Name, strings.Join(columns, ", ")).
+				WithRepairSQL(ddl.FormatScript(generator.Statements))
+		}
+	}
+	return nil
+}
+
+// requireSourceType refuses to rename a label in a replicated column that has another type on the publisher.
+func (e *ddlRunner) requireSourceType(relabeled *ddl.Type, generator *ddl.Generator) error {
+	users, err := e.store.ListTypeUsers(e.sessionContext, relabeled.OID)
+	isFollowing := map[string]bool{}
+	var columns []string
+	for _, user := range users {
+		isFollowing[user.Description] = isFollowing[user.Description] || ddl.HasSourceType(e.messageChanges, relabeled, user)
+		columns = append(columns, user.Description)
+	}
+	if columns = slices.DeleteFunc(columns, func(column string) bool { return isFollowing[column] }); len(columns) == 0 {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed a label of type %s, which it does not publish as the type of: %s; "+
+		"give those columns another type, or rename the label if they are no longer published", relabeled.Name, strings.Join(columns, ", ")).
+		WithRepairSQL(ddl.FormatScript(generator.Statements))
 }

@@ -9,14 +9,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/apply"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
+	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher"
 )
 
-const promotePollInterval = 50 * time.Millisecond
+const (
+	promotePollInterval = 50 * time.Millisecond
+	// quietPeriod is the time without a transaction of the slice after which the publisher's writers count as stopped.
+	quietPeriod = 3 * time.Second
+)
 
 func (p *promotion) waitForLastCommit(ctx context.Context) error {
 	cfg := p.collector.Config
@@ -25,7 +35,9 @@ func (p *promotion) waitForLastCommit(ctx context.Context) error {
 	}
 	lsn, err := resolveLSN(ctx, cfg, lsnFlag{})
 	if err == nil {
-		p.isPublisherReachable = true
+		if p.publisher, err = published.OpenPublisher(ctx, cfg); err != nil {
+			return err
+		}
 		return cmp.Or(p.collector.CheckPublications(ctx, p.subscription), waitForLSN(ctx, p.collector, lsn, p.timeout))
 	}
 	p.printf("warning: the publisher is unreachable, so the subscriber lacks any commit that no relay has received: %v\n", errors.Unwrap(err))
@@ -72,54 +84,46 @@ func (p *promotion) checkRows(ctx context.Context, released *release) error {
 	if released.State.Generation == 0 || len(released.State.CopyTables) > 0 {
 		return errors.New("a copy is outstanding")
 	}
-	position := released.State.Position.LSN
-	activity, err := p.readActivity(ctx, position)
-	switch {
-	case protocol.HasCode(err, protocol.CodeForbidden) && released.State.IsTwoPhase:
-		return nil // without the operator's credential, the subscriber's prepared transactions show what is in doubt
-	case err != nil:
-		return fmt.Errorf("search the change log for transactions in doubt: %w", err)
-	case activity.LastCommitLSN > position:
-		return fmt.Errorf("the publisher has committed a change of the slice at %s, after the subscriber's position %s; stop its writers", activity.LastCommitLSN, position)
-	}
-	for _, transaction := range released.pending { // requireVerdicts reports those
-		delete(activity.InDoubtGIDs, transaction.LSN)
-	}
-	var descriptions []string
-	for _, lsn := range slices.Sorted(maps.Keys(activity.InDoubtGIDs)) {
-		if !released.hasReceivedPrepare(lsn) {
-			descriptions = append(descriptions, fmt.Sprintf("in doubt: GID %q, prepared at %s", activity.InDoubtGIDs[lsn], lsn))
-		}
-	}
-	return newListError("the publisher may commit prepared transactions whose rows the subscriber lacks", descriptions, "repeat the command after their verdicts")
+	return p.checkInDoubt(ctx, released)
 }
 
-// hasReceivedPrepare reports whether a transaction was prepared on the subscriber, where an operator may have ended it.
-func (r *release) hasReceivedPrepare(lsn pg.LSN) bool {
-	return r.State.IsTwoPhase && lsn < r.State.Position.LSN && !slices.Contains(r.State.ListUnprepared(), lsn)
-}
-
-// readActivity reads the change log from before the oldest unresolved transaction to the publisher's last commit.
-func (p *promotion) readActivity(ctx context.Context, position pg.LSN) (activity relayset.Activity, err error) {
-	var publisherLSN pg.LSN
-	if p.isPublisherReachable {
-		if publisherLSN, err = resolveLSN(ctx, p.collector.Config, lsnFlag{}); err != nil {
-			return activity, err
+// checkInDoubt refuses the transactions that were prepared before the position, and whose rows the subscriber lacks.
+// requireVerdicts reports those that are prepared there.
+func (p *promotion) checkInDoubt(ctx context.Context, released *release) error {
+	descriptions := map[pg.LSN]string{}
+	addTransaction := func(lsn pg.LSN, gid string) {
+		descriptions[lsn] = fmt.Sprintf("in doubt: GID %q, prepared at %s", gid, lsn)
+	}
+	for _, lsn := range released.State.ListUnprepared() {
+		descriptions[lsn] = fmt.Sprintf("in doubt: the transaction that was prepared at %s", lsn)
+	}
+	for lsn, transaction := range released.State.Prepared {
+		addTransaction(lsn, transaction.GID)
+	}
+	if !released.State.IsTwoPhase { // its position tracks no transaction
+		if err := p.readUnresolved(ctx, released.State.Position.LSN, addTransaction); err != nil {
+			return fmt.Errorf("search the change log for transactions in doubt: %w", err)
 		}
 	}
-	var latest *protocol.Status
-	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
-		statuses, errs := p.collector.Relays.GetStatuses(ctx)
-		err = errors.Join(errs...)
-		for _, current := range statuses {
-			if current != nil && (latest == nil || current.Relay.EndLSN >= latest.Relay.EndLSN) {
-				latest = current
-			}
-		}
-		return latest == nil || latest.Relay.EndLSN >= publisherLSN
-	})
-	if latest == nil {
-		return activity, err
+	presentLSNs, err := released.Store.ListCommitted(ctx) // by an operator
+	if err != nil {
+		return err
+	}
+	for _, transaction := range released.pending {
+		presentLSNs = append(presentLSNs, transaction.LSN)
+	}
+	for _, lsn := range presentLSNs {
+		delete(descriptions, lsn)
+	}
+	return newListError("the publisher may commit prepared transactions whose rows the subscriber lacks", slices.Sorted(maps.Values(descriptions)),
+		"repeat the command after their verdicts")
+}
+
+// readUnresolved visits the transactions of the slice that are prepared at position.
+func (p *promotion) readUnresolved(ctx context.Context, position pg.LSN, visit func(lsn pg.LSN, gid string)) error {
+	relays, latest, err := p.waitForLatestRelay(ctx)
+	if err != nil {
+		return err
 	}
 	// The slot retains the log from the oldest transaction that the subscriber may still need.
 	startLSN := min(position, cmp.Or(latest.Relay.OldestActiveLSN, position))
@@ -128,6 +132,103 @@ func (p *promotion) readActivity(ctx context.Context, position pg.LSN) (activity
 			startLSN = min(startLSN, slot.RestartLSN)
 		}
 	}
-	selected := relayset.LogRange{StartLSN: max(startLSN, latest.Relay.FloorLSN), EndLSN: max(publisherLSN, latest.Relay.EndLSN)}
-	return p.collector.Relays.ReadActivity(ctx, p.subscription.Publications, selected)
+	lsns, err := relays.ListUnresolved(ctx, relayset.LogRange{StartLSN: max(startLSN, latest.Relay.FloorLSN), EndLSN: position})
+	if err != nil {
+		return err
+	}
+	return relays.ReadPrepares(ctx, p.subscription.Publications, position, lsns, func(reader *logreader.Reader, message entry.Message) error {
+		if message.GetKind() == entry.MessageBegin {
+			visit(reader.Header.LSN, reader.Header.GID)
+		}
+		return nil
+	})
+}
+
+// waitForLatestRelay returns the relay with the longest change log, once that has the last commit of a reachable publisher.
+func (p *promotion) waitForLatestRelay(ctx context.Context) (relays *relayset.Set, latest *protocol.Status, err error) {
+	var host publisher.HostStatus
+	var publisherLSN pg.LSN
+	if p.publisher != nil {
+		if host, err = publisher.ReadHostStatus(ctx, p.publisher.Conn); err != nil {
+			return nil, nil, err
+		}
+		if publisherLSN, err = published.ReadCurrentLSN(ctx, p.publisher.Conn); err != nil {
+			return nil, nil, err
+		}
+	}
+	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
+		statuses, errs := p.collector.Relays.GetStatuses(ctx)
+		err = errors.Join(fmt.Errorf("no relay has reached the publisher's position %s", publisherLSN), errors.Join(errs...))
+		for index, current := range statuses {
+			isCurrent := current != nil && (p.publisher == nil || current.Relay.Incarnation == host.GetIncarnation() && current.Relay.EndLSN >= publisherLSN)
+			if isCurrent && (latest == nil || current.Relay.EndLSN > latest.Relay.EndLSN) {
+				relays, latest, err = p.collector.Relays.SelectRelay(index), current, nil
+			}
+		}
+		return latest != nil || !slices.Contains(errs, nil)
+	})
+	return relays, latest, err
+}
+
+// checkWriters refuses unless the publisher has stopped writing the slice. It is the last check, so that it covers
+// the time of all others.
+func (p *promotion) checkWriters(ctx context.Context, released *release) error {
+	if p.publisher != nil {
+		if err := p.waitForQuietPeriod(ctx, released.State.Position.Anchor.Time); err != nil {
+			return err
+		}
+		if err := p.checkOpenTransactions(ctx); err != nil {
+			return err
+		}
+	}
+	for _, transaction := range released.pending {
+		if transaction.Verdict == protocol.VerdictCommit {
+			return fmt.Errorf("the publisher has committed prepared transaction %q after the subscriber's position; stop its writers", transaction.GID)
+		}
+	}
+	relays, latest, err := p.waitForLatestRelay(ctx)
+	if err != nil {
+		return err
+	}
+	// A relay admits a position only if the slice has no transaction between that and its anchor.
+	position := released.State.Position
+	end := pg.Position{SystemID: position.SystemID, Timeline: latest.Relay.Timeline, LSN: latest.Relay.EndLSN, Anchor: position.GetAnchor()}
+	err = relays.CheckPosition(ctx, p.subscription.Name, released.State.Generation, end)
+	if protocol.HasCode(err, protocol.CodeRewind) {
+		return fmt.Errorf("the publisher has committed or prepared a change of the slice after the subscriber's position %s; stop its writers", position.LSN)
+	}
+	return err
+}
+
+// waitForQuietPeriod returns when the slice's last transaction is quietPeriod old, by the publisher's clock.
+func (p *promotion) waitForQuietPeriod(ctx context.Context, lastCommitTime pg.Timestamp) error {
+	var now time.Time
+	if err := p.publisher.Conn.QueryRow(ctx, "SELECT pg_catalog.clock_timestamp()").Scan(&now); err != nil {
+		return err
+	}
+	return task.Sleep(ctx, quietPeriod-max(0, now.Sub(lastCommitTime.ToTime())))
+}
+
+// checkOpenTransactions refuses a transaction that has written, and holds a write lock on a table of the slice. Under a row filter, such
+// a lock may be for other rows, so only a commit counts there.
+func (p *promotion) checkOpenTransactions(ctx context.Context) error {
+	targets, err := p.publisher.ResolveTargets(p.subscription)
+	if err != nil {
+		return err
+	}
+	var oids []pg.OID
+	for _, target := range targets {
+		if target.CopyFilters == nil {
+			oids = append(oids, target.GetSourceOIDs()...)
+		}
+	}
+	rows, _ := p.publisher.Conn.Query(ctx, `SELECT format('process %s, table %s', pid, min(relation::regclass::text)) FROM pg_catalog.pg_locks
+		WHERE pid IS NOT NULL AND (locktype = 'transactionid' AND mode = 'ExclusiveLock' OR mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+			AND relation = ANY ($1) AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
+		GROUP BY pid HAVING count(relation) > 0 AND count(transactionid) > 0 ORDER BY pid`, oids) // CollectRows returns the error
+	writers, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
+		description, err := pgx.RowTo[string](row)
+		return p.publisher.DecodeText(description), err
+	})
+	return cmp.Or(err, newListError("open transactions on the publisher may have written the slice", writers, "stop its writers"))
 }

@@ -14,6 +14,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/schemadiff"
 	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
@@ -32,9 +33,9 @@ type promotion struct {
 	subscription            *config.Subscription
 	collector               *status.Collector
 
-	isPublisherReachable bool
-	hasIgnoredProblem    bool
-	sequenceValues       map[pg.OID]*int64 // see schemadiff.Result
+	publisher         *published.Publisher // nil if it is unreachable
+	hasIgnoredProblem bool
+	sequenceValues    map[pg.OID]*int64 // see schemadiff.Result
 }
 
 func (a *application) newPromoteCommand() *cobra.Command {
@@ -46,8 +47,8 @@ func (a *application) newPromoteCommand() *cobra.Command {
 
 promote waits for the publisher's last commit, advances the sequences, and ends the subscription. If the
 publisher is unreachable, it waits for the last commit that a relay has. It refuses, and the subscription
-continues, while rows are missing, a prepared transaction is in doubt, or verify --schema finds a
-difference that affects writes.`,
+continues, while rows are missing, the publisher still writes the slice, a prepared transaction is in doubt,
+or verify --schema finds a difference that affects writes.`,
 		Example: "  pgfanout verify analytics --schema\n  pgfanout promote analytics",
 		Args:    requireName("subscription"), ValidArgsFunction: a.completeNames(listSubscriptionNames),
 		RunE: a.runOnSubscriber(func(ctx context.Context, cfg *config.Config, subscription *config.Subscription) (err error) {
@@ -68,9 +69,17 @@ difference that affects writes.`,
 }
 
 func (p *promotion) promoteSubscriber(ctx context.Context) error {
+	defer func() {
+		if p.publisher != nil {
+			p.publisher.Close(ctx)
+		}
+	}()
 	_, err := apply.ReadProgress(ctx, p.subscription)
 	wasPromoted := failure.HasCode(err, failure.CodePromoted) // by a run that may have been interrupted
 	if !wasPromoted {
+		if err := p.tolerateIf(p.isForced, apply.RequireAllHosts(ctx, p.subscription)); err != nil {
+			return err
+		}
 		if err := p.tolerateIf(p.isForced, p.waitForLastCommit(ctx)); err != nil {
 			return err
 		}
@@ -97,7 +106,7 @@ func (p *promotion) promoteSubscriber(ctx context.Context) error {
 		p.printf("%s was already promoted\n", p.subscription.Name)
 	case p.hasIgnoredProblem:
 		p.printf("promoted %s at %s despite the warnings above\n", p.subscription.Name, lsn)
-	case !p.isPublisherReachable:
+	case p.publisher == nil:
 		p.printf("promoted %s at %s; its defaults, sequences and constraints could not be compared with the publisher's\n", p.subscription.Name, lsn)
 	default:
 		p.printf("promoted %s at %s; it is ready for writes\n", p.subscription.Name, lsn)
@@ -129,6 +138,9 @@ func (p *promotion) prepareSubscriber(ctx context.Context, released *release) er
 	if err := sqlconn.SetEncoding(ctx, conn, released.State.Encoding); err != nil {
 		return err
 	}
+	if err := p.tolerateIf(p.isForced, p.checkWriters(ctx, released)); err != nil {
+		return err
+	}
 	return released.Store.SetPromoted(ctx, released.State.Position.LSN)
 }
 
@@ -153,7 +165,7 @@ func (p *promotion) tolerateIf(isTolerated bool, err error) error {
 }
 
 func (p *promotion) checkSchema(ctx context.Context, subscriberStore *store.Store) error {
-	if !p.isPublisherReachable {
+	if p.publisher == nil {
 		createdTables, err := subscriberStore.ListCreatedTables(ctx)
 		if err != nil {
 			return err
@@ -198,14 +210,14 @@ func (p *promotion) advanceSequences(ctx context.Context, subscriberStore *store
 	if err != nil {
 		return err
 	}
-	if p.isPublisherReachable && len(columns) > 0 {
+	if p.publisher != nil && len(columns) > 0 {
 		err = p.collector.Relays.CallAny(func(client *protocol.Client) error {
 			values, err := client.GetSequences(ctx, p.subscription.Name)
 			return errors.Join(err, sequences.FollowPublisher(ctx, conn, columns, values))
 		})
 	}
 	for _, column := range columns {
-		if !p.isPublisherReachable && !column.IsInteger {
+		if p.publisher == nil && !column.IsInteger {
 			err = errors.Join(err, fmt.Errorf("sequence %s may lack the publisher's last values, which column %q does not show; call setval and pass --ignore-schema", column.SQLName, column.Name))
 		}
 	}

@@ -52,14 +52,15 @@ func repairRows(ctx context.Context, output console, options verify.Options) err
 		if !result.IsSkipped {
 			repairedCount += result.DifferenceCount - int64(len(result.UnrepairedReasons))
 			reasons = append(reasons, result.UnrepairedReasons...)
-		} else if result.IsBehind {
+		}
+		if result.IsSkipped || result.UndecidedCount > 0 {
 			skippedTables = append(skippedTables, result.Table)
 		}
 		output.printf("%s", result.Format())
 	}
 	output.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
 	if len(skippedTables) > 0 {
-		err = fmt.Errorf("the tables %q are unchanged and may differ; run the command again once the causes above have ended, "+
+		err = fmt.Errorf("the tables %q may still differ; run the command again once the causes above have ended, "+
 			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)
 	}
 	return errors.Join(err, newListError("some rows are not repaired", slices.Compact(reasons), "the other rows of those tables are repaired"))

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +54,7 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 		return err
 	}
 	defer released.Close()
-	if err := released.Store.RequireUnpromotedTables(ctx); err != nil && !isForced {
+	if err := released.requireUnpromotedTargets(ctx); err != nil && !isForced {
 		return fmt.Errorf("%w; a copy would erase them, so nothing was changed; pass --force to erase them", err)
 	}
 	if err := relays.CallAny(func(client *protocol.Client) error { return client.ResetSlot(ctx, subscription.Name) }); err != nil {
@@ -72,6 +73,31 @@ func resyncSubscription(ctx context.Context, output console, cfg *config.Config,
 	}
 	output.printf("%s has a new slot; its applier copies the slice again (start it if it has exited)\n", subscription.Name)
 	return nil
+}
+
+// requireUnpromotedTargets refuses a copy into a table of a promoted subscription. That may have entered the slice only now.
+func (r *release) requireUnpromotedTargets(ctx context.Context) error {
+	if err := r.Store.RequireUnpromotedTables(ctx); err != nil {
+		return err
+	}
+	promoted, err := r.Store.ListPromotedTables(ctx)
+	if len(promoted) == 0 {
+		return err
+	}
+	var targets []protocol.TableName
+	err = r.relays.CallAny(func(client *protocol.Client) error {
+		current, err := client.GetStatus(ctx)
+		if err == nil {
+			targets, err = client.ListTargets(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: r.name}, LSN: current.Relay.EndLSN})
+		}
+		return err
+	})
+	for _, target := range targets {
+		if slices.Contains(promoted, target.ToSchema()) {
+			return failure.New(failure.CodePromoted, "it was promoted, and may have writes that exist nowhere else").WithTable(target.ToSchema())
+		}
+	}
+	return err
 }
 
 func resyncTables(ctx context.Context, output console, cfg *config.Config, subscription *config.Subscription, tables []string) error {

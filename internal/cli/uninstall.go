@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
@@ -24,6 +27,7 @@ type removal struct {
 // uninstallation examines every server before it changes any.
 type uninstallation struct {
 	console
+	connectedRelays    []string
 	isForced, isDryRun bool
 	removals           []removal
 	installed          []*config.Subscription // those that have a state on their subscriber
@@ -89,7 +93,7 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 		return err
 	}
 	for _, host := range hosts {
-		if err := u.planHost(ctx, host); err != nil {
+		if err := u.planHost(ctx, host, listRelayNames(cfg)); err != nil {
 			return fmt.Errorf("publisher %s: %w", host, err)
 		}
 	}
@@ -99,14 +103,29 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 	return u.fenceSubscriptions(ctx, relays)
 }
 
+const runningProcessFormat = "%s %s is running, and would create its objects again; stop the relays and the appliers first"
+
+// requireStoppedRelays accepts a relay only if nothing listens at its address, and the publisher has no connection from it.
+func (u *uninstallation) requireStoppedRelays(ctx context.Context, relays *relayset.Set) error {
+	statuses, errs := relays.GetStatuses(ctx)
+	for index, current := range statuses {
+		if current != nil {
+			return fmt.Errorf(runningProcessFormat, "relay", current.Relay.Name)
+		}
+		if cause, isNetworkError := errors.AsType[*net.OpError](errs[index]); !isNetworkError || cause.Op != "dial" {
+			return fmt.Errorf("a relay's address accepts connections, so it may be running; stop the relays and the appliers first: %w", errs[index])
+		}
+	}
+	if len(u.connectedRelays) > 0 {
+		return fmt.Errorf(runningProcessFormat, "relay", u.connectedRelays[0])
+	}
+	return nil
+}
+
 // fenceSubscriptions sets releases, and fails if a process is running.
 func (u *uninstallation) fenceSubscriptions(ctx context.Context, relays *relayset.Set) error {
-	const format = "%s %s is running, and would create its objects again; stop the relays and the appliers first"
-	statuses, _ := relays.GetStatuses(ctx)
-	for _, current := range statuses {
-		if current != nil {
-			return fmt.Errorf(format, "relay", current.Relay.Name)
-		}
+	if err := u.requireStoppedRelays(ctx, relays); err != nil {
+		return err
 	}
 	for _, subscription := range u.installed {
 		released, err := startRelease(ctx, relays, subscription)
@@ -122,7 +141,7 @@ func (u *uninstallation) fenceSubscriptions(ctx context.Context, relays *relayse
 		if isRunning, err := released.IsApplierRunning(ctx); err != nil {
 			return err
 		} else if isRunning {
-			return fmt.Errorf(format, "applier", released.name)
+			return fmt.Errorf(runningProcessFormat, "applier", released.name)
 		}
 	}
 	return nil
@@ -166,12 +185,17 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 	return nil
 }
 
-func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host) error {
+func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, relayNames []string) error {
 	conn, err := host.Connect(ctx, nil)
 	if err != nil {
 		return err
 	}
 	u.connections = append(u.connections, conn)
+	connectedRelays, err := publisher.ListConnectedRelays(ctx, conn)
+	if err != nil {
+		return err
+	}
+	u.connectedRelays = append(u.connectedRelays, connectedRelays...)
 	slots, err := publisher.ListPhysicalSlots(ctx, conn)
 	if err != nil {
 		return err
@@ -185,9 +209,22 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host) err
 	}
 	hasTables, err := publisher.HasTables(ctx, conn)
 	if hasTables {
+		err = requireOwnRelays(ctx, conn, relayNames)
 		u.addRemoval(func(ctx context.Context) error { return publisher.DropTables(ctx, conn) }, "the schema pgfanout on %s", host)
 	}
 	return err
+}
+
+// requireOwnRelays refuses a publisher on which only the relays of another configuration have registered.
+func requireOwnRelays(ctx context.Context, conn *pgx.Conn, relayNames []string) error {
+	var registered []string
+	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT name FROM pgfanout.relays ORDER BY 1)").Scan(&registered); err != nil {
+		return err
+	}
+	if len(registered) == 0 || slices.ContainsFunc(registered, func(name string) bool { return slices.Contains(relayNames, name) }) {
+		return nil
+	}
+	return fmt.Errorf("its slots belong to the relays %q, which this configuration lacks; run the command with their configuration", registered)
 }
 
 func (u *uninstallation) runRemovals(ctx context.Context) error {

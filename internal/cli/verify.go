@@ -57,7 +57,7 @@ that the subscriber lacks. The exit code is 7 if there is any.`,
 				return &exitError{code: exitFindings, cause: fmt.Errorf("rows that differ: %d; `pgfanout repair NAME` corrects them", total.DifferenceCount)}
 			}
 			if total.UndecidedCount > 0 {
-				return fmt.Errorf("rows that changed too often to compare: %d; the others are equal", total.UndecidedCount)
+				return fmt.Errorf("undecided rows, which changed too often to compare or may lack an unpublished UPDATE: %d; the others are equal", total.UndecidedCount)
 			}
 			return nil
 		}),

@@ -105,7 +105,7 @@ func TestVerifyComparesOnlyTheSliceAcrossTypesAndEncodings(t *testing.T) {
 			CREATE TABLE "Café" (own int DEFAULT 7, at timestamptz, local timestamp, price numeric(12, 4), ratio float8, name citext, region bigint, PRIMARY KEY (region, name));
 			CREATE TABLE archive (id int)`}},
 	})
-	requireCommand(t, top, "verify", 0, "public.Café: equal, 9 rows", "public.archive: skipped")
+	requireCommand(t, top, "verify", 0, "public.Café: equal, 9 rows", "public.archive: equal")
 	top.Subscribers[0].MustExec(t, `UPDATE "Café" SET price = 1.5001 WHERE name LIKE '%3'`)
 	requireCommand(t, top, "verify --table public.Café", 7, "1 differ", `different (region, name)=(1,"é ""a"",\\3")`)
 	requireCommand(t, top, "resync replica --table Café", 0)

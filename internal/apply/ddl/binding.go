@@ -208,3 +208,17 @@ func (g *Generator) recordType(existing *Type) *Statement {
 	existing.Record.Ownership = existing.Ownership
 	return g.addInternalStatement(g.Catalog.StoreID.GetOwnershipSQL(store.ClassType, existing.Name.Quote(), existing.Ownership))
 }
+
+// HasSourceType reports whether a column of the subscriber's type existing has the counterpart of that in one of changes.
+func HasSourceType(changes []*schema.TableChange, existing *Type, user store.TypeUser) bool {
+	return slices.ContainsFunc(changes, func(change *schema.TableChange) bool {
+		versions := slices.DeleteFunc([]*schema.SliceTable{change.Before, change.After}, func(version *schema.SliceTable) bool { return version == nil })
+		return slices.ContainsFunc(versions, func(version *schema.SliceTable) bool { return version.Table.Name == user.TableName }) &&
+			slices.ContainsFunc(versions, func(version *schema.SliceTable) bool {
+				index := version.Table.FindColumn(user.Column)
+				return index >= 0 && slices.ContainsFunc(listColumnTypes(version.Table.Columns[index]), func(t *schema.Type) bool {
+					return t.OID == existing.Ownership.PublisherOID
+				})
+			})
+	})
+}

@@ -150,6 +150,7 @@ func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 	for _, owner := range slices.Sorted(maps.Keys(clauses)) {
 		statement := g.addStatement("ALTER TABLE %s %s", owner, strings.Join(clauses[owner], ", "))
 		statement.HierarchyRoot, statement.Subject, statement.IsConversion = owner, subjects[owner], true
+		statement.NeedsNewRows = change.Rewrite.FileNode != 0
 		// A domain can reject the values that are about to be replaced. The columns are then converted as for any other type.
 		if change.Rewrite.FileNode != 0 || change.Rows == schema.RowsCopied {
 			statement.IgnoredStates = []string{sqlconn.CodeNotNullViolation, sqlconn.CodeCheckViolation}

@@ -33,8 +33,12 @@ type Statement struct {
 	ConcurrentIndex string
 	// HierarchyRoot names, as SQL, a table in which the statement drops, renames or converts a column, as in all tables below it.
 	HierarchyRoot string
+	// RetiredColumn names that column if it is retired, and so matters only to the tables that still receive it.
+	RetiredColumn string
 	Subject       Subject
 	IsConversion  bool // it changes the types of the columns of Subject
+	// NeedsNewRows marks a conversion whose USING clause on the publisher may have changed the values.
+	NeedsNewRows bool
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.
 	IsInternal bool
 }
@@ -70,6 +74,8 @@ type Generator struct {
 	FormerGeneratedColumns []store.ColumnID
 	// LocalTypes lists the types that would have to change, and that the subscription does not own.
 	LocalTypes []*Type
+	// RelabeledTypes and ReducedTypes list the types of which Statements rename a label or drop a field.
+	RelabeledTypes, ReducedTypes []*Type
 	// ConflictingTypes lists the local types that have the name of a different type of the publisher.
 	ConflictingTypes []*Type
 }

@@ -84,7 +84,10 @@ func (c *Catalog) listMissingLabels(version *schema.SliceTable, renames [][2]str
 		return nil
 	}
 	present := slices.Clone(existing.Labels)
-	pending, _ := planLabelRenames(existing.Labels, renames)
+	pending, isPossible := planLabelRenames(existing.Labels, renames)
+	if !isPossible {
+		pending = planLabelExchange(existing.Labels, listLabels(version, t), renames)
+	}
 	for _, names := range pending {
 		present[slices.Index(present, names[0])] = names[1]
 	}
@@ -109,12 +112,18 @@ func (g *Generator) followLabels(change *schema.TableChange, renames [][2]string
 		return false
 	}
 	pending, isPossible := planLabelRenames(existing.Labels, renames)
+	if !isPossible {
+		pending = planLabelExchange(existing.Labels, listLabels(change.After, t), renames)
+	}
 	if len(pending)+len(g.Catalog.listMissingLabels(change.After, renames, t)) > 0 && !g.mayAlterType(change, t) {
 		return false
 	}
 	renameLabel := func(from, to string) {
 		g.addStatement("ALTER TYPE %s RENAME VALUE %s TO %s", existing.Name.Quote(), pg.QuoteLiteral(from), pg.QuoteLiteral(to))
 		existing.Labels[slices.Index(existing.Labels, from)] = to
+	}
+	if len(pending) > 0 {
+		g.RelabeledTypes = append(g.RelabeledTypes, existing)
 	}
 	for _, names := range pending {
 		renameLabel(names[0], names[1])
@@ -130,7 +139,13 @@ func (g *Generator) followLabels(change *schema.TableChange, renames [][2]string
 		}
 		existing.Labels, existing.LabelOIDs = append(existing.Labels, missing.label), append(existing.LabelOIDs, 0)
 	}
-	return isPossible
+	// Rows that arrived after the subscriber had reused a name have the wrong label.
+	isReused := func(names [2]string) bool { return isLabelAssigned(renames, names[0]) }
+	return isPossible && (len(pending) > 0 || !slices.ContainsFunc(renames, isReused))
+}
+
+func isLabelAssigned(renames [][2]string, label string) bool {
+	return slices.ContainsFunc(renames, func(names [2]string) bool { return names[1] == label })
 }
 
 // planLabelRenames returns those of renames that labels still needs, in order, or none if one is impossible. Labels
@@ -138,8 +153,7 @@ func (g *Generator) followLabels(change *schema.TableChange, renames [][2]string
 func planLabelRenames(labels []string, renames [][2]string) (pending [][2]string, isPossible bool) {
 	ordered := orderRenames(renames)
 	if !slices.ContainsFunc(ordered, func(names [2]string) bool {
-		isReused := slices.ContainsFunc(renames, func(other [2]string) bool { return other[1] == names[0] })
-		return slices.Contains(labels, names[0]) && (!isReused || !slices.Contains(labels, names[1]))
+		return slices.Contains(labels, names[0]) && (!isLabelAssigned(renames, names[0]) || !slices.Contains(labels, names[1]))
 	}) {
 		return nil, len(ordered) == len(renames)
 	}
@@ -154,6 +168,28 @@ func planLabelRenames(labels []string, renames [][2]string) (pending [][2]string
 		}
 	}
 	return pending, true
+}
+
+// planLabelExchange returns steps through temporary names for renames with a cycle, if those labels are in the order that the
+// publisher had before. A copy must still follow, since the subscriber may have an order of its own.
+func planLabelExchange(labels, publisherLabels []string, renames [][2]string) [][2]string {
+	var releases, assignments [][2]string
+	previousIndex := -1
+	for _, label := range publisherLabels {
+		names := findElement(renames, func(names [2]string) bool { return names[1] == label })
+		if names == nil {
+			continue
+		}
+		index := slices.Index(labels, names[0])
+		isFree := !slices.Contains(labels, label) || slices.ContainsFunc(renames, func(other [2]string) bool { return other[0] == label })
+		if index <= previousIndex || !isFree {
+			return nil
+		}
+		previousIndex = index
+		temporary := getTemporaryName(pg.OID(index))
+		releases, assignments = append(releases, [2]string{names[0], temporary}), append(assignments, [2]string{temporary, label})
+	}
+	return append(releases, assignments...)
 }
 
 // orderRenames puts each pair of an old and a new name after the one that frees its new name. It returns nil for a cycle.

@@ -247,6 +247,16 @@ func formatDigest(values []string) string {
 // listConstantValues. No value shows whether those have moved, and neither does their order, which differs between servers.
 // Retired columns do not count there: without them, the publisher has the same rows whether or not those have exchanged keys.
 func (p *Pairing) FormatInsertion(table, previous, staged string, columns []string, unpairedSQL, ambiguousSQL string) string {
+	formatInsert := func(names []string, values, source string) string {
+		list := ""
+		if len(names) > 0 {
+			list = " (" + JoinIdentifiers(names) + ") OVERRIDING SYSTEM VALUE"
+		}
+		return "INSERT INTO " + table + list + " SELECT " + values + " FROM " + source
+	}
+	if len(p.KeptColumns) == 0 {
+		return formatInsert(columns, JoinIdentifiers(columns), staged)
+	}
 	matchValues, groupValues, contentValues := p.listComparedValues()
 	selectRows := func(source, prefix string, names []string) (query string, aliases []string) {
 		items := []string{
@@ -271,13 +281,6 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 	}
 	previousRows, keptValues := selectRows(previous, "previous", keptNames)
 	stagedRows, values := selectRows(staged, "staged", columns)
-	formatInsert := func(names, aliases []string, condition string) string {
-		list := ""
-		if len(names) > 0 {
-			list = " (" + JoinIdentifiers(names) + ") OVERRIDING SYSTEM VALUE"
-		}
-		return "INSERT INTO " + table + list + " SELECT " + strings.Join(aliases, ", ") + " FROM paired WHERE " + condition
-	}
 	hasValues := pg.FormatAnyNotNull(keptValues)
 	isUnpaired, isAmbiguous := "false", "false"
 	formatHaving := func(values []string) string {
@@ -300,7 +303,7 @@ func (p *Pairing) FormatInsertion(table, previous, staged string, columns []stri
 		isAmbiguous = "EXISTS (SELECT FROM paired WHERE is_previous GROUP BY previous_constant" + formatHaving(localValues) + " AND count(DISTINCT digest) > 1)"
 	}
 	return "WITH paired AS MATERIALIZED (SELECT * FROM " + previousRows + " FULL JOIN " + stagedRows + " USING (digest, ordinal))" +
-		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), slices.Concat(values, keptValues), "is_previous AND is_staged") + ")" +
-		", added AS (" + formatInsert(columns, values, "is_previous IS NULL") + ")" +
+		", kept AS (" + formatInsert(slices.Concat(columns, keptNames), strings.Join(slices.Concat(values, keptValues), ", "), "paired WHERE is_previous AND is_staged") + ")" +
+		", added AS (" + formatInsert(columns, strings.Join(values, ", "), "paired WHERE is_previous IS NULL") + ")" +
 		" SELECT CASE WHEN " + isUnpaired + " THEN " + unpairedSQL + " WHEN " + isAmbiguous + " THEN " + ambiguousSQL + " END"
 }

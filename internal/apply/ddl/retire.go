@@ -60,7 +60,6 @@ func (g *Generator) followGeneratedColumns(change *schema.TableChange, table *Ta
 	}
 	defer g.permitMissingPrivilege(len(g.Statements))
 	for _, before := range change.Before.Definition.GeneratedColumns {
-		after := findElement(change.After.Definition.GeneratedColumns, func(after schema.GeneratedColumn) bool { return after.Number == before.Number })
 		switch column := table.FindColumn(before.Name); {
 		case column == nil || !column.IsGenerated:
 		case slices.Contains(change.DroppedColumns, before.Number):
@@ -70,10 +69,31 @@ func (g *Generator) followGeneratedColumns(change *schema.TableChange, table *Ta
 		case change.After.Table.FindColumnByNumber(before.Number) >= 0:
 			g.alterColumn(column, "DROP EXPRESSION")
 			g.FormerGeneratedColumns = append(g.FormerGeneratedColumns, column.GetOwnerColumnID())
-		case after != nil && table.FindColumn(after.Name) == nil:
-			g.renameColumn(column, before.Name, after.Name)
 		}
 	}
+	_, pending, _ := table.planGeneratedRenames(change)
+	for _, names := range pending {
+		if column := table.FindColumn(names[0]); column.IsGenerated {
+			g.renameColumn(column, names[0], names[1])
+		}
+	}
+}
+
+// planGeneratedRenames is planLabelRenames for the unpublished generated columns, of which no record exists either.
+func (t *Table) planGeneratedRenames(change *schema.TableChange) (renames, pending [][2]string, isPossible bool) {
+	for _, before := range change.Before.Definition.GeneratedColumns {
+		for _, after := range change.After.Definition.GeneratedColumns {
+			if after.Number == before.Number && after.Name != before.Name {
+				renames = append(renames, [2]string{before.Name, after.Name})
+			}
+		}
+	}
+	var names []string
+	for _, column := range t.Columns {
+		names = append(names, column.Name)
+	}
+	pending, isPossible = planLabelRenames(names, renames)
+	return renames, pending, isPossible
 }
 
 // listNewGeneratedColumns returns the unpublished generated columns whose names were free, or belonged to dropped columns.
@@ -99,8 +119,16 @@ func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, sourc
 		if after == nil {
 			continue
 		}
-		if column := cmp.Or(t.FindColumn(before.Name), t.FindColumn(after.Name)); column != nil && column.needsConfirmation(*after) {
+		if column := cmp.Or(t.FindColumn(before.Name), t.FindColumn(after.Name)); column != nil && column.NeedsConfirmation(*after) {
 			return column, *after
+		}
+	}
+	if renames, _, isPossible := t.planGeneratedRenames(change); !isPossible {
+		for _, after := range change.After.Definition.GeneratedColumns {
+			isRenamed := slices.ContainsFunc(renames, func(names [2]string) bool { return names[1] == after.Name })
+			if column := t.FindColumn(after.Name); isRenamed && column != nil && column.NeedsConfirmation(after) {
+				return column, after
+			}
 		}
 	}
 	for _, added := range listNewGeneratedColumns(change) {
@@ -108,7 +136,7 @@ func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, sourc
 		wasPublished := index >= 0 && slices.Contains(change.DroppedColumns, change.Before.Table.Columns[index].Number)
 		wasGenerated := slices.ContainsFunc(change.Before.Definition.GeneratedColumns, func(before schema.GeneratedColumn) bool { return before.Name == added.Name })
 		if column != nil && (column.IsDropped || wasPublished && !column.IsGenerated ||
-			wasGenerated && column.needsConfirmation(added)) {
+			wasGenerated && column.NeedsConfirmation(added)) {
 			return column, added
 		}
 	}
@@ -118,7 +146,7 @@ func (t *Table) FindReplacedColumn(change *schema.TableChange) (_ *Column, sourc
 // FindOverriddenColumn is FindReplacedColumn for a new partition that does not inherit the expression of ancestor, which t follows.
 func (t *Table) FindOverriddenColumn(partition, ancestor *schema.SliceTable) (*Column, schema.GeneratedColumn) {
 	source, isFound := partition.FindOwnExpression(ancestor)
-	if column := t.FindColumn(source.Name); isFound && column != nil && column.needsConfirmation(source) {
+	if column := t.FindColumn(source.Name); isFound && column != nil && column.NeedsConfirmation(source) {
 		return column, source
 	}
 	return nil, source
@@ -129,7 +157,8 @@ func (c *Column) GetOwnerColumnID() store.ColumnID {
 	return store.ColumnID{Table: c.OwnerOID, Number: c.OwnerNumber}
 }
 
-func (c *Column) needsConfirmation(source schema.GeneratedColumn) bool {
+// NeedsConfirmation reports whether a generated column may compute other values than source, by what an operator has confirmed.
+func (c *Column) NeedsConfirmation(source schema.GeneratedColumn) bool {
 	return c.IsGenerated && !slices.Contains(c.ConfirmedExpressions, store.SourceExpression{Number: source.Number, OID: source.ExpressionOID})
 }
 
@@ -139,6 +168,7 @@ func (g *Generator) followDrop(table *Table, column *Column) {
 		statement.HierarchyRoot, statement.Subject = column.Owner, column.getSubject()
 	} else {
 		g.retireColumn(table, column)
+		g.addInternalStatement(store.GetSourceDropSQL(store.ColumnID{Table: table.OID, Number: column.Number}))
 	}
 }
 
@@ -214,8 +244,8 @@ func (g *Generator) releaseColumnName(table *Table, column *Column) {
 	name := column.Name
 	column.Name = FormatSuffixedName(name, "dropped", column.Number)
 	// A column that another table of the hierarchy still receives must keep its name.
-	if statement := g.renameColumn(column, name, column.Name); wasDropped && table.IsPartition {
-		statement.HierarchyRoot = ""
+	if statement := g.renameColumn(column, name, column.Name); wasDropped {
+		statement.RetiredColumn = name
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
 )
 
@@ -49,6 +50,11 @@ func (g *Generator) RenameTypes(changes ...*schema.TableChange) {
 			g.releaseTypeName(change.After.Table.Name)
 		}
 		visitKeptTypes(change, func(before, after *schema.Type) {
+			if !slices.Equal(datum.ListFieldIndexes(before), datum.ListFieldIndexes(after)) {
+				if _, otherTypeCount := g.Catalog.countColumnsOfType(change, after); otherTypeCount > 0 {
+					g.addCopyReason(CopyReason{Change: change, Text: "a composite type gained or lost a field, and the subscriber stores it in another type"})
+				}
+			}
 			if len(before.ListRenamedLabels(after)) == 0 {
 				return
 			}
@@ -129,7 +135,8 @@ func (g *Generator) alterFields(change *schema.TableChange) {
 				g.createTypes(change.After, column)
 				g.addStatement("ALTER TYPE %s ADD ATTRIBUTE %s", existing.Name.Quote(), formatColumn(column))
 				existing.Fields = append(existing.Fields, field.Name)
-			case isDropped && g.FollowsAll && g.mayAlterType(change, after):
+			case isDropped && g.FollowsAll && slices.Contains(existing.Fields, before.Fields[index].Name) && g.mayAlterType(change, after):
+				g.ReducedTypes = append(g.ReducedTypes, existing)
 				g.addStatement("ALTER TYPE %s DROP ATTRIBUTE IF EXISTS %s", existing.Name.Quote(), pg.QuoteIdentifier(before.Fields[index].Name))
 			}
 		}

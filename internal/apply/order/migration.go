@@ -1,6 +1,9 @@
 package order
 
-import "pgfanout/internal/format/entry"
+import (
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/entry"
+)
 
 // VerdictRequired reports a Prepare entry that needs a remedy which a rollback would not undo, such as an operator's DDL.
 type VerdictRequired struct {
@@ -19,7 +22,7 @@ func (s *Sequencer) deferUntilVerdict(required *VerdictRequired) error {
 		if !s.memory.markContended(lsn) {
 			return required.InDoubtCause
 		}
-	case s.memory.dueVerdict.Kind == entry.CommitPrepared:
+	case s.IsCommitDue(lsn):
 		return required.Cause
 	default:
 		s.memory.discardExpectedEntries()
@@ -30,4 +33,9 @@ func (s *Sequencer) deferUntilVerdict(required *VerdictRequired) error {
 		}
 	}
 	return ErrRestart
+}
+
+// IsCommitDue reports whether the commit of a prepared transaction is the next entry.
+func (s *Sequencer) IsCommitDue(prepareLSN pg.LSN) bool {
+	return s.isDue(prepareLSN) && s.memory.dueVerdict.Kind == entry.CommitPrepared
 }

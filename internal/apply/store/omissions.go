@@ -9,36 +9,42 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// Omission identifies the first Delete message with a given digest in a transaction.
+// MessageDigest is the SHA-256 of a message.
+type MessageDigest = [sha256.Size]byte
+
+// Omission tells the applier to omit the first Update or Delete message with a certain digest in a transaction.
 type Omission struct {
 	XID    pg.XID
-	Digest [sha256.Size]byte
+	EndLSN pg.LSN // the end of the transaction's commit; release 0.3 stored a later LSN
+	// Replacement is the Insert message that takes the place of an Update, and nil for a Delete.
+	Replacement []byte
 }
 
-// AddOmissions makes the applier omit messages of transactions that commit at or below endLSN.
-func (id ID) AddOmissions(ctx context.Context, conn *pgx.Conn, omissions []Omission, endLSN pg.LSN) error {
+// Omissions holds omissions by the digests of their messages.
+type Omissions map[MessageDigest]Omission
+
+// AddOmissions stores omissions.
+func (id ID) AddOmissions(ctx context.Context, conn *pgx.Conn, omissions Omissions) error {
 	batch := &pgx.Batch{}
-	for _, omission := range omissions {
-		batch.Queue("INSERT INTO pgfanout.omitted_deletes VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING", id, omission.XID, omission.Digest[:], int64(endLSN))
+	for digest, omission := range omissions {
+		batch.Queue("INSERT INTO pgfanout.omitted_deletes VALUES ($1, $2, $3, $4, $5) ON CONFLICT (subscription_id, xid, digest) DO UPDATE SET end_lsn = $4, replacement = $5",
+			id, omission.XID, digest[:], int64(omission.EndLSN), omission.Replacement)
 	}
 	return conn.SendBatch(ctx, batch).Close()
 }
 
-// LoadOmissions deletes the omissions that position has passed, and returns the others with their endLSN.
-func (s *Store) LoadOmissions(ctx context.Context, position pg.LSN) (map[Omission]pg.LSN, error) {
+// LoadOmissions deletes the omissions that position has passed, and returns the others.
+func (s *Store) LoadOmissions(ctx context.Context, position pg.LSN) (Omissions, error) {
 	rows, _ := s.Conn.Query(ctx, `WITH passed AS (DELETE FROM pgfanout.omitted_deletes WHERE subscription_id = $1 AND end_lsn <= $2)
-		SELECT xid, digest, end_lsn FROM pgfanout.omitted_deletes WHERE subscription_id = $1 AND end_lsn > $2`, s.ID, int64(position))
-	omissions := map[Omission]pg.LSN{}
+		SELECT xid, digest, end_lsn, replacement FROM pgfanout.omitted_deletes WHERE subscription_id = $1 AND end_lsn > $2 ORDER BY end_lsn`, s.ID, int64(position))
+	omissions := Omissions{}
 	var omission Omission
 	var digest []byte
-	var endLSN pg.LSN
-	_, err := pgx.ForEachRow(rows, []any{&omission.XID, &digest, &endLSN}, func() error {
-		copy(omission.Digest[:], digest)
-		omissions[omission] = endLSN
+	_, err := pgx.ForEachRow(rows, []any{&omission.XID, &digest, &omission.EndLSN, &omission.Replacement}, func() error {
+		var key MessageDigest
+		copy(key[:], digest)
+		omissions[key] = omission
 		return nil
 	})
 	return omissions, err
 }
-
-// Omissions holds the result of LoadOmissions.
-type Omissions = map[Omission]pg.LSN

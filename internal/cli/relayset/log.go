@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
@@ -74,22 +76,87 @@ func (s *Set) ReadSlice(ctx context.Context, publications []string, selected Log
 	}
 	defer stream.Close()
 	states := States{Start: source.State}
-	names, err := publication.EncodeNames(source.State, publications)
+	filter, err := newFilter(source.State, publications)
 	if err != nil {
 		return states, err
 	}
-	filter := publication.NewFilter(names, source.State, nil)
+	err = visitFiltered(filter, func() (entry.Message, error) {
+		message, err := selected.readMessage(source)
+		if err == nil && source.Header.Kind == entry.Gap {
+			return nil, fmt.Errorf("the publisher's WAL does not describe the changes at %s", source.Header.LSN)
+		}
+		return message, err
+	}, visit)
+	states.End = source.State
+	return states, err
+}
+
+// ReadPrepares is ReadSlice for the Prepare entries at the ascending lsns, which precede a subscriber's position. Their
+// verdicts give the subscriber the rows of the slice at that position, which a copy may have changed since the PREPARE.
+func (s *Set) ReadPrepares(ctx context.Context, publications []string, position pg.LSN, lsns []pg.LSN, visit Visitor) error {
+	if len(lsns) == 0 {
+		return nil
+	}
+	states, err := s.ReadSlice(ctx, publications, LogRange{StartLSN: position, EndLSN: position}, visit)
+	if err != nil {
+		return err
+	}
+	filter, err := newFilter(states.Start, publications)
+	if err != nil {
+		return err
+	}
+	selected := LogRange{StartLSN: lsns[0], EndLSN: lsns[len(lsns)-1] + 1}
+	stream, source, err := s.openRange(ctx, selected)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	filter.ReadEarlierState = func(pg.LSN) (*schema.State, error) { return source.State, nil }
+	return visitFiltered(filter, func() (entry.Message, error) {
+		for {
+			message, err := selected.readMessage(source)
+			_, isListed := slices.BinarySearch(lsns, source.Header.LSN)
+			if err != nil || isListed && source.Header.Kind == entry.Prepare || message.GetKind() == entry.MessageTable {
+				return message, err
+			}
+		}
+	}, visit)
+}
+
+// ListUnresolved returns the ascending LSNs of the Prepare entries that are in a range without their verdicts.
+func (s *Set) ListUnresolved(ctx context.Context, selected LogRange) ([]pg.LSN, error) {
+	isUnresolved := map[pg.LSN]bool{}
+	err := s.ReadLog(ctx, selected, func(reader *logreader.Reader, message entry.Message) error {
+		switch header := &reader.Header; {
+		case message.GetKind() != entry.MessageBegin || header.EndLSN > selected.EndLSN:
+		case header.Kind == entry.Prepare:
+			isUnresolved[header.LSN] = true
+		case header.IsVerdict():
+			delete(isUnresolved, header.PrepareLSN)
+		}
+		return nil
+	})
+	return slices.Sorted(maps.Keys(isUnresolved)), err
+}
+
+func newFilter(state *schema.State, publications []string) (*publication.Filter, error) {
+	names, err := publication.EncodeNames(state, publications)
+	if err != nil {
+		return nil, err
+	}
+	return publication.NewFilter(names, state, nil), nil
+}
+
+func visitFiltered(filter *publication.Filter, readMessage func() (entry.Message, error), visit Visitor) error {
 	var output []byte
 	reader := logreader.New(func() ([]byte, error) {
-		message, err := selected.readMessage(source)
+		message, err := readMessage()
 		if err == nil {
 			output, err = filter.Process(output[:0], message)
 		}
 		return output, err
 	})
-	err = visitMessages(reader, (*logreader.Reader).Next, visit)
-	states.End = source.State
-	return states, err
+	return visitMessages(reader, (*logreader.Reader).Next, visit)
 }
 
 func visitMessages(reader *logreader.Reader, readMessage func(*logreader.Reader) (entry.Message, error), visit Visitor) error {

@@ -32,6 +32,15 @@ func New(cfg *config.Config, identity credential.Identity) (*Set, error) {
 	return set, nil
 }
 
+// SelectRelay returns a set that shares the client of the relay whose status has the given index in GetStatuses.
+func (s *Set) SelectRelay(index int) *Set { return &Set{clients: s.clients[index : index+1]} }
+
+// CheckPosition returns nil if a relay would admit an applier at exactly that position.
+func (s *Set) CheckPosition(ctx context.Context, subscription string, generation protocol.Generation, position pg.Position) error {
+	request := protocol.PositionRequest{SlotRequest: protocol.SlotRequest{Subscription: subscription}, Generation: generation, Position: position}
+	return s.CallAny(func(client *protocol.Client) error { return client.CheckPosition(ctx, request) })
+}
+
 // Close closes the idle connections.
 func (s *Set) Close() {
 	for _, client := range s.clients {

@@ -6,11 +6,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
@@ -30,8 +33,8 @@ const (
 // changedRow is what the backlog shows about one key at the subscriber's position.
 type changedRow struct {
 	netCount int // inserted rows minus deleted rows
-	// hasMovedValues tells that an UPDATE of the key has taken TOAST values, which the log omits, to another key.
-	hasMovedValues bool
+	// requiredCount is the number of rows without which a change would fail.
+	requiredCount int
 	// lastingIndexes are the TOAST columns that every change leaves as they are at the position.
 	lastingIndexes []int
 	// restoration is nil if the backlog does not start by updating or deleting the row, or has no room for it.
@@ -46,13 +49,15 @@ type restoration struct {
 	content content
 	// unchangedIndexes are the columns that the log omits. The publisher's current row supplies them.
 	unchangedIndexes []int
-	// omission replaces values for a DELETE that has only the key.
+	// omission is set if the log lacks the values. digest and update then describe the change's message.
 	omission *store.Omission
+	digest   store.MessageDigest
+	update   *loggedUpdate // nil for a DELETE
 }
 
 // mergeValues returns the values of a row whose current ones are given, or nil if they are unknown. r may be nil.
 func (r *restoration) mergeValues(current []*string) []*string {
-	if r == nil || len(r.unchangedIndexes) > 0 && current == nil {
+	if r == nil || r.omission != nil || len(r.unchangedIndexes) > 0 && current == nil {
 		return current
 	}
 	values := slices.Clone(r.values)
@@ -67,8 +72,7 @@ type loggedTuple struct {
 	values         []*string
 	count          int
 	restoration    *restoration
-	lastingIndexes []int  // the unchanged TOAST columns, for the removal by an UPDATE that keeps the key
-	rolledBackLSN  pg.LSN // that of its PREPARE, if the publisher has rolled the change back
+	lastingIndexes []int // the unchanged TOAST columns, for the removal by an UPDATE that keeps the key
 }
 
 // tableBacklog holds the changes of one table.
@@ -76,19 +80,21 @@ type tableBacklog struct {
 	*comparison
 	rows    map[string]changedRow
 	unkeyed []loggedTuple // whose keys the publisher has yet to compute
-	// rolledBackLSNs has, by key, a PREPARE that was rolled back and needs the row as it is at the position.
-	rolledBackLSNs map[string]pg.LSN
+	// storedOmissions are those of earlier repairs.
+	storedOmissions store.Omissions
 }
 
 // backlog is the set of commits that the publisher's snapshot has and the subscriber lacks.
 type backlog struct {
 	*session
-	snapshot publisher.ExportedSnapshot
-	// startLSN <= positionLSN <= endLSN. The transactions that are prepared at positionLSN follow startLSN.
-	startLSN, positionLSN, endLSN pg.LSN
+	snapshot            publisher.ExportedSnapshot
+	state               *order.State
+	positionLSN, endLSN pg.LSN
+	hasPendingEntry     bool
 
-	tables            map[schema.TableName]*tableBacklog
-	committedPrepares map[pg.LSN]bool // has those with a verdict after positionLSN, and is false for a rollback
+	tables map[schema.TableName]*tableBacklog
+	// commitEndLSNs has, by prepare LSN, the end of each COMMIT PREPARED after positionLSN.
+	commitEndLSNs     map[pg.LSN]pg.LSN
 	size, unkeyedSize int
 }
 
@@ -97,33 +103,33 @@ func (b *backlog) readChanges(ctx context.Context) error {
 	if err := b.readVerdicts(ctx); err != nil {
 		return err
 	}
-	selected := relayset.LogRange{StartLSN: b.startLSN, EndLSN: b.endLSN}
-	_, err := b.Relays.ReadSlice(ctx, b.Subscription.Publications, selected, func(reader *logreader.Reader, message entry.Message) error {
-		isRemoval := message.GetKind() == entry.MessageUpdate || message.GetKind() == entry.MessageDelete
-		if !b.includesEntry(&reader.Header) && (!isRemoval || !b.isRolledBack(&reader.Header)) {
+	visit := func(reader *logreader.Reader, message entry.Message) error {
+		if !b.includesEntry(&reader.Header) {
 			return nil
 		}
 		if err := b.addMessage(reader, message); err != nil || b.unkeyedSize < maxBatchSize {
 			return err
 		}
 		return b.computeKeys(ctx)
-	})
-	if err != nil {
+	}
+	earlierLSNs := slices.DeleteFunc(slices.Sorted(maps.Keys(b.commitEndLSNs)), func(lsn pg.LSN) bool { return lsn >= b.positionLSN })
+	if err := b.Relays.ReadPrepares(ctx, b.Subscription.Publications, b.positionLSN, earlierLSNs, visit); err != nil {
+		return err
+	}
+	if _, err := b.Relays.ReadSlice(ctx, b.Subscription.Publications, relayset.LogRange{StartLSN: b.positionLSN, EndLSN: b.endLSN}, visit); err != nil {
 		return err
 	}
 	return b.computeKeys(ctx)
 }
 
-// readVerdicts sets committedPrepares, and skips the tables that the backlog changes other than by rows.
+// readVerdicts sets commitEndLSNs, and skips the tables that the backlog changes other than by rows.
 func (b *backlog) readVerdicts(ctx context.Context) error {
-	b.startLSN = b.positionLSN
-	b.committedPrepares = map[pg.LSN]bool{}
+	b.commitEndLSNs = map[pg.LSN]pg.LSN{}
 	return b.findDDL(ctx, relayset.LogRange{StartLSN: b.positionLSN, EndLSN: b.endLSN}, b.skipTable, func(header *entry.Header) {
+		_, isPrepared := b.state.Prepared[header.PrepareLSN]
+		b.hasPendingEntry = b.hasPendingEntry || header.Kind == entry.Commit || header.Kind == entry.Prepare || header.IsVerdict() && isPrepared
 		if header.Kind == entry.CommitPrepared && header.PrepareLSN != 0 {
-			b.committedPrepares[header.PrepareLSN] = true
-			b.startLSN = min(b.startLSN, header.PrepareLSN)
-		} else if header.Kind == entry.RollbackPrepared && header.PrepareLSN >= b.positionLSN {
-			b.committedPrepares[header.PrepareLSN] = false
+			b.commitEndLSNs[header.PrepareLSN] = header.EndLSN
 		}
 	})
 }
@@ -137,14 +143,9 @@ func (b *backlog) skipTable(name schema.TableName, reason string) {
 	}
 }
 
-func (b *backlog) isRolledBack(header *entry.Header) bool {
-	isCommitted, hasVerdict := b.committedPrepares[header.LSN]
-	return hasVerdict && !isCommitted
-}
-
 func (b *backlog) includesEntry(header *entry.Header) bool {
 	if header.Kind == entry.Prepare {
-		return b.committedPrepares[header.LSN] && b.snapshot.XIDs.HasEnded(header.XID)
+		return b.commitEndLSNs[header.LSN] != 0 && b.snapshot.XIDs.HasEnded(header.XID)
 	}
 	return header.EndLSN > b.positionLSN && b.snapshot.XIDs.HasEnded(header.XID)
 }
@@ -158,21 +159,33 @@ func (b *backlog) addMessage(reader *logreader.Reader, message entry.Message) er
 		}
 		b.unkeyedSize += len(message) + valueOverhead*len(source.Columns)
 		table := b.tables[source.Name]
-		index := len(table.unkeyed)
-		err = table.addRow(source, message.GetKind(), row, func() *store.Omission {
-			return &store.Omission{XID: reader.Header.XID, Digest: sha256.Sum256(message)}
-		})
-		if err == nil && b.isRolledBack(&reader.Header) {
-			table.unkeyed = append(table.unkeyed[:index], loggedTuple{values: table.unkeyed[index].values, rolledBackLSN: reader.Header.LSN})
+		if message.GetKind() != entry.MessageInsert && !table.isKeyLogged(source) {
+			b.skipTable(source.Name, "the replica identity of one of its pending changes lacks the table's key")
+			return nil
 		}
-		return err
+		return table.addRow(source, message.GetKind(), row, func() *restoration {
+			endLSN := cmp.Or(b.commitEndLSNs[reader.Header.LSN], reader.Header.EndLSN)
+			omitted := &restoration{omission: &store.Omission{XID: reader.Header.XID, EndLSN: endLSN}, digest: sha256.Sum256(message)}
+			if message.GetKind() == entry.MessageUpdate {
+				omitted.update = &loggedUpdate{message: slices.Clone(message), source: source}
+			}
+			return omitted
+		})
 	default:
 		return b.reportDDL(reader, message, b.skipTable)
 	}
 }
 
+// isKeyLogged reports whether an UPDATE or DELETE of source shows the former key of the comparison. A partition can have its own replica identity.
+func (t *tableBacklog) isKeyLogged(source *schema.Table) bool {
+	return source.Identity == schema.IdentityFull || t.publisherSide.hasKey() && !slices.ContainsFunc(t.publisherSide.listKeyColumns(), func(key published.Column) bool {
+		index := source.FindColumn(key.Name)
+		return index < 0 || !source.Columns[index].IsKey
+	})
+}
+
 // addRow records an UPDATE as the removal of one row and the addition of another.
-func (t *tableBacklog) addRow(source *schema.Table, kind entry.MessageKind, row entry.Row, getOmission func() *store.Omission) error {
+func (t *tableBacklog) addRow(source *schema.Table, kind entry.MessageKind, row entry.Row, buildOmission func() *restoration) error {
 	oldValues, _, oldErr := t.convertTuple(source, row.Old)
 	newValues, unchangedIndexes, newErr := t.convertTuple(source, row.New)
 	if err := errors.Join(oldErr, newErr); err != nil {
@@ -185,19 +198,16 @@ func (t *tableBacklog) addRow(source *schema.Table, kind entry.MessageKind, row 
 		}
 		return newValues[index] != nil
 	})
-	if kind != entry.MessageInsert && !isOldComplete && !t.publisherSide.hasKey() {
-		return fmt.Errorf("table %s has neither a key nor REPLICA IDENTITY FULL, so its pending changes identify no row", t.result.Table)
-	}
 	switch {
 	case kind == entry.MessageInsert:
 	case isOldComplete:
-		t.unkeyed = append(t.unkeyed, loggedTuple{values: oldValues, count: -1, restoration: &restoration{values: oldValues, isExact: t.publisherSide.hasKey()}})
+		t.unkeyed = append(t.unkeyed, loggedTuple{values: oldValues, count: -1, restoration: &restoration{values: oldValues, isExact: t.publisherSide.hasKey() && t.target.IsFullyPublished}})
 	case newValues == nil:
-		t.unkeyed = append(t.unkeyed, loggedTuple{values: oldValues, count: -1, restoration: &restoration{omission: getOmission()}})
+		t.unkeyed = append(t.unkeyed, loggedTuple{values: oldValues, count: -1, restoration: buildOmission()})
 	default:
 		previous := t.replaceKey(newValues, oldValues)
-		removed := loggedTuple{values: previous, count: -1, restoration: &restoration{values: previous, unchangedIndexes: unchangedIndexes}}
-		if reflect.DeepEqual(previous, newValues) {
+		removed := loggedTuple{values: previous, count: -1, restoration: buildOmission()}
+		if reflect.DeepEqual(previous, newValues) && t.target.IsFullyPublished {
 			removed.lastingIndexes = unchangedIndexes
 		}
 		t.unkeyed = append(t.unkeyed, removed)
@@ -254,25 +264,19 @@ func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
 	if !isKnown {
 		b.size += len(key) + changedRowOverhead
 	}
-	if tuple.rolledBackLSN != 0 {
-		if !isKnown {
-			table.rolledBackLSNs[key] = cmp.Or(table.rolledBackLSNs[key], tuple.rolledBackLSN)
-		}
-		return
-	}
 	// Equal rows without a key are interchangeable, so any removal supplies the values.
 	isFirst := !isKnown || !table.publisherSide.hasKey() && changed.restoration == nil
-	if isFirst && tuple.restoration != nil && b.size < maxRetainedValueSize {
+	if isFirst && tuple.restoration != nil && (b.size < maxRetainedValueSize || tuple.restoration.omission != nil && tuple.restoration.update == nil) {
 		changed.restoration = tuple.restoration
-		b.size += estimateSize(tuple.values)
+		b.size += changedRowOverhead + estimateSize(tuple.values)
 	}
 	if !isKnown {
 		changed.lastingIndexes = slices.Clone(tuple.lastingIndexes)
 	} else if tuple.count < 0 {
 		changed.lastingIndexes = slices.DeleteFunc(changed.lastingIndexes, func(index int) bool { return !slices.Contains(tuple.lastingIndexes, index) })
 	}
-	changed.hasMovedValues = changed.hasMovedValues || tuple.restoration != nil && len(tuple.restoration.unchangedIndexes) > len(tuple.lastingIndexes)
 	changed.netCount += tuple.count
+	changed.requiredCount = max(changed.requiredCount, -changed.netCount)
 	table.rows[key] = changed
 }
 

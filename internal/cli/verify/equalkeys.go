@@ -34,7 +34,7 @@ func (r *tableRepair) pairEqualKeys(ctx context.Context, surplus, missing []mism
 		for index, key := range keys {
 			actual := byKey[string(key)]
 			expected := byKey[string(keys[1-index])]
-			if actual.actualCount == 1 && expected.actualCount < expected.expectedCount && !expected.isOmitted() && !expected.hasMovedValues {
+			if actual.actualCount == 1 && expected.actualCount < expected.expectedCount && (!expected.isOmitted() || expected.restoration.update != nil) {
 				r.expectedKeys[actual.key] = expected.key
 			}
 		}
@@ -51,7 +51,7 @@ func (r *tableRepair) buildKeyUpdate(actualKey string, location rowLocation) (sq
 	for keyIndex, field := range splitRecord(r.expectedKeys[actualKey]) {
 		if index := r.subscriberSide.keyIndexes[keyIndex]; !reflect.DeepEqual(field, actualFields[keyIndex]) {
 			arguments = append(arguments, field)
-			assignments = append(assignments, r.subscriberSide.expressions[index]+" = "+r.buildParameter(len(arguments), index))
+			assignments = append(assignments, r.columnNames[index]+" = "+r.buildParameter(len(arguments), index))
 		}
 	}
 	return "UPDATE " + r.subscriberTable + " SET " + strings.Join(assignments, ", ") + locationCondition, arguments

@@ -21,7 +21,7 @@ func (r *Result) Format() string {
 		text.WriteString(", apart from its pending changes")
 	}
 	if r.UndecidedCount > 0 {
-		fmt.Fprintf(&text, ", except %d that changed too often to compare", r.UndecidedCount)
+		fmt.Fprintf(&text, ", except %d that are undecided", r.UndecidedCount)
 	}
 	if r.KeptCount > 0 {
 		fmt.Fprintf(&text, ", and %d that only the subscriber keeps", r.KeptCount)

@@ -69,7 +69,7 @@ func (c *comparison) checkHistory(ctx context.Context, pending []*candidate, sta
 		case err != nil || found.hasPartialTuple || !row.hasChanged:
 			c.result.UndecidedCount++
 		default:
-			c.addDifference(row)
+			c.decideDifference(row)
 		}
 	}
 	if err != nil {

@@ -53,6 +53,13 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 		changed, isChanged := t.rows[key]
 		delete(t.rows, key)
 		found := mismatch{key: key, expectedCount: current.count - changed.netCount, actualCount: actual.count, isChanged: isChanged, changedRow: changed}
+		// An unpublished change may lie between the pending ones and the publisher's row.
+		if isChanged && !t.target.IsFullyPublished && (t.publisherSide.hasKey() || found.expectedCount < changed.requiredCount) {
+			found.expectedCount = changed.requiredCount
+		}
+		if first := changed.restoration; first != nil && first.omission != nil && t.storedOmissions[first.digest].XID == first.omission.XID {
+			found.expectedCount = 0
+		}
 		found.isKept = actual.hasKeptRows(found.expectedCount)
 		if found.isSatisfiedBy(current, actual) {
 			if len(changed.lastingIndexes) > 0 {
@@ -63,6 +70,10 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 		// A kept row is a difference only if a pending change needs its key.
 		if found.isKept && (!isChanged || !t.publisherSide.hasKey()) {
 			t.result.KeptCount += int64(actual.count - found.expectedCount)
+			return nil
+		}
+		isRequired := isChanged && (t.publisherSide.hasKey() || actual.count < changed.requiredCount)
+		if !isRequired && (t.acceptUnpublished(found.expectedCount, actual.count) || t.acceptUndecided(found.expectedCount, actual.count)) {
 			return nil
 		}
 		return addMismatch(found)

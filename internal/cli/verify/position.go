@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
@@ -26,8 +25,14 @@ const (
 
 var errInvisibleCommit = errors.New("a commit is in the change log but not yet visible on the publisher, as while it awaits a synchronous standby")
 
-// waitForRelay returns the publisher's current position, and the status of a relay that has its WAL up to there.
-func (s *session) waitForRelay(ctx context.Context) (lsn pg.LSN, found *protocol.Status, err error) {
+// currentRelay is a relay that follows the session's publisher.
+type currentRelay struct {
+	*protocol.Status
+	relays *relayset.Set // has only this relay
+}
+
+// waitForRelay returns the publisher's current position, and a relay that has its WAL up to there.
+func (s *session) waitForRelay(ctx context.Context) (lsn pg.LSN, found *currentRelay, err error) {
 	host, err := publisher.ReadHostStatus(ctx, s.publisher.Conn)
 	if err != nil {
 		return 0, nil, err
@@ -37,9 +42,9 @@ func (s *session) waitForRelay(ctx context.Context) (lsn pg.LSN, found *protocol
 	}
 	task.Poll(ctx, pollInterval, relayTimeout, func() bool {
 		statuses, errs := s.Relays.GetStatuses(ctx)
-		for _, status := range statuses {
+		for index, status := range statuses {
 			if status != nil && status.Relay.EndLSN >= lsn && status.Relay.OldestActiveLSN != 0 && status.Relay.Incarnation == host.GetIncarnation() {
-				found, err = status, nil
+				found, err = &currentRelay{Status: status, relays: s.Relays.SelectRelay(index)}, nil
 				return true
 			}
 		}
@@ -49,16 +54,21 @@ func (s *session) waitForRelay(ctx context.Context) (lsn pg.LSN, found *protocol
 	return lsn, found, err
 }
 
-// checkSlot refuses a subscriber that the relay would not continue from state with the configured publications.
-func (s *session) checkSlot(status *protocol.Status, state *order.State) error {
-	name := s.Subscription.Name
-	index := slices.IndexFunc(status.Slots, func(slot protocol.SlotStatus) bool {
-		return slot.Name == name && slot.State != protocol.StateLost && slot.Generation == state.Generation
-	})
-	if index < 0 || state.Position.SystemID != status.Relay.SystemID || state.Position.LSN > status.Relay.EndLSN {
-		return fmt.Errorf("the slot is lost, or is not that of this subscriber; see `pgfanout status %s`", name)
+func (s *session) explainRefusedPosition(err error) error {
+	if protocol.HasCode(err, protocol.CodeRewind) {
+		return outdatedError{fmt.Errorf("%w; start the applier, which corrects the position, and run the command again", err)}
 	}
-	return status.Slots[index].CheckPublications(s.Subscription.Publications)
+	return fmt.Errorf("no relay confirms the subscriber's position: %w; see `pgfanout status %s`", err, s.Subscription.Name)
+}
+
+// checkPublications refuses a configuration whose publications differ from those of the slot.
+func (s *session) checkPublications(status *protocol.Status) error {
+	for _, slot := range status.Slots {
+		if slot.Name == s.Subscription.Name {
+			return slot.CheckPublications(s.Subscription.Publications)
+		}
+	}
+	return fmt.Errorf("relay %s has no slot %q", status.Relay.Name, s.Subscription.Name)
 }
 
 // waitForVisibility returns when every new snapshot of the publisher has all commits up to lsn. A subscriber

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	applytarget "pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
@@ -22,10 +23,15 @@ const maxRowTextLength = 300
 // comparison is the state for one table.
 type comparison struct {
 	*session
-	table                         *schema.Table
-	sources                       []publication.Source
-	subscriberTable               string // as SQL, without its inheritance children
-	hasRowFilter                  bool
+	table           *schema.Table
+	sources         []publication.Source
+	subscriberTable string   // as SQL, without its inheritance children
+	columnNames     []string // as SQL
+	hasRowFilter    bool
+	target          *publication.Table
+	// omittedActions are those whose effects count as no difference (actions.go).
+	omittedActions                schema.Action
+	unpublishedCount              int64
 	result                        *Result
 	publisherSide, subscriberSide side
 }
@@ -46,8 +52,8 @@ type side struct {
 
 func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (*comparison, error) {
 	c := &comparison{
-		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, result: result,
-		publisherSide: side{conn: s.publisher.Conn, keptCondition: "false"}, subscriberSide: side{conn: s.subscriber},
+		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, target: target, result: result,
+		publisherSide: side{conn: s.publisher.Conn, keptCondition: "false"}, subscriberSide: side{conn: s.subscriber, keptCondition: "false"},
 	}
 	var subscriberErr error
 	var group sync.WaitGroup
@@ -57,9 +63,22 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	if err := cmp.Or(err, subscriberErr); err != nil {
 		return nil, err
 	}
+	if !s.isStrict {
+		c.omittedActions = schema.AllActions &^ target.GetCompleteActions()
+	}
+	if c.mayKeepRows() {
+		c.subscriberSide.keptCondition = "true"
+	}
 	for index, column := range c.publisherSide.columns {
+		// A conversion that loses information would hide that loss.
+		if column.BaseType != c.subscriberSide.columns[index].BaseType {
+			if err := applytarget.CheckColumnType(ctx, c.subscriber, c.table, index); err != nil {
+				return nil, err
+			}
+		}
 		c.publisherSide.expressions = append(c.publisherSide.expressions, buildConversion(column, c.subscriberSide.columns[index]))
-		c.subscriberSide.expressions = append(c.subscriberSide.expressions, pg.QuoteIdentifier(column.Name))
+		c.subscriberSide.expressions = append(c.subscriberSide.expressions, buildPublishedFields(c.table.Columns[index], c.subscriberSide.columns[index]))
+		c.columnNames = append(c.columnNames, pg.QuoteIdentifier(column.Name))
 		if len(keys) > 0 && slices.Contains(keys[0], column.Name) {
 			c.publisherSide.keyIndexes = append(c.publisherSide.keyIndexes, index)
 		}
@@ -93,6 +112,9 @@ func (c *comparison) readSubscriberTable(ctx context.Context) error {
 	if c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriber, oid, c.table); err != nil {
 		return fmt.Errorf("subscriber: %w", err)
 	}
+	if c.ReportsKeptRows {
+		return nil
+	}
 	c.subscriberSide.keptCondition, err = c.storeID.ReadKeptCondition(ctx, c.subscriber, oid, source)
 	return err
 }
@@ -105,6 +127,22 @@ func buildConversion(publisher, subscriber published.Column) string {
 		return name
 	}
 	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s)::%s END", name, subscriber.BaseType)
+}
+
+// buildPublishedFields returns the subscriber's value without the retired fields of a composite type.
+func buildPublishedFields(source schema.Column, subscriber published.Column) string {
+	name := pg.QuoteIdentifier(source.Name)
+	allFields := source.Type.GetBaseType().Fields
+	var fields []string
+	for _, field := range allFields {
+		if field.Type != nil {
+			fields = append(fields, "("+name+")."+pg.QuoteIdentifier(field.Name))
+		}
+	}
+	if len(fields) == len(allFields) || subscriber.IsBuiltIn {
+		return name
+	}
+	return "CASE num_nulls(" + name + ") WHEN 0 THEN ROW(" + strings.Join(fields, ", ") + ") END"
 }
 
 // queryRows prepares no statement, because only a custom plan hashes the array of `= ANY`. The rows have any error.

@@ -99,9 +99,9 @@ func (c *comparison) runRound(ctx context.Context, pending []*candidate) ([]*can
 		return nil, err
 	}
 	return slices.DeleteFunc(pending, func(row *candidate) bool {
-		isEqual := row.recordRound(expected[row.key], actual[row.key])
+		isEqual := row.recordRound(expected[row.key], actual[row.key]) || c.acceptUnpublished(row.expected.count, row.actual.count)
 		if !isEqual && row.stableRoundCount >= requiredStableRoundCount {
-			c.addDifference(row)
+			c.decideDifference(row)
 			return true
 		}
 		return isEqual
@@ -140,6 +140,13 @@ func (c *candidate) recordRound(expected, actual version) (isEqual bool) {
 	c.expected = expected
 	c.actual = actual
 	return false
+}
+
+// decideDifference adds a row that is known to differ to the result.
+func (c *comparison) decideDifference(row *candidate) {
+	if !c.acceptUndecided(row.expected.count, row.actual.count) {
+		c.addDifference(row)
+	}
 }
 
 func (c *comparison) addDifference(row *candidate) {

@@ -29,7 +29,7 @@ const repairSettings = "SET LOCAL session_replication_role = replica"
 // tableRepair corrects the mismatches of one table.
 type tableRepair struct {
 	*tableBacklog
-	omissions  []store.Omission
+	omissions  store.Omissions
 	lockedKeys map[string]bool
 	// expectedKeys has, by the key of a surplus row, the equal key of a missing one.
 	expectedKeys map[string]string
@@ -39,22 +39,17 @@ type tableRepair struct {
 var errRefused = errors.New("not repaired")
 
 func (b *backlog) repairTables(ctx context.Context) error {
-	for _, source := range b.targets {
-		if !source.IsFullyPublished {
-			b.skipTable(source.Table.Name, "its publications omit some changes, so its correct rows are unknown; `pgfanout resync --table` replaces them")
-		}
-	}
 	return pgx.BeginFunc(ctx, b.subscriber, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, repairSettings); err != nil {
 			return err
 		}
 		return b.forEachTable(ctx, func(table *tableBacklog) error {
 			err := pgx.BeginFunc(ctx, tx, func(pgx.Tx) error {
-				r := &tableRepair{tableBacklog: table, lockedKeys: map[string]bool{}, expectedKeys: map[string]string{}}
+				r := &tableRepair{tableBacklog: table, omissions: store.Omissions{}, lockedKeys: map[string]bool{}, expectedKeys: map[string]string{}}
 				if err := r.repairRows(ctx); err != nil {
 					return err
 				}
-				return b.storeID.AddOmissions(ctx, b.subscriber, r.omissions, b.endLSN)
+				return b.storeID.AddOmissions(ctx, b.subscriber, r.omissions)
 			})
 			if sqlconn.GetErrorCode(err) != "" && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) && !b.subscriber.IsClosed() && !b.publisher.Conn.IsClosed() {
 				err = fmt.Errorf("%w: %s", errRefused, b.publisher.DecodeText(err.Error()))
@@ -108,6 +103,13 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 		err = r.pairEqualKeys(ctx, surplus, missing)
 	}
 	paired, missing := r.separatePairedRows(missing)
+	missing = slices.DeleteFunc(missing, func(found mismatch) bool {
+		isUnknown := found.isChanged && found.restoration == nil && r.publisherSide.hasKey()
+		if isUnknown {
+			r.skipRow("the pending change of a missing row is too far ahead; run the command again when the applier stops there")
+		}
+		return isUnknown
+	})
 	different = append(different, paired...)
 	runBatches(surplus, r.removeKeys)
 	runBatches(different, r.updateRows)
@@ -138,7 +140,7 @@ func (r *tableRepair) skipRow(reason string) {
 	r.result.UnrepairedReasons = append(r.result.UnrepairedReasons, "table "+r.result.Table+": "+reason)
 }
 
-// isOmitted reports whether a missing row stays absent, because the applier omits its DELETE instead.
+// isOmitted reports whether a missing row stays absent, because the applier omits its DELETE or replaces its UPDATE instead.
 func (m *mismatch) isOmitted() bool {
 	return m.actualCount < m.expectedCount && m.restoration != nil && m.restoration.omission != nil
 }
@@ -248,7 +250,7 @@ func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) err
 				isKnown := !found.isChanged || found.isExact() || slices.Contains(found.lastingIndexes, index)
 				if isKnown && !slices.Contains(r.subscriberSide.keyIndexes, index) && !reflect.DeepEqual(value, actual[found.key][index]) {
 					arguments = append(arguments, value)
-					assignments = append(assignments, r.subscriberSide.expressions[index]+" = "+r.buildParameter(len(arguments), index))
+					assignments = append(assignments, r.columnNames[index]+" = "+r.buildParameter(len(arguments), index))
 				}
 			}
 			if len(assignments) > 0 {
@@ -269,24 +271,23 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 		parameters = append(parameters, r.buildParameter(index+2, index))
 	}
 	sql := fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM generate_series(1, $1::int)",
-		r.table.Name.Quote(), strings.Join(r.subscriberSide.expressions, ", "), strings.Join(parameters, ", "))
+		r.table.Name.Quote(), strings.Join(r.columnNames, ", "), strings.Join(parameters, ", "))
 	batch := &pgx.Batch{}
 	for _, found := range mismatches {
 		if found.isOmitted() {
-			r.omissions = append(r.omissions, *found.restoration.omission)
-			if lsn := r.rolledBackLSNs[found.key]; lsn != 0 {
-				r.skipRow(fmt.Sprintf("the transaction at %s needs a row that the publisher no longer has; it was rolled back, so "+
-					"`pgfanout skip %s --lsn %[1]s` loses nothing when the applier stops there", lsn, r.Subscription.Name))
+			omission := *found.restoration.omission
+			if omission.Replacement, err = r.buildReplacement(ctx, found); err != nil {
+				return err
 			}
+			r.omissions[found.restoration.digest] = omission
 			continue
 		}
 		arguments := []any{found.expectedCount - found.actualCount}
-		// A change in the backlog overwrites any value that differs from the one at the position.
 		for _, value := range found.restoration.mergeValues(current[found.key]) {
 			arguments = append(arguments, value)
 		}
-		if len(arguments) == 1 || found.hasMovedValues {
-			return fmt.Errorf("%w: the publisher no longer has the values of the missing row %s", errRefused, r.publisher.DecodeText(found.key))
+		if len(arguments) == 1 {
+			return r.newUnknownValuesError(found)
 		}
 		batch.Queue(sql, arguments...)
 	}

@@ -36,6 +36,8 @@ func (c *comparison) rescanRows(ctx context.Context, candidates, remaining *keyF
 		case row == nil:
 			return err
 		case row.stableRoundCount < requiredStableRoundCount:
+		case c.acceptUnpublished(row.expected.count, row.actual.count), c.acceptUndecided(row.expected.count, row.actual.count):
+			return nil
 		case printedCount < c.MaxDifferences:
 			printedCount++
 		default:

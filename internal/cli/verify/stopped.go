@@ -11,6 +11,7 @@ import (
 
 	"pgfanout/internal/apply"
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/schema"
@@ -25,17 +26,20 @@ const fencedLockTimeout = 5 * time.Second
 type Outcome struct {
 	LSN     pg.LSN
 	Results []*Result
+	// isBehind tells that a transaction is pending, even one that changes no row of a result.
+	isBehind bool
 }
 
 // IsConclusive reports whether a row differs, or else no change is pending.
 func (o *Outcome) IsConclusive() bool {
 	return slices.ContainsFunc(o.Results, func(result *Result) bool { return result.DifferenceCount > 0 }) ||
-		!slices.ContainsFunc(o.Results, func(result *Result) bool { return result.IsBehind })
+		!o.isBehind && !slices.ContainsFunc(o.Results, func(result *Result) bool { return result.IsBehind })
 }
 
 // CompareStopped compares a subscriber with the state that the publisher had at the subscriber's position.
 // The applier is fenced meanwhile.
 func CompareStopped(ctx context.Context, options Options) (*Outcome, error) {
+	options.isStrict = len(options.Tables) > 0
 	return runFenced(ctx, options, (*backlog).compareTables)
 }
 
@@ -46,8 +50,12 @@ func Repair(ctx context.Context, options Options) (*Outcome, error) {
 
 // CompareAt is CompareStopped for a position that is not yet stored. Nothing may write the subscriber's tables meanwhile.
 func CompareAt(ctx context.Context, options Options, state *order.State) (outcome *Outcome, err error) {
-	err = retryOutdated(ctx, func() (err error) {
-		outcome, err = runAtPosition(ctx, options, state, (*backlog).compareTables)
+	err = retryOutdated(ctx, func() error {
+		subscriber, err := sqlconn.ConnectSubscriber(ctx, options.Subscription, "", nil)
+		if err != nil {
+			return err
+		}
+		outcome, err = runAtPosition(ctx, options, subscriber, state, (*backlog).compareTables)
 		return err
 	})
 	return outcome, err
@@ -56,27 +64,35 @@ func CompareAt(ctx context.Context, options Options, state *order.State) (outcom
 // backlogOperation compares or repairs the tables.
 type backlogOperation func(*backlog, context.Context) error
 
+// runFenced reads and writes on the connection that holds the fence, so no statement can outlast the position.
 func runFenced(ctx context.Context, options Options, operation backlogOperation) (outcome *Outcome, err error) {
+	// The fence upgrades the subscriber's state, which the applier of an earlier release refuses.
+	if _, errs := options.Relays.GetStatuses(ctx); !slices.Contains(errs, nil) {
+		return nil, errors.Join(errs...)
+	}
 	err = retryOutdated(ctx, func() error {
 		maintenance, err := apply.StartMaintenance(ctx, options.Subscription)
 		if err != nil {
 			return err
 		}
 		defer maintenance.Close()
+		if err := maintenance.Store.RequireUnpromoted(ctx); err != nil {
+			return err
+		}
 		if err = maintenance.RequireExactPosition(ctx); errors.Is(err, apply.ErrPendingSkip) {
 			return outdatedError{err}
 		} else if err != nil {
 			return err
 		}
-		outcome, err = runAtPosition(ctx, options, maintenance.State, operation)
+		outcome, err = runAtPosition(ctx, options, maintenance.Store.Conn, maintenance.State, operation)
 		return err
 	})
 	return outcome, err
 }
 
-func runAtPosition(ctx context.Context, options Options, state *order.State, operation backlogOperation) (*Outcome, error) {
+func runAtPosition(ctx context.Context, options Options, subscriber *pgx.Conn, state *order.State, operation backlogOperation) (*Outcome, error) {
 	options.LockTimeout = fencedLockTimeout
-	s, err := openSession(ctx, options)
+	s, err := openSession(ctx, options, subscriber)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +101,11 @@ func runAtPosition(ctx context.Context, options Options, state *order.State, ope
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkSlot(status, state); err != nil {
+	s.Relays = status.relays // another one may have the log of an erased history
+	if err := s.Relays.CheckPosition(ctx, s.Subscription.Name, state.Generation, state.Position); err != nil {
+		return nil, s.explainRefusedPosition(err)
+	}
+	if err := s.checkPublications(status.Status); err != nil {
 		return nil, err
 	}
 	if hasWaited, err := s.waitForVisibility(ctx, &status.Relay, state.Position.LSN); err != nil {
@@ -98,8 +118,11 @@ func runAtPosition(ctx context.Context, options Options, state *order.State, ope
 		return nil, err
 	}
 	defer sqlconn.Close(exporter)
-	b := &backlog{session: s, positionLSN: state.Position.LSN, tables: map[schema.TableName]*tableBacklog{}}
+	b := &backlog{session: s, state: state, positionLSN: state.Position.LSN, tables: map[schema.TableName]*tableBacklog{}}
 	outcome := &Outcome{LSN: b.positionLSN, Results: b.addTables(ctx)}
+	if err := b.loadOmissions(ctx); err != nil {
+		return nil, err
+	}
 	for _, pending := range state.CopyTables {
 		b.skipTable(pending.Table, "it awaits a copy")
 	}
@@ -112,6 +135,7 @@ func runAtPosition(ctx context.Context, options Options, state *order.State, ope
 	if err := b.readChanges(ctx); err != nil {
 		return nil, fmt.Errorf("read the subscriber's pending changes: %w", err)
 	}
+	outcome.isBehind = len(s.Tables) == 0 && (b.hasPendingEntry || len(state.ListUnprepared())+len(state.CopyTables) > 0)
 	return outcome, s.classifyError(operation(b, ctx))
 }
 
@@ -122,10 +146,7 @@ func (b *backlog) addTables(ctx context.Context) (results []*Result) {
 		target := &b.targets[index]
 		result := b.newResult(target)
 		results = append(results, result)
-		if result.IsSkipped {
-			continue
-		}
-		table := &tableBacklog{comparison: &comparison{result: result}, rows: map[string]changedRow{}, rolledBackLSNs: map[string]pg.LSN{}}
+		table := &tableBacklog{comparison: &comparison{result: result}, rows: map[string]changedRow{}}
 		b.tables[target.Table.Name] = table
 		if created, err := b.newComparison(ctx, target, result); err != nil {
 			b.skipTable(target.Table.Name, b.publisher.DecodeText(err.Error()))
@@ -134,6 +155,17 @@ func (b *backlog) addTables(ctx context.Context) (results []*Result) {
 		}
 	}
 	return results
+}
+
+func (b *backlog) loadOmissions(ctx context.Context) error {
+	if b.state.Sequence == 0 { // the position is not stored
+		return nil
+	}
+	omissions, err := (&store.Store{Conn: b.subscriber, ID: b.storeID}).LoadOmissions(ctx, b.positionLSN)
+	for _, table := range b.tables {
+		table.storedOmissions = omissions
+	}
+	return err
 }
 
 func (b *backlog) compareTables(ctx context.Context) error {

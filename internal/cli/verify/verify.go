@@ -12,6 +12,8 @@
 //  3. History, for a hot row, which changed in every round. The subscriber must hold one of the
 //     versions that the relay's change log has for the duration of the rounds.
 //
+// If a table's publications omit changes, a row differs only if no such change explains it (actions.go).
+//
 // Memory is proportional to the batch size. A row that no stage decides is counted, not reported.
 //
 // A stopped subscriber cannot catch up, so it is compared with one snapshot of the publisher minus the
@@ -93,10 +95,14 @@ type Options struct {
 	// Tables selects tables by the names that a user typed; empty selects all.
 	Tables         []string
 	MaxDifferences int
+	// ReportsKeptRows ignores what the subscriber has recorded about rows that it keeps, and its other writers.
+	ReportsKeptRows bool
 	// LockTimeout limits each wait for a lock on either server; 0 means no limit.
 	LockTimeout time.Duration
 	// WaitForLSN returns when the subscriber has applied the LSN.
 	WaitForLSN func(context.Context, pg.LSN) error
+
+	isStrict bool // a row also differs if an unpublished change explains that
 }
 
 type session struct {
@@ -111,14 +117,11 @@ type session struct {
 	visibleLSN           pg.LSN // the commits up to here are visible on the publisher
 }
 
-func openSession(ctx context.Context, options Options) (*session, error) {
+// openSession takes over subscriber, a connection to the subscriber.
+func openSession(ctx context.Context, options Options, subscriber *pgx.Conn) (*session, error) {
 	publisher, err := published.OpenPublisher(ctx, options.Config)
 	if err != nil {
-		return nil, err
-	}
-	subscriber, err := publisher.ConnectSubscriber(ctx, options.Subscription)
-	if err != nil {
-		publisher.Close(ctx)
+		sqlconn.Close(subscriber)
 		return nil, err
 	}
 	s := &session{Options: options, publisher: publisher, subscriber: subscriber}
@@ -131,6 +134,9 @@ func openSession(ctx context.Context, options Options) (*session, error) {
 
 func (s *session) initialize(ctx context.Context) (err error) {
 	if s.targets, err = s.selectTargets(); err != nil {
+		return err
+	}
+	if err := sqlconn.SetEncoding(ctx, s.subscriber, s.publisher.State.Database.Encoding); err != nil {
 		return err
 	}
 	if err := s.subscriber.QueryRow(ctx, "SELECT current_setting('TimeZone'), current_setting('search_path')").Scan(&s.timeZone, &s.searchPath); err != nil {
@@ -160,6 +166,7 @@ func (s *session) close() {
 
 // Run compares the tables of a subscription whose applier runs, and calls report after each.
 func Run(ctx context.Context, options Options, report func(*Result) error) error {
+	options.isStrict = len(options.Tables) > 0
 	reported := map[schema.TableName]bool{}
 	for {
 		reportedCount := len(reported)
@@ -171,7 +178,11 @@ func Run(ctx context.Context, options Options, report func(*Result) error) error
 }
 
 func compareRemainingTables(ctx context.Context, options Options, reported map[schema.TableName]bool, report func(*Result) error) error {
-	s, err := openSession(ctx, options)
+	subscriber, err := sqlconn.ConnectSubscriber(ctx, options.Subscription, "", nil)
+	if err != nil {
+		return err
+	}
+	s, err := openSession(ctx, options, subscriber)
 	if err != nil {
 		return err
 	}
@@ -182,14 +193,12 @@ func compareRemainingTables(ctx context.Context, options Options, reported map[s
 	}
 	for _, target := range slices.DeleteFunc(s.targets, func(target publication.Table) bool { return reported[target.Table.Name] }) {
 		result := s.newResult(&target)
-		if !result.IsSkipped {
-			err := s.compareTable(ctx, &target, result)
-			if (err != nil || result.DifferenceCount+result.UndecidedCount > 0) && s.isOutdated(ctx, &target) {
-				err = outdatedError{errors.New("it was altered during the comparison")}
-			}
-			if err != nil {
-				return s.classifyError(fmt.Errorf("table %s: %w", result.Table, err))
-			}
+		err := s.compareTable(ctx, &target, result)
+		if (err != nil || result.DifferenceCount+result.UndecidedCount > 0) && s.isOutdated(ctx, &target) {
+			err = outdatedError{errors.New("it was altered during the comparison")}
+		}
+		if err != nil {
+			return s.classifyError(fmt.Errorf("table %s: %w", result.Table, err))
 		}
 		reported[target.Table.Name] = true
 		if err := report(result); err != nil {
@@ -213,12 +222,7 @@ func (s *session) isOutdated(ctx context.Context, target *publication.Table) boo
 }
 
 func (s *session) newResult(target *publication.Table) *Result {
-	result := &Result{Subscription: s.Subscription.Name, Table: s.publisher.DecodeText(target.Table.Name.String()), Differences: []Difference{}}
-	if !target.IsFullyPublished && len(s.Tables) == 0 {
-		result.IsSkipped = true
-		result.Note = "its publications omit some actions or filter them differently, so it may differ by design; name it with --table to compare it"
-	}
-	return result
+	return &Result{Subscription: s.Subscription.Name, Table: s.publisher.DecodeText(target.Table.Name.String()), Differences: []Difference{}}
 }
 
 func (s *session) selectTargets() ([]publication.Table, error) {
@@ -249,7 +253,7 @@ func (s *session) compareTable(ctx context.Context, target *publication.Table, r
 	}
 	defer candidates.close()
 	err = c.mergeRows(ctx, func(key string, expected, actual version) error {
-		if expected.content == actual.content {
+		if expected.content == actual.content || c.acceptUnpublished(expected.count, actual.count) {
 			return nil
 		}
 		if actual.hasKeptRows(expected.count) {

@@ -1,0 +1,78 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// PostgreSQL's own rewrite of a table fires no trigger and tests no NOT VALID constraint. The DELETE and the INSERT
+// that replace the rows on a subscriber would.
+
+// Suspension has the statements that surround such a write. They are empty if the table needs none.
+type Suspension struct {
+	StartSQL, EndSQL string
+	Columns          []string // that the constraints read
+}
+
+const memberSQL = `WITH RECURSIVE members (member) AS (
+	SELECT $1::oid UNION SELECT inhrelid FROM members JOIN pg_partitioned_table ON partrelid = member JOIN pg_inherits ON inhparent = member)`
+
+// The bits 4 and 8 of tgtype are INSERT and DELETE.
+const triggerSuspensionSQL = memberSQL + `
+SELECT coalesce(string_agg(format('ALTER TABLE ONLY %s.%I DISABLE TRIGGER %I', relnamespace::regnamespace, relname, tgname), '; '), ''),
+	coalesce(string_agg(format('ALTER TABLE ONLY %s.%I ENABLE %s TRIGGER %I', relnamespace::regnamespace, relname,
+		CASE tgenabled WHEN 'R' THEN 'REPLICA' ELSE 'ALWAYS' END, tgname), '; '), ''), '{}'::text[]
+FROM members JOIN pg_class c ON c.oid = member JOIN pg_trigger ON tgrelid = member WHERE tgenabled IN ('R', 'A') AND tgtype::int & 12 <> 0`
+
+// An inherited constraint is dropped in the ancestor that defines it.
+const constraintSuspensionSQL = memberSQL + `,
+holders (holder, name) AS (
+	SELECT conrelid, conname FROM members JOIN pg_constraint ON conrelid = member WHERE contype IN ('c', 'n') AND NOT convalidated
+	UNION SELECT inhparent, name FROM holders JOIN pg_inherits ON inhrelid = holder),
+unvalidated AS (SELECT n.*, format('%s.%I', relnamespace::regnamespace, relname) AS table_name
+	FROM holders JOIN pg_constraint n ON (conrelid, conname) = (holder, name) JOIN pg_class c ON c.oid = holder WHERE coninhcount = 0)
+SELECT coalesce(string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', table_name, conname), '; '), ''),
+	coalesce(string_agg(concat(format('ALTER TABLE %s ADD CONSTRAINT %I %s', table_name, conname, pg_get_constraintdef(oid)),
+		format('; COMMENT ON CONSTRAINT %I ON %s IS ', conname, table_name) || quote_literal(obj_description(oid, 'pg_constraint'))), '; '), ''),
+	ARRAY(SELECT attname::text FROM unvalidated JOIN pg_attribute ON attrelid = conrelid AND (attnum = ANY (conkey) OR 0::int2 = ANY (conkey)))
+FROM unvalidated`
+
+// ReadTriggerSuspension returns the Suspension of the INSERT and DELETE triggers that the applier fires on a table or its partitions.
+func ReadTriggerSuspension(ctx context.Context, conn *pgx.Conn, table pg.OID) (Suspension, error) {
+	rows, _ := conn.Query(ctx, triggerSuspensionSQL, table) // CollectOneRow returns the error
+	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[Suspension])
+}
+
+// ReadConstraintSuspension returns the Suspension of the NOT VALID constraints that test a table's new rows.
+func ReadConstraintSuspension(ctx context.Context, conn *pgx.Conn, table pg.OID) (Suspension, error) {
+	rows, _ := conn.Query(ctx, constraintSuspensionSQL, table) // CollectOneRow returns the error
+	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[Suspension])
+}
+
+// ListRewrittenColumns returns the published columns that the rows have both before and after a rewrite.
+func (t *Table) ListRewrittenColumns(change *schema.TableChange) (names []string) {
+	for _, after := range change.After.Table.Columns {
+		if !t.lacksPreviousValues(change, after) {
+			names = append(names, after.Name)
+		}
+	}
+	return names
+}
+
+// SelectColumns returns those of names that the constraints read.
+func (s Suspension) SelectColumns(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(s.Columns, name) })
+}
+
+// CompareRows reports whether two tables, given as SQL, have the same rows in the text of the named columns.
+func CompareRows(ctx context.Context, conn *pgx.Conn, first, second string, columns []string) (areEqual bool, err error) {
+	digest := "SELECT " + pg.FormatRowDigest(JoinIdentifiers(columns))
+	err = conn.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM ("+digest+", 1 FROM "+first+" UNION ALL "+digest+", -1 FROM "+second+
+		") versions (digest, sign) GROUP BY digest HAVING sum(sign) <> 0)", pgx.QueryExecModeDescribeExec).Scan(&areEqual)
+	return areEqual, err
+}

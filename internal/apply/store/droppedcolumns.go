@@ -1,0 +1,34 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// droppedSourceNumber is the SourceExpression.Number of the records of GetSourceDropSQL.
+const droppedSourceNumber = -3
+
+// GetSourceDropSQL returns the statement that records that a column of one table no longer receives values. The
+// other tables of its hierarchy share the column, and still may.
+func GetSourceDropSQL(column ColumnID) string {
+	return GetExpressionConsentSQL(column.Table, SourceExpression{Number: droppedSourceNumber, OID: pg.OID(column.Number)})
+}
+
+// ListColumnReceivers returns the tables at or below rootSQL that have received a retired column, and lack its record of
+// GetSourceDropSQL. It returns none if no table has that record, because release 0.3 wrote none.
+func (s *Store) ListColumnReceivers(ctx context.Context, rootSQL, column string) ([]schema.TableName, error) {
+	rows, _ := s.Conn.Query(ctx, `
+		WITH RECURSIVE tree (member) AS (SELECT $2::text::regclass::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member),
+		columns AS MATERIALIZED (SELECT attrelid, attnum, (attrelid, attnum::int4::oid) IN (
+				SELECT table_oid, source_oid FROM pgfanout.former_columns WHERE table_oid = ANY (ARRAY(TABLE tree)) AND source_attnum = $4) AS is_dropped
+			FROM pg_attribute WHERE attrelid = ANY (ARRAY(TABLE tree)) AND attname = $3)
+		SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname FROM pg_class WHERE oid = ANY (ARRAY(
+			SELECT attrelid FROM columns c WHERE NOT is_dropped AND (SELECT bool_or(is_dropped) FROM columns)
+				AND EXISTS (SELECT FROM pgfanout.replicated_columns r WHERE subscription_id = $1 AND table_oid = attrelid AND r.attnum = c.attnum)))`,
+		s.ID, rootSQL, column, droppedSourceNumber) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
+}

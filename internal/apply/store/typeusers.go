@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// typeUsersSQL selects each stored column that contains the type $1, with the active subscription that writes it, or NULL.
+const typeUsersSQL = `
+WITH RECURSIVE containers (container) AS (SELECT $1::oid UNION SELECT unnest(ARRAY(
+	SELECT CASE classid WHEN 'pg_type'::regclass THEN objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = objid AND relkind = 'c') END
+	FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = container)) FROM containers)
+SELECT pg_describe_object(classid, objid, objsubid) AS description, a.attname, writer.*
+FROM pg_depend JOIN pg_attribute a ON (a.attrelid, a.attnum) = (objid, objsubid) LEFT JOIN LATERAL (
+	SELECT s.id, s.name, table_oid FROM pgfanout.replicated_columns r JOIN pgfanout.subscriptions s ON s.id = subscription_id
+	WHERE table_oid = ANY (objid::regclass || ARRAY(SELECT pg_partition_ancestors(objid))) AND NOT is_dropped
+		AND a.attname = (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (table_oid, r.attnum))
+		AND (pgfanout.get_ownership(s.id, table_oid)).state IS DISTINCT FROM 'retired') writer ON true
+WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(TABLE containers)) AND classid = 'pg_class'::regclass
+	AND (SELECT relkind = 'r' AND relnamespace <> 'pgfanout'::regnamespace FROM pg_class WHERE oid = objid)`
+
+// ListTypeWriters returns the other subscriptions that write values of a type.
+func (s *Store) ListTypeWriters(ctx context.Context, typeOID pg.OID) (names []string, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT ARRAY(SELECT DISTINCT name FROM ("+typeUsersSQL+") users WHERE id <> $2 ORDER BY 1)", typeOID, s.ID).Scan(&names)
+	return names, err
+}
+
+// ListForeignColumns describes the columns that contain a type, and that the subscription does not write.
+func (s *Store) ListForeignColumns(ctx context.Context, typeOID pg.OID) (descriptions []string, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT ARRAY(SELECT DISTINCT description FROM ("+typeUsersSQL+") users WHERE id IS DISTINCT FROM $2 ORDER BY 1)",
+		typeOID, s.ID).Scan(&descriptions)
+	return descriptions, err
+}
+
+// TypeUser is a stored column that contains a type, and a table through which the subscription has written it.
+type TypeUser struct {
+	Description, Column string
+	schema.TableName
+}
+
+// ListTypeUsers omits the retired columns.
+func (s *Store) ListTypeUsers(ctx context.Context, typeOID pg.OID) ([]TypeUser, error) {
+	rows, _ := s.Conn.Query(ctx, `SELECT description, attname, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname
+		FROM (`+typeUsersSQL+`) users JOIN pg_class c ON c.oid = table_oid WHERE id = $2 AND NOT EXISTS (
+			WITH RECURSIVE ancestors (member) AS (SELECT c.oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = member)
+			SELECT FROM ancestors JOIN pgfanout.former_columns f ON f.table_oid = member JOIN pg_attribute a ON (attrelid, a.attnum) = (member, f.attnum)
+			WHERE is_dropped AND a.attname = users.attname)`, typeOID, s.ID) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[TypeUser])
+}

@@ -1,0 +1,82 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
+)
+
+// WAL lacks the values that a row had before an UPDATE. A missing row therefore stays absent until the applier reaches
+// its UPDATE, and inserts it in that transaction. A write of the new values now would show a part of the transaction.
+
+// loggedUpdate is an Update message with its descriptor.
+type loggedUpdate struct {
+	message entry.Message
+	source  *schema.Table
+}
+
+// buildReplacement returns the Insert message for the first pending change of a missing row, or nil if that is a DELETE.
+func (r *tableRepair) buildReplacement(ctx context.Context, found mismatch) (entry.Message, error) {
+	update := found.restoration.update
+	if update == nil {
+		return nil, nil
+	}
+	row, err := entry.ParseRow(update.message)
+	values, oldValues := make([]entry.Value, len(update.source.Columns)), make([]entry.Value, len(update.source.Columns))
+	if err = errors.Join(err, row.New.Split(values)); err == nil && len(row.Old) > 0 {
+		err = row.Old.Split(oldValues)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var current []entry.Value
+	message := entry.StartRow(nil, entry.MessageInsert, row.Table)
+	for index, value := range values {
+		if value.IsUnchanged() && oldValues[index] != nil && !oldValues[index].IsNull() {
+			value = oldValues[index]
+		} else if value.IsUnchanged() {
+			if current == nil {
+				if current, err = r.readEncodedRow(ctx, found.key); err != nil {
+					return nil, err
+				}
+			}
+			position := r.table.FindColumn(update.source.Columns[index].Name)
+			if current == nil || !slices.Contains(found.lastingIndexes, position) {
+				return nil, r.newUnknownValuesError(found)
+			}
+			value = current[position]
+		}
+		message = append(message, value...)
+	}
+	return entry.FinishMessage(message, 0), nil
+}
+
+// readEncodedRow returns the publisher's row of a key as a copy would send it, or nil.
+func (r *tableRepair) readEncodedRow(ctx context.Context, key string) (values []entry.Value, err error) {
+	query, err := r.target.BuildQuery(ctx, r.publisher.Conn)
+	if err != nil {
+		return nil, err
+	}
+	source, arguments := r.publisherSide.buildLookup([]string{key})
+	rows := r.publisherSide.queryRows(ctx, query+strings.TrimPrefix(source, r.publisherSide.source), append([]any{binaryFormat}, arguments...)...)
+	if rows.Next() {
+		for _, data := range rows.RawValues() {
+			if data == nil {
+				values = append(values, entry.AppendNull(nil))
+			} else {
+				values = append(values, entry.AppendValue(nil, data))
+			}
+		}
+	}
+	rows.Close()
+	return values, rows.Err()
+}
+
+func (r *tableRepair) newUnknownValuesError(found mismatch) error {
+	return fmt.Errorf("%w: the publisher no longer has the values of the missing row %s", errRefused, r.publisher.DecodeText(found.key))
+}

@@ -1,0 +1,18 @@
+# Repair wrote the values of a pending transaction
+
+**Found by.** An independent test of the operator's tools, by a model (`known/repair_shows_partial_transaction`,
+`operator/repair_causes_conflict_that_it_cannot_find`, `operator/repair_of_pending_delete_has_no_effect_in_copy`,
+`tester-tools/repair_refuses_row_of_large_transaction`).
+
+**Symptom.** A repaired row showed a part of a transaction, took a unique value too early, or kept the values of a commit that a failover erased. An
+omitted DELETE had no effect in a held copy, or late in a large transaction.
+
+**Cause.** WAL lacks the values before an UPDATE, so `repair` inserted those after it. Omissions were matched by an XID that a Copy entry lacks, and
+were kept only for the first 64 MiB.
+
+**Fix.** `repair` stores the row, and the applier inserts it in place of the UPDATE. A Copy entry matches by the message alone, and every DELETE can
+be omitted. `verify` expects a row with such a record to be absent.
+
+**Test.** The scenarios of `repaired_updates.txt`.
+
+**Cost.** A new column in `pgfanout.omitted_deletes`. If a failover erases the UPDATE, the row needs another `repair`.

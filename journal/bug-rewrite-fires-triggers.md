@@ -1,0 +1,21 @@
+# A rewrite fired the subscriber's triggers
+
+**Found by.** An independent test of publicly reported replication bugs, by a model (`public/rewrite_duplicates_rows_kept_by_trigger`,
+`public/rewrite_fires_delete_cascade`, `public/rewrite_resets_local_values_by_trigger`, `public/rewrite_blocks_on_replica_trigger`,
+`public/rewrite_conflicts_with_not_valid_check`).
+
+**Symptom.** Widening a column deleted dependent rows, reset subscriber-only values, duplicated rows, or blocked at a trigger or a `NOT VALID`
+constraint.
+
+**Cause.** A rewrite was applied as DELETE and INSERT of all rows.
+
+**Fix.** A table with such triggers or constraints stages its rows. The triggers are disabled for the two statements if the new rows equal the
+previous ones; otherwise, or without that privilege, a copy writes the differences. `NOT VALID` constraints are dropped and added again if their
+columns keep their values.
+
+**Test.** The first three scenarios of `rewrites.txt`.
+
+**Cost.** Such a rewrite writes and compares two more versions of the table, or is a copy.
+
+**Rejected.** Always disabling the triggers. A trigger that masks, filters or keeps rows would lose its effect, and none would see the transaction's
+earlier changes.

@@ -1,0 +1,16 @@
+# A rewrite deleted or converted kept rows
+
+**Found by.** An independent test of schema changes, by a model (`schema/rewrite_deletes_kept_rows_after_rename`,
+`schema/kept_partition_converted_without_using`).
+
+**Symptom.** After a label or a column was renamed, a rewrite deleted the kept rows of a removed partition. A kept partition was converted without the
+`USING` clause.
+
+**Cause.** The condition for kept rows is SQL text with the former names. A conversion altered the whole hierarchy.
+
+**Fix.** A rename replaces each affected condition by one for all rows. A conversion with a rewrite stops if it reaches a table with rows that the
+message does not replace.
+
+**Test.** The scenarios "rewrite keeps the rows of a removed partition whose label was renamed" and "conversion stops at a kept partition".
+
+**Cost.** Such a conversion stops even without `USING`, which WAL does not show.

@@ -1,0 +1,15 @@
+# A change of a type altered the values of other columns
+
+**Found by.** An independent test of schema changes, by a model (`schema/shared_enum_renamed_by_each_subscription`,
+`tester-clients/label_rename_changes_columns_of_other_type`, `guards/dropped_attribute_erases_local_table_values`).
+
+**Symptom.** A renamed label changed the rows of another subscription, or of a column that has another type on the publisher. A dropped field vanished
+from a local table.
+
+**Cause.** Owning a type permitted every change, whatever else used it.
+
+**Fix.** Such a change stops, and names those subscriptions or columns.
+
+**Test.** `TestALabelOfASharedTypeIsRenamedByTheOperator`, and two scenarios of `shared_definitions.txt`.
+
+**Cost.** An operator renames the labels of a type that several subscriptions write.
