@@ -16,3 +16,5 @@ that has stopped.
 because it needs a second user.
 
 **Cost.** `promote` takes up to 3 s longer.
+
+The same fix ends `tester-tools/promote_accepts_position_below_log`, which another independent test found.

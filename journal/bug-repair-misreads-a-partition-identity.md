@@ -11,3 +11,5 @@
 **Test.** `TestRepairSkipsAPartitionWithAnotherReplicaIdentity`.
 
 **Cost.** None.
+
+The same fix ends `tester-tools/repair_replaces_row_after_temporary_identity`, which another independent test found.

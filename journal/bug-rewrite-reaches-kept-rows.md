@@ -14,3 +14,5 @@ message does not replace.
 **Test.** The scenarios "rewrite keeps the rows of a removed partition whose label was renamed" and "conversion stops at a kept partition".
 
 **Cost.** Such a conversion stops even without `USING`, which WAL does not show.
+
+The same fix ends `tester-tools/repair_deletes_kept_rows_after_rename`, which another independent test found.

@@ -101,6 +101,7 @@ func (e columnEditor) convertColumn(change *schema.TableChange, table *ddl.Table
 	case err != nil:
 		return err
 	case ownerRepair != "":
+		e.schema.isRepairHarmless = true
 		return failure.New(failure.CodeSubscriberSchema, "its type changed to %s, and the applier's role must be owner of the table to replace the values; "+
 			"hand the table over, or "+manualConversionRemedy, conversion.FormatType()).WithColumn(column.Name).WithRepairSQL(ownerRepair)
 	case !hasRows:

@@ -36,7 +36,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 	// The applier can run the statements itself where an operator must not (repairsql.go).
 	if settings := e.getSettings(); e.isInDoubt || e.header.Kind == entry.Copy && settings.Generation != 0 && settings.IsHeld() {
 		statements = nil
-		e.schema.hasOnlyDrops = true
+		e.schema.isRepairHarmless = true
 	}
 	descriptions := make([]string, len(dependents))
 	for index, dependent := range dependents {

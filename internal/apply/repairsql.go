@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/order"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -19,8 +20,8 @@ import (
 type repairState struct {
 	// writtenSources has the descriptors of the entry's rows since its first SchemaChange message, and of all rows of a Copy entry.
 	writtenSources map[schema.TableID]*schema.Table
-	// hasOnlyDrops reports that the failure's repair SQL drops objects that the applier creates again, and does nothing else.
-	hasOnlyDrops bool
+	// isRepairHarmless reports that the failure's repair SQL only removes an obstacle, after which the applier runs the DDL.
+	isRepairHarmless bool
 }
 
 func findSchemaFailure(err error) *failure.Error {
@@ -65,7 +66,7 @@ func (s *repairState) hasWrittenTable(publisherOID pg.OID) bool {
 // each table whose earlier rows in the entry would have another meaning after that DDL.
 func (w *entryWriter) copyMisreadTables(err error, changes []*schema.TableChange) error {
 	cause := findSchemaFailure(err)
-	if cause == nil || w.header.Kind != entry.Copy || w.schema.hasOnlyDrops {
+	if cause == nil || w.header.Kind != entry.Copy || w.schema.isRepairHarmless {
 		return err
 	}
 	var names []schema.TableName
@@ -114,12 +115,11 @@ func (w *entryWriter) requireVerdict(stop *stopError) error {
 	if cause == nil || w.header.Kind != entry.Prepare || w.schema.messageTables == nil {
 		return stop
 	}
-	required := &order.VerdictRequired{Cause: stop, InDoubtCause: stop}
-	if !w.schema.hasOnlyDrops && cause.Code != failure.CodeSubscriberPrivilege {
-		inDoubt := cause.WithRepairSQL("")
-		inDoubt.Cause += "; the transaction is in doubt, so make none of its changes before the publisher commits it; " +
-			"any repair SQL appears then, and after a rollback the subscription continues by itself"
-		required.InDoubtCause = newStopError(w.header, "", inDoubt)
+	inDoubt := *cause
+	inDoubt.Cause += "; the transaction is in doubt, so make none of its changes before the publisher commits it"
+	if !w.schema.isRepairHarmless && cause.Code != failure.CodeSubscriberPrivilege && cause.RepairSQL != "" && !store.IsConsentSQL(cause.RepairSQL) {
+		inDoubt.RepairSQL = ""
+		inDoubt.Cause += "; the repair SQL appears then"
 	}
-	return required
+	return &order.VerdictRequired{Cause: stop, InDoubtCause: newStopError(w.header, "", &inDoubt)}
 }

@@ -33,12 +33,9 @@ func (p *promotion) waitForLastCommit(ctx context.Context) error {
 	if err := cfg.RequirePublisherDSN(); err != nil {
 		return err
 	}
-	lsn, err := resolveLSN(ctx, cfg, lsnFlag{})
+	_, err := resolveLSN(ctx, cfg, lsnFlag{})
 	if err == nil {
-		if p.publisher, err = published.OpenPublisher(ctx, cfg); err != nil {
-			return err
-		}
-		return cmp.Or(p.collector.CheckPublications(ctx, p.subscription), waitForLSN(ctx, p.collector, lsn, p.timeout))
+		return p.waitForPublisher(ctx)
 	}
 	p.printf("warning: the publisher is unreachable, so the subscriber lacks any commit that no relay has received: %v\n", errors.Unwrap(err))
 	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
@@ -46,6 +43,18 @@ func (p *promotion) waitForLastCommit(ctx context.Context) error {
 		return err == nil
 	})
 	return err
+}
+
+// waitForPublisher opens the connection that all later checks use.
+func (p *promotion) waitForPublisher(ctx context.Context) (err error) {
+	if p.publisher, err = published.OpenPublisher(ctx, p.collector.Config); err != nil {
+		return err
+	}
+	lsn, err := published.ReadCurrentLSN(ctx, p.publisher.Conn)
+	if err = cmp.Or(err, p.collector.PinPublisher(ctx, p.publisher.Conn), p.collector.CheckPublications(ctx, p.subscription)); err != nil {
+		return err
+	}
+	return waitForLSN(ctx, p.collector, lsn, p.timeout)
 }
 
 // checkChangeLogApplied returns nil if the subscriber has all entries of every relay.
@@ -193,6 +202,9 @@ func (p *promotion) checkWriters(ctx context.Context, released *release) error {
 	// A relay admits a position only if the slice has no transaction between that and its anchor.
 	position := released.State.Position
 	end := pg.Position{SystemID: position.SystemID, Timeline: latest.Relay.Timeline, LSN: latest.Relay.EndLSN, Anchor: position.GetAnchor()}
+	if err = relays.CheckPosition(ctx, p.subscription.Name, released.State.Generation, position); err != nil {
+		return fmt.Errorf("no relay confirms the subscriber's position %s: %w", position.LSN, err)
+	}
 	err = relays.CheckPosition(ctx, p.subscription.Name, released.State.Generation, end)
 	if protocol.HasCode(err, protocol.CodeRewind) {
 		return fmt.Errorf("the publisher has committed or prepared a change of the slice after the subscriber's position %s; stop its writers", position.LSN)

@@ -76,12 +76,8 @@ func TestUninstallRequiresProofThatTheRelaysHaveStopped(t *testing.T) {
 	stopApplier(t, top)
 	refusingRelay := httptest.NewServer(http.NotFoundHandler())
 	defer refusingRelay.Close()
-	text, err := os.ReadFile(top.ConfigPath)
-	topology.RequireNoError(t, err)
 	requireRefusal := func(original, replacement, expected string) {
-		path := top.ConfigPath + ".operator"
-		topology.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(text), original, replacement)), 0o600))
-		requireRun(t, []string{"uninstall", "-c", path}, 1, expected)
+		requireRun(t, []string{"uninstall", "-c", writeChangedConfig(t, top, original, replacement)}, 1, expected)
 	}
 	requireRefusal(top.Relays[0].Address, refusingRelay.Listener.Addr().String(), "accepts connections")
 	unusedAddress, err := top.ReserveAddress()
@@ -96,4 +92,26 @@ func TestUninstallRequiresProofThatTheRelaysHaveStopped(t *testing.T) {
 func waitForRelayDisconnection(t *testing.T, top *topology.Topology) {
 	t.Helper()
 	waitForValue(t, top.Publisher, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'pgfanout relay%'", "0")
+}
+
+func TestDropWithoutADSNRefusesPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newOptions(moveSchema))
+	prepareInsert(t, top, "payment")
+	top.RequireConverged(t)
+	arguments := []string{"drop", "replica", "-c", writeChangedConfig(t, top, top.Subscribers[0].GetDSN(), "")}
+	requireRun(t, arguments, 1, "has 1 prepared transactions")
+	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	top.RequireConverged(t)
+	requireRun(t, arguments, 0, "dropped slot")
+}
+
+// writeChangedConfig returns the path of a copy of the configuration in which one text is replaced.
+func writeChangedConfig(t *testing.T, top *topology.Topology, original, replacement string) string {
+	t.Helper()
+	text, err := os.ReadFile(top.ConfigPath)
+	topology.RequireNoError(t, err)
+	path := top.ConfigPath + ".operator"
+	topology.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(text), original, replacement)), 0o600))
+	return path
 }

@@ -39,11 +39,17 @@ func dropSubscription(ctx context.Context, output console, cfg *config.Config, n
 	}
 	defer relays.Close()
 	subscription, lookupErr := cfg.GetSubscription(name)
-	if collector := (status.Collector{Config: cfg, Relays: relays}); lookupErr != nil && collector.Collect(ctx).GetSubscription(name) == nil {
+	collector := status.Collector{Config: cfg, Relays: relays}
+	current := collector.Collect(ctx).GetSubscription(name)
+	if lookupErr != nil && current == nil {
 		return fmt.Errorf("no reachable relay has a slot of that name, and %w", lookupErr)
 	}
 	const unchangedFormat = "the subscriber is unchanged (%v): check its pg_prepared_xacts for transactions that hold locks\n"
 	if lookupErr != nil || subscription.DSN == "" {
+		if current.PreparedCount > 0 && !isForced {
+			return fmt.Errorf("subscription %s is unchanged, because its subscriber has %d prepared transactions and %s has no dsn for it; "+
+				"run the command with its dsn, or pass --force and end them manually", name, current.PreparedCount, cfg.Path)
+		}
 		output.printf(unchangedFormat, cfg.Path+" has no dsn for it")
 		return dropSlot(ctx, output, relays, name)
 	}

@@ -52,15 +52,17 @@ func repairRows(ctx context.Context, output console, options verify.Options) err
 		if !result.IsSkipped {
 			repairedCount += result.DifferenceCount - int64(len(result.UnrepairedReasons))
 			reasons = append(reasons, result.UnrepairedReasons...)
-		}
-		if result.IsSkipped || result.UndecidedCount > 0 {
+		} else {
 			skippedTables = append(skippedTables, result.Table)
+		}
+		if result.UndecidedCount > 0 {
+			reasons = append(reasons, "table "+result.Table+": an unpublished UPDATE may explain its missing rows; `pgfanout resync --table` replaces all rows")
 		}
 		output.printf("%s", result.Format())
 	}
 	output.printf("rows repaired at %s: %d\n", outcome.LSN, repairedCount)
 	if len(skippedTables) > 0 {
-		err = fmt.Errorf("the tables %q may still differ; run the command again once the causes above have ended, "+
+		err = fmt.Errorf("the tables %q are unchanged and may differ; run the command again once the causes above have ended, "+
 			"or copy them with `pgfanout resync %s --table TABLE`", skippedTables, options.Subscription.Name)
 	}
 	return errors.Join(err, newListError("some rows are not repaired", slices.Compact(reasons), "the other rows of those tables are repaired"))

@@ -85,6 +85,7 @@ func verifySubscription(ctx context.Context, output console, options verifyOptio
 		return &exitError{code: exitStopped, cause: err}
 	}
 	options.Relays = collector.Relays
+	options.PinPublisher = collector.PinPublisher
 	options.LockTimeout = options.timeout
 	options.WaitForLSN = func(ctx context.Context, lsn pg.LSN) error { return waitForLSN(ctx, collector, lsn, options.timeout) }
 	report := func(result *verify.Result) error {

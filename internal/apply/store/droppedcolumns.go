@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -31,4 +32,9 @@ func (s *Store) ListColumnReceivers(ctx context.Context, rootSQL, column string)
 				AND EXISTS (SELECT FROM pgfanout.replicated_columns r WHERE subscription_id = $1 AND table_oid = attrelid AND r.attnum = c.attnum)))`,
 		s.ID, rootSQL, column, droppedSourceNumber) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
+}
+
+// IsConsentSQL reports whether repair SQL is one of the statements with which an operator confirms something about a column.
+func IsConsentSQL(sql string) bool {
+	return strings.HasPrefix(sql, "INSERT INTO pgfanout.former_columns (")
 }

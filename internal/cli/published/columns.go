@@ -14,18 +14,22 @@ import (
 
 // Column is a column as one server defines it.
 type Column struct {
-	Name      string
-	BaseType  string // its type or its domain's base type, as SQL for the session's search_path
-	IsBuiltIn bool   // BaseType exists in every database
+	Name             string
+	BaseType         string // its type or its domain's base type, as SQL for the session's search_path
+	IsBuiltIn        bool   // BaseType exists in every database
+	EqualityOperator string // as SQL
 }
 
 // ReadColumns returns the columns of a table, or the fields of a composite type's relation, in order.
 func ReadColumns(ctx context.Context, conn *pgx.Conn, relation pg.OID) ([]Column, error) {
 	const query = `
-		SELECT a.attname,
-			CASE t.typtype WHEN 'd' THEN format_type(t.typbasetype, t.typtypmod) ELSE format_type(a.atttypid, a.atttypmod) END,
-			CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid END < 10000
-		FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid WHERE a.attrelid = $1 AND a.attnum > 0 ORDER BY a.attnum`
+		WITH RECURSIVE types AS (SELECT attnum, attname, atttypid, atttypmod FROM pg_attribute WHERE attrelid = $1 AND attnum > 0
+			UNION ALL SELECT attnum, attname, typbasetype, typtypmod FROM types JOIN pg_type ON oid = atttypid WHERE typtype = 'd')
+		SELECT attname, format_type(atttypid, atttypmod), atttypid < 10000, coalesce((
+			SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_opclass JOIN pg_am m ON m.oid = opcmethod AND amname = 'btree'
+			JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3) JOIN pg_operator o ON o.oid = amopopr
+			WHERE opcdefault AND opcintype = atttypid), '=')
+		FROM types JOIN pg_type t ON t.oid = atttypid WHERE typtype <> 'd' ORDER BY attnum`
 	rows, _ := conn.Query(ctx, query, uint32(relation)) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Column])
 }

@@ -241,7 +241,7 @@ func (b *backlog) computeKeys(ctx context.Context) error {
 		for index, tuple := range table.unkeyed {
 			rows[index] = tuple.values
 		}
-		err := table.publisherSide.hashValues(ctx, transposeRows(rows), func(hashed row) {
+		err := table.publisherSide.hashValues(ctx, rows, func(hashed row) {
 			if restored := table.unkeyed[0].restoration; restored != nil {
 				restored.content = hashed.content
 			}

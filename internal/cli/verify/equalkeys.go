@@ -6,8 +6,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // Rows are compared by the text of their keys, but equal keys can have different texts, such as 1.0 and 1.00.
@@ -25,12 +23,10 @@ func (r *tableRepair) pairEqualKeys(ctx context.Context, surplus, missing []mism
 		fields = append(fields, splitRecord(found.key))
 		byKey[found.key] = found
 	}
-	list, arguments := buildValueList(s.listKeyColumns(), transposeRows(fields))
 	// GROUP BY finds the equality of any type without a search_path, and the table contributes its collations.
-	rows := s.queryRows(ctx, fmt.Sprintf("SELECT array_agg(%s) FROM (SELECT %s FROM %s AND false UNION ALL %s) keys GROUP BY %[2]s HAVING count(*) = 2",
-		s.buildKey(), s.formatKeyNames(), s.source, list), arguments...)
-	var keys [][]byte
-	_, err := pgx.ForEachRow(rows, []any{&keys}, func() error {
+	query := fmt.Sprintf("SELECT (array_agg(%s))[1], (array_agg(%[1]s))[2] FROM (SELECT %s FROM %s AND false UNION ALL %s) keys GROUP BY %[2]s HAVING count(*) = 2",
+		s.buildKey(), s.formatKeyNames(), s.source, buildValueList(s.listKeyColumns(), fields))
+	return s.runQuery(ctx, query, func(keys [][]byte) error {
 		for index, key := range keys {
 			actual := byKey[string(key)]
 			expected := byKey[string(keys[1-index])]
@@ -40,7 +36,6 @@ func (r *tableRepair) pairEqualKeys(ctx context.Context, surplus, missing []mism
 		}
 		return nil
 	})
-	return err
 }
 
 // buildKeyUpdate returns the statement that gives a row the text of its expected key.

@@ -179,7 +179,7 @@ func (h *history) flushBatch(ctx context.Context, kind tupleKind) error {
 		rows[index] = tuple.values
 	}
 	var matches []*historyMatch // for each tuple
-	err := h.publisherSide.hashValues(ctx, transposeRows(rows), func(logged row) {
+	err := h.publisherSide.hashValues(ctx, rows, func(logged row) {
 		found := h.rows[logged.key]
 		if matches = append(matches, found); found == nil {
 			return

@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
 )
 
 // maxRowTextLength limits the characters of a row in a Difference.
@@ -40,6 +42,7 @@ type comparison struct {
 // table without a key the hash of the row in hexadecimal.
 type side struct {
 	conn        *pgx.Conn
+	confinement publisher.Confinement
 	source      string // the text after FROM, ending in a WHERE clause
 	columns     []published.Column
 	expressions []string // for each column, the value that is compared
@@ -96,6 +99,9 @@ func (c *comparison) readPublisherTable(ctx context.Context, target *publication
 	if c.publisherSide.source, err = target.BuildSource(ctx, c.publisher.Conn); err != nil {
 		return nil, err
 	}
+	if c.publisherSide.confinement, err = publisher.ChooseConfinement(ctx, c.publisher.Conn, c.table.OID); err != nil {
+		return nil, err
+	}
 	if c.publisherSide.columns, err = published.ReadPublishedColumns(ctx, c.publisher.Conn, c.table.OID, c.table); err != nil {
 		return nil, fmt.Errorf("publisher: %w", err)
 	}
@@ -111,6 +117,9 @@ func (c *comparison) readSubscriberTable(ctx context.Context) error {
 	c.subscriberSide.source = source + " WHERE true"
 	if c.subscriberSide.columns, err = published.ReadPublishedColumns(ctx, c.subscriber, oid, c.table); err != nil {
 		return fmt.Errorf("subscriber: %w", err)
+	}
+	if c.subscriberSide.confinement, err = publisher.ChooseConfinement(ctx, c.subscriber, oid); err != nil {
+		return errors.New(strings.ReplaceAll(err.Error(), "on the publisher", "on the subscriber"))
 	}
 	if c.ReportsKeptRows {
 		return nil
@@ -145,10 +154,17 @@ func buildPublishedFields(source schema.Column, subscriber published.Column) str
 	return "CASE num_nulls(" + name + ") WHEN 0 THEN ROW(" + strings.Join(fields, ", ") + ") END"
 }
 
-// queryRows prepares no statement, because only a custom plan hashes the array of `= ANY`. The rows have any error.
-func (s *side) queryRows(ctx context.Context, query string, arguments ...any) pgx.Rows {
-	rows, _ := s.conn.Query(ctx, query, append([]any{pgx.QueryExecModeDescribeExec}, arguments...)...)
-	return rows
+// runQuery visits the values of each row, in binary format. The table's owner has code that the query can run, so it is confined.
+func (s *side) runQuery(ctx context.Context, query string, visit func(values [][]byte) error) error {
+	return s.confinement.RunQuery(ctx, s.conn, query, func(query string) error {
+		rows := s.conn.PgConn().ExecParams(ctx, query, nil, nil, nil, []int16{pgx.BinaryFormatCode})
+		var visitErr error
+		for visitErr == nil && rows.NextRow() {
+			visitErr = visit(rows.Values())
+		}
+		_, err := rows.Close()
+		return cmp.Or(visitErr, err)
+	})
 }
 
 func (s *side) hasKey() bool { return len(s.keyIndexes) > 0 }
@@ -185,7 +201,7 @@ func (s *side) buildScan() string {
 
 // buildLookup returns the text after FROM that selects at least the rows that have one of the keys. It
 // compares the values, which can use an index, only where that cannot miss a row.
-func (s *side) buildLookup(keys []string) (source string, arguments []any) {
+func (s *side) buildLookup(keys []string) string {
 	var rows [][]*string
 	if s.canCompareKeyValues {
 		for _, key := range keys {
@@ -193,14 +209,23 @@ func (s *side) buildLookup(keys []string) (source string, arguments []any) {
 		}
 	}
 	if rows == nil || slices.ContainsFunc(rows, func(fields []*string) bool { return slices.Contains(fields, nil) }) {
-		encoded := make([][]byte, len(keys))
+		elements := make([]string, len(keys))
 		for index, key := range keys {
-			encoded[index] = []byte(key)
+			elements[index] = fmt.Sprintf(`"\\x%x"`, key)
 		}
-		return s.source + " AND " + s.buildKey() + " = ANY ($1)", []any{encoded}
+		return s.source + " AND " + s.buildKey() + " = ANY ('{" + strings.Join(elements, ",") + "}'::bytea[])"
 	}
-	list, arguments := buildValueList(s.listKeyColumns(), transposeRows(rows))
-	return fmt.Sprintf("%s AND (%s) IN %s", s.source, s.formatKeyNames(), list), arguments
+	var aliases, conditions []string
+	for index, column := range s.listKeyColumns() {
+		value := pg.QuoteIdentifier(column.Name)
+		if !column.IsBuiltIn {
+			value += "::" + column.BaseType // a domain has no operator of its enum
+		}
+		aliases = append(aliases, fmt.Sprint("pgfanout_key_", index))
+		conditions = append(conditions, value+" "+column.EqualityOperator+" "+aliases[index])
+	}
+	return fmt.Sprintf("%s AND EXISTS (SELECT FROM %s pgfanout_keys (%s) WHERE %s)",
+		s.source, buildValueList(s.listKeyColumns(), rows), strings.Join(aliases, ", "), strings.Join(conditions, " AND "))
 }
 
 func (s *side) listKeyColumns() (columns []published.Column) {
@@ -218,36 +243,30 @@ func (s *side) formatKeyNames() string {
 	return s.joinKeyColumns(func(_, index int) string { return pg.QuoteIdentifier(s.columns[index].Name) })
 }
 
-// transposeRows returns the values of one or more rows by column.
-func transposeRows(rows [][]*string) [][]*string {
-	columns := make([][]*string, len(rows[0]))
+// hashValues visits the key and the hash of one or more rows, in their order.
+func (s *side) hashValues(ctx context.Context, rows [][]*string, visit func(row)) error {
+	return s.forEachRow(ctx, s.buildQuery("'0'::xid", "''", buildValueList(s.columns, rows)+" AS logged"), visit)
+}
+
+// buildValueList returns a subquery that has the given columns, from the texts of one or more rows. It uses
+// literals, because a cast from text could call a function of the type's owner.
+func buildValueList(columns []published.Column, rows [][]*string) string {
+	var names, tuples []string
+	for _, column := range columns {
+		names = append(names, fmt.Sprintf("column%d AS %s", len(names)+2, pg.QuoteIdentifier(column.Name)))
+	}
 	for _, values := range rows {
+		literals := []string{"true"} // a table may have no column
 		for index, value := range values {
-			columns[index] = append(columns[index], value)
+			literal := "NULL"
+			if value != nil {
+				literal = pg.QuoteLiteral(*value)
+			}
+			literals = append(literals, literal+"::"+columns[index].BaseType)
 		}
+		tuples = append(tuples, "("+strings.Join(literals, ",")+")")
 	}
-	return columns
-}
-
-// hashValues visits the key and the hash of each row of values, which are by column, in their order.
-func (s *side) hashValues(ctx context.Context, values [][]*string, visit func(row)) error {
-	list, arguments := buildValueList(s.columns, values)
-	return s.forEachRow(ctx, s.buildQuery("'0'::xid", "''", list+" AS logged"), arguments, visit)
-}
-
-// buildValueList returns a subquery that has the given columns, from one array of texts for each.
-func buildValueList(columns []published.Column, values [][]*string) (subquery string, arguments []any) {
-	var casts, parameters, names []string
-	for index, column := range columns {
-		name := pg.QuoteIdentifier(column.Name)
-		// CASE keeps NULL away from the constraints of a domain.
-		casts = append(casts, fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %[1]s::%s END AS %[1]s", name, column.BaseType))
-		parameters = append(parameters, fmt.Sprintf("$%d::text[]", index+1))
-		names = append(names, name)
-		arguments = append(arguments, values[index])
-	}
-	return fmt.Sprintf("(SELECT %s FROM unnest(%s) AS texts (%s))",
-		strings.Join(casts, ", "), strings.Join(parameters, ", "), strings.Join(names, ", ")), arguments
+	return fmt.Sprintf("(SELECT %s FROM (VALUES %s) AS literals)", strings.Join(names, ", "), strings.Join(tuples, ","))
 }
 
 // splitRecord returns the fields of a record literal that the server printed; nil is NULL.
@@ -289,15 +308,16 @@ func (s *side) readColumns(ctx context.Context, keys []string, format string) (m
 		text := fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", pg.QuoteIdentifier(column.Name))
 		texts = append(texts, fmt.Sprintf(format, text))
 	}
-	source, arguments := s.buildLookup(keys)
-	rows := s.queryRows(ctx, fmt.Sprintf("SELECT %s, ARRAY[%s]::text[] FROM %s", s.buildKey(), strings.Join(texts, ", "), source), arguments...)
 	byKey := map[string][]*string{}
-	var key []byte
-	var values []*string
-	_, err := pgx.ForEachRow(rows, []any{&key, &values}, func() error {
-		byKey[string(key)] = values
-		values = nil
+	query := "SELECT " + strings.Join(slices.Insert(texts, 0, s.buildKey()), ", ") + " FROM " + s.buildLookup(keys)
+	return byKey, s.runQuery(ctx, query, func(fields [][]byte) error {
+		values := make([]*string, len(s.columns))
+		for index, field := range fields[1:] {
+			if field != nil {
+				values[index] = new(string(field))
+			}
+		}
+		byKey[string(fields[0])] = values
 		return nil
 	})
-	return byKey, err
 }

@@ -39,19 +39,15 @@ func listKeys(candidates []*candidate) []string {
 // readVersions returns the current version of each key that has a row.
 func (s *side) readVersions(ctx context.Context, keys []string) (map[string]version, error) {
 	versions := map[string]version{}
-	source, arguments := s.buildLookup(keys)
-	query := s.buildQuery("xmin", s.buildShortText(), source)
-	err := s.forEachRow(ctx, query, arguments, func(r row) { versions[r.key] = versions[r.key].add(r.version) })
-	return versions, err
+	query := s.buildQuery("xmin", s.buildShortText(), s.buildLookup(keys))
+	return versions, s.forEachRow(ctx, query, func(r row) { versions[r.key] = versions[r.key].add(r.version) })
 }
 
-func (s *side) forEachRow(ctx context.Context, query string, arguments []any, visit func(row)) error {
-	rows := s.queryRows(ctx, query, append([]any{binaryFormat}, arguments...)...)
-	defer rows.Close()
-	for rows.Next() {
-		visit(parseRow(rows.RawValues()))
-	}
-	return rows.Err()
+func (s *side) forEachRow(ctx context.Context, query string, visit func(row)) error {
+	return s.runQuery(ctx, query, func(values [][]byte) error {
+		visit(parseRow(values))
+		return nil
+	})
 }
 
 // recheckRows decides a batch of candidates.

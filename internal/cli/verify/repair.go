@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"reflect"
@@ -124,16 +125,13 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 // findLockedKeys finds the rows that a prepared transaction has changed. Its verdict may follow the conflict
 // that the correction of the other rows removes.
 func (r *tableRepair) findLockedKeys(ctx context.Context, mismatches []mismatch) error {
-	source, arguments := r.subscriberSide.buildLookup(listMismatchKeys(mismatches))
-	rows := r.subscriberSide.queryRows(ctx, "SELECT DISTINCT key FROM (SELECT "+r.subscriberSide.buildKey()+", xmax FROM "+source+
-		") found (key, xid) WHERE xid IN (SELECT transaction FROM pg_prepared_xacts)", arguments...)
-	var key []byte
-	_, err := pgx.ForEachRow(rows, []any{&key}, func() error {
-		r.lockedKeys[string(key)] = true
+	query := "SELECT DISTINCT key FROM (SELECT " + r.subscriberSide.buildKey() + ", xmax FROM " + r.subscriberSide.buildLookup(listMismatchKeys(mismatches)) +
+		") found (key, xid) WHERE xid IN (SELECT transaction FROM pg_prepared_xacts)"
+	return r.subscriberSide.runQuery(ctx, query, func(values [][]byte) error {
+		r.lockedKeys[string(values[0])] = true
 		r.skipRow("a prepared transaction locks a row that differs; run the command again after the applier has passed its verdict")
 		return nil
 	})
-	return err
 }
 
 func (r *tableRepair) skipRow(reason string) {
@@ -169,16 +167,18 @@ type rowLocation struct {
 
 // locateRows returns the subscriber's rows of the mismatches, by key.
 func (r *tableRepair) locateRows(ctx context.Context, mismatches []mismatch) (map[string][]rowLocation, error) {
-	source, arguments := r.subscriberSide.buildLookup(listMismatchKeys(mismatches))
-	rows := r.subscriberSide.queryRows(ctx, "SELECT "+r.subscriberSide.buildKey()+", tableoid, ctid::text FROM "+source+" FOR UPDATE", arguments...)
+	source := r.subscriberSide.buildLookup(listMismatchKeys(mismatches))
+	lock := &pgx.Batch{}
+	lock.Queue("SELECT FROM "+source+" OFFSET $1::int8 FOR UPDATE", 0) // a write needs a parameter
+	if err := r.sendWrites(ctx, lock); err != nil {
+		return nil, err
+	}
 	locations := map[string][]rowLocation{}
-	var key []byte
-	var location rowLocation
-	_, err := pgx.ForEachRow(rows, []any{&key, &location.tableOID, &location.ctid}, func() error {
-		locations[string(key)] = append(locations[string(key)], location)
+	return locations, r.subscriberSide.runQuery(ctx, "SELECT "+r.subscriberSide.buildKey()+", tableoid, ctid::text FROM "+source, func(values [][]byte) error {
+		key := string(values[0])
+		locations[key] = append(locations[key], rowLocation{tableOID: binary.BigEndian.Uint32(values[1]), ctid: string(values[2])})
 		return nil
 	})
-	return locations, err
 }
 
 // sendWrites lets the subscriber's triggers and defaults run with the role and the settings that the applier gives them.
@@ -195,8 +195,7 @@ func (r *tableRepair) sendWrites(ctx context.Context, writes *pgx.Batch) error {
 		return err
 	}
 	batch := &pgx.Batch{}
-	// The names of types in the statements depend on the session's search_path.
-	batch.Queue("SELECT set_config('TimeZone', $1, true), set_config('search_path', $2 || ', ' || current_setting('search_path'), true)", r.timeZone, r.searchPath)
+	batch.Queue("SELECT set_config('TimeZone', $1, true), set_config('search_path', $2, true)", r.timeZone, r.searchPath)
 	model.QueueWrites(batch, writes)
 	if err := r.subscriber.SendBatch(ctx, batch).Close(); err != nil {
 		return err

@@ -62,19 +62,18 @@ func (r *tableRepair) readEncodedRow(ctx context.Context, key string) (values []
 	if err != nil {
 		return nil, err
 	}
-	source, arguments := r.publisherSide.buildLookup([]string{key})
-	rows := r.publisherSide.queryRows(ctx, query+strings.TrimPrefix(source, r.publisherSide.source), append([]any{binaryFormat}, arguments...)...)
-	if rows.Next() {
-		for _, data := range rows.RawValues() {
+	condition := strings.TrimPrefix(r.publisherSide.buildLookup([]string{key}), r.publisherSide.source)
+	err = r.publisherSide.runQuery(ctx, query+condition, func(fields [][]byte) error {
+		for _, data := range fields {
 			if data == nil {
 				values = append(values, entry.AppendNull(nil))
 			} else {
 				values = append(values, entry.AppendValue(nil, data))
 			}
 		}
-	}
-	rows.Close()
-	return values, rows.Err()
+		return nil
+	})
+	return values, err
 }
 
 func (r *tableRepair) newUnknownValuesError(found mismatch) error {

@@ -5,12 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
+	"iter"
 )
-
-var binaryFormat = pgx.QueryResultFormats{pgx.BinaryFormatCode}
 
 // content summarizes all rows with one key. The zero value means that there is none.
 type content struct {
@@ -51,21 +47,13 @@ func (v version) add(other version) version {
 
 // cursor reads rows in key order.
 type cursor struct {
-	rows    *pgconn.ResultReader
+	next    func() (row, bool)
+	close   func()
 	current row // its count is 0 at the end
 	err     error
 }
 
-func (c *cursor) advanceRow() {
-	c.current = row{}
-	if c.rows.NextRow() {
-		c.current = parseRow(c.rows.Values())
-	} else {
-		c.close()
-	}
-}
-
-func (c *cursor) close() { _, c.err = c.rows.Close() }
+func (c *cursor) advanceRow() { c.current, _ = c.next() }
 
 // takeRows consumes the rows that have the key.
 func (c *cursor) takeRows(key string) (sum version) {
@@ -78,7 +66,15 @@ func (c *cursor) takeRows(key string) (sum version) {
 
 // openScan returns with the first row, after the sort.
 func (s *side) openScan(ctx context.Context) *cursor {
-	scan := &cursor{rows: s.conn.PgConn().ExecParams(ctx, s.buildScan(), nil, nil, nil, binaryFormat)}
+	scan := &cursor{}
+	scan.next, scan.close = iter.Pull(func(yield func(row) bool) {
+		scan.err = s.runQuery(ctx, s.buildScan(), func(values [][]byte) error {
+			if !yield(parseRow(values)) {
+				return context.Canceled
+			}
+			return nil
+		})
+	})
 	scan.advanceRow()
 	return scan
 }

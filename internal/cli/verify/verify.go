@@ -42,10 +42,8 @@ import (
 	"pgfanout/internal/publication"
 )
 
-// sessionSettings add to those of sqlconn.Configure. TimeZone makes both servers print a value
-// identically, and search_path supplies the equality operators of extension types.
-const sessionSettings = "SET TimeZone = 'UTC';" +
-	" SELECT set_config('search_path', concat_ws(',', 'pg_catalog', string_agg(extnamespace::regnamespace::text, ',')), false) FROM pg_extension"
+// sessionSettings add to those of sqlconn.Configure. TimeZone makes both servers print a value identically.
+const sessionSettings = "SET TimeZone = 'UTC'; SET search_path = pg_catalog, pg_temp"
 
 // Kind is the way in which a row differs.
 type Kind string
@@ -101,6 +99,8 @@ type Options struct {
 	LockTimeout time.Duration
 	// WaitForLSN returns when the subscriber has applied the LSN.
 	WaitForLSN func(context.Context, pg.LSN) error
+	// PinPublisher, unless nil, receives each connection to the publisher from which rows are read. It refuses a former primary.
+	PinPublisher func(context.Context, *pgx.Conn) error
 
 	isStrict bool // a row also differs if an unpublished change explains that
 }
@@ -133,6 +133,11 @@ func openSession(ctx context.Context, options Options, subscriber *pgx.Conn) (*s
 }
 
 func (s *session) initialize(ctx context.Context) (err error) {
+	if s.PinPublisher != nil {
+		if err := s.PinPublisher(ctx, s.publisher.Conn); err != nil {
+			return err
+		}
+	}
 	if s.targets, err = s.selectTargets(); err != nil {
 		return err
 	}
@@ -152,7 +157,27 @@ func (s *session) initialize(ctx context.Context) (err error) {
 	} else if found != nil {
 		s.storeID = found.ID
 	}
+	if err := s.requireNoOverlap(ctx); err != nil {
+		return err
+	}
 	s.stopGuard, err = guardLocks(ctx, s.publisher.Conn)
+	return err
+}
+
+// requireNoOverlap refuses a slice in which one table contains another on the subscriber, whose rows would seem extra.
+func (s *session) requireNoOverlap(ctx context.Context) error {
+	targets, err := s.publisher.ResolveTargets(s.Subscription)
+	if err != nil {
+		return err
+	}
+	var names []schema.TableName
+	for _, target := range targets {
+		names = append(names, target.Table.Name)
+	}
+	overlaps, err := store.ListOverlaps(ctx, s.subscriber, names)
+	if len(overlaps) > 0 {
+		return overlaps[0].NewError()
+	}
 	return err
 }
 
