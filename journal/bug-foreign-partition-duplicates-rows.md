@@ -11,3 +11,5 @@
 **Test.** The scenario "foreign partition is refused".
 
 **Cost.** That layout stops.
+
+`TestEmptinessCheckHasNoTimeout` used a foreign partition to delay a scan, and now uses an index predicate.

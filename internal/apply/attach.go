@@ -210,6 +210,9 @@ func (e partitionEditor) createPartitionTable(change *schema.TableChange) (isCre
 	if err = e.runRequired(func(g *ddl.Generator) { g.CreateChild(parent, partition.Name) }); err != nil {
 		return false, err
 	}
+	if err = e.protectPartition(parent, partition.Name); err != nil {
+		return false, err
+	}
 	// The entry may write rows of the new range to the default partition before it moves them. Only the parent's
 	// triggers need the partition to be attached before the rows.
 	hasTriggers, err := e.hasReplicaTriggers(parent)

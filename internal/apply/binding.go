@@ -69,7 +69,10 @@ func (w *entryWriter) bindTables() error {
 		for index := 0; err == nil && index < len(tables); index++ {
 			err = b.bindTable(tables[index], byOID)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return tableClaimer{b.ddlRunner}.finishRetirements()
 	})
 }
 
@@ -77,11 +80,28 @@ func (b *tableBinder) listCopiedNames() []schema.TableName {
 	return slices.Collect(maps.Keys(b.copied))
 }
 
-// detachPublishedPartitions follows, in a resync, the DETACH PARTITION of the tables that have stayed in the slice.
-func (b *tableBinder) detachPublishedPartitions() error {
+// prepareResync precedes reconcileTables, which records the published columns and may need the ranges of detached partitions.
+func (b *tableBinder) prepareResync() error {
 	if !b.isResync {
 		return nil
 	}
+	bound, err := b.store.ListBoundTables(b.sessionContext)
+	for _, recorded := range bound {
+		if change := b.copied[recorded.TableName]; err == nil && change != nil && recorded.HasUnrecordedColumn {
+			var tables map[schema.TableName]*ddl.Table
+			if tables, err = b.readTables(recorded.TableName); tables[recorded.TableName] != nil {
+				err = columnEditor{b.ddlRunner}.requireNoOverwrittenColumn(change, tables[recorded.TableName])
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return b.detachPublishedPartitions()
+}
+
+// detachPublishedPartitions follows the DETACH PARTITION of the tables that have stayed in the slice.
+func (b *tableBinder) detachPublishedPartitions() error {
 	overlaps, err := store.ListOverlaps(b.sessionContext, b.store.Conn, b.listCopiedNames())
 	isDetached := map[schema.TableName]bool{}
 	for _, overlap := range overlaps {
@@ -123,8 +143,7 @@ func (b *tableBinder) bindTable(table *store.BoundTable, byOID map[pg.OID]*store
 			return err
 		}
 	}
-	b.schema.hasRetiredTable = true
-	return b.store.RetireTable(b.sessionContext, table.OID, table.PublisherOID)
+	return tableClaimer{b.ddlRunner}.retireTable(&ddl.Table{OID: table.OID}, table.PublisherOID)
 }
 
 // requireUnusedTable refuses to let the table newName take the place of former, if that would keep a reader, subscriber-only

@@ -162,11 +162,15 @@ func (e tableClaimer) recordClaim(table *ddl.Table, publisherOID pg.OID) error {
 	return e.recordOwnership(table, store.ObjectProvided, publisherOID)
 }
 
+// recordOwnership keeps an existing retirement, because a later one would hide the rows that the subscriber has written since.
 func (e tableClaimer) recordOwnership(table *ddl.Table, state store.ObjectState, publisherOID pg.OID) error {
-	table.Ownership = store.Ownership{State: state, PublisherOID: publisherOID}
-	if state == store.ObjectRetired {
-		return e.store.RetireTable(e.sessionContext, table.OID, publisherOID)
+	switch {
+	case state == store.ObjectRetired && table.Ownership.State == store.ObjectRetired:
+		return nil
+	case state == store.ObjectRetired:
+		return e.retireTable(table, publisherOID)
 	}
+	table.Ownership = store.Ownership{State: state, PublisherOID: publisherOID}
 	return e.store.RecordOwnership(e.sessionContext, store.ClassRelation, table.OID, table.Ownership)
 }
 
@@ -188,7 +192,7 @@ func (e tableClaimer) emptyTable(change *schema.TableChange, table *ddl.Table) e
 	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
 		return err
 	}
-	switch isSameTable := table.Records[change.GetTableOID()] != nil; {
+	switch isSameTable := table.Records[change.GetTableOID()] != nil || table.Ownership.PublisherOID == change.GetTableOID(); {
 	case !change.IsFullyPublished:
 		return failure.New(failure.CodeCopyRequired, "it is new on the publisher but has rows on the subscriber; they are not deleted automatically, "+
 			"because not all changes are published: move them to another table, or replace them").WithTable(table.Name).WithRepairSQL(getNameReleaseSQL(table))
@@ -255,7 +259,7 @@ func (e tableClaimer) isMember(table *ddl.Table) (bool, error) {
 func (e tableClaimer) retireMembers(root *ddl.Table, members []schema.Partition) error {
 	for _, member := range members {
 		if table := e.catalog.Tables[member.Name]; table != nil && table.IsPartitionOf(root) {
-			if err := e.recordOwnership(table, store.ObjectRetired, member.OID); err != nil {
+			if err := e.retireTable(table, member.OID); err != nil {
 				return err
 			}
 		}
@@ -273,7 +277,7 @@ func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) erro
 	if partition == nil || !partition.IsPartitionOf(root) {
 		return nil
 	}
-	if err := e.recordOwnership(partition, store.ObjectRetired, removal.OID); err != nil || e.mode != config.SchemaChangesAll {
+	if err := e.retireTable(partition, removal.OID); err != nil || e.mode != config.SchemaChangesAll {
 		return err
 	}
 	if hasRows, err := e.hasMatchingRows(partition, "true"); hasRows || err != nil {

@@ -40,6 +40,12 @@ func (w *entryWriter) checkColumnNumbers(table *target.Table) error {
 		if hasRows, err := w.hasRows(table); err != nil {
 			return err
 		} else if hasRows {
+			err = w.tables.runWithTimeout(func(ctx context.Context) error {
+				return w.tables.store.MarkColumnReplaced(ctx, table.OID, source.OID, column.Number)
+			})
+			if err != nil {
+				return err
+			}
 			return failure.New(failure.CodeReplacedColumn, "it was replaced on the subscriber, so existing rows may lack its values").
 				WithTable(source.Name).WithColumn(column.Name).WithRepairSQL(w.store.ID.GetColumnResetSQL(table.OID))
 		}

@@ -161,7 +161,7 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 // rows first, which spares the staging tables an index, unless it swaps or only a staging table can complete the changes.
 func (w *copyWriter) startCopyChanges() error {
 	if !w.shouldSwap {
-		if err := w.entry.runBinder((*tableBinder).detachPublishedPartitions); err != nil {
+		if err := w.entry.runBinder((*tableBinder).prepareResync); err != nil {
 			return err
 		}
 		if err := w.entry.reconcileTables(); err != nil {
@@ -332,6 +332,7 @@ func (w *copyWriter) finishCopy() error {
 	if err := w.entry.runBinder((*tableBinder).addMissingLinks); err != nil {
 		return err
 	}
+	w.store.ID.QueueConsentReset(w.writer.Conn)
 	w.store.ID.QueueFinishCopy(w.writer.Conn, w.header.EndLSN)
 	w.sequencer.SetSettings(order.Settings{Generation: w.info.Generation, Encoding: w.info.Encoding, IsTwoPhase: w.info.IsTwoPhase})
 	return nil

@@ -6,7 +6,6 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/config"
 	"pgfanout/internal/format/schema"
 )
 
@@ -31,7 +30,7 @@ func (e tableDetacher) removeInheritance(change *schema.TableChange, child *ddl.
 			e.schema.inheritance[oid] = append(e.schema.inheritance[oid], link)
 			continue
 		}
-		if !child.Follows(oid) || e.keepsPartitions() || !change.IsFullyPublished || change.After == nil && e.mode == config.SchemaChangesNone {
+		if !child.Follows(oid) || e.keepsPartitions() || !change.IsFullyPublished {
 			continue
 		}
 		var isLinked bool

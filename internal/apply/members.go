@@ -139,7 +139,7 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 		return true, nil
 	}
 	if isAttached || existing.Follows(a.partition.OID) && len(existing.Ancestors) == 0 && a.change.Rows == schema.RowsCopied {
-		if isDone, err = a.attachExisting(existing); isDone || isAttached && err == nil {
+		if isDone, err = a.attachExisting(existing); (isDone || isAttached) && err == nil {
 			e.schema.omitConstraints(existing.Name)
 			err = tableClaimer(e).recordClaim(existing, a.partition.OID)
 		}
@@ -189,7 +189,10 @@ func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err 
 		}
 		statements = append(statements, deletion)
 	}
-	return a.runAttach(statements)
+	if isAttached, err = a.runAttach(statements); isAttached && !table.IsPartition {
+		err = a.editor.protectPartition(a.parent, table.Name)
+	}
+	return isAttached, err
 }
 
 // createMember needs the member's name only if its range is free.
@@ -205,10 +208,15 @@ func (a *memberAttacher) createMember() (isAttached bool, err error) {
 	if occupant != "" {
 		a.partition.Name.Name = fmt.Sprintf("pgfanout_partition_%d", a.partition.OID)
 	}
-	if isAttached, err = a.runAttach([]string{a.parent.GetChildCreationSQL(a.partition.Name)}); isAttached && occupant != "" {
-		err = tableNamer(e).requireFreeName(name)
+	if isAttached, err = a.runAttach([]string{a.parent.GetChildCreationSQL(a.partition.Name)}); !isAttached {
+		return false, err
+	} else if occupant != "" {
+		return true, tableNamer(e).requireFreeName(name)
 	}
-	return isAttached, err
+	if err = e.store.AcceptPartition(e.sessionContext, name); err != nil {
+		return true, err
+	}
+	return true, e.protectPartition(a.parent, name)
 }
 
 // runAttach runs statements, moves the member's rows out of the default partition, and attaches it: all or none.

@@ -293,8 +293,7 @@ func (e partitionEditor) detachFormerPartition(child *ddl.Table, mayBeKept bool)
 	if err != nil {
 		return err
 	}
-	isLeftToOperator := e.mode == config.SchemaChangesNone && child.Ownership.State == store.ObjectRetired
-	if mayBeKept && (e.keepsPartitions() || guard != nil || isLeftToOperator) {
+	if mayBeKept && (e.keepsPartitions() || guard != nil) {
 		return e.store.MarkPartiallyPublished(e.sessionContext, child.AncestorOIDs[len(child.AncestorOIDs)-1])
 	}
 	e.schema.detachedNames = append(e.schema.detachedNames, child.Name)

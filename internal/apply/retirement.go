@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -9,11 +10,83 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
 
 // A table that returns to the slice stays retired until its copy, which refuses it if a row is newer than the
 // retirement. The applier's own DDL can produce such rows meanwhile: it attaches partitions, and moves and rewrites rows.
+
+// retireTable records that all present rows of a table are the publisher's, and no later one is. finishRetirements must follow.
+func (e tableClaimer) retireTable(table *ddl.Table, publisherOID pg.OID) error {
+	table.Ownership = store.Ownership{State: store.ObjectRetired, PublisherOID: publisherOID}
+	e.schema.hasRetiredTable = true
+	return e.store.RetireTable(e.sessionContext, table.OID, publisherOID)
+}
+
+func (e tableClaimer) finishRetirements() error {
+	if !e.schema.hasRetiredTable {
+		return nil
+	}
+	return e.store.RecordRetirementWriters(e.sessionContext)
+}
+
+// checkReturningTables examines the subscription's tables that enter the slice again and await a copy.
+func (e tableClaimer) checkReturningTables() error {
+	for _, change := range e.changes {
+		if change.Before != nil || change.Rows != schema.RowsCopied || e.getSettings().Generation == 0 {
+			continue
+		}
+		table, err := e.readTable(change)
+		if err != nil {
+			return err
+		} else if !table.Follows(change.GetTableOID()) || !table.IsReplicated {
+			continue
+		}
+		if table.Ownership.IsOwned() && e.hasMissedRetirement(change, table) {
+			table.Ownership = store.Ownership{State: store.ObjectRetired, PublisherOID: change.GetTableOID()}
+			err = e.store.RetireTableAtUnknownTime(e.sessionContext, table.OID, change.GetTableOID())
+		}
+		if err == nil {
+			err = columnEditor(e).requireNoOverwrittenColumn(change, table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasMissedRetirement reports whether an entering table that is not retired has been outside the slice, as under an earlier
+// release or after a skip. The rows of a table in a partition tree may instead have arrived under another name, and
+// a Copy entry also describes tables that have not entered.
+func (e tableClaimer) hasMissedRetirement(change *schema.TableChange, table *ddl.Table) bool {
+	parent, _ := e.schema.findParent(change.GetTableOID())
+	wasMember := slices.ContainsFunc(e.messageChanges, func(other *schema.TableChange) bool {
+		return slices.ContainsFunc(other.Removals, func(removal schema.Removal) bool { return removal.OID == change.GetTableOID() })
+	})
+	return e.header.Kind != entry.Copy && parent == nil && !wasMember && !change.IsPartitioned && !change.HasNewParent && !table.IsPartition
+}
+
+// requireNoOverwrittenColumn refuses a subscriber-only column with values whose name has become that of a published
+// column while no stream described the table. It needs the records of a copy or of a row change, which include the key.
+func (e columnEditor) requireNoOverwrittenColumn(change *schema.TableChange, table *ddl.Table) error {
+	columns := change.After.Table.Columns
+	keyIndex := max(0, slices.IndexFunc(columns, func(column schema.Column) bool { return column.IsKey }))
+	if len(columns) == 0 || table.Records[change.GetTableOID()][columns[keyIndex].Number] == 0 {
+		return nil
+	}
+	for _, column := range columns {
+		if table.FindColumn(column.Name) == nil {
+			continue
+		}
+		if _, err := e.checkExistingColumn(change, table, column, true, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // listUnwrittenTables returns the retired tables that await a copy, and that the subscriber has not written.
 func (e tableClaimer) listUnwrittenTables() (oids []pg.OID, err error) {
@@ -47,7 +120,7 @@ func (e tableClaimer) renewRetirements(oids []pg.OID) error {
 		}
 		ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oid)
 		if err == nil {
-			err = e.store.RetireTable(e.sessionContext, oid, ownerships[oid].PublisherOID)
+			err = e.retireTable(&ddl.Table{OID: oid}, ownerships[oid].PublisherOID)
 		}
 		if err != nil {
 			return err
@@ -73,4 +146,32 @@ func (e tableClaimer) hasLaterRows(table pg.OID) (hasRows bool, err error) {
 	sql := fmt.Sprintf("SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = %d) THEN %s ELSE false END", table, e.store.ID.GetLaterRowsSQL(table))
 	err = e.store.Conn.QueryRow(e.sessionContext, sql, pgx.QueryExecModeExec).Scan(&hasRows)
 	return hasRows, err
+}
+
+// saveRetiredRows copies the rows of a table that is about to be reused to a new retired table, unless schema_changes
+// is "all". That lacks the table's policies and grants, so row security hides its rows from other roles.
+func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
+	if e.mode == config.SchemaChangesAll || !table.IsReplicated {
+		return nil
+	}
+	if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
+		return err
+	}
+	var name schema.TableName
+	// releaseName needs the name with the table's OID.
+	for number, occupant := pg.OID(1), "TABLE"; occupant != ""; number++ {
+		var err error
+		name = ddl.GetRetiredName(table.Name, number)
+		if occupant, err = e.findNameOccupant(name); err != nil {
+			return err
+		}
+	}
+	sql := fmt.Sprintf("CREATE TABLE %s AS TABLE %s; ALTER TABLE %[1]s ENABLE ROW LEVEL SECURITY", name.Quote(), table.GetSQLName())
+	err := e.runRequired(func(g *ddl.Generator) {
+		g.Statements = []ddl.Statement{{SQL: sql, ScriptSQL: sql + "; DELETE FROM " + table.GetSQLName()}}
+	})
+	if err != nil {
+		return err
+	}
+	return e.executeSQL(e.store.ID.GetOwnershipSQL(store.ClassRelation, name.Quote(), store.Ownership{State: store.ObjectRetired}))
 }

@@ -3,10 +3,13 @@ package apply
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/failure"
+	"pgfanout/internal/format/schema"
 )
 
 // rowSecuritySQL selects the statement that enables row security on $1, or "" if that table or a child already has it.
@@ -16,20 +19,49 @@ const rowSecuritySQL = `SELECT CASE WHEN relrowsecurity OR (SELECT bool_or(relro
 // alignRowSecurity precedes the attachment of child. A query applies only the policies of the table that it names.
 func (e partitionEditor) alignRowSecurity(parent, child *ddl.Table) error {
 	switch {
-	case child.HasRowSecurity == parent.HasRowSecurity || slices.Contains(e.schema.detachedNames, child.Name):
-	case child.HasRowSecurity:
-		return e.protectAncestors(parent, child)
-	case child.Ownership.State == store.ObjectCreated:
-		return e.runSQL(ddl.GetInheritedRowSecuritySQL(child.Name))
+	case slices.Contains(e.schema.detachedNames, child.Name):
+		return nil
+	case child.HasRowSecurity && !parent.HasRowSecurity:
+		if err := e.protectAncestors(parent, child); err != nil {
+			return err
+		}
 	}
-	return nil
+	return e.protectPartition(parent, child.Name)
+}
+
+// unprotectedTablesSQL selects the table $2 and its descendants that lack row security, if $1 or an ancestor has it. It omits
+// those that an operator has provided to the subscription $3, and the descendants that it does not own.
+const unprotectedTablesSQL = `WITH RECURSIVE
+	ancestors (member) AS (SELECT $1::oid UNION SELECT pg_catalog.unnest(ARRAY(SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = member)) FROM ancestors),
+	tree (member) AS (SELECT $2::text::pg_catalog.regclass::oid WHERE EXISTS (SELECT FROM ancestors WHERE (SELECT relrowsecurity FROM pg_catalog.pg_class WHERE oid = member))
+		UNION SELECT pg_catalog.unnest(ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = member)) FROM tree)
+SELECT (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text
+FROM tree, LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member AND NOT relrowsecurity OFFSET 0) unprotected
+WHERE coalesce((SELECT pg_catalog.bool_or(state = 'created') FROM pgfanout.owned_objects WHERE subscription_id = $3 AND table_oid = member),
+	member = $2::text::pg_catalog.regclass AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $3 AND table_oid = member))`
+
+// protectPartition keeps a query of the table name, or of its partitions, from bypassing the row security of parent and its ancestors.
+func (e partitionEditor) protectPartition(parent *ddl.Table, name schema.TableName) error {
+	rows, _ := e.store.Conn.Query(e.sessionContext, unprotectedTablesSQL, parent.OID, name.Quote(), e.store.ID) // CollectRows returns the error
+	names, err := pgx.CollectRows(rows, pgx.RowToStructByPos[schema.TableName])
+	for index := 0; err == nil && index < len(names); index++ {
+		err = e.runSQL(ddl.GetInheritedRowSecuritySQL(names[index]))
+	}
+	return err
 }
 
 // protectAncestors enables row security on the ancestors that the subscription has created, and refuses the others.
+// It does nothing if child has its row security from one of them.
 func (e partitionEditor) protectAncestors(parent, child *ddl.Table) error {
 	oids := append([]pg.OID{parent.OID}, parent.AncestorOIDs...)
 	ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, oids...)
 	if err != nil {
+		return err
+	}
+	var isInherited bool
+	err = e.store.Conn.QueryRow(e.sessionContext, `SELECT EXISTS (SELECT FROM pg_catalog.pg_policy WHERE polrelid = $1 AND polname = $2)
+		AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ($3) AND relrowsecurity)`, child.OID, ddl.InheritedPolicyName, oids).Scan(&isInherited)
+	if isInherited || err != nil {
 		return err
 	}
 	for _, oid := range slices.Backward(oids) {

@@ -5,6 +5,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -36,6 +37,9 @@ func (e schemaEditor) applyChanges() error {
 		return err
 	}
 	e.schema.updateTrees(e.changes)
+	if err := tableClaimer(e).checkReturningTables(); err != nil {
+		return err
+	}
 	e.omitReadyTables()
 	for _, step := range []func() error{tableClaimer(e).adoptParents, typeEditor(e).commitLabels, tableNamer(e).acceptReleasedNames, tableNamer(e).recordFormerNames} {
 		if err := step(); err != nil {
@@ -80,10 +84,13 @@ func (e schemaEditor) applyChanges() error {
 	if err == nil {
 		err = columnEditor(e).finishConversions(remaining)
 	}
+	if err == nil {
+		err = tableClaimer(e).renewRetirements(unwrittenOIDs)
+	}
 	if err != nil {
 		return err
 	}
-	return tableClaimer(e).renewRetirements(unwrittenOIDs)
+	return tableClaimer(e).finishRetirements()
 }
 
 // getChangeRank orders the changes of a message. Parents release their former partitions before any column changes,
@@ -139,6 +146,9 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 	if err = columnEditor(e).nameColumns(change, changed); err != nil {
 		return err
 	}
+	if err = e.requireNoLocalPartition(change, table); err != nil {
+		return err
+	}
 	if len(change.Removals) > 0 {
 		if err = rowRemover(e).removeRows(change, changed); err != nil {
 			return err
@@ -167,6 +177,18 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 		return err
 	}
 	return columnEditor(e).recordNewColumns(change, existing)
+}
+
+// requireNoLocalPartition refuses a removal of all rows while a partition has rows of the subscriber's own.
+func (e schemaEditor) requireNoLocalPartition(change *schema.TableChange, table *ddl.Table) error {
+	removesAllRows := slices.ContainsFunc(change.Removals, func(removal schema.Removal) bool {
+		isKept := removal.IsUnpublished || e.keepsPartitions() && (removal.Kind == schema.RemovalDropped || removal.Kind == schema.RemovalDetached)
+		return removal.Bound != nil && len(removal.Bound.Terms) == 0 && !isKept
+	})
+	if !removesAllRows || table.PartitionStrategy == 0 || e.isCopyRequested(table.Name) {
+		return nil
+	}
+	return target.ConvertRaisedFailure(e.store.RequireNoLocalPartition(e.sessionContext, table.OID))
 }
 
 // createTable creates the table of a change. It returns that table if its columns are those of its parent, and

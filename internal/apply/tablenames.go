@@ -114,6 +114,13 @@ func (e tableNamer) retireTables() error {
 			droppedParents = append(droppedParents, table)
 		case change.IsFullyPublished:
 			e.schema.omitConstraints(table.Name)
+			if table.PartitionStrategy != 0 {
+				if hasLocalPartition, err := e.store.HasLocalPartition(e.sessionContext, table.OID); err != nil {
+					return err
+				} else if hasLocalPartition {
+					continue
+				}
+			}
 			if table.IsPartition && table.IsReferenced && e.hasRemainingParent(table) {
 				e.schema.droppedPartitions = append(e.schema.droppedPartitions, table.OID)
 			} else {
@@ -206,6 +213,9 @@ func (e tableNamer) reuseTable(change *schema.TableChange, table, renamed *ddl.T
 			}
 		}
 	}
+	if err := e.saveRetiredRows(table); err != nil {
+		return err
+	}
 	return e.runRequired(func(g *ddl.Generator) { g.RetireDefinition(table, change.After) })
 }
 
@@ -221,7 +231,12 @@ func hasOtherRole(change *schema.TableChange, table *ddl.Table) bool {
 // isMemberOfOtherTable reports whether occupant is a partition of a table that has received its rows, and that does
 // not become a parent of change's table. The rows of the two would mix, and no change would correct the bound.
 func (e tableNamer) isMemberOfOtherTable(change *schema.TableChange, occupant *ddl.Table) (bool, error) {
-	if change.Rows == schema.RowsDetached && !e.keepsPartitions() {
+	isOtherPartition := slices.ContainsFunc(e.messageChanges, func(root *schema.TableChange) bool {
+		return slices.ContainsFunc(root.Removals, func(removal schema.Removal) bool {
+			return removal.FormerName == occupant.Name && removal.OID != change.GetTableOID()
+		}) || slices.ContainsFunc(root.Partitions, func(partition schema.Partition) bool { return partition.FormerName == occupant.Name })
+	})
+	if change.Rows == schema.RowsDetached && !e.keepsPartitions() && !isOtherPartition {
 		return false, nil // moveDetachedRows detaches it
 	}
 	if isMember, err := tableClaimer(e).isMember(occupant); !isMember {

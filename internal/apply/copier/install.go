@@ -136,7 +136,7 @@ func (r *Result) GetClaimSQL(ctx context.Context, conn *pgx.Conn, index int, des
 		return "", err
 	}
 	table.isSuccessor = !r.policy.IsInitial && table.isSuccessorOf(history)
-	table.isReturning, table.hasLocalColumns = history.IsRetired, history.HasLocalColumns
+	table.history, table.isRecreated = history, false
 	guard, err := r.policy.selectGuard(ctx, conn, destination, history, table.plan.IsFullyPublished)
 	if err != nil {
 		return "", err
@@ -191,7 +191,7 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 	case isSuccessor && change.Kind == entry.KeyRecreated:
 		change.Kind = entry.KeyDeleted
 	case isSuccessor, change.Kind == entry.KeyRecreated: // SET LOGGED also counts as a creation
-		r.tables[index].isReturning = true
+		r.tables[index].isRecreated = true
 		return ""
 	case change.Kind == entry.KeyReused:
 		return target.NewCopyGenerator(destination).GetKeyReuseSQL(change, isForced)
@@ -201,11 +201,17 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 
 // getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
 func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
+	generator, history := target.NewCopyGenerator(destination), table.history
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
-	case table.isSuccessor, table.isReturning && table.hasLocalColumns:
-		return target.NewCopyGenerator(destination).GetSuccessionCheckSQL(rows)
-	case r.tracksKeys && table.hasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
-		return target.NewCopyGenerator(destination).GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
+	case r.policy.IsInitial && history.IsReplicated && history.HasLocalColumns && !history.HasPairingConsent:
+		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL())
+	case r.policy.IsRequested(table.source.Name):
+	case history.IsRetired && history.HasLocalColumns && !table.isSuccessor:
+		return generator.GetReturnCheckSQL()
+	case table.isSuccessor, history.IsRetired, table.isRecreated && history.HasLocalColumns:
+		return generator.GetSuccessionCheckSQL(rows)
+	case r.tracksKeys && history.HasLocalColumns && keyColumns != nil && !slices.Equal(keyColumns, table.trackedColumns):
+		return generator.GetKeyChangeSQL(entry.KeyChange{Table: table.source.Name, Kind: entry.KeyUnknown}, false)
 	}
 	return ""
 }
@@ -219,7 +225,7 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 	}
 	isForced := r.policy.IsRequested(table.source.Name)
 	statements := target.NewCopyGenerator(destination).ListMergeStatements(rows, parseDefinition(table.plan), isForced)
-	if check := r.getPairingCheckSQL(table, destination, rows); check != "" && !isForced {
+	if check := r.getPairingCheckSQL(table, destination, rows); check != "" {
 		statements = slices.Insert(statements, 0, check)
 	}
 	if len(table.localPartitions) > 0 {

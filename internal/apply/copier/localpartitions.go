@@ -37,7 +37,7 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 	}
 	leaves, err := r.policy.StoreID.ListLeaves(ctx, conn, destination.OID)
 	// A returning table may have the rows of partitions that were removed meanwhile.
-	followsRanges := !table.isReturning && !table.isSuccessor && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return isPublished[leaf.TableName] })
+	followsRanges := !table.history.IsRetired && !table.isSuccessor && slices.ContainsFunc(leaves, func(leaf store.Leaf) bool { return isPublished[leaf.TableName] })
 	for _, leaf := range leaves {
 		if leaf.IsRecorded || isPublished[leaf.TableName] {
 			continue

@@ -49,9 +49,9 @@ type stagedTable struct {
 	isReplacement bool
 	// isSuccessor reports that the subscriber's rows are from another table of the publisher. GetClaimSQL sets it.
 	isSuccessor bool
-	// isReturning reports that the table has been outside the slice or unlogged, so the log may lack changes of its keys.
-	isReturning     bool
-	hasLocalColumns bool // see store.TableHistory
+	history     store.TableHistory // as of GetClaimSQL
+	// isRecreated reports that the table has been replaced or unlogged, so the log may lack changes of its keys.
+	isRecreated bool
 	// localPartitions has the conditions of listLocalPartitions. GetClaimSQL sets it.
 	localPartitions []string
 	// hasKeyChanges selects a merge, which checks the key, even if those changes have emptied the table.

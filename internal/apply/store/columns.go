@@ -24,8 +24,8 @@ type TableRecord struct {
 // ReadTableRecords returns a record for each of the tables.
 func (s *Store) ReadTableRecords(ctx context.Context, tables ...pg.OID) (map[pg.OID]TableRecord, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT listed, (SELECT count(*) > 0 FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = listed),
-		ARRAY(SELECT unnest(ARRAY[publisher_oid::int8, publisher_attnum, attnum]) FROM pgfanout.replicated_columns
-			WHERE subscription_id = $1 AND table_oid = listed AND recorded_oid = listed)
+		ARRAY(SELECT unnest(ARRAY[publisher_oid::int8, abs(publisher_attnum), attnum]) FROM pgfanout.replicated_columns
+			WHERE subscription_id = $1 AND table_oid = listed AND (recorded_oid = listed) = (publisher_attnum > 0))
 		FROM unnest($2::oid[]) listed`, s.ID, tables)
 	records := make(map[pg.OID]TableRecord, len(tables))
 	var table pg.OID
@@ -58,7 +58,9 @@ func (id ID) GetColumnNumbersSQL(table, publisherTable pg.OID, numbers ColumnNum
 	for publisherNumber, number := range numbers {
 		pairs = append(pairs, fmt.Sprintf("{%d,%d}", publisherNumber, number))
 	}
-	return fmt.Sprintf(`INSERT INTO pgfanout.replicated_columns SELECT %d, %d::oid, %[2]d, %d, pairs[i][1], pairs[i][2]
+	return fmt.Sprintf(`WITH marks AS (DELETE FROM pgfanout.replicated_columns WHERE subscription_id = %d AND table_oid = %d::oid AND publisher_attnum < 0
+			AND -publisher_attnum = ANY (('{%[4]s}'::int2[])[:][1:1]))
+		INSERT INTO pgfanout.replicated_columns SELECT %[1]d, %d::oid, %[2]d, %d, pairs[i][1], pairs[i][2]
 		FROM CAST('{%s}' AS int2[]) pairs, pg_catalog.generate_subscripts(pairs, 1) i
 		ON CONFLICT ON CONSTRAINT replicated_columns_pkey DO UPDATE SET recorded_oid = excluded.recorded_oid, attnum = excluded.attnum`,
 		id, table, publisherTable, strings.Join(pairs, ","))
@@ -66,5 +68,12 @@ func (id ID) GetColumnNumbersSQL(table, publisherTable pg.OID, numbers ColumnNum
 
 // GetColumnResetSQL returns the statement with which an operator accepts the current columns of a table.
 func (id ID) GetColumnResetSQL(table pg.OID) string {
-	return fmt.Sprintf("DELETE FROM pgfanout.replicated_columns WHERE subscription_id = %d AND recorded_oid = %d", id, table)
+	return fmt.Sprintf("DELETE FROM pgfanout.replicated_columns WHERE subscription_id = %d AND table_oid = %d::oid", id, table)
+}
+
+// MarkColumnReplaced records that the subscriber's column for a published one lacks its values. The row has the negated
+// publisherNumber, and counts only after a dump and restore has invalidated the table's other rows.
+func (s *Store) MarkColumnReplaced(ctx context.Context, table, publisherTable pg.OID, publisherNumber int16) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.replicated_columns VALUES ($1, $2::oid, $2, $3, $4, -1) ON CONFLICT DO NOTHING", s.ID, table, publisherTable, -publisherNumber)
+	return err
 }

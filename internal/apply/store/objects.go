@@ -81,6 +81,21 @@ func (s *Store) RetireTable(ctx context.Context, table, publisherOID pg.OID) err
 	return err
 }
 
+// RetireTableAtUnknownTime is RetireTable for a table that has left the slice earlier, so that any row may be later.
+func (s *Store) RetireTableAtUnknownTime(ctx context.Context, table, publisherOID pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.owned_objects (subscription_id, table_oid, state, publisher_oid, xid) VALUES ($1, $2::oid, $3, $4, '0')",
+		s.ID, table, ObjectRetired, publisherOID)
+	return err
+}
+
+// RecordRetirementWriters must follow calls of RetireTable, outside a subtransaction. Unlike a snapshot, pg_locks includes
+// the running subtransactions, and identifies the prepared transactions, which write no more rows.
+func (s *Store) RecordRetirementWriters(ctx context.Context) error {
+	_, err := s.Conn.Exec(ctx, `INSERT INTO pgfanout.retirement_writers VALUES (pg_catalog.pg_current_xact_id(), ARRAY(SELECT transactionid FROM pg_catalog.pg_locks
+		WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND pid <> pg_catalog.pg_backend_pid()))`)
+	return err
+}
+
 // GetOwnershipSQL returns the statement that records ownership for the object that has sqlName when it runs. It does
 // nothing if there is none. With ObjectProvided, it is also the repair SQL with which an operator hands an object over.
 func (id ID) GetOwnershipSQL(class ObjectClass, sqlName string, ownership Ownership) string {

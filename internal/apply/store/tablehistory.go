@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/schema"
 )
@@ -19,9 +20,10 @@ type TableHistory struct {
 	HasInsertTrigger bool
 	HasChildren      bool // by inheritance
 	// UserRowCondition is the WHERE clause that excludes the rows which an extension has inserted, if any.
-	UserRowCondition string
-	PublisherOID     pg.OID // of the table from which the rows came, or 0
-	HasLocalColumns  bool   // the subscription has neither written nor created them
+	UserRowCondition  string
+	PublisherOID      pg.OID // of the table from which the rows came, or 0
+	HasLocalColumns   bool   // the subscription has neither written nor created them
+	HasPairingConsent bool   // see GetPairingConsentSQL
 }
 
 // Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
@@ -39,7 +41,8 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 	coalesce((pgfanout.get_ownership($1, $2)).publisher_oid, 0),
 	EXISTS (SELECT FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 		AND attnum <> ALL (ARRAY(SELECT attnum FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = $2 AND recorded_oid = $2
-			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2)))
+			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))),
+	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1)
 FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
 
 // ReadTableHistory takes no lock on the table.
@@ -55,7 +58,7 @@ func (id ID) GetCopyRecordSQL(regclassSQL string, isFullyPublished bool) string 
 	return fmt.Sprintf(`PERFORM pgfanout.claim_keys(ARRAY(WITH RECURSIVE tree (member) AS (SELECT %s::oid UNION ALL
 				SELECT pg_catalog.unnest(ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = member))
 				FROM tree WHERE pg_catalog.pg_partition_root(member) IS NOT NULL)
-			SELECT 'table ' || member FROM tree)), pgfanout.accept_table(%[1]s);
+			SELECT 'table ' || member FROM tree)), pgfanout.accept_table(%[1]s), pgfanout.accept_partitions(%[1]s);
 		IF pgfanout.find_other_writer(%s) IS NOT NULL THEN RAISE object_in_use USING MESSAGE = 'another subscription writes the table'; END IF;
 		INSERT INTO pgfanout.replicated_tables VALUES (%[2]s) ON CONFLICT DO NOTHING;
 		DELETE FROM pgfanout.retained_rows WHERE (subscription_id, table_oid) = (%[2]s);
@@ -85,12 +88,19 @@ type Leaf struct {
 
 // ListLeaves returns the leaves of a partitioned table. It takes no lock on them.
 func (id ID) ListLeaves(ctx context.Context, conn *pgx.Conn, root pg.OID) ([]Leaf, error) {
-	rows, _ := conn.Query(ctx, `WITH RECURSIVE tree (member, attachment_xid) AS (SELECT inhrelid, xmin FROM pg_catalog.pg_inherits WHERE inhparent = $2
-			UNION ALL SELECT child.* FROM tree, LATERAL (SELECT inhrelid, CASE WHEN pg_catalog.age(xmin) < pg_catalog.age(attachment_xid) THEN xmin ELSE attachment_xid END
-				FROM pg_catalog.pg_inherits WHERE inhparent = member OFFSET 0) child)
-		SELECT member, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text,
+	rows, _ := conn.Query(ctx, `SELECT member::oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text,
 			(pgfanout.get_ownership($1, member)).id IS NOT NULL OR (SELECT true FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = member) IS TRUE,
 			attachment_xid::text::int8
-		FROM tree, LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member AND relkind = 'r' OFFSET 0) leaf`, id, root) // CollectRows returns the error
+		FROM pgfanout.list_descendants($2::oid), LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = member OFFSET 0) leaf`, id, root) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Leaf])
+}
+
+// GetPairingConsentSQL returns the statement with which an operator lets the pending resync pair rows by their present keys.
+func (id ID) GetPairingConsentSQL() string {
+	return fmt.Sprintf("INSERT INTO pgfanout.pairing_consents VALUES (%d) ON CONFLICT DO NOTHING", id)
+}
+
+// QueueConsentReset queues the statement that undoes GetPairingConsentSQL.
+func (id ID) QueueConsentReset(conn *pipeline.Conn) {
+	conn.Queue("DELETE FROM pgfanout.pairing_consents WHERE subscription_id = $1::int8", int64(id))
 }

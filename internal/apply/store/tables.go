@@ -79,3 +79,21 @@ func (s *Store) IsTableReplaced(ctx context.Context, table, publisherOID pg.OID)
 		s.ID, table, publisherOID).Scan(&isReplaced)
 	return isReplaced, err
 }
+
+// HasLocalPartition reports whether the subscriber has attached a partition with rows of its own to a partitioned table.
+func (s *Store) HasLocalPartition(ctx context.Context, root pg.OID) (exists bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT pgfanout.find_local_partition($1::oid) IS NOT NULL", root).Scan(&exists)
+	return exists, err
+}
+
+// RequireNoLocalPartition raises a failure if HasLocalPartition would report true. All rows of root must be removed next.
+func (s *Store) RequireNoLocalPartition(ctx context.Context, root pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "SELECT pgfanout.require_no_local_partition($1::oid)", root)
+	return err
+}
+
+// AcceptPartition excludes a table that has only replicated rows from HasLocalPartition.
+func (s *Store) AcceptPartition(ctx context.Context, name schema.TableName) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.accepted_partitions VALUES ($1::text::pg_catalog.regclass)", name.Quote())
+	return err
+}

@@ -48,13 +48,19 @@ func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool) st
 			return refusal
 		}
 		column := &t.Columns[index]
+		formatValue := func(text string) string {
+			if column.intermediateType == "" {
+				return pg.QuoteLiteral(text)
+			}
+			return "pg_catalog.concat(" + pg.QuoteLiteral(text) + "::" + column.intermediateType + ")::" + column.baseType
+		}
 		formatComparison := func(text string) string {
-			return " AND " + column.name + " " + column.equalityOperator + " " + pg.QuoteLiteral(text) + "::" + column.storedType
+			return " AND " + column.name + " " + column.equalityOperator + " " + formatValue(text) + "::" + column.storedType
 		}
 		hasOldKey += formatComparison(value.Old)
 		hasNewKey += formatComparison(value.New)
 		if value.Old != value.New {
-			assignments = append(assignments, column.name+" = "+pg.QuoteLiteral(value.New))
+			assignments = append(assignments, column.name+" = "+formatValue(value.New))
 		}
 	}
 	whereClause := cmp.Or(t.formatContextClause(), " WHERE true") + " AND " + change.Bound.FormatCondition("") + " AND "

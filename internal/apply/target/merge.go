@@ -130,15 +130,31 @@ func (m *merge) listStatements() (statements []string) {
 	} else if len(m.keyColumns) > 0 {
 		isSameKey = m.formatUnenforcedKeyCondition()
 	}
-	switch {
-	case m.Key != nil && !m.HasOtherUniqueIndex && !slices.ContainsFunc(m.Columns, func(column Column) bool { return column.isIdentityAlways }):
-		addStatement(fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.source, isSameKey))
-		addStatement(m.buildUpdate(isSameKey))
-		addStatement(fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", m.getInsertPrefix(), m.source, m.name, isSameKey))
+	deletion := fmt.Sprintf("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s WHERE %s)", m.name, m.source, isSameKey)
+	insertion := fmt.Sprintf("%s SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE %s)", m.getInsertPrefix(), m.source, m.name, isSameKey)
+	switch _, identityColumns := m.splitColumns(true); {
+	case m.Key == nil:
+	case !m.HasOtherUniqueIndex && identityColumns == nil:
+		addStatement(deletion)
+		addStatement(m.buildUpdate(isSameKey, true))
+		addStatement(insertion)
 		return statements
+	// The triggers would take a reinsertion for the deletion of a row and the insertion of another.
+	case m.triggerKinds&(Insert|Delete) != 0:
+		cause := failure.New(failure.CodeCopyRequired, "rows have exchanged unique values or changed an identity column, so a copy must delete and insert them, "+
+			"which fires the subscriber's DELETE and INSERT triggers").WithTable(m.Source.Name)
+		addStatement(deletion)
+		statements = append(statements, fmt.Sprintf("SELECT CASE WHEN pgfanout.try_update(%s) THEN true WHEN NOT %t THEN %s END",
+			pg.QuoteLiteral(m.ConfineStatement(m.buildUpdate(isSameKey, true), false)), m.isForced, GetRaiseSQL(cause)))
+		if !m.isForced {
+			addStatement(fmt.Sprintf("SELECT %s FROM %s t, %s WHERE %s AND NOT %s", m.GetRaiseSQL(cause), m.name, m.source, isSameKey, m.formatEquality(identityColumns)))
+			addStatement(insertion)
+			return statements
+		}
+	}
 	// A concurrent UPDATE of unpublished columns finds no row that is deleted and inserted again.
-	case isSameKey != "" && (len(m.unpublishedColumns) > 0 || m.definition.relation.HasTriggers):
-		addStatement(m.buildUpdate(isSameKey))
+	if isSameKey != "" && (len(m.unpublishedColumns) > 0 || m.definition.relation.HasTriggers) {
+		addStatement(m.buildUpdate(isSameKey, !m.HasOtherUniqueIndex))
 	}
 	return append(statements, m.buildReinsertion())
 }
@@ -150,25 +166,31 @@ func (m *merge) formatUnenforcedKeyCondition() string {
 		pg.FormatRowBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")), pg.FormatRowBytes(m.formatColumns(m.keyColumns, "s.pgfanout_%[2]d::%[5]s", ", ")), m.name, m.source)
 }
 
-// buildUpdate returns the statement that updates the rows that differ. UPDATE can neither exchange two unique values
-// nor assign to an identity column, so it omits the rows that differ in such a column.
-func (m *merge) buildUpdate(isSameKey string) string {
-	var assigned, fixed []int
+// splitColumns separates the columns that an UPDATE assigns from the others. It cannot assign to an identity column, and
+// with assignsUnique it fails if two rows exchange unique values.
+func (m *merge) splitColumns(assignsUnique bool) (assigned, fixed []int) {
 	for index, column := range m.Columns {
-		if column.isIdentityAlways || column.IsUnique && m.HasOtherUniqueIndex {
+		if column.isIdentityAlways || column.IsUnique && !assignsUnique {
 			fixed = append(fixed, index)
 		} else {
 			assigned = append(assigned, index)
 		}
 	}
+	return assigned, fixed
+}
+
+func (m *merge) formatEquality(indexes []int) string {
+	return "record_image_eq(ROW(" + m.formatColumns(indexes, "t.%[1]s::%[4]s", ", ") + "), ROW(" + m.formatColumns(indexes, "s.pgfanout_%[2]d::%[4]s", ", ") + "))"
+}
+
+// buildUpdate returns the statement that updates the rows that differ only in the columns that splitColumns assigns.
+func (m *merge) buildUpdate(isSameKey string, assignsUnique bool) string {
+	assigned, fixed := m.splitColumns(assignsUnique)
 	if len(assigned) == 0 {
 		return "SELECT"
 	}
-	formatEquality := func(indexes []int) string {
-		return "record_image_eq(ROW(" + m.formatColumns(indexes, "t.%[1]s::%[4]s", ", ") + "), ROW(" + m.formatColumns(indexes, "s.pgfanout_%[2]d::%[4]s", ", ") + "))"
-	}
 	return fmt.Sprintf("UPDATE %s t SET %s FROM %s WHERE %s AND NOT %s AND %s", m.name,
-		m.formatColumns(assigned, "%[1]s = s.pgfanout_%[2]d", ", "), m.source, isSameKey, formatEquality(assigned), formatEquality(fixed))
+		m.formatColumns(assigned, "%[1]s = s.pgfanout_%[2]d", ", "), m.source, isSameKey, m.formatEquality(assigned), m.formatEquality(fixed))
 }
 
 // formatExtraCondition compares extraColumns, and starts with AND. storedFormat gives a stored value for formatColumns.

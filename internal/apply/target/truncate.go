@@ -65,11 +65,21 @@ func (w *Writer) WriteTruncation(truncation *Truncation) {
 		for _, name := range names {
 			w.Conn.Queue("DELETE FROM " + name)
 		}
+		w.Conn.Queue("SELECT pgfanout.require_no_referencing_rows('{" + joinMemberOIDs(truncation.Tables) + "}')")
 		return
+	}
+	for _, table := range truncation.Tables {
+		w.Conn.Queue("SELECT pgfanout.require_no_retained_rows($1::int8::oid)", int64(table.OID))
+		if table.definition.relation.IsPartitioned {
+			w.Conn.Queue("SELECT pgfanout.require_no_local_partition($1::int8::oid)", int64(table.OID))
+		}
 	}
 	w.queueTruncate(truncation.Tables)
 	for _, table := range truncation.Tables {
 		w.Conn.Queue("SELECT pgfanout.accept_table($1::int8::oid)", int64(table.OID))
+		if table.triggerKinds&Insert != 0 && table.hasBeforeRowTriggers && !table.definition.relation.IsPartitioned {
+			w.Conn.Queue("SELECT pgfanout.require_no_routed_rows($1::int8::oid)", int64(table.OID))
+		}
 		if truncation.RestartsIdentity {
 			w.Conn.Queue("SELECT pgfanout.restart_sequences($1::int8::oid)", int64(table.OID))
 		}

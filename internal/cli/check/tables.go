@@ -92,9 +92,12 @@ func (c *checker) checkToastValues(ctx context.Context, target *publication.Tabl
 			return err
 		}
 		if hasToastValues && source.Table.Identity != schema.IdentityFull {
+			fix := "move such a row with an UPDATE that also rewrites its TOAST values, as `SET note = note || ''` does"
+			if target.PermitsFullIdentity(source) {
+				fix = "on the publisher: ALTER TABLE " + source.Table.Name.Quote() + " REPLICA IDENTITY FULL;"
+			}
 			c.addEncodedFinding(SeverityWarning,
-				fmt.Sprintf("table %s has a row filter and TOAST values, so an UPDATE that moves such a row into the filter stops the subscription", source.Table.Name),
-				fmt.Sprintf("on the publisher, if the table is in no column list: ALTER TABLE %s REPLICA IDENTITY FULL;", source.Table.Name.Quote()))
+				fmt.Sprintf("table %s has a row filter and TOAST values, so an UPDATE that moves such a row into the filter stops the subscription", source.Table.Name), fix)
 		}
 	}
 	return nil

@@ -154,6 +154,15 @@ EXCEPTION WHEN integrity_constraint_violation OR data_exception OR generated_alw
     EXECUTE refusal;
 END $$;
 
+-- Returns false and undoes an UPDATE that violates a unique or exclusion constraint.
+CREATE OR REPLACE FUNCTION pgfanout.try_update(statement text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pgfanout.execute_bulk(statement);
+    RETURN true;
+EXCEPTION WHEN unique_violation OR exclusion_violation THEN
+    RETURN false;
+END $$;
+
 -- Creates a table that only its owner can use: row security without a policy also applies to pg_read_all_data. A
 -- publication can exclude only an unlogged table, which a crash empties, so the table is logged unless one would contain it.
 CREATE OR REPLACE FUNCTION pgfanout.create_staging_table(table_name text, definition text) RETURNS void LANGUAGE plpgsql AS $$

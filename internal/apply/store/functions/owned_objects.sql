@@ -3,23 +3,41 @@ CREATE OR REPLACE FUNCTION pgfanout.get_ownership(own_id bigint, checked regclas
     SELECT * FROM (SELECT * FROM pgfanout.owned_objects WHERE subscription_id = own_id AND table_oid = checked OFFSET 0) records ORDER BY id DESC LIMIT 1
 $$;
 
--- Whether a retired table has a row version of a transaction after the one that retired it. A frozen row of an earlier
--- XID epoch can count as one.
+-- Whether a retired table has a row version that is not known to precede its retirement. A frozen row of an earlier
+-- XID epoch can count as one, and without a valid row in retirement_writers every row does.
 CREATE OR REPLACE FUNCTION pgfanout.has_later_rows(own_id bigint, checked regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     has_rows boolean;
     retired_xid bigint := (SELECT xid::text FROM pgfanout.get_ownership(own_id, checked) WHERE state = 'retired');
+    is_time_known boolean;
+    running_xids xid[];
 BEGIN
     IF retired_xid IS NULL OR retired_xid = pg_current_xact_id_if_assigned()::text::bigint THEN
         RETURN false;
     END IF;
+    SELECT pg_catalog.count(*) > 0, pg_catalog.array_agg(writer_xid) INTO is_time_known, running_xids
+    FROM pgfanout.retirement_writers w LEFT JOIN pg_catalog.unnest(writer_xids) writer_xid ON true WHERE w.xid = retired_xid::text::xid8 AND w.xmin = insert_xid::xid;
     -- The record's own subtransaction follows those in which the applier has written rows.
     retired_xid := retired_xid + (SELECT (xmin::text::bigint - retired_xid) & 4294967295 FROM pgfanout.owned_objects
         WHERE subscription_id = own_id AND table_oid = checked ORDER BY id + 0 DESC LIMIT 1);
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE (xmin::text::bigint - $1) & 4294967295 BETWEEN 1 AND $2)', checked) INTO has_rows
-        USING retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid);
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE NOT $3 OR (xmin::text::bigint - $1) & 4294967295 BETWEEN 1 AND $2 OR xmin = ANY ($4))', checked) INTO has_rows
+        USING retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid), is_time_known, running_xids;
     RETURN has_rows;
 END $$;
+
+-- Deletes the records of dropped objects. A dump has their OIDs as numbers, which identify other objects after a restore.
+-- Those of a table stay until check_table_files has forgotten it.
+CREATE OR REPLACE FUNCTION pgfanout.delete_dangling_records(own_id bigint) RETURNS void LANGUAGE sql
+SET search_path = pg_catalog, pg_temp SET enable_seqscan = on SET jit = off AS $$
+    WITH dangling AS MATERIALIZED (SELECT table_oid FROM (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = own_id
+                UNION SELECT table_oid FROM pgfanout.owned_objects WHERE subscription_id = own_id AND table_oid IS NOT NULL UNION TABLE pgfanout.accepted_partitions) r
+            WHERE CASE WHEN (SELECT true FROM pg_class WHERE oid = r.table_oid) THEN false
+                ELSE NOT EXISTS (SELECT FROM pgfanout.table_files WHERE subscription_id = own_id AND recorded_oid = r.table_oid) END),
+        tables AS (DELETE FROM pgfanout.replicated_tables WHERE subscription_id = own_id AND table_oid = ANY (ARRAY(TABLE dangling))),
+        partitions AS (DELETE FROM pgfanout.accepted_partitions WHERE table_oid = ANY (ARRAY(TABLE dangling)))
+    DELETE FROM pgfanout.owned_objects WHERE subscription_id = own_id
+        AND (table_oid = ANY (ARRAY(TABLE dangling)) OR type_oid IS NOT NULL AND (SELECT true FROM pg_type WHERE oid = type_oid) IS NULL)
+$$;
 
 -- CREATE EXTENSION for an operator. WAL does not show which tables belong to an extension, so an applier creates
 -- them as ordinary ones. Their rows and records move to the extension's tables.

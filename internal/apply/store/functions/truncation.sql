@@ -1,0 +1,97 @@
+-- These functions keep a TRUNCATE or a rewrite from removing more or fewer rows than on the publisher.
+
+-- The leaf partitions or inheritance children of a table at any level, each with the transaction that has put it below that table.
+CREATE OR REPLACE FUNCTION pgfanout.list_descendants(root regclass) RETURNS TABLE (member regclass, attachment_xid xid) LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    members regclass[];
+    xids xid[];
+BEGIN
+    WITH RECURSIVE tree (child_oid, link_xid) AS (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = root
+        UNION ALL SELECT child.* FROM tree, LATERAL (SELECT inhrelid, CASE WHEN age(xmin) < age(link_xid) THEN xmin ELSE link_xid END
+            FROM pg_inherits WHERE inhparent = child_oid OFFSET 0) child)
+    SELECT array_agg(child_oid), array_agg(link_xid) INTO members, xids FROM tree WHERE (SELECT relkind = 'r' FROM pg_class WHERE oid = child_oid);
+    RAISE EXCEPTION 'release the locks on the catalogs, which a prepared transaction would keep';
+EXCEPTION WHEN raise_exception THEN
+    RETURN QUERY SELECT * FROM unnest(members, xids);
+END $$;
+
+CREATE OR REPLACE FUNCTION pgfanout.raise_table_failure(code text, failed regclass, cause text, repair_sql text) RETURNS boolean LANGUAGE sql
+SET search_path = pg_catalog, pg_temp AS $$
+    SELECT pgfanout.raise_failure(code, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname, cause, repair_sql) FROM pg_class WHERE oid = failed
+$$;
+
+-- Declares that all rows in the present partitions of a table are the publisher's.
+CREATE OR REPLACE FUNCTION pgfanout.accept_partitions(root regclass) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO pgfanout.accepted_partitions SELECT member FROM pgfanout.list_descendants(root)
+    WHERE NOT EXISTS (SELECT FROM pgfanout.accepted_partitions WHERE table_oid = member OFFSET 0)
+$$;
+
+-- A partition that the subscriber has attached with rows that it still has, or NULL.
+CREATE OR REPLACE FUNCTION pgfanout.find_local_partition(root regclass) RETURNS regclass LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+    leaf record;
+    has_rows boolean;
+BEGIN
+    FOR leaf IN SELECT * FROM pgfanout.list_descendants(root) WHERE NOT EXISTS (SELECT FROM pgfanout.accepted_partitions WHERE table_oid = member)
+        AND NOT EXISTS (SELECT FROM pgfanout.owned_objects WHERE table_oid = member) AND member NOT IN (SELECT table_oid FROM pgfanout.replicated_tables)
+    LOOP
+        -- The role may have privileges on the root alone.
+        EXECUTE pg_catalog.format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = $1 AND pg_catalog.age(xmin) >= pg_catalog.age($2))',
+            CASE WHEN pg_catalog.has_table_privilege(leaf.member, 'SELECT') AND NOT pg_catalog.row_security_active(leaf.member) THEN leaf.member ELSE root END)
+            INTO has_rows USING leaf.member::oid, leaf.attachment_xid;
+        IF has_rows THEN RETURN leaf.member; END IF;
+    END LOOP;
+    RETURN NULL;
+END $$;
+
+-- Precedes the removal of all rows of a partitioned table.
+CREATE OR REPLACE FUNCTION pgfanout.require_no_local_partition(root regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pgfanout.raise_table_failure('retained_rows', root, 'the publisher has replaced or removed all of its rows, but the subscriber has attached the partition '
+            || (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, leaf, 0)).identity || ' with rows that may be its own',
+        pg_catalog.format('SELECT pgfanout.accept_partitions(%s::oid)', root::oid)) FROM pgfanout.find_local_partition(root) leaf WHERE leaf IS NOT NULL;
+    PERFORM pgfanout.accept_partitions(root);
+END $$;
+
+-- Precedes a TRUNCATE.
+CREATE OR REPLACE FUNCTION pgfanout.require_no_retained_rows(truncated regclass) RETURNS void LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+    retained constant text := (SELECT pg_catalog.string_agg('(' || condition || ')', ' OR ') FROM pgfanout.retained_rows WHERE table_oid = truncated);
+    has_rows boolean := true;
+BEGIN
+    IF retained IS NULL THEN RETURN; END IF;
+    BEGIN
+        EXECUTE 'SELECT EXISTS (SELECT FROM ' || CASE WHEN pg_catalog.pg_partition_root(truncated) IS NULL THEN 'ONLY ' ELSE '' END || truncated::text
+            || ' WHERE ' || retained || ')' INTO has_rows;
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN -- a column or a label of a condition has changed
+    END;
+    PERFORM pgfanout.raise_table_failure('retained_rows', truncated, 'it was truncated, and has kept the rows of removed partitions',
+        'DELETE FROM pgfanout.retained_rows WHERE table_oid = ' || truncated::oid) WHERE has_rows;
+END $$;
+
+-- Follows the TRUNCATE of a table with a BEFORE INSERT trigger.
+CREATE OR REPLACE FUNCTION pgfanout.require_no_routed_rows(truncated regclass) RETURNS void LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+    local_children constant oid[] := ARRAY(SELECT member FROM pgfanout.list_descendants(truncated) WHERE member NOT IN (SELECT table_oid FROM pgfanout.replicated_tables));
+    has_rows boolean;
+BEGIN
+    IF local_children = '{}' THEN RETURN; END IF;
+    EXECUTE pg_catalog.format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = ANY ($1))', truncated) INTO has_rows USING local_children;
+    PERFORM pgfanout.raise_table_failure('routed_rows', truncated,
+        'it was truncated, but a trigger may have moved its rows to inheritance children, and no TRUNCATE trigger has emptied those', '') WHERE has_rows;
+END $$;
+
+-- Follows a DELETE in place of a TRUNCATE, and fails if that would have. Each foreign key has a trigger on the referenced table.
+CREATE OR REPLACE FUNCTION pgfanout.require_no_referencing_rows(members oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    referencing regclass;
+    has_rows boolean;
+BEGIN
+    FOR referencing IN SELECT DISTINCT tgconstrrelid FROM pg_catalog.pg_trigger
+        WHERE tgrelid = ANY (members) AND tgrelid = (SELECT confrelid FROM pg_catalog.pg_constraint WHERE oid = tgconstraint)
+    LOOP
+        EXECUTE pg_catalog.format('SELECT EXISTS (SELECT FROM %s)', referencing) INTO has_rows;
+        PERFORM pgfanout.raise_conflict(pg_catalog.format('table %s has rows and a foreign key to a truncated table', referencing)) WHERE has_rows;
+    END LOOP;
+END $$;
