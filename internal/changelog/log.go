@@ -172,6 +172,9 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	}
 }
 
+// StopWriting makes Append and Sync fail with cause, so that Close discards the entries that are not synced.
+func (l *Log) StopWriting(cause error) { _ = l.recordFailure(cause) }
+
 // recordFailure stops all writing, and returns the first error that did so.
 func (l *Log) recordFailure(err error) error {
 	l.mutex.Lock()

@@ -25,6 +25,19 @@ func (l *Log) GetFloorForSize(maxSize int64) pg.LSN {
 	return segments[sort.Search(len(segments)-1, func(index int) bool { return l.getSizeFrom(segments[index]) <= maxSize })].lsn
 }
 
+// GetFloorAt returns the floor that the log would have after DeleteBefore(lsn).
+func (l *Log) GetFloorAt(lsn pg.LSN) pg.LSN {
+	segments := l.getSyncedSegments()
+	return segments[max(0, segments.findLSN(lsn))].lsn
+}
+
+// GetRetainedSize returns the size that the log would have after DeleteBefore(lsn).
+func (l *Log) GetRetainedSize(lsn pg.LSN) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getSizeFrom(l.segments[max(0, l.segments.findLSN(lsn))])
+}
+
 // DeleteBefore durably raises the floor as far towards lsn as whole segments allow, and deletes
 // those segments with their row files. It keeps the last synced segment, and does nothing while a Snapshot is open. A
 // reader that still needs a deleted segment fails with ErrBelowFloor.

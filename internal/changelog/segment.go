@@ -29,6 +29,12 @@ func parseSegmentName(name string) (s segment, isSegment bool) {
 	return s, offsetErr == nil && lsnErr == nil && s.getName() == name
 }
 
+// IsSegmentName reports whether name is that of a segment file.
+func IsSegmentName(name string) bool {
+	_, isSegment := parseSegmentName(name)
+	return isSegment
+}
+
 // segmentList is in log order. Existing elements are never modified, so a copy needs no lock.
 type segmentList []segment
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -28,7 +27,7 @@ type Sender struct {
 
 	// These belong to the caller of SendMessages, and are nil unless it is spooling.
 	spool     *frameWriter
-	spoolFile *os.File
+	spoolFile *spoolFile
 }
 
 // ServeStream upgrades the connection of a stream request and calls serve, whose context is

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -61,6 +63,14 @@ type RelayStatus struct {
 	MaxSlotLag      int64         `json:"max_slot_lag"`
 }
 
+// DescribeStall returns why the relay receives no WAL, or an empty string if it is streaming.
+func (s *RelayStatus) DescribeStall() string {
+	if s.State == RelayStreaming {
+		return ""
+	}
+	return strings.TrimSuffix(fmt.Sprintf("relay %s is %s: %s", s.Name, s.State, s.Error), ": ")
+}
+
 // SlotStatus describes a slot. A configured subscription that has no slot has Generation 0.
 type SlotStatus struct {
 	Name         string     `json:"name"`
@@ -81,6 +91,10 @@ type SlotStatus struct {
 	RemainingLogBytes int64  `json:"remaining_log_bytes"`
 	LostReason        string `json:"lost_reason"`
 	LostLSN           pg.LSN `json:"lost_lsn"`
+	// IsLossStored is true if pgfanout.slots has the loss, so that only resync ends it.
+	IsLossStored bool `json:"is_loss_stored"`
+	// HasStream is true while the relay serves an admitted stream of this generation.
+	HasStream bool `json:"has_stream"`
 	// Report is the applier's last report to this relay for this generation, or nil.
 	Report    *Report       `json:"report"`
 	ReportAge time.Duration `json:"report_age_nanoseconds"`

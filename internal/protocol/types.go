@@ -150,6 +150,8 @@ type StateCheck struct {
 // ReportReceipt is the relay's answer to a Report.
 type ReportReceipt struct {
 	Time RelayTime `json:"time,string"`
+	// RelayStall is the result of RelayStatus.DescribeStall.
+	RelayStall string `json:"relay_stall,omitzero"`
 	// PreviewXIDs lists large transactions that are open on the publisher, oldest first; see Client.OpenPreview.
 	PreviewXIDs []pg.XID `json:"preview_xids,omitzero"`
 }

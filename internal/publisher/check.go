@@ -3,6 +3,7 @@ package publisher
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,6 +13,9 @@ import (
 // SubjectWALLevel is the Subject of the finding that wal_level is not logical.
 const SubjectWALLevel = "wal_level"
 
+// SubjectSlotLimit is the Subject of the finding that max_slot_wal_keep_size is not set.
+const SubjectSlotLimit = "max_slot_wal_keep_size"
+
 // Finding is a property of the publisher that prevents replication.
 type Finding struct {
 	Subject string // the setting or privilege
@@ -20,6 +24,9 @@ type Finding struct {
 }
 
 func (f Finding) Error() string { return f.Problem + "; fix: " + f.Fix }
+
+// IsSetting reports whether the finding concerns a setting, which each host has for itself.
+func (f Finding) IsSetting() bool { return strings.HasPrefix(f.Fix, "ALTER SYSTEM") }
 
 // serverProperties holds the input of Check. The names of the role and the database are quoted.
 type serverProperties struct {
@@ -73,7 +80,7 @@ func (p *serverProperties) listFindings() []Finding {
 	require(p.HasFullPageWrites, "full_page_writes",
 		"the publisher has full_page_writes = off, so its WAL does not describe catalog changes completely",
 		"ALTER SYSTEM SET full_page_writes = on;"+reload+" CHECKPOINT;")
-	require(p.MaxSlotWALKeepSize != "-1", "max_slot_wal_keep_size",
+	require(p.MaxSlotWALKeepSize != "-1", SubjectSlotLimit,
 		"the publisher has max_slot_wal_keep_size = -1, so a stopped relay would retain WAL without limit",
 		"ALTER SYSTEM SET max_slot_wal_keep_size = '100GB';"+reload)
 	require(p.MaxWALSenders > 0, "max_wal_senders",

@@ -47,3 +47,11 @@ func ListRelays(ctx context.Context, conn *pgx.Conn, isRunning bool, excluded ..
 	}
 	return names, nil
 }
+
+// CountRelayProcesses returns the number of connections with which relays of that name have recently polled conn's database.
+func CountRelayProcesses(ctx context.Context, conn *pgx.Conn, name string) (count int, err error) {
+	const query = `SELECT count(*) FROM pg_stat_activity
+		WHERE datname = current_database() AND application_name = $1::text::name AND (state_change >= now() - $2::interval) IS NOT FALSE`
+	err = conn.QueryRow(ctx, query, applicationNamePrefix+name, relayLease).Scan(&count)
+	return count, err
+}

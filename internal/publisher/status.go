@@ -30,8 +30,9 @@ type HostStatus struct {
 	ReplayLSN pg.LSN
 	// RedoLSN is that of the last checkpoint, or on a standby of the last restartpoint.
 	RedoLSN                 pg.LSN
-	HasSlotLimit            bool // max_slot_wal_keep_size is set
-	HasIdleSlotTimeout      bool // idle_replication_slot_timeout is set
+	HasSlotLimit            bool  // max_slot_wal_keep_size is set
+	SlotLimit               int64 // its value in bytes
+	HasIdleSlotTimeout      bool  // idle_replication_slot_timeout is set
 	SynchronousStandbyNames string
 }
 
@@ -49,14 +50,15 @@ func ReadHostStatus(ctx context.Context, conn *pgx.Conn) (HostStatus, error) {
 			(SELECT redo_lsn - '0/0' FROM pg_control_checkpoint())::int8,
 			current_setting('max_slot_wal_keep_size') <> '-1', current_setting('synchronous_standby_names'),
 			coalesce(current_setting('idle_replication_slot_timeout', true), '0') <> '0', pg_postmaster_start_time(),
-			pg_size_bytes(current_setting('wal_segment_size')), current_setting('server_version_num')::int / 10000
+			pg_size_bytes(current_setting('wal_segment_size')), current_setting('server_version_num')::int / 10000,
+			pg_size_bytes(current_setting('max_slot_wal_keep_size'))
 		FROM pg_is_in_recovery() is_standby`
 	var status HostStatus
 	var systemID int64 // negative from 2038 on
 	var startTime time.Time
 	err := conn.QueryRow(ctx, query).Scan(&systemID, &status.Database, &status.IsPrimary, &status.Timeline,
 		&status.FlushLSN, &status.ReplayLSN, &status.RedoLSN, &status.HasSlotLimit, &status.SynchronousStandbyNames,
-		&status.HasIdleSlotTimeout, &startTime, &status.SegmentSize, &status.MajorVersion)
+		&status.HasIdleSlotTimeout, &startTime, &status.SegmentSize, &status.MajorVersion, &status.SlotLimit)
 	if err != nil {
 		return HostStatus{}, fmt.Errorf("read the server's status: %w", err)
 	}

@@ -26,8 +26,9 @@ type health struct {
 	relayName  string
 	corruption atomic.Pointer[changelog.CorruptionError] // found by a reader and not yet repaired
 
-	mutex   sync.Mutex // guards current
+	mutex   sync.Mutex // guards the fields below
 	current healthState
+	stall   error // see progressMonitor
 }
 
 func (h *health) setState(state protocol.RelayState, err error, needsRebuild bool) {
@@ -36,7 +37,28 @@ func (h *health) setState(state protocol.RelayState, err error, needsRebuild boo
 	h.current = healthState{state: state, err: err, needsRebuild: needsRebuild}
 }
 
+func (h *health) setStall(cause error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.stall = cause
+}
+
+func (h *health) getStall() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.stall
+}
+
 func (h *health) getState() healthState {
+	current := h.getIngestionState()
+	if stall := h.getStall(); stall != nil && current.state == protocol.RelayStreaming {
+		return healthState{state: protocol.RelayStalled, err: stall}
+	}
+	return current
+}
+
+// getIngestionState returns the arguments of the last setState.
+func (h *health) getIngestionState() healthState {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.current

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/datastore"
 	"pgfanout/internal/relay/hosts"
 )
 
@@ -28,7 +30,8 @@ const (
 // maintainer stores the slots' progress and enforces retention.
 type maintainer struct {
 	*relay
-	oldestActive oldestActiveTracker
+	oldestActive      oldestActiveTracker
+	oldestActiveBound datastore.OldestActiveBound // the highest of oldestActive.incarnation
 }
 
 // canUseTables is false without a primary, which package hosts logs, and before the first bootstrap.
@@ -41,17 +44,37 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	if !m.canUseTables() {
 		return nil
 	}
-	oldestActiveErr := m.advanceOldestActiveLSN(ctx)
+	sampleErr := m.sampleOldestActiveLSN(ctx)
+	log, deleteBefore, err := m.planRetention(ctx)
+	incarnation, bound := m.oldestActive.incarnation, m.oldestActiveBound
+	// The slots must advance also while the disk hangs, or a peer would lose them.
+	return errors.Join(sampleErr, err, m.fileWriter.runWrite(func() error {
+		err := m.store.SaveOldestActiveLSN(incarnation, bound)
+		if log == nil {
+			m.slots.SaveLocalCopy(0)
+			return err
+		}
+		floor := log.GetFloorAt(deleteBefore)
+		m.slots.SaveLocalCopy(floor)
+		if deleteErr := log.DeleteBefore(floor); !errors.Is(deleteErr, changelog.ErrClosed) {
+			err = errors.Join(err, deleteErr)
+		}
+		return err
+	}))
+}
+
+// planRetention stores progress and losses, and returns the position below which log is obsolete. log may be nil.
+func (m *maintainer) planRetention(ctx context.Context) (log *changelog.Log, deleteBefore pg.LSN, err error) {
 	// The oldest active LSN is read before the slots. A copy that started at an earlier LSN is then among them.
 	metadata := m.store.GetMetadata()
 	maxLogSize := m.getMaxLogSize()
 	interval, distance := slot.GetWriteLimits(m.oldestActive.getTransactionAge(), min(maxLogSize, int64(m.config.getConfig().MaxSlotLag)))
 	slots, err := m.slots.Synchronize(ctx, interval, distance)
-	log := m.store.GetLog()
+	log = m.store.GetLog()
 	if err != nil || log == nil || m.slots.GetIncarnation() != metadata.Incarnation || !m.isCurrent(log) || m.isClaimReplaced.Load() {
-		return errors.Join(oldestActiveErr, err)
+		return nil, 0, err
 	}
-	anchorErr := m.checkStoppedSubscribers(ctx, log)
+	m.checkStoppedSubscribers(ctx, log)
 
 	input := slot.RetentionInput{
 		Slots: slots, Local: slot.RelayLog{Name: m.name, Floor: log.GetFloor(), SyncedLSN: log.GetSyncedEnd().LSN, MaxLogSize: maxLogSize},
@@ -72,20 +95,20 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 	plan := slot.PlanRetention(input)
 	// A failover returns the log to the promoted standby's checkpoint, which must not be below the floor.
 	for _, standby := range m.hosts.ListStandbys(m.hosts.GetLastPrimary()) {
-		if lsn := m.store.FindCheckpointLSN(standby.ReplayLSN); !standby.WasPrimary && lsn >= optionalFloor {
-			plan.DeleteBefore = min(plan.DeleteBefore, lsn)
+		checkpointLSN := m.store.FindCheckpointLSN(standby)
+		for _, lsn := range []pg.LSN{checkpointLSN, m.store.GetOldestActiveAt(checkpointLSN)} {
+			if !standby.WasPrimary && lsn >= optionalFloor {
+				plan.DeleteBefore = min(plan.DeleteBefore, lsn)
+			}
 		}
 	}
 	if len(plan.Lost) > 0 {
 		err = m.slots.WriteLosses(ctx, plan.Lost)
 	}
-	if deleteErr := log.DeleteBefore(plan.DeleteBefore); !errors.Is(deleteErr, changelog.ErrClosed) {
-		err = errors.Join(err, deleteErr)
-	}
-	return errors.Join(oldestActiveErr, anchorErr, err)
+	return log, plan.DeleteBefore, err
 }
 
-func (m *maintainer) advanceOldestActiveLSN(ctx context.Context) error {
+func (m *maintainer) sampleOldestActiveLSN(ctx context.Context) error {
 	if !m.oldestActive.isSampleDue() {
 		return nil
 	}
@@ -95,7 +118,11 @@ func (m *maintainer) advanceOldestActiveLSN(ctx context.Context) error {
 			return err
 		}
 		incarnation := primary.Status.GetIncarnation()
-		return m.store.SaveOldestActiveLSN(incarnation, m.oldestActive.addSample(incarnation, sample))
+		if incarnation != m.oldestActive.incarnation {
+			m.oldestActiveBound = datastore.OldestActiveBound{}
+		}
+		m.oldestActiveBound = cmp.Or(m.oldestActive.addSample(incarnation, sample), m.oldestActiveBound)
+		return nil
 	})
 }
 

@@ -65,7 +65,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("pgfanout_relay_buffered_bytes", "The changes of open transactions that are in memory.", float64(statistics.BufferedBytes))
 	w.writeGauge("pgfanout_relay_spill_file_bytes", "The size of the spill files.", float64(statistics.SpillFileBytes))
 	for index := range status.Slots {
-		writeSlotMetrics(w.addLabel("subscription", status.Slots[index].Name), &status.Slots[index])
+		current := &status.Slots[index]
+		if local.State != protocol.RelayStreaming && (current.State == protocol.StateStreaming || current.State == protocol.StateCopying) {
+			current.State = protocol.StateDisconnected
+		}
+		writeSlotMetrics(w.addLabel("subscription", current.Name), current)
 	}
 }
 

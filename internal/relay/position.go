@@ -71,12 +71,11 @@ func (c historyChecker) checkAnchor(ctx context.Context, log *changelog.Log, anc
 
 // markErased durably marks a slot as lost because log lacks anchor, and returns the *slot.LostError.
 func (c historyChecker) markErased(ctx context.Context, log *changelog.Log, name string, generation int64, anchor pg.Anchor) error {
-	reason := fmt.Sprintf("the subscriber applied LSN %s of timeline %d, but %v", anchor.LSN, anchor.Timeline, errAnchorErased)
 	lost, err := c.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
 		if !c.isCurrent(log) {
 			return current, c.health.newNotReadyError()
 		}
-		return current.MarkLost(reason, anchor.LSN), current.CheckGeneration(generation)
+		return current.MarkLost(describeErasure(anchor), anchor.LSN), current.CheckGeneration(generation)
 	})
 	if err != nil {
 		return fmt.Errorf("the change log lacks the subscriber's LSN %s: %w", anchor.LSN, err)
@@ -84,22 +83,26 @@ func (c historyChecker) markErased(ctx context.Context, log *changelog.Log, name
 	return lost.CheckGeneration(generation)
 }
 
-// checkStoppedSubscribers finds the losses that a change of the primary has caused, without waiting for
-// the appliers to connect.
-func (c historyChecker) checkStoppedSubscribers(ctx context.Context, log *changelog.Log) error {
-	for name, confirmed := range c.slots.ListUncheckedAnchors() {
-		err := c.checkAnchor(ctx, log, confirmed.Anchor, time.Time{})
-		if errors.Is(err, errAnchorErased) {
-			err = c.markErased(ctx, log, name, confirmed.Generation, confirmed.Anchor)
-			if _, isLost := errors.AsType[*slot.LostError](err); !isLost {
-				return err
-			}
-		} else if err != nil {
-			continue // the log has not reached the anchor
+// checkStoppedSubscribers finds the losses that a change of the primary has caused, without waiting for the appliers to
+// connect. They are only displayed, because a failover of the subscriber may have erased the same transactions.
+func (r *relay) checkStoppedSubscribers(ctx context.Context, log *changelog.Log) {
+	for name, confirmed := range r.slots.ListUncheckedAnchors() {
+		err := errAnchorErased
+		if !confirmed.IsErased {
+			err = r.checkAnchor(ctx, log, confirmed.Anchor, time.Time{})
 		}
-		c.slots.RemoveUncheckedAnchor(name)
+		isErased := errors.Is(err, errAnchorErased) && r.isCurrent(log)
+		if isErased {
+			r.slots.MarkAnchorErased(name)
+		}
+		if err == nil || isErased && r.isServed(r.slots.GetSlot(name)) {
+			r.slots.RemoveUncheckedAnchor(name)
+		}
 	}
-	return nil
+}
+
+func describeErasure(anchor pg.Anchor) string {
+	return fmt.Sprintf("the subscriber applied LSN %s of timeline %d, but %v", anchor.LSN, anchor.Timeline, errAnchorErased)
 }
 
 // checkPosition admits a subscriber only if its rows are those that this log produces at its position:

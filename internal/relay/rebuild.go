@@ -54,7 +54,7 @@ func (p *replicator) rebuildData(ctx context.Context, primary hosts.Primary, cla
 	if source != nil {
 		return p.clonePeer(ctx, primary, *source)
 	}
-	if err := errors.Join(waitErr, p.requireNoUnknownRelay(ctx, polled)); err != nil {
+	if err := errors.Join(waitErr, p.requireNoUnknownRelay(ctx, polled), p.requireNoOtherDeployment(ctx, claim)); err != nil {
 		return err
 	}
 	return p.bootstrapData(ctx, primary, claim)
@@ -68,6 +68,29 @@ func (p *replicator) requireNoUnknownRelay(ctx context.Context, polled []peers.P
 		for _, name := range names {
 			if name != p.name && !slices.ContainsFunc(polled, func(known peers.Peer) bool { return known.Name == name }) {
 				return fmt.Errorf("%w: relay %s uses this database, but is not in the configuration; add it there or stop it", errWaitingForPeer, name)
+			}
+		}
+		return err
+	})
+}
+
+// requireNoOtherDeployment prevents a relay that has never had the claimed bootstrap's data from losing the
+// slots of another configuration, whose relay may have the same name or be stopped.
+func (p *replicator) requireNoOtherDeployment(ctx context.Context, claim publisher.Claim) error {
+	if claim.BootstrapID == p.store.GetMetadata().BootstrapID {
+		return nil
+	}
+	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		const remedy = "use one configuration for all relays and subscriptions of a database"
+		if count, err := publisher.CountRelayProcesses(ctx, conn, p.name); err != nil {
+			return err
+		} else if count > 1 {
+			return fmt.Errorf("%w: another relay named %s uses this database; %s", errWaitingForPeer, p.name, remedy)
+		}
+		slots, err := publisher.ReadSlots(ctx, conn)
+		for _, current := range slots {
+			if _, err := p.config.getConfig().GetSubscription(current.Name); err != nil && current.IsRetainingLog() {
+				return fmt.Errorf("%w: a new change log would lose slot %q, which is not in the configuration; %s, or run `pgfanout drop %[2]s`", errWaitingForPeer, current.Name, remedy)
 			}
 		}
 		return err
@@ -185,16 +208,34 @@ func (p *replicator) getRequiredLSN() pg.LSN {
 	return requiredLSN
 }
 
-// repairLog replaces a log that has a corrupt segment with a peer's. If that is impossible it deletes
+// selectRepairSources returns the candidates that have all of the log that the slots need from this relay.
+func (p *replicator) selectRepairSources(candidates []peers.Peer, primary hosts.Primary) []peers.Peer {
+	requiredLSN := max(p.getRequiredLSN(), p.getRelayStatus().FloorLSN)
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate peers.Peer) bool {
+		return !candidate.IsStreaming(p.store.GetMetadata().BootstrapID) || !candidate.IsFollowing(primary.Status.GetIncarnation()) || candidate.Status.FloorLSN > requiredLSN
+	})
+}
+
+// canRepairLog reports whether the log is corrupt and a peer can replace it. Until then the log stays whole,
+// because only the streams that read the damaged part fail.
+func (p *replicator) canRepairLog(primary hosts.Primary) bool {
+	corruption := p.health.corruption.Load()
+	if corruption == nil || corruption.NextLSN != 0 && corruption.NextLSN <= p.getRelayStatus().FloorLSN {
+		return false
+	}
+	return len(p.selectRepairSources(p.peers.ListPeers(), primary)) > 0
+}
+
+// repairLog replaces a log that has a corrupt segment with a peer's. If each such copy fails it deletes
 // the log up to that segment; retention then finds the slots that no relay can serve.
 func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error {
+	sources := p.selectRepairSources(p.peers.Poll(ctx), primary)
+	if len(sources) == 0 {
+		return fmt.Errorf("%w, from which to repair the change log", errWaitingForPeer)
+	}
 	corruption := p.health.corruption.Swap(nil)
 	p.logger.Error("the change log is corrupt", "error", corruption)
-	requiredLSN := max(p.getRequiredLSN(), p.store.GetLog().GetFloor())
-	for _, candidate := range p.peers.Poll(ctx) {
-		if !candidate.IsStreaming(p.store.GetMetadata().BootstrapID) || !candidate.IsFollowing(primary.Status.GetIncarnation()) || candidate.Status.FloorLSN > requiredLSN {
-			continue
-		}
+	for _, candidate := range sources {
 		err := p.clonePeer(ctx, primary, candidate)
 		if errors.Is(err, errWaitingForPeer) {
 			p.health.corruption.Store(corruption)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"pgfanout/internal/publisher/slot"
 	"pgfanout/internal/relay/hosts"
+	"pgfanout/internal/relay/peers"
 )
 
 const (
@@ -76,14 +78,34 @@ func (a slotAdministrator) recordRefusal(ctx context.Context, name string, cause
 		a.refusals.addRefusal(current, unknown.Error(), true, time.Now())
 	}
 	lost, isLost := errors.AsType[*slot.LostError](cause)
-	if !isLost || current.State == slot.StateLost || a.streams.hasStream(name) {
+	if !isLost || current.State == slot.StateLost || a.streams.hasStream(name) || a.isServed(current) {
 		return
 	}
 	a.refusals.addRefusal(current, lost.Reason, false, time.Now())
 	// A slot that awaits its copy stays usable, because a slow resync may still reset the subscriber.
-	if current.IsRetainingLog() && a.refusals.findLossReason(current, time.Now()) != "" {
-		_ = a.slots.MarkLost(ctx, name, current.Generation, lost.Reason, lost.LSN) // the next refusal repeats it
+	subscription, err := a.config.findSubscription(name)
+	if err != nil || !current.IsRetainingLog() && current.Generation != 0 || a.refusals.findLossReason(current, time.Now()) == "" {
+		return
 	}
+	// The next refusal repeats a write that fails.
+	_, _ = a.slots.Update(ctx, name, func(stored slot.Slot) (slot.Slot, error) {
+		if stored.Generation != current.Generation {
+			return stored, nil
+		}
+		if stored.Generation == 0 { // a failover or a restore has erased its creation
+			stored.Publications = subscription.Publications
+			stored = stored.Reset(time.Now())
+		}
+		return stored.MarkLost(lost.Reason, lost.LSN), nil
+	})
+}
+
+// isServed reports whether any relay of this history has an admitted stream of the slot. A refused applier is then that of another database.
+func (r *relay) isServed(current slot.Slot) bool {
+	incarnation := r.store.GetMetadata().Incarnation
+	return r.streams.hasAdmittedStream(current) || slices.ContainsFunc(r.peers.ListPeers(), func(peer peers.Peer) bool {
+		return peer.Status.Incarnation == incarnation && peer.FindSlot(current.Name, current.Generation).HasStream
+	})
 }
 
 // addUnrecordedLoss returns the slot as lost, for display, if nothing can be applied until resync.
@@ -92,8 +114,11 @@ func (r *relay) addUnrecordedLoss(current slot.Slot) slot.Slot {
 		return current.MarkLost(fmt.Sprintf("the only reachable primary is %s, a former primary on timeline %d; "+
 			"its successor continues the slot if it returns before a resync, which abandons the successor's commits", former.Host, former.Incarnation.Timeline), 0)
 	}
-	if reason := r.refusals.findLossReason(current, time.Now()); reason != "" {
+	if reason := r.refusals.findLossReason(current, time.Now()); reason != "" && !r.isServed(current) {
 		return current.MarkLost(reason, 0)
+	}
+	if confirmed := r.slots.ListUncheckedAnchors()[current.Name]; confirmed.IsErased {
+		return current.MarkLost(describeErasure(confirmed.Anchor), confirmed.Anchor.LSN)
 	}
 	return current
 }

@@ -42,8 +42,8 @@ const pollInterval = 250 * time.Millisecond
 // The names in the data directory that package datastore does not own.
 const (
 	lockFile      = "lock"
-	slotsFile     = "slots"
-	primariesFile = "subscriber_primaries"
+	slotsFile     = datastore.SlotsFile
+	primariesFile = datastore.PrimariesFile
 )
 
 // relay holds the state that the activities share.
@@ -67,6 +67,8 @@ type relay struct {
 	supervisor streamSupervisor
 
 	health     health
+	decodedLSN atomic.Uint64    // the end of the WAL that the decoder has received
+	fileWriter backgroundWriter // of the maintainer
 	statistics atomic.Pointer[decode.Statistics]
 	// isClaimReplaced tells ingestion that the publisher records another bootstrap than the log's.
 	isClaimReplaced atomic.Bool
@@ -103,6 +105,9 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	if err := cfg.RequireRelayKeys(settings); err != nil {
 		return nil, err
 	}
+	if err := datastore.CheckOwnership(filesystem, settings.DataDirectory); err != nil {
+		return nil, err
+	}
 	r := &relay{name: name, settings: *settings, logger: logger, filesystem: filesystem, config: watcher, health: health{relayName: name}}
 	r.peers = peers.NewSet(name, watcher.getConfig, r.getRelayStatus)
 	r.streams = streamRegistry{streams: map[string]*activeStream{}, failures: task.NewFailureLog(logger, "continue a stream")}
@@ -122,7 +127,7 @@ func newRelay(watcher *configWatcher, name string, logger *slog.Logger, filesyst
 	}
 	r.slots = slotstore.New(r.hosts, r.store, filesystem, filepath.Join(settings.DataDirectory, slotsFile), logger)
 	r.historyChecker = historyChecker{store: r.store, slots: r.slots, hosts: r.hosts, health: &r.health}
-	r.supervisor = streamSupervisor{config: watcher, slots: r.slots, peers: r.peers, streams: &r.streams}
+	r.supervisor = streamSupervisor{config: watcher, slots: r.slots, peers: r.peers, streams: &r.streams, health: &r.health, hosts: r.hosts}
 	return r, nil
 }
 
@@ -162,6 +167,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 	repeat(pollInterval, "maintain the slots", maintenance.maintainSlots)
 	repeat(registrationInterval, "register on the publisher", (&registrar{relay: r}).renewRegistration)
 	repeat(pollInterval, "supervise the streams", r.supervisor.superviseStreams)
+	repeat(pollInterval, "make progress", (&progressMonitor{relay: r}).checkProgress)
 	repeat(scrubInterval, "verify the change log", maintenance.scrubLog)
 	repeat(pollInterval, "enforce the revocations", func(context.Context) error {
 		return listener.closeRevokedConnections(startConfig.CredentialsDirectory)
@@ -177,6 +183,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 		return err
 	})
 	goroutines.Wait()
+	r.fileWriter.waitForWrite()
 	if ctx.Err() != nil {
 		r.logger.Info("relay stopped")
 		return nil

@@ -145,7 +145,7 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 	} else if err != nil || storeErr != nil {
 		return cmp.Or(storeErr, err)
 	}
-	if p.health.corruption.Load() != nil {
+	if p.canRepairLog(primary) {
 		return p.repairLog(ctx, primary)
 	}
 	return p.ingestWAL(ctx, inspected)
@@ -169,7 +169,8 @@ type inspection struct {
 	claim        publisher.Claim
 	ownFileNodes []pg.OID
 	// warning is the finding of a lowered wal_level. The relay must still decode the record that lowered
-	// it, at which slots are lost.
+	// it, at which slots are lost. Or it is that of a promoted standby without max_slot_wal_keep_size, which
+	// retains no WAL for a relay that waits.
 	warning error
 }
 
@@ -189,7 +190,7 @@ func (p *replicator) inspectPrimary(ctx context.Context) (inspected inspection, 
 	defer sqlconn.Close(conn)
 	findings, err := publisher.Check(ctx, conn)
 	for _, finding := range findings {
-		if finding.Subject == publisher.SubjectWALLevel && p.unusableErr == nil {
+		if (finding.Subject == publisher.SubjectWALLevel || finding.Subject == publisher.SubjectSlotLimit) && p.unusableErr == nil {
 			inspected.warning = finding
 		} else {
 			err = errors.Join(err, finding)
@@ -237,7 +238,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	p.slots.RecordActivity(p.store.GetLog().GetEnd().LSN)
 	p.isClaimReplaced.Store(false)
 	ctx, stop := p.watchPrimary(ctx, primary, func() error {
-		if corruption := p.health.corruption.Load(); corruption != nil {
+		if corruption := p.health.corruption.Load(); corruption != nil && p.canRepairLog(primary) {
 			return corruption
 		}
 		if p.isClaimReplaced.Load() {
@@ -248,7 +249,7 @@ func (p *replicator) ingestWAL(ctx context.Context, inspected inspection) error 
 	defer stop()
 	err := ingest.Run(ctx, ingest.Options{
 		Store: p.store, Hosts: p.hosts, Primary: primary, CountStreams: p.streams.countStreams,
-		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity,
+		OwnFileNodes: inspected.ownFileNodes, OnActivity: p.slots.RecordActivity, OnProgress: func(lsn pg.LSN) { p.decodedLSN.Store(uint64(lsn)) },
 		OnStart: func() {
 			p.health.setState(protocol.RelayStreaming, inspected.warning, false)
 			p.logger.Info("receiving WAL", "host", primary.Host.String(), "timeline", primary.Status.Timeline, "lsn", p.store.GetLog().GetEnd().LSN)

@@ -107,7 +107,13 @@ func convertLostError(err error) error {
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request, sender caller) error {
 	status := s.getStatus()
-	status.Slots = slices.DeleteFunc(status.Slots, func(current protocol.SlotStatus) bool { return sender.requireSlot(current.Name) != nil })
+	if sender.identity.Role == credential.RoleRelay {
+		for index := range status.Slots {
+			status.Slots[index].Report = nil // it may quote a subscriber's own rows
+		}
+	} else {
+		status.Slots = slices.DeleteFunc(status.Slots, func(current protocol.SlotStatus) bool { return sender.requireSlot(current.Name) != nil })
+	}
 	protocol.WriteResponse(writer, status, nil)
 	return nil
 }
@@ -129,7 +135,9 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request,
 	if err := sender.readSlotRequest(request, maxSmallRequestSize, &report, &report.Subscription); err != nil {
 		return err
 	}
-	protocol.WriteResponse(writer, protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs()}, convertLostError(s.administrator.acceptReport(request.Context(), report)))
+	local := s.getRelayStatus()
+	receipt := protocol.ReportReceipt{Time: readClock(), PreviewXIDs: s.listPreviewXIDs(), RelayStall: local.DescribeStall()}
+	protocol.WriteResponse(writer, receipt, convertLostError(s.administrator.acceptReport(request.Context(), report)))
 	return nil
 }
 

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/peers"
 )
 
 // refreshTimeout limits the time for which an applier's request waits for the publisher, when the
@@ -24,7 +27,7 @@ func (a slotAdministrator) checkSlot(ctx context.Context, name string, generatio
 	readLSN := a.slots.GetReadLSN()
 	local := a.slots.GetSlot(name)
 	if local.CheckStarted(generation) == nil {
-		return nil
+		return a.supervisor.findLossOnPeer(name, generation)
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
@@ -59,8 +62,15 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string) error {
 	if err := a.acceptFormerPrimary(a.findSoleFormerPrimary()); err != nil {
 		return err
 	}
-	if err := a.hosts.WaitForPrimary(ctx); err != nil {
+	if err := a.waitForCurrentPrimary(ctx); err != nil {
 		return err
+	}
+	// A peer that has followed a successor learns of the operator's choice from this relay.
+	primary := a.hosts.GetLastPrimary()
+	if slices.ContainsFunc(a.peers.ListPeers(), func(peer peers.Peer) bool { return peer.Status.Timeline > primary.Status.Timeline }) {
+		if err := a.store.AcceptFormerPrimary(primary.Status.GetIncarnation()); err != nil {
+			return err
+		}
 	}
 	next, err := a.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) {
 		current.Publications = subscription.Publications
@@ -74,7 +84,7 @@ func (a slotAdministrator) resetSlot(ctx context.Context, name string) error {
 }
 
 func (a slotAdministrator) dropSlot(ctx context.Context, name string) error {
-	if err := a.hosts.WaitForPrimary(ctx); err != nil {
+	if err := a.waitForCurrentPrimary(ctx); err != nil {
 		return err
 	}
 	err := a.slots.Drop(ctx, name)
@@ -82,4 +92,18 @@ func (a slotAdministrator) dropSlot(ctx context.Context, name string) error {
 		a.logger.Info("slot dropped", "subscription", name)
 	}
 	return err
+}
+
+// waitForCurrentPrimary fails if a peer streams from a successor of this relay's primary, whose slots are then obsolete.
+func (a slotAdministrator) waitForCurrentPrimary(ctx context.Context) error {
+	if err := a.hosts.WaitForPrimary(ctx); err != nil {
+		return err
+	}
+	timeline := a.hosts.GetLastPrimary().Status.Timeline
+	for _, peer := range a.peers.ListPeers() {
+		if peer.IsStreaming(a.store.GetMetadata().BootstrapID) && peer.Status.Incarnation.Timeline > timeline {
+			return fmt.Errorf("relay %s follows a former primary on timeline %d, and relay %s its successor", a.name, timeline, peer.Name)
+		}
+	}
+	return nil
 }

@@ -63,7 +63,10 @@ func (r *relay) getStatus() protocol.Status {
 	}
 	slices.SortFunc(slots, func(a, b slot.Slot) int { return cmp.Compare(a.Name, b.Name) })
 	for _, current := range slots {
-		status.Slots = append(status.Slots, r.getSlotStatus(r.addUnrecordedLoss(current), &status.Relay))
+		slotStatus := r.getSlotStatus(r.addUnrecordedLoss(current), &status.Relay)
+		slotStatus.IsLossStored = current.State == slot.StateLost
+		slotStatus.HasStream = r.streams.hasAdmittedStream(current)
+		status.Slots = append(status.Slots, slotStatus)
 	}
 	return status
 }
@@ -103,18 +106,9 @@ func (r *relay) getSlotStatus(current slot.Slot, local *protocol.RelayStatus) pr
 	}
 	if current.IsRetainingLog() {
 		status.RemainingLagBytes = max(0, local.MaxSlotLag-int64(max(local.PublisherLSN, current.RestartLSN)-current.RestartLSN))
-		status.RemainingLogBytes = max(0, local.MaxLogSize-estimateRetainedSize(current, local))
+		if log := r.store.GetLog(); log != nil {
+			status.RemainingLogBytes = max(0, local.MaxLogSize-log.GetRetainedSize(current.RestartLSN))
+		}
 	}
 	return status
-}
-
-// estimateRetainedSize assumes that the log's size is proportional to the WAL that it covers.
-func estimateRetainedSize(current slot.Slot, local *protocol.RelayStatus) int64 {
-	if current.RestartLSN >= local.EndLSN {
-		return 0
-	}
-	if current.RestartLSN <= local.FloorLSN {
-		return local.LogSize
-	}
-	return int64(float64(local.LogSize) * float64(local.EndLSN-current.RestartLSN) / float64(local.EndLSN-local.FloorLSN))
 }

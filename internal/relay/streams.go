@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
+	"pgfanout/internal/publisher/slot"
+	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/peers"
 	"pgfanout/internal/relay/slotstore"
 	"pgfanout/internal/relay/stream"
@@ -72,6 +75,11 @@ func (r *streamRegistry) hasStream(name string) bool {
 	return r.streams[name] != nil
 }
 
+func (r *streamRegistry) hasAdmittedStream(current slot.Slot) bool {
+	active := r.findStream(current.Name)
+	return active != nil && current.Generation != 0 && active.generation.Load() == current.Generation
+}
+
 func (r *streamRegistry) unregisterStream(active *activeStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -102,6 +110,8 @@ type streamSupervisor struct {
 	slots   *slotstore.Store
 	peers   *peers.Set
 	streams *streamRegistry
+	health  *health
+	hosts   *hosts.Monitor
 }
 
 func (s streamSupervisor) superviseStreams(context.Context) error {
@@ -120,7 +130,7 @@ func (s streamSupervisor) checkStream(active *activeStream) error {
 		return nil
 	}
 	current := s.slots.GetSlot(name)
-	if err := current.CheckGeneration(generation); err != nil {
+	if err := cmp.Or(current.CheckGeneration(generation), s.findLossOnPeer(name, generation)); err != nil {
 		return err
 	}
 	if !s.slots.HasAdmission(name) {
@@ -148,10 +158,27 @@ func (s streamSupervisor) checkStream(active *activeStream) error {
 // because it cannot reach the publisher or its disk is slow or full. Such a relay still answers, so
 // the applier would not leave it by itself.
 func (s streamSupervisor) checkPreferredRelay(name string) error {
-	restartLSN := s.slots.GetSlot(name).RestartLSN
+	current := s.slots.GetSlot(name)
+	isStalled := s.health.getStall() != nil
 	for _, peer := range s.peers.ListPeers() {
-		if (peer.Lead > maxPeerLead || peer.IsLocalCutOff) && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
+		// The local copy of the slots is outdated while the publisher is unreachable.
+		restartLSN := max(current.RestartLSN, peer.FindSlot(name, current.Generation).RestartLSN)
+		isBehind := peer.Lead > maxPeerLead || peer.IsLocalCutOff || isStalled && peer.Status.State == protocol.RelayStreaming
+		if isBehind && (peer.Status.FloorLSN <= restartLSN || restartLSN == 0) {
 			return fmt.Errorf("relay %s has fallen behind relay %s", s.config.relayName, peer.Name)
+		}
+	}
+	return nil
+}
+
+// findLossOnPeer returns the *slot.LostError that a peer has read, if this relay cannot read pgfanout.slots.
+func (s streamSupervisor) findLossOnPeer(name string, generation int64) error {
+	if _, err := s.hosts.GetPrimary(); err == nil {
+		return nil
+	}
+	for _, peer := range s.peers.ListPeers() {
+		if found := peer.FindSlot(name, generation); found.IsLossStored && peer.Status.Incarnation.Timeline >= s.slots.GetIncarnation().Timeline {
+			return &slot.LostError{Name: name, Reason: found.LostReason, LSN: found.LostLSN}
 		}
 	}
 	return nil

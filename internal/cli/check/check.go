@@ -13,10 +13,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/config"
 	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/builtin"
+	"pgfanout/internal/relay/datastore"
 )
 
 // Severity tells whether a finding needs action.
@@ -123,6 +125,10 @@ func (c *checker) checkPublisher(ctx context.Context) (summary string, err error
 	if err := c.checkReplicationAccess(ctx, conn); err != nil {
 		return "", err
 	}
+	if err := c.checkOtherHosts(ctx, conn); err != nil {
+		return "", err
+	}
+	c.checkForeignSlots(ctx, conn)
 	if err := builtin.CheckSubscriptions(ctx, c.config, conn); err != nil {
 		c.addFinding(SeverityError, err.Error(), "")
 	}
@@ -150,6 +156,7 @@ func (c *checker) checkRelay(relay *config.Relay) (summary string, err error) {
 	if err != nil || !info.IsDir() || unix.Access(directory, unix.W_OK) != nil {
 		c.addFinding(SeverityError, fmt.Sprintf("this user cannot write to the directory %s", directory),
 			fmt.Sprintf("run check as the relay's user, or create %s with that user as its owner", relay.DataDirectory))
+		return "", nil
 	}
-	return "stores its change log in " + relay.DataDirectory, nil
+	return "stores its change log in " + relay.DataDirectory, datastore.CheckOwnership(vfs.OS, relay.DataDirectory)
 }

@@ -109,10 +109,10 @@ func newSubscription(slot relaySlot, publisherLSN pg.LSN, now time.Time) Subscri
 	case slot.LostReason != "":
 		s.Error = slot.LostReason
 		errorLSN = slot.LostLSN
-	case s.GetHealth() == Healthy && slot.relay.State == protocol.RelayStalled:
+	case s.GetHealth() == Healthy && slot.relay.State != protocol.RelayStreaming:
 		// Nothing that the publisher commits arrives, although the applier's stream is open.
 		s.State = protocol.StateDisconnected
-		s.Failure = failure.New(failure.CodeRelayStalled, "relay %s is stalled: %s", slot.relay.Name, slot.relay.Error)
+		s.Failure = failure.New(failure.CodeRelayStalled, "%s", slot.relay.DescribeStall())
 		s.Error = s.Failure.Cause
 	case s.State == protocol.StateDisconnected && s.Error == "":
 		s.Error = describeDisconnection(slot)

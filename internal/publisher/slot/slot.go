@@ -66,7 +66,7 @@ func (e *LostError) Error() string {
 func (s Slot) CheckGeneration(generation int64) error {
 	switch {
 	case s.Generation == 0:
-		return &LostError{Name: s.Name, Reason: "the slot was dropped"}
+		return &LostError{Name: s.Name, Reason: "the slot was dropped, or a failover or a restore of the publisher erased it"}
 	case s.State == StateLost:
 		return &LostError{Name: s.Name, Reason: s.LostReason, LSN: s.LostLSN}
 	case generation != s.Generation:

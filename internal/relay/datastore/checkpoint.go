@@ -1,14 +1,17 @@
 package datastore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/decode"
 	"pgfanout/internal/decode/wal"
+	"pgfanout/internal/relay/hosts"
 	"pgfanout/internal/relay/transfer"
 )
 
@@ -30,33 +33,43 @@ func (s *Store) GetCheckpoints() []pg.Position {
 	return slices.Compact(append(slices.Clone(s.fallbacks), s.checkpoint))
 }
 
-// FindCheckpointLSN returns the position of the last checkpoint at or below maxLSN, or 0.
-func (s *Store) FindCheckpointLSN(maxLSN pg.LSN) (lsn pg.LSN) {
+// getReplayLSN returns the last known replay position of a standby, or 0.
+func (s *Store) getReplayLSN(standby hosts.Standby) pg.LSN {
+	return cmp.Or(standby.ReplayLSN, s.GetMetadata().StandbyLSNs[standby.Host])
+}
+
+// FindCheckpointLSN returns the position of the last checkpoint that standby has replayed, or 0.
+func (s *Store) FindCheckpointLSN(standby hosts.Standby) (lsn pg.LSN) {
 	for _, checkpoint := range s.GetCheckpoints() {
-		if checkpoint.LSN <= maxLSN {
+		if checkpoint.LSN <= s.getReplayLSN(standby) {
 			lsn = checkpoint.LSN
 		}
 	}
 	return lsn
 }
 
-// CommitCheckpoint syncs the log and makes checkpoint the latest. standbyLSNs holds the replay
-// position of each other host, or 0 if it is unknown; earlier checkpoints are kept for those behind.
-func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, fingerprint wal.Fingerprint, standbyLSNs []pg.LSN) error {
+// CommitCheckpoint syncs the log and makes checkpoint the latest. Earlier checkpoints are kept for the standbys that are behind.
+func (s *Store) CommitCheckpoint(checkpoint *decode.Checkpoint, fingerprint wal.Fingerprint, standbys []hosts.Standby) error {
 	if err := s.GetLog().Sync(); err != nil {
 		return err
 	}
-	if err := s.saveFingerprints(fingerprint); err != nil {
+	standbyLSNs := map[string]pg.LSN{}
+	for _, standby := range standbys {
+		standbyLSNs[standby.Host] = s.getReplayLSN(standby)
+	}
+	fingerprints := s.selectFingerprints(fingerprint)
+	if err := s.updateMetadata(func(metadata *Metadata) { metadata.Fingerprints, metadata.StandbyLSNs = fingerprints, standbyLSNs }); err != nil {
 		return err
 	}
 	previous := s.GetCheckpoint()
-	required := selectFallbacks(append(s.GetCheckpoints(), checkpoint.Position), standbyLSNs)
+	required := selectFallbacks(append(s.GetCheckpoints(), checkpoint.Position), slices.Collect(maps.Values(standbyLSNs)))
 	if slices.Contains(required, previous) {
-		if err := s.saveFallback(previous); err != nil {
-			return err
-		}
+		// Without a fallback only a promotion of that standby loses the slots. Without checkpoints, max_slot_wal_keep_size does.
+		s.fallbackFailures.Record(s.saveFallback(previous))
 	}
 	if err := checkpoint.Commit(); err != nil {
+		// The log shares row files with the decoder, and only the first fsync of a file reports a failure.
+		s.GetLog().StopWriting(err)
 		return err
 	}
 	s.setOpen(s.GetLog(), s.GetDecoder(), checkpoint.Position)

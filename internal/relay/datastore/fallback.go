@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
+	"pgfanout/internal/decode"
 	"pgfanout/internal/relay/transfer"
 )
 
@@ -75,7 +76,7 @@ func (s *Store) saveFallback(position pg.Position) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(filesystem.RemoveAll(directory), filesystem.MkdirAll(directory))
+	err = errors.Join(filesystem.RemoveAll(directory), filesystem.MkdirAll(directory), s.requireFallbackSpace(files))
 	for _, file := range files {
 		if err == nil {
 			err = vfs.WriteFile(filesystem, s.getPath(fallbackDirectory, incompleteFallback, file.Name), func(writer io.Writer) error {
@@ -92,9 +93,22 @@ func (s *Store) saveFallback(position pg.Position) error {
 		err = vfs.RenameDurably(filesystem, directory, s.getFallbackPath(position))
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("save the checkpoint at %s for a standby that is behind: %w", position.LSN, err), filesystem.RemoveAll(directory))
+		return errors.Join(fmt.Errorf("save a checkpoint for a standby that is behind: %w", err), filesystem.RemoveAll(directory))
 	}
 	return s.loadFallbacks()
+}
+
+// requireFallbackSpace leaves half of the available space to the log.
+func (s *Store) requireFallbackSpace(files []decode.CheckpointFile) error {
+	var size int64
+	for _, file := range files {
+		size += file.Size
+	}
+	space, err := s.options.FS.GetSpace(s.options.Directory)
+	if err == nil && size > space.Available/2 {
+		return fmt.Errorf("its %d bytes exceed half of the available space", size)
+	}
+	return err
 }
 
 func isAnyPosition(pg.Position) bool { return true }

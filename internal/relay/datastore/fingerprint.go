@@ -42,8 +42,8 @@ func (s *Store) listFingerprints(additional ...wal.Fingerprint) []wal.Fingerprin
 	return slices.DeleteFunc(slices.Compact(fingerprints), func(fingerprint wal.Fingerprint) bool { return fingerprint.EndLSN == 0 })
 }
 
-// saveFingerprints stores next, those of the existing checkpoints, and the highest.
-func (s *Store) saveFingerprints(next wal.Fingerprint) error {
+// selectFingerprints returns next, those of the existing checkpoints, and the highest.
+func (s *Store) selectFingerprints(next wal.Fingerprint) []wal.Fingerprint {
 	checkpoints := append(s.GetCheckpoints(), pg.Position{LSN: next.EndLSN})
 	known := s.listFingerprints(next)
 	var required []wal.Fingerprint
@@ -52,7 +52,7 @@ func (s *Store) saveFingerprints(next wal.Fingerprint) error {
 			required = append(required, fingerprint)
 		}
 	}
-	return s.updateMetadata(func(metadata *Metadata) { metadata.Fingerprints = required })
+	return required
 }
 
 // discardFingerprints removes those above lsn from the store's memory and from metadata.

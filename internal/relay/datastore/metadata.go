@@ -1,6 +1,8 @@
 package datastore
 
 import (
+	"slices"
+
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/decode/wal"
 	"pgfanout/internal/publisher"
@@ -8,6 +10,9 @@ import (
 )
 
 const metadataFile = "metadata"
+
+// recentBoundCount is the number of former values of Metadata.OldestActive that are kept for the next checkpoint.
+const recentBoundCount = 4
 
 // OldestActiveBound is an LSN below which every transaction has ended. The zero value means unknown.
 type OldestActiveBound struct {
@@ -25,6 +30,10 @@ type Metadata struct {
 	// History contains the whole log, the checkpoints and the oldest active LSN.
 	History      publisher.History `json:"history"`
 	OldestActive OldestActiveBound `json:"horizon"`
+	// EarlierOldestActive holds, in ascending order, the former values of OldestActive to which a failover may return.
+	EarlierOldestActive []OldestActiveBound `json:"earlier_horizons"`
+	// StandbyLSNs holds the replay position of each other host at the latest checkpoint.
+	StandbyLSNs map[string]pg.LSN `json:"standby_lsns"`
 	// Fingerprints holds, in ascending order, those of the checkpoints, and one at or above the synced
 	// end of the log.
 	Fingerprints []wal.Fingerprint `json:"fingerprints"`
@@ -35,6 +44,37 @@ type Metadata struct {
 	FormerPrimaries []PrimaryID `json:"former_primaries"`
 	// AcceptedIncarnation is that of a former primary which an operator has chosen, or zero.
 	AcceptedIncarnation pg.Incarnation `json:"accepted_incarnation"`
+}
+
+// raiseOldestActive keeps the recent values, and the last one that is valid at each checkpoint.
+func (m *Metadata) raiseOldestActive(bound OldestActiveBound, checkpoints []pg.Position) {
+	earlier := append(slices.Clone(m.EarlierOldestActive), m.OldestActive)
+	m.EarlierOldestActive = nil
+	for index, candidate := range earlier {
+		if index >= len(earlier)-recentBoundCount || slices.ContainsFunc(checkpoints, func(checkpoint pg.Position) bool {
+			return candidate.EndedLSN <= checkpoint.LSN && checkpoint.LSN < earlier[index+1].EndedLSN
+		}) {
+			m.EarlierOldestActive = append(m.EarlierOldestActive, candidate)
+		}
+	}
+	m.OldestActive = bound
+}
+
+// rewindOldestActive returns to the last value that the WAL up to sharedLSN proves.
+func (m *Metadata) rewindOldestActive(sharedLSN pg.LSN) {
+	for m.OldestActive.EndedLSN > sharedLSN {
+		m.OldestActive = OldestActiveBound{}
+		if count := len(m.EarlierOldestActive); count > 0 {
+			m.OldestActive, m.EarlierOldestActive = m.EarlierOldestActive[count-1], m.EarlierOldestActive[:count-1]
+		}
+	}
+}
+
+// GetOldestActiveAt returns the oldest active LSN after a failover at forkLSN, or 0 if it is unknown.
+func (s *Store) GetOldestActiveAt(forkLSN pg.LSN) pg.LSN {
+	metadata := s.GetMetadata()
+	metadata.rewindOldestActive(forkLSN)
+	return metadata.OldestActive.LSN
 }
 
 // GetMetadata returns the metadata.
@@ -62,12 +102,13 @@ func (s *Store) updateMetadata(update func(*Metadata)) error {
 // SaveOldestActiveLSN raises the oldest active LSN, unless it was observed on another primary than the store's. The
 // oldest active LSN takes effect even if it cannot be written, so that a full disk does not prevent deletion.
 func (s *Store) SaveOldestActiveLSN(incarnation pg.Incarnation, bound OldestActiveBound) error {
+	checkpoints := s.GetCheckpoints()
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	s.mutex.Lock()
 	isRaised := incarnation == s.metadata.Incarnation && bound.LSN > s.metadata.OldestActive.LSN
 	if isRaised {
-		s.metadata.OldestActive = bound
+		s.metadata.raiseOldestActive(bound, checkpoints)
 	}
 	s.mutex.Unlock()
 	if !isRaised {

@@ -17,6 +17,7 @@ import (
 	"sync"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/task"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/decode"
@@ -45,7 +46,10 @@ type Options struct {
 // Store is a data directory. The getters, SaveOldestActiveLSN and OpenCheckpoint are safe for concurrent use;
 // all other methods must be called one at a time.
 type Store struct {
-	options Options
+	options          Options
+	fallbackFailures *task.FailureLog
+	// hasErasedData is true if FollowPrimary has failed because the primary lacks decoded WAL.
+	hasErasedData bool
 
 	saveMutex sync.Mutex // serializes changes of metadata; taken before mutex
 
@@ -61,7 +65,7 @@ type Store struct {
 
 // New reads the metadata and returns a closed store.
 func New(options Options) (*Store, error) {
-	s := &Store{options: options}
+	s := &Store{options: options, fallbackFailures: task.NewFailureLog(options.Logger, "keep a fallback")}
 	err := statefile.Load(options.FS, s.getPath(metadataFile), &s.metadata)
 	if errors.Is(err, statefile.ErrCorrupt) {
 		options.Logger.Error("the relay's data must be rebuilt", "error", err)
@@ -183,11 +187,13 @@ func (s *Store) Clear(primary hosts.Primary, bootstrapID int64) error {
 		return err
 	}
 	return s.updateMetadata(func(metadata *Metadata) {
+		hasErased := s.hasErasedData || metadata.BootstrapID != bootstrapID && metadata.Incarnation != primary.Status.GetIncarnation()
+		s.hasErasedData = false
 		metadata.SystemID = primary.Status.SystemID
 		metadata.Database = primary.Status.Database
 		metadata.BootstrapID = bootstrapID
-		metadata.OldestActive = OldestActiveBound{}
-		metadata.setPrimary(primary, metadata.Incarnation != primary.Status.GetIncarnation())
+		metadata.rewindOldestActive(0)
+		metadata.setPrimary(primary, hasErased)
 		s.discardFingerprints(metadata, 0)
 	})
 }

@@ -65,8 +65,10 @@ func (s *Store) FindFork(primary hosts.Primary, isMatch func(wal.Fingerprint) (b
 func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
 	previous := s.GetMetadata()
 	// Beyond the log's end, no fingerprint shows whether another incarnation has the same WAL.
-	isOldestActiveLSNValid := previous.OldestActive.EndedLSN <= forkLSN &&
-		(previous.Incarnation == primary.Status.GetIncarnation() || previous.OldestActive.EndedLSN <= s.GetLog().GetEnd().LSN)
+	sharedLSN := forkLSN
+	if previous.Incarnation != primary.Status.GetIncarnation() {
+		sharedLSN = min(sharedLSN, s.GetLog().GetEnd().LSN)
+	}
 	if forkLSN == noFork && previous.Host == primary.Host.String() {
 		// A restart of the primary changes nothing that must be durable, so it is followed on a full disk too.
 		s.saveMutex.Lock()
@@ -74,9 +76,7 @@ func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.metadata.setPrimary(primary, false)
-		if !isOldestActiveLSNValid {
-			s.metadata.OldestActive = OldestActiveBound{}
-		}
+		s.metadata.rewindOldestActive(sharedLSN)
 		return nil
 	}
 	decoder := s.GetDecoder()
@@ -97,9 +97,7 @@ func (s *Store) FollowPrimary(primary hosts.Primary, forkLSN pg.LSN) error {
 	return s.updateMetadata(func(metadata *Metadata) {
 		metadata.setPrimary(primary, hasErased)
 		s.discardFingerprints(metadata, forkLSN)
-		if !isOldestActiveLSNValid {
-			metadata.OldestActive = OldestActiveBound{}
-		}
+		metadata.rewindOldestActive(sharedLSN)
 	})
 }
 
@@ -111,6 +109,7 @@ func (s *Store) discardAfter(fork pg.Position) error {
 	s.options.Logger.Warn("a failover or a restore erased WAL that the relay had decoded", "fork_lsn", fork.LSN, "log_end_lsn", s.GetLog().GetEnd().LSN)
 	s.Close()
 	if len(usable) == 0 || floor > fork.LSN {
+		s.hasErasedData = true
 		return fmt.Errorf("%w: a failover or a restore of the publisher erased WAL that the relay had decoded, and it has no data from before", ErrUnusable)
 	}
 	if err := s.removeFallbacks(isErased); err != nil {

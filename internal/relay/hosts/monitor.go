@@ -64,6 +64,7 @@ type Primary struct {
 
 // Standby is the last observation of a host other than the primary.
 type Standby struct {
+	Host        string
 	ReplayLSN   pg.LSN // 0 if unknown
 	RedoLSN     pg.LSN // 0 if unknown
 	IsFollowing bool   // reachable and in recovery
@@ -204,7 +205,7 @@ func (m *Monitor) ListStandbys(primary Primary) []Standby {
 	for _, w := range m.watchers {
 		if w.host != primary.Host {
 			standbys = append(standbys, Standby{
-				ReplayLSN: w.status.ReplayLSN, RedoLSN: w.status.RedoLSN, IsFollowing: w.err == nil && !w.status.IsPrimary, WasPrimary: w.status.IsPrimary,
+				Host: w.host.String(), ReplayLSN: w.status.ReplayLSN, RedoLSN: w.status.RedoLSN, IsFollowing: w.err == nil && !w.status.IsPrimary, WasPrimary: w.status.IsPrimary,
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -16,6 +17,9 @@ import (
 
 const pollInterval = 250 * time.Millisecond
 
+// slotSaveDivisor divides max_slot_wal_keep_size into the advance after which a physical slot is made durable.
+const slotSaveDivisor = 4
+
 // watcher polls one host and maintains the physical slots on it.
 type watcher struct {
 	monitor    *Monitor
@@ -24,6 +28,7 @@ type watcher struct {
 
 	// These fields are guarded by connection.lock.
 	hasSlot            bool
+	savedSlotLSN       pg.LSN // the slot's durable restart_lsn is at least this; 0 if it is unknown
 	history            publisher.History
 	historyIncarnation pg.Incarnation
 
@@ -145,7 +150,19 @@ func (w *watcher) advanceSlot(ctx context.Context, conn *pgx.Conn, observed Prim
 	if targetLSN == restartLSN && !observed.Status.HasIdleSlotTimeout {
 		return limitErr
 	}
-	return errors.Join(limitErr, slot.Advance(ctx, conn, targetLSN))
+	if err := errors.Join(limitErr, slot.Advance(ctx, conn, targetLSN)); err != nil {
+		return err
+	}
+	// A crash returns the slot to its durable position, and the next checkpoint invalidates it if that exceeds the limit.
+	w.savedSlotLSN = min(cmp.Or(w.savedSlotLSN, observed.Status.RedoLSN), restartLSN)
+	if int64(targetLSN-w.savedSlotLSN) < max(observed.Status.SlotLimit/slotSaveDivisor, observed.Status.SegmentSize) {
+		return nil
+	}
+	w.savedSlotLSN = targetLSN // a failure is repeated only after the same distance
+	// A shutdown of the relay must not cancel the statement while the slot is absent.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+	defer cancel()
+	return slot.Save(ctx, conn)
 }
 
 func (w *watcher) getSlot(status publisher.HostStatus) publisher.PhysicalSlot {

@@ -37,7 +37,7 @@ type quorumGate struct {
 }
 
 // waitForRelease waits until some of the size bytes at start may be decoded, and returns their count.
-func (g *quorumGate) waitForRelease(ctx context.Context, timeline pg.TimelineID, start pg.LSN, size int) (int, error) {
+func (g *quorumGate) waitForRelease(ctx context.Context, start pg.LSN, size int) (int, error) {
 	startedAt := time.Now()
 	defer g.endStall()
 	for {
@@ -46,8 +46,7 @@ func (g *quorumGate) waitForRelease(ctx context.Context, timeline pg.TimelineID,
 		switch {
 		case status.Timeline != g.primary.Status.Timeline:
 			err = cmp.Or(g.hosts.CheckPrimary(g.primary), task.Sleep(ctx, quorumPollInterval))
-		case status.SynchronousStandbyNames == "" || timeline < status.Timeline:
-			// An earlier timeline has already survived its failover.
+		case status.SynchronousStandbyNames == "":
 			return size, nil
 		case g.quorumLSN > start:
 			return int(min(g.quorumLSN-start, pg.LSN(size))), nil

@@ -63,6 +63,8 @@ type Options struct {
 	// OwnFileNodes identifies the tables that relays write. OnActivity receives the end of other transactions.
 	OwnFileNodes []pg.OID
 	OnActivity   func(pg.LSN)
+	// OnProgress receives the end of the WAL that the decoder has received, which may be inside a record.
+	OnProgress func(pg.LSN)
 	// OnStart is called when the publisher has accepted the decoder's position.
 	OnStart func()
 	// OnStatistics is called at each checkpoint.
@@ -77,6 +79,8 @@ type pipeline struct {
 	// fingerprint ends at the decoder's position, or is zero until a record is decoded.
 	fingerprint wal.Fingerprint
 
+	decodedLSN       pg.LSN // see OnProgress
+	clock            heartbeatClock
 	heartbeatLSN     pg.LSN
 	nextHeartbeatAt  time.Time
 	checkpointLSN    pg.LSN
@@ -93,7 +97,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	p := &pipeline{Options: options, decoder: decoder, checkpointLSN: options.Store.GetCheckpoint().LSN}
 	p.fingerprint = options.Store.GetMetadata().FindFingerprint(decoder.GetPosition().LSN)
-	source := newReceiver(options, decoder.Rewind())
+	p.decodedLSN = decoder.Rewind()
+	p.OnProgress(p.decodedLSN)
+	source := newReceiver(options, p.decodedLSN)
 	records := newParser(options, source, decoder)
 	receiverCtx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
@@ -144,6 +150,8 @@ func (p *pipeline) decodeChunks(ctx context.Context, source *parser) error {
 			p.fingerprint.AddRecords(parsed.batch.Records)
 			p.Store.RecordFingerprint(p.fingerprint)
 			err = newStoreError(p.decoder.Decode(parsed.batch))
+			p.decodedLSN = parsed.endLSN
+			p.OnProgress(p.decodedLSN)
 			source.recycleChunk(parsed)
 		case <-ticker.C:
 			err = p.runPeriodicTasks(ctx)
@@ -183,7 +191,8 @@ func (p *pipeline) writeHeartbeat() error {
 		return nil
 	}
 	p.heartbeatLSN = lsn
-	if err := p.decoder.WriteHeartbeat(pg.NewTimestamp(time.Now())); err != nil {
+	flushedAt := p.clock.getTime(p.decodedLSN, flushSample{lsn: p.Hosts.GetLastPrimary().Status.FlushLSN, time: time.Now()})
+	if err := p.decoder.WriteHeartbeat(pg.NewTimestamp(flushedAt)); err != nil {
 		return newStoreError(err)
 	}
 	p.Store.GetLog().SetUnresolved(lsn, p.decoder.ListUnresolved())
@@ -233,9 +242,9 @@ func (p *pipeline) waitForCommit() error {
 	return newStoreError(err)
 }
 
-// waitForStandbys returns the replay positions of the other hosts, after a short wait for them to
+// waitForStandbys returns the other hosts, after a short wait for them to
 // reach lsn.
-func (p *pipeline) waitForStandbys(ctx context.Context, lsn pg.LSN) []pg.LSN {
+func (p *pipeline) waitForStandbys(ctx context.Context, lsn pg.LSN) []hosts.Standby {
 	ctx, cancel := context.WithTimeout(ctx, standbyWaitTimeout)
 	defer cancel()
 	isBehind := func(standby hosts.Standby) bool { return standby.IsFollowing && standby.ReplayLSN < lsn }
@@ -243,9 +252,5 @@ func (p *pipeline) waitForStandbys(ctx context.Context, lsn pg.LSN) []pg.LSN {
 	for slices.ContainsFunc(standbys, isBehind) && task.Sleep(ctx, heartbeatInterval) == nil {
 		standbys = p.Hosts.ListStandbys(p.Primary)
 	}
-	lsns := make([]pg.LSN, len(standbys))
-	for index, standby := range standbys {
-		lsns[index] = standby.ReplayLSN
-	}
-	return lsns
+	return standbys
 }

@@ -14,6 +14,7 @@ const batchCount = 6
 // parsedChunk holds the records of a chunk, or of the part of it that the quorum gate has released.
 type parsedChunk struct {
 	batch  *wal.Batch
+	endLSN pg.LSN
 	buffer []byte // the chunk's data, if batch is the last that refers to it
 }
 
@@ -48,11 +49,11 @@ func (p *parser) run(ctx context.Context) {
 
 func (p *parser) parseChunk(ctx context.Context, received chunk) error {
 	for start, data := received.start, received.data; len(data) > 0; {
-		size, err := p.quorumGate.waitForRelease(ctx, received.timeline, start, len(data))
+		size, err := p.quorumGate.waitForRelease(ctx, start, len(data))
 		if err != nil {
 			return err
 		}
-		var parsed parsedChunk
+		parsed := parsedChunk{endLSN: start + pg.LSN(size)}
 		parsed.batch, err = p.batches.acquire(ctx)
 		if err != nil {
 			return err

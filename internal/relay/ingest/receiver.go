@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -13,6 +14,9 @@ const (
 	chunkSize  = 256 << 10
 	chunkCount = 12
 )
+
+// walMessageSize is MAX_SEND_SIZE of the walsender.
+const walMessageSize = 128 << 10
 
 // chunk is contiguous WAL of one timeline.
 type chunk struct {
@@ -51,12 +55,18 @@ func (r *receiver) run(ctx context.Context, onStart func()) {
 func (r *receiver) receiveSegments(ctx context.Context, onStart func()) error {
 	history := r.primary.History
 	fileTimeline, endLSN := history.FindSegmentFiles(r.next, r.primary.Status.SegmentSize)
-	stream, err := r.primary.Host.StartWALStream(ctx, fileTimeline, r.next)
+	// The walsender fails a whole message if that reaches into the fork's segment, which a later promotion may have renamed.
+	startLSN := r.next
+	if fileTimeline != history.GetTimeline() {
+		startLSN -= startLSN % walMessageSize
+	}
+	stream, err := r.primary.Host.StartWALStream(ctx, fileTimeline, startLSN)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	onStart()
+	_, err = io.CopyN(io.Discard, stream, int64(r.next-startLSN))
 	for err == nil && r.next < endLSN {
 		var buffer []byte
 		if buffer, err = r.buffers.acquire(ctx); err != nil {

@@ -20,6 +20,7 @@ import (
 type Peer struct {
 	Name   string
 	Status protocol.RelayStatus
+	Slots  []protocol.SlotStatus
 	Err    error
 	// Lead is the time for which the peer, while streaming, has had a position that the local log lacks.
 	Lead time.Duration
@@ -70,6 +71,16 @@ func (p Peer) IsStreaming(bootstrapID int64) bool {
 // IsFollowing reports whether the peer's change log is part of the WAL of a primary.
 func (p Peer) IsFollowing(primary pg.Incarnation) bool {
 	return p.Status.Timeline == primary.Timeline && p.Status.Incarnation == primary
+}
+
+// FindSlot returns the peer's view of one generation of a slot, or zero.
+func (p Peer) FindSlot(name string, generation int64) protocol.SlotStatus {
+	for _, current := range p.Slots {
+		if current.Name == name && int64(current.Generation) == generation {
+			return current
+		}
+	}
+	return protocol.SlotStatus{}
 }
 
 // OpenData requests the peer's checkpoint and log in the format of package peer.
@@ -144,6 +155,7 @@ func (s *Set) Poll(ctx context.Context) []Peer {
 			status, peer.Err = peer.client.GetStatus(ctx)
 			if peer.Err == nil {
 				peer.Status = status.Relay
+				peer.Slots = status.Slots
 			}
 		})
 	}

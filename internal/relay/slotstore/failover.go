@@ -11,6 +11,8 @@ import (
 type ConfirmedAnchor struct {
 	Generation int64     `json:"generation"`
 	Anchor     pg.Anchor `json:"anchor"`
+	// IsErased is true once the log is known to lack Anchor.
+	IsErased bool `json:"is_erased,omitzero"`
 }
 
 // recoverErasedProgress reconciles a slot with its last value on an earlier incarnation of the primary.
@@ -55,7 +57,24 @@ func (s *Store) ListUncheckedAnchors() map[string]ConfirmedAnchor {
 func (s *Store) RemoveUncheckedAnchor(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.local.UncheckedAnchors, name)
+	s.local.removeAnchor(name)
+}
+
+func (c *localCopy) removeAnchor(name string) {
+	if unchecked := c.UncheckedAnchors[name]; unchecked.IsErased && unchecked.Anchor == c.Anchors[name].Anchor {
+		delete(c.Anchors, name)
+	}
+	delete(c.UncheckedAnchors, name)
+}
+
+// MarkAnchorErased sets IsErased in an element of ListUncheckedAnchors.
+func (s *Store) MarkAnchorErased(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if unchecked, exists := s.local.UncheckedAnchors[name]; exists {
+		unchecked.IsErased = true
+		s.local.UncheckedAnchors[name] = unchecked
+	}
 }
 
 // GetIncarnation returns that of the primary from which the slots were read. It is zero until their erased

@@ -32,6 +32,9 @@ func (s *Store) AdmitSession(name string, sessionID protocol.SessionID, log *cha
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.admissions[name] = admission{sessionID: sessionID, log: log}
+	if s.local.UncheckedAnchors[name].IsErased {
+		s.local.removeAnchor(name)
+	}
 }
 
 // HasAdmission reports whether a session of the subscription has been admitted to its current slot.
@@ -63,6 +66,11 @@ func (s *Store) isAdmitted(report *Report) bool {
 func (s *Store) RecordReport(report protocol.Report) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// The applier of a replaced subscriber must not hide the current one.
+	if last := s.reports[report.Subscription]; last != nil && report.Generation != 0 && report.Generation < last.Generation &&
+		s.isAdmitted(last) && time.Since(last.ReceivedAt) < time.Second {
+		return
+	}
 	s.reports[report.Subscription] = &Report{Report: report, ReceivedAt: time.Now(), isPending: true}
 }
 

@@ -53,9 +53,9 @@ type Store struct {
 	synchronizedAt time.Time // when Synchronize last wrote small advances
 	activityLSN    atomic.Uint64
 
-	// These fields are used only with the control connection, which serializes its users.
+	saveMutex    sync.Mutex // guards the next three fields
 	savedAt      time.Time
-	savedReadLSN pg.LSN
+	saved        localCopy
 	saveFailures *task.FailureLog
 
 	mutex      sync.Mutex // guards the fields below
@@ -74,6 +74,7 @@ func New(monitor *hosts.Monitor, data *datastore.Store, filesystem vfs.FS, path 
 	if err := statefile.Load(filesystem, path, &s.local); err != nil {
 		logger.Warn("slots are unavailable until the publisher is reached", "error", err)
 	}
+	s.saved = s.local
 	return s
 }
 
@@ -113,6 +114,7 @@ func (s *Store) Update(ctx context.Context, name string, transition func(slot.Sl
 			isWritten = appliedCount == 1
 		}
 	})
+	s.SaveLocalCopy(0)
 	return next, err
 }
 
@@ -130,6 +132,7 @@ func (s *Store) MarkLost(ctx context.Context, name string, generation int64, rea
 
 // Drop removes a slot from the table.
 func (s *Store) Drop(ctx context.Context, name string) error {
+	defer s.SaveLocalCopy(0)
 	return s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
 		if err := publisher.DeleteSlot(ctx, conn, name); err != nil {
 			return err
@@ -230,19 +233,30 @@ func (s *Store) replaceLocalCopy(primary hosts.Primary, slots, former []slot.Slo
 	s.local.FormerSlots = former
 	s.local.updateAnchors(previous.Incarnation != s.local.Incarnation)
 	s.revokeAdmissions(previous.Slots, slots)
-	next := s.local
-	next.Anchors = maps.Clone(next.Anchors)
-	next.UncheckedAnchors = maps.Clone(next.UncheckedAnchors)
 	s.mutex.Unlock()
 	for _, current := range slots {
 		if current.State == slot.StateLost && !current.HasSameState(findSlot(previous.Slots, current.Name)) {
 			s.logger.Error("slot is lost", "subscription", current.Name, "reason", current.LostReason, "lsn", current.LostLSN)
 		}
 	}
-	isDue := time.Since(s.savedAt) >= saveInterval && next.ReadLSN != s.savedReadLSN
-	if isDue || previous.Incarnation != next.Incarnation || !slices.EqualFunc(previous.Slots, slots, slot.Slot.HasSameState) {
+}
+
+// SaveLocalCopy writes the local copy if that is due, or if the saved one has a slot below nextFloor: after a failover,
+// only this file shows the progress for which the log was deleted.
+func (s *Store) SaveLocalCopy(nextFloor pg.LSN) {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	s.mutex.Lock()
+	next := s.local
+	next.Anchors = maps.Clone(next.Anchors)
+	next.UncheckedAnchors = maps.Clone(next.UncheckedAnchors)
+	s.mutex.Unlock()
+	isSaved := slices.EqualFunc(s.saved.Slots, next.Slots, func(saved, current slot.Slot) bool {
+		return saved.HasSameState(current) && saved.RestartLSN >= min(current.RestartLSN, nextFloor)
+	})
+	if !isSaved || s.saved.Incarnation != next.Incarnation || time.Since(s.savedAt) >= saveInterval && next.ReadLSN != s.saved.ReadLSN {
 		s.savedAt = time.Now()
-		s.savedReadLSN = next.ReadLSN
+		s.saved = next
 		s.saveFailures.Record(statefile.Save(s.filesystem, s.path, next))
 	}
 }

@@ -39,6 +39,11 @@ const (
 
 var dataDirectories = []string{LogDirectory, DecoderDirectory}
 
+// ListDirectories returns the subdirectories whose contents Fetch and FinishInstall may delete.
+func ListDirectories() []string {
+	return append([]string{incomingDirectory, stagedDirectory}, dataDirectories...)
+}
+
 const (
 	formatVersion = 1
 	maxIndexSize  = 64 << 20

@@ -1,0 +1,63 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/publisher"
+)
+
+// checkOtherHosts examines the hosts of publisher.dsn other than that of primary. ALTER SYSTEM and pg_hba.conf do not reach a standby.
+func (c *checker) checkOtherHosts(ctx context.Context, primary *pgx.Conn) error {
+	hosts, err := publisher.ParseHosts(c.config.Publisher.DSN)
+	for _, host := range hosts {
+		if host.String() == net.JoinHostPort(primary.Config().Host, fmt.Sprint(primary.Config().Port)) {
+			continue
+		}
+		start := len(c.findings)
+		if err := c.checkOtherHost(ctx, host); err != nil {
+			c.addFinding(SeverityWarning, "it was not examined: "+err.Error(), "")
+		}
+		for index := start; index < len(c.findings); index++ {
+			finding := &c.findings[index]
+			finding.Message = fmt.Sprintf("host %s: %s", host, finding.Message)
+			if finding.Fix != "" {
+				finding.Fix = "on that host: " + finding.Fix
+			}
+		}
+	}
+	return err
+}
+
+func (c *checker) checkOtherHost(ctx context.Context, host *publisher.Host) error {
+	conn, err := host.Connect(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer sqlconn.Close(conn)
+	findings, err := publisher.Check(ctx, conn)
+	if err != nil {
+		return err
+	}
+	for _, finding := range findings {
+		if finding.IsSetting() {
+			c.addFinding(SeverityError, finding.Problem, finding.Fix)
+		}
+	}
+	return c.checkReplicationAccess(ctx, conn)
+}
+
+// checkForeignSlots reports the slots that show another configuration for the same database.
+func (c *checker) checkForeignSlots(ctx context.Context, conn *pgx.Conn) {
+	slots, _ := publisher.ReadSlots(ctx, conn) // the table is absent before the first start, and publisher.Check reports a missing privilege
+	for _, current := range slots {
+		if _, err := c.config.GetSubscription(current.Name); err != nil && current.IsRetainingLog() {
+			c.addFinding(SeverityWarning, fmt.Sprintf("the database has slot %q, which is not in this file; a relay with an empty data_directory does not replace the relays that serve it", current.Name),
+				fmt.Sprintf("use one file for all relays and subscriptions of a database, or run `pgfanout drop %s`", current.Name))
+		}
+	}
+}

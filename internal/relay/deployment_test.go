@@ -1,0 +1,83 @@
+package relay_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pgfanout/testbed/topology"
+)
+
+func requireCheckFails(t *testing.T, top *topology.Topology, expected string) {
+	t.Helper()
+	result, err := top.RunCommand(t.Context(), "check")
+	if err != nil || result.ExitCode == 0 {
+		t.Fatalf("check: expected a nonzero exit code, actual %+v, error %v", result, err)
+	}
+	requireContains(t, result.Stdout, expected)
+}
+
+func TestRelayKeepsForeignFiles(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	relay := top.Relays[0]
+	path := filepath.Join(relay.DataDirectory, "log", "audit.txt")
+	requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)))
+	requireCheckFails(t, top, "set data_directory to an empty directory")
+	requireNoError(t, relay.Start())
+	if exitCode, err := relay.Wait(t.Context()); exitCode != 1 {
+		t.Fatalf("exit code of the relay: expected 1, actual %d, error %v", exitCode, err)
+	}
+	requireNoError(t, getError(os.Stat(path)))
+
+	relay.DataDirectory = filepath.Join(relay.DataDirectory, "own")
+	requireNoError(t, top.WriteConfig())
+	requireNoError(t, top.StartDaemons(t.Context()))
+}
+
+func TestEmptyRelayKeepsSlotsOfOtherConfiguration(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("own", "other"))
+	relay := top.Relays[0]
+	subscribers := top.Subscribers
+	stopApplier(t, top, subscribers[1])
+	relay.Kill()
+	top.Subscribers = subscribers[:1]
+	requireNoError(t, errors.Join(top.WriteConfig(), os.RemoveAll(relay.DataDirectory), relay.Start()))
+	top.Subscribers = subscribers
+	waitForError(t, relay, "pgfanout drop other")
+	requireFirstGeneration(t, top, subscribers...)
+
+	top.MustRunCommand(t, "drop", "other")
+	requireLost(t, top, subscribers[0], "no relay has its change log")
+	resyncSubscriber(t, top, subscribers[0])
+}
+
+func TestStandbyWithoutSlotLimitIsReportedAndFollowed(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newItemOptions("copy"))
+	standby := startStandby(t, top)
+	alterSystem(t, standby, "max_slot_wal_keep_size", "-1")
+	waitForQuery(t, standby, "-1", "current_setting('max_slot_wal_keep_size')")
+	requireNoError(t, top.StartDaemons(t.Context()))
+	requireCheckFails(t, top, "on that host: ALTER SYSTEM SET max_slot_wal_keep_size")
+	waitForCheckpoint(t, top, top.Relays[0])
+	requireNoError(t, top.Publisher.Server.Stop(t.Context()))
+	promoteStandby(t, top, standby)
+	insertItems(t, standby, 1)
+	top.RequireConverged(t)
+
+	alterSystem(t, standby, "max_slot_wal_keep_size", "100GB")
+	waitForQuery(t, standby, "100GB", "current_setting('max_slot_wal_keep_size')")
+	top.MustRunCommand(t, "check")
+}
+
+func TestErasedSlotIsStoredAsLost(t *testing.T) {
+	t.Parallel()
+	top := topology.StartForTest(t, newItemOptions("copy"))
+	stopApplier(t, top, top.Subscribers[0])
+	top.Publisher.MustExec(t, "DELETE FROM pgfanout.slots")
+	requireLost(t, top, top.Subscribers[0], "erased it")
+	resyncSubscriber(t, top, top.Subscribers[0])
+}

@@ -1,0 +1,14 @@
+# A crash of the publisher invalidated current relays' physical slots
+
+**Found by:** An independent test of durability, by a model: `durability/publisher_crash_invalidates_slots_of_current_relays`,
+`tester-core/standby_power_loss_invalidates_slot`.
+
+**Symptom:** The checkpoint after recovery removed the WAL of relays that had kept up, and all slots were lost.
+
+**Cause:** PostgreSQL writes an advanced slot only at a checkpoint.
+
+**Fix:** After each quarter of `max_slot_wal_keep_size`, the relay replaces the slot with a copy, which is written at once.
+
+**Test:** The scripts, which cut the power.
+
+**Cost:** One more replication slot for the duration of that statement.
