@@ -55,7 +55,6 @@ func waitForTarget(ctx context.Context, collector *status.Collector, target lsnF
 	if err != nil {
 		return 0, fmt.Errorf("%w; without a connection to the publisher, pass --lsn", err)
 	}
-	defer conn.Close(ctx)
 	err = runWait(ctx, timeout, func(ctx context.Context) (err error) {
 		lsn, err = collector.WaitForCurrentLSN(ctx, conn)
 		return err

@@ -191,19 +191,6 @@ func DescribeLockHolders(ctx context.Context, conn *pgx.Conn, tables []pg.OID) (
 
 var rowEstimatePattern = regexp.MustCompile(` rows=(\d{1,18}) width=\d+\)$`)
 
-// EstimateRowCount returns the planner's estimate for a query. It fails if the query is not permitted.
-func EstimateRowCount(ctx context.Context, conn *pgx.Conn, query string) (int64, error) {
-	result := conn.PgConn().ExecParams(ctx, "EXPLAIN "+query, nil, nil, nil, nil).Read()
-	if result.Err != nil || len(result.Rows) == 0 {
-		return 0, result.Err
-	}
-	match := rowEstimatePattern.FindSubmatch(result.Rows[0][0])
-	if match == nil {
-		return 0, nil
-	}
-	return strconv.ParseInt(string(match[1]), 10, 64)
-}
-
 // EstimateQueryRows returns the planner's estimate for a query of table. It fails if the query is not permitted.
 func EstimateQueryRows(ctx context.Context, conn *pgx.Conn, table pg.OID, query string) (int64, error) {
 	confinement, err := ChooseConfinement(ctx, conn, table)

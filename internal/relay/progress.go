@@ -84,7 +84,7 @@ func (w *backgroundWriter) runWrite(write func() error) error {
 // waitForWrite returns when no function runs.
 func (w *backgroundWriter) waitForWrite() {
 	if w.result != nil {
-		<-w.result
+		_ = <-w.result // the relay stops
 	}
 }
 

@@ -80,21 +80,24 @@ func (p *replicator) requireNoOtherDeployment(ctx context.Context, claim publish
 	if claim.BootstrapID == p.store.GetMetadata().BootstrapID {
 		return nil
 	}
-	return p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
-		const remedy = "use one configuration for all relays and subscriptions of a database"
-		if count, err := publisher.CountRelayProcesses(ctx, conn, p.name); err != nil {
-			return err
-		} else if count > 1 {
+	const remedy = "use one configuration for all relays and subscriptions of a database"
+	err := p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+		count, err := publisher.CountRelayProcesses(ctx, conn, p.name)
+		if count > 1 {
 			return fmt.Errorf("%w: another relay named %s uses this database; %s", errWaitingForPeer, p.name, remedy)
-		}
-		slots, err := publisher.ReadSlots(ctx, conn)
-		for _, current := range slots {
-			if _, err := p.config.getConfig().GetSubscription(current.Name); err != nil && current.IsRetainingLog() {
-				return fmt.Errorf("%w: a new change log would lose slot %q, which is not in the configuration; %s, or run `pgfanout drop %[2]s`", errWaitingForPeer, current.Name, remedy)
-			}
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	slots, err := p.slots.ReadSlots(ctx)
+	for _, current := range slots {
+		if _, err := p.config.getConfig().GetSubscription(current.Name); err != nil && current.IsRetainingLog() {
+			return fmt.Errorf("%w: a new change log would lose slot %q, which is not in the configuration; %s, or run `pgfanout drop %[2]s`", errWaitingForPeer, current.Name, remedy)
+		}
+	}
+	return err
 }
 
 // finishRebuild opens the new data.

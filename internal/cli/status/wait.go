@@ -40,7 +40,7 @@ func (c *Collector) WaitForLSN(ctx context.Context, lsn pg.LSN) error {
 }
 
 // WaitForCurrentLSN is WaitForLSN for everything that the publisher has committed, starting with conn's server. It
-// reads the LSN again from each new primary, because conn may lead to a former one.
+// reads the LSN again from each new primary, because conn may lead to a former one. It closes conn before it waits.
 func (c *Collector) WaitForCurrentLSN(ctx context.Context, conn *pgx.Conn) (lsn pg.LSN, err error) {
 	readPosition := func(ctx context.Context, conn *pgx.Conn) error {
 		primary, err := publisher.ReadHostStatus(ctx, conn)
@@ -54,7 +54,9 @@ func (c *Collector) WaitForCurrentLSN(ctx context.Context, conn *pgx.Conn) (lsn 
 		}
 		return err
 	}
-	if err := readPosition(ctx, conn); err != nil {
+	err = readPosition(ctx, conn)
+	sqlconn.Close(conn)
+	if err != nil {
 		return 0, err
 	}
 	c.primaryTime = time.Now()

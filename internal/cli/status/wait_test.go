@@ -1,8 +1,15 @@
 package status_test
 
 import (
+	"context"
+	"fmt"
+	"sync"
 	"testing"
 
+	"pgfanout/internal/cli/relayset"
+	"pgfanout/internal/cli/status"
+	"pgfanout/internal/config"
+	"pgfanout/internal/protocol/credential"
 	"pgfanout/testbed/pgserver"
 	"pgfanout/testbed/topology"
 )
@@ -60,4 +67,25 @@ func TestWaitFailsForReplacedPublisher(t *testing.T) {
 	topology.RequireNoError(t, err)
 	requireWaitFails(t, top)
 	requireWaitFails(t, top, "--lsn", "0/1")
+}
+
+func TestWaitHoldsNoConnectionToPublisher(t *testing.T) {
+	top, subscriber := startReplication(t)
+	subscriber.Applier.Kill()
+	cfg, err := config.Load(top.ConfigPath)
+	topology.RequireNoError(t, err)
+	relays, err := relayset.New(cfg, credential.Identity{})
+	topology.RequireNoError(t, err)
+	defer relays.Close()
+	conn := top.Publisher.ConnectForTest(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	query := fmt.Sprint("SELECT 1 WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = ", conn.PgConn().PID(), ")")
+	group.Go(func() { _, _ = (&status.Collector{Config: cfg, Relays: relays}).WaitForCurrentLSN(ctx, conn) })
+	topology.RequireNoError(t, topology.WaitUntil(ctx, func(ctx context.Context) error {
+		_, err := topology.QueryValue[int](ctx, top.Publisher.GetDSN(), query)
+		return err
+	}))
 }

@@ -118,6 +118,12 @@ func (s *Store) Update(ctx context.Context, name string, transition func(slot.Sl
 	return next, err
 }
 
+// ReadSlots renews the local copy, and returns it.
+func (s *Store) ReadSlots(ctx context.Context) ([]slot.Slot, error) {
+	err := s.hosts.UsePrimary(ctx, s.readTable)
+	return s.ListSlots(), err
+}
+
 // MarkLost durably marks a slot as lost, unless its generation has changed. It returns the slot's
 // *slot.LostError, or the error that prevented the change.
 func (s *Store) MarkLost(ctx context.Context, name string, generation int64, reason string, lsn pg.LSN) error {
