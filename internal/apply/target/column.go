@@ -75,7 +75,7 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		column.intermediateType = getIntermediateType(sourceType)
 	}
 	// The schema of an extension, which holds its operators, need not be in the search path.
-	column.equalityOperator = "="
+	column.equalityOperator = "OPERATOR(pg_catalog.=)"
 	if row.TypeOID >= pg.FirstNormalOID && row.ElementOID == 0 && schema.TypeKind(row.TypeKind[0]) == schema.KindBase {
 		column.equalityOperator = "OPERATOR(" + pg.QuoteIdentifier(row.TypeNamespace) + ".=)"
 	}
