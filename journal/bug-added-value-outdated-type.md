@@ -13,3 +13,5 @@ Found by independent tests of the decoder and of schema changes, by a model: `de
 `testbed/compat/testdata/altered_types.txt`.
 
 **Cost.** None.
+
+A staged table took the value as text too. It now restarts if the type has changed since (`staged table gains a column whose label is then renamed`).

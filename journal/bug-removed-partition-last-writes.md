@@ -17,3 +17,6 @@ rewrites the partition, or alters the root's columns or name.
 delivered as before.
 
 Routing all of the partition's rows was rejected: a migration that detaches a partition and then empties it would have deleted the kept rows.
+
+A partition under its own name had the same fault. Its changes now precede the entry's DDL (`kept partition under its own name has its changes up to its
+removal`). **Open.** Those that follow a rewrite or an undecodable change of it in that transaction are still omitted.

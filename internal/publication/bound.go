@@ -46,6 +46,11 @@ func (t *Table) findBound(partition pg.OID) *schema.Bound {
 	return bound
 }
 
+// HasExactBounds reports whether a condition on the published columns selects the rows of each source.
+func (t *Table) HasExactBounds() bool {
+	return !slices.ContainsFunc(t.GetSourceOIDs(), func(oid pg.OID) bool { return t.findBound(oid) == nil && !t.isOutsideSlice(oid) })
+}
+
 // FormatRetainedCondition returns an SQL condition for the rows that can belong to partitions that were removed
 // earlier: those outside the known bounds of the present ones. A default partition has no such bound.
 func (t *Table) FormatRetainedCondition() string {

@@ -299,6 +299,9 @@ func (f *Filter) failChange(dst []byte, r *route, cause error) []byte {
 	if canCopy && failure.HasCode(r.columnErr, failure.CodeIncompleteRow) {
 		return f.requireCopy(dst, r.target, "a transaction wrote rows before it added a column of the column list", true)
 	}
+	if canCopy && f.details.change != nil && r.input.ID != r.source.Table.ID && cmp.Or(r.insert.filterErr, r.update.filterErr, r.delete.filterErr) != nil {
+		return f.requireCopy(dst, r.target, "a transaction wrote rows before it altered a column of the row filter", true)
+	}
 	if f.hasDroppedKey(r) {
 		return f.requireCopy(dst, r.target, "a transaction changed rows by a key whose column it then dropped", true)
 	}

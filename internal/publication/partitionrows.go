@@ -169,7 +169,7 @@ func (f *Filter) routeRemovedSources(previous, target *Table, change *schema.Tab
 			}
 		}
 	}
-	if len(removals) == 0 || f.EntryReader == nil || !f.details.change.HasOrigins || f.getEntryKind() == entry.CommitPrepared {
+	if len(removals) == 0 || !f.canReadRemovedRows() {
 		return nil, nil
 	}
 	isReplaced := map[pg.OID]bool{}
@@ -203,6 +203,10 @@ func (f *Filter) routeRemovedSources(previous, target *Table, change *schema.Tab
 		return nil, nil
 	}
 	return cause, err
+}
+
+func (f *Filter) canReadRemovedRows() bool {
+	return f.EntryReader != nil && f.details.change.HasOrigins && f.getEntryKind() != entry.CommitPrepared
 }
 
 func newLastChangesFailure(target *Table) *failure.Error {

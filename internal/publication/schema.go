@@ -96,6 +96,10 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	f.details.change = change
 	f.details.replaced = effect.replaced
 	f.details.previousState = effect.previousState
+	dst, err := f.appendDepartedRows(dst)
+	if err != nil {
+		return dst, err
+	}
 	changes := append(f.listDepartedTables(change, effect.replaced), f.describeParentChanges(effect)...)
 	var requireCopies []func([]byte) []byte
 	for index := range effect.targets {

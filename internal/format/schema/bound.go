@@ -73,6 +73,13 @@ func (b *Bound) FormatCondition(qualifier string) string {
 // formatOperand casts an expression to the publisher's type, so that it compares as it does there.
 func (c BoundColumn) formatOperand(expression string) string {
 	operand := expression + "::" + pg.QuoteIdentifier("pg_catalog", c.TypeName)
+	// These have no operators of their own, so a user's operator for them would be the better match.
+	switch c.TypeName {
+	case "varchar":
+		operand += "::pg_catalog.text"
+	case "cidr":
+		operand += "::pg_catalog.inet"
+	}
 	if c.Encoding != "" {
 		operand += ` COLLATE pg_catalog."C"`
 	}

@@ -16,9 +16,22 @@ type columnKey struct {
 	number   int16
 }
 
-// addedValues has the value that ADD COLUMN gave to the rows of a relation, or nil if that has no text. A later
-// Fill message replaces that of a prepared transaction which was rolled back.
-type addedValues map[columnKey]*protocol.AddedValue
+// addedValues has the value that ADD COLUMN gave to the rows of a relation. A later Fill message replaces that of a
+// prepared transaction which was rolled back.
+type addedValues map[columnKey]addedValue
+
+type addedValue struct {
+	columnType *schema.Type
+	value      *protocol.AddedValue // nil if it has no text
+}
+
+// getValue returns nil if the text may mean something else in a later version of a user-defined type.
+func (v addedValue) getValue(laterType *schema.Type) *protocol.AddedValue {
+	if v.value != nil && !v.value.IsNull && laterType.OID >= pg.FirstNormalOID && !reflect.DeepEqual(v.columnType, laterType) {
+		return nil
+	}
+	return v.value
+}
 
 func (a addedValues) addFill(message entry.Message, descriptors map[schema.TableID]*schema.Table) error {
 	fill, err := entry.ParseFill(message)
@@ -33,7 +46,7 @@ func (a addedValues) addFill(message entry.Message, descriptors map[schema.Table
 			value = nil
 		}
 	}
-	a[columnKey{table.OID, column.Number}] = value
+	a[columnKey{table.OID, column.Number}] = addedValue{column.Type, value}
 	return nil
 }
 
@@ -42,10 +55,11 @@ func (a addedValues) selectValues(target *publication.Table) map[int16]*protocol
 	values := map[int16]*protocol.AddedValue{}
 	for _, source := range target.Sources {
 		for _, column := range source.Table.Columns {
-			value, isAdded := a[columnKey{source.Table.OID, column.Number}]
+			added, isAdded := a[columnKey{source.Table.OID, column.Number}]
 			if !isAdded || target.Table.FindColumn(column.Name) < 0 {
 				continue
 			}
+			value := added.getValue(column.Type)
 			number := target.Table.Columns[target.Table.FindColumn(column.Name)].Number
 			if other, exists := values[number]; exists && !reflect.DeepEqual(other, value) {
 				value = nil

@@ -183,6 +183,14 @@ func newSourceFilter(selected *selection) *publication.Filter {
 // listUnresolvedPrepares returns the Prepare entries that have no verdict at endLSN.
 func (w *switchWriter) listUnresolvedPrepares(ctx context.Context, selected *selection, oldestActiveLSN, endLSN pg.LSN) ([]entry.UnresolvedPrepare, error) {
 	isOverlapping := map[pg.LSN]bool{} // has a key for each unresolved Prepare entry
+	// A crash of the publisher can hide a prepared transaction from the oldest active LSN, and a later one restore it.
+	if unresolved := w.Log.GetUnresolved(); unresolved != nil && unresolved.EndLSN >= oldestActiveLSN {
+		for _, prepare := range unresolved.ListSorted() {
+			if prepare.LSN < oldestActiveLSN {
+				isOverlapping[prepare.LSN] = true
+			}
+		}
+	}
 	markOverlapping := newSelector(func(header *entry.Header) bool {
 		if _, isUnresolved := isOverlapping[header.LSN]; isUnresolved {
 			isOverlapping[header.LSN] = true

@@ -22,3 +22,11 @@ func TestSnapshotBelowTheFloorLosesNoSlot(t *testing.T) {
 		t.Errorf("snapshot with a table: expected the code %s, actual error %v", protocol.CodeCopyOutdated, err)
 	}
 }
+
+func TestCopyListsPrepareBelowTheOldestActiveLSN(t *testing.T) {
+	writer := switchWriter{newCopyPlanner(&Options{Log: createLog(t), Publications: []string{"items"}, IsTwoPhase: true})}
+	prepares, err := writer.listUnresolvedPrepares(t.Context(), &selection{state: itemState}, 180, 180)
+	if err != nil || len(prepares) != 1 || prepares[0].LSN != 130 {
+		t.Errorf("expected the Prepare entry at 130, actual %v, error %v", prepares, err)
+	}
+}

@@ -26,6 +26,7 @@ type copiedTable struct {
 type tableScan struct {
 	publisher.Scan
 	id    protocol.ScanID
+	leaf  pg.OID // the only source of a scan through the root, or 0
 	query string // ends in a WHERE clause, to which AND and a condition can be appended
 }
 
@@ -37,13 +38,7 @@ func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	if t.target.IsPartitioned && !canReadSources {
-		visible, err := omitLaterSources(ctx, conn, *t.target)
-		if err != nil {
-			return err
-		}
-		query, err := visible.BuildQuery(ctx, conn)
-		t.scans = []tableScan{{Scan: publisher.Scan{Table: t.target.Table, IsPartitioned: true, LeafOIDs: t.target.GetSourceOIDs()}, query: query}}
-		return cmp.Or(err, publisher.RequireAttached(ctx, conn, t.target.GetSourceOIDs()))
+		return cmp.Or(t.buildRootScans(ctx, conn), publisher.RequireAttached(ctx, conn, t.target.GetSourceOIDs()))
 	}
 	queries, err := t.target.BuildSourceQueries(ctx, conn)
 	for index, query := range queries {
@@ -51,6 +46,36 @@ func (t *copiedTable) buildScans(ctx context.Context, conn *pgx.Conn) error {
 		// No lock keeps a schema from being renamed between the check of the name and the query.
 		query += fmt.Sprintf(" AND tableoid = '%d'", source.OID)
 		t.scans = append(t.scans, tableScan{Scan: publisher.Scan{Table: source, LeafOIDs: []pg.OID{source.OID}}, query: query})
+	}
+	return err
+}
+
+// maxRootScanCount limits the scans through one root, each of which locks all of its partitions.
+const maxRootScanCount = 1000
+
+// buildRootScans gives each source a scan of its own if the planner can prune the others. The removal of one then
+// leaves the staged rows of the others valid.
+func (t *copiedTable) buildRootScans(ctx context.Context, conn *pgx.Conn) error {
+	visible, err := omitLaterSources(ctx, conn, *t.target)
+	if err != nil {
+		return err
+	}
+	oids := t.target.GetSourceOIDs()
+	query, err := visible.BuildQuery(ctx, conn)
+	if err != nil || len(oids) > maxRootScanCount || !t.target.HasExactBounds() {
+		t.scans = []tableScan{{Scan: publisher.Scan{Table: t.target.Table, IsPartitioned: true, LeafOIDs: oids}, query: query}}
+		return err
+	}
+	rows, _ := conn.Query(ctx, "SELECT coalesce(pg_catalog.pg_get_partition_constraintdef(leaf), 'true') FROM pg_catalog.unnest($1::pg_catalog.oid[]) leaf", oids)
+	bounds, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for index, bound := range bounds {
+		if t.target.IsInDefaultPartition(oids[index]) { // its bound may have been wider in the snapshot
+			bound = "true"
+		}
+		t.scans = append(t.scans, tableScan{
+			Scan: publisher.Scan{Table: t.target.Table, IsPartitioned: true, LeafOIDs: oids[index : index+1]},
+			leaf: oids[index], query: fmt.Sprintf("%s AND tableoid = '%d' AND (%s)", query, oids[index], bound),
+		})
 	}
 	return err
 }
@@ -74,7 +99,7 @@ func (t *copiedTable) planScans(ctx context.Context, conn *pgx.Conn) (scans []pr
 		if err != nil {
 			return nil, err
 		}
-		scan.id = protocol.NewScanID(scan.Table.OID, storage.FileID)
+		scan.id = protocol.NewScanID(cmp.Or(scan.leaf, scan.Table.OID), storage.FileID)
 		t.estimatedRowCount += rowCount
 		scans = append(scans, protocol.Scan{ID: scan.id, BlockCount: storage.BlockCount, Size: storage.Size, EstimatedRowCount: rowCount})
 	}

@@ -1,0 +1,10 @@
+# Open: two encodings without a direct conversion do not replicate
+
+Found by an independent test of the decoder, by a model: `decoder/encodings_without_direct_conversion_block`.
+
+**Symptom.** From WIN1252 to LATIN1, the subscription is `blocked` before its first row.
+
+**Cause.** The applier sets `client_encoding` to the publisher's encoding, and PostgreSQL converts few pairs without UTF8.
+
+**Not fixed; no fix was built.** The applier would have to transcode every name, GID and value, including the strings inside binary values. A
+subscriber in UTF8 or in the publisher's encoding works.
