@@ -1,12 +1,12 @@
 # A crash during a checkpoint lost a prepared transaction
 
-**Found by** an independent power loss test, by a model (`tester-core/subscriber_crash_in_checkpoint_loses_prepared`).
+**Found by** an independent power loss test, by a model (`tester-core/subscriber_crash_in_checkpoint_loses_prepared`, `tester-core/rewound_subscriber_loses_prepared`, `tester-core/restored_prepared_commits_without_rows`).
 
 **Symptom.** Later commits were applied without the transaction, and its commit was reported as a manual verdict.
 
 **Cause.** PostgreSQL 17.10 and 18.6 ignore a PREPARE record whose state file an incomplete checkpoint has written. The applier took every recorded transaction as prepared.
 
-**Fix.** An unlogged marker shows whether the server has crashed since the last recovery. If so, a recorded transaction that is neither prepared nor committed is prepared again. The state file can restore the original at a later restart, so a GID that exists twice is rolled back and prepared once more.
+**Fix.** An unlogged marker shows whether the server has crashed since the last recovery. If so, a recorded transaction that is neither prepared nor committed is prepared again. The state file can restore the original at a later restart, so a GID that exists twice is rolled back and prepared once more. So are all transactions if an applier starts after both a crash and a later restart, because a restored one lacks the rows that a query has marked as aborted. Two crashes without a running applier look like one, so that case remains.
 
 **Test.** "a transaction that the subscriber loses in a crash is prepared again" in `testbed/compat/testdata/prepared_outcomes.txt`, and the script for the crash itself.
 

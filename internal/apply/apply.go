@@ -55,17 +55,23 @@ type applier struct {
 	relay        *relayClient
 
 	epoch              store.Epoch
+	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs
+	hasRecovered       bool
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder
 	subscriberTimeline subscriberTimeline
 	files              fileChecker
 	relayIndex         int
-	copy               copyAttempt
-	localWrites        target.LocalWriteDetector
-	cycles             cycle.Detector
-	poolLimit          poolLimit
-	replays            replayPolicy
+	// needsNextRelay takes effect at the start of the next session, so that a relay receives the reports of its own refusal.
+	needsNextRelay bool
+	fillfactors    *fillfactorAdjuster
+	restarts       restartHistory
+	copy           copyAttempt
+	localWrites    target.LocalWriteDetector
+	cycles         cycle.Detector
+	poolLimit      poolLimit
+	replays        replayPolicy
 }
 
 // Run applies the named subscription until ctx ends, its slot is lost (ErrLost), or another applier
@@ -77,7 +83,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	}
 	a := &applier{
 		config: cfg, subscription: subscription, logger: logger, progress: newStatusTracker(name),
-		relayIndex: int(crc32.ChecksumIEEE([]byte(name))),
+		relayIndex: int(crc32.ChecksumIEEE([]byte(name))), claimedEpochs: make(chan store.Epoch, 1),
 	}
 	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
 	a.subscriberTimeline = subscriberTimeline{config: cfg, subscription: subscription}
@@ -90,15 +96,20 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	if err := a.connectRelay(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go a.relay.sendReports(ctx)
-	return a.runSessions(ctx)
+	go func() { cancel(watchEpochs(ctx, cfg, name, a.claimedEpochs)) }()
+	if err = a.runSessions(ctx); errors.Is(context.Cause(ctx), ErrSuperseded) {
+		return ErrSuperseded
+	}
+	return err
 }
 
 func (a *applier) runSessions(ctx context.Context) error {
 	var loss lossTimer
 	var retries retryPolicy
+	untriedRelayCount := 0 // since the last refusal of a relay
 	for {
 		start := time.Now()
 		err := a.runSession(ctx)
@@ -124,6 +135,16 @@ func (a *applier) runSessions(ctx context.Context) error {
 			if task.Sleep(ctx, lockRetryDelay) != nil {
 				return nil
 			}
+			continue
+		}
+		// An unreachable relay does not end the refusal of another.
+		switch {
+		case !a.needsNextRelay:
+			untriedRelayCount = 0
+		case classifyError(err) != protocol.StateDisconnected:
+			untriedRelayCount = len(a.config.Relays) - 1
+		case untriedRelayCount > 0 && !a.progress.getSessionOutcome().hadStream:
+			untriedRelayCount--
 			continue
 		}
 		current := a.recordFailure(explainLoss(ctx, a.subscription, err), start, &retries)

@@ -34,10 +34,15 @@ type connector struct {
 	activity     *activity
 	poolLimit    *poolLimit
 	localWrites  *target.LocalWriteDetector
+	deletions    *target.DeletionTracker
 }
 
 // openConnection restarts the session with fewer writers if a connection pooler has too few connections.
 func (c *connector) openConnection() (*pgx.Conn, error) {
+	if sqlconn.IsPooled(c.store.Conn.PgConn()) {
+		c.poolLimit.connectMutex.Lock()
+		defer c.poolLimit.connectMutex.Unlock()
+	}
 	conn, err := connectWithinPool(c.ctx, c.store.Conn)
 	if failure.HasCode(err, failure.CodeConnectionPool) && c.poolLimit.lowerLimit(len(c.activity.listWriterPIDs())) {
 		return nil, errRestart
@@ -83,10 +88,11 @@ func (c *connector) openWriter() (*target.Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	pipelineConn.IsPooled = sqlconn.IsPooled(conn.PgConn())
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
 	return &target.Writer{
 		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: c.localWrites,
-		HotRows: &c.activity.hotRows,
+		HotRows: &c.activity.hotRows, Deletions: c.deletions,
 	}, nil
 }
 

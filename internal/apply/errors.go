@@ -137,6 +137,10 @@ func newStopError(header *entry.Header, subject string, cause error) *stopError 
 	if header.Kind == entry.Copy {
 		return &stopError{state: protocol.StateBlocked, isAtEntry: true, isCopy: true, cause: cause, text: "copy: " + subject + describeCause(cause)}
 	}
+	if serverError, isServerError := errors.AsType[*pgconn.PgError](cause); isServerError && serverError.Code == sqlconn.CodeFeatureNotSupported &&
+		(serverError.Routine == "PrepareTransaction" || strings.HasPrefix(serverError.Routine, "AtPrepare_") || serverError.Routine == "PreCommit_Portals") {
+		cause = failure.New(failure.CodeSubscriberSchema, "a trigger prevents its PREPARE: %s; change that trigger, or set two_phase = false and run `pgfanout resync`", describeCause(cause))
+	}
 	text := fmt.Sprintf("transaction %d at LSN %s", header.XID, header.LSN)
 	if header.XID == 0 {
 		text = fmt.Sprintf("the transaction at LSN %s", header.LSN)

@@ -137,14 +137,25 @@ func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol
 	for _, host := range hosts {
 		request.Addresses = append(request.Addresses, formatHostAddress(host))
 	}
-	cfg, err := config.Load(t.config.Path) // relays come and go
-	if err != nil {
-		cfg = t.config
+	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
+	responses, err := sendPrimaryRequest(ctx, t.config, identity, request)
+	latest := primary
+	for _, response := range responses {
+		if response.Supersedes(primary) && response.Timeline >= latest.Timeline {
+			latest = response.SubscriberPrimary
+		}
+	}
+	return latest, err
+}
+
+// sendPrimaryRequest returns the response of each relay, which is zero if it has failed. One must answer.
+func sendPrimaryRequest(ctx context.Context, cfg *config.Config, identity credential.Identity, request protocol.PrimaryRequest) ([]protocol.PrimaryResponse, error) {
+	if current, err := config.Load(cfg.Path); err == nil { // relays come and go
+		cfg = current
 	}
 	ctx, cancel := context.WithTimeout(ctx, primaryRequestTimeout)
 	defer cancel()
-	identity := cmp.Or(t.identity, credential.Identity{Role: credential.RoleSubscription, Name: t.subscription.Name})
-	answers := make([]protocol.SubscriberPrimary, len(cfg.Relays))
+	responses := make([]protocol.PrimaryResponse, len(cfg.Relays))
 	errs := make([]error, len(cfg.Relays))
 	var group sync.WaitGroup
 	for index := range cfg.Relays {
@@ -152,21 +163,15 @@ func (t *subscriberTimeline) recordPrimary(ctx context.Context, primary protocol
 			client, err := protocol.NewClient(cfg, &cfg.Relays[index], identity)
 			if errs[index] = err; err == nil {
 				defer client.Close()
-				answers[index], errs[index] = client.RecordPrimary(ctx, request)
+				responses[index], errs[index] = client.RecordPrimary(ctx, request)
 			}
 		})
 	}
 	group.Wait()
 	if !slices.Contains(errs, nil) {
-		return primary, fmt.Errorf("%w: %w", errUnknownPrimary, errors.Join(errs...))
+		return nil, fmt.Errorf("%w: %w", errUnknownPrimary, errors.Join(errs...))
 	}
-	latest := primary
-	for _, answer := range answers {
-		if answer.Supersedes(primary) && answer.Timeline >= latest.Timeline {
-			latest = answer
-		}
-	}
-	return latest, nil
+	return responses, nil
 }
 
 // watchPromotions returns errRestart once another host of the subscriber has been promoted, or nil when

@@ -24,6 +24,7 @@ type fileChecker struct {
 	progress      *statusTracker
 	relay         *relayClient
 	nextCheckTime time.Time
+	deletions     target.DeletionTracker
 }
 
 // checkTables calls progress.startCheck, unless the last check is too recent.
@@ -33,7 +34,7 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		return nil
 	}
 	c.progress.startCheck()
-	tables, err := id.CheckTableFiles(ctx, conn)
+	tables, err := id.CheckTableFiles(ctx, conn, c.deletions.ListRecentTables()...)
 	if err != nil {
 		return err
 	}

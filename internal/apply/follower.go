@@ -3,7 +3,6 @@ package apply
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,16 +33,20 @@ type follower struct {
 }
 
 // openFollower fails if the subscription is known to close a cycle.
-func openFollower(c *connector, relay *relayClient, cycles *cycle.Detector, logger *slog.Logger) (*follower, error) {
+func openFollower(c *connector, relay *relayClient, cycles *cycle.Detector, fillfactors *fillfactorAdjuster, isCopying bool) (*follower, error) {
 	conn, err := c.joinSession("SET client_encoding = UTF8; SET lock_timeout = '100ms'; SET synchronous_commit = local")
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{connector: c, relay: relay, conn: conn, cycles: cycles, failures: task.NewFailureLog(logger, "maintain the sequences and fillfactors")}
-	f.fillfactors = newFillfactorAdjuster(c.store.ID, logger)
+	f := &follower{connector: c, relay: relay, conn: conn, cycles: cycles, failures: task.NewFailureLog(fillfactors.logger, "maintain the sequences and fillfactors")}
+	f.fillfactors = fillfactors
 	if err := f.checkCycle(); err != nil {
 		sqlconn.Close(conn)
 		return nil, err
+	}
+	// A session that stops or copies can end before the first interval of followPublisher.
+	if isCopying || !c.activity.isPruningBlocked.Load() {
+		f.failures.Record(f.adjustFillfactors(isCopying))
 	}
 	return f, nil
 }

@@ -91,7 +91,7 @@ func (w *lockWatcher) checkLockWaits() (err error) {
 		pids = append(pids, int64(sqlconn.GetBackendPID(w.connector.store.Conn.PgConn())))
 	}
 	var isRunning, awaitsAdvisoryLock, awaitsOtherLock bool
-	err = w.conn.QueryRow(ctx, waitEventsSQL, pids).Scan(&isRunning, &awaitsAdvisoryLock, &awaitsOtherLock)
+	err = sqlconn.QueryAsLogin(ctx, w.conn, waitEventsSQL, pids, &isRunning, &awaitsAdvisoryLock, &awaitsOtherLock)
 	if err != nil || !awaitsOtherLock && (isRunning || !awaitsAdvisoryLock) {
 		return err
 	}
@@ -116,8 +116,7 @@ func (w *lockWatcher) terminateWriters(cause error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.connector.ctx), sqlconn.ConnectTimeout)
 	defer cancel()
 	w.endSession(cause)
-	_, err := w.conn.Exec(ctx, "SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.unnest($1::int4[]) pid", w.connector.activity.listWriterPIDs())
-	return err
+	return sqlconn.QueryAsLogin(ctx, w.conn, "SELECT count(pg_catalog.pg_terminate_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid", w.connector.activity.listWriterPIDs(), nil)
 }
 
 // lockCancellation distinguishes the lockWatcher's cancellations from an administrator's.
@@ -136,8 +135,7 @@ func (c *lockCancellation) cancelWaits(ctx context.Context, conn *pgx.Conn, wait
 	for index, wait := range waits {
 		pids[index] = wait.PID
 	}
-	_, err := conn.Exec(ctx, "SELECT pg_catalog.pg_cancel_backend(pid) FROM pg_catalog.unnest($1::int4[]) pid WHERE pg_catalog.pg_blocking_pids(pid) <> '{}'", pids)
-	return err
+	return sqlconn.QueryAsLogin(ctx, conn, "SELECT count(pg_catalog.pg_cancel_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid WHERE pg_catalog.pg_blocking_pids(pid) <> '{}'", pids, nil)
 }
 
 // listBlockers returns the subscription's prepared transactions that have caused err.

@@ -13,6 +13,9 @@ func registerMetrics(registry prometheus.Registerer, p *statusTracker) error {
 	labels := prometheus.Labels{"subscription": p.subscription}
 	return registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		report := p.getReport()
+		if p.isRelayStalled.Load() && (report.State == protocol.StateStreaming || report.State == protocol.StateCopying) {
+			report.State = protocol.StateDisconnected
+		}
 		send := func(name, help string, valueType prometheus.ValueType, value float64) {
 			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("pgfanout_apply_"+name, help, nil, labels), valueType, value)
 		}

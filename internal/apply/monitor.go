@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/netio"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 )
 
@@ -20,7 +21,8 @@ const (
 	// partitionTimeout is how long the subscriber's machine may be unreachable before the session ends.
 	partitionTimeout = 4 * time.Second
 	// stallTimeout is how long the subscriber may give no answer while none of the applier's backends works.
-	stallTimeout = 10 * time.Second
+	stallTimeout            = 10 * time.Second
+	maxSilenceDoublingCount = 6
 	// maxXminAge is the age of the subscriber's oldest snapshot, in transactions, above which pruning
 	// counts as blocked. A row can have that many versions.
 	maxXminAge = 2000
@@ -54,12 +56,22 @@ func (m *monitor) runChecks() error {
 	return err
 }
 
+// restartHistory keeps a monitor from ending every attempt at one transaction. It outlasts sessions.
+type restartHistory struct {
+	// outdatedLSN is the position of the last restart for a changed table.
+	outdatedLSN pg.LSN
+	// silenceCount is the number of sessions that a silent connection has ended at silenceLSN.
+	silenceLSN   pg.LSN
+	silenceCount int
+}
+
 type monitor struct {
 	*connector
 	progress *statusTracker
 	files    *fileChecker
 	tables   *tableCache
 	cleanups <-chan order.Cleanup
+	restarts *restartHistory
 
 	conn              *pgx.Conn
 	nextTableCheck    time.Time
@@ -85,8 +97,9 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// A copy would start over, so the restart waits for its end.
-		if hasChanged && !m.progress.isCopying() {
+		// A copy would start over, so the restart waits for its end, as for that of a transaction that it has interrupted.
+		if lsn := m.progress.getAppliedLSN(); hasChanged && !m.progress.isCopying() && (lsn != m.restarts.outdatedLSN || m.activity.awaitCount.Load() == 0) {
+			m.restarts.outdatedLSN = lsn
 			return errRestart
 		}
 		if err := m.activity.checkXminAge(ctx, m.conn); err != nil {
@@ -134,7 +147,8 @@ func (a *activity) checkXminAge(ctx context.Context, conn *pgx.Conn) error {
 
 // checkStall detects a connection that has gone silent, while allowing a statement any duration. A backend
 // that awaits another writer's advisory lock does not work, but one whose trigger awaits another process's does. One
-// that sleeps runs a trigger, or polls for another writer and fails by itself.
+// that sleeps runs a trigger, unless it polls for another writer. Buffers hide the progress of a slow link, so each
+// further attempt at the same position has twice the time.
 func (m *monitor) checkStall(ctx context.Context) error {
 	if count := m.activity.responseCount.Load(); count != m.lastResponseCount || m.activity.awaitCount.Load() == 0 {
 		m.lastResponseCount = count
@@ -142,16 +156,20 @@ func (m *monitor) checkStall(ctx context.Context) error {
 		return nil
 	}
 	var isWorking bool
-	err := m.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
-		AND wait_event_type IS DISTINCT FROM 'Client' AND CASE WHEN wait_event = 'advisory'
+	err := sqlconn.QueryAsLogin(ctx, m.conn, `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE pid = ANY ($1::int8[])
+		AND wait_event_type IS DISTINCT FROM 'Client' AND query NOT LIKE '%pgfanout.await\_%' AND CASE WHEN wait_event = 'advisory'
 		THEN NOT pg_catalog.pg_blocking_pids(pid)::int8[] <@ ($1 || 0::int8) ELSE true END)`,
-		m.activity.listWriterPIDs()).Scan(&isWorking)
+		m.activity.listWriterPIDs(), &isWorking)
 	m.idleCheckCount++
 	if isWorking {
 		m.idleCheckCount = 0
 	}
-	if err == nil && m.idleCheckCount > int(stallTimeout/confirmInterval) {
-		return fmt.Errorf("a connection to the subscriber has been silent for %s", stallTimeout)
+	if lsn := m.progress.getAppliedLSN(); lsn != m.restarts.silenceLSN {
+		m.restarts.silenceLSN, m.restarts.silenceCount = lsn, 0
+	}
+	if timeout := stallTimeout << min(m.restarts.silenceCount, maxSilenceDoublingCount); err == nil && m.idleCheckCount > int(timeout/confirmInterval) {
+		m.restarts.silenceCount++
+		return fmt.Errorf("a connection to the subscriber has been silent for %s", timeout)
 	}
 	return err
 }

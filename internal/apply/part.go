@@ -77,6 +77,7 @@ func (w *partWriter) addOperation(table *target.Table, operation target.Operatio
 	}
 	inserts := &w.leadingInserts
 	if operation.Kind != target.Insert || w.isRowByRow || table.IsSequential || w.part.GetOperationCount() > 0 ||
+		table.Key == nil && w.header.Kind == entry.Prepare || // see target.Operation.MayMatchOwnRow
 		len(inserts.Operations) > 0 && inserts.Table != table {
 		return w.partPlanner.Add(w.part, table, operation)
 	}

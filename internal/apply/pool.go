@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -23,7 +24,11 @@ const (
 // returns the size of a pool, so the applier learns it from a connection that gets no backend.
 type poolLimit struct {
 	writerCount atomic.Int64 // 0 until the pool was exhausted
+	// connectMutex keeps two connections from taking the last two of the pool, and then both waiting for a spare one.
+	connectMutex sync.Mutex
 }
+
+func (p *poolLimit) wasExhausted() bool { return p.writerCount.Load() != 0 }
 
 // getMaxConnections returns the limit of writers for the session whose first connection is conn.
 func (p *poolLimit) getMaxConnections(conn *pgx.Conn, subscription *config.Subscription) int {
@@ -34,10 +39,9 @@ func (p *poolLimit) getMaxConnections(conn *pgx.Conn, subscription *config.Subsc
 }
 
 // lowerLimit records that the pool was exhausted with openWriterCount writers. It reports whether a
-// session can run with fewer.
+// session can run with fewer connections.
 func (p *poolLimit) lowerLimit(openWriterCount int) bool {
-	p.writerCount.Store(int64(max(minWriterCount, openWriterCount/2)))
-	return openWriterCount > minWriterCount
+	return p.writerCount.Swap(int64(max(minWriterCount, openWriterCount/2))) == 0 || openWriterCount > minWriterCount
 }
 
 // requireSessionPooling refuses a pooler in transaction mode, which would pass the applier's locks and
@@ -52,7 +56,7 @@ func requireSessionPooling(ctx context.Context, conn *pgx.Conn, subscription *co
 	}
 	defer sqlconn.Close(second)
 	if sqlconn.GetBackendPID(second.PgConn()) == sqlconn.GetBackendPID(conn.PgConn()) {
-		return failure.New(failure.CodeConnectionPool, "the subscriber's connection pooler shares one backend between connections")
+		return convertPoolError(sqlconn.ErrSharedBackend)
 	}
 	return nil
 }
@@ -80,7 +84,15 @@ func isConnectionRefused(err error) bool {
 
 func convertPoolError(err error) error {
 	if errors.Is(err, sqlconn.ErrPoolExhausted) {
-		return failure.New(failure.CodeConnectionPool, "connect to the subscriber: %v", sqlconn.ErrPoolExhausted)
+		return poolError{failure.New(failure.CodeConnectionPool, "connect to the subscriber: %v", sqlconn.ErrPoolExhausted)}
+	}
+	if errors.Is(err, sqlconn.ErrSharedBackend) {
+		return failure.New(failure.CodeConnectionPool, "the subscriber's %v", sqlconn.ErrSharedBackend)
 	}
 	return err
 }
+
+// poolError is a failure whose cause is sqlconn.ErrPoolExhausted.
+type poolError struct{ error }
+
+func (e poolError) Unwrap() []error { return []error{e.error, sqlconn.ErrPoolExhausted} }

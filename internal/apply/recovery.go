@@ -27,6 +27,9 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	if err := a.fenceEarlierSessions(ctx, subscriberStore); err != nil {
 		return nil, err
 	}
+	if err := subscriberStore.ProtectTables(ctx); err != nil {
+		return nil, err
+	}
 	if subscriberStore.IsDropped {
 		return nil, &stopError{state: protocol.StateLost, text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", a.subscription.Name)}
 	}
@@ -38,24 +41,27 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	if err != nil {
 		return nil, err
 	}
-	hasCrashed, err := subscriberStore.HasCrashed(ctx)
+	crashState, err := subscriberStore.ReadCrashState(ctx)
 	if err != nil {
 		return nil, err
 	}
+	// A running applier connects between the two starts.
+	crashState.MayHaveRestoredPrepares = crashState.MayHaveRestoredPrepares && !a.hasRecovered
 	sequencer, err := order.Recover(ctx, order.Options{
-		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, HasCrashed: hasCrashed,
+		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
 		OnAdoptedEnd: a.progress.removeAdopted,
 		OnRollback: func(count int) {
 			a.logger.Warn("rolling back prepared transactions whose locks are needed; they are prepared again, unless a copy has their outcome", "count", count)
 		},
 	})
-	if err == nil && hasCrashed {
+	if err == nil && crashState.MayHaveLostPrepares {
 		err = subscriberStore.RecordRecovery(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
+	a.hasRecovered = true
 	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
 		return nil, err
 	}
@@ -71,11 +77,15 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 
 func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *store.Store) error {
 	if a.epoch == 0 {
+		if err := a.refuseForeignApplier(ctx, subscriberStore); err != nil {
+			return err
+		}
 		epoch, err := subscriberStore.ClaimEpoch(ctx)
 		if err != nil {
 			return err
 		}
 		a.epoch = epoch
+		a.claimedEpochs <- epoch
 	}
 	if err := subscriberStore.StartSession(ctx, a.epoch); err != nil {
 		return err

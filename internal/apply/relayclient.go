@@ -71,5 +71,6 @@ func (r *relayClient) sendReport(ctx context.Context) {
 	defer r.mutex.Unlock()
 	if client == r.client {
 		r.status.recordReceipt(report.Generation, receipt.Time, err)
+		r.status.isRelayStalled.Store(receipt.RelayStall != "")
 	}
 }

@@ -40,6 +40,10 @@ type session struct {
 }
 
 func (a *applier) runSession(ctx context.Context) error {
+	if a.needsNextRelay {
+		a.needsNextRelay = false
+		a.switchRelay()
+	}
 	a.progress.startHostCheck()
 	conn, err := connectSubscriber(ctx, a.subscription)
 	if err != nil {
@@ -56,10 +60,16 @@ func (a *applier) runSession(ctx context.Context) error {
 	// The first error is the cause; the others result from the cancellation.
 	group.cancel(s.recoverAndApply(conn))
 	group.tasks.Wait()
-	if s.hasRelayFailed.Load() {
-		a.switchRelay()
-	}
+	a.needsNextRelay = a.needsNextRelay || s.hasRelayFailed.Load()
 	err = s.recordStop(context.Cause(group.ctx))
+	// A small pool has no connections for a copy beside the stream.
+	if settings := &s.attempt.settings; errors.Is(err, sqlconn.ErrPoolExhausted) && settings.NeedsCopy() && !settings.IsHeld() && s.sequencer != nil {
+		a.copy.phase = copyPausing
+		a.copy.pausingTable = settings.CopyTables[0].Table
+		if s.attempt.phase != copyPausing {
+			return errRestart
+		}
+	}
 	if s.attempt.phase == copySwitching {
 		a.files.nextCheckTime = time.Time{}
 		return a.copy.finishSession(err, s.hasReachedCopyEntry)
@@ -194,13 +204,20 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	s.encoding = info.Encoding
 	connector := &connector{
 		ctx: s.group.ctx, subscription: s.subscription, store: s.control.store, epoch: s.epoch, encoding: info.Encoding,
-		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites,
+		activity: s.control.activity, poolLimit: &s.poolLimit, localWrites: &s.localWrites, deletions: &s.files.deletions,
 	}
-	follower, err := openFollower(connector, s.relay, &s.cycles, s.logger)
+	if s.fillfactors == nil || s.fillfactors.id != connector.store.ID {
+		s.fillfactors = newFillfactorAdjuster(connector.store.ID, s.logger)
+	}
+	follower, err := openFollower(connector, s.relay, &s.cycles, s.fillfactors, s.progress.isCopying())
 	if err != nil {
 		return err
 	}
-	s.group.startTask(func() error { return follower.followPublisher(s.progress.isCopying) })
+	if recovered.state.IsHeld() && sqlconn.IsPooled(follower.conn.PgConn()) {
+		sqlconn.Close(follower.conn) // for the copy
+	} else {
+		s.group.startTask(func() error { return follower.followPublisher(s.progress.isCopying) })
+	}
 	s.progress.startStream(*info)
 
 	if err = s.startSchemaTasks(connector); err != nil {
@@ -223,7 +240,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 	s.buffer = buffer
 
 	direct := &directApplier{entryBuffer: buffer, acquireIdleWriter: executor.acquireIdleWriter, lockWatcher: lockWatcher}
-	speculator := &speculator{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger}
+	speculator := &speculator{connector: connector, relay: s.relay, progress: s.progress, logger: s.logger, endSession: s.group.cancel}
 	if !sqlconn.IsPooled(s.control.store.Conn.PgConn()) && limits.MaxWorkerCount > minWriterCount {
 		s.group.tasks.Go(speculator.followPreviews)
 	}
@@ -275,7 +292,12 @@ func (s *session) startCopyStep(loader *stagingLoader) error {
 			}
 		case len(loader.settings.CopyTables) == 0:
 			hasStaging, err := s.control.store.HasStaging(ctx)
-			if hasStaging {
+			if hasStaging && s.poolLimit.wasExhausted() {
+				s.progress.hasManyStagingTables.Store(false)
+				if err = s.control.store.ID.DropAllStaging(ctx, s.control.store.Conn); isRejection(err) {
+					return nil // the next session tries again
+				}
+			} else if hasStaging {
 				s.group.startTask(loader.dropStaging)
 			} else {
 				s.progress.hasManyStagingTables.Store(false)
@@ -290,7 +312,7 @@ func (s *session) startCopyStep(loader *stagingLoader) error {
 // startMonitor returns the function that publishes the effects of a complete batch.
 func (s *session) startMonitor(connector *connector, tables *tableCache) func(*order.Batch) {
 	cleanups := make(chan order.Cleanup, 16)
-	s.group.startTask((&monitor{connector: connector, progress: s.progress, files: &s.files, tables: tables, cleanups: cleanups}).runChecks)
+	s.group.startTask((&monitor{connector: connector, progress: s.progress, files: &s.files, tables: tables, cleanups: cleanups, restarts: &s.restarts}).runChecks)
 	s.group.startTask(func() error { return s.subscriberTimeline.watchPromotions(s.group.ctx, s.progress) })
 	return func(batch *order.Batch) {
 		s.progress.applyBatch(batch)
@@ -310,6 +332,9 @@ func (s *session) recordStop(cause error) error {
 	}
 	if !isStop || stop.lsn == 0 || s.sequencer == nil || stop.state == protocol.StateDisconnected {
 		return cause
+	}
+	if isLockTableFull(cause) {
+		s.sequencer.MarkAllContended()
 	}
 	if s.sequencer.ShouldRetryStop() {
 		return errRestart

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/target"
@@ -28,10 +29,11 @@ import (
 //
 // Only step 3 commits, so a wrong preview costs time and nothing else.
 type speculator struct {
-	connector *connector
-	relay     *relayClient
-	progress  *statusTracker
-	logger    *slog.Logger
+	connector  *connector
+	relay      *relayClient
+	progress   *statusTracker
+	logger     *slog.Logger
+	endSession func(cause error)
 
 	// current belongs to the goroutine that removes it.
 	current atomic.Pointer[speculation]
@@ -106,7 +108,12 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 		return nil
 	}
 	taken.stopWriting()
-	<-taken.stopped
+	select {
+	case <-taken.stopped:
+	case <-time.After(stallTimeout):
+		s.endSession(errSpeculationSilent) // the next session terminates the backend, which holds row locks
+		<-taken.stopped
+	}
 	if taken.writer == nil || next.Header.Kind != entry.Commit || next.IsRowByRow || !next.HasTransaction {
 		taken.disconnect(nil)
 		return nil
@@ -125,6 +132,7 @@ func (s *speculator) takeSpeculation(next order.Entry) *speculation {
 }
 
 var (
+	errSpeculationSilent   = fmt.Errorf("the connection that has written rows ahead of their commit does not answer, so %w", errRestart)
 	errWrongSpeculation    = fmt.Errorf("the rows that were written ahead of a commit differ from those of its entry, so %w", errRestart)
 	errSpeculationUnusable = fmt.Errorf("a transaction that started ahead of its position cannot run DDL, TRUNCATE, triggers or defaults, so %w", errRestart)
 )

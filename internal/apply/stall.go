@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -43,6 +44,10 @@ type stallWatcher struct {
 	conn *pgx.Conn
 	// standbyWaiters is the last result of standbyWaitSQL. Without track_activities, the server has no start time of a wait.
 	standbyWaiters []string
+	// lockWaitSamples has a bit for each of the last checks since a response of the subscriber, which is set if it has found
+	// a lock wait. Short waits can follow each other without end.
+	lockWaitSamples uint8
+	lastLockWait    *failure.Error
 }
 
 // watchProgress runs until ctx ends.
@@ -50,7 +55,12 @@ func (w *stallWatcher) watchProgress(ctx context.Context) {
 	defer w.closeConnection()
 	lastMark := w.progress.getConfirmed()
 	advancedAt := time.Now()
+	var lastResponseCount int64
 	for task.Sleep(ctx, stallCheckInterval) == nil {
+		if count := w.activity.responseCount.Load(); count != lastResponseCount {
+			lastResponseCount = count
+			w.lockWaitSamples = 0
+		}
 		if mark := w.progress.getConfirmed(); mark != lastMark {
 			lastMark = mark
 			advancedAt = time.Now()
@@ -84,7 +94,7 @@ func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	earlierWaiters := w.standbyWaiters
 	w.standbyWaiters = nil
 	graph := waitGraph{ownPIDs: w.activity.listBackendPIDs()}
-	err := w.conn.QueryRow(ctx, standbyWaitSQL, graph.ownPIDs).Scan(&standbyNames, &w.standbyWaiters)
+	err := sqlconn.QueryAsLogin(ctx, w.conn, standbyWaitSQL, graph.ownPIDs, &standbyNames, &w.standbyWaiters)
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +105,14 @@ func (w *stallWatcher) readCause(ctx context.Context) (*failure.Error, error) {
 	graph.waits, err = store.ListLockWaits(ctx, w.conn)
 	if wait := graph.findExternalWait(minStallWaitDuration); wait != nil {
 		return graph.describeWait(wait), nil
+	}
+	w.lockWaitSamples <<= 1
+	if wait := graph.findExternalWait(0); wait != nil {
+		w.lockWaitSamples |= 1
+		w.lastLockWait = graph.describeWait(wait)
+	}
+	if bits.OnesCount8(w.lockWaitSamples) >= int(minStallWaitDuration/stallCheckInterval) {
+		return w.lastLockWait, nil
 	}
 	return nil, err
 }

@@ -42,8 +42,10 @@ type statusTracker struct {
 	copy         copier.Progress
 	// hasManyStagingTables extends a copy until they are dropped, which slows the writers as long as it lasts.
 	hasManyStagingTables atomic.Bool
-	settingsApplied      chan struct{} // signals a complete record
-	checked              chan struct{} // signals finishCheck to sendReports
+	// isRelayStalled reports that the relay of the last receipt receives no WAL.
+	isRelayStalled  atomic.Bool
+	settingsApplied chan struct{} // signals a complete record
+	checked         chan struct{} // signals finishCheck to sendReports
 
 	mutex       sync.Mutex
 	info        protocol.StreamInfo

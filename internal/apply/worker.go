@@ -15,7 +15,7 @@ import (
 const maxBatchCount = schedule.MaxBatchCount * schedule.SmallBatchFactor
 
 // worker is a connection that executes runs. It sends each with one Sync, without waiting for the
-// result of the previous one.
+// result of the previous one unless it is pooled.
 type worker struct {
 	// runs never blocks its sender. It gets at most one run for each batch, besides two that run ahead, and an
 	// unsent run stops the commits within maxBatchCount batches.
@@ -40,13 +40,21 @@ func startWorker(group *taskGroup, id store.ID, openWriter func() (*target.Write
 		}
 		sent := make(chan sentRun, maxBatchCount)
 		defer close(sent)
-		group.startTask(func() error { return receiveResults(writer.Conn, sent, completeRun) })
-		return w.sendRuns(group.ctx, newStepEncoder(writer, id), sent)
+		completions := make(chan struct{}, 1)
+		group.startTask(func() error {
+			return receiveResults(writer.Conn, sent, func(id schedule.WorkerID) {
+				if writer.Conn.IsPooled {
+					completions <- struct{}{}
+				}
+				completeRun(id)
+			})
+		})
+		return w.sendRuns(group.ctx, newStepEncoder(writer, id), sent, completions)
 	})
 	return w
 }
 
-func (w *worker) sendRuns(ctx context.Context, encoder *stepEncoder, sent chan<- sentRun) error {
+func (w *worker) sendRuns(ctx context.Context, encoder *stepEncoder, sent chan<- sentRun, completions <-chan struct{}) error {
 	for {
 		select {
 		case run := <-w.runs:
@@ -56,6 +64,13 @@ func (w *worker) sendRuns(ctx context.Context, encoder *stepEncoder, sent chan<-
 			}
 			sendValue(ctx, sent, sentRun{Run: run, statementCounts: statementCounts})
 			encoder.writer.Conn.SendSync()
+			if encoder.writer.Conn.IsPooled {
+				select {
+				case <-completions:
+				case <-ctx.Done():
+					return nil
+				}
+			}
 		case w.idleWriter <- encoder.writer:
 		case <-ctx.Done():
 			return nil

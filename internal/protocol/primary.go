@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"slices"
+	"time"
 
 	"pgfanout/internal/base/pg"
 )
@@ -29,6 +30,16 @@ type PrimaryRequest struct {
 	SlotRequest
 	Primary   SubscriberPrimary `json:"primary"`
 	Addresses []string          `json:"addresses"` // of all hosts in the DSN
+	// Epoch, unless it is 0, replaces Primary. It orders the starts of appliers, and EpochAge is the time since this one's.
+	Epoch    int64         `json:"epoch,string,omitzero"`
+	EpochAge time.Duration `json:"epoch_age_nanoseconds,omitzero"`
+}
+
+// PrimaryResponse is the relay's answer to a PrimaryRequest.
+type PrimaryResponse struct {
+	SubscriberPrimary // that remains stored
+	// HasLaterEpoch reports that an applier with a higher epoch has run since the start of the request's.
+	HasLaterEpoch bool `json:"later_epoch,omitzero"`
 }
 
 // IsSupersededBy reports whether the request's primary is a former one, given a stored primary.
@@ -36,7 +47,7 @@ func (r *PrimaryRequest) IsSupersededBy(stored SubscriberPrimary) bool {
 	return stored.Supersedes(r.Primary) && stored.Address != r.Primary.Address && slices.Contains(r.Addresses, stored.Address)
 }
 
-// RecordPrimary stores the request's primary unless the stored one supersedes it, and returns the one that remains.
-func (c *Client) RecordPrimary(ctx context.Context, request PrimaryRequest) (SubscriberPrimary, error) {
-	return postRequest[SubscriberPrimary](ctx, c, PathPrimary, request)
+// RecordPrimary stores the request's primary unless the stored one supersedes it.
+func (c *Client) RecordPrimary(ctx context.Context, request PrimaryRequest) (PrimaryResponse, error) {
+	return postRequest[PrimaryResponse](ctx, c, PathPrimary, request)
 }

@@ -23,14 +23,14 @@ func StartServer(t testing.TB, version int) *pgserver.Server {
 	return server
 }
 
-// OpenWriter returns a writer with the applier's settings, followed by settingsSQL.
-func OpenWriter(t testing.TB, server *pgserver.Server, settingsSQL string) *target.Writer {
+// OpenWriter returns a writer with the applier's settings, and with dsnSuffix in its DSN.
+func OpenWriter(t testing.TB, server *pgserver.Server, dsnSuffix string) *target.Writer {
 	t.Helper()
-	conn, err := sqlconn.ConnectSubscriber(t.Context(), &config.Subscription{DSN: server.GetDSN("postgres")}, "test", nil)
+	conn, err := sqlconn.ConnectSubscriber(t.Context(), &config.Subscription{DSN: server.GetDSN("postgres") + " " + dsnSuffix}, "test", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	pgserver.MustExec(t, conn, "SET session_replication_role = replica; SET synchronous_commit = off;"+target.LookupSettings+settingsSQL)
+	pgserver.MustExec(t, conn, "SET session_replication_role = replica; SET synchronous_commit = off;"+target.LookupSettings)
 	pipelineConn, err := pipeline.New(t.Context(), conn.PgConn(), target.TranslateError)
 	if err != nil {
 		t.Fatal(err)

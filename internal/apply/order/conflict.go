@@ -33,8 +33,10 @@ type Memory struct {
 	ddl             entry.Header
 	ddlAttemptCount int
 	// dueVerdict is a verdict at the position whose transaction must be prepared first, unless its Kind is 0.
-	dueVerdict     entry.Header
-	isContended    map[pg.LSN]bool // by prepare LSN
+	dueVerdict  entry.Header
+	isContended map[pg.LSN]bool // by prepare LSN
+	// lockTableLSNs has the contended transactions that have only filled the lock table, and so can be deferred in memory.
+	lockTableLSNs  []pg.LSN
 	wasCopyBlocked bool
 
 	earlyLockedLSNs    []pg.LSN // see earlylock.go
@@ -55,6 +57,7 @@ func (s *Sequencer) pruneMemory() {
 	}
 	m.wasCopyBlocked = m.wasCopyBlocked && s.settings.NeedsCopy()
 	maps.DeleteFunc(m.isContended, func(lsn pg.LSN, _ bool) bool { return lsn < s.position.LSN && s.table.byLSN[lsn] == nil })
+	m.lockTableLSNs = slices.DeleteFunc(m.lockTableLSNs, func(lsn pg.LSN) bool { return !m.isContended[lsn] })
 }
 
 func (s *Sequencer) isWithholding() bool { return s.memory.ddl.Kind != 0 }
@@ -141,8 +144,22 @@ func (m *Memory) markContended(lsns ...pg.LSN) (hasChanged bool) {
 	for _, lsn := range lsns {
 		hasChanged = hasChanged || !m.isContended[lsn]
 		m.isContended[lsn] = true
+		if index := slices.Index(m.lockTableLSNs, lsn); index >= 0 {
+			m.lockTableLSNs = slices.Delete(m.lockTableLSNs, index, index+1)
+			hasChanged = true
+		}
 	}
 	return hasChanged
+}
+
+// MarkAllContended makes later sessions release the locks of each pending transaction once the relay has its verdict.
+func (s *Sequencer) MarkAllContended() {
+	m := s.memory
+	for _, lsn := range s.table.listLSNs((*transaction).isPending) {
+		if !m.isContended[lsn] && m.markContended(lsn) {
+			m.lockTableLSNs = append(m.lockTableLSNs, lsn)
+		}
+	}
 }
 
 // deferContended rolls back the contended transactions whose verdicts the relay has.

@@ -63,6 +63,7 @@ func isRowChange(message entry.Message) bool {
 // deferPrepare consumes the current Prepare entry if it can be deferred.
 func (s *Sequencer) deferPrepare() (isDeferred bool, err error) {
 	_, isContended := slices.BinarySearch(s.resolvedLSNs, s.header.LSN)
+	isContended = isContended && !slices.Contains(s.memory.lockTableLSNs, s.header.LSN)
 	isRolledBack := s.isStopRolledBack()
 	if !isRolledBack && (!s.header.IsResolved && !isContended || s.isSkipped() || s.isDue(s.header.LSN)) {
 		return false, nil

@@ -6,7 +6,6 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/schema"
 )
 
 // This file handles the transactions that do not end by their verdict on the subscriber:
@@ -28,8 +27,8 @@ func (id EntryID) matchesHeader(header *entry.Header) bool {
 // SkippedPrepare is a Prepare entry that an operator has skipped, and whose verdict follows the position.
 type SkippedPrepare struct {
 	LSN pg.LSN
-	// CopiedTables has the tables of the copies that lack its rows because it was in doubt. Its commit repeats those.
-	CopiedTables []schema.TableName
+	// CopiedTables has the copies that lack its rows because it was in doubt, each with only its Table. Its commit repeats them.
+	CopiedTables []entry.PendingCopy
 }
 
 func (b *recordBuilder) recordSkip(t *transaction) {
@@ -45,8 +44,8 @@ func (s *Sequencer) isOmittedByCopy(t *transaction) bool {
 // addCopiedTables records that the pending copies lack the rows of a skipped transaction.
 func (s *Sequencer) addCopiedTables(t *transaction) {
 	for _, pending := range s.copiedTables {
-		if !slices.Contains(t.copiedTables, pending.Table) {
-			t.copiedTables = append(slices.Clip(t.copiedTables), pending.Table)
+		if copied := (entry.PendingCopy{Table: pending.Table}); !slices.Contains(t.copiedTables, copied) {
+			t.copiedTables = append(slices.Clip(t.copiedTables), copied)
 		}
 	}
 }
@@ -59,8 +58,8 @@ func (s *Sequencer) repeatCopies(t *transaction) error {
 	if err := s.drainBatches(); err != nil {
 		return err
 	}
-	for _, table := range t.copiedTables {
-		s.AddPendingCopy(entry.PendingCopy{Table: table, Mode: entry.CopyModeHold, LSN: s.header.LSN})
+	for _, copied := range t.copiedTables {
+		s.AddPendingCopy(entry.PendingCopy{Table: copied.Table, Mode: entry.CopyModeHold, LSN: s.header.LSN})
 	}
 	if err := s.StoreState(); err != nil {
 		return err

@@ -51,6 +51,11 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	memory := options.Memory
 	// A change that precedes their verdicts may wait behind that DDL, or be stopped until it has run.
 	releasedLSNs, err := options.Store.ListBlockingDDL(ctx)
+	if err == nil && options.MayHaveRestoredPrepares {
+		var own map[pg.LSN]OwnTransaction
+		own, err = options.Store.ListOwnTransactions(ctx)
+		releasedLSNs = slices.AppendSeq(releasedLSNs, maps.Keys(own))
+	}
 	if err == nil && len(releasedLSNs) > 0 {
 		err = releaseBeforeVerdicts(ctx, options, releasedLSNs)
 	}
@@ -75,7 +80,7 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	}
 	isInterrupted := func(t *transaction) bool {
 		_, exists := own[t.LSN]
-		return t.actual == adopted && t.recorded != unrecorded || options.HasCrashed && t.actual == prepared && !exists
+		return t.actual == adopted && t.recorded != unrecorded || options.MayHaveLostPrepares && t.actual == prepared && !exists
 	}
 	if err = s.rollBackPrepares(append(releasedLSNs, s.table.listLSNs(isInterrupted)...), released); err != nil {
 		return nil, err

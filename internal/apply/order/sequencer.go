@@ -14,6 +14,11 @@ type LSNRange struct{ StartLSN, EndLSN pg.LSN }
 
 func (r LSNRange) containsEnd(endLSN pg.LSN) bool { return r.StartLSN < endLSN && endLSN <= r.EndLSN }
 
+// CrashState describes the subscriber's crashes since the last Recover. The crash recovery of PostgreSQL 17 and 18 loses a
+// prepared transaction whose state file is newer than the checkpoint. The next start restores it, without the rows
+// that a query has meanwhile marked as aborted.
+type CrashState struct{ MayHaveLostPrepares, MayHaveRestoredPrepares bool }
+
 // Options is what a Sequencer needs before its stream is open.
 type Options struct {
 	Store Store
@@ -21,9 +26,7 @@ type Options struct {
 	RunWithTimeout func(func(context.Context) error) error
 	Memory         *Memory
 
-	// HasCrashed reports that the subscriber may have crashed since the last Recover. The crash recovery of PostgreSQL 17
-	// and 18 can lose a prepared transaction whose state file an incomplete checkpoint has written.
-	HasCrashed bool
+	CrashState
 
 	Skip EntryID // of the last stop, if an operator has skipped it
 	// StopLSN is the entry of the last stop. It is tried alone, so that no later PREPARE runs ahead of it.

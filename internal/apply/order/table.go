@@ -5,7 +5,7 @@ import (
 
 	"pgfanout/internal/apply/schedule"
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/format/schema"
+	"pgfanout/internal/format/entry"
 )
 
 // Identity distinguishes the transactions that different histories of the publisher prepared at one LSN.
@@ -74,7 +74,7 @@ type transaction struct {
 	adoption *Adopted       // if actual is adopted
 	buffered *bufferedEntry // if it is deferred in memory
 	// copiedTables is SkippedPrepare.CopiedTables.
-	copiedTables []schema.TableName
+	copiedTables []entry.PendingCopy
 	// isRequested means that it is released or deferred, and the stream has yet to deliver it.
 	isRequested bool
 	// isCoalesced means that it is deferred, and the current entry ends it without a PREPARE.

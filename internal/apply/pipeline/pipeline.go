@@ -46,6 +46,9 @@ type Conn struct {
 	Buffer []byte
 	// OnProgress is called repeatedly while Send writes a large buffer.
 	OnProgress func()
+	// IsPooled reports a connection pooler, which can give the backend to another client after any Sync. A
+	// sequence must then not start before the previous one has been awaited.
+	IsPooled bool
 
 	socket         net.Conn
 	statementNames map[string]string // by SQL text

@@ -94,7 +94,7 @@ func (s *subscriber) planTransaction(planner *plan.Planner, batch *plan.Batch, s
 // applyTransactions uses as few batches as the planner permits. It returns the server's rejection, if any.
 func (s *subscriber) applyTransactions(source *publisher, transactions ...[]change) error {
 	if s.writer == nil {
-		s.writer = targettest.OpenWriter(s.t, s.server, "SET search_path = "+s.table.Source.Name.Namespace+", public")
+		s.writer = targettest.OpenWriter(s.t, s.server, "search_path="+s.table.Source.Name.Namespace+",public")
 		s.writer.IsPruningBlocked = &s.isPruningBlocked
 	}
 	planner := plan.Planner{UniqueOrder: s.uniqueOrder}

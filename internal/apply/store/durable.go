@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
 )
@@ -53,13 +54,15 @@ func requireCompleteRestore(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// HasCrashed reports whether the subscriber may have crashed or failed over since the last RecordRecovery.
-func (s *Store) HasCrashed(ctx context.Context) (hasCrashed bool, err error) {
-	err = s.Conn.QueryRow(ctx, "SELECT ($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)", s.ID).Scan(&hasCrashed)
-	return hasCrashed, err
+// ReadCrashState tells what has happened to the subscriber since the last RecordRecovery. A crash resets the statistics.
+func (s *Store) ReadCrashState(ctx context.Context) (state order.CrashState, err error) {
+	err = s.Conn.QueryRow(ctx, `SELECT has_crashed, has_crashed AND current_setting('server_version_num')::int >= 170000
+			AND (SELECT min(stats_reset) < pg_postmaster_start_time() FROM pg_stat_slru) IS NOT FALSE
+		FROM (SELECT ($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)) marker (has_crashed)`, s.ID).Scan(&state.MayHaveLostPrepares, &state.MayHaveRestoredPrepares)
+	return state, err
 }
 
-// RecordRecovery makes HasCrashed false.
+// RecordRecovery resets the result of ReadCrashState.
 func (s *Store) RecordRecovery(ctx context.Context) error {
 	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.unlogged_markers VALUES ($1, 'recovery') ON CONFLICT DO NOTHING", s.ID)
 	return err

@@ -84,7 +84,9 @@ func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 			_, err = s.Conn.Exec(ctx, "UPDATE pgfanout.subscriptions SET epoch = $2 WHERE id = $1 AND epoch < $2", s.ID, epoch)
 			return err
 		}
-		_, err = s.Conn.Exec(ctx, `SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_locks l
+		// A default role need not have the privileges of its login.
+		_, err = s.Conn.Exec(ctx, `SELECT (SELECT pg_catalog.set_config('role', 'none', true) FROM pg_catalog.pg_stat_get_activity(l.pid) WHERE NOT pg_catalog.pg_has_role(usesysid, 'USAGE')
+				AND pg_catalog.pg_has_role(session_user, usesysid, 'USAGE')), pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_locks l
 			WHERE `+advisoryLockCondition+` AND `+lockKeyExpression+` = $1 AND granted AND mode = 'ShareLock'
 			AND pid <> pg_catalog.pg_backend_pid()`, key)
 		if err != nil {
@@ -98,4 +100,11 @@ func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 func (s *Store) Unfence(ctx context.Context) error {
 	_, err := s.Conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_unlock($1)", s.ID.getLockKey(lockFence, 0))
 	return err
+}
+
+// HasRunningApplier reports whether a connection has joined a session of the subscription.
+func (s *Store) HasRunningApplier(ctx context.Context) (exists bool, err error) {
+	err = s.Conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_locks l WHERE "+advisoryLockCondition+" AND "+lockKeyExpression+" = $1 AND granted AND mode = 'ShareLock')",
+		s.ID.getLockKey(lockFence, 0)).Scan(&exists)
+	return exists, err
 }

@@ -10,6 +10,8 @@ const (
 	lockPrepare
 	lockPreparing
 	lockGroup
+	// lockOmittedParent, without a subscription ID, marks a transaction in which pgfanout.lock_partition_parent has omitted a table's lock.
+	lockOmittedParent
 	lockKindBits  = 3
 	lockValueBits = 53
 	lockValueMask = 1<<lockValueBits - 1

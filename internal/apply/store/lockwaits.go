@@ -111,6 +111,10 @@ func (id ID) ListLockWaits(ctx context.Context, conn *pgx.Conn) (map[int64]*Lock
 	var blocked []*LockWait
 	for _, wait := range waits {
 		wait.IsOrdering = wait.advisoryKey != 0 && wait.advisoryKey&^(1<<(lockValueBits+lockKindBits)-1) == id.getLockKey(0, 0)
+		// A trigger's key can look the same. The subscription awaits a prepared transaction only in shared mode.
+		if slices.Contains(wait.BlockingPIDs, 0) && (wait.mode != "ShareLock" || wait.advisoryKey&^lockValueMask != id.getLockKey(lockPrepare, 0)) {
+			wait.IsOrdering = false
+		}
 		if !wait.IsOrdering && slices.Contains(wait.BlockingPIDs, 0) {
 			blocked = append(blocked, wait)
 		}
@@ -177,11 +181,14 @@ func (s *Store) ListBlockingDDL(ctx context.Context) (lsns []pg.LSN, err error) 
 	return lsns, err
 }
 
-// HasUnlockedParent reports whether a prepared transaction holds the lock of ATTACH PARTITION on a partitioned
-// table, but not that of pgfanout.lock_partition_parent.
+// HasUnlockedParent reports whether a prepared transaction lacks the lock of pgfanout.lock_partition_parent on a table for
+// which it has called that, or on which it holds the lock of ATTACH PARTITION.
 func (s *Store) HasUnlockedParent(ctx context.Context, prepareLSN pg.LSN) (bool, error) {
 	holders, err := s.ID.listLockHolders(ctx, s.Conn, nil, `locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')
-		AND relation = ANY (ARRAY(SELECT partrelid FROM pg_catalog.pg_partitioned_table))`)
+		AND relation = ANY (ARRAY(SELECT partrelid FROM pg_catalog.pg_partitioned_table))
+		OR CASE WHEN locktype = 'advisory' AND objsubid = 1 AND classid::int8 << 32 = $1 THEN NOT EXISTS (SELECT FROM pg_catalog.pg_locks held
+			WHERE held.virtualtransaction = l.virtualtransaction AND held.relation = l.objid AND held.mode = 'AccessExclusiveLock') END`,
+		ID(0).getLockKey(lockOmittedParent, 0))
 	holder := holders[prepareLSN]
 	return err == nil && holder != nil && slices.ContainsFunc(holder.selectedLocks, func(held lock) bool {
 		return !slices.Contains(holder.selectedLocks, lock{tag: held.tag, mode: "AccessExclusiveLock"})

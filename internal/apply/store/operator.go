@@ -144,8 +144,8 @@ func (id ID) ReadKeptCondition(ctx context.Context, conn *pgx.Conn, table pg.OID
 	if err != nil || condition == "false" {
 		return condition, err
 	}
-	// A condition is invalid after one of its columns or labels was renamed.
-	if _, err = conn.Exec(ctx, "SELECT FROM "+source+" WHERE "+condition+" LIMIT 0"); sqlconn.GetErrorCode(err) != "" {
+	// A condition is invalid after one of its columns or labels was renamed. A plan could call the functions of the table's owner.
+	if _, err = conn.PgConn().Prepare(ctx, "", "SELECT FROM "+source+" WHERE "+condition, nil); sqlconn.GetErrorCode(err) != "" {
 		return "true", nil
 	}
 	return condition, err

@@ -147,7 +147,7 @@ func (s *Store) RollBackPrepared(ctx context.Context, isSelected func(pg.LSN) bo
 }
 
 // listDuplicatePrepares returns the transactions whose GID exists twice. A restart can restore one that a crash has
-// lost (see order.Options.HasCrashed), beside its replacement and without the rows that have been pruned since.
+// lost (see order.CrashState), beside its replacement and without the rows that have been pruned since.
 func (s *Store) listDuplicatePrepares(ctx context.Context) (lsns []pg.LSN, err error) {
 	var duplicateGIDs []string
 	err = s.Conn.QueryRow(ctx, "SELECT ARRAY(SELECT gid FROM pg_catalog.pg_prepared_xacts GROUP BY gid HAVING pg_catalog.count(*) > 1)").Scan(&duplicateGIDs)

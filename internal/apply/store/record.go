@@ -15,6 +15,14 @@ func listPendingCopies(r *order.Record) []entry.PendingCopy {
 	return r.Settings.CopyTables
 }
 
+func appendCopiedTable(dst []byte, copied entry.PendingCopy) []byte {
+	return schema.AppendTableName(dst, copied.Table)
+}
+
+func readCopiedTable(r *codec.Reader) entry.PendingCopy {
+	return entry.PendingCopy{Table: schema.ReadTableName(r)}
+}
+
 func appendRecord(dst []byte, record *order.Record) []byte {
 	dst = codec.AppendList(codec.AppendPosition(dst, record.Position), record.Prepared, func(dst []byte, prepared order.Prepared) []byte {
 		return codec.AppendInteger(codec.AppendBytes(codec.AppendInteger(dst, prepared.LSN), prepared.GID), prepared.Time)
@@ -26,9 +34,7 @@ func appendRecord(dst []byte, record *order.Record) []byte {
 	if settings := record.Settings; settings != nil {
 		dst = codec.AppendBool(codec.AppendBytes(codec.AppendInteger(dst, settings.Generation), settings.Encoding), settings.IsTwoPhase)
 		dst = codec.AppendList(dst, settings.PreparesToResend, codec.AppendInteger)
-		dst = codec.AppendList(dst, settings.CopyTables, func(dst []byte, pending entry.PendingCopy) []byte {
-			return schema.AppendTableName(dst, pending.Table)
-		})
+		dst = codec.AppendList(dst, settings.CopyTables, appendCopiedTable)
 	}
 	dst = codec.AppendAnchor(dst, record.Position.Anchor)
 	for _, verdict := range record.Verdicts {
@@ -47,7 +53,7 @@ func appendRecord(dst []byte, record *order.Record) []byte {
 	}
 	if hasSkips {
 		dst = codec.AppendList(dst, record.Settings.Skipped, func(dst []byte, skipped order.SkippedPrepare) []byte {
-			return codec.AppendList(codec.AppendInteger(dst, skipped.LSN), skipped.CopiedTables, schema.AppendTableName)
+			return codec.AppendList(codec.AppendInteger(dst, skipped.LSN), skipped.CopiedTables, appendCopiedTable)
 		})
 	}
 	return dst
@@ -93,7 +99,7 @@ func parseRecord(src []byte) (*order.Record, error) {
 	}
 	if r.HasInput() && record.Settings != nil { // from format version 4
 		record.Settings.Skipped = codec.ReadList(r, func(r *codec.Reader) order.SkippedPrepare {
-			return order.SkippedPrepare{LSN: codec.ReadInteger[pg.LSN](r), CopiedTables: codec.ReadList(r, schema.ReadTableName)}
+			return order.SkippedPrepare{LSN: codec.ReadInteger[pg.LSN](r), CopiedTables: codec.ReadList(r, readCopiedTable)}
 		})
 	}
 	return record, r.Finish()

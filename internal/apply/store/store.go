@@ -39,8 +39,9 @@ const FormatVersion = 4
 var schemaFiles embed.FS
 
 var subscriberSchema = migration.Schema{
-	Files: schemaFiles, HistoryTable: "subscriber_migrations", InitialTable: "subscriptions",
-	LockSQL: fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d)", int64(installLockKey)),
+	Files: schemaFiles, HistoryTable: "subscriber_migrations", InitialTable: "subscriptions", FormerFunctions: []string{"claim_key"},
+	OptionalMigrations: []string{"005_publisher_index.sql"},
+	LockSQL:            fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d)", int64(installLockKey)),
 }
 
 // ID identifies a subscription within one subscriber database.
@@ -69,6 +70,15 @@ func Find(ctx context.Context, conn *pgx.Conn, name string) (*Store, error) {
 		return nil, err
 	}
 	return store, subscriberSchema.Migrate(ctx, conn)
+}
+
+// ProtectTables keeps other roles from writing the store's tables.
+func (s *Store) ProtectTables(ctx context.Context) error {
+	names, err := subscriberSchema.ListTables()
+	if err == nil {
+		_, err = s.Conn.Exec(ctx, "SELECT pgfanout.protect_tables($1)", names)
+	}
+	return err
 }
 
 // Inspect is Find that changes nothing. The store may lack the tables and columns of later migrations.

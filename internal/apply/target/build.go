@@ -64,11 +64,22 @@ func buildTable(source *schema.Table, d *definition) (*Table, error) {
 		return nil, err
 	}
 	t.addPartitions(d.partitions)
+	if len(d.partiallyPublished) > 0 && name.Namespace != "pgfanout" {
+		t.preventMerging()
+	}
 	// CountKey needs one descriptor with a Key.
 	if t.refusesMerge || len(t.DeferrableKeys) > 0 && (t.Key == nil || source.Bound != nil) {
 		t.BarrierKinds |= Insert | Update | Delete
 	}
 	return t.Table, nil
+}
+
+// preventMerging makes the planner write every version of a row.
+func (t tableBuilder) preventMerging() {
+	t.IsSequential = true
+	for index := range t.Columns {
+		t.Columns[index].IsRestricted = true
+	}
 }
 
 // NewUnloggedFailure refuses a table because it or a partition, whose quoted name is memberName, is UNLOGGED.

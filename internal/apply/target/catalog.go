@@ -14,7 +14,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-var localLookupSettings = formatTransition(plannerDefault, plannerLookup, "true") + "; SET LOCAL enable_sort = on; SET LOCAL TimeZone = 'UTC';"
+var localLookupSettings = formatTransition(plannerDefault, plannerLookup, "true") + "; SET LOCAL enable_sort = on; SET LOCAL TimeZone = 'UTC'; SET LOCAL search_path = pg_catalog, pg_temp;"
 
 // readCatalog runs queries with LookupSettings and one snapshot. They use subqueries in place of joins,
 // which leaves the planner no join order to search or to get wrong.
@@ -40,6 +40,7 @@ const tableNameSQL = `c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_ca
 const isWritableSQL = `(SELECT bool_and(pg_catalog.has_table_privilege(c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) p)`
 
 const (
+	setRolePrivilegeSQL       = `CASE WHEN pg_catalog.current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END`
 	isWritableByOwnerSQL      = `pg_catalog.has_schema_privilege(c.relowner, c.relnamespace, 'USAGE') AND ` + hasOwnerPrivilegesSQL
 	hasOwnerPrivilegesSQL     = `(SELECT bool_and(pg_catalog.has_table_privilege(c.relowner, c.oid, p)) FROM unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}'::text[]) p)`
 	hasRowSecurityForOwnerSQL = `c.relrowsecurity AND c.relforcerowsecurity AND (SELECT NOT (rolsuper OR rolbypassrls) FROM pg_catalog.pg_roles WHERE oid = c.relowner)`
@@ -67,6 +68,12 @@ type relationRow struct {
 	HasDefaults            bool // of a column, or possibly of its type
 	CanCreateInSchema      bool
 	HasOwnerPrivileges     bool // the owner has not revoked its own on the table
+	// HasExpressions is false if, apart from defaults, the table has no object in which its owner could name a function.
+	HasExpressions bool
+	// HasAssumableMember reports that SET ROLE accepts a less privileged owner of the table or of a partition.
+	HasAssumableMember bool
+	// CanUseExecutor reports that Role can create an executor, and that the owner can use the sequences of the defaults.
+	CanUseExecutor bool
 }
 
 const relationSQL = `
@@ -79,12 +86,25 @@ SELECT c.oid, members, c.relkind = 'p',
   coalesce((SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class
     WHERE oid = ANY (members) AND relkind = 'r' AND relpersistence = 'u' LIMIT 1), ''),
   coalesce((SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class WHERE oid = ANY (members) AND relkind = 'f' LIMIT 1), ''),
-  coalesce(CASE WHEN pg_catalog.pg_has_role(session_user, c.relowner, CASE WHEN pg_catalog.current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+  coalesce(CASE WHEN pg_catalog.pg_has_role(session_user, c.relowner, ` + setRolePrivilegeSQL + `)
     THEN nullif(pg_catalog.pg_get_userbyid(c.relowner), current_user) END::text, ''),
   CASE WHEN pg_catalog.pg_has_role(c.relowner, current_user, 'USAGE') OR $1 = 'pgfanout' THEN '' ELSE pg_catalog.pg_get_userbyid(c.relowner)::text END,
   ` + isWritableByOwnerSQL + `, ` + hasRowSecurityForOwnerSQL + `,
   (SELECT bool_or(atthasdef OR atttypid >= 16384) FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0) IS TRUE,
-  pg_catalog.has_schema_privilege(c.relnamespace, 'CREATE'), ` + hasOwnerPrivilegesSQL + `
+  pg_catalog.has_schema_privilege(c.relnamespace, 'CREATE'), ` + hasOwnerPrivilegesSQL + `,
+  c.relkind = 'p' OR c.relispartition OR c.relchecks > 0
+    OR EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('R', 'A')
+      UNION ALL SELECT FROM pg_catalog.pg_index WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+      UNION ALL SELECT FROM pg_catalog.pg_statistic_ext WHERE stxrelid = c.oid AND stxexprs IS NOT NULL
+      UNION ALL SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND (attgenerated <> ''
+        OR atttypid >= 16384 AND (SELECT typtype <> 'b' OR typcategory = 'A' FROM pg_catalog.pg_type WHERE oid = atttypid))),
+  EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY (members) AND NOT pg_catalog.pg_has_role(relowner, current_user, 'USAGE')
+    AND pg_catalog.pg_has_role(session_user, relowner, ` + setRolePrivilegeSQL + `)),
+  CASE WHEN NOT pg_catalog.pg_has_role(c.relowner, current_user, 'USAGE')
+    THEN pg_catalog.has_schema_privilege(pg_catalog.to_regnamespace('pgfanout'), 'CREATE WITH GRANT OPTION') AND (
+      SELECT bool_and(pg_catalog.has_sequence_privilege(c.relowner, (SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid = refobjid), 'USAGE, UPDATE'))
+      FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_attrdef'::regclass
+        AND objid = ANY (ARRAY(SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid = c.oid))) IS NOT FALSE END IS TRUE
 FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) tree(members)
 WHERE ` + tableNameSQL + ` AND c.relkind IN ('r', 'p')`
 
@@ -213,10 +233,12 @@ type definition struct {
 	partitions         []partitionRow // only if the table is partitioned
 	triggers           []triggerRow
 	memberFingerprints []fingerprintRow
-	fingerprint        int64 // their sum
+	fingerprint        int64            // their sum
+	typeFingerprints   []fingerprintRow // of the composite types that the columns contain
+	partiallyPublished []memberRow
 	guardStatements    []string
 	defaults           []defaultRow
-	ownerCode          []ownerCodeRow // read only for an UnprivilegedOwner
+	ownerCode          []ownerCodeRow
 	executor           executor
 	database           databaseRow // read only if canQuery
 }
@@ -247,8 +269,16 @@ func readDefinitions(ctx context.Context, conn *pgx.Conn, names []schema.TableNa
 		queueTableRows(batch, partitionsSQL, definitions, func(d *definition) *[]partitionRow { return selectIf(d.relation.IsPartitioned, &d.partitions) })
 		queueTableRows(batch, defaultsSQL, definitions, func(d *definition) *[]defaultRow { return selectIf(d.relation.HasDefaults, &d.defaults) })
 		queueTableRows(batch, triggersSQL, definitions, func(d *definition) *[]triggerRow { return selectIf(d.relation.HasTriggers, &d.triggers) })
-		queueTableRows(batch, ownerCodeSQL, definitions, func(d *definition) *[]ownerCodeRow { return selectIf(d.relation.UnprivilegedOwner != "", &d.ownerCode) })
+		queueTableRows(batch, ownerCodeSQL, definitions, func(d *definition) *[]ownerCodeRow {
+			return selectIf(d.relation.HasExpressions || d.relation.HasDefaults, &d.ownerCode)
+		})
 		queueTableRows(batch, memberFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow { return selectIf(isInstalled, &d.memberFingerprints) })
+		queueTableRows(batch, typeFingerprintsSQL, definitions, func(d *definition) *[]fingerprintRow {
+			return selectIf(isInstalled && d.relation.HasExpressions, &d.typeFingerprints)
+		})
+		queueTableRows(batch, partialPublicationSQL, definitions, func(d *definition) *[]memberRow {
+			return selectIf(isInstalled && d.relation.MayBePublished, &d.partiallyPublished)
+		})
 		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}

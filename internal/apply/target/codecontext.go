@@ -13,28 +13,26 @@ import (
 // CodeContext is the session state in which a statement runs the subscriber's triggers and defaults. The
 // zero value is the connection's own.
 type CodeContext struct {
-	role            string // as SQL, or empty for the connection's
-	canQuery        bool
-	appliesPolicies bool // with row_security = off, a query that a policy affects would fail
+	role              string // as SQL, or empty for the connection's
+	canQuery          bool
+	appliesPolicies   bool // with row_security = off, a query that a policy affects would fail
+	hasUserSearchPath bool
 }
 
 // getCodeContext returns the context for operations of the given kinds. An executor needs none.
 func (t *Table) getCodeContext(kinds OperationKind) CodeContext {
 	if t.IsConfined() || (t.IsolatedKinds|FireDeferredTriggers)&kinds == 0 {
-		return CodeContext{}
+		return CodeContext{hasUserSearchPath: t.hasCode && !t.IsConfined()}
 	}
 	canQuery := (t.QueryKinds|FireDeferredTriggers)&kinds != 0
-	return CodeContext{role: t.ownerRole, canQuery: canQuery, appliesPolicies: canQuery && t.definition.database.hasPolicies}
+	return CodeContext{role: t.ownerRole, canQuery: canQuery, appliesPolicies: canQuery && t.definition.database.hasPolicies, hasUserSearchPath: t.hasCode}
 }
 
 func (t *Table) runsAsOwner(kinds OperationKind) bool {
-	return t.usesExecutor(kinds) || t.getCodeContext(kinds).role != ""
+	return t.IsConfined() && t.hasCode || t.getCodeContext(kinds).role != ""
 }
 
-// usesExecutor excludes the kinds that only read the table, and write pgfanout.key_claims.
-func (t *Table) usesExecutor(kinds OperationKind) bool {
-	return t.IsConfined() && kinds&(CountKey|VerifyUnique) == 0
-}
+func (t *Table) isShapeOfOwner(s *shape) bool { return s.isConfined || t.runsAsOwner(s.kinds) }
 
 // GetChangeContext returns the context for any INSERT, UPDATE or DELETE of the table.
 func (t *Table) GetChangeContext() CodeContext { return t.getCodeContext(Insert | Update | Delete) }
@@ -44,6 +42,9 @@ func (t *Table) HasSameRole(other *Table) bool { return t.ownerRole == other.own
 
 // ListSetupStatements returns the statements that enter the context.
 func (c CodeContext) ListSetupStatements() (statements []string) {
+	if c.hasUserSearchPath {
+		statements = append(statements, "SELECT pgfanout.set_user_search_path()")
+	}
 	if c.role != "" {
 		statements = append(statements, "SET ROLE "+c.role)
 	}
@@ -61,6 +62,9 @@ func (c CodeContext) ListRestoreStatements() (statements []string) {
 	}
 	if c.appliesPolicies {
 		statements = append(statements, "SET row_security = off")
+	}
+	if c.hasUserSearchPath {
+		statements = append(statements, "SET search_path = pg_catalog, pg_temp")
 	}
 	if c.canQuery {
 		statements = append(statements, "SET session_replication_role = replica")

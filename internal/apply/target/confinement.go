@@ -16,7 +16,7 @@ import (
 )
 
 // Code that a less privileged owner controls must not run with the applier's privileges. SET ROLE does not ensure that, because
-// the code can undo it. So every statement that writes a table with such code is planned and executed inside an executor: a
+// the code can undo it. So the statements on a table of such an owner are planned and executed inside an executor: a
 // SECURITY DEFINER function of the owner, in which the server refuses to change the role. pgfanout.leave_executor then
 // checks the state of the session, and the executor fires the deferred triggers before the commit would.
 
@@ -25,11 +25,12 @@ type executor struct {
 	oid           pg.OID
 	name, version string
 	ownerOID      pg.OID
+	hasCode       bool // see Table
 }
 
 // provideExecutor sets d.executor if a descriptor can need it.
 func (d *definition) provideExecutor(ctx context.Context, conn *pgx.Conn) error {
-	if len(d.ownerCode) == 0 || d.relation.AssumableOwner == "" || len(d.memberFingerprints) == 0 {
+	if len(d.ownerCode) == 0 && !d.canUseOwner() || d.relation.UnprivilegedOwner == "" || d.relation.AssumableOwner == "" || len(d.memberFingerprints) == 0 {
 		return nil
 	}
 	return d.executor.load(ctx, conn, d.relation.AssumableOwner, conn.PgConn().TxStatus() == 'I')
@@ -59,22 +60,46 @@ func (e *MissingExecutorError) CreateExecutor(ctx context.Context, conn *pgx.Con
 
 // formatCall returns a statement that executes the value of the text expression. If hasResult, both return one bigint.
 func (e *executor) formatCall(expression string, hasResult bool) string {
-	return fmt.Sprintf("SELECT pgfanout.leave_executor(pgfanout.enter_executor('%d', '%s'), %s(%s, %t))", e.oid, e.version, e.name, expression, hasResult)
+	return fmt.Sprintf("SELECT pgfanout.leave_executor(pgfanout.enter_executor('%d', '%s', %t), %s(%s, %t))", e.oid, e.version, e.hasCode, e.name, expression, hasResult)
 }
 
 // formatTriggerFiring returns the statement after which no trigger event is pending.
 func (e *executor) formatTriggerFiring() string { return e.formatCall("NULL", false) }
 
-// IsConfined reports whether the table has code of a less privileged owner. The applier's role must then not
-// write it directly, or store values of its column types.
+// IsConfined reports whether the table's statements run as its less privileged owner. The applier's role must then not
+// read or write it directly, or store values of its column types.
 func (t *Table) IsConfined() bool { return t.executor != nil }
 
 // ConfineStatement returns a statement with the effect of sql, which has no parameters. If hasResult, both return one bigint.
 func (t *Table) ConfineStatement(sql string, hasResult bool) string {
-	if !t.IsConfined() {
-		return sql
+	switch {
+	case t.IsConfined():
+		return t.executor.formatCall(pg.QuoteLiteral(sql), hasResult)
+	case t.hasCode && len(t.definition.memberFingerprints) > 0:
+		return fmt.Sprintf("SELECT pgfanout.execute_with_user_search_path(%s, %t)", pg.QuoteLiteral(sql), hasResult)
 	}
-	return t.executor.formatCall(pg.QuoteLiteral(sql), hasResult)
+	return sql
+}
+
+// ConfineRead is ConfineStatement for a statement without a result that must see all rows, such as DECLARE.
+func (t *Table) ConfineRead(sql string) string { return t.confineRead(sql, false) }
+
+// ConfineCount returns an expression for the result of query, which is one bigint.
+func (t *Table) ConfineCount(query string) string { return "(" + t.confineRead(query, true) + ")" }
+
+// ConfineCondition returns an expression that is true if condition, which can query the table, is.
+func (t *Table) ConfineCondition(condition string) string {
+	if !t.IsConfined() && !t.hasCode {
+		return condition
+	}
+	return "(" + t.ConfineCount("SELECT pg_catalog.count(*) WHERE "+condition) + " > 0)"
+}
+
+func (t *Table) confineRead(sql string, hasResult bool) string {
+	if t.IsConfined() {
+		sql = "SET LOCAL row_security = off; " + sql
+	}
+	return t.ConfineStatement(sql, hasResult)
 }
 
 // ShareRows returns the statements of listStatements, which must use ConfineStatement, with those that let them
@@ -106,16 +131,30 @@ func (t *Table) ConfineBulkStatement(formatStatement func(sources ...string) str
 
 // ConfineWrite is ConfineBulkStatement for a table whose columns may have yet to follow a schema change.
 func ConfineWrite(ctx context.Context, conn *pgx.Conn, name schema.TableName, sql string) (string, error) {
-	d, err := readDefinition(ctx, conn, name)
-	if err != nil || len(d.ownerCode) == 0 {
+	t, err := loadOwner(ctx, conn, name, true)
+	if t == nil {
 		return sql, err
 	}
+	return t.ConfineBulkStatement(func(...string) string { return sql }), nil
+}
+
+// LoadOwner returns the subscriber's table without its columns, for the confinement of reads and DDL, or nil if it does not exist.
+func LoadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName) (*Table, error) {
+	return loadOwner(ctx, conn, name, false)
+}
+
+func loadOwner(ctx context.Context, conn *pgx.Conn, name schema.TableName, evaluatesDefaults bool) (*Table, error) {
+	d, err := readDefinition(ctx, conn, name)
+	if err != nil || d.relation.OID == 0 {
+		return nil, err
+	}
+	d.ownerCode = slices.DeleteFunc(d.ownerCode, func(row ownerCodeRow) bool { return row.DefaultColumn != "" && !evaluatesDefaults })
 	t := newTableBuilder(&schema.Table{Name: name}, &d.relation)
 	t.definition = d
-	if err := errors.Join(d.provideExecutor(ctx, conn), t.confineToOwner(t.findOwnerCode())); err != nil {
-		return "", err
+	if err := errors.Join(d.provideExecutor(ctx, conn), t.confineToOwner(d.ownerCode)); err != nil {
+		return nil, err
 	}
-	return t.ConfineBulkStatement(func(...string) string { return sql }), nil
+	return t.Table, nil
 }
 
 // FormatColumnsWithoutDomains returns a select list of the published columns, for a table that must not evaluate the constraints of their domains.
@@ -134,13 +173,21 @@ func (t *Table) GetRaiseSQL(cause *failure.Error) string {
 // listTriggerFirings returns the statements that fire all deferred triggers. hasPrivilegedEvents reports that statements
 // outside the executors can have left events too. The last executor fires those that belong to none of the roles.
 func listTriggerFirings(executors []*executor, hasPrivilegedEvents bool) (statements []string) {
+	var ownerOIDs []string
+	for _, e := range executors {
+		ownerOIDs = append(ownerOIDs, fmt.Sprint(e.ownerOID))
+	}
+	owners := "'{" + strings.Join(ownerOIDs, ",") + "}'"
+	if len(executors) > 1 {
+		statements = append(statements, "SELECT pgfanout.require_known_trigger_owners("+owners+")")
+	}
 	if len(executors) > 1 || hasPrivilegedEvents {
 		for _, e := range executors {
-			statements = append(statements, e.formatCall(fmt.Sprintf("pgfanout.format_trigger_firing('%d')", e.ownerOID), false))
+			statements = append(statements, e.formatCall(fmt.Sprintf("pgfanout.format_trigger_firing('%d', %s)", e.ownerOID, owners), false))
 		}
 	}
 	if hasPrivilegedEvents {
-		statements = append(statements, "DO 'BEGIN EXECUTE pgfanout.format_trigger_firing(NULL); END'")
+		statements = append(statements, "SELECT pgfanout.execute_with_user_search_path(pgfanout.format_trigger_firing(NULL, NULL), false)")
 	}
 	return append(statements, executors[len(executors)-1].formatTriggerFiring())
 }
@@ -157,9 +204,27 @@ func (w *Writer) fireConfinedTriggers(hasPrivilegedEvents bool) {
 }
 
 func (w *Writer) useExecutor(e *executor) {
-	if !slices.ContainsFunc(w.usedExecutors, func(used *executor) bool { return used.ownerOID == e.ownerOID }) {
+	if index := slices.IndexFunc(w.usedExecutors, func(used *executor) bool { return used.ownerOID == e.ownerOID }); index < 0 {
 		w.usedExecutors = append(w.usedExecutors, e)
+	} else if e.hasCode {
+		w.usedExecutors[index] = e
 	}
+}
+
+// maxLiteralRowSize keeps the literals of confineInputs, whose escapes can be nested twice, below the server's limit of 1 GiB.
+const maxLiteralRowSize = 128 << 20
+
+// needsExecutor reports whether the statement for operations runs in the table's executor. One whose guard proves that the
+// table has no expression needs none. Nor does one for a table without code get it if literals would change its values.
+func (w *Writer) needsExecutor(t *Table, operations []Operation) bool {
+	if !t.IsConfined() || t.hasCode {
+		return t.IsConfined()
+	}
+	hasInexactText := func(column Column) bool {
+		return column.parameterType == datum.XMLOID || column.parameterType == datum.TsqueryOID || column.parameterType == datum.JSONPathOID
+	}
+	return (t.hasExpressions || w.omitsGuards) && !slices.ContainsFunc(t.Columns, hasInexactText) &&
+		!slices.ContainsFunc(operations, func(operation Operation) bool { return len(operation.Old)+len(operation.New) > maxLiteralRowSize })
 }
 
 // confineInputs prepares sql, and returns a statement with the same parameters that runs it in the table's executor.

@@ -12,8 +12,13 @@ import (
 // HasRows reports whether the subscriber's table has a row. It waits at most ten seconds for a lock,
 // whose holder can be a prepared transaction that awaits a later entry of the stream.
 func (t *Table) HasRows(ctx context.Context, conn *pgx.Conn) (hasRows bool, err error) {
+	if t.definition == nil {
+		if t, err = LoadOwner(ctx, conn, t.Source.Name); t == nil {
+			return false, err
+		}
+	}
 	err = sqlconn.RunInTransaction(ctx, conn, "SET LOCAL lock_timeout = '10s'", func() error {
-		return conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+t.name+")", pgx.QueryExecModeExec).Scan(&hasRows)
+		return conn.QueryRow(ctx, "SELECT "+t.ConfineCondition("EXISTS (SELECT FROM "+t.name+")"), pgx.QueryExecModeExec).Scan(&hasRows)
 	})
 	return hasRows && err == nil, err
 }

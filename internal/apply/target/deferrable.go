@@ -11,17 +11,23 @@ import (
 // of a prepared transaction are invisible to them. Each transaction therefore claims the keys that it has
 // added, which waits for a prepared one that has claimed them.
 
-func (k *UniqueKey) getRaiseSQL() string {
-	return "pgfanout.raise_conflict(" + pg.QuoteLiteral(fmt.Sprintf("duplicate key value violates deferrable unique constraint \"%s\"", k.Name)) + ")"
+func (b *builder) formatDuplicateRaise(key *UniqueKey) string {
+	return b.formatRaise(fmt.Sprintf("duplicate key value violates deferrable unique constraint \"%s\"", key.Name))
 }
 
-// getClaimSQL returns an aggregate expression that claims the key of each row of alias, and is true.
-func (t *Table) getClaimSQL(key *UniqueKey, alias string) string {
+// getClaimSQL returns an aggregate expression that claims the key of each row of alias, and is true. In an
+// executor it collects them for pgfanout.claim_collected_keys.
+func (b *builder) getClaimSQL(key *UniqueKey, alias string) string {
 	var texts []string
 	for _, index := range key.Columns {
-		texts = append(texts, t.Columns[index].columnType.getCanonicalText(alias+"."+t.Columns[index].name))
+		texts = append(texts, b.Columns[index].columnType.getCanonicalText(alias+"."+b.Columns[index].name))
 	}
-	return fmt.Sprintf("pgfanout.claim_keys(pg_catalog.array_agg(ROW(%d, %s, %s)::pg_catalog.text))", t.OID, pg.QuoteLiteral(key.Name), strings.Join(texts, ", "))
+	keys := fmt.Sprintf("pg_catalog.array_agg(ROW(%d, %s, %s)::pg_catalog.text)", b.OID, pg.QuoteLiteral(key.Name), strings.Join(texts, ", "))
+	if b.shape.isConfined {
+		return `(pg_catalog.set_config('pgfanout.collected_keys', pg_catalog.concat(pg_catalog.array_cat(
+			nullif(pg_catalog.current_setting('pgfanout.collected_keys', true), '')::pg_catalog.text[], ` + keys + ")), true) IS NOT NULL)"
+	}
+	return "pgfanout.claim_keys(" + keys + ")"
 }
 
 // getDuplicateCondition matches the rows t that have the key of values, or any key that can conflict if values is nil.
@@ -57,15 +63,29 @@ func (b *builder) listKeptKeyConditions() (conditions []string) {
 }
 
 // buildDuplicateSearch implements VerifyUnique for the given values, or for all rows if those are nil.
-func (t *Table) buildDuplicateSearch(values []string) string {
+func (b *builder) buildDuplicateSearch(values []string) string {
 	var queries []string
-	for _, key := range t.DeferrableKeys {
-		matches := "FROM " + t.name + " t WHERE " + t.getDuplicateCondition(&key, values)
+	negation := "NOT "
+	if b.shape.isConfined {
+		negation = "" // the rows advance the cursor of buildTableDuplicateSearch
+	}
+	for _, key := range b.DeferrableKeys {
+		matches := "FROM " + b.Table.name + " t WHERE " + b.getDuplicateCondition(&key, values)
 		queries = append(queries,
-			fmt.Sprintf("SELECT %s %s GROUP BY %s HAVING count(*) > 1", key.getRaiseSQL(), matches, t.formatColumns(key.Columns, "t.%[1]s", ", ")),
-			fmt.Sprintf("SELECT false %s AND %s GROUP BY t.ctid HAVING NOT %s", matches, isOwnRow, t.getClaimSQL(&key, "t")))
+			fmt.Sprintf("SELECT %s %s GROUP BY %s HAVING count(*) > 1", b.formatDuplicateRaise(&key), matches, b.formatColumns(key.Columns, "t.%[1]s", ", ")),
+			fmt.Sprintf("SELECT false %s AND %s GROUP BY t.ctid HAVING %s", matches, isOwnRow, negation+b.getClaimSQL(&key, "t")))
 	}
 	return strings.Join(queries, " UNION ALL ")
+}
+
+// buildTableDuplicateSearch implements VerifyUnique for all rows. An executor collects a bounded number of keys in each call.
+func (t *Table) buildTableDuplicateSearch() string {
+	query := (&builder{Table: t, shape: &shape{isConfined: t.IsConfined()}}).buildDuplicateSearch(nil)
+	if !t.IsConfined() {
+		return t.ConfineRead(query)
+	}
+	return "DO " + pg.QuoteLiteral(fmt.Sprintf("BEGIN EXECUTE %s; LOOP EXECUTE %s; EXIT WHEN NOT pgfanout.claim_collected_keys(); END LOOP; EXECUTE 'CLOSE pgfanout_keys'; END",
+		pg.QuoteLiteral(t.ConfineRead("DECLARE pgfanout_keys NO SCROLL CURSOR FOR "+query)), pg.QuoteLiteral(t.ConfineRead("MOVE 50 IN pgfanout_keys"))))
 }
 
 // buildKeyCount implements CountKey. For each key, it adds the rows that have it now to the highest sum of
@@ -93,7 +113,7 @@ func (b *builder) buildKeyCount() string {
 			) sums WHERE cmin > 0 GROUP BY %[1]s OFFSET 0) added
 			WHERE CASE WHEN added.cmin + (SELECT pg_catalog.count(*) FROM %[6]s t WHERE %[7]s) > 1 THEN %[8]s ELSE true END HAVING NOT %[9]s`,
 			b.formatColumns(key.Columns, "%[1]s", ", "), strings.Join(changedValues, ", "), b.tag, source, b.getDuplicateCondition(&key, nil),
-			b.name, b.getDuplicateCondition(&key, addedValues), key.getRaiseSQL(), b.getClaimSQL(&key, "added")))
+			b.name, b.getDuplicateCondition(&key, addedValues), b.formatDuplicateRaise(&key), b.getClaimSQL(&key, "added")))
 	}
 	return strings.Join(queries, " UNION ALL ")
 }

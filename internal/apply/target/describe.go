@@ -1,6 +1,7 @@
 package target
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -39,7 +40,20 @@ func (t *Table) DescribeKey(operation *Operation) string {
 			text = append(text[:maxValueLength], "..."...)
 		}
 		names = append(names, column.Name)
-		texts = append(texts, string(text))
+		texts = append(texts, escapeControlCharacters(text))
 	}
 	return "(" + strings.Join(names, ", ") + ")=(" + strings.Join(texts, ", ") + ")"
+}
+
+// escapeControlCharacters works on bytes, because text can be in any server encoding.
+func escapeControlCharacters(text []byte) string {
+	var escaped []byte
+	for _, character := range text {
+		if character < ' ' || character == 0x7f {
+			escaped = fmt.Appendf(escaped, `\x%02x`, character)
+		} else {
+			escaped = append(escaped, character)
+		}
+	}
+	return string(escaped)
 }

@@ -15,6 +15,14 @@ FROM pg_catalog.pg_class c, LATERAL (SELECT ARRAY(` + membersSQL + `) OFFSET 0) 
 // memberFingerprintsSQL has the parameters of columnsSQL.
 const memberFingerprintsSQL = `SELECT * FROM pgfanout.list_fingerprints($2)`
 
+// typeFingerprintsSQL has the parameters of columnsSQL.
+const typeFingerprintsSQL = `SELECT * FROM pgfanout.list_fingerprints(pgfanout.list_composite_types($1))`
+
+// partialPublicationSQL has the parameters of columnsSQL, and a row if a publication of the table omits an action.
+const partialPublicationSQL = `SELECT member FROM pg_catalog.unnest($2) member WHERE pgfanout.is_partially_published(member) LIMIT 1`
+
+type memberRow struct{ OID pg.OID }
+
 type fingerprintRow struct {
 	OID                              pg.OID
 	Fingerprint, IndirectFingerprint int64

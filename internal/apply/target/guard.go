@@ -36,7 +36,7 @@ func (d *definition) addGuards(name schema.TableName) {
 	if name.Namespace == "pgfanout" {
 		return
 	}
-	for members := range slices.Chunk(d.memberFingerprints, maxGuardMemberCount) {
+	for members := range slices.Chunk(slices.Concat(d.memberFingerprints, d.typeFingerprints), maxGuardMemberCount) {
 		var oids, constants strings.Builder
 		var sum int64
 		for _, member := range members {
@@ -59,7 +59,7 @@ func (t *Table) formatGuard(s *shape) string {
 
 // canContainGuard reports whether the statement of a shape can contain the table's guard.
 func (t *Table) canContainGuard(s *shape) bool {
-	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && !t.runsAsOwner(s.kinds)
+	return len(t.definition.guardStatements) > 0 && s.partition != nil && !t.IsPartitioned() && !t.isShapeOfOwner(s)
 }
 
 // deferGuard makes FinishTransaction evaluate the table's guard.
@@ -83,6 +83,17 @@ func (w *Writer) guardSeparately(t *Table) {
 		w.Conn.Queue("LOCK TABLE " + t.name + " IN ROW EXCLUSIVE MODE")
 		w.queueGuard(t)
 	}
+}
+
+// locksPartitions reports whether a statement for operations needs guardPartition.
+func (w *Writer) locksPartitions(t *Table, operations []Operation) bool {
+	return t.IsPartitioned() && t.definition.relation.HasAssumableMember && !w.needsExecutor(t, operations)
+}
+
+// guardPartition precedes a statement that would lock a partition only when it routes a row there, after the guard.
+func (w *Writer) guardPartition(t *Table, written *partition) {
+	w.Conn.Queue("LOCK TABLE " + written.getScanName() + " IN ROW EXCLUSIVE MODE")
+	w.queueGuard(t)
 }
 
 // OmitGuards lasts until FinishTransaction. It is for a transaction whose own DDL would fail them.

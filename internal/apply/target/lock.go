@@ -52,7 +52,7 @@ func (w *Writer) lockRows(t *Table, s shape, kind OperationKind, operations []Op
 	s.hasUnchanged = false
 	s.unchangedColumns = ""
 	s.isSingleRow = len(locks) == 1
-	return w.queueStatement(t, s, locks)
+	return w.queueInContext(t.getCodeContext(kind), func() error { return w.queueStatement(t, s, locks) })
 }
 
 func (b *builder) buildLock() string {

@@ -9,34 +9,41 @@ import (
 	"pgfanout/internal/format/failure"
 )
 
-// ownerCodeSQL finds the functions that a write of the table can call, and that could use the privileges of their caller. It has
+// ownerCodeSQL finds the functions that a write of the table can call, also through its partitions, ancestors and types,
+// and that could use the privileges of their caller. It has
 // the parameters of columnsSQL. It follows the node trees of all expressions, and writes types and trigger functions like
 // the fields of such a tree. A function is harmless if it is built in or written in C, anybody may call it, and it can neither
 // run a statement nor convert a value to a type that it is given.
 const ownerCodeSQL = `
-WITH RECURSIVE expression(default_column, tree) AS (
-  SELECT default_column, tree COLLATE "C" FROM pg_catalog.unnest($2) member, LATERAL (
-    SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = adnum AND attgenerated = ''), adbin::text
-      FROM pg_catalog.pg_attrdef WHERE adrelid = member
-    UNION ALL SELECT NULL, pg_catalog.concat(':resulttype ', atttypid) FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0 AND atttypid >= 16384
-    UNION ALL SELECT NULL, pg_catalog.concat('funcid ', tgfoid, tgqual) FROM pg_catalog.pg_trigger WHERE tgrelid = member AND tgenabled IN ('R', 'A')
-    UNION ALL SELECT NULL, conbin::text FROM pg_catalog.pg_constraint WHERE conrelid = member
-    UNION ALL SELECT NULL, pg_catalog.concat(indexprs, indpred) FROM pg_catalog.pg_index WHERE indrelid = member
-    UNION ALL SELECT NULL, partexprs::text FROM pg_catalog.pg_partitioned_table WHERE partrelid = member
-    UNION ALL SELECT NULL, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member) own(default_column, tree)
+WITH RECURSIVE expression(default_column, owner, object_kind, is_column_type, tree) AS (
+  SELECT default_column, (SELECT relowner FROM pg_catalog.pg_class WHERE oid = member),
+    CASE WHEN is_member THEN 'partition' ELSE 'parent' END, is_column_type, tree COLLATE "C"
+  FROM (SELECT pg_catalog.unnest($2), true UNION ALL SELECT relid::oid, false FROM pg_catalog.pg_partition_ancestors($1) WHERE relid::oid <> $1) related(member, is_member), LATERAL (
+    SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum = adnum AND attgenerated = ''), false, adbin::text
+      FROM pg_catalog.pg_attrdef WHERE adrelid = member AND is_member
+    UNION ALL SELECT NULL, true, pg_catalog.concat(':resulttype ', atttypid) FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0 AND atttypid >= 16384 AND member = $1
+    UNION ALL SELECT NULL, false, pg_catalog.concat('funcid ', tgfoid, tgqual) FROM pg_catalog.pg_trigger
+      WHERE tgrelid = member AND tgenabled IN ('R', 'A') AND (is_member OR tgtype & 1 = 1)
+    UNION ALL SELECT NULL, false, conbin::text FROM pg_catalog.pg_constraint WHERE conrelid = member
+    UNION ALL SELECT NULL, false, pg_catalog.concat(indexprs, indpred) FROM pg_catalog.pg_index WHERE indrelid = member
+    UNION ALL SELECT NULL, false, partexprs::text FROM pg_catalog.pg_partitioned_table WHERE partrelid = member
+    UNION ALL SELECT NULL, false, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = member AND is_member) own(default_column, is_column_type, tree)
   UNION
-  SELECT default_column, part COLLATE "C" FROM expression,
-    LATERAL (SELECT (pg_catalog.regexp_matches(tree, ':(?:resulttype|funcresulttype|consttype) (\d{5,})', 'g'))[1]::oid) used(type), LATERAL (
-    SELECT pg_catalog.concat(':resulttype ', greatest(typelem, typbasetype), typdefaultbin) FROM pg_catalog.pg_type WHERE oid = type
-    UNION ALL SELECT conbin::text FROM pg_catalog.pg_constraint WHERE contypid = type
-    UNION ALL SELECT pg_catalog.concat('funcid ', castfunc) FROM pg_catalog.pg_cast WHERE castsource = 'pg_catalog.text'::regtype AND casttarget = type
-    UNION ALL SELECT pg_catalog.concat('funcid ', castfunc) FROM pg_catalog.pg_cast WHERE castsource = type AND casttarget IN (type, 'pg_catalog.text'::regtype)
-    UNION ALL SELECT pg_catalog.concat(':resulttype ', rngsubtype, ' funcid ', rngsubdiff::oid) FROM pg_catalog.pg_range WHERE rngtypid = type
-    UNION ALL SELECT pg_catalog.concat(':resulttype ', rngtypid) FROM pg_catalog.pg_range WHERE rngmultitypid = type
-    UNION ALL SELECT pg_catalog.concat(':resulttype ', atttypid) FROM pg_catalog.pg_attribute
-      WHERE attrelid = (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = type) AND attnum > 0) parts(part)
+  SELECT default_column, (SELECT typowner FROM pg_catalog.pg_type WHERE oid = type), 'type', is_column_type AND is_type, part COLLATE "C" FROM expression,
+    LATERAL (SELECT (pg_catalog.regexp_matches(tree, ':\w*typ\w* (\d{5,})', 'gi'))[1]::oid) used(type), LATERAL (
+    SELECT typdefaultbin IS NULL, pg_catalog.concat(':resulttype ', greatest(typelem, typbasetype), typdefaultbin) FROM pg_catalog.pg_type WHERE oid = type
+    UNION ALL SELECT false, conbin::text FROM pg_catalog.pg_constraint WHERE contypid = type
+    UNION ALL SELECT true, pg_catalog.concat('funcid ', castfunc) FROM pg_catalog.pg_cast WHERE castsource = 'pg_catalog.text'::regtype AND casttarget = type
+    UNION ALL SELECT true, pg_catalog.concat('funcid ', castfunc) FROM pg_catalog.pg_cast
+      WHERE castsource = type AND (casttarget IN (type, 'pg_catalog.text'::regtype) OR castcontext = 'i' OR NOT is_column_type)
+    UNION ALL SELECT true, pg_catalog.concat(':resulttype ', rngsubtype, ' funcid ', rngsubdiff::oid) FROM pg_catalog.pg_range WHERE rngtypid = type
+    UNION ALL SELECT true, pg_catalog.concat(':resulttype ', rngtypid) FROM pg_catalog.pg_range WHERE rngmultitypid = type
+    UNION ALL SELECT true, pg_catalog.concat(':resulttype ', atttypid) FROM pg_catalog.pg_attribute
+      WHERE attrelid = (SELECT typrelid FROM pg_catalog.pg_type WHERE oid = type) AND attnum > 0) parts(is_type, part)
 )
-SELECT coalesce(default_column::text, ''), function_name
+SELECT coalesce(default_column::text, ''), function_oid, function_name, object_kind,
+  CASE WHEN pg_catalog.pg_has_role(owner, current_user, 'USAGE') OR pg_catalog.pg_has_role(owner, (SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1), 'USAGE')
+    THEN '' ELSE pg_catalog.pg_get_userbyid(owner)::text END
 FROM expression, LATERAL (SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)', 'g'))[1]::oid) called(function_oid), LATERAL (
   SELECT proname::text FROM pg_catalog.pg_proc WHERE oid = function_oid AND NOT (CASE
     WHEN oid >= 16384 THEN prolang IN (12, 13) AND (provolatile = 'i' OR pronargs = 0 AND prorettype <> 'pg_catalog.trigger'::regtype OR prosrc = 'moddatetime')
@@ -45,33 +52,67 @@ FROM expression, LATERAL (SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)'
 
 type ownerCodeRow struct {
 	DefaultColumn string // whose default calls the function, or empty
+	FunctionOID   pg.OID
 	FunctionName  string
+	ObjectKind    string // of what names the function: "partition", which includes the table, "parent" or "type"
+	// OtherOwner is the owner of that object, if it has the privileges of neither the table's owner nor the connection's role.
+	OtherOwner string
 }
 
-// findOwnerCode returns the name of a function that a less privileged owner lets the table's writes call, or "".
-func (t tableBuilder) findOwnerCode() string {
-	index := slices.IndexFunc(t.definition.ownerCode, func(row ownerCodeRow) bool { return t.Source.FindColumn(row.DefaultColumn) < 0 })
-	if index < 0 {
-		return ""
+// listOwnerCode returns the functions that the table's writes can call.
+func (t tableBuilder) listOwnerCode() []ownerCodeRow {
+	return slices.DeleteFunc(slices.Clone(t.definition.ownerCode), func(row ownerCodeRow) bool { return t.Source.FindColumn(row.DefaultColumn) >= 0 })
+}
+
+// canUseOwner reports whether the table has a less privileged owner, as whom all of its statements can run.
+func (d *definition) canUseOwner() bool {
+	r := &d.relation
+	return r.UnprivilegedOwner != "" && r.AssumableOwner != "" && r.IsWritableByOwner && !r.HasRowSecurityForOwner && r.CanCreateInSchema && r.CanUseExecutor &&
+		len(d.memberFingerprints) > 0 && !slices.ContainsFunc(d.columns, func(row columnRow) bool { return !row.CanOwnerNameType })
+}
+
+// confineToOwner gives the table an executor if canUseOwner. Otherwise only code makes one necessary.
+func (t tableBuilder) confineToOwner(code []ownerCodeRow) error {
+	d := t.definition
+	relation := &d.relation
+	t.hasCode = t.hasCode || len(code) > 0
+	if err := t.refuseOtherOwners(code); err != nil || relation.UnprivilegedOwner == "" || len(code) == 0 && !d.canUseOwner() {
+		return err
 	}
-	return t.definition.ownerCode[index].FunctionName
-}
-
-// confineToOwner also prevents merging, whose validations would pass the owner's expressions to the applier's role.
-func (t tableBuilder) confineToOwner(function string) error {
-	relation := &t.definition.relation
 	if relation.AssumableOwner == "" {
 		return failure.New(failure.CodeSubscriberPrivilege, "writing it calls the function %s, which must run as the table's owner %s, but the subscriber's role cannot SET ROLE to that",
-			function, relation.UnprivilegedOwner).WithTable(t.Source.Name).
+			code[0].FunctionName, relation.UnprivilegedOwner).WithTable(t.Source.Name).
 			WithRepairSQL("GRANT " + pg.QuoteIdentifier(relation.UnprivilegedOwner) + " TO " + pg.QuoteIdentifier(relation.Role))
 	}
-	t.executor = &t.definition.executor
-	t.IsSequential = true
-	t.canCopy = false
-	for index := range t.Columns {
-		t.Columns[index].IsRestricted = true
+	t.executor = new(d.executor)
+	t.executor.hasCode = t.hasCode
+	if len(code) > 0 {
+		t.preventMerging()
 	}
-	return t.chooseRole(t.definition)
+	return t.chooseRole(d)
+}
+
+// partitionTransferBlock gives the role %[1]s the table %[2]s, and the other partitions of its root that have the same owner.
+const partitionTransferBlock = `BEGIN SET LOCAL search_path = pg_catalog; EXECUTE (SELECT string_agg(format('ALTER TABLE %%s OWNER TO %%I', relid, %[1]s), '; ') ` +
+	`FROM pg_class t, pg_partition_tree(pg_partition_root(t.oid)) JOIN pg_class c ON c.oid = relid WHERE t.oid = %[2]s::regclass AND c.relowner = t.relowner AND level > 0); END`
+
+// refuseOtherOwners refuses code that would run with more privileges than the role that controls it has. A less privileged
+// owner of the table has chosen its types and ancestors, whose code also runs in that owner's own statements.
+func (t tableBuilder) refuseOtherOwners(code []ownerCodeRow) error {
+	for _, row := range code {
+		isInherited := func(own ownerCodeRow) bool { return own.OtherOwner == "" && own.FunctionOID == row.FunctionOID }
+		isInPartition := row.ObjectKind == "partition"
+		if row.OtherOwner == "" || isInPartition && slices.ContainsFunc(code, isInherited) || !isInPartition && t.definition.relation.UnprivilegedOwner != "" {
+			continue
+		}
+		refusal := failure.New(failure.CodeSubscriberSchema, "writing it calls the function %s for a %s of the less privileged role %s, as whom it is not written; "+
+			"give both the same owner", row.FunctionName, row.ObjectKind, row.OtherOwner).WithTable(t.Source.Name)
+		if row.ObjectKind == "parent" { // its owner already has access to the rows
+			return refusal.WithRepairSQL("DO " + pg.QuoteLiteral(fmt.Sprintf(partitionTransferBlock, pg.QuoteLiteral(row.OtherOwner), pg.QuoteLiteral(t.Source.Name.Quote()))))
+		}
+		return refusal
+	}
+	return nil
 }
 
 // chooseRole lets the subscriber's code run as the table's owner, if the connection's role may assume that role.
@@ -94,8 +135,7 @@ func (t tableBuilder) chooseRole(d *definition) error {
 	case t.QueryKinds == 0 && !t.IsConfined(): // only built-in functions run
 	case relation.HasRowSecurityForOwner:
 		return failure.New(failure.CodeSubscriberPrivilege, "row-level security applies to its owner, as whom its functions run; "+
-			"NO FORCE shows all rows to that role, so if applications connect as it, give the table another owner instead").WithTable(name).
-			WithRepairSQL("ALTER TABLE " + name.Quote() + " NO FORCE ROW LEVEL SECURITY")
+			"give the table an owner with BYPASSRLS, as whom no application connects").WithTable(name)
 	default:
 		var grants string
 		for _, namespace := range slices.Compact(namespaces) { // the stop rolls back a schema that the entry has created

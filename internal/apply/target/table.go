@@ -35,7 +35,8 @@ type Table struct {
 	ProbableUniqueKeys []UniqueKey
 	// UniqueScope lists the match columns in which two rows are always identical if they conflict in any of them.
 	UniqueScope []int
-	// IsSequential reports QueryKinds, IsConfined, a rule or a deferrable constraint. Even INSERTs then need the planner.
+	// IsSequential reports QueryKinds, code of a less privileged owner, a publication that omits an action,
+	// a rule or a deferrable constraint. Even INSERTs then need the planner.
 	IsSequential bool
 	// IsolatedKinds has the kinds of operation that run a trigger or a default which can observe its transaction. A
 	// publisher's transaction with one of them must be the only one in its subscriber transaction.
@@ -67,6 +68,8 @@ type Table struct {
 	triggerKinds         OperationKind
 	hasColumnTriggers    bool
 	hasBeforeRowTriggers bool
+	hasCode              bool      // its statements can call a function that depends on search_path or the role
+	hasExpressions       bool      // relationRow.HasExpressions, or an unpublished column has a default
 	refusesMerge         bool      // because of a rule or a statement trigger
 	executor             *executor // nil unless IsConfined
 	ownerRole            string    // as SQL, if IsolatedKinds run as another role than the connection's

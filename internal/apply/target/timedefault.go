@@ -65,7 +65,7 @@ func (b *builder) listTimeDefaults() (names, values []string) {
 			typeName = "pg_catalog.timestamp"
 		}
 		names = append(names, pg.QuoteIdentifier(row.ColumnName))
-		values = append(values, fmt.Sprintf("%s(%s + %s * %s)::%s%s%s", groups[1], baseTimeSQL, b.timeOffset, microsecondSQL, typeName, groups[3], groups[4]))
+		values = append(values, fmt.Sprintf("%s(%s + %s::pg_catalog.float8 * %s)::%s%s%s", groups[1], baseTimeSQL, b.timeOffset, microsecondSQL, typeName, groups[3], groups[4]))
 	}
 	return names, values
 }

@@ -99,11 +99,10 @@ func (t tableBuilder) addSubscriberCode(d *definition) error {
 	t.BarrierKinds |= t.QueryKinds
 	t.IsSequential = t.IsSequential || t.QueryKinds != 0
 	t.MayDeferTriggers = t.QueryKinds != 0 && d.database.hasDeferrableTriggers
-	if function := t.findOwnerCode(); function != "" {
-		return t.confineToOwner(function)
-	}
-	if !canReadRole {
-		return nil
+	t.hasCode = canReadRole
+	t.hasExpressions = d.relation.HasExpressions || slices.ContainsFunc(d.columns, func(row columnRow) bool { return row.HasDefault && t.Source.FindColumn(row.Name) < 0 })
+	if err := t.confineToOwner(t.listOwnerCode()); err != nil || t.IsConfined() || !canReadRole {
+		return err
 	}
 	return t.chooseRole(d)
 }

@@ -101,5 +101,5 @@ func (b *builder) buildUniqueProbe() string {
 		conditions = append(conditions, fmt.Sprintf("EXISTS (SELECT FROM %s t WHERE %s AND (%s) IS NOT TRUE OFFSET 0)",
 			b.name, b.getDuplicateCondition(&key, b.newValues), b.getKeyCondition()))
 	}
-	return "SELECT pgfanout.raise_conflict('another row has a unique value') FROM " + b.getSource() + " WHERE " + strings.Join(conditions, " OR ")
+	return "SELECT " + b.formatRaise("another row has a unique value") + " FROM " + b.getSource() + " WHERE " + strings.Join(conditions, " OR ")
 }

@@ -10,6 +10,7 @@ import (
 	"pgfanout/internal/apply/pipeline"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/schema"
 )
 
 const (
@@ -40,6 +41,7 @@ type Writer struct {
 	PlanSize    *atomic.Int64
 	LocalWrites *LocalWriteDetector
 	HotRows     *HotRowDetector
+	Deletions   *DeletionTracker // may be nil
 
 	plannerMode plannerMode
 	values      []entry.Value
@@ -84,9 +86,10 @@ func (w *Writer) Write(t *Table, operations []Operation, isRowByRow bool) error 
 		})
 	case first.Kind == VerifyUnique && first.New == nil:
 		w.setPlannerMode(plannerLookup)
-		w.Conn.Queue(t.buildDuplicateSearch(nil))
+		w.Conn.Queue(t.buildTableDuplicateSearch())
 		return nil
-	case t.root.column >= 0 && !isRowByRow && slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind&(Update|Delete) != 0 }):
+	case t.root.column >= 0 && !isRowByRow && (first.Kind == Insert && w.locksPartitions(t, operations) ||
+		slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Kind&(Update|Delete) != 0 })):
 		return w.writePartitions(t, operations)
 	default:
 		return w.writeRelation(t, shape{partition: t.root, isRowByRow: isRowByRow}, operations)
@@ -160,6 +163,9 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if s.kinds&Insert != 0 {
 		t.insertedCount.Add(uint64(len(operations)))
 	}
+	if s.kinds&Delete != 0 {
+		w.Deletions.recordDeletion(t.OID)
+	}
 	if s.kinds != Insert {
 		s.sizeClass = t.getSizeClass()
 		s.isBackward = w.scansBackward(t, &s)
@@ -168,7 +174,14 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	}
 	s.plannerMode = w.choosePlannerMode(t, &s, operations[0].IsPrepared)
 	w.setPlannerMode(s.plannerMode)
-	if t.IsPartitioned() {
+	// A replay excludes ATTACH PARTITION, which would fail its guard again.
+	if s.isRowByRow && t.IsPartitioned() && !operations[0].IsPrepared && !w.omitsGuards && !w.unguardedTables[t] {
+		w.Conn.Queue("LOCK TABLE ONLY " + t.name + " IN SHARE UPDATE EXCLUSIVE MODE")
+	}
+	s.isConfined = w.needsExecutor(t, operations)
+	if w.locksPartitions(t, operations) && s.kinds.IsChange() {
+		w.guardPartition(t, s.partition)
+	} else if t.IsPartitioned() {
 		w.guardSeparately(t)
 	}
 	if w.needsLock(t, &s) {
@@ -183,7 +196,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 		return err
 	}
 	codeContext := t.getCodeContext(s.kinds)
-	usesCopy := s.kinds == Insert && t.canCopy && !s.hasTimeOffset && len(operations) >= minCopyRowCount
+	usesCopy := s.kinds == Insert && t.canCopy && !s.isConfined && !s.hasTimeOffset && len(operations) >= minCopyRowCount
 	if usesCopy || codeContext.role != "" {
 		w.guardSeparately(t)
 	}
@@ -220,7 +233,12 @@ func (t *Table) getSizeClass() uint8 {
 func (w *Writer) scansBackward(t *Table, s *shape) bool {
 	// Only plannerLookup guarantees that the order of a backward scan excludes a competitor.
 	hasCompetitor := t.keyIndex.hasCompetitor && s.kinds&t.QueryKinds == 0
-	return t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (hasCompetitor || w.IsPruningBlocked.Load())
+	// The B-tree operators of an extension's type, such as hstore, need not be named >= and <=.
+	mayLackOperators := func(index int) bool {
+		columnType := t.Columns[index].columnType
+		return columnType.Kind == schema.KindBase && !columnType.hasEquality()
+	}
+	return t.Key != nil && s.partition.memberCount <= maxBackwardPartitionCount && (hasCompetitor || w.IsPruningBlocked.Load()) && !slices.ContainsFunc(t.Key, mayLackOperators)
 }
 
 // choosePlannerMode keeps the current mode for a statement that has the same plan in all, since a change costs a statement.
@@ -261,10 +279,13 @@ func (w *Writer) queueStatement(t *Table, s shape, operations []Operation) error
 		}
 	}
 	sql := t.getStatement(s, w.addPlanSize)
-	if t.usesExecutor(s.kinds) {
+	if s.isConfined {
 		sql = w.confineInputs(t, sql, len(operations) > 1)
 	}
 	w.queueInputs(sql, len(operations))
+	if s.isConfined && s.kinds&(CountKey|VerifyUnique) != 0 {
+		w.Conn.Queue("SELECT pgfanout.claim_collected_keys()")
+	}
 	return nil
 }
 

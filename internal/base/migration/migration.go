@@ -15,9 +15,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/pg"
 )
 
 // functionsName is the name under which the history table holds the digest of the functions.
@@ -31,6 +34,11 @@ type Schema struct {
 	HistoryTable string
 	// InitialTable is a table of the first migration, which release 0.1.0 applied without a history table.
 	InitialTable string
+	// OptionalMigrations has the files that only add an index to a table that a prepared transaction can lock. While one
+	// does, they remain pending.
+	OptionalMigrations []string
+	// FormerFunctions has the unqualified names of the functions that only earlier releases create.
+	FormerFunctions []string
 	// LockSQL takes the transaction-level advisory lock that serializes migrations.
 	LockSQL string
 }
@@ -41,8 +49,11 @@ type step struct {
 	sql  string
 }
 
-// IsInstalled reports whether the first migration has been applied.
+// IsInstalled reports whether the first migration has been applied. It fails if an untrusted role owns the schema.
 func (s *Schema) IsInstalled(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	if err := requireTrustedOwner(ctx, conn); err != nil {
+		return false, err
+	}
 	return hasTable(ctx, conn, s.InitialTable)
 }
 
@@ -81,9 +92,17 @@ func (s *Schema) applyPendingSteps(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	for _, next := range steps {
-		if err := s.applyStep(ctx, conn, next); err != nil {
+		if slices.Contains(s.OptionalMigrations, next.name) {
+			err = s.applyOptionalStep(ctx, conn, next)
+		} else {
+			err = s.applyStep(ctx, conn, next)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", next.name, err)
 		}
+	}
+	if err := revokeUntrustedWrites(ctx, conn); err != nil {
+		return err
 	}
 	return transferNewObjects(ctx, conn, existingOIDs)
 }
@@ -120,6 +139,12 @@ func (s *Schema) applyStep(ctx context.Context, conn *pgx.Conn, next step) error
 	return err
 }
 
+func (s *Schema) applyOptionalStep(ctx context.Context, conn *pgx.Conn, next step) error {
+	_, err := conn.Exec(ctx, "DO "+pg.QuoteLiteral(fmt.Sprintf(`BEGIN SET LOCAL lock_timeout = '10ms'; EXECUTE %s; SET LOCAL lock_timeout = '1s';
+		INSERT INTO pgfanout.%s VALUES (%s, ''); EXCEPTION WHEN lock_not_available THEN END`, pg.QuoteLiteral(next.sql), s.HistoryTable, pg.QuoteLiteral(next.name))))
+	return err
+}
+
 func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, error) {
 	isInstalled, err := s.IsInstalled(ctx, conn)
 	if err != nil {
@@ -150,7 +175,8 @@ func (s *Schema) listPendingSteps(ctx context.Context, conn *pgx.Conn) ([]step, 
 		source.WriteString(file.sql + ";\n")
 	}
 	digest, err := readFunctionDigest(ctx, conn, source.String())
-	if len(pending) > 0 || digest != digests[functionsName] {
+	isRequired := func(next step) bool { return !slices.Contains(s.OptionalMigrations, next.name) }
+	if slices.ContainsFunc(pending, isRequired) || digest != digests[functionsName] {
 		pending = append(pending, step{name: functionsName, sql: source.String()})
 	}
 	return pending, err

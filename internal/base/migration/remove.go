@@ -25,10 +25,17 @@ func (s *Schema) ListTables() ([]string, error) {
 	return tables, err
 }
 
-// dropFunctionsSQL also covers the functions that only earlier releases had, and the domain that calls one.
-const dropFunctionsSQL = `DROP DOMAIN IF EXISTS pgfanout.guard; DO $$ DECLARE signature regprocedure; BEGIN
-	FOR signature IN SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('pgfanout') LOOP
-		EXECUTE 'DROP ROUTINE ' || signature;
+var functionNamePattern = regexp.MustCompile(`FUNCTION (?:IF EXISTS )?pgfanout\.(\w+)`)
+
+// dropFunctionsSQL drops the executors and the functions whose names are in the array %s, after the domain and the triggers that call one.
+const dropFunctionsSQL = `DROP DOMAIN IF EXISTS pgfanout.guard; DO $$ DECLARE
+	own constant oid[] := ARRAY(SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('pgfanout') AND (proname = ANY ('{%s}') OR proname ^@ 'execute_as_owner_'));
+	statement text;
+BEGIN
+	FOR statement IN SELECT format('DROP TRIGGER %%I ON %%s', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgfoid = ANY (own)
+		UNION ALL SELECT 'DROP ROUTINE ' || unnest(own)::regprocedure
+	LOOP
+		EXECUTE statement;
 	END LOOP;
 END $$;`
 
@@ -44,8 +51,14 @@ func (s *Schema) Remove(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';"
-	if len(functions) > 0 {
-		script += dropFunctionsSQL
+	var functionNames []string
+	for _, file := range functions {
+		for _, match := range functionNamePattern.FindAllStringSubmatch(file.sql, -1) {
+			functionNames = append(functionNames, match[1])
+		}
+	}
+	if len(functionNames) > 0 {
+		script += fmt.Sprintf(dropFunctionsSQL, strings.Join(append(functionNames, s.FormerFunctions...), ","))
 	}
 	script += "DROP TABLE IF EXISTS " + strings.Join(tables, ", ") + ";"
 	script += "DO $$ BEGIN DROP SCHEMA IF EXISTS pgfanout; EXCEPTION WHEN dependent_objects_still_exist THEN END $$"

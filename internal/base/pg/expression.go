@@ -11,5 +11,5 @@ func FormatRowDigest(valueList string) string { return "sha256(" + FormatRowByte
 // FormatAnyNotNull returns the condition that one of values, which must not be empty, is not NULL. Each has its
 // own call, because a function accepts at most 100 arguments.
 func FormatAnyNotNull(values []string) string {
-	return "num_nonnulls(" + strings.Join(values, ") + num_nonnulls(") + ") > 0"
+	return "pg_catalog.num_nonnulls(" + strings.Join(values, ") + pg_catalog.num_nonnulls(") + ") > 0"
 }

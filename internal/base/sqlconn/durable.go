@@ -15,17 +15,21 @@ var ErrStandbyWaitCanceled = errors.New("the wait of a commit for a synchronous 
 // observeNotice records a canceled wait for a synchronous standby, which the server reports as a warning before a
 // successful result. The warning has no SQLSTATE of its own, and its text depends on lc_messages.
 func observeNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
-	if notice.Routine == "SyncRepWaitForLSN" {
-		conn.CustomData()[canceledWaitKey] = true
+	if wasCanceled, isConfigured := conn.CustomData()[canceledWaitKey].(*bool); isConfigured && notice.Routine == "SyncRepWaitForLSN" {
+		*wasCanceled = true
 	}
 }
 
 // RunDurably calls commit, which must commit on conn, and fails unless the synchronous standbys have that commit.
+// Only a connection with the settings of Configure detects that.
 func RunDurably(conn *pgx.Conn, commit func() error) error {
-	data := conn.PgConn().CustomData()
-	delete(data, canceledWaitKey)
+	wasCanceled, isConfigured := conn.PgConn().CustomData()[canceledWaitKey].(*bool)
+	if !isConfigured {
+		return commit()
+	}
+	*wasCanceled = false
 	err := commit()
-	if err == nil && data[canceledWaitKey] != nil {
+	if err == nil && *wasCanceled {
 		return ErrStandbyWaitCanceled
 	}
 	return err

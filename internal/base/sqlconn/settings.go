@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -20,8 +19,8 @@ type Settings map[string]string
 // commonSettings replace each default of a server, database or role that could change a result, end
 // a session or weaken a commit. A value that a session has set also survives a reload of the server.
 //
-// TimeZone, the field order of DateStyle and the rest of search_path remain, because a subscriber's
-// own defaults and triggers depend on them. No text that pgfanout sends or parses does.
+// TimeZone and the field order of DateStyle remain, because a subscriber's own defaults and triggers
+// depend on them. No text that pgfanout sends or parses does.
 var commonSettings = Settings{
 	// The text form of values.
 	"array_nulls":        "on",
@@ -38,7 +37,8 @@ var commonSettings = Settings{
 	"constraint_exclusion":        "partition",
 	"gin_fuzzy_search_limit":      "0",
 	"quote_all_identifiers":       "off",
-	"row_security":                "off", // a policy raises an error instead of hiding rows
+	"row_security":                "off",                 // a policy raises an error instead of hiding rows
+	"search_path":                 "pg_catalog, pg_temp", // a function or operator in any other schema could be a better match
 	"standard_conforming_strings": "on",
 	"transform_null_equals":       "off",
 
@@ -78,7 +78,7 @@ var versionedSettings = Settings{
 const (
 	backendPIDKey = "backend_pid"
 	// settingsStatementCount is the number of statements of buildSettingsScript.
-	settingsStatementCount = 5
+	settingsStatementCount = 2
 	// setupTimeout limits the first query of a connection, unless the DSN has a longer connect_timeout.
 	setupTimeout = ConnectTimeout / 2
 )
@@ -97,19 +97,12 @@ func Configure(connConfig *pgconn.Config, overrides Settings) {
 	connConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		results, err := conn.Exec(ctx, script).ReadAll()
-		if errors.Is(err, context.DeadlineExceeded) {
-			return ErrPoolExhausted
-		}
-		if err != nil {
+		if err := refuseSharedBackend(ctx, conn, connConfig); err != nil {
 			return err
 		}
-		// A connection pooler can pass on the unread results of the backend's previous client.
-		if len(results) != settingsStatementCount || len(results[len(results)-1].Rows) != 1 {
-			return fmt.Errorf("results of the connection's first query: expected %d, the last with one row, actual %d", settingsStatementCount, len(results))
-		}
-		pid, err := strconv.ParseUint(string(results[len(results)-1].Rows[0][0]), 10, 32)
-		conn.CustomData()[backendPIDKey] = uint32(pid)
+		pid, err := queryBackendPID(ctx, conn, script, settingsStatementCount)
+		conn.CustomData()[backendPIDKey] = pid
+		conn.CustomData()[canceledWaitKey] = new(bool)
 		return err
 	}
 }
@@ -123,7 +116,7 @@ func ConfigureReplication(connConfig *pgconn.Config, overrides Settings) {
 	maps.Copy(connConfig.RuntimeParams, overrides)
 }
 
-// buildSettingsScript returns statements whose last result is the PID of the backend.
+// buildSettingsScript returns statements that end with a semicolon.
 func buildSettingsScript(overrides Settings) string {
 	settings := maps.Clone(commonSettings)
 	maps.Copy(settings, versionedSettings)
@@ -132,12 +125,9 @@ func buildSettingsScript(overrides Settings) string {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		rows = append(rows, fmt.Sprintf("(%s, %s)", pg.QuoteLiteral(name), pg.QuoteLiteral(settings[name])))
 	}
-	// With pg_catalog first and pg_temp last, no object of a user replaces a built-in one. A standby refuses a serializable query.
-	return `SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET statement_timeout = 0;
-		SELECT pg_catalog.set_config('search_path', pg_catalog.rtrim(pg_catalog.concat('pg_catalog, ', pg_catalog.current_setting('search_path')), ', ') || ', pg_temp', false);
+	return `SET statement_timeout = 0;
 		SELECT pg_catalog.count(pg_catalog.set_config(name, value, false)) FROM (VALUES ` + strings.Join(rows, ", ") + `) settings (name, value)
-		WHERE pg_catalog.current_setting(name, true) IS NOT NULL;
-		SELECT pg_catalog.pg_backend_pid()`
+		WHERE pg_catalog.current_setting(name, true) IS NOT NULL;`
 }
 
 // GetBackendPID returns the PID of the backend of a configured connection. Behind a connection

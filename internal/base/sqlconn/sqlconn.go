@@ -73,11 +73,16 @@ func SetEncoding(ctx context.Context, conn *pgx.Conn, encoding string) error {
 		return nil
 	}
 	_, err := conn.Exec(ctx, "SELECT pg_catalog.set_config('client_encoding', $1, false)", encoding)
+	if HasErrorCode(err, CodeFeatureNotSupported, CodeInvalidParameterValue) {
+		return fmt.Errorf("PostgreSQL cannot convert the publisher's encoding %s to the subscriber's; create the subscriber's database in UTF8 or %[1]s: %w", encoding, err)
+	}
 	return err
 }
 
 // The SQLSTATE codes that pgfanout distinguishes.
 const (
+	CodeFeatureNotSupported   = "0A000"
+	CodeInvalidParameterValue = "22023"
 	CodeNotNullViolation      = "23502"
 	CodeCheckViolation        = "23514"
 	CodeInvalidAuthorization  = "28000"

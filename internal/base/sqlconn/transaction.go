@@ -24,3 +24,12 @@ func RunInTransaction(ctx context.Context, conn *pgx.Conn, settings string, read
 	_, endErr := conn.Exec(ctx, end)
 	return cmp.Or(err, endErr)
 }
+
+// QueryAsLogin runs a query for one row as the session's user, which unlike a default role can see and signal that
+// user's other backends. conn must not be in a transaction.
+func QueryAsLogin(ctx context.Context, conn *pgx.Conn, sql string, argument any, destinations ...any) error {
+	var batch pgx.Batch
+	batch.Queue("SELECT pg_catalog.set_config('role', 'none', true)")
+	batch.Queue(sql, argument).QueryRow(func(row pgx.Row) error { return row.Scan(destinations...) })
+	return conn.SendBatch(ctx, &batch).Close()
+}

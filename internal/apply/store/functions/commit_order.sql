@@ -11,6 +11,12 @@ BEGIN
     RETURN pg_catalog.pg_advisory_unlock_shared(lock_key);
 END $$;
 
+-- A wait is as long as the transaction that it awaits. Only without track_activities can the applier not tell it from
+-- work, and so would not end it if that transaction's connection has failed.
+CREATE OR REPLACE FUNCTION pgfanout.get_max_attempt_count() RETURNS integer LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN pg_catalog.current_setting('track_activities') = 'on' THEN 2147483647 ELSE 300000 END
+$$;
+
 -- The batch's lock is also free before the batch starts and after it fails, so only its row ends the
 -- wait. After a failure the applier terminates the waiting backends.
 CREATE OR REPLACE FUNCTION pgfanout.await_commit(lock_key bigint, id bigint, expected_sequence bigint, poll_microseconds bigint)
@@ -32,7 +38,7 @@ BEGIN
     distance := 0;
     max_distance := least(128, expected_sequence); -- covers all batches that can be unfinished
     idle_count := 0;
-    FOR attempt IN 1..30000 LOOP
+    FOR attempt IN 1..pgfanout.get_max_attempt_count() LOOP
         is_released := pg_catalog.pg_advisory_lock_shared(lock_key - distance) IS NOT NULL AND pg_catalog.pg_advisory_unlock_shared(lock_key - distance);
         PERFORM FROM pgfanout.positions WHERE subscription_id = id AND sequence = expected_sequence;
         IF FOUND THEN RETURN; END IF;
@@ -70,7 +76,7 @@ DECLARE
     is_prepared boolean;
     deadline timestamptz;
 BEGIN
-    FOR attempt IN 1..30000 LOOP
+    FOR attempt IN 1..pgfanout.get_max_attempt_count() LOOP
         is_prepared := pgfanout.await_lock(preparing_key, poll_microseconds) AND pg_catalog.pg_advisory_lock_shared(preparing_key) IS NOT NULL
             AND NOT (pg_catalog.pg_try_advisory_lock_shared(prepare_key) AND pg_catalog.pg_advisory_unlock_shared(prepare_key));
         IF pg_catalog.pg_advisory_unlock_shared(preparing_key) AND is_prepared THEN RETURN; END IF;

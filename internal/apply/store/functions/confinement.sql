@@ -32,11 +32,13 @@ DECLARE
     previous_role constant text := current_setting('role');
     replication_role constant text := current_setting('session_replication_role');
 BEGIN
-    LOOP
+    FOR iteration IN 1..3 LOOP
         SELECT oid, format('pgfanout.%I', proname), xmin INTO executor_oid, executor_name, executor_version FROM pg_proc
         WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace AND proowner = owner_oid AND prosecdef AND provolatile = 'v'
             AND prosrc = body AND proconfig = '{row_security=on}' AND has_function_privilege(oid, 'EXECUTE');
         EXIT WHEN FOUND OR NOT may_create;
+        -- Two concurrent GRANTs would fail. The second iteration finds the function of the previous lock holder.
+        CONTINUE WHEN pg_advisory_xact_lock('pgfanout'::regnamespace::int, 0) IS NOT NULL AND iteration = 1;
         PERFORM pgfanout.raise_failure('subscriber_privilege', '', '', 'the subscriber''s role cannot create the function that executes statements as ' || owner_oid,
             format('GRANT ALL ON SCHEMA pgfanout TO %I WITH GRANT OPTION', applier)) WHERE NOT has_schema_privilege('pgfanout', 'CREATE WITH GRANT OPTION');
         executor_name := 'pgfanout.execute_as_owner_' || replace(gen_random_uuid()::text, '-', '');
@@ -50,8 +52,31 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Gives the transaction the search_path of any other session of the role, on which the subscriber's own functions can depend.
+CREATE OR REPLACE FUNCTION pgfanout.set_user_search_path() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN pg_catalog.set_config('search_path',
+        pg_catalog.concat(pg_catalog.rtrim(pg_catalog.concat('pg_catalog, ', pg_catalog.set_config('search_path', NULL, true)), ', '), ', pg_temp'), true);
+END $$;
+
+-- The counterpart of an executor for a table whose owner has the applier's privileges.
+CREATE OR REPLACE FUNCTION pgfanout.execute_with_user_search_path(statement text, has_result boolean, OUT result bigint) LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pgfanout.set_user_search_path();
+    IF has_result THEN
+        EXECUTE statement INTO result;
+    ELSE
+        EXECUTE statement;
+    END IF;
+END $$;
+
 -- Fails if the executor has been altered. Returns the settings on which the meaning of the applier's statements depends.
-CREATE OR REPLACE FUNCTION pgfanout.enter_executor(executor_oid oid, executor_version xid) RETURNS text[] LANGUAGE plpgsql AS $$
+DROP FUNCTION IF EXISTS pgfanout.enter_executor(oid, xid);
+CREATE OR REPLACE FUNCTION pgfanout.enter_executor(executor_oid oid, executor_version xid, has_code boolean) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+    settings constant text[] := ARRAY[current_setting('search_path'), current_setting('client_encoding'), current_setting('DateStyle'),
+        current_setting('session_replication_role')];
 BEGIN
     PERFORM FROM pg_proc WHERE oid = executor_oid AND xmin = executor_version;
     IF NOT FOUND THEN
@@ -59,7 +84,10 @@ BEGIN
     END IF;
     RAISE EXCEPTION 'release the lock on the catalog';
 EXCEPTION WHEN raise_exception THEN
-    RETURN ARRAY[current_setting('search_path'), current_setting('client_encoding'), current_setting('DateStyle')];
+    IF has_code THEN
+        PERFORM pgfanout.set_user_search_path();
+    END IF;
+    RETURN settings;
 END $$;
 
 -- Restores the settings, and fails if the owner's code has left anything else that would run as the applier's role. SET LOCAL
@@ -72,8 +100,8 @@ BEGIN
         || set_config('standard_conforming_strings', 'on', false) || set_config('row_security', 'off', false) || set_config('array_nulls', 'on', false)
         || set_config('IntervalStyle', 'postgres', false) || set_config('extra_float_digits', '3', false)
         || set_config('default_transaction_isolation', 'read committed', false);
-    IF current_setting('session_replication_role') <> 'replica' THEN
-        SET session_replication_role = replica;
+    IF current_setting('session_replication_role') <> settings[4] THEN
+        ignored := set_config('session_replication_role', settings[4], false);
     END IF;
     PERFORM FROM pg_cursor() WHERE is_holdable UNION ALL SELECT FROM pg_prepared_statement() WHERE from_sql AND name ~ '^(\d|stmtcache_)';
     IF FOUND THEN
@@ -82,9 +110,10 @@ BEGIN
     RETURN result;
 END $$;
 
--- Returns the statement that fires the deferred triggers on the tables of one role, or, for NULL, of all that have
--- the applier's privileges. From version 18, the server itself runs a deferred trigger as the role that caused it.
-CREATE OR REPLACE FUNCTION pgfanout.format_trigger_firing(owner_oid oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Returns the statement that fires the deferred triggers on the tables of one role and of its groups that all_owner_oids
+-- lacks, or, for NULL, of all roles that have the applier's privileges. From version 18, the server itself runs a deferred trigger as the role that caused it.
+DROP FUNCTION IF EXISTS pgfanout.format_trigger_firing(oid);
+CREATE OR REPLACE FUNCTION pgfanout.format_trigger_firing(owner_oid oid, all_owner_oids oid[]) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     statement text;
 BEGIN
@@ -96,8 +125,47 @@ BEGIN
             AND has_schema_privilege(coalesce(owner_oid, quote_ident(current_user)::regrole), connamespace, 'USAGE'))
         FROM pg_trigger, LATERAL (SELECT relowner FROM pg_class WHERE oid = tgrelid OFFSET 0) owner
         WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A')
-        GROUP BY 1 HAVING bool_and(coalesce(relowner = owner_oid, pg_has_role(relowner, current_user, 'USAGE')))) constraints(name));
+        GROUP BY 1 HAVING bool_and(coalesce(pg_has_role(owner_oid, relowner, 'USAGE') AND (relowner = owner_oid OR relowner <> ALL (all_owner_oids)), pg_has_role(relowner, current_user, 'USAGE')))) constraints(name));
     RAISE EXCEPTION 'release the locks on the catalogs';
 EXCEPTION WHEN raise_exception THEN
     RETURN statement;
+END $$;
+
+-- Fails if the transaction has written a table whose deferred triggers would fire as the last of owner_oids, because they
+-- belong to none of them. The counters can include the connection's previous transactions, which a replay excludes.
+CREATE OR REPLACE FUNCTION pgfanout.require_known_trigger_owners(owner_oids oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('server_version_num')::int >= 180000 THEN
+        RETURN;
+    END IF;
+    PERFORM pgfanout.raise_failure('subscriber_privilege', (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname,
+        format('before PostgreSQL 18, its deferred trigger %I would run as the unrelated role %s; give it the owner of the table whose trigger writes it',
+            tgname, owner_oids[cardinality(owner_oids)]::regrole))
+    FROM pg_trigger, LATERAL (SELECT relname, relnamespace, relowner FROM pg_class WHERE oid = tgrelid OFFSET 0) written
+    WHERE tgconstraint > 0 AND tgdeferrable AND tgenabled IN ('R', 'A') AND NOT pg_has_role(relowner, current_user, 'USAGE')
+        AND NOT EXISTS (SELECT FROM unnest(owner_oids) owner_oid WHERE pg_has_role(owner_oid, relowner, 'USAGE'))
+        AND (pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid) + pg_stat_get_xact_tuples_deleted(tgrelid) > 0
+            OR NOT current_setting('track_counts')::boolean);
+    RAISE EXCEPTION 'release the locks on the catalogs';
+EXCEPTION WHEN raise_exception THEN
+END $$;
+
+-- Runs a query of a table that returns one bigint. Planning it can call functions of the table's owner, so it returns NULL if
+-- the table has such expressions, and the owner is less privileged and has no executor.
+CREATE OR REPLACE FUNCTION pgfanout.query_as_owner(table_oid oid, query text, OUT result bigint) LANGUAGE plpgsql AS $$
+DECLARE
+    owner_oid constant oid := (SELECT relowner FROM pg_class WHERE oid = table_oid);
+    executor record;
+BEGIN
+    IF NOT pg_has_role(owner_oid, current_user, 'USAGE') THEN
+        executor := pgfanout.provide_executor(owner_oid, false);
+        IF executor.executor_oid IS NOT NULL THEN
+            query := format('SELECT pgfanout.leave_executor(pgfanout.enter_executor(%L, %L, true), %s(%L, true))',
+                executor.executor_oid, executor.executor_version, executor.executor_name, 'SET LOCAL row_security = off; ' || query);
+        ELSIF EXISTS (SELECT FROM pg_index WHERE indrelid = table_oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+            UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = table_oid AND stxexprs IS NOT NULL) THEN
+            RETURN;
+        END IF;
+    END IF;
+    EXECUTE query INTO result;
 END $$;

@@ -7,6 +7,15 @@ BEGIN
     RETURN true;
 END $$;
 
+-- Claims the keys that a statement in an executor has collected, and returns whether there were any.
+CREATE OR REPLACE FUNCTION pgfanout.claim_collected_keys() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    keys constant text[] := nullif(current_setting('pgfanout.collected_keys', true), '')::text[];
+BEGIN
+    PERFORM set_config('pgfanout.collected_keys', '', true), pgfanout.claim_keys(keys) WHERE keys IS NOT NULL;
+    RETURN FOUND;
+END $$;
+
 CREATE OR REPLACE FUNCTION pgfanout.raise_conflict(cause text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     RAISE EXCEPTION USING ERRCODE = 'integrity_constraint_violation', MESSAGE = cause;

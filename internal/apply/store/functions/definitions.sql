@@ -8,12 +8,36 @@ BEGIN
         UNION ALL SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid = member AND contype = 'c') versions);
 END $$;
 
+-- Whether a publication of this database that omits an action may contain the table. Its subscribers would miss merged changes.
+CREATE OR REPLACE FUNCTION pgfanout.is_partially_published(member oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (WITH RECURSIVE related(relid) AS (SELECT member UNION
+            SELECT pg_catalog.unnest(ARRAY(SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = relid)) FROM related)
+        SELECT FROM pg_catalog.pg_publication p WHERE oid > 0 AND NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate) AND (puballtables
+            OR EXISTS (SELECT FROM pg_catalog.pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (ARRAY(TABLE related)))
+            OR EXISTS (SELECT FROM pg_catalog.pg_publication_namespace WHERE pnpubid = p.oid
+                AND pnnspid = ANY (ARRAY(SELECT relnamespace FROM pg_catalog.pg_class WHERE oid = ANY (ARRAY(TABLE related)))))));
+END $$;
+
+-- The relations of the composite types that the columns of a table contain.
+CREATE OR REPLACE FUNCTION pgfanout.list_composite_types(member oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(WITH RECURSIVE contained(type, relid) AS (SELECT atttypid, 0::oid FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0 AND atttypid >= 16384
+        UNION SELECT part.* FROM contained, LATERAL (SELECT greatest(typelem, typbasetype), typrelid FROM pg_catalog.pg_type WHERE oid = type
+            UNION ALL SELECT rngsubtype, 0 FROM pg_catalog.pg_range WHERE rngtypid = type
+            UNION ALL SELECT rngtypid, 0 FROM pg_catalog.pg_range WHERE rngmultitypid = type
+            UNION ALL SELECT atttypid, 0 FROM pg_catalog.pg_attribute WHERE attrelid = relid AND attnum > 0 AND atttypid >= 16384) part)
+        SELECT relid FROM contained WHERE relid <> 0);
+END $$;
+
 -- For each of the relations, two values of which one changes when DDL changes what target.Load would return. It locks no relation.
 -- indirect_fingerprint covers the DDL that discards no plan of the relation, or does not affect its rows. A guard does not compute it.
 CREATE OR REPLACE FUNCTION pgfanout.list_fingerprints(members oid[]) RETURNS TABLE (member_oid oid, fingerprint bigint, indirect_fingerprint bigint)
 LANGUAGE sql STABLE AS $$
     SELECT member, (SELECT sum(pg_catalog.hashtextextended(version, member::bigint) >> 32)::bigint FROM (
-        SELECT pg_catalog.concat(relnamespace::regnamespace, '.', relname, '.', relowner, relpersistence, relrowsecurity, relforcerowsecurity,
+        SELECT pg_catalog.concat(relnamespace::regnamespace, '.', relname, '.', relowner, relpersistence, relrowsecurity, relforcerowsecurity, nullif(relispartition, false),
+            CASE WHEN EXISTS (SELECT FROM pg_catalog.pg_publication WHERE oid > 0 AND NOT (pubinsert AND pubupdate AND pubdelete AND pubtruncate))
+                THEN nullif(pgfanout.is_partially_published(member), false)::int END,
             CASE WHEN relhasrules OR relhastriggers OR relhassubclass OR relchecks > 0 THEN pgfanout.hash_optional_objects(member) END)
             FROM pg_catalog.pg_class WHERE oid = member
         UNION ALL SELECT xmin::text FROM pg_catalog.pg_attribute WHERE attrelid = member AND attnum > 0
@@ -40,7 +64,8 @@ $$;
 -- Fails unless the first element of guard is the sum of the fingerprints of the others. As a volatile function, it takes a new snapshot.
 -- A prepared transaction must keep no lock on a catalog: its verdict would wait behind a VACUUM FULL that waits for it.
 CREATE OR REPLACE FUNCTION pgfanout.require_definition(guard bigint[]) RETURNS boolean LANGUAGE plpgsql
-SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET enable_memoize = off SET jit = off AS $$
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET enable_memoize = off SET jit = off
+SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF guard[1] IS DISTINCT FROM (SELECT sum(fingerprint)::bigint FROM pgfanout.list_fingerprints(guard[2:]::oid[])) THEN
         RAISE EXCEPTION 'the definition of table % has just changed on the subscriber', guard[2]::regclass USING ERRCODE = 'PF002';

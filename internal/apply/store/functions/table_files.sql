@@ -16,9 +16,10 @@ DECLARE
 BEGIN
     block_count := pg_relation_size(leaf) / current_setting('block_size')::int;
     IF block_count > 0 THEN
-        EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %1$s WHERE ctid < ''(8,0)'' UNION ALL SELECT FROM ONLY %1$s WHERE ctid > ''(%2$s,0)''
-            UNION ALL SELECT FROM ONLY %1$s TABLESAMPLE SYSTEM (%3$s))', leaf, greatest(block_count - 8, 8), least(100, 100 * 256.0 / block_count)) INTO has_rows;
-        has_rows := has_rows OR block_count > 256 AND pg_stat_get_live_tuples(leaf) > 0;
+        has_rows := pg_stat_get_live_tuples(leaf) > 0 OR NULL;
+        has_rows := coalesce(pgfanout.query_as_owner(leaf, format('SELECT pg_catalog.count(*) WHERE EXISTS (SELECT FROM ONLY %1$s WHERE ctid < ''(8,0)''
+                UNION ALL SELECT FROM ONLY %1$s WHERE ctid > ''(%2$s,0)'' UNION ALL SELECT FROM ONLY %1$s TABLESAMPLE SYSTEM (%3$s))',
+            leaf, greatest(block_count - 8, 8), least(100, 100 * 256.0 / block_count))) > 0 OR block_count > 256 AND has_rows IS TRUE, has_rows);
     ELSIF block_count = 0 THEN
         has_rows := false;
     END IF;
@@ -51,17 +52,21 @@ CREATE OR REPLACE FUNCTION pgfanout.list_table_files(id bigint) RETURNS SETOF pg
 $$;
 
 -- Whether a leaf whose file has changed was truncated, or NULL if that cannot be decided at once. TRUNCATE resets
--- reltuples to -1, and a VACUUM or ANALYZE directly after it sets 0. Every other command keeps the rows.
-CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files) RETURNS boolean LANGUAGE sql AS $$
+-- reltuples to -1. Any VACUUM or ANALYZE directly after it sets 0, as does a rewrite of a table that deletes have emptied.
+CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files, has_recent_deletes boolean) RETURNS boolean LANGUAGE sql AS $$
     SELECT CASE WHEN has_same_layout AND reltuples < 0 THEN true
-        WHEN stored.has_rows IS FALSE OR has_same_layout AND stored.maintenance_count = pgfanout.count_maintenance(oid) THEN false
+        WHEN stored.has_rows IS FALSE THEN false
+        WHEN (has_recent_deletes OR pg_stat_get_tuples_deleted(oid) > 0) AND (NOT has_same_layout OR stored.maintenance_count = pgfanout.count_maintenance(oid)) THEN false
         WHEN has_same_layout AND reltuples = 0 THEN true
         ELSE NOT pgfanout.probe_rows(oid) END
     FROM pg_class, LATERAL (SELECT pgfanout.describe_layout(oid) = stored.layout) compared (has_same_layout) WHERE oid = stored.leaf_oid
 $$;
 
 -- Updates pgfanout.table_files, and returns the tables that have lost rows. Their names are in UTF-8.
-CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint) RETURNS TABLE (lost_oid oid, lost_namespace bytea, lost_name bytea, cause text)
+-- recently_deleted_oids has the tables that the stream can have emptied since their last probe.
+DROP FUNCTION IF EXISTS pgfanout.check_table_files(bigint);
+CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint, recently_deleted_oids oid[] DEFAULT NULL)
+RETURNS TABLE (lost_oid oid, lost_namespace bytea, lost_name bytea, cause text)
 LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
     pair record;
@@ -97,7 +102,7 @@ BEGIN
         ELSIF stored.table_oid = stored.recorded_oid AND NOT pair.is_accepted THEN
             successor := (SELECT oid FROM pg_class WHERE relname = stored.table_name
                 AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
-            has_lost_rows := stored.is_truncated OR CASE WHEN stored.file_node <> actual.file_node THEN pgfanout.was_truncated(stored) ELSE false END;
+            has_lost_rows := stored.is_truncated OR CASE WHEN stored.file_node <> actual.file_node THEN pgfanout.was_truncated(stored, stored.recorded_oid = ANY (recently_deleted_oids)) ELSE false END;
             CONTINUE WHEN has_lost_rows IS NULL;
             cause := CASE
                 WHEN successor <> stored.recorded_oid THEN (SELECT 'it was created again'
@@ -125,12 +130,15 @@ BEGIN
         RETURN QUERY SELECT * FROM pgfanout.check_table_files(id);
     END IF;
     -- An outdated has_rows hides a loss only if it is false, so a sample of the other leaves suffices.
-    WITH leaves AS (SELECT ctid AS location, leaf_oid, has_rows FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)),
+    WITH leaves AS (SELECT ctid AS location, leaf_oid, has_rows, (recorded_oid = ANY (recently_deleted_oids)) IS TRUE AS has_deletes
+        FROM pgfanout.table_files WHERE subscription_id = id AND file_node = pg_relation_filenode(leaf_oid)),
     probed AS MATERIALIZED (SELECT location, pgfanout.probe_rows(leaf_oid) AS result, pgfanout.describe_layout(leaf_oid) AS new_layout,
             pgfanout.count_maintenance(leaf_oid) AS new_count
-        FROM (SELECT * FROM leaves WHERE has_rows IS NOT TRUE UNION ALL (SELECT * FROM leaves WHERE has_rows ORDER BY random() LIMIT 16)) sample)
+        FROM (SELECT * FROM leaves WHERE has_rows IS NOT TRUE UNION ALL (SELECT * FROM leaves WHERE has_rows AND NOT has_deletes ORDER BY random() LIMIT 16)
+            UNION ALL (SELECT * FROM leaves WHERE has_rows AND has_deletes ORDER BY random() LIMIT 256)) sample)
     UPDATE pgfanout.table_files SET has_rows = result, layout = new_layout, maintenance_count = new_count FROM probed
     WHERE ctid = location AND (has_rows, layout, maintenance_count) IS DISTINCT FROM (result, new_layout, new_count)
         -- The probe may have read the file of a later TRUNCATE.
         AND CASE WHEN result IS NOT NULL THEN file_node = pg_relation_filenode(leaf_oid) END;
+    PERFORM pgfanout.delete_dangling_records(id);
 END $$;

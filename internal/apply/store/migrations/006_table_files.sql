@@ -8,3 +8,4 @@ CREATE UNLOGGED TABLE pgfanout.unlogged_markers (
     event           text NOT NULL,
     PRIMARY KEY (subscription_id, event)
 );
+INSERT INTO pgfanout.unlogged_markers SELECT id, 'recovery' FROM pgfanout.subscriptions;

@@ -1,0 +1,13 @@
+# An applier of a former database satisfied wait
+
+**Found by** an independent test of the commands, by a model (`operator/wait_accepts_applier_of_former_database`, `tester-tools/second_publisher_takes_position_of_same_name`).
+
+**Symptom.** Two appliers with different databases streamed from one slot. Conversely, the applier of another publisher fenced one that only had the same name.
+
+**Cause.** Appliers excluded each other by a name in one database.
+
+**Fix.** Each applier sends its epoch to all relays every second, and exits with 4 once one with a higher epoch has run since its own start. An applier fences a running one only if its own slot has the stored generation. If the other publisher's applier is stopped, the second still reports `lost`.
+
+**Test.** `TestHigherEpochCountsOnlyIfItsApplierHasRunSince`, and the two scripts.
+
+**Cost.** One request to each relay every second.
