@@ -14,3 +14,7 @@ each narrowed filter on a subscriber with its own partitioning.
 
 **Cost.** One more scan of such partitions. After repartitioning or pg_upgrade, replicated rows can also look older than their partition, and then
 need `resync --table` to be deleted.
+
+**Limit.** An independent test of the fix, by a model, loaded the archive after `CREATE TABLE ... PARTITION OF`. The publisher's default partition therefore no
+longer counts as a range. If the subscriber has none of the publisher's partitions, nothing tells such rows from replicated ones, and a copy deletes
+them like any row that was inserted locally into a replicated table.

@@ -11,6 +11,8 @@ never created.
 **Fix.** Each copy now finds that table. It stops, with the rename as repair SQL, if the table has a reader, subscriber-only values or partitions, and
 otherwise retires it.
 
+An independent test of the fix, by a model, showed that inheritance children must count too.
+
 **Rejected design.** An automatic rename would overwrite a table that the operator has renamed to keep it as a backup. The records do not tell which
 side changed the name.
 

@@ -24,3 +24,6 @@ parent is routed there.
 
 **Cost.** The layout is refused, even if the parent is empty; publish only the children instead. Each copy counts its tables twice. The protocol has a
 new request.
+
+**Regression.** An independent test of the fix, by a model, found that a prepared `ATTACH PARTITION` was refused, because the relay's slice at a PREPARE lacks
+its DDL. A root that such an entry changes is now checked after the verdict.

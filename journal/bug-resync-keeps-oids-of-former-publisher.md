@@ -13,3 +13,6 @@ OIDs of tables, columns and types, which are then matched by name.
 **Test.** A scenario in `testbed/compat/testdata/table_identity.txt` with such records, and the script with a second cluster.
 
 **Cost.** A new table in the store.
+
+**Regression.** An independent test of the fix, by a model, found that it also updated the records of retired tables. Their new `xmin` hid the rows that the
+subscriber had written, and their columns became subscriber-only. Those records now stay unchanged.

@@ -21,6 +21,7 @@ import (
 // finishParents follows the entry's rows and constraints. Afterwards, each published parent that the subscriber has
 // contains the rows of all its partitions, and no other changed table shares rows with a table of the slice.
 func (w *entryWriter) finishParents() error {
+	w.tables.discardProvisionalModels()
 	if err := w.completeHierarchies(); err != nil {
 		return err
 	}
@@ -127,11 +128,17 @@ func (e partitionEditor) visitMissingPartitions(parent *parentTable, table *ddl.
 	}
 	children, err := e.readPartitions(missing)
 	for _, partition := range missing {
-		if child := children[partition.Name]; err == nil && child.Follows(partition.OID) {
+		if child := children[partition.Name]; err == nil && child.Follows(partition.OID) && !e.awaitsCopyAtVerdict(child) {
 			err = visit(partition, child)
 		}
 	}
 	return err
+}
+
+// awaitsCopyAtVerdict reports whether a prepared transaction returns child to the slice. Its rows can violate its new
+// bound until the copy that follows the commit, which then attaches it.
+func (e partitionEditor) awaitsCopyAtVerdict(child *ddl.Table) bool {
+	return e.header.Kind == entry.Prepare && child.Ownership.State == store.ObjectRetired && child.IsReplicated && !slices.Contains(e.schema.detachedNames, child.Name)
 }
 
 // createParent returns nil if the subscriber's owner has arranged the partitions without this parent.

@@ -178,8 +178,8 @@ func (b *tableBinder) describeContents(name schema.TableName, change *schema.Tab
 	tables, err := b.readTables(name)
 	switch table := tables[name]; {
 	case table == nil:
-	case table.PartitionStrategy != 0 && table.HasChildren, change == nil && table.HasChildren:
-		return "its partitions", nil
+	case table.HasChildren:
+		return "its children or partitions", nil
 	case change != nil:
 		var columns []string
 		if columns, err = (rowRemover{b.ddlRunner}).listFilledLocalColumns(change, table, "true"); columns != nil {

@@ -277,6 +277,12 @@ func (e tableClaimer) retireMember(root *ddl.Table, removal schema.Removal) erro
 	if partition == nil || !partition.IsPartitionOf(root) {
 		return nil
 	}
+	isSuccessor := func(member schema.Partition) bool {
+		return member.OID == partition.Ownership.PublisherOID && member.OID != removal.OID
+	}
+	if slices.ContainsFunc(e.changes, func(change *schema.TableChange) bool { return slices.ContainsFunc(change.Partitions, isSuccessor) }) {
+		return nil // repair SQL has created it
+	}
 	if err := e.retireTable(partition, removal.OID); err != nil || e.mode != config.SchemaChangesAll {
 		return err
 	}

@@ -241,6 +241,46 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 	script := strings.Join(statements, "; ")
 	if rangeErr != nil {
 		e.logStatement(script, rangeErr)
+	} else if sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
+		detachments, listErr := a.listRetiredDetachments()
+		if listErr != nil {
+			return false, listErr
+		}
+		if len(detachments) > 0 {
+			ownership := store.Ownership{State: store.ObjectProvided, PublisherOID: a.partition.OID}
+			script = strings.Join(append(detachments, script, e.store.ID.GetOwnershipSQL(store.ClassRelation, a.partition.Name.Quote(), ownership)), "; ")
+		}
 	}
 	return rangeErr == nil && err == nil, e.addTableToRefusal(describeRefusal(err, []ddl.Statement{{SQL: script}}))
+}
+
+// listRetiredDetachments returns the statements that detach the parent's retired and empty partitions. A missing privilege
+// hides which of them occupies the range. It leaves the savepoint of the failed statement.
+func (a *memberAttacher) listRetiredDetachments() (statements []string, err error) {
+	e := a.editor
+	if err = e.executeSQL("ROLLBACK TO pgfanout_optional"); err != nil {
+		return nil, err
+	}
+	descendants, err := e.readDescendants(a.parent.OID)
+	if err != nil {
+		return nil, err
+	}
+	ownerships, err := tableClaimer(e).readOwnerships(descendants)
+	for name, descendant := range descendants {
+		// Earlier repair SQL has renamed a partition without a record.
+		if !descendant.IsDirect || ownerships[descendant.OID].State != store.ObjectRetired && name != ddl.GetRetiredName(a.partition.Name, descendant.OID) {
+			continue
+		}
+		partition, err := tableDetacher(e).readTableByOID(descendant.OID)
+		if partition == nil {
+			return nil, err
+		}
+		if hasRows, err := e.hasMatchingRows(partition, "true"); err != nil {
+			return nil, err
+		} else if !hasRows {
+			statements = append(statements, partition.GetDetachSQL())
+		}
+	}
+	slices.Sort(statements)
+	return statements, err
 }

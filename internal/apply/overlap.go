@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
@@ -26,11 +27,21 @@ func (w *entryWriter) requireNoOverlap(names ...schema.TableName) error {
 		return err
 	}
 	for _, overlap := range overlaps {
+		// The relay's slice lacks the DDL of a prepared transaction. The first change after its verdict repeats the check.
+		if w.header.Kind == entry.Prepare && w.isPartitionAttached(overlap) {
+			continue
+		}
 		if w.tables.isTarget[overlap.Ancestor] && w.tables.isTarget[overlap.Partition] {
 			return overlap.NewError()
 		}
 	}
 	return nil
+}
+
+// isPartitionAttached reports whether the entry may have made the partition of overlap a member of its ancestor on the publisher.
+func (w *entryWriter) isPartitionAttached(overlap store.Overlap) bool {
+	root := w.schema.tablesByName[overlap.Ancestor]
+	return root != nil && root.change.IsPartitioned && w.schema.tablesByName[overlap.Partition] == nil
 }
 
 // loadTargets sets tableCache.isTarget. The entry precedes the position if it is a PREPARE that the relay sends again.

@@ -73,7 +73,12 @@ func (e schemaEditor) applyChanges() error {
 		err = tableDetacher(e).removeAllInheritance(remaining)
 	}
 	slices.SortStableFunc(remaining, func(a, b *schema.TableChange) int { return e.getChangeRank(a) - e.getChangeRank(b) })
-	for _, change := range remaining {
+	convertedCount := 0
+	for index, change := range remaining {
+		// A new partition takes the column types of its parent.
+		if err == nil && convertedCount == 0 && e.isNewPartition(change) {
+			convertedCount, err = index, columnEditor(e).finishConversions(remaining[:index])
+		}
 		if parent := e.schema.parents[change.GetTableOID()]; err == nil && change.Parent != nil {
 			err = partitionEditor{e.selectChanges(parent.change)}.applyParentChange(parent)
 		} else if err == nil {
@@ -82,7 +87,7 @@ func (e schemaEditor) applyChanges() error {
 		}
 	}
 	if err == nil {
-		err = columnEditor(e).finishConversions(remaining)
+		err = columnEditor(e).finishConversions(remaining[convertedCount:])
 	}
 	if err == nil {
 		err = tableClaimer(e).renewRetirements(unwrittenOIDs)
@@ -99,7 +104,14 @@ func (e schemaEditor) applyChanges() error {
 // from a parent that has already changed.
 func (e schemaEditor) getChangeRank(change *schema.TableChange) int {
 	above, _ := e.schema.findParent(change.GetTableOID())
-	return slices.Index([]bool{change.Parent != nil && above != nil, change.Parent != nil, change.Rows == schema.RowsDetached, change.Before != nil, true}, true)
+	return slices.Index([]bool{change.Parent != nil && above != nil, change.Parent != nil, change.Rows == schema.RowsDetached, change.Before != nil,
+		!e.isNewPartition(change), true}, true)
+}
+
+// isNewPartition reports whether a change creates a table that a parent lists.
+func (e schemaEditor) isNewPartition(change *schema.TableChange) bool {
+	parent, _ := e.schema.findParent(change.GetTableOID())
+	return parent != nil && change.Before == nil && change.Rows == schema.RowsCreated
 }
 
 // omitReadyTables removes the changes that only announce a copy, for an operator's table that needs no statement.

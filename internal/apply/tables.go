@@ -30,6 +30,8 @@ type tableCache struct {
 	hasOutdatedTables atomic.Bool
 	// isTarget has the tables that receive rows. It is nil after a schema change, until requireNoOverlap needs it.
 	isTarget map[schema.TableName]bool
+	// provisionalSources has the descriptors whose models activateAfterTriggers has loaded for the current entry only.
+	provisionalSources []*schema.Table
 
 	mutex  sync.Mutex // guards tables against the monitor, which reads the fingerprints
 	tables map[pg.OID]*cachedTable
@@ -124,6 +126,14 @@ func (t *tableCache) discardModels(isOutdated func(source *schema.Table) bool) {
 		if slices.ContainsFunc(table.descriptors, func(descriptor *cachedDescriptor) bool { return isOutdated(descriptor.source) }) {
 			t.discardTable(oid, false)
 		}
+	}
+}
+
+// discardProvisionalModels follows the last row of an entry.
+func (t *tableCache) discardProvisionalModels() {
+	if len(t.provisionalSources) > 0 {
+		t.discardModels(func(source *schema.Table) bool { return slices.Contains(t.provisionalSources, source) })
+		t.provisionalSources = nil
 	}
 }
 
@@ -248,10 +258,39 @@ func (w *entryWriter) getTable(id schema.TableID) (*target.Table, error) {
 		err = w.queryTransaction(func() error { return w.activateChangedTable(descriptor, changed) })
 	case w.hasEarlyLocks || w.schema.isInChangedTree(descriptor.source): // another connection could wait for the entry's lock
 		err = w.queryTransaction(func() error { return w.activateTable(descriptor, true) })
+	case w.hasRunTriggers():
+		err = w.activateAfterTriggers(descriptor)
 	default:
 		err = w.activateTable(descriptor, false)
 	}
 	return descriptor.model, err
+}
+
+// hasRunTriggers reports whether the entry has written a table whose triggers or defaults can run any statement.
+func (w *entryWriter) hasRunTriggers() bool {
+	for oid := range w.writtenOIDs {
+		if table := w.tables.tables[oid]; table != nil && table.descriptors[0].model.QueryKinds != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// activateAfterTriggers uses the entry's transaction if that has an exclusive lock, for which another connection could wait.
+func (w *entryWriter) activateAfterTriggers(descriptor *cachedDescriptor) error {
+	var hasLock bool
+	err := w.queryTransaction(func() error {
+		const query = "SELECT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE pid = pg_catalog.pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock')"
+		if err := w.store.Conn.QueryRow(w.sessionContext, query).Scan(&hasLock); !hasLock {
+			return err
+		}
+		w.tables.provisionalSources = append(w.tables.provisionalSources, descriptor.source)
+		return w.activateTable(descriptor, true)
+	})
+	if err != nil || hasLock {
+		return err
+	}
+	return w.activateTable(descriptor, false)
 }
 
 // activateChangedTable first adds the table's new key if the descriptor has it, so that its changes find their rows.

@@ -16,7 +16,7 @@ import (
 
 // listLocalPartitions returns a condition for each partition of destination that only the subscriber has. It selects the
 // rows of the alias t that the subscription cannot have written there: those that the partition had when it was attached,
-// and those outside all of the publisher's partitions. A requested copy may replace them, and so has no such condition.
+// and those outside all of the publisher's explicit bounds. A requested copy may replace them, and so has no such condition.
 func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table *stagedTable, destination *target.Table) (conditions []string, err error) {
 	if r.policy.IsRequested(table.source.Name) || !target.NewCopyGenerator(destination).IsPartitioned() {
 		return nil, nil
@@ -30,7 +30,7 @@ func (r *Result) listLocalPartitions(ctx context.Context, conn *pgx.Conn, table 
 	for _, change := range changes {
 		for _, partition := range change.Partitions {
 			isPublished[partition.Name] = true
-			if partition.Parent == table.source.Name {
+			if partition.Parent == table.source.Name && !partition.Values.IsDefault {
 				publishedRanges += " OR " + cmp.Or(partition.Bound, &schema.Bound{}).FormatCondition("t.")
 			}
 		}

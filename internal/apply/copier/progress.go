@@ -56,6 +56,9 @@ func (r *Restart) IsPeriodic(now time.Time) bool {
 	return r.Count >= minRestartCount && duration >= minRestartDuration && now.Sub(r.lastTime) < 2*duration/time.Duration(r.Count-1)
 }
 
+// maxReadDuration is the time without rows after which the requests of a copy count as waiting.
+const maxReadDuration = 8 * time.Second
+
 type rateSample struct {
 	time     time.Time
 	rowCount int64
@@ -68,6 +71,9 @@ type Progress struct {
 	earlier, later rateSample
 	waitStartTime  time.Time
 	restarts       map[schema.TableName]Restart
+	// readCount is the number of requests that await rows, and lastReadTime the time at which that number last changed.
+	readCount    int
+	lastReadTime time.Time
 }
 
 // ForgetRestarts precedes a new copy.
@@ -98,6 +104,8 @@ func (p *Progress) GetStatus(now time.Time) Status {
 	status := p.status
 	if status.WaitReason != "" {
 		status.WaitDuration = now.Sub(p.waitStartTime)
+	} else if duration := now.Sub(p.lastReadTime); p.readCount > 0 && duration >= maxReadDuration {
+		status.WaitReason, status.WaitDuration = "the publisher sends no rows; see its pg_stat_activity", duration
 	}
 	if p.earlier.time.IsZero() {
 		return status
@@ -121,6 +129,18 @@ func (p *Progress) startRound(now time.Time, rowCount, estimatedRowCount int64) 
 	p.status.EstimatedRowCount = estimatedRowCount
 	p.earlier = rateSample{time: now, rowCount: rowCount}
 	p.later = p.earlier
+}
+
+// startRead records that a request awaits rows, until the result is called.
+func (p *Progress) startRead(now time.Time) (finishRead func()) {
+	addReads := func(now time.Time, count int) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.readCount += count
+		p.lastReadTime = now
+	}
+	addReads(now, 1)
+	return func() { addReads(time.Now(), -1) }
 }
 
 // addRows takes a negative rowCount for a range that was rolled back.

@@ -46,3 +46,19 @@ func TestRestartsArePeriodicUntilTheyCease(t *testing.T) {
 		}
 	}
 }
+
+func TestReadWithoutRowsIsReported(t *testing.T) {
+	var progress Progress
+	startTime := time.Now()
+	finishRead := progress.startRead(startTime)
+	if status := progress.GetStatus(startTime.Add(maxReadDuration / 2)); status.WaitReason != "" {
+		t.Errorf("expected no wait before maxReadDuration, actual %+v", status)
+	}
+	if status := progress.GetStatus(startTime.Add(maxReadDuration)); status.WaitReason == "" || status.WaitDuration != maxReadDuration {
+		t.Errorf("expected a wait of %s, actual %+v", maxReadDuration, status)
+	}
+	finishRead()
+	if status := progress.GetStatus(startTime.Add(time.Hour)); status.WaitReason != "" {
+		t.Errorf("expected no wait without a request, actual %+v", status)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -124,7 +125,11 @@ func (t *tableTransfer) readRange(ctx context.Context, request protocol.RangeReq
 	request.Subscription = t.Subscription
 	request.SnapshotID = t.snapshotID
 	request.Table = protocol.NewTableName(t.table.source.Name)
+	finishRead := t.Progress.startRead(time.Now())
+	defer func() { finishRead() }()
 	result, err := t.Client.ReadRange(ctx, request, func(rows []entry.Message) error {
+		finishRead()
+		defer func() { finishRead = t.Progress.startRead(time.Now()) }()
 		size := 0
 		for _, row := range rows {
 			size += len(row)
