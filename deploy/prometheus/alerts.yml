@@ -65,6 +65,13 @@ groups:
           summary: "A transaction has been prepared on {{ $labels.subscription }} for {{ $value | humanizeDuration }}"
           description: "It holds locks and stops vacuum. Resolve it on the publisher, never on the subscriber."
 
+      - alert: PgfanoutPublisherPreparedTransactionOld
+        expr: max(pgfanout_relay_oldest_prepared_age_seconds) > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction has been prepared on the publisher for {{ $value | humanizeDuration }}"
+          description: "Slots retain the change log from it, and need a copy once that exceeds their limits. See pg_prepared_xacts."
+
       - alert: PgfanoutRelayNotStreaming
         expr: pgfanout_relay_state{state="streaming"} == 0
         for: 5m

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"testing"
 
+	"pgfanout/internal/protocol"
 	"pgfanout/testbed/topology"
 )
 
@@ -18,4 +19,38 @@ func TestHeldCopyTracksKeysPastDeletedPrepare(t *testing.T) {
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'old'")
 	top.RequireConverged(t)
 	requireFirstGeneration(t, top, top.Subscribers...)
+}
+
+// A subscriber that has not prepared the transaction, or has rolled it back for a copy, receives its rows by a copy.
+func TestOldPrepareInTheSliceLosesNoCurrentSlot(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ laterSQL, verdict string }{
+		"commit":            {"SELECT", "COMMIT"},
+		"rollback":          {"SELECT", "ROLLBACK"},
+		"commit after copy": {"ALTER PUBLICATION items SET TABLE item WHERE (id <> 1), other", "COMMIT"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			top := topology.StartForTest(t, newForeignPrepareOptions("max_log_size"))
+			top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (0); PREPARE TRANSACTION 'old'")
+			preparedLSN := markPosition(t, top)
+			for range 7 {
+				insertItems(t, top.Publisher, 10)
+				for _, subscriber := range top.Subscribers {
+					waitForConfirmation(t, top, subscriber)
+				}
+			}
+			waitForStatus(t, top.Relays[0], "a deleted PREPARE", func(status *protocol.Status) bool { return status.Relay.FloorLSN > preparedLSN })
+			for _, subscriber := range top.Subscribers {
+				subscriber.Applier.Kill()
+				requireNoError(t, subscriber.Applier.Start())
+			}
+			top.Subscribers[0].RequirePreparedGIDs(t, "old")
+			top.Publisher.MustExec(t, test.laterSQL)
+			top.Publisher.MustExec(t, test.verdict+" PREPARED 'old'")
+			top.RequireConverged(t)
+			top.Subscribers[0].RequirePreparedGIDs(t)
+			requireFirstGeneration(t, top, top.Subscribers...)
+		})
+	}
 }

@@ -92,6 +92,7 @@ func (m *maintainer) planRetention(ctx context.Context) (log *changelog.Log, del
 	}
 	optionalFloor := max(log.GetFloorForSize(maxLogSize/2), input.EndLSN-min(input.EndLSN, pg.LSN(input.MaxSlotLag/2)))
 	m.foreignPrepareFloor.Store(uint64(optionalFloor))
+	input.ReleaseLSN = optionalFloor
 	plan := slot.PlanRetention(input)
 	// A failover returns the log to the promoted standby's checkpoint, which must not be below the floor.
 	for _, standby := range m.hosts.ListStandbys(m.hosts.GetLastPrimary()) {
@@ -105,6 +106,12 @@ func (m *maintainer) planRetention(ctx context.Context) (log *changelog.Log, del
 	if len(plan.Lost) > 0 {
 		err = m.slots.WriteLosses(ctx, plan.Lost)
 	}
+	for _, released := range plan.Released {
+		m.logger.Warn("the slot is at its limit, and gives up the log of old prepared transactions and pending copies", "subscription", released.Name, "restart_lsn", released.RestartLSN)
+	}
+	if len(plan.Released) > 0 {
+		err = errors.Join(err, m.slots.WriteReleases(ctx, plan.Released))
+	}
 	return log, plan.DeleteBefore, err
 }
 
@@ -117,6 +124,7 @@ func (m *maintainer) sampleOldestActiveLSN(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		m.oldestPreparedAge.Store(int64(sample.OldestPreparedAge))
 		incarnation := primary.Status.GetIncarnation()
 		if incarnation != m.oldestActive.incarnation {
 			m.oldestActiveBound = datastore.OldestActiveBound{}

@@ -62,6 +62,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	w.writeGauge("pgfanout_relay_streams", "The open streams to appliers.", float64(len(c.relay.streams.listStreams())))
 	w.writeGauge("pgfanout_relay_open_transactions", "The open transactions at the latest checkpoint.", float64(statistics.OpenTransactionCount))
 	w.writeGauge("pgfanout_relay_prepared_transactions", "The prepared transactions at the latest checkpoint.", float64(statistics.PreparedTransactionCount))
+	w.writeGauge("pgfanout_relay_oldest_prepared_age_seconds", "The age of the publisher's oldest prepared transaction, or 0.", time.Duration(c.relay.oldestPreparedAge.Load()).Seconds())
 	w.writeGauge("pgfanout_relay_buffered_bytes", "The changes of open transactions that are in memory.", float64(statistics.BufferedBytes))
 	w.writeGauge("pgfanout_relay_spill_file_bytes", "The size of the spill files.", float64(statistics.SpillFileBytes))
 	for index := range status.Slots {

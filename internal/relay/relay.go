@@ -66,10 +66,11 @@ type relay struct {
 	historyChecker
 	supervisor streamSupervisor
 
-	health     health
-	decodedLSN atomic.Uint64    // the end of the WAL that the decoder has received
-	fileWriter backgroundWriter // of the maintainer
-	statistics atomic.Pointer[decode.Statistics]
+	health            health
+	decodedLSN        atomic.Uint64    // the end of the WAL that the decoder has received
+	fileWriter        backgroundWriter // of the maintainer
+	statistics        atomic.Pointer[decode.Statistics]
+	oldestPreparedAge atomic.Int64 // see publisher.TransactionSample
 	// isClaimReplaced tells ingestion that the publisher records another bootstrap than the log's.
 	isClaimReplaced atomic.Bool
 

@@ -183,7 +183,8 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 	// DDL can make the applier request a pending PREPARE again.
 	oldestLSN := position.LSN
 	for _, lsn := range options.PreparedLSNs {
-		if lsn >= floorLSN {
+		needsOnlyVerdict := slices.Contains(options.SkippedLSNs, lsn) && !slices.Contains(options.PreparesToResend, lsn)
+		if lsn >= floorLSN && !needsOnlyVerdict {
 			oldestLSN = min(oldestLSN, lsn)
 		}
 	}

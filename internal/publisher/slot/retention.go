@@ -38,6 +38,8 @@ type RetentionInput struct {
 	// OldestActiveLSN is the position from which a new copy reads the log, or 0 if it is unknown. The log
 	// is retained from there unless it exceeds its size, in which case new copies must wait.
 	OldestActiveLSN pg.LSN
+	// ReleaseLSN is the position, well within the limits, up to which a slot at a limit gives up the log that its subscriber has confirmed.
+	ReleaseLSN pg.LSN
 }
 
 // RetentionPlan is the result of PlanRetention.
@@ -45,6 +47,9 @@ type RetentionPlan struct {
 	// Lost holds the slots that must be stored as lost. They retain their log until a later
 	// RetentionInput shows them as lost.
 	Lost []Slot
+	// Released holds the slots whose RestartLSN must be raised instead. A stream that needs a Prepare entry below
+	// it requires a copy, and any other read there fails.
+	Released []Slot
 	// DeleteBefore is the position below which the local log may be deleted at once.
 	DeleteBefore pg.LSN
 }
@@ -61,7 +66,15 @@ func PlanRetention(input RetentionInput) RetentionPlan {
 			retainedLSN = max(retainedLSN, input.SizeFloor)
 		}
 		plan.DeleteBefore = min(plan.DeleteBefore, retainedLSN)
-		if reason := input.findLossReason(current); reason != "" {
+		reason := input.findLossReason(current)
+		if reason == "" {
+			continue
+		}
+		released := current
+		released.RestartLSN = min(current.ConfirmedLSN, input.ReleaseLSN)
+		if released.RestartLSN > current.RestartLSN && input.findLossReason(released) == "" {
+			plan.Released = append(plan.Released, released)
+		} else {
 			plan.Lost = append(plan.Lost, current.MarkLost(reason, current.RestartLSN))
 		}
 	}

@@ -172,6 +172,17 @@ func (s *Store) WriteLosses(ctx context.Context, losses []slot.Slot) error {
 	return err
 }
 
+// WriteReleases raises restart_lsn, except in the slots that have changed since they were read.
+func (s *Store) WriteReleases(ctx context.Context, releases []slot.Slot) error {
+	_, err := s.writeBatch(ctx, func(current slot.Slot) slot.Slot {
+		if released := findSlot(releases, current.Name); released.HasSameState(current) && released.RestartLSN <= current.ConfirmedLSN {
+			current.RestartLSN = max(current.RestartLSN, released.RestartLSN)
+		}
+		return current
+	})
+	return err
+}
+
 func (s *Store) writeBatch(ctx context.Context, transition func(slot.Slot) slot.Slot) (slots []slot.Slot, err error) {
 	err = s.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
 		if err := s.readTable(ctx, conn, primary); err != nil {
