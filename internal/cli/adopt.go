@@ -59,6 +59,9 @@ func adoptSubscriber(ctx context.Context, output console, options adopt.Options)
 	for _, gid := range result.PendingGIDs {
 		output.printf("prepared transaction %q awaits its verdict\n", gid)
 	}
+	for _, table := range result.UnequalTables {
+		output.printf("table %s may have rows that the publisher lacks, so a copy or rewrite of it will stop the subscription\n", table)
+	}
 	if result.KeptSlotName != "" {
 		output.printf("warning: slot %q remains and retains WAL, because this subscriber may be a restored backup of one that is down; "+
 			"if no other subscriber uses it, run on the publisher: SELECT pg_drop_replication_slot(%s);\n", result.KeptSlotName, pg.QuoteLiteral(result.KeptSlotName))

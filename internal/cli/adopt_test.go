@@ -160,3 +160,46 @@ func TestAdoptedBackupLosesAPartitionThatWasDroppedMeanwhile(t *testing.T) {
 		t.Errorf("days: expected {2}, actual %s", actual)
 	}
 }
+
+func TestAdoptProtectsOnlyTablesWithLocalRows(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"ENABLE", "DISABLE"} {
+		t.Run(state, func(t *testing.T) {
+			t.Parallel()
+			top := topology.CreateForTest(t, newOptions(moveSchema))
+			subscriber := top.Subscribers[0]
+			top.Publisher.MustExec(t, "DROP PUBLICATION everything; CREATE PUBLICATION everything FOR TABLE item, event; INSERT INTO event VALUES (1), (2)")
+			subscriber.MustExec(t, "INSERT INTO item VALUES (100)")
+			createBuiltInSubscription(t, top, false)
+			startRelay(t, top)
+			top.Publisher.MustExec(t, "INSERT INTO item VALUES (1)")
+			waitForValue(t, subscriber.Database, "SELECT count(*) FROM item", "2")
+			subscriber.MustExec(t, "ALTER SUBSCRIPTION builtin "+state)
+			requireCommand(t, top, "adopt replica --from-subscription builtin", 0)
+			topology.RequireNoError(t, subscriber.Applier.Start())
+
+			top.Publisher.MustExec(t, "ALTER PUBLICATION everything SET TABLE item, event WHERE (id = 1)")
+			waitForValue(t, subscriber.Database, "SELECT count(*) FROM event", "1")
+			top.Publisher.MustExec(t, "ALTER PUBLICATION everything SET TABLE item WHERE (id < 50), event WHERE (id = 1)")
+			top.RequireState(t, "replica", "blocked")
+			waitForValue(t, subscriber.Database, "SELECT count(*) FROM item", "2")
+			requireCommand(t, top, "resync replica --table item", 0)
+			top.RequireConverged(t)
+		})
+	}
+}
+
+func TestAdoptRefusesTheForkOfABackupThatHasAdvanced(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	subscriber := top.Subscribers[0]
+	startRelay(t, top)
+	command := "adopt replica --lsn " + promoteBaseBackup(t, top)
+	requireCommand(t, top, command, 0)
+	topology.RequireNoError(t, subscriber.Applier.Start())
+	top.Publisher.MustExec(t, "INSERT INTO event DEFAULT VALUES")
+	top.RequireConverged(t)
+	topology.RequireNoError(t, subscriber.Applier.Stop(t.Context()))
+	requireCommand(t, top, "drop replica", 0)
+	requireCommand(t, top, command, 1, "may not have the rows")
+}

@@ -57,6 +57,8 @@ type Result struct {
 	PendingGIDs []string
 	// KeptSlotName names the built-in subscription's inactive slot if that remains, because it may be another subscriber's.
 	KeptSlotName string
+	// UnequalTables were not shown to have only the publisher's rows.
+	UnequalTables []string
 }
 
 type adopter struct {
@@ -70,6 +72,8 @@ type adopter struct {
 	keptSlotName string
 	// resentGIDs were prepared in a backup, and are prepared again by the applier.
 	resentGIDs []string
+	// isTableEqual has the compared tables, by verify.Result.Table.
+	isTableEqual map[string]bool
 }
 
 // Run adopts a subscriber.
@@ -90,7 +94,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	defer maintenance.Close()
-	a := &adopter{Options: options, Maintenance: maintenance, publisher: publisher}
+	a := &adopter{Options: options, Maintenance: maintenance, publisher: publisher, isTableEqual: map[string]bool{}}
 	if err := a.adoptSubscriber(ctx); err != nil {
 		return nil, errors.New(publisher.DecodeText(failure.DescribeError(err, options.Subscription.Name)))
 	}
@@ -98,6 +102,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	result := &Result{LSN: a.State.Position.LSN, PendingGIDs: a.resentGIDs, KeptSlotName: a.keptSlotName}
 	for _, transaction := range pending {
 		result.PendingGIDs = append(result.PendingGIDs, transaction.GID)
+	}
+	for _, target := range a.targets {
+		if a.hasSlot && a.mayHaveLocalRows(&target) {
+			result.UnequalTables = append(result.UnequalTables, publisher.DecodeText(target.Table.Name.String()))
+		}
 	}
 	return result, err
 }
@@ -203,13 +212,8 @@ func (a *adopter) buildHandover(ctx context.Context, adoption protocol.Adoption,
 	if err != nil {
 		return nil, err
 	}
-	return h, a.Relays.CallAny(func(client *protocol.Client) error {
-		names, err := client.ListTargets(ctx, protocol.TargetsRequest{SlotRequest: protocol.SlotRequest{Subscription: a.Subscription.Name}, LSN: adoption.Position.LSN})
-		for _, name := range names {
-			h.tables = append(h.tables, name.ToSchema())
-		}
-		return err
-	})
+	h.tables, err = a.Relays.ListTargets(ctx, a.Subscription.Name, adoption.Position.LSN)
+	return h, err
 }
 
 func (a *adopter) storeHandover(ctx context.Context, h *handover, source string) error {
@@ -245,7 +249,7 @@ func (a *adopter) protectRetainedRows(ctx context.Context) (err error) {
 	for _, target := range a.targets {
 		if target.IsPartitioned && keepsPartitions {
 			err = a.Store.RetainRows(ctx, target.Table.Name, target.FormatRetainedCondition())
-		} else if !target.IsFullyPublished {
+		} else if !target.IsFullyPublished || a.mayHaveLocalRows(&target) {
 			err = a.Store.RetainRows(ctx, target.Table.Name, "false")
 		}
 		if err != nil {

@@ -73,6 +73,9 @@ func (a *adopter) takeOver(ctx context.Context, source *builtin.Subscription) er
 	if err := a.waitForCoverage(ctx, source); err != nil {
 		return a.dropUnusedSlot(ctx, err)
 	}
+	if a.wasStreaming {
+		_ = a.compareBesideSource(ctx, source) // stopSource compares the tables that it has not reached
+	}
 	planned, err := a.stopSource(ctx, source)
 	if err != nil {
 		return a.dropUnusedSlot(ctx, errors.Join(err, a.restoreSource(context.WithoutCancel(ctx), source)))
@@ -194,6 +197,8 @@ func (a *adopter) stopSource(ctx context.Context, source *builtin.Subscription) 
 		if err := a.requireEqualRows(ctx, source, adoption); err != nil {
 			return nil, err
 		}
+	} else if len(a.isTableEqual) < len(a.targets) {
+		_, _ = a.compareAtPosition(ctx, adoption) // a table that it has not reached stays protected
 	}
 	xidsBySuffix, err := a.readLocalXIDs(ctx, source.GetGIDPrefix())
 	if err != nil {

@@ -10,11 +10,19 @@ import (
 )
 
 // requireRowsAtLSN proves that the subscriber has exactly the commits up to the LSN of the options: either
-// it is a physical copy that left the publisher's timeline there, or its rows are those of that position.
+// it is an unchanged physical copy that left the publisher's timeline there, or its rows are those of that position.
 func (a *adopter) requireRowsAtLSN(ctx context.Context, adoption protocol.Adoption) error {
 	forkLSN, err := a.readForkLSN(ctx, adoption.Position)
-	if err != nil || forkLSN == a.LSN {
+	if err != nil {
 		return err
+	}
+	if wasWritten, err := a.wasSliceWritten(ctx); err != nil {
+		return err
+	} else if wasWritten {
+		forkLSN = 0
+	}
+	if forkLSN == a.LSN {
+		return nil
 	}
 	if err := a.compareRows(ctx, adoption); err != nil {
 		advice := "correct --lsn"
@@ -24,6 +32,22 @@ func (a *adopter) requireRowsAtLSN(ctx context.Context, adoption protocol.Adopti
 		return fmt.Errorf("the subscriber may not have the rows of --lsn %s, because %w; %s, or copy the rows with `pgfanout resync %s`", a.LSN, err, advice, a.Subscription.Name)
 	}
 	return nil
+}
+
+// wasSliceWritten reports whether the subscriber has a trace of a subscription or of a write to the slice. A base backup has no statistics.
+func (a *adopter) wasSliceWritten(ctx context.Context) (wasWritten bool, err error) {
+	if source, err := a.Store.ReadAdoptionSource(ctx); err != nil || source != "" {
+		return true, err
+	}
+	names := make([]string, len(a.targets))
+	for index, target := range a.targets {
+		names[index] = target.Table.Name.Quote()
+	}
+	err = a.Store.Conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM unnest($1::text[]) name, to_regclass(name) root,
+			LATERAL (SELECT root UNION SELECT relid FROM pg_partition_tree(root)) member (oid)
+		WHERE pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid) + pg_stat_get_tuples_deleted(oid) > 0
+			OR oid IN (SELECT srrelid FROM pg_subscription_rel))`, names).Scan(&wasWritten)
+	return wasWritten, err
 }
 
 // readForkLSN returns the LSN at which the subscriber's database left the timeline of position, or 0 if that is not known.

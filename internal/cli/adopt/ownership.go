@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/cli/relayset"
-	"pgfanout/internal/cli/verify"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher/builtin"
@@ -80,12 +78,9 @@ func (a *adopter) isPositionProven(ctx context.Context, position builtin.Positio
 
 // compareRows returns an error unless the subscriber's rows are those of the adoption's position.
 func (a *adopter) compareRows(ctx context.Context, adoption protocol.Adoption) error {
-	state := &order.State{}
-	state.Generation = adoption.Generation
-	state.Position = adoption.Position
-	outcome, err := verify.CompareAt(ctx, verify.Options{Config: a.Config, Subscription: a.Subscription, Relays: a.Relays}, state)
-	for index := 0; err == nil && index < len(outcome.Results); index++ {
-		if result := outcome.Results[index]; result.IsSkipped {
+	results, err := a.compareAtPosition(ctx, adoption)
+	for index := 0; err == nil && index < len(results); index++ {
+		if result := results[index]; result.IsSkipped {
 			err = fmt.Errorf("table %s cannot be compared, because %s", result.Table, result.Note)
 		} else if result.DifferenceCount > 0 {
 			err = fmt.Errorf("%d rows of table %s differ there", result.DifferenceCount, result.Table)

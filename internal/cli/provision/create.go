@@ -11,9 +11,12 @@ import (
 	"pgfanout/internal/apply"
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/schema"
+	"pgfanout/internal/protocol/credential"
 	"pgfanout/internal/publication"
 )
 
@@ -33,9 +36,6 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 		return err
 	}
 	defer subscriber.Close(ctx)
-	if targets, err = removePresentTables(ctx, subscriber, subscription.Name, targets); err != nil {
-		return err
-	}
 	plan, err := BuildPlan(ctx, publisher, subscriber, subscription.Publications, targets)
 	if err != nil || len(plan.Tables) == 0 {
 		return err
@@ -44,14 +44,22 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 	if err != nil {
 		return err
 	}
+	renamed, err := listRenamedTables(ctx, subscriber, subscription.Name, targets, plan)
+	if err != nil {
+		return err
+	}
 	if progress.Generation != 0 {
+		if renamed, err = removeLocalRenames(ctx, cfg, subscription.Name, progress.AppliedLSN, renamed); err != nil {
+			return err
+		}
+		plan.Tables = slices.DeleteFunc(plan.Tables, func(name schema.TableName) bool { return slices.Contains(renamed, name) })
 		if err := requestCopies(ctx, publisher, subscription, plan); err != nil {
 			return err
 		}
-		// The plan has the publisher's present names, which the backlog may give to existing types and parents.
-		if subscription.SchemaChanges != config.SchemaChangesNone {
-			plan = plan.selectExtensions()
-		}
+	}
+	// The plan has the publisher's present names, which the backlog may give to existing tables, types and parents.
+	if len(renamed) > 0 || progress.Generation != 0 && subscription.SchemaChanges != config.SchemaChangesNone {
+		plan = plan.selectExtensions()
 	}
 	if err := plan.Execute(ctx, subscriber); err != nil {
 		return err
@@ -62,14 +70,33 @@ func CreateTables(ctx context.Context, cfg *config.Config, subscription *config.
 	return nil
 }
 
-// removePresentTables removes the targets that the subscriber has, possibly under a former name.
-func removePresentTables(ctx context.Context, subscriber *pgx.Conn, name string, targets []publication.Table) ([]publication.Table, error) {
+// listRenamedTables returns the tables of plan that the subscriber has under another name.
+func listRenamedTables(ctx context.Context, subscriber *pgx.Conn, name string, targets []publication.Table, plan *Plan) (renamed []schema.TableName, err error) {
 	subscriberStore, err := store.Find(ctx, subscriber, name)
 	if subscriberStore == nil {
-		return targets, err
+		return nil, err
 	}
 	oids, err := subscriberStore.ListPresentPublisherOIDs(ctx)
-	return slices.DeleteFunc(targets, func(target publication.Table) bool { return slices.Contains(oids, target.Table.OID) }), err
+	for _, target := range targets {
+		if slices.Contains(oids, target.Table.OID) && slices.Contains(plan.Tables, target.Table.Name) {
+			renamed = append(renamed, target.Table.Name)
+		}
+	}
+	return renamed, err
+}
+
+// removeLocalRenames removes the names that the slice already had at appliedLSN.
+func removeLocalRenames(ctx context.Context, cfg *config.Config, name string, appliedLSN pg.LSN, renamed []schema.TableName) ([]schema.TableName, error) {
+	if len(renamed) == 0 {
+		return nil, nil
+	}
+	relays, err := relayset.New(cfg, credential.Identity{Role: credential.RoleSubscription, Name: name})
+	if err != nil {
+		return nil, err
+	}
+	defer relays.Close()
+	targets, err := relays.ListTargets(ctx, name, appliedLSN)
+	return slices.DeleteFunc(renamed, func(table schema.TableName) bool { return slices.Contains(targets, table) }), err
 }
 
 // selectExtensions returns the part of the plan that creates extensions and their schemas.
@@ -90,6 +117,9 @@ func (p *Plan) selectExtensions() *Plan {
 // requestCopies runs before the tables exist. After the initial copy, a table that was dropped on
 // the subscriber would otherwise return empty and receive only later changes.
 func requestCopies(ctx context.Context, publisher *published.Publisher, subscription *config.Subscription, plan *Plan) error {
+	if len(plan.Tables) == 0 {
+		return nil
+	}
 	names := make([]schema.TableName, len(plan.Tables))
 	for index, table := range plan.Tables {
 		names[index] = publisher.DecodeName(table)

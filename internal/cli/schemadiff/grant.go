@@ -68,7 +68,9 @@ func (c *comparison) compareRowSecurity(expected, actual *table) {
 	}
 	if expected.HasRowSecurity && expected.ForcesRowSecurity && !actual.ForcesRowSecurity {
 		c.addDifference(true, "table "+actual.Name+" exempts its owner from row security", "ALTER TABLE "+actual.Name+" FORCE ROW LEVEL SECURITY")
-		c.deferLastDifference(!actual.BypassesRowSecurity)
+		// The applier may write a table with the role of a less privileged owner.
+		hasOrdinaryOwner := !c.subscriber.isSuperuser[actual.Owner] && actual.Owner != c.subscriber.role && actual.Owner != "CURRENT_USER"
+		c.deferLastDifference(!actual.BypassesRowSecurity || hasOrdinaryOwner)
 	}
 }
 

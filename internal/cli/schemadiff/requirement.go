@@ -15,9 +15,9 @@ type requirement struct {
 	Namespace string
 	SQL       string
 	// The other fields are those of a function outside extensions.
-	Owner     string
-	IsDefiner bool
-	Executors []string // the roles with the privilege EXECUTE
+	Owner                    string
+	IsDefiner, HasSearchPath bool
+	Executors                []string // the roles with the privilege EXECUTE
 }
 
 // requirementsSQL lists a function after those that its body is known to call.
@@ -34,12 +34,12 @@ const requirementsSQL = `WITH RECURSIVE used (table_oid, user_name, class, id, d
 	SELECT table_oid, quote_ident(user_name), coalesce('extension ' || quote_ident(extname), 'function ' || p.oid::regprocedure),
 		coalesce(extnamespace, pronamespace)::regnamespace::text,
 		CASE WHEN extname IS NULL THEN rtrim(pg_get_functiondef(p.oid), E'\n') ELSE format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace) END,
-		coalesce(proowner::regrole::text, ''), coalesce(prosecdef, false), executors
+		coalesce(proowner::regrole::text, ''), coalesce(prosecdef, false), coalesce(proconfig::text ~ '[{,]"?search_path=', false), executors
 	FROM used LEFT JOIN LATERAL (SELECT refobjid, deptype FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) member ON deptype = 'e'
 	LEFT JOIN pg_extension e ON e.oid = member.refobjid
 	LEFT JOIN pg_proc p ON p.oid = id AND class = 'pg_proc'::regclass AND extname IS NULL AND prokind <> 'a'
 	CROSS JOIN LATERAL (SELECT ARRAY(SELECT DISTINCT ` + granteeSQL + ` FROM aclexplode(nullif(coalesce(proacl, acldefault('f', proowner)), '{}')) ORDER BY 1)) acl (executors)
-	WHERE depth > 0 AND NOT is_cycle AND (extname IS NOT NULL OR p.oid IS NOT NULL) GROUP BY 1, 2, 3, 4, 5, 6, 7, 8 ORDER BY max(depth) DESC, 3`
+	WHERE depth > 0 AND NOT is_cycle AND (extname IS NOT NULL OR p.oid IS NOT NULL) GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9 ORDER BY max(depth) DESC, 3`
 
 // listFunctions returns the functions outside extensions that a part of the table uses.
 func (t *table) listFunctions(partName string) []*requirement {
@@ -68,6 +68,7 @@ func (c *comparison) addRequirement(required *requirement) {
 	c.requireNamespace(required.Namespace)
 	statements := []string{"SET check_function_bodies = off", required.SQL}
 	if required.Owner != "" {
+		c.isFunctionCreated[required.Name] = true
 		statements = formatTransaction(append(statements, c.formatFunctionPrivileges(required)...))
 	}
 	c.addDifference(false, required.Name+" is missing", statements...)
@@ -112,17 +113,25 @@ func (c *comparison) compareOwner(expected, actual *table) {
 	c.addDifference(false, "table "+actual.Name+" would run an ordinary role's function as a superuser", "ALTER TABLE "+actual.Name+" OWNER TO "+actual.Owner)
 }
 
-// confineColumn makes statement, which computes a generated column for every row, run each function with its owner's role.
-func (c *comparison) confineColumn(expected *table, source *column, statement string) []string {
+// confineEvaluation makes statement, which evaluates a part of the table for every row, run each function with
+// its owner's role and the default search_path. It alters only the functions that the script's role is known to own.
+func (c *comparison) confineEvaluation(expected *table, partName, statement string) []string {
 	var before, after []string
-	for _, function := range c.listUnprivilegedFunctions(expected, source.Name) {
-		if source.Generation != "" && !function.IsDefiner {
+	for _, function := range expected.listFunctions(partName) {
+		if !c.isFunctionCreated[function.Name] && !c.subscriber.isSuperuser[c.subscriber.role] {
+			continue
+		}
+		if !function.IsDefiner && !c.publisher.isSuperuser[function.Owner] {
 			before = append(before, "ALTER "+function.Name+" SECURITY DEFINER")
 			after = append(after, "ALTER "+function.Name+" SECURITY INVOKER")
+		}
+		if !function.HasSearchPath {
+			before = append(before, "ALTER "+function.Name+" SET search_path FROM CURRENT")
+			after = append(after, "ALTER "+function.Name+" RESET search_path")
 		}
 	}
 	if len(before) == 0 {
 		return []string{statement}
 	}
-	return formatTransaction(slices.Concat(before, []string{statement}, after))
+	return formatTransaction(slices.Concat([]string{"SET LOCAL search_path TO DEFAULT"}, before, []string{"SET LOCAL search_path = pg_catalog", statement}, after))
 }

@@ -68,11 +68,12 @@ type comparison struct {
 	// isComplete has the compared tables. It is true for one of which the subscriber has every row.
 	isComplete map[string]bool
 	// sequenceNames has the subscriber's name for each compared sequence of the publisher.
-	sequenceNames map[string]string
-	lastValues    map[string]*int64 // like Result.SequenceValues, by the publisher's name
-	differences   []Difference
-	isAltered     map[string]bool // has the statements that convert columns, which several partitions may need
-	needsTypes    bool            // a statement names a type that the subscriber may lack
+	sequenceNames     map[string]string
+	lastValues        map[string]*int64 // like Result.SequenceValues, by the publisher's name
+	differences       []Difference
+	isAltered         map[string]bool // has the statements that convert columns, which several partitions may need
+	isFunctionCreated map[string]bool // by requirement name
+	needsTypes        bool            // a statement names a type that the subscriber may lack
 }
 
 // Compare compares a subscriber, whose connection uses the publisher's encoding, with the subscription's slice.
@@ -82,7 +83,7 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 	if err != nil {
 		return nil, err
 	}
-	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}, isAltered: map[string]bool{}}
+	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}, isAltered: map[string]bool{}, isFunctionCreated: map[string]bool{}}
 	if err := c.readCatalogs(ctx, publisher.Conn, subscriber, targets); err != nil {
 		return nil, err
 	}

@@ -124,8 +124,11 @@ func (c *comparison) compareColumn(expectedTable, actualTable *table, expected *
 	alterSQL := "ALTER TABLE " + actualTable.Name
 	if actualTable.findColumn(expected.Name) == nil {
 		root := c.subscriber.findDefiningTable(actualTable, expected.Name)
-		statement := "ALTER TABLE " + root.Name + " ADD IF NOT EXISTS " + c.defineColumn(expectedTable, actualTable, expected)
-		c.addDifference(true, subject+" is missing", c.confineColumn(expectedTable, expected, statement)...)
+		statements := []string{"ALTER TABLE " + root.Name + " ADD IF NOT EXISTS " + c.defineColumn(expectedTable, actualTable, expected)}
+		if expected.Generation != "" {
+			statements = c.confineEvaluation(expectedTable, expected.Name, statements[0])
+		}
+		c.addDifference(true, subject+" is missing", statements...)
 	}
 	actual := actualTable.findColumn(expected.Name)
 	if expected.Generation != "" && (actual.Generation == "" || actual.Expression != expected.Expression) && actualTable.Bound == "" {
@@ -170,7 +173,7 @@ func (c *comparison) compareIndexes(expectedTable, actualTable *table) {
 			kind = "constraint"
 		}
 		c.addDifference(expected.IsUnique || expected.IsExclusion, fmt.Sprintf("table %s lacks the %s %s", actualTable.Name, kind, expected.Name),
-			append(statements, c.formatIndex(actualTable, expected))...)
+			append(statements, c.confineEvaluation(expectedTable, expected.Name, c.formatIndex(actualTable, expected))...)...)
 		c.deferLastDifference(expected.IsExclusion && expected.Timing != immediateTiming)
 	}
 }

@@ -24,7 +24,7 @@ const enumsSQL = `SELECT format_type(oid, NULL), ARRAY(SELECT enumlabel::text FR
 const collationsSQL = `SELECT 0::oid, '', 'collation ' || oid::regcollation, collnamespace::regnamespace::text,
 		format('CREATE COLLATION %s (provider = icu, deterministic = false, locale = %L%s)', oid::regcollation,
 			coalesce(fields ->> 'colllocale', fields ->> 'colliculocale'), ', rules = ' || quote_literal(fields ->> 'collicurules')),
-		'', false, '{}'::text[]
+		'', false, false, '{}'::text[]
 	FROM pg_collation c, to_jsonb(c) fields WHERE NOT collisdeterministic`
 
 var (
