@@ -76,7 +76,7 @@ linters:
         order:
           files: ["**/internal/apply/order/**", "!$test"]
           list-mode: strict
-          allow: [cmp, context, errors, fmt, maps, slices, pgfanout/internal/apply/schedule, pgfanout/internal/base/pg, pgfanout/internal/format/entry, pgfanout/internal/format/failure]
+          allow: [cmp, context, errors, fmt, maps, slices, pgfanout/internal/apply/schedule, pgfanout/internal/base/pg, pgfanout/internal/format/entry, pgfanout/internal/format/failure, pgfanout/internal/format/schema]
     errcheck:
       exclude-functions:
         - (*github.com/jackc/pgx/v5.Conn).Close

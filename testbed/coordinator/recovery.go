@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -68,9 +69,7 @@ func (c *coordinator) resolveOrphans(ctx context.Context, logged []string) error
 	if err != nil {
 		return err
 	}
-	if err := c.ledger.requirePayments(logged, slices.Concat(committed, ledgerOrphans)); err != nil {
-		return err
-	}
+	ledgerErr := c.ledger.requirePayments(logged, slices.Concat(committed, ledgerOrphans))
 	if err := c.publisher.sendVerdicts(ctx, publisherOrphans, slices.Concat(committed, logged)); err != nil {
 		return err
 	}
@@ -78,10 +77,9 @@ func (c *coordinator) resolveOrphans(ctx context.Context, logged []string) error
 	if err != nil {
 		return err
 	}
-	if err := c.publisher.requirePayments(logged, committed); err != nil {
-		return err
-	}
-	return c.ledger.sendVerdicts(ctx, ledgerOrphans, committed)
+	// A logged commit that a participant lacks ends the run, but only after the other payments have their verdicts.
+	ledgerOrphans = slices.DeleteFunc(ledgerOrphans, func(key string) bool { return slices.Contains(logged, key) && !slices.Contains(committed, key) })
+	return cmp.Or(c.ledger.sendVerdicts(ctx, ledgerOrphans, committed), ledgerErr, c.publisher.requirePayments(logged, committed))
 }
 
 // sendVerdicts commits those of keys that are in committed, and rolls back the others.

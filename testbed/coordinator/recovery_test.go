@@ -118,3 +118,15 @@ func TestForeignPaymentDoesNotPreventRecoveryOfOwn(t *testing.T) {
 	}
 	c.checkPaymentCount(0)
 }
+
+func TestArchivedPaymentDoesNotKeepOthersPrepared(t *testing.T) {
+	c := startCluster(t)
+	c.commitOnlyOn(c.startInDoubt(3), ParticipantPublisher, ParticipantLedger)
+	key := c.listEvents(OperationPrepare, OutcomeAcknowledged)[0]
+	c.execute(ParticipantLedger, "COMMIT PREPARED "+pg.QuoteLiteral(key+":ledger"))
+	c.execute(ParticipantPublisher, "DELETE FROM payments WHERE card_token = "+pg.QuoteLiteral(key))
+	c.requireRefusedRecovery(c.options, key)
+	if keys := c.queryTexts(ParticipantLedger, "SELECT payment_key FROM ledger_entries"); len(keys) != 3 {
+		t.Errorf("expected 3 payments on the ledger, actual %v", keys)
+	}
+}

@@ -179,7 +179,7 @@ func (a *adopter) dropUnusedSlot(ctx context.Context, cause error) error {
 type handover struct {
 	state   *order.State
 	adopted []order.Adopted
-	tables  []schema.TableName // of the slice at the position, which later DDL may have changed
+	tables  []schema.TableName // of the slice at the position, and of the present one
 }
 
 // planHandover matches the publisher's unresolved transactions with those that are prepared on the
@@ -213,6 +213,9 @@ func (a *adopter) buildHandover(ctx context.Context, adoption protocol.Adoption,
 		return nil, err
 	}
 	h.tables, err = a.Relays.ListTargets(ctx, a.Subscription.Name, adoption.Position.LSN)
+	for _, target := range a.targets {
+		h.tables = append(h.tables, target.Table.Name)
+	}
 	return h, err
 }
 
@@ -249,8 +252,10 @@ func (a *adopter) protectRetainedRows(ctx context.Context) (err error) {
 	for _, target := range a.targets {
 		if target.IsPartitioned && keepsPartitions {
 			err = a.Store.RetainRows(ctx, target.Table.Name, target.FormatRetainedCondition())
-		} else if !target.IsFullyPublished || a.mayHaveLocalRows(&target) {
+		} else if !target.IsFullyPublished {
 			err = a.Store.RetainRows(ctx, target.Table.Name, "false")
+		} else if a.mayHaveLocalRows(&target) {
+			err = a.Store.RetainRows(ctx, target.Table.Name, "true")
 		}
 		if err != nil {
 			return err

@@ -78,6 +78,11 @@ func (a *adopter) isPositionProven(ctx context.Context, position builtin.Positio
 
 // compareRows returns an error unless the subscriber's rows are those of the adoption's position.
 func (a *adopter) compareRows(ctx context.Context, adoption protocol.Adoption) error {
+	for _, target := range a.targets {
+		if !target.IsFullyPublished {
+			return fmt.Errorf("table %s cannot be compared, because its publications omit some actions or filter them differently", target.Table.Name)
+		}
+	}
 	results, err := a.compareAtPosition(ctx, adoption)
 	for index := 0; err == nil && index < len(results); index++ {
 		if result := results[index]; result.IsSkipped {
