@@ -60,6 +60,7 @@ type applier struct {
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder
+	catalogLocks       catalogLockState
 	subscriberTimeline subscriberTimeline
 	files              fileChecker
 	relayIndex         int
@@ -88,6 +89,7 @@ func Run(ctx context.Context, cfg *config.Config, name string, logger *slog.Logg
 	a.lockTimeouts.getAppliedLSN = a.progress.getAppliedLSN
 	a.subscriberTimeline = subscriberTimeline{config: cfg, subscription: subscription}
 	a.relay = &relayClient{status: a.progress, previewXIDs: make(chan []pg.XID)}
+	a.catalogLocks.hasPrepared = a.progress.hasPrepared
 	a.files.progress = a.progress
 	a.files.relay = a.relay
 	if err := registerMetrics(registry, a.progress); err != nil {

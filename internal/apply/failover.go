@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/base/task"
 	"pgfanout/internal/config"
@@ -67,7 +68,8 @@ func (t *subscriberTimeline) checkConnection(ctx context.Context, conn *pgx.Conn
 
 func readPrimary(ctx context.Context, conn *pgx.Conn) (protocol.SubscriberPrimary, error) {
 	primary := protocol.SubscriberPrimary{Address: formatHostAddress(conn.Config()), Timeline: sqlconn.GetTimeline(conn)}
-	err := conn.QueryRow(ctx, "SELECT "+sqlconn.DatabaseIDSQL).Scan(&primary.DatabaseID)
+	var err error
+	primary.TimelineID, err = store.ReadTimelineID(ctx, conn)
 	return primary, err
 }
 

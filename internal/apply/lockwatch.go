@@ -39,9 +39,10 @@ const waitEventsSQL = `SELECT bool_or((is_locked OR wait_event_type = 'Client' O
 //
 // It ends the session if a wait for another process makes further processes wait; see lockTimeoutPolicy.
 type lockWatcher struct {
-	connector *connector
-	timeouts  *lockTimeoutPolicy
-	order     *lockOrder
+	connector    *connector
+	timeouts     *lockTimeoutPolicy
+	order        *lockOrder
+	catalogLocks *catalogLockState
 	// endSession must precede the termination of the writers, so that their errors are not taken for the cause.
 	endSession func(cause error)
 	// isAlone is set while an entry is applied alone, during which the control connection can wait too.
@@ -52,15 +53,21 @@ type lockWatcher struct {
 // watchLocks runs until the session ends.
 func (w *lockWatcher) watchLocks() (err error) {
 	// By the time of a lock wait, the subscriber may have no free connection.
-	if w.conn, err = w.connector.joinSession(""); err != nil {
+	if w.conn, err = w.connector.joinSession("SET plan_cache_mode = force_generic_plan"); err != nil {
 		return err
 	}
 	defer sqlconn.Close(w.conn)
+	if err = w.prepareCatalogLockCheck(); err != nil {
+		return err
+	}
 	activity := w.connector.activity
 	interval := minLockCheckInterval
 	var lastResponseCount int64
 	var waitDuration time.Duration
 	for task.Sleep(w.connector.ctx, interval) == nil {
+		if err := w.releaseCatalogLocks(); err != nil {
+			return err
+		}
 		responseCount := activity.responseCount.Load()
 		isAwaiting := activity.awaitCount.Load() > 0
 		if responseCount != lastResponseCount {
@@ -116,7 +123,11 @@ func (w *lockWatcher) terminateWriters(cause error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.connector.ctx), sqlconn.ConnectTimeout)
 	defer cancel()
 	w.endSession(cause)
-	return sqlconn.QueryAsLogin(ctx, w.conn, "SELECT count(pg_catalog.pg_terminate_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid", w.connector.activity.listWriterPIDs(), nil)
+	return w.terminateBackends(ctx, w.connector.activity.listWriterPIDs())
+}
+
+func (w *lockWatcher) terminateBackends(ctx context.Context, pids []int64) error {
+	return sqlconn.QueryAsLogin(ctx, w.conn, "SELECT count(pg_catalog.pg_terminate_backend(pid)) FROM pg_catalog.unnest($1::int4[]) pid", pids, nil)
 }
 
 // lockCancellation distinguishes the lockWatcher's cancellations from an administrator's.

@@ -20,6 +20,9 @@ type recoveredState struct {
 // recoverState fences the earlier sessions and reads the state that they left.
 func (a *applier) recoverState(ctx context.Context, control *controlConnection) (*recoveredState, error) {
 	subscriberStore := control.store
+	if err := store.RecordTimeline(ctx, subscriberStore.Conn); err != nil {
+		return nil, err
+	}
 	if err := a.subscriberTimeline.checkConnection(ctx, subscriberStore.Conn); err != nil {
 		return nil, err
 	}
@@ -47,6 +50,7 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	}
 	// A running applier connects between the two starts.
 	crashState.MayHaveRestoredPrepares = crashState.MayHaveRestoredPrepares && !a.hasRecovered
+	crashState.MayHaveLostPrepares = crashState.MayHaveLostPrepares || a.catalogLocks.hasRolledBack
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, CrashState: crashState,
 		Skip: skipped, StopLSN: stopLSN, Replayed: a.replays.replayed, IsCoalescing: a.subscription.IsCoalescing(),
@@ -62,6 +66,7 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 		return nil, err
 	}
 	a.hasRecovered = true
+	a.catalogLocks.hasRolledBack = false
 	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
 		return nil, err
 	}

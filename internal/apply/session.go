@@ -224,7 +224,7 @@ func (s *session) startParts(info *protocol.StreamInfo, recovered *recoveredStat
 		return err
 	}
 	tables := newTableCache(s.control)
-	lockWatcher := &lockWatcher{connector: connector, timeouts: &s.lockTimeouts, order: &s.lockOrder, endSession: s.group.cancel}
+	lockWatcher := &lockWatcher{connector: connector, timeouts: &s.lockTimeouts, order: &s.lockOrder, catalogLocks: &s.catalogLocks, endSession: s.group.cancel}
 	s.group.startTask(lockWatcher.watchLocks)
 	executor := newExecutor(s.group, connector, limits.Limits, recovered.state.Sequence, s.startMonitor(connector, tables))
 	// A session that only stages rows leaves that connection to the copy.

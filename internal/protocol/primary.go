@@ -15,14 +15,15 @@ const PathPrimary = "/" + Version + "/subscriber-primary"
 type SubscriberPrimary struct {
 	Address  string        `json:"address"`
 	Timeline pg.TimelineID `json:"timeline"`
-	// DatabaseID is equal for two addresses of one server.
-	DatabaseID DatabaseID `json:"database_id,omitzero"`
+	// TimelineID is equal for two addresses of one server, or empty if it is unknown.
+	TimelineID string `json:"timeline_id,omitzero"`
 }
 
 // Supersedes reports whether other can be a former primary, given that an applier has written p. Two standbys that are
 // promoted independently can choose the same timeline.
 func (p SubscriberPrimary) Supersedes(other SubscriberPrimary) bool {
-	return p.Timeline > other.Timeline || p.Timeline == other.Timeline && p.Timeline > 1 && p.Address != other.Address && p.DatabaseID != other.DatabaseID
+	return p.Timeline > other.Timeline || p.Timeline == other.Timeline && p.Timeline > 1 && p.Address != other.Address &&
+		(p.TimelineID != other.TimelineID || p.TimelineID == "")
 }
 
 // PrimaryRequest stores a subscriber's primary on a relay, because a former primary has no record of its successor.

@@ -162,3 +162,24 @@ func (s *Store) listDuplicatePrepares(ctx context.Context) (lsns []pg.LSN, err e
 	}
 	return lsns, err
 }
+
+// CatalogLockHolder is a prepared transaction of the subscription that holds a lock on a system catalog.
+type CatalogLockHolder struct {
+	GID string
+	// IsBlocking reports that another process awaits an exclusive lock on one of those catalogs.
+	IsBlocking bool
+}
+
+// ListCatalogLockHolders runs a query that needs no lock on a catalog if the connection has run it before.
+func (id ID) ListCatalogLockHolders(ctx context.Context, conn *pgx.Conn) ([]CatalogLockHolder, error) {
+	rows, _ := conn.Query(ctx, fmt.Sprintf(`WITH locks AS MATERIALIZED (SELECT * FROM pg_catalog.pg_lock_status() WHERE pid IS NULL OR NOT granted)
+		SELECT gid, is_blocking FROM (
+			SELECT array_agg(transactionid), bool_or(relation = ANY (ARRAY(SELECT relation FROM locks WHERE NOT granted AND relation < %[1]d AND mode = 'AccessExclusiveLock'
+				AND database = ANY (0::oid || ARRAY(SELECT database FROM locks WHERE relation = 'pgfanout.markers'::regclass))))) IS TRUE
+			FROM locks l WHERE pid IS NULL GROUP BY virtualtransaction
+			HAVING bool_or(relation < %[1]d) AND bool_or(relation = 'pgfanout.markers'::regclass AND mode = 'RowExclusiveLock')
+				AND bool_or(locktype = 'advisory' AND objsubid = 1 AND `+lockKeyExpression+` >> %d = %d)
+		) holders (xids, is_blocking) JOIN pg_catalog.pg_prepared_xact() ON transaction = ANY (xids)`,
+		pg.FirstNormalOID, lockValueBits, id.getLockKey(lockPrepare, 0)>>lockValueBits)) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[CatalogLockHolder])
+}

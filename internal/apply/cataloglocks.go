@@ -1,0 +1,70 @@
+package apply
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/sqlconn"
+)
+
+const (
+	minCatalogLockCheckInterval = time.Second
+	// catalogLockPauseFactor limits the checks of a large lock table to 1% of the time.
+	catalogLockPauseFactor = 100
+)
+
+// catalogLockState is the state of lockWatcher.releaseCatalogLocks. It outlasts sessions.
+type catalogLockState struct {
+	hasPrepared   func() bool
+	nextCheckTime time.Time
+	// hasRolledBack makes the next session prepare the missing transactions again.
+	hasRolledBack bool
+}
+
+// releaseCatalogLocks rolls back the prepared transactions for which a command such as VACUUM FULL of a catalog waits. One
+// whose DDL or trigger has queried that catalog keeps its lock, and no new connection, record or verdict would pass the command.
+func (w *lockWatcher) releaseCatalogLocks() error {
+	state := w.catalogLocks
+	start := time.Now()
+	if start.Before(state.nextCheckTime) || !state.hasPrepared() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(w.connector.ctx, controlTimeout)
+	defer cancel()
+	holders, err := w.connector.store.ID.ListCatalogLockHolders(ctx, w.conn)
+	state.nextCheckTime = time.Now().Add(max(minCatalogLockCheckInterval, min(catalogLockPauseFactor*time.Since(start), stallTimeout)))
+	if len(holders) == 0 {
+		return err
+	}
+	if holders = slices.DeleteFunc(holders, func(holder store.CatalogLockHolder) bool { return !holder.IsBlocking }); len(holders) == 0 {
+		return w.terminateBackends(ctx, nil) // fills the backend's caches
+	}
+	state.hasRolledBack = true
+	err = w.terminateWriters(errRestart)
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), sqlconn.ConnectTimeout)
+	defer cancel()
+	for _, holder := range holders {
+		if err == nil {
+			err = (&store.Store{Conn: w.conn}).EndPrepared(ctx, holder.GID, false)
+		}
+	}
+	return err
+}
+
+// prepareCatalogLockCheck fills the backend's caches for releaseCatalogLocks.
+func (w *lockWatcher) prepareCatalogLockCheck() error {
+	ctx, cancel := context.WithTimeout(w.connector.ctx, controlTimeout)
+	defer cancel()
+	if _, err := w.connector.store.ID.ListCatalogLockHolders(ctx, w.conn); err != nil {
+		return err
+	}
+	return w.terminateBackends(ctx, nil)
+}
+
+func (p *statusTracker) hasPrepared() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.applied.Prepared) > 0
+}
