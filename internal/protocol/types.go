@@ -79,6 +79,8 @@ type StreamInfo struct {
 	IsTwoPhase bool        `json:"two_phase"`
 	// ResolvedLSNs lists those of StreamRequest.ContendedLSNs whose verdicts are in the change log.
 	ResolvedLSNs []pg.LSN `json:"resolved_lsns,omitzero"`
+	// Anchor is set if that of the request has no record, as in release 0.1.0, and the log has one to replace it.
+	Anchor pg.Anchor `json:"anchor,omitzero"`
 }
 
 // LogRequest opens a stream of the unfiltered change log.

@@ -21,12 +21,13 @@ type Confinement struct {
 	role string // quoted
 }
 
-// confinementSQL selects the role that a query of table $1 runs as, whether the session can give it a function, and
-// one function that a less privileged role owns. No owner may run the code of another, so several get pg_checkpoint.
+// confinementSQL selects the role that a query of table $1 runs as, the grants that the session lacks to confine it, and one function
+// that a less privileged role owns. Of several owners it prefers one whose privileges all the others have, and then that of table $1.
 const confinementSQL = `WITH RECURSIVE descendants AS (
 		SELECT $1::oid AS oid UNION SELECT inhrelid FROM descendants JOIN pg_class USING (oid) JOIN pg_inherits ON inhparent = oid WHERE relkind = 'p'
 	), ancestors AS (
-		SELECT $1::oid AS oid UNION SELECT inhparent FROM ancestors JOIN pg_class USING (oid) JOIN pg_inherits ON inhrelid = oid WHERE relispartition
+		SELECT oid FROM pg_class WHERE oid = $1 AND relkind = 'p'
+		UNION SELECT inhparent FROM ancestors JOIN pg_class USING (oid) JOIN pg_inherits ON inhrelid = oid WHERE relispartition
 	), tables AS (
 		SELECT ARRAY(TABLE descendants UNION TABLE ancestors) AS oids
 	), objects AS (
@@ -41,29 +42,38 @@ const confinementSQL = `WITH RECURSIVE descendants AS (
 		WHERE NOT pg_has_role(proowner, current_user, 'USAGE')
 	), table_owners AS (
 		SELECT relowner FROM tables, pg_class WHERE oid = ANY (oids) AND NOT pg_has_role(relowner, current_user, 'USAGE')
+	), owners AS (
+		TABLE table_owners UNION SELECT proowner FROM functions WHERE NOT EXISTS (TABLE table_owners)
 	), chosen AS (
-		SELECT CASE count(*) WHEN 1 THEN min(relowner) ELSE 'pg_checkpoint'::regrole::oid END AS oid
-		FROM (TABLE table_owners UNION SELECT proowner FROM functions WHERE NOT EXISTS (TABLE table_owners)) owners HAVING count(*) > 0
+		SELECT coalesce(
+			(SELECT min(relowner) FROM owners o WHERE (SELECT bool_and(pg_has_role(relowner, o.relowner, 'USAGE')) FROM owners)),
+			(SELECT relowner FROM owners JOIN pg_class USING (relowner) WHERE oid = $1), 'pg_checkpoint'::regrole::oid) AS oid
+		WHERE EXISTS (TABLE owners)
 	)
-	SELECT oid::regrole::text, current_setting('is_superuser')::bool
-			OR pg_has_role(oid, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END) AND pg_has_role(oid, 'USAGE')
-				AND has_database_privilege(oid, current_database(), 'TEMPORARY'),
+	SELECT oid::regrole::text, CASE WHEN current_setting('is_superuser')::bool THEN '' ELSE concat_ws('; ',
+			CASE WHEN NOT pg_has_role(oid, CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'MEMBER' ELSE 'SET' END)
+				THEN format('GRANT %s TO %I', oid::regrole, current_user) || CASE WHEN pg_has_role(oid, 'MEMBER') THEN ' WITH SET TRUE' ELSE '' END END,
+			CASE WHEN NOT (has_database_privilege(oid, current_database(), 'TEMPORARY') AND has_database_privilege(current_database(), 'TEMPORARY'))
+				THEN format('GRANT TEMPORARY ON DATABASE %I TO %s, %I', current_database(), oid::regrole, current_user) END,
+			CASE WHEN NOT has_parameter_privilege('session_replication_role', 'SET')
+					AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND starts_with(evtevent, 'ddl_command'))
+				THEN format('GRANT SET ON PARAMETER session_replication_role TO %I', current_user) END) END,
 		coalesce((SELECT min(oid::regprocedure::text) FROM functions), ''), quote_ident(current_user), $1::regclass::text
-	FROM chosen`
+	FROM chosen
+	WHERE EXISTS (TABLE functions) OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command'))`
 
-// ChooseConfinement returns the confinement for the queries of a table and its partitions. If conn's role cannot
-// become the owner, it refuses a table that has such code.
+// ChooseConfinement returns the confinement for the queries of a table and its partitions. If conn's role lacks a
+// grant for that, it refuses only a table that has such code.
 func ChooseConfinement(ctx context.Context, conn *pgx.Conn, table pg.OID) (Confinement, error) {
-	var owner, function, role, tableName string
-	var canConfine bool
-	switch err := conn.QueryRow(ctx, confinementSQL, table).Scan(&owner, &canConfine, &function, &role, &tableName); {
+	var owner, missingGrants, function, role, tableName string
+	switch err := conn.QueryRow(ctx, confinementSQL, table).Scan(&owner, &missingGrants, &function, &role, &tableName); {
 	case errors.Is(err, pgx.ErrNoRows):
 		return Confinement{}, nil
-	case err != nil || canConfine:
+	case err != nil || missingGrants == "":
 		return Confinement{role: owner}, err
 	case function != "":
 		return Confinement{}, failure.New(failure.CodeUnclassified, "a query of table %s would run function %s, which a less privileged role owns, as role %s; "+
-			"on the publisher, make a superuser the function's owner, or run: GRANT %s TO %[3]s", tableName, function, role, owner)
+			"on the publisher, make a superuser the function's owner, or run: %s", tableName, function, role, missingGrants)
 	}
 	return Confinement{}, nil
 }
@@ -128,5 +138,6 @@ func (c Confinement) createFunction(ctx context.Context, conn *pgx.Conn, query, 
 	return conn.PgConn().Exec(ctx, fmt.Sprintf(`
 		SELECT set_config('session_replication_role', 'replica', true) WHERE has_parameter_privilege('session_replication_role', 'SET');
 		CREATE TEMPORARY VIEW %s AS %s; GRANT SELECT ON pg_temp.pgfanout_rows TO %s;
-		CREATE FUNCTION pg_temp.pgfanout_read() RETURNS %s SECURITY DEFINER; ALTER FUNCTION pg_temp.pgfanout_read() OWNER TO %[3]s`, view, query, c.role, definition)).Close()
+		CREATE FUNCTION pg_temp.pgfanout_read() RETURNS %s SECURITY DEFINER; GRANT EXECUTE ON FUNCTION pg_temp.pgfanout_read() TO PUBLIC;
+		ALTER FUNCTION pg_temp.pgfanout_read() OWNER TO %[3]s`, view, query, c.role, definition)).Close()
 }

@@ -16,7 +16,9 @@ const ownerCodeSQL = `CREATE ROLE app; CREATE ROLE reader BYPASSRLS IN ROLE pg_r
 	CREATE FUNCTION app.require_owner(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 		IF current_user <> 'app' THEN RAISE 'executed as %', current_user; END IF; RETURN value; END $$;
 	CREATE TABLE app.item (id int, note text); INSERT INTO app.item VALUES (1, 'expected'); CREATE INDEX ON app.item (id) WHERE id > app.require_owner(0);
-	ALTER TABLE app.item ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; RESET ROLE`
+	ALTER TABLE app.item ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; RESET ROLE;
+	REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC; CREATE FUNCTION reject_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'DDL'; END $$;
+	CREATE EVENT TRIGGER reject_ddl ON ddl_command_start EXECUTE FUNCTION reject_ddl()`
 
 func TestOwnerCodeRunsAsOwner(t *testing.T) {
 	t.Parallel()
@@ -49,7 +51,7 @@ func TestOwnerCodeRunsAsOwner(t *testing.T) {
 			}
 			requireEqual(t, "copy by a superuser", nil, copyAsRole("postgres"), nil)
 			_, remedy, _ := strings.Cut(fmt.Sprint(copyAsRole("reader")), "run: ")
-			requireEqual(t, "remedy", "GRANT app TO reader", remedy, nil)
+			requireEqual(t, "remedy", "GRANT app TO reader; GRANT TEMPORARY ON DATABASE postgres TO app, reader; GRANT SET ON PARAMETER session_replication_role TO reader", remedy, nil)
 			pgserver.MustExec(t, admin, remedy)
 			requireEqual(t, "copy after the remedy", nil, copyAsRole("reader"), nil)
 		})

@@ -187,3 +187,16 @@ func (s *subscriptionStream) findSharedLSN() (pg.LSN, error) {
 	}
 	return min(sharedLSN, position.LSN), nil
 }
+
+// findMissingAnchor returns protocol.StreamInfo.Anchor. Without a record, a restore of the publisher would go unnoticed.
+func (s *subscriptionStream) findMissingAnchor(ctx context.Context) pg.Anchor {
+	anchor := s.request.Position.GetAnchor()
+	if s.request.Generation == 0 || anchor.Time != 0 || anchor.LSN > s.request.Position.LSN || len(s.request.CopyTables) > 0 {
+		return pg.Anchor{}
+	}
+	found, err := s.log.FindAnchor(ctx, pg.Position{Timeline: anchor.Timeline, LSN: anchor.LSN})
+	if err != nil || found.Time == 0 { // the next request searches again
+		return pg.Anchor{}
+	}
+	return found
+}

@@ -88,7 +88,7 @@ func (s *server) serveSubscription(ctx context.Context, request protocol.StreamR
 		s.refusals.removeRefusal(subscription.Name)
 		err = output.SendInfo(protocol.StreamInfo{
 			Generation: protocol.Generation(opened.generation), SystemID: opened.log.GetEnd().SystemID,
-			Encoding: opened.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase,
+			Encoding: opened.log.GetState().Database.Encoding, IsTwoPhase: options.IsTwoPhase, Anchor: opened.findMissingAnchor(ctx),
 			ResolvedLSNs: slices.DeleteFunc(request.ContendedLSNs, func(lsn pg.LSN) bool { return !opened.log.HasVerdict(lsn) }),
 		})
 	}
