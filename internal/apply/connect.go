@@ -34,7 +34,7 @@ type connector struct {
 	activity     *activity
 	poolLimit    *poolLimit
 	localWrites  *target.LocalWriteDetector
-	deletions    *target.DeletionTracker
+	changes      *target.ChangeTracker
 }
 
 // openConnection restarts the session with fewer writers if a connection pooler has too few connections.
@@ -92,7 +92,7 @@ func (c *connector) openWriter() (*target.Writer, error) {
 	pipelineConn.OnProgress = func() { c.activity.responseCount.Add(1) }
 	return &target.Writer{
 		Conn: pipelineConn, IsPruningBlocked: &c.activity.isPruningBlocked, PlanSize: &c.activity.planSize, LocalWrites: c.localWrites,
-		HotRows: &c.activity.hotRows, Deletions: c.deletions,
+		HotRows: &c.activity.hotRows, Changes: c.changes,
 	}, nil
 }
 

@@ -54,6 +54,9 @@ func (w *entryWriter) applyMessage(message entry.Message, isSkipped bool) error 
 		}
 		return failure.Error
 	case kind == entry.MessageSchemaChange:
+		if err := w.sequencer.FollowRenames(message); err != nil {
+			return err
+		}
 		return w.applySchemaChange(message)
 	case w.writer == nil:
 		return nil

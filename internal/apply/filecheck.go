@@ -24,7 +24,7 @@ type fileChecker struct {
 	progress      *statusTracker
 	relay         *relayClient
 	nextCheckTime time.Time
-	deletions     target.DeletionTracker
+	changes       target.ChangeTracker
 }
 
 // checkTables calls progress.startCheck, unless the last check is too recent.
@@ -34,7 +34,8 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 		return nil
 	}
 	c.progress.startCheck()
-	tables, err := id.CheckTableFiles(ctx, conn, c.deletions.ListRecentTables()...)
+	deletedOIDs, filledOIDs := c.changes.ListRecentTables()
+	tables, err := id.CheckChangedTableFiles(ctx, conn, deletedOIDs, filledOIDs)
 	if err != nil {
 		return err
 	}

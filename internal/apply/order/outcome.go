@@ -44,8 +44,45 @@ func (s *Sequencer) isOmittedByCopy(t *transaction) bool {
 // addCopiedTables records that the pending copies lack the rows of a skipped transaction.
 func (s *Sequencer) addCopiedTables(t *transaction) {
 	for _, pending := range s.copiedTables {
-		if copied := (entry.PendingCopy{Table: pending.Table}); !slices.Contains(t.copiedTables, copied) {
-			t.copiedTables = append(slices.Clip(t.copiedTables), copied)
+		t.addCopiedTable(entry.PendingCopy{Table: pending.Table})
+	}
+}
+
+func (t *transaction) addCopiedTable(copied entry.PendingCopy) {
+	if !slices.Contains(t.copiedTables, copied) {
+		t.copiedTables = append(slices.Clip(t.copiedTables), copied)
+	}
+}
+
+// FollowRenames adds to each SkippedPrepare the new names that a SchemaChange message gives its tables. It keeps the former
+// ones, because the change can be rolled back.
+func (s *Sequencer) FollowRenames(message entry.Message) error {
+	for _, lsn := range s.table.listLSNs(func(t *transaction) bool { return len(t.copiedTables) > 0 }) {
+		changes, err := entry.ParseSchemaChange(message)
+		if err != nil {
+			return err
+		}
+		t := s.table.getTransaction(lsn)
+		for _, change := range changes {
+			if change.Before != nil && change.After != nil && slices.Contains(t.copiedTables, entry.PendingCopy{Table: change.Before.Table.Name}) {
+				t.addCopiedTable(entry.PendingCopy{Table: change.After.Table.Name})
+				s.table.needsCompleteRecord = true
+			}
+		}
+	}
+	return nil
+}
+
+// repeatPassedCopies is repeatCopies for the skipped transactions whose verdicts, of either kind, the current Copy entry passes.
+func (s *Sequencer) repeatPassedCopies() {
+	isPassed := func(t *transaction) bool {
+		return t.recorded == skipped && !slices.ContainsFunc(s.skippedAtCopy, func(prepare entry.UnresolvedPrepare) bool { return prepare.LSN == t.LSN })
+	}
+	for _, lsn := range s.table.listLSNs(isPassed) {
+		for _, copied := range s.table.getTransaction(lsn).copiedTables {
+			if !slices.ContainsFunc(s.copiedTables, func(pending entry.PendingCopy) bool { return pending.Table == copied.Table }) {
+				s.AddPendingCopy(entry.PendingCopy{Table: copied.Table, Mode: entry.CopyModeHold, LSN: s.header.LSN})
+			}
 		}
 	}
 }

@@ -118,6 +118,7 @@ func (s *Sequencer) WasCopyBlocked() bool { return s.memory.wasCopyBlocked }
 
 // recordCopy leaves unprepared only the transactions whose outcome the current Copy entry lacks.
 func (s *Sequencer) recordCopy() {
+	s.repeatPassedCopies()
 	var skippedTransactions []*transaction
 	for _, prepare := range s.skippedAtCopy {
 		skippedTransactions = append(skippedTransactions, s.table.getTransaction(prepare.LSN))

@@ -14,6 +14,7 @@ func (w *Writer) queueTruncate(tables []*Table) {
 	executors := map[string]*executor{}
 	for _, table := range tables {
 		w.guardSeparately(table)
+		w.Changes.recordStatement(table.OID, Truncate)
 		if table.IsConfined() && table.triggerKinds&Truncate != 0 {
 			executors[table.definition.relation.AssumableOwner] = table.executor
 		}

@@ -41,7 +41,7 @@ type Writer struct {
 	PlanSize    *atomic.Int64
 	LocalWrites *LocalWriteDetector
 	HotRows     *HotRowDetector
-	Deletions   *DeletionTracker // may be nil
+	Changes     *ChangeTracker // may be nil
 
 	plannerMode plannerMode
 	values      []entry.Value
@@ -163,9 +163,7 @@ func (w *Writer) writeStatement(t *Table, s shape, operations []Operation) (err 
 	if s.kinds&Insert != 0 {
 		t.insertedCount.Add(uint64(len(operations)))
 	}
-	if s.kinds&Delete != 0 {
-		w.Deletions.recordDeletion(t.OID)
-	}
+	w.Changes.recordStatement(t.OID, s.kinds)
 	if s.kinds != Insert {
 		s.sizeClass = t.getSizeClass()
 		s.isBackward = w.scansBackward(t, &s)

@@ -53,8 +53,8 @@ $$;
 
 -- Whether a leaf whose file has changed was truncated, or NULL if that cannot be decided at once. TRUNCATE resets
 -- reltuples to -1. Any VACUUM or ANALYZE directly after it sets 0, as does a rewrite of a table that deletes have emptied.
-CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files, has_recent_deletes boolean) RETURNS boolean LANGUAGE sql AS $$
-    SELECT CASE WHEN has_same_layout AND reltuples < 0 THEN true
+CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files, has_recent_deletes boolean, is_filled boolean) RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN has_same_layout AND reltuples < 0 THEN stored.has_rows IS NOT FALSE OR is_filled IS TRUE
         WHEN stored.has_rows IS FALSE THEN false
         WHEN (has_recent_deletes OR pg_stat_get_tuples_deleted(oid) > 0) AND (NOT has_same_layout OR stored.maintenance_count = pgfanout.count_maintenance(oid)) THEN false
         WHEN has_same_layout AND reltuples = 0 THEN true
@@ -63,9 +63,9 @@ CREATE OR REPLACE FUNCTION pgfanout.was_truncated(stored pgfanout.table_files, h
 $$;
 
 -- Updates pgfanout.table_files, and returns the tables that have lost rows. Their names are in UTF-8.
--- recently_deleted_oids has the tables that the stream can have emptied since their last probe.
+-- The arrays have the tables that the stream can have emptied and filled since their last probe.
 DROP FUNCTION IF EXISTS pgfanout.check_table_files(bigint);
-CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint, recently_deleted_oids oid[] DEFAULT NULL)
+CREATE OR REPLACE FUNCTION pgfanout.check_table_files(id bigint, recently_deleted_oids oid[] DEFAULT NULL, filled_oids oid[] DEFAULT NULL)
 RETURNS TABLE (lost_oid oid, lost_namespace bytea, lost_name bytea, cause text)
 LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
@@ -102,7 +102,8 @@ BEGIN
         ELSIF stored.table_oid = stored.recorded_oid AND NOT pair.is_accepted THEN
             successor := (SELECT oid FROM pg_class WHERE relname = stored.table_name
                 AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = stored.namespace_name));
-            has_lost_rows := stored.is_truncated OR CASE WHEN stored.file_node <> actual.file_node THEN pgfanout.was_truncated(stored, stored.recorded_oid = ANY (recently_deleted_oids)) ELSE false END;
+            has_lost_rows := stored.is_truncated OR CASE WHEN stored.file_node <> actual.file_node THEN pgfanout.was_truncated(stored, stored.recorded_oid = ANY (recently_deleted_oids),
+                stored.recorded_oid = ANY (filled_oids)) ELSE false END;
             CONTINUE WHEN has_lost_rows IS NULL;
             cause := CASE
                 WHEN successor <> stored.recorded_oid THEN (SELECT 'it was created again'
