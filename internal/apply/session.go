@@ -194,6 +194,9 @@ func (s *session) openStream(state *order.State) (*protocol.Stream, error) {
 		s.hasRelayFailed.Store(!errors.Is(err, errRestart))
 		return nil, err
 	}
+	if anchor := stream.Info.Anchor; anchor.LSN != 0 {
+		return nil, s.sequencer.ReplaceAnchor(anchor)
+	}
 	return stream, control.runWithTimeout(func(ctx context.Context) error {
 		return sqlconn.SetEncoding(ctx, control.store.Conn, stream.Info.Encoding)
 	})

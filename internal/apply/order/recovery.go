@@ -91,7 +91,7 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	s.aheadLSNs = s.table.listLSNs((*transaction).isAhead)
 	for _, t := range s.table.byLSN {
 		t.isRequested = t.isDeferred() || t.recorded == released && !s.isWithheld(t)
-		if t.recorded == preempted {
+		if t.recorded == preempted && !memory.isContended[t.LSN] {
 			memory.markContended(t.LSN)
 		}
 	}
