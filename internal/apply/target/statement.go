@@ -111,7 +111,7 @@ func (b *builder) build() string {
 	case b.shape.kinds == ProbeUnique:
 		return b.buildUniqueProbe()
 	case b.shape.kinds == ProbeKey:
-		return fmt.Sprintf("SELECT pgfanout.raise_conflict('the row exists') FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)", b.getSource(), b.name, b.getRowCondition())
+		return fmt.Sprintf("SELECT %s FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s OFFSET 0)", b.formatRaise("the row exists"), b.getSource(), b.name, b.getRowCondition())
 	case b.shape.kinds == lockRow || b.shape.kinds == requireRow:
 		return b.buildLock()
 	case b.shape.kinds == CountKey:
@@ -204,6 +204,8 @@ func (b *builder) buildMerge() string {
 		action := "DO NOTHING"
 		if assignments != nil {
 			action = "UPDATE SET " + strings.Join(assignments, ", ")
+		} else if b.triggerKinds&Update != 0 {
+			conditions = append(conditions, b.formatRaise(causeNoAssignment))
 		}
 		addAction("MATCHED", Update, conditions, action)
 		hasCondition = hasCondition || conditions != nil
@@ -232,6 +234,8 @@ func (b *builder) buildRowChange() string {
 	update := fmt.Sprintf("SELECT FROM %s t WHERE %s", b.name, condition)
 	if assignments != nil {
 		update = fmt.Sprintf("UPDATE %s t SET %s WHERE %s RETURNING 1", b.name, strings.Join(assignments, ", "), condition)
+	} else if b.triggerKinds&Update != 0 {
+		return "SELECT " + b.formatRaise(causeNoAssignment)
 	}
 	if conditions == nil {
 		return "WITH changed AS (" + update + ")" + requireChange
