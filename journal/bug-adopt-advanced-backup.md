@@ -14,3 +14,6 @@ Otherwise the rows are compared.
 **Test.** `TestAdoptRefusesTheForkOfABackupThatHasAdvanced`.
 
 **Cost.** None.
+
+The first version took empty statistics for proof, although a crash resets them (`adoption/adopt_trusts_fork_after_statistics_reset`,
+which remains as the test). They now count only if the server has neither restarted nor reset them since its promotion.

@@ -7,7 +7,8 @@
 
 **Cause.** The fix for dropped partitions recorded only the slice at the LSN.
 
-**Fix.** `adopt` records the present slice too.
+**Fix.** `adopt` records such a table as retired, so a copy may replace the rows that it has then. Recording it as replicated failed:
+the applier retired it without a time, and took every row for a later local write.
 
 **Test.** The script.
 

@@ -7,7 +7,8 @@
 
 **Cause.** The proof of a logged commit by its row preceded the verdicts of the other payments.
 
-**Fix.** Recovery ends the other payments first. It still exits with an error, whose remedy is an empty data directory.
+**Fix.** Recovery ends the other payments first, and needs the publisher's row only for a commit that the ledger lacks. The first
+step alone left every start failing (`adoption/coordinator_cannot_start_after_archived_payments`).
 
 **Test.** `TestArchivedPaymentDoesNotKeepOthersPrepared`; `TestManualRollbackIsNoAcknowledgment` runs the remedy.
 

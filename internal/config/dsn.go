@@ -24,6 +24,8 @@ var (
 
 	// misplacedPassword matches a value that has absorbed the password's keyword, or a whole URL.
 	misplacedPassword = regexp.MustCompile(`(?i)(pass|password|passwd|pwd)\s*[=:]|:/|:.*@`)
+	// misplacedKeyword is misplacedPassword for the value of a setting, which is free text.
+	misplacedKeyword = regexp.MustCompile(`(?i)(^|[\s,;?&])(password|passwd|pwd)\s*=|://`)
 	// misplacedAtSign matches a URL with an @ in its host or database, where the end of a password may have gone.
 	misplacedAtSign = regexp.MustCompile(`^postgres(ql)?://[^?]*[/@][^?]*@`)
 	settingName     = regexp.MustCompile(`^[\pL_][\pL\pN_$.]*$`)
@@ -68,10 +70,9 @@ func hasMisplacedPassword(parsed *pgx.ConnConfig) bool {
 		values = append(values, target.Host)
 	}
 	for name, value := range parsed.RuntimeParams {
-		if !settingName.MatchString(name) {
+		if !settingName.MatchString(name) || misplacedKeyword.MatchString(value) {
 			return true
 		}
-		values = append(values, value)
 	}
 	return slices.ContainsFunc(values, misplacedPassword.MatchString)
 }

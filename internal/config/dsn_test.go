@@ -39,6 +39,7 @@ func TestMistypedDSNKeepsThePasswordOutOfPrintedValues(t *testing.T) {
 func TestParseDSNAcceptsSpecialCharacters(t *testing.T) {
 	for _, dsn := range []string{
 		" postgres://me%40corp:p%40ss=%2F@h/db\n", "postgres://h/db?user=me@corp&password=p@ss%3D/", "host=h user=me@corp password='p@ss=/' dbname=db",
+		"user=me@corp password=p@ss=/ dbname=db options='-c app.audit_bypass=on' application_name=pgfanout:s@host1",
 	} {
 		if parsed, err := ParseDSN(dsn); err != nil || parsed.User != "me@corp" || parsed.Password != "p@ss=/" || parsed.Database != "db" {
 			t.Errorf("%q: result %+v, error %v", dsn, parsed, err)

@@ -21,8 +21,13 @@ func (c *coordinator) recoverPayments(ctx context.Context) error {
 		func() error { return c.publisher.initialize(ctx) },
 		func() error { return c.ledger.initialize(ctx) },
 		func() error { return c.ledger.useConnection(ctx, c.fence.claimLedger) },
-		func() error { return c.ledger.terminateOtherRuns(ctx, c.logMarker) },
-		func() error { return c.publisher.terminateOtherRuns(ctx, c.logMarker) },
+		func() error {
+			// A run that is superseded meanwhile must notice that at the ledger, instead of terminating its successor.
+			if err := c.ledger.terminateOtherRuns(ctx, c.logMarker); err != nil {
+				return err
+			}
+			return c.publisher.terminateOtherRuns(ctx, c.logMarker)
+		},
 		func() error { return c.resolveOrphans(ctx, logged) },
 		func() error { return c.checkForeignPayments(ctx, c.publisher) },
 		func() error { return c.checkForeignPayments(ctx, c.ledger) },
@@ -70,16 +75,17 @@ func (c *coordinator) resolveOrphans(ctx context.Context, logged []string) error
 		return err
 	}
 	ledgerErr := c.ledger.requirePayments(logged, slices.Concat(committed, ledgerOrphans))
+	unfinished := slices.DeleteFunc(slices.Clone(logged), func(key string) bool { return slices.Contains(committed, key) })
 	if err := c.publisher.sendVerdicts(ctx, publisherOrphans, slices.Concat(committed, logged)); err != nil {
 		return err
 	}
-	committed, err = c.publisher.listCommitted(ctx, slices.Concat(ledgerOrphans, logged))
+	committed, err = c.publisher.listCommitted(ctx, slices.Concat(ledgerOrphans, unfinished))
 	if err != nil {
 		return err
 	}
 	// A logged commit that a participant lacks ends the run, but only after the other payments have their verdicts.
 	ledgerOrphans = slices.DeleteFunc(ledgerOrphans, func(key string) bool { return slices.Contains(logged, key) && !slices.Contains(committed, key) })
-	return cmp.Or(c.ledger.sendVerdicts(ctx, ledgerOrphans, committed), ledgerErr, c.publisher.requirePayments(logged, committed))
+	return cmp.Or(c.ledger.sendVerdicts(ctx, ledgerOrphans, committed), ledgerErr, c.publisher.requirePayments(unfinished, committed))
 }
 
 // sendVerdicts commits those of keys that are in committed, and rolls back the others.

@@ -125,7 +125,7 @@ func TestArchivedPaymentDoesNotKeepOthersPrepared(t *testing.T) {
 	key := c.listEvents(OperationPrepare, OutcomeAcknowledged)[0]
 	c.execute(ParticipantLedger, "COMMIT PREPARED "+pg.QuoteLiteral(key+":ledger"))
 	c.execute(ParticipantPublisher, "DELETE FROM payments WHERE card_token = "+pg.QuoteLiteral(key))
-	c.requireRefusedRecovery(c.options, key)
+	c.runRecovery()
 	if keys := c.queryTexts(ParticipantLedger, "SELECT payment_key FROM ledger_entries"); len(keys) != 3 {
 		t.Errorf("expected 3 payments on the ledger, actual %v", keys)
 	}

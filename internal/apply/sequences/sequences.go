@@ -15,8 +15,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
+	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
 )
 
@@ -98,17 +100,22 @@ func PassStoredValues(ctx context.Context, conn *pgx.Conn, columns []Column) (fi
 }
 
 func (c *Column) passStoredValues(ctx context.Context, conn *pgx.Conn) error {
-	aggregate, beyondEnd, end := "min", "< $1", c.MinValue
+	aggregate, beyondEnd, end := "min", "<", c.MinValue
 	if c.Increment > 0 {
-		aggregate, beyondEnd, end = "max", "> $2", c.MaxValue
+		aggregate, beyondEnd, end = "max", ">", c.MaxValue
 	}
 	// Any other end of the range is an operator's choice, which keeps local keys apart from the publisher's.
 	isTypeLimit := slices.Contains([]int64{math.MinInt16, math.MaxInt16, math.MinInt32, math.MaxInt32}, end)
-	query := fmt.Sprintf("SELECT %s(%s)::int8, $3 AND EXISTS (SELECT FROM %s WHERE %[2]s %[4]s::int8) FROM %[3]s WHERE %[2]s BETWEEN $1::int8 AND $2::int8",
-		aggregate, pg.QuoteIdentifier(c.Name), c.quoteTable(), beyondEnd)
+	owner, err := target.LoadOwner(ctx, conn, schema.TableName{Namespace: c.Namespace, Name: c.Table})
+	if owner == nil {
+		return err
+	}
+	column := pg.QuoteIdentifier(c.Name)
+	query := "SELECT " + owner.ConfineCount(fmt.Sprintf("SELECT %s(%s)::int8 FROM %s WHERE %[2]s BETWEEN %[4]d AND %d", aggregate, column, c.quoteTable(), c.MinValue, c.MaxValue)) +
+		", " + owner.ConfineCondition(fmt.Sprintf("%t AND EXISTS (SELECT FROM %s WHERE %s %s %d)", isTypeLimit, c.quoteTable(), column, beyondEnd, end))
 	var value *int64
 	var isExceeded bool
-	if err := conn.QueryRow(ctx, query, pgx.QueryExecModeExec, c.MinValue, c.MaxValue, isTypeLimit).Scan(&value, &isExceeded); err != nil {
+	if err := conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(&value, &isExceeded); err != nil {
 		return err
 	}
 	if err := c.advanceSequence(ctx, conn, value); err != nil || !isExceeded {

@@ -179,7 +179,7 @@ func (a *adopter) dropUnusedSlot(ctx context.Context, cause error) error {
 type handover struct {
 	state   *order.State
 	adopted []order.Adopted
-	tables  []schema.TableName // of the slice at the position, and of the present one
+	tables  []schema.TableName // of the slice at the position, which later DDL may have changed
 }
 
 // planHandover matches the publisher's unresolved transactions with those that are prepared on the
@@ -213,9 +213,6 @@ func (a *adopter) buildHandover(ctx context.Context, adoption protocol.Adoption,
 		return nil, err
 	}
 	h.tables, err = a.Relays.ListTargets(ctx, a.Subscription.Name, adoption.Position.LSN)
-	for _, target := range a.targets {
-		h.tables = append(h.tables, target.Table.Name)
-	}
 	return h, err
 }
 
@@ -236,6 +233,9 @@ func (a *adopter) storeHandover(ctx context.Context, h *handover, source string)
 		if err := a.Store.AddTables(ctx, h.tables...); err != nil {
 			return err
 		}
+		if err := a.retireLaterTables(ctx, h.tables); err != nil {
+			return err
+		}
 		if err := a.protectRetainedRows(ctx); err != nil {
 			return err
 		}
@@ -244,6 +244,26 @@ func (a *adopter) storeHandover(ctx context.Context, h *handover, source string)
 		}
 		return a.Store.ReplaceState(ctx, h.state)
 	})
+}
+
+// retireLaterTables lets a copy replace the present rows of the tables that enter the slice after the position.
+func (a *adopter) retireLaterTables(ctx context.Context, tablesAtPosition []schema.TableName) error {
+	for _, target := range a.targets {
+		if slices.Contains(tablesAtPosition, target.Table.Name) {
+			continue
+		}
+		oid, _, err := published.FindSubscriberTable(ctx, a.Store.Conn, target.Table.Name)
+		if err == nil {
+			err = a.Store.AddTables(ctx, target.Table.Name)
+		}
+		if err == nil {
+			err = a.Store.RetireTable(ctx, oid, target.Table.OID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return a.Store.RecordRetirementWriters(ctx)
 }
 
 // protectRetainedRows records the tables that may have rows which the publisher removed before the adoption.

@@ -16,7 +16,7 @@ func (a *adopter) requireRowsAtLSN(ctx context.Context, adoption protocol.Adopti
 	if err != nil {
 		return err
 	}
-	if wasWritten, err := a.wasSliceWritten(ctx); err != nil {
+	if wasWritten, err := a.wasSliceWritten(ctx, forkLSN); err != nil {
 		return err
 	} else if wasWritten {
 		forkLSN = 0
@@ -34,8 +34,9 @@ func (a *adopter) requireRowsAtLSN(ctx context.Context, adoption protocol.Adopti
 	return nil
 }
 
-// wasSliceWritten reports whether the subscriber has a trace of a subscription or of a write to the slice. A base backup has no statistics.
-func (a *adopter) wasSliceWritten(ctx context.Context) (wasWritten bool, err error) {
+// wasSliceWritten reports whether the subscriber has a trace of a subscription or of a write to the slice. A base backup
+// has no statistics, and they are known to be complete only if the server has neither restarted nor reset them since forkLSN.
+func (a *adopter) wasSliceWritten(ctx context.Context, forkLSN pg.LSN) (wasWritten bool, err error) {
 	if source, err := a.Store.ReadAdoptionSource(ctx); err != nil || source != "" {
 		return true, err
 	}
@@ -46,7 +47,9 @@ func (a *adopter) wasSliceWritten(ctx context.Context) (wasWritten bool, err err
 	err = a.Store.Conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM unnest($1::text[]) name, to_regclass(name) root,
 			LATERAL (SELECT root UNION SELECT relid FROM pg_partition_tree(root)) member (oid)
 		WHERE pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid) + pg_stat_get_tuples_deleted(oid) > 0
-			OR oid IN (SELECT srrelid FROM pg_subscription_rel))`, names).Scan(&wasWritten)
+			OR oid IN (SELECT srrelid FROM pg_subscription_rel))
+		OR pg_last_wal_replay_lsn() IS DISTINCT FROM $2::text::pg_lsn
+		OR (SELECT stats_reset IS NOT NULL FROM pg_stat_database WHERE datname = current_database())`, names, forkLSN.String()).Scan(&wasWritten)
 	return wasWritten, err
 }
 

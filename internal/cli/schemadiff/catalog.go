@@ -41,7 +41,7 @@ type table struct {
 	Bound           string // empty unless it is a partition
 	Parents         []string
 
-	HasRowSecurity, ForcesRowSecurity bool
+	HasRowSecurity, ForcesRowSecurity, HasPolicy bool
 	// IsOwned and BypassesRowSecurity describe the connection's role.
 	IsOwned, BypassesRowSecurity bool
 
@@ -112,7 +112,8 @@ const (
 	tablesSQL = `SELECT oid, oid::regclass::text, relnamespace::regnamespace::text, relowner::regrole::text,
 			relkind = 'p', relkind = 'r' AND relpersistence = 'p', coalesce(pg_get_expr(relpartbound, 0), ''),
 			ARRAY(SELECT inhparent::regclass::text FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno),
-			relrowsecurity, relforcerowsecurity, pg_has_role(relowner, 'USAGE'), (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user)
+			relrowsecurity, relforcerowsecurity, oid IN (SELECT polrelid FROM pg_policy),
+			pg_has_role(relowner, 'USAGE'), (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user)
 		FROM pg_class c WHERE relkind IN ('r', 'p') AND relnamespace` + userNamespaceCondition
 
 	sequencesSQL = `SELECT seqrelid, seqrelid::regclass::text, namespace::regnamespace::text, format_type(seqtypid, NULL),

@@ -59,10 +59,13 @@ func (c *comparison) requireRole(role string, affectsWrites bool) {
 }
 
 // compareRowSecurity precedes the grants, which would otherwise expose every row. Row security that would
-// apply to the applier's role must wait for the promotion.
+// apply to the applier's role, or hide every row from a present reader, must wait for the promotion.
 func (c *comparison) compareRowSecurity(expected, actual *table) {
 	if expected.HasRowSecurity && !actual.HasRowSecurity {
-		actual.HasRowSecurity = actual.BypassesRowSecurity || actual.IsOwned && !actual.ForcesRowSecurity
+		hidesRows := !actual.HasPolicy && slices.ContainsFunc(c.subscriber.grants, func(g grant) bool {
+			return g.Kind == "TABLE" && g.Object == actual.Name && g.Role != actual.Owner && g.Role != c.subscriber.role
+		})
+		actual.HasRowSecurity = !hidesRows && (actual.BypassesRowSecurity || actual.IsOwned && !actual.ForcesRowSecurity)
 		c.addDifference(true, "table "+actual.Name+" lacks row security, which hides every row until you add the policies", "ALTER TABLE "+actual.Name+" ENABLE ROW LEVEL SECURITY")
 		c.deferLastDifference(!actual.HasRowSecurity)
 	}
