@@ -177,17 +177,22 @@ func (a *appender) beginEntry(message entry.Message) error {
 	case a.header.EndLSN <= a.end.LSN:
 		a.mode = modeDropping
 	default:
-		if a.heartbeat != nil {
-			a.storeMessages(a.heartbeat)
-			a.heartbeat = nil
-			a.lastLSN = a.end.LSN
-			a.markEntryEnd()
-		}
+		a.storeHeartbeat()
 		a.storeMessages(message)
 		a.mode = modeStoring
 		a.lastLSN = a.header.EndLSN
 	}
 	return nil
+}
+
+// storeHeartbeat moves the latest heartbeat, if there is one, into the open block.
+func (a *appender) storeHeartbeat() {
+	if a.heartbeat != nil {
+		a.storeMessages(a.heartbeat)
+		a.heartbeat = nil
+		a.lastLSN = a.end.LSN
+		a.markEntryEnd()
+	}
 }
 
 func (a *appender) endEntry(message entry.Message) {

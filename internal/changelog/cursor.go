@@ -183,6 +183,8 @@ func (c *cursor) newCorruptionError(cause error) error {
 	corruption := &CorruptionError{Path: c.log.getSegmentPath(c.segment), Offset: c.offset - c.segment.offset, Detail: cause.Error()}
 	if len(segments) > 1 {
 		corruption.NextLSN = segments[1].lsn
+	} else {
+		c.log.isSegmentFinished.Store(true)
 	}
 	return corruption
 }

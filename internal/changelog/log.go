@@ -6,6 +6,7 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
@@ -34,6 +35,9 @@ const (
 // Log is a change log. All methods are safe for concurrent use, but messages must be appended in
 // order. Locks are taken in the order syncMutex, appender.mutex, mutex.
 type Log struct {
+	// isSegmentFinished is true if the next block starts a segment, because the last one is full or damaged.
+	isSegmentFinished atomic.Bool
+
 	filesystem vfs.FS
 	directory  string
 	options    Options

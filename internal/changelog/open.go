@@ -92,6 +92,7 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 	if err := l.discardUnsynced(writer, obsolete); err != nil {
 		return nil, fmt.Errorf("recover the change log: %w", err)
 	}
+	writer.checkSegmentSize()
 	go writer.writeBlocks()
 	return l, nil
 }

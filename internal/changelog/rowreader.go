@@ -122,6 +122,8 @@ func (l *Log) classifyRowFileError(file entry.RowFile, offset int64, cause error
 	corruption := &CorruptionError{Path: l.getRowFilePath(file), Offset: offset, Detail: cause.Error()}
 	if index+1 < len(l.segments) {
 		corruption.NextLSN = l.segments[index+1].lsn
+	} else {
+		l.isSegmentFinished.Store(true)
 	}
 	return corruption
 }

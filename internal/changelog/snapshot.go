@@ -26,12 +26,18 @@ type SnapshotFile struct {
 }
 
 // OpenSnapshot returns the log as of the last Sync.
-func (l *Log) OpenSnapshot() *Snapshot {
+func (l *Log) OpenSnapshot() *Snapshot { return l.OpenSnapshotFrom(0) }
+
+// OpenSnapshotFrom is OpenSnapshot without the segments that DeleteBefore(lsn) would delete.
+func (l *Log) OpenSnapshotFrom(lsn pg.LSN) *Snapshot {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.snapshotCount++
 	segments := l.getSyncedSegments()
-	snapshot := &Snapshot{Floor: segments[0].lsn, End: l.synced.end, log: l, manifest: l.synced.encodeFile()}
+	segments = segments[max(0, segments.findLSN(lsn)):]
+	extent := l.synced
+	extent.floorOffset = segments[0].offset
+	snapshot := &Snapshot{Floor: segments[0].lsn, End: l.synced.end, log: l, manifest: extent.encodeFile()}
 	for index, current := range segments {
 		endOffset := l.synced.syncedOffset
 		if index+1 < len(segments) {

@@ -72,7 +72,7 @@ func (l *Log) waitForSealedBlock() *tailBlock {
 func (w *segmentWriter) writeBlock(block *tailBlock) error {
 	block.startOffset = w.offset
 	for _, part := range block.parts {
-		if w.getEntriesSize() >= w.log.options.SegmentSize || w.blockCount >= maxSegmentBlockCount {
+		if w.checkSegmentSize(); w.log.isSegmentFinished.Swap(false) {
 			if err := w.startSegment(); err != nil {
 				return err
 			}
@@ -88,9 +88,16 @@ func (w *segmentWriter) writeBlock(block *tailBlock) error {
 			block.entryEndOffset = w.offset
 		}
 	}
+	w.checkSegmentSize()
 	block.endOffset = w.offset
 	block.parts = nil
 	return nil
+}
+
+func (w *segmentWriter) checkSegmentSize() {
+	if w.getEntriesSize() >= w.log.options.SegmentSize || w.blockCount >= maxSegmentBlockCount {
+		w.log.isSegmentFinished.Store(true)
+	}
 }
 
 // getEntriesSize includes the row files of the entries that begin in the segment, since they are deleted with it.

@@ -30,6 +30,13 @@ type Status struct {
 	Slots []SlotStatus `json:"slots"`
 }
 
+// PrimaryID identifies a primary of the publisher across its restarts, until it is promoted again.
+type PrimaryID struct {
+	Host     string        `json:"host"`
+	Timeline pg.TimelineID `json:"timeline"`
+	StartLSN pg.LSN        `json:"start_lsn"` // of the timeline
+}
+
 // RelayStatus describes a relay. FloorLSN <= CheckpointLSN <= EndLSN.
 type RelayStatus struct {
 	Name  string     `json:"name"`
@@ -47,6 +54,8 @@ type RelayStatus struct {
 	Incarnation pg.Incarnation `json:"incarnation,omitzero"`
 	// AcceptedIncarnation is that of a former primary which an operator has chosen, or zero.
 	AcceptedIncarnation pg.Incarnation `json:"accepted_incarnation,omitzero"`
+	// FormerPrimaries lists the primaries whose history the relay has left.
+	FormerPrimaries []PrimaryID `json:"former_primaries,omitempty"`
 	// PublisherIncarnation is that of the last primary that the relay has seen, or zero.
 	PublisherIncarnation pg.Incarnation `json:"publisher_incarnation,omitzero"`
 	// PublisherLSN is the end of the publisher's flushed WAL, as observed PublisherAge ago.

@@ -3,6 +3,7 @@ package publisher
 import (
 	"context"
 	"embed"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
@@ -24,7 +25,14 @@ var publisherSchema = migration.Schema{
 
 // CreateTables creates or upgrades the schema pgfanout. It writes nothing if that is up to date.
 func CreateTables(ctx context.Context, conn *pgx.Conn) error {
-	return publisherSchema.Migrate(ctx, conn)
+	if err := publisherSchema.Migrate(ctx, conn); err != nil {
+		return err
+	}
+	// The placeholders on a built-in subscriber are empty. Without their comment, nothing takes them for unused.
+	_, err := conn.Exec(ctx, `DO $$ BEGIN IF NOT EXISTS (SELECT FROM pgfanout.bootstrap) THEN
+		INSERT INTO pgfanout.bootstrap VALUES (`+strconv.Itoa(tablesVersion)+`) ON CONFLICT DO NOTHING; COMMENT ON TABLE pgfanout.bootstrap IS NULL;
+	END IF; END $$`)
+	return err
 }
 
 // ReadOwnFileNodes returns the file nodes of the tables that relays write periodically.

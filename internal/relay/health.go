@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"pgfanout/internal/changelog"
 	"pgfanout/internal/protocol"
@@ -76,7 +78,15 @@ func (h *health) newNotReadyError() error {
 func (h *health) recordCorruption(err error) {
 	if corruption, isCorrupt := errors.AsType[*changelog.CorruptionError](err); isCorrupt {
 		h.corruption.Store(corruption)
+	} else if isReadFailure(err) {
+		h.corruption.CompareAndSwap(nil, &changelog.CorruptionError{Detail: err.Error()})
 	}
+}
+
+// isReadFailure reports whether the disk could not read a file.
+func isReadFailure(err error) bool {
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && pathErr.Op == "read" && errors.Is(pathErr, syscall.EIO)
 }
 
 // bootstrapLogHandler also makes each warning the cause in the relay's state. It omits the attributes,

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -25,6 +27,9 @@ import (
 )
 
 var errWaitingForPeer = errors.New("waiting for another relay")
+
+// repairRetryInterval separates the copies from a peer that has a damaged checkpoint. Each disconnects the appliers.
+const repairRetryInterval = time.Minute
 
 // rebuildData replaces data that cannot continue. It copies a peer's if it can. It bootstraps, which loses
 // every slot, only if no relay has ever completed a bootstrap or every peer states that it cannot
@@ -184,7 +189,11 @@ func (p *replicator) clonePeer(ctx context.Context, primary hosts.Primary, sourc
 			return err
 		}
 	}
-	if err := p.store.Fetch(ctx, transfer.Request{OpenBody: source.OpenData, RequiredLSN: p.getRequiredLSN()}); err != nil {
+	if err := p.store.AddFormerPrimaries(primary, source.Status.FormerPrimaries, source.Status.AcceptedIncarnation); err != nil {
+		return err
+	}
+	openBody := func(ctx context.Context) (io.ReadCloser, error) { return source.OpenData(ctx, p.getMaxLogSize()) }
+	if err := p.store.Fetch(ctx, transfer.Request{OpenBody: openBody, RequiredLSN: p.getRequiredLSN()}); err != nil {
 		return errors.Join(fmt.Errorf("copy the data of relay %s: %w", source.Name, err), p.openStore())
 	}
 	p.logger.Info("copied the data of a peer", "peer", source.Name)
@@ -226,6 +235,9 @@ func (p *replicator) canRepairLog(primary hosts.Primary) bool {
 	if corruption == nil || corruption.NextLSN != 0 && corruption.NextLSN <= p.getRelayStatus().FloorLSN {
 		return false
 	}
+	if next := p.nextRepairAt.Load(); next != nil && time.Now().Before(*next) {
+		return false
+	}
 	return len(p.selectRepairSources(p.peers.ListPeers(), primary)) > 0
 }
 
@@ -242,6 +254,12 @@ func (p *replicator) repairLog(ctx context.Context, primary hosts.Primary) error
 		err := p.clonePeer(ctx, primary, candidate)
 		if errors.Is(err, errWaitingForPeer) {
 			p.health.corruption.Store(corruption)
+		}
+		// The peer's log may be intact, and its damaged spill file ends with its transactions.
+		if errors.Is(err, decode.ErrCorrupt) && !ingest.IsStoreError(err) {
+			p.health.corruption.Store(corruption)
+			p.nextRepairAt.Store(new(time.Now().Add(repairRetryInterval)))
+			return err
 		}
 		if err == nil || ingest.IsStoreError(err) || errors.Is(err, errWaitingForPeer) {
 			return err

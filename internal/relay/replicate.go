@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -44,7 +45,8 @@ type replicator struct {
 	storeErr error // why the store must be opened again, or nil
 	openedAt time.Time
 	// unusableErr is why the data must be rebuilt, or nil.
-	unusableErr error
+	unusableErr  error
+	nextRepairAt atomic.Pointer[time.Time] // see repairRetryInterval
 }
 
 // newReplicator opens the store, so that appliers are served before the publisher is reached.
@@ -122,6 +124,12 @@ func (p *replicator) attemptReplication(ctx context.Context) error {
 	var storeErr error
 	if p.storeErr != nil && p.unusableErr == nil {
 		storeErr = p.reopenStore()
+	}
+	// An I/O error may be temporary, so it justifies a copy from a peer, but no new bootstrap.
+	if primary, err := p.hosts.GetPrimary(); err == nil && isReadFailure(storeErr) {
+		if sources := p.selectRepairSources(p.peers.ListPeers(), primary); len(sources) > 0 {
+			return p.clonePeer(ctx, primary, sources[0])
+		}
 	}
 	// A log that cannot grow is still checked against the primary, so that its slots advance and free space.
 	if storeErr != nil && (p.store.GetLog() == nil || errors.Is(storeErr, datastore.ErrUnusable)) {

@@ -28,7 +28,8 @@ func (r *relay) getRelayStatus() protocol.RelayStatus {
 		Name: r.name, State: current.state, NeedsRebuild: current.needsRebuild, BootstrapID: metadata.BootstrapID, SystemID: metadata.SystemID,
 		PublisherLSN: primary.Status.FlushLSN, CheckpointLSN: r.store.GetCheckpoint().LSN, OldestActiveLSN: metadata.OldestActive.LSN,
 		MaxLogSize: r.getMaxLogSize(), MaxSlotLag: int64(r.config.getConfig().MaxSlotLag),
-		AcceptedIncarnation: metadata.AcceptedIncarnation, Database: metadata.Database, PrimaryCheckAge: time.Since(r.hosts.GetPrimaryCheckTime()),
+		AcceptedIncarnation: metadata.AcceptedIncarnation, FormerPrimaries: metadata.FormerPrimaries,
+		Database: metadata.Database, PrimaryCheckAge: time.Since(r.hosts.GetPrimaryCheckTime()),
 	}
 	if current.err != nil {
 		status.Error = failure.DescribeError(current.err, "NAME")

@@ -220,6 +220,7 @@ func checkDefinition(current slot.Slot, subscription *config.Subscription) error
 
 // HandleLogError marks the slot as lost if err shows that no relay can serve it.
 func (s *subscriptionStream) HandleLogError(ctx context.Context, err error) error {
+	s.health.recordCorruption(err)
 	if gap, isGap := errors.AsType[*stream.GapError](err); isGap {
 		return s.slots.MarkLost(ctx, s.subscription.Name, s.generation, gap.Error(), gap.LSN)
 	}

@@ -4,17 +4,14 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/protocol"
 	"pgfanout/internal/relay/hosts"
 )
 
 const maxFormerPrimaryCount = 32
 
 // PrimaryID identifies a primary across its restarts, until it is promoted again.
-type PrimaryID struct {
-	Host     string        `json:"host"`
-	Timeline pg.TimelineID `json:"timeline"`
-	StartLSN pg.LSN        `json:"start_lsn"` // of the timeline
-}
+type PrimaryID = protocol.PrimaryID
 
 func newPrimaryID(primary hosts.Primary) PrimaryID {
 	return PrimaryID{Host: primary.Host.String(), Timeline: primary.Status.Timeline, StartLSN: primary.History.GetStartLSN()}
@@ -38,6 +35,23 @@ func (s *Store) IsFormerPrimary(primary hosts.Primary) bool {
 // AcceptFormerPrimary durably permits the relay to follow a former primary.
 func (s *Store) AcceptFormerPrimary(incarnation pg.Incarnation) error {
 	return s.updateMetadata(func(metadata *Metadata) { metadata.AcceptedIncarnation = incarnation })
+}
+
+// AddFormerPrimaries durably takes over what a peer that follows primary knows about the others.
+func (s *Store) AddFormerPrimaries(primary hosts.Primary, ids []PrimaryID, accepted pg.Incarnation) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.updateMetadata(func(metadata *Metadata) {
+		for _, id := range ids {
+			if id != newPrimaryID(primary) && !slices.Contains(metadata.FormerPrimaries, id) {
+				metadata.FormerPrimaries = append(slices.Clip(metadata.FormerPrimaries), id)
+			}
+		}
+		if accepted == primary.Status.GetIncarnation() {
+			metadata.AcceptedIncarnation = accepted
+		}
+	})
 }
 
 // setPrimary makes primary the source of the data. hasErased is true if it lacks WAL of the previous one.

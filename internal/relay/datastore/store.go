@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/task"
@@ -41,6 +42,7 @@ type Options struct {
 	SegmentSize int64
 	BufferSize  int64
 	Logger      *slog.Logger
+	HasPeer     bool // from which unreadable metadata can be replaced
 }
 
 // Store is a data directory. The getters, SaveOldestActiveLSN and OpenCheckpoint are safe for concurrent use;
@@ -67,7 +69,7 @@ type Store struct {
 func New(options Options) (*Store, error) {
 	s := &Store{options: options, fallbackFailures: task.NewFailureLog(options.Logger, "keep a fallback")}
 	err := statefile.Load(options.FS, s.getPath(metadataFile), &s.metadata)
-	if errors.Is(err, statefile.ErrCorrupt) {
+	if errors.Is(err, statefile.ErrCorrupt) || options.HasPeer && errors.Is(err, syscall.EIO) {
 		options.Logger.Error("the relay's data must be rebuilt", "error", err)
 		return s, nil
 	}

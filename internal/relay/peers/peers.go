@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"pgfanout/internal/config"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/protocol/credential"
+	"pgfanout/internal/relay/transfer"
 )
 
 // Peer is an observation of another relay. Status is valid only if Err is nil.
@@ -83,9 +85,14 @@ func (p Peer) FindSlot(name string, generation int64) protocol.SlotStatus {
 	return protocol.SlotStatus{}
 }
 
-// OpenData requests the peer's checkpoint and log in the format of package peer.
-func (p Peer) OpenData(ctx context.Context) (io.ReadCloser, error) {
-	return p.client.OpenBody(ctx, protocol.PathData)
+// OpenData requests the peer's checkpoint and log in the format of package transfer. A peer that may store more than
+// maxLogSize keeps the older part to itself, as retention would leave it there.
+func (p Peer) OpenData(ctx context.Context, maxLogSize int64) (io.ReadCloser, error) {
+	path := protocol.PathData
+	if maxLogSize < p.Status.MaxLogSize {
+		path += fmt.Sprint("?", transfer.MaxSizeParameter, "=", maxLogSize)
+	}
+	return p.client.OpenBody(ctx, path)
 }
 
 // Set holds the relays of a configuration other than the local one. It is safe for concurrent use.

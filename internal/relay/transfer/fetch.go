@@ -11,6 +11,7 @@ import (
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/vfs"
 	"pgfanout/internal/changelog"
+	"pgfanout/internal/decode"
 )
 
 // Request describes one Fetch.
@@ -72,6 +73,9 @@ func (r *Request) downloadFiles(ctx context.Context, incoming string) error {
 		return err
 	}
 	if err := r.storeFiles(incoming, contents, files); err != nil {
+		return err
+	}
+	if err := decode.VerifySpillFiles(r.FS, filepath.Join(incoming, DecoderDirectory)); err != nil {
 		return err
 	}
 	log, err := changelog.Open(r.FS, filepath.Join(incoming, LogDirectory), changelog.Options{IsReadOnly: true})

@@ -8,8 +8,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"time"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/changelog"
 )
 
@@ -23,6 +25,9 @@ type File struct {
 // OpenFunc returns a relay's log and the files of a checkpoint up to which that log is synced. The
 // handler closes the files.
 type OpenFunc func(ctx context.Context) (*changelog.Log, []File, error)
+
+// MaxSizeParameter is the optional query parameter that omits the oldest segments above that many bytes.
+const MaxSizeParameter = "max_size"
 
 // NewHandler returns the handler that serves Fetch. It exposes every row, so the caller must admit
 // only relays.
@@ -38,7 +43,11 @@ func NewHandler(open OpenFunc, logger *slog.Logger) http.Handler {
 				_ = file.Reader.Close() // the file is read-only
 			}
 		}()
-		snapshot := log.OpenSnapshot()
+		var floor pg.LSN
+		if maxSize, err := strconv.ParseInt(request.URL.Query().Get(MaxSizeParameter), 10, 64); err == nil {
+			floor = log.GetFloorForSize(maxSize)
+		}
+		snapshot := log.OpenSnapshotFrom(floor)
 		defer snapshot.Close()
 		response.Header().Set("Content-Type", "application/octet-stream")
 		// The client detects an incomplete response from the sizes in the index.
