@@ -81,11 +81,12 @@ func (w *backgroundWriter) runWrite(write func() error) error {
 	}
 }
 
-// waitForWrite returns when no function runs.
-func (w *backgroundWriter) waitForWrite() {
-	if w.result != nil {
-		_ = <-w.result // the relay stops
+// waitForWrite returns the result of the function that still runs, if there is one.
+func (w *backgroundWriter) waitForWrite() error {
+	if w.result == nil {
+		return nil
 	}
+	return <-w.result
 }
 
 func (w *backgroundWriter) getDuration() time.Duration {

@@ -185,7 +185,7 @@ func (r *relay) run(ctx context.Context, registry prometheus.Registerer) error {
 		return err
 	})
 	goroutines.Wait()
-	r.fileWriter.waitForWrite()
+	_ = r.fileWriter.waitForWrite() // the next start repeats it
 	if ctx.Err() != nil {
 		r.logger.Info("relay stopped")
 		return nil
