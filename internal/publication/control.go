@@ -162,7 +162,7 @@ func (f *Filter) processFailure(dst []byte, message entry.Message) ([]byte, erro
 		return dst, err
 	}
 	member, isPublished := f.slice.findMember(failure.Table)
-	if _, isRemoved := f.details.removedSources[failure.Table]; isRemoved || failure.Table == 0 || (isPublished && !f.excluded[member.target.Table.Name]) {
+	if failure.Table == 0 || (isPublished && !f.excluded[member.target.Table.Name]) {
 		dst = append(f.startEntry(dst), message...)
 	}
 	return dst, nil

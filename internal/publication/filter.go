@@ -106,9 +106,9 @@ type entryDetails struct {
 	committedSlice *slice
 	fills          map[fillKey]string // the values already sent
 	awaitedFills   map[fillKey]bool   // the columns that the subscriber adds only at their Fill message
-	// deferredTargets has the results of orderCreatedRows, and removedSources those of routeRemovedSources.
+	// deferredTargets has the results of orderCreatedRows.
 	deferredTargets map[pg.OID]bool
-	removedSources  map[pg.OID]member
+	keptSources     map[pg.OID]*keptSource
 	refilledTargets []*Table // until appendRefillEnd
 }
 
@@ -241,6 +241,9 @@ func (f *Filter) limitMemory() {
 }
 
 func (f *Filter) newRoute(table *schema.Table) *route {
+	if kept := f.details.keptSources[table.OID]; kept != nil && kept.isSent && table.Origin == 0 {
+		return &route{id: table.ID, input: table} // a detached table takes those rows from its former root
+	}
 	member, isPublished := f.slice.findMember(table.OID)
 	_, isAwaited := f.details.awaitedRefills[table.OID]
 	if isPublished && !f.excluded[member.target.Table.Name] && !isAwaited {
@@ -263,9 +266,6 @@ func (f *Filter) newRoute(table *schema.Table) *route {
 			r.insert.err = errEndsRefill
 		}
 		return r
-	}
-	if removed, isRemoved := f.details.removedSources[table.OID]; isRemoved && table.Origin == 0 {
-		return removed.target.newRoute(removed.source, table, false)
 	}
 	r := &route{id: table.ID, input: table}
 	if f.slice.missingErr != nil && !isPublished && !f.isFixed {

@@ -50,8 +50,8 @@ func (f *Filter) processChangedTables(dst []byte, message entry.Message) ([]byte
 		})
 	}
 	for _, oid := range tables {
-		if removed, isRemoved := f.details.removedSources[oid]; isRemoved {
-			dst = f.failChange(dst, &route{}, newLastChangesFailure(removed.target))
+		if source := f.details.keptSources[oid]; source != nil {
+			dst = f.failKeptSource(dst, source)
 		}
 	}
 	if !f.ReceivesAny(tables) {

@@ -7,7 +7,6 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/entry"
-	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -156,59 +155,4 @@ func (f *Filter) appendDeferredRows(dst []byte) ([]byte, error) {
 		return err
 	})
 	return dst, err
-}
-
-// routeRemovedSources keeps the partitions that leave a target on their earlier routes if the subscriber keeps their
-// rows. It marks their removals, and returns a failure if row changes cannot complete those rows.
-func (f *Filter) routeRemovedSources(previous, target *Table, change *schema.TableChange) (cause *failure.Error, err error) {
-	removals := map[pg.OID]*schema.Removal{}
-	for index, removal := range change.Removals {
-		if _, isSource := f.details.replaced.bySource[removal.OID]; isSource && (f.KeepsPartitions || removal.IsUnpublished) {
-			if _, isPublished := f.slice.findMember(removal.OID); !isPublished {
-				removals[removal.OID] = &change.Removals[index]
-			}
-		}
-	}
-	if len(removals) == 0 || !f.canReadRemovedRows() {
-		return nil, nil
-	}
-	isReplaced := map[pg.OID]bool{}
-	err = f.visitEntry(func(message entry.Message, table *schema.Table) error {
-		switch kind, removal := message.GetKind(), removals[table.OID]; {
-		case removal == nil || table.Origin&schema.OriginDetached != 0:
-		case table.Origin&schema.OriginRefill != 0:
-			isReplaced[table.OID] = true
-		case kind == entry.MessageTruncate:
-			isReplaced[table.OID] = isReplaced[table.OID] || previous.Actions&schema.ActionTruncate != 0
-		case kind.IsRow() || kind == entry.MessageFailure:
-			removal.HasUnsentRows = true
-		}
-		return nil
-	})
-	for oid, removal := range removals {
-		switch {
-		case errors.Is(err, ErrMissingRows): // see processChangedTables
-		case !removal.HasUnsentRows || change.Rows == schema.RowsCopied:
-			continue
-		case isReplaced[oid] || previous.Table.ID != target.Table.ID || change.HasRemoval(schema.RemovalRewritten):
-			cause = newLastChangesFailure(target)
-			continue
-		}
-		if f.details.removedSources == nil {
-			f.details.removedSources = map[pg.OID]member{}
-		}
-		f.details.removedSources[oid] = f.details.replaced.bySource[oid]
-	}
-	if errors.Is(err, ErrMissingRows) {
-		return nil, nil
-	}
-	return cause, err
-}
-
-func (f *Filter) canReadRemovedRows() bool {
-	return f.EntryReader != nil && f.details.change.HasOrigins && f.getEntryKind() != entry.CommitPrepared
-}
-
-func newLastChangesFailure(target *Table) *failure.Error {
-	return failure.NewUnsafeCopy("the last changes of a partition whose rows it keeps cannot be delivered with the transaction that removed it").WithTable(target.Table.Name)
 }

@@ -96,7 +96,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	f.details.change = change
 	f.details.replaced = effect.replaced
 	f.details.previousState = effect.previousState
-	dst, err := f.appendDepartedRows(dst)
+	dst, err := f.appendKeptChanges(dst)
 	if err != nil {
 		return dst, err
 	}
@@ -107,11 +107,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 		previous := effect.replaced.findPredecessor(target)
 		reason := cmp.Or(findCopyReason(previous, target, change), f.findWideningConflict(previous, target, change), f.findPendingRename(previous, target))
 		tableChange := f.describeTableChange(previous, target, reason != "")
-		if cause, err := f.routeRemovedSources(previous, target, &tableChange); err != nil {
-			return dst, err
-		} else if cause != nil {
-			dst = f.failChange(dst, &route{}, cause)
-		}
+		f.markUnsentRows(tableChange.Removals)
 		if conflict := f.findOmissionConflict(target); conflict != "" && f.getEntryKind() != entry.Prepare {
 			dst = f.appendHold(dst, target.Table.Name, conflict)
 		}

@@ -51,8 +51,8 @@ type Removal struct {
 	IsWithdrawn bool
 	// FormerName is the name that a dropped or detached partition had before its transaction.
 	FormerName TableName
-	// HasUnsentRows reports that a dropped or detached partition has changes that the subscriber lacks. They follow
-	// in the entry, unless the table awaits a copy.
+	// HasUnsentRows reports that a dropped or detached partition has changes in this
+	// transaction that the subscriber lacks, because the table awaits a copy.
 	HasUnsentRows bool
 }
 
