@@ -16,6 +16,8 @@ const (
 	// most maxFileCheckPause.
 	fileCheckPauseFactor = 20
 	maxFileCheckPause    = 3 * time.Second
+	// finalFileCheckTimeout limits the delay of the applier's exit.
+	finalFileCheckTimeout = 2 * time.Second
 )
 
 // fileChecker reports the tables of the slice that were dropped, replaced, truncated or set UNLOGGED on the subscriber. The
@@ -44,12 +46,23 @@ func (c *fileChecker) checkTables(ctx context.Context, conn *pgx.Conn, id store.
 	if err == nil && len(tables)+len(unlogged) > 0 {
 		cause, err = c.findFailure(ctx, conn, id, tables, unlogged)
 	}
+	if err == nil && len(tables) > 0 {
+		err = id.DeleteDanglingRecords(ctx, conn)
+	}
 	if err != nil {
 		return err
 	}
 	c.progress.setMissingRows(cause)
 	c.nextCheckTime = time.Now().Add(min(fileCheckPauseFactor*time.Since(startTime), maxFileCheckPause))
 	return nil
+}
+
+// runFinalCheck runs checkTables after ctx has ended, so that a dump of a stopped subscriber has no records of recently dropped tables.
+func (c *fileChecker) runFinalCheck(ctx context.Context, subscriberStore *store.Store) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalFileCheckTimeout)
+	defer cancel()
+	c.nextCheckTime = time.Time{}
+	return c.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID)
 }
 
 // findFailure forgets the tables that have left the slice, and describes the first of the others. While the

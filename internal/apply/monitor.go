@@ -9,7 +9,6 @@ import (
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
-	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/netio"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
@@ -126,9 +125,6 @@ func (m *monitor) confirmProgress(ctx context.Context) (err error) {
 		err = store.RequireSameStore(ctx, m.conn)
 	} else {
 		err = store.Flush(ctx, m.conn)
-	}
-	if target.IsOutdatedModel(err) {
-		return errRestart
 	}
 	if err == nil {
 		m.progress.finishCheck(mark)

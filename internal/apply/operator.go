@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"pgfanout/internal/apply/order"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
@@ -53,24 +54,22 @@ func RequestCopy(ctx context.Context, subscription *config.Subscription, names [
 		if err := s.Fence(ctx, 0); err != nil {
 			return err
 		}
-		state, _, err := s.Recover(ctx)
-		if err != nil {
-			return err
-		}
-		if state.Generation == 0 {
-			return cmp.Or(s.RequireUnpromoted(ctx), errNotStarted)
-		}
-		for _, name := range names {
-			for _, part := range []*string{&name.Namespace, &name.Name} {
-				converted, err := datum.FromUTF8(state.Encoding, *part)
-				if err != nil {
-					return err
-				}
-				*part = string(converted)
+		return s.UpdateState(ctx, func(state *order.State) error {
+			if state.Generation == 0 {
+				return cmp.Or(s.RequireUnpromoted(ctx), errNotStarted)
 			}
-			state.AddPendingCopy(entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden, IsRequested: true})
-		}
-		return s.ReplaceState(ctx, state)
+			for _, name := range names {
+				for _, part := range []*string{&name.Namespace, &name.Name} {
+					converted, err := datum.FromUTF8(state.Encoding, *part)
+					if err != nil {
+						return err
+					}
+					*part = string(converted)
+				}
+				state.AddPendingCopy(entry.PendingCopy{Table: name, Mode: entry.CopyModeWiden, IsRequested: true})
+			}
+			return nil
+		})
 	})
 }
 

@@ -36,6 +36,25 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	if subscriberStore.IsDropped {
 		return nil, &stopError{state: protocol.StateLost, text: fmt.Sprintf("the subscription was dropped; run `pgfanout resync %s` to start it again", a.subscription.Name)}
 	}
+	// DDL such as VACUUM FULL can begin to wait for a prepared transaction after order.Recover has looked for it.
+	for {
+		var recovered *recoveredState
+		hasTimedOut, err := subscriberStore.RunWithLockTimeout(ctx, func() (err error) {
+			recovered, err = a.readState(ctx, control)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !hasTimedOut {
+			return recovered, subscriberStore.Unfence(ctx)
+		}
+	}
+}
+
+// readState requires the fence. It can be repeated after any error.
+func (a *applier) readState(ctx context.Context, control *controlConnection) (*recoveredState, error) {
+	subscriberStore := control.store
 	stopLSN, err := subscriberStore.ReadStop(ctx)
 	if err != nil {
 		return nil, err
@@ -74,10 +93,7 @@ func (a *applier) recoverState(ctx context.Context, control *controlConnection) 
 	a.progress.startSession(state.Clone(), sequencer.ListAdopted())
 	recovered := &recoveredState{sequencer: sequencer, state: state}
 	recovered.omissions, err = subscriberStore.LoadOmissions(ctx, state.Position.LSN)
-	if err != nil {
-		return nil, err
-	}
-	return recovered, subscriberStore.Unfence(ctx)
+	return recovered, err
 }
 
 func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *store.Store) error {

@@ -60,6 +60,11 @@ func (a *applier) runSession(ctx context.Context) error {
 	// The first error is the cause; the others result from the cancellation.
 	group.cancel(s.recoverAndApply(conn))
 	group.tasks.Wait()
+	if ctx.Err() != nil && s.sequencer != nil && !errors.Is(context.Cause(ctx), ErrSuperseded) && !a.progress.isCopying() {
+		if err = a.files.runFinalCheck(ctx, control.store); err != nil {
+			a.logger.Debug("the final check of the tables failed", "error", err)
+		}
+	}
 	a.needsNextRelay = a.needsNextRelay || s.hasRelayFailed.Load()
 	err = s.recordStop(context.Cause(group.ctx))
 	// A small pool has no connections for a copy beside the stream.
@@ -328,6 +333,9 @@ func (s *session) startMonitor(connector *connector, tables *tableCache) func(*o
 // recordStop leaves the subscriber exactly before the transaction that failed. The transactions that were
 // prepared ahead of it are rolled back; since one of them may be the cause, it is then tried again.
 func (s *session) recordStop(cause error) error {
+	if store.IsReplaced(cause) {
+		return errRestart
+	}
 	stop, isStop := errors.AsType[*stopError](cause)
 	if isStop && stop.isCopy {
 		stop.lsn = s.progress.getCopyLSN()

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/sqlconn"
@@ -40,6 +41,12 @@ func Flush(ctx context.Context, conn *pgx.Conn) error {
 func RequireSameStore(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, "SELECT "+isSameStoreSQL)
 	return err
+}
+
+// IsReplaced reports whether err results from a restore or rewrite of the records, after which a new session is needed.
+func IsReplaced(err error) bool {
+	raised, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && raised.Code == "PF002" && raised.TableName == "positions"
 }
 
 // requireCompleteRestore fails while pg_restore has yet to create the constraints, which it does after loading all rows.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"pgfanout/internal/base/sqlconn"
 )
 
 // ErrSuperseded reports that another applier has started for the subscription.
@@ -100,6 +103,39 @@ func (s *Store) Fence(ctx context.Context, epoch Epoch) error {
 func (s *Store) Unfence(ctx context.Context) error {
 	_, err := s.Conn.Exec(ctx, "SELECT pg_catalog.pg_advisory_unlock($1)", s.ID.getLockKey(lockFence, 0))
 	return err
+}
+
+// RunWithLockTimeout limits the lock waits of run, and reports whether one has timed out. The holder of the fence needs it:
+// DDL such as VACUUM FULL of pgfanout.markers can wait for a prepared transaction, which no other connection may end meanwhile.
+func (s *Store) RunWithLockTimeout(ctx context.Context, run func() error) (hasTimedOut bool, err error) {
+	if _, err = s.Conn.Exec(ctx, "SET lock_timeout = '2s'"); err != nil {
+		return false, err
+	}
+	if err = run(); sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
+		hasTimedOut = true
+		err = nil
+	}
+	_, resetErr := s.Conn.Exec(ctx, "SET lock_timeout = 0")
+	return hasTimedOut, cmp.Or(err, resetErr)
+}
+
+// yieldFenceToDDL repeats run, a step of an operator's command, after each lock timeout. Meanwhile it releases the
+// fence, so that the applier can roll back the prepared transactions for which the DDL waits.
+func (s *Store) yieldFenceToDDL(ctx context.Context, run func() error) error {
+	for {
+		if hasTimedOut, err := s.RunWithLockTimeout(ctx, run); !hasTimedOut || err != nil {
+			return err
+		}
+		if err := s.Unfence(ctx); err != nil {
+			return err
+		}
+		if _, err := s.Conn.Exec(ctx, "DELETE FROM pgfanout.markers WHERE false"); err != nil {
+			return err
+		}
+		if err := s.Fence(ctx, 0); err != nil {
+			return err
+		}
+	}
 }
 
 // HasRunningApplier reports whether a connection has joined a session of the subscription.

@@ -39,6 +39,13 @@ func (id ID) ForgetTableFiles(ctx context.Context, conn *pgx.Conn, table pg.OID)
 	return err
 }
 
+// DeleteDanglingRecords deletes the records of dropped tables that CheckTableFiles no longer reports. A dump would
+// contain their OIDs, which identify other tables after a restore.
+func (id ID) DeleteDanglingRecords(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pgfanout.delete_dangling_records($1)", id)
+	return err
+}
+
 // AcceptTable makes the next CheckTableFiles take a replicated table as complete.
 func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.TableName) error {
 	_, err := conn.Exec(ctx, "SELECT pgfanout.accept_table(table_oid) FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::text::regclass",

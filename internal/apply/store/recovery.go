@@ -87,8 +87,26 @@ func (s *Store) EndPrepared(ctx context.Context, gid string, isCommit bool) erro
 }
 
 // Recover is order.RunAnnouncedVerdicts for an operator's command.
-func (s *Store) Recover(ctx context.Context) (*order.State, map[pg.LSN]order.OwnTransaction, error) {
-	return order.RunAnnouncedVerdicts(ctx, s, 0)
+func (s *Store) Recover(ctx context.Context) (state *order.State, own map[pg.LSN]order.OwnTransaction, err error) {
+	err = s.yieldFenceToDDL(ctx, func() (err error) {
+		state, own, err = order.RunAnnouncedVerdicts(ctx, s, 0)
+		return err
+	})
+	return state, own, err
+}
+
+// UpdateState stores the result of Recover after update has changed it. It can call update repeatedly.
+func (s *Store) UpdateState(ctx context.Context, update func(*order.State) error) error {
+	return s.yieldFenceToDDL(ctx, func() error {
+		state, _, err := order.RunAnnouncedVerdicts(ctx, s, 0)
+		if err == nil {
+			err = update(state)
+		}
+		if err != nil {
+			return err
+		}
+		return s.ReplaceState(ctx, state)
+	})
 }
 
 // ListCommitted returns the prepare LSNs that have a marker. After Recover, these transactions were

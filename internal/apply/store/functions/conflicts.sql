@@ -23,5 +23,5 @@ END $$;
 
 CREATE OR REPLACE FUNCTION pgfanout.raise_replaced_store() RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    RAISE EXCEPTION 'pgfanout.positions has just been restored or rewritten' USING ERRCODE = 'PF002';
+    RAISE EXCEPTION 'pgfanout.positions has just been restored or rewritten' USING ERRCODE = 'PF002', TABLE = 'positions';
 END $$;

@@ -31,10 +31,21 @@ $$;
 
 CREATE OR REPLACE FUNCTION pgfanout.create_replacement(old_table regclass, staging_name name) RETURNS void LANGUAGE plpgsql
 SET default_tablespace = '' AS $$
+DECLARE
+    statement text;
 BEGIN
     PERFORM pgfanout.create_staging_table(format('pgfanout.%I', staging_name), format('(LIKE %s INCLUDING ALL EXCLUDING INDEXES) %s', old_table,
         (SELECT 'WITH (' || string_agg(format('%I = %L', option_name, option_value), ', ') || ')'
             FROM pg_class, pg_options_to_table(reloptions) WHERE oid = old_table)));
+    -- LIKE gives every identity sequence the type bigint.
+    FOR statement IN SELECT format('ALTER SEQUENCE %s AS %s MINVALUE %s MAXVALUE %s',
+            pg_get_serial_sequence(format('pgfanout.%I', staging_name), attname), seqtypid::regtype, seqmin, seqmax)
+        FROM pg_attribute JOIN pg_depend ON (refclassid, refobjid, refobjsubid, classid, deptype) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass, 'i')
+            JOIN pg_sequence ON seqrelid = objid
+        WHERE attrelid = old_table
+    LOOP
+        EXECUTE statement;
+    END LOOP;
 END $$;
 
 -- The properties of a table that its replacement must already have.
