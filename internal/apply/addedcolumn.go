@@ -65,11 +65,16 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 		return table.FindColumn(column.Name) == nil || e.mode != config.SchemaChangesNone && table.LacksColumn(change, column)
 	}
 	if isMissing(added) {
+		defaultText := text
 		if text != nil && len(*text) > maxDefaultSize {
-			text = nil
+			defaultText = nil
 			hasValue = false
 		}
-		err = e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, added, text) })
+		err = e.runRequired(func(g *ddl.Generator) { g.AddColumn(change, added, defaultText) })
+		if err == nil && !hasValue && table.MayBePublished { // the UPDATE may need a replica identity
+			hasValue = true
+			err = e.executeWrite(table, "UPDATE "+table.GetSQLName()+" SET "+pg.QuoteIdentifier(added.Name)+" = "+pg.QuoteLiteral(*text))
+		}
 		changed.addedColumns = append(changed.addedColumns, added.Number)
 	} else {
 		var existing columnDefault
@@ -79,7 +84,7 @@ func (e schemaEditor) addColumn(change *schema.TableChange) (*schema.Table, erro
 		if err == nil && !hasValue && text != nil && table.FindColumn(added.Name).HasTypeOf(added) {
 			// An UPDATE would fire statement triggers even if it changed no row.
 			name := pg.QuoteIdentifier(added.Name)
-			hasValue, err = e.hasMatchingRows(table, "num_nulls("+name+") = 1 OR concat("+name+`) COLLATE "C" <> $1`, *text)
+			hasValue, err = e.hasMatchingRows(table, "num_nulls("+name+") = 1 OR concat("+name+`) COLLATE "C" <> `+pg.QuoteLiteral(*text))
 			hasValue = !hasValue
 		}
 	}
@@ -164,8 +169,8 @@ func (e columnEditor) checkExistingColumn(change *schema.TableChange, table *ddl
 		return existing, nil // the operator had to add the column, with a default whose results nothing can recognize
 	case hasValues && isTime && len(values) > 0:
 		// A default like now() has produced the times since the column was added.
-		condition := pg.QuoteIdentifier(column.Name) + " NOT BETWEEN $1::text::" + column.TypeName + " AND clock_timestamp()"
-		if hasOtherTimes, err := e.hasMatchingRows(table, condition, values[0]); !hasOtherTimes {
+		condition := pg.QuoteIdentifier(column.Name) + " NOT BETWEEN " + pg.QuoteLiteral(values[0]) + "::" + column.TypeName + " AND clock_timestamp()"
+		if hasOtherTimes, err := e.hasMatchingRows(table, condition); !hasOtherTimes {
 			return existing, err
 		}
 	}

@@ -28,6 +28,7 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 		return err
 	}
 	err = e.runOptional(func(g *ddl.Generator) {
+		g.Catalog.StoreID = e.store.ID
 		changed.needsIdentity = g.SuspendIdentity(change) || changed.needsIdentity
 		changed.members = append(changed.members, g.SuspendMemberIdentities(change, schema.RowsKept)...)
 		g.RetireColumns(change)
@@ -42,6 +43,9 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 	}
 	if err == nil {
 		err = e.recordExpressions(change)
+	}
+	if err == nil {
+		err = e.suspendRecreated(change, table)
 	}
 	if err != nil {
 		return err
@@ -195,7 +199,11 @@ func (e columnEditor) recordReplacedColumn(change *schema.TableChange, table *dd
 // requireNoLocalValues refuses a column that has a value other than NULL and the given ones, which are in text form.
 func (e *ddlRunner) requireNoLocalValues(table *ddl.Table, column string, expectedValues []string) error {
 	name := pg.QuoteIdentifier(column)
-	hasValues, err := e.hasMatchingRows(table, fmt.Sprintf(`%s IS DISTINCT FROM NULL AND concat(%[1]s) COLLATE "C" <> ALL ($1::text[])`, name), append([]string{}, expectedValues...))
+	var literals []string
+	for _, value := range expectedValues {
+		literals = append(literals, pg.QuoteLiteral(value))
+	}
+	hasValues, err := e.hasMatchingRows(table, fmt.Sprintf(`%s IS DISTINCT FROM NULL AND concat(%[1]s) COLLATE "C" <> ALL (ARRAY[%s]::text[])`, name, strings.Join(literals, ", ")))
 	if !hasValues {
 		return err
 	}

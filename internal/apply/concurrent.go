@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -13,13 +14,17 @@ import (
 	"pgfanout/internal/base/task"
 )
 
-const pendingStatementInterval = time.Second
+const (
+	pendingStatementInterval = time.Second
+	maxStatementRetryDelay   = 10 * time.Minute
+)
 
 // indexBuilder runs the statements of pgfanout.pending_statements beside the stream. They wait for the prepared
 // transactions on their tables, whose verdicts only the stream delivers.
 type indexBuilder struct {
-	connector *connector
-	logger    *slog.Logger
+	connector  *connector
+	logger     *slog.Logger
+	retryDelay time.Duration
 }
 
 func (b *indexBuilder) runStatements() error {
@@ -54,6 +59,13 @@ func (b *indexBuilder) runNextStatement(ctx context.Context, conn *pgx.Conn) err
 	if err != nil && !isRejection(err) {
 		return err
 	}
+	// A rollback for a conflict, a lack of resources and an I/O error can pass.
+	if state := sqlconn.GetErrorCode(err); state != "" && slices.Contains([]string{"40", "53", "58"}, state[:2]) {
+		b.logger.Warn("a schema change failed and will be repeated", "statement", toUTF8(b.connector.encoding, pending.SQL), "cause", toUTF8(b.connector.encoding, describeCause(err)))
+		b.retryDelay = min(max(2*b.retryDelay, pendingStatementInterval), maxStatementRetryDelay)
+		return task.Sleep(ctx, b.retryDelay)
+	}
+	b.retryDelay = 0
 	if err != nil {
 		b.logger.Warn("omitted a schema change", "statement", toUTF8(b.connector.encoding, pending.SQL), "cause", toUTF8(b.connector.encoding, describeCause(err)))
 	}

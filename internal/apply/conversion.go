@@ -92,9 +92,10 @@ FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree)) AND NOT pg_has_role(relowner, 
 func (e columnEditor) convertColumn(change *schema.TableChange, table *ddl.Table, conversion ddl.Conversion) error {
 	column := conversion.Column
 	var ownerRepair string
-	var hasRows bool
-	err := e.store.Conn.QueryRow(e.sessionContext, "SELECT ("+ownerRepairSQL+"), EXISTS (SELECT FROM "+column.Owner+")", pgx.QueryExecModeDescribeExec, column.OwnerOID).
-		Scan(&ownerRepair, &hasRows)
+	hasRows, err := e.hasRowsIn(column.OwnerOID, column.Owner)
+	if err == nil {
+		err = e.store.Conn.QueryRow(e.sessionContext, ownerRepairSQL, column.OwnerOID).Scan(&ownerRepair)
+	}
 	// The other tables of an inheritance tree need not be copied together with this one.
 	isInheritanceMember := !table.IsPartition && table.PartitionStrategy == 0 && (table.HasChildren || len(table.Ancestors) > 0)
 	switch {
@@ -124,7 +125,7 @@ const unreplacedTablesSQL = `
 WITH RECURSIVE replaced AS MATERIALIZED (SELECT to_regclass(name)::oid FROM unnest($2::text[]) name WHERE to_regclass(name) IS NOT NULL),
 tree (member) AS (SELECT $1::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member
 	WHERE member NOT IN (TABLE replaced) OR (SELECT relkind = 'r' FROM pg_class WHERE oid = member))
-SELECT ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree EXCEPT TABLE replaced)) AND relkind = 'r')`
+SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = ANY (ARRAY(TABLE tree EXCEPT TABLE replaced)) AND relkind = 'r'`
 
 // requireReplacedRows refuses to convert a column of root if that reaches rows for which the message has no new values,
 // such as those of a kept partition.
@@ -135,16 +136,20 @@ func (e *ddlRunner) requireReplacedRows(root pg.OID) error {
 			names = append(names, change.After.Table.Name.Quote())
 		}
 	}
-	if err := e.store.Conn.QueryRow(e.sessionContext, unreplacedTablesSQL, root, names).Scan(&names); err != nil {
+	rows, _ := e.store.Conn.Query(e.sessionContext, unreplacedTablesSQL, root, names) // CollectRows returns the error
+	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		OID  pg.OID
+		Name string
+	}])
+	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		var hasRows bool
-		if err := e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM ONLY "+name+")", pgx.QueryExecModeDescribeExec).Scan(&hasRows); err != nil {
+	for _, table := range tables {
+		if hasRows, err := e.hasRowsIn(table.OID, "ONLY "+table.Name); err != nil {
 			return err
 		} else if hasRows {
 			return failure.New(failure.CodeSubscriberSchema, "the type of a column changed, and the subscriber shares that with %s, which has rows whose new values are unknown; "+
-				"detach that table, or "+manualConversionRemedy, name)
+				"detach that table, or "+manualConversionRemedy, table.Name)
 		}
 	}
 	return nil

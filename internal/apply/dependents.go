@@ -7,6 +7,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
@@ -49,7 +50,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 // executeConversion runs ALTER COLUMN TYPE. If that is refused, it drops the constraints and indexes that the
 // publisher's transaction has dropped too, and tries again. restoreSuspended creates those that still fit.
 func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
-	refusal, err := e.tryStatement(statement.SQL)
+	refusal, err := e.tryScan(statement.ScannedTable, statement.SQL)
 	if refusal == nil || err != nil || sqlconn.HasErrorCode(refusal, statement.IgnoredStates...) {
 		return err
 	}
@@ -63,13 +64,17 @@ func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
 		}
 	}
 	e.schema.suspendedDependents = append(e.schema.suspendedDependents, dependents...)
-	return e.executeStatement(ddl.Statement{SQL: statement.SQL, IgnoredStates: statement.IgnoredStates})
+	return e.executeStatement(ddl.Statement{SQL: statement.SQL, IgnoredStates: statement.IgnoredStates, ScannedTable: statement.ScannedTable})
 }
 
 // restoreSuspended follows the rows and keys of all tables. A foreign key that the slice does not satisfy becomes NOT VALID.
 func (e dependentEditor) restoreSuspended() error {
 	for _, dependent := range e.schema.suspendedDependents {
-		refusal, err := e.tryStatement(dependent.CreateSQL)
+		var scannedTable pg.OID // the server itself builds an index and tests a foreign key as the owner
+		if strings.HasPrefix(dependent.CreateSQL, "ALTER TABLE ") && strings.Contains(dependent.CreateSQL, " CHECK (") {
+			scannedTable = dependent.Subject.Relation
+		}
+		refusal, err := e.tryScan(scannedTable, dependent.CreateSQL)
 		if err == nil && sqlconn.HasErrorCode(refusal, codeForeignKeyViolation) {
 			refusal, err = e.tryStatement(dependent.CreateSQL + " NOT VALID")
 		}
@@ -98,7 +103,7 @@ func (e dependentEditor) explainLostDependent(dependent ddl.ReplacedDependent, r
 	if index := slices.IndexFunc(committed, func(other ddl.Dependent) bool { return other.OID == dependent.OID }); index >= 0 {
 		dependent.Dependent = committed[index]
 	}
-	return failure.New(failure.CodeSubscriberSchema, "%s does not fit the new type of a column (%s), although the publisher still has one of that name; "+
+	return failure.New(failure.CodeSubscriberSchema, "%s does not fit the new type of a column or the new rows (%s), although the publisher still has one of that name; "+
 		"drop it, and create it for the new type after the change", dependent.Description, describeCause(refusal)).WithRepairSQL(dependent.DropSQL)
 }
 

@@ -3,6 +3,7 @@ package apply
 import (
 	"slices"
 
+	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/protocol"
@@ -20,7 +21,13 @@ func (e *ddlRunner) requireWholeHierarchy(rootSQL, retiredColumn string) error {
 		}
 	}
 	members, err := e.store.ListWrittenTables(e.sessionContext, rootSQL)
-	unchanged := slices.DeleteFunc(members, func(name schema.TableName) bool { return e.schema.messageTables[name] })
+	isDivergent := map[schema.TableName]bool{}
+	for _, other := range e.messageChanges {
+		if len(e.changes) == 1 && ddl.LacksColumnChange(other, e.changes[0]) {
+			isDivergent[other.After.Table.Name] = true
+		}
+	}
+	unchanged := slices.DeleteFunc(members, func(name schema.TableName) bool { return e.schema.messageTables[name] && !isDivergent[name] })
 	if len(unchanged) > 0 && retiredColumn != "" {
 		var receivers []schema.TableName
 		receivers, err = e.store.ListColumnReceivers(e.sessionContext, rootSQL, retiredColumn)

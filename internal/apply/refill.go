@@ -60,8 +60,7 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 	if staged.triggers, err = ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID); err != nil {
 		return err
 	}
-	err = e.executeSQL("CREATE UNLOGGED TABLE " + staged.previousName.Quote() + " AS SELECT *" + rowsSQL + " FOR UPDATE")
-	if err != nil {
+	if err = e.saveRows(table, staged.condition, staged.previousName); err != nil {
 		return err
 	}
 	return e.writeWithoutTriggers(staged, func() error { return e.executeWrite(table, "DELETE"+rowsSQL) })

@@ -38,10 +38,7 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 		}
 		isPartitionGone := removal.Kind == schema.RemovalDropped || removal.Kind == schema.RemovalDetached
 		if removal.IsUnpublished || isPartitionGone && e.keepsPartitions() {
-			if err = e.retainRows(change, table, removal, condition); err == nil {
-				err = tableClaimer(e).retireMember(table, removal)
-			}
-			if err != nil {
+			if err = e.keepPartition(change, table, removal, condition); err != nil {
 				return err
 			}
 			continue

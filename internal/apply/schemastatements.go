@@ -3,9 +3,6 @@ package apply
 import (
 	"cmp"
 	"errors"
-	"slices"
-
-	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
@@ -118,7 +115,11 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if statement.IsConversion {
 		return e.executeConversion(statement)
 	}
-	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, statement)
+	sql, err := e.confineStatement(statement.ScannedTable, statement.SQL)
+	if err != nil {
+		return err
+	}
+	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: statement.IgnoredStates})
 	if err == nil && !statement.IsInternal {
 		e.logStatement(statement.SQL, ignoredErr)
 	}
@@ -129,8 +130,15 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 }
 
 // tryStatement also logs a success.
-func (e *ddlRunner) tryStatement(sql string) (refusal, err error) {
-	refusal, err = tryStatement(e.sessionContext, e.store.Conn, sql)
+func (e *ddlRunner) tryStatement(sql string) (refusal, err error) { return e.tryScan(0, sql) }
+
+// tryScan is tryStatement for a statement with a ddl.Statement.ScannedTable.
+func (e *ddlRunner) tryScan(table pg.OID, sql string) (refusal, err error) {
+	confinedSQL, err := e.confineStatement(table, sql)
+	if err != nil {
+		return nil, err
+	}
+	refusal, err = tryStatement(e.sessionContext, e.store.Conn, confinedSQL)
 	if refusal == nil && err == nil {
 		e.logStatement(sql, nil)
 	}
@@ -171,12 +179,6 @@ func (e *ddlRunner) reportCopyReason(copyReason ddl.CopyReason) error {
 		}
 	}
 	return e.requestCopy(copyReason.Change, copyReason.Text)
-}
-
-func (e *ddlRunner) hasMatchingRows(table *ddl.Table, condition string, arguments ...any) (hasRows bool, err error) {
-	arguments = slices.Insert(arguments, 0, any(pgx.QueryExecModeDescribeExec))
-	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM "+table.GetSQLName()+" WHERE "+condition+")", arguments...).Scan(&hasRows)
-	return hasRows, err
 }
 
 // executeWrite runs a statement that changes rows of table.

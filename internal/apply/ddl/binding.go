@@ -176,15 +176,32 @@ func (c *Catalog) countColumnsOfType(change *schema.TableChange, t *schema.Type)
 		if change.Before == nil {
 			before = &after
 		}
-		if before == nil || before.Type.OID != after.Type.OID {
+		if before == nil || before.Type.OID != after.Type.OID && (change.Rewrite.FileNode != 0 || !containsType(*before, t)) {
 			continue
 		}
 		column := cmp.Or(table.FindColumn(before.Name), table.FindColumn(after.Name))
-		if bound := c.bindings[t.OID]; column != nil && (bound == nil || !slices.Contains(column.ContainedTypes, bound.OID)) {
+		if bound := c.bindings[t.OID]; column != nil && (bound == nil || column.countOccurrences(bound) < countOccurrences(after.Type, t)) {
 			otherTypeCount++
 		}
 	}
 	return totalCount, otherTypeCount
+}
+
+func (c *Column) countOccurrences(contained *Type) int {
+	return len(slices.DeleteFunc(slices.Clone(c.ContainedTypes), func(oid pg.OID) bool { return oid != contained.OID }))
+}
+
+// countOccurrences counts the elements and fields of container, which may be nil, that have the type contained.
+func countOccurrences(container, contained *schema.Type) (count int) {
+	if container == nil {
+		return 0
+	} else if container.OID == contained.OID {
+		return 1
+	}
+	for _, field := range container.Fields {
+		count += countOccurrences(field.Type, contained)
+	}
+	return count + countOccurrences(container.Element, contained)
 }
 
 // mayAlterType reports whether the subscription owns the counterpart of t. Otherwise it adds that to LocalTypes,

@@ -80,7 +80,7 @@ type Column struct {
 	TypeOID                            pg.OID
 	TypeNamespace, TypeName            string
 	TypeModifier                       int32
-	ContainedTypes                     []pg.OID // the user-defined ones, at any level
+	ContainedTypes                     []pg.OID // each occurrence of a user-defined one, at any level
 	UnconstrainedType                  string   // as SQL, the base type of a domain that has a default or a constraint; otherwise ""
 	Collation                          string   // as SQL; "" for that of the type
 	IsNotNull, HasDefault              bool

@@ -188,3 +188,23 @@ func ListOutdatedNames(change *schema.TableChange) (names []string) {
 	})
 	return names
 }
+
+// LacksColumnChange reports whether change drops, renames or converts a column, and sibling keeps its column of that name in another form.
+func LacksColumnChange(sibling, change *schema.TableChange) bool {
+	if sibling.Before == nil || sibling.After == nil || change.Before == nil || change.After == nil {
+		return false
+	}
+	return slices.ContainsFunc(sibling.After.Table.Columns, func(kept schema.Column) bool {
+		earlier := findEarlierColumn(sibling, kept)
+		if earlier == nil || change.Before.Table.FindColumn(earlier.Name) < 0 {
+			return false
+		}
+		number := change.Before.Table.Columns[change.Before.Table.FindColumn(earlier.Name)].Number
+		after := findElement(change.After.Table.Columns, func(after schema.Column) bool { return after.Number == number })
+		if after == nil {
+			return slices.Contains(change.DroppedColumns, number)
+		}
+		return after.Name != earlier.Name && after.Name != kept.Name ||
+			hasChangedType(change, *after) && (after.Type.OID != kept.Type.OID || after.TypeModifier != kept.TypeModifier)
+	})
+}

@@ -126,3 +126,25 @@ func (g *Generator) dropConstraint(table *Table, constraint *Constraint) {
 	statement.Subject = Subject{Relation: constraint.IndexOID, IndexedTable: table.OID}
 	*constraint = Constraint{}
 }
+
+// ListRecreatedNames returns the unique indexes and CHECK constraints that a change has dropped and created again, other than
+// by a conversion or by REINDEX CONCURRENTLY.
+func ListRecreatedNames(change *schema.TableChange) (names []string) {
+	if change.Before == nil || change.Before.Definition == nil || change.After.Definition == nil || change.Rows != schema.RowsKept || change.Rewrite.FileNode != 0 ||
+		slices.ContainsFunc(change.After.Table.Columns, func(after schema.Column) bool { return hasChangedType(change, after) }) {
+		return nil
+	}
+	for _, before := range listIndexes(change.Before) {
+		after := findEquivalent(change.After, before)
+		if after != nil && after.Name == before.Name && isEnforceable(before) && !before.IsKey() && before.OID != 0 &&
+			!slices.ContainsFunc(change.Before.Definition.Indexes, func(other schema.Index) bool { return other.OID == after.OID }) {
+			names = append(names, before.Name)
+		}
+	}
+	for _, before := range change.Before.Definition.Constraints {
+		if after := findSuccessor(change, before); after != nil && after.OID != before.OID && before.Kind == schema.ConstraintCheck && before.Domain == 0 {
+			names = append(names, after.Name)
+		}
+	}
+	return names
+}

@@ -14,6 +14,8 @@ import (
 // The applier never has the publisher's USING expression. It converts stored values only by the changes of
 // getLosslessUsing. Any other change waits until the table is empty, and the publisher's rows follow.
 
+const stateUniqueViolation = "23505"
+
 func hasChangedType(change *schema.TableChange, after schema.Column) bool {
 	before := findEarlierColumn(change, after)
 	return before != nil && (before.Type.OID != after.Type.OID || before.TypeModifier != after.TypeModifier)
@@ -150,10 +152,10 @@ func (g *Generator) ConvertLosslessly(change *schema.TableChange) {
 	for _, owner := range slices.Sorted(maps.Keys(clauses)) {
 		statement := g.addStatement("ALTER TABLE %s %s", owner, strings.Join(clauses[owner], ", "))
 		statement.HierarchyRoot, statement.Subject, statement.IsConversion = owner, subjects[owner], true
-		statement.NeedsNewRows = change.Rewrite.FileNode != 0
-		// A domain can reject the values that are about to be replaced. The columns are then converted as for any other type.
+		statement.ScannedTable, statement.NeedsNewRows = subjects[owner].Relation, change.Rewrite.FileNode != 0
+		// A domain or a unique index can reject the values that are about to be replaced. The columns are then converted as for any other type.
 		if change.Rewrite.FileNode != 0 || change.Rows == schema.RowsCopied {
-			statement.IgnoredStates = []string{sqlconn.CodeNotNullViolation, sqlconn.CodeCheckViolation}
+			statement.IgnoredStates = []string{sqlconn.CodeNotNullViolation, sqlconn.CodeCheckViolation, stateUniqueViolation}
 		}
 	}
 }
@@ -176,4 +178,5 @@ func (g *Generator) ConvertEmptyColumn(change *schema.TableChange, conversion Co
 	clause := conversion.formatClause() + " USING " + column.quoteName() + "::text::" + conversion.FormatType()
 	statement := g.addStatement("%s", formatBlock("#variable_conflict use_column "+fmt.Sprintf(body, column.Owner, column.quoteName(), conversion.FormatType(), clause)))
 	statement.HierarchyRoot, statement.Subject, statement.IsConversion = column.Owner, column.getSubject(), true
+	statement.ScannedTable = column.OwnerOID
 }

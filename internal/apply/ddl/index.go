@@ -103,6 +103,11 @@ func isIndexObsolete(change *schema.TableChange, table *Table, existing Index) b
 // dropIndexes drops the subscriber's counterparts of the unique indexes that the publisher has dropped, which would reject
 // its rows, and with FollowsAll those of the others. One that remains takes the name of the index that it now stands for.
 func (g *Generator) dropIndexes(change *schema.TableChange, table *Table) {
+	for _, before := range listIndexes(change.Before) {
+		if g.FollowsAll && g.Catalog.StoreID != 0 && change.After.Definition != nil && findEquivalent(change.After, before) == nil {
+			g.addInternalStatement(g.Catalog.StoreID.GetBuildCancellationSQL(pg.QuoteIdentifier(table.Name.Namespace, before.Name)))
+		}
+	}
 	followed := slices.DeleteFunc(slices.Clone(table.Indexes), func(existing Index) bool {
 		return change.After.Definition == nil || existing.IsInherited || !existing.IsUnique && !g.FollowsAll
 	})
@@ -215,7 +220,8 @@ func (g *Generator) addNotNull(change *schema.TableChange, relaxedColumns []int1
 		}
 	}
 	if len(clauses) > 0 {
-		g.addStatement("ALTER TABLE %s %s", version.Table.Name.Quote(), strings.Join(clauses, ", ")).IgnoredStates = []string{classIntegrityViolation}
+		statement := g.addStatement("ALTER TABLE %s %s", version.Table.Name.Quote(), strings.Join(clauses, ", "))
+		statement.ScannedTable, statement.IgnoredStates = g.Catalog.Tables[version.Table.Name].OID, []string{classIntegrityViolation}
 	}
 }
 

@@ -43,7 +43,7 @@ const (
 			OR current_setting('server_version_num')::int >= 180000 AND (SELECT count(*) > 0 FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '') FROM c`
 
 	columnsSQL = ancestorsSQL + `SELECT attname::text, attnum, atttypid, (SELECT nspname::text FROM pg_namespace WHERE oid = typnamespace), typname::text, atttypmod,
-		CASE WHEN atttypid >= 16384 THEN ARRAY(WITH RECURSIVE contained (part) AS (SELECT atttypid UNION SELECT unnest((
+		CASE WHEN atttypid >= 16384 THEN ARRAY(WITH RECURSIVE contained (part) AS (SELECT atttypid UNION ALL SELECT unnest((
 			SELECT ARRAY[typelem, typbasetype] || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
 				|| (SELECT rngsubtype FROM pg_range WHERE rngtypid = part) || (SELECT rngtypid FROM pg_range WHERE rngmultitypid = part)
 			FROM pg_type WHERE oid = part)) FROM contained WHERE part >= 16384) SELECT part FROM contained WHERE part >= 16384) END,

@@ -206,7 +206,8 @@ func (g *Generator) retireColumn(table *Table, column *Column) {
 // ReplaceTypes frees columns from their types, unless a view or a missing privilege prevents that.
 func (g *Generator) ReplaceTypes(typeSQL string, columns ...*Column) {
 	for _, column := range columns {
-		g.alterColumn(column, "TYPE "+typeSQL).IgnoredStates = []string{sqlconn.CodeInsufficientPrivilege, stateNotSupported}
+		statement := g.alterColumn(column, "TYPE "+typeSQL)
+		statement.ScannedTable, statement.IgnoredStates = column.OwnerOID, []string{sqlconn.CodeInsufficientPrivilege, stateNotSupported}
 	}
 }
 

@@ -146,11 +146,7 @@ func (t *Table) isConstraintOf(version *schema.SliceTable, constraint Constraint
 
 // ReleaseName renames a table and its indexes, so that another table can take their names. It does not lock a parent.
 func (g *Generator) ReleaseName(table *Table) {
-	const maxPrefixLength = 38 // leaves room for the suffixes within NAMEDATALEN
-	name := fmt.Sprintf("%s_retired_%d", table.Name.Name, table.OID)
-	if len(table.Name.Name) > maxPrefixLength {
-		name = fmt.Sprintf("retired_%d", table.OID)
-	}
+	name := GetRetiredName(table.Name, table.OID).Name
 	g.addStatement("ALTER TABLE %s RENAME TO %s", table.Name.Quote(), pg.QuoteIdentifier(name))
 	for position, index := range table.Indexes {
 		g.addStatement("ALTER INDEX %s RENAME TO %s", pg.QuoteIdentifier(table.Name.Namespace, index.Name), pg.QuoteIdentifier(fmt.Sprintf("%s_%d", name, position)))

@@ -15,6 +15,7 @@ import (
 	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 )
 
@@ -277,6 +278,11 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 			omission := *found.restoration.omission
 			if omission.Replacement, err = r.buildReplacement(ctx, found); err != nil {
 				return err
+			}
+			if omission.Replacement != nil && r.target.IsFullyPublished {
+				omission.CopyRequest = entry.AppendCopyRequired(nil, entry.CopyRequired{
+					Table: r.table.Name, Reason: "the transaction that was to restore a missing row was erased", Mode: entry.CopyModeHold,
+				})
 			}
 			r.omissions[found.restoration.digest] = omission
 			continue

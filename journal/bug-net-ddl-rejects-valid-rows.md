@@ -1,0 +1,15 @@
+# The net DDL of a transaction rejected its valid rows
+
+**Found by.** An independent test of schema changes, by a model (`known/restored_constraint_causes_conflict`,
+`schema/key_conversion_precedes_cleanup`).
+
+**Symptom.** A constraint that the transaction dropped and restored caused a conflict, and a key's conversion failed at duplicates that the
+transaction had deleted.
+
+**Cause.** The applier sees only the definitions before and after a transaction.
+
+**Fix.** A unique index or CHECK with a new OID is dropped for the transaction's rows. A conversion that finds duplicates requests a copy.
+
+**Test.** The first two scenarios of `intermediate_definitions.txt`.
+
+**Cost.** The subscriber also builds such an index again.

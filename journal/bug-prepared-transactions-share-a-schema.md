@@ -1,0 +1,10 @@
+# Two prepared transactions contend for a new schema (open)
+
+**Found by.** An independent test of the documented exceptions, by a model (`known/prepared_transactions_contend_for_new_schema`).
+
+**Symptom.** If each creates a table in a schema that the subscriber lacks, the second is `blocked` until one has its verdict.
+
+**Cause.** Each creates the schema in its own transaction.
+
+**Failed attempt.** Committing the schema before the PREPARE ended the wait. But the stream does not tell whether that transaction created
+the schema, so one remained after a rollback, and the scenario "schema and types change while only prepared tables use them" failed.
