@@ -19,3 +19,6 @@ side changed the name.
 **Test.** Scenarios in `testbed/compat/testdata/table_identity.txt`.
 
 **Cost.** One more stop.
+
+**Regression.** Release 0.3.0 left a backup table bound after `resync --table`, and the same test found that it blocked a later copy. A table is now retired
+without a stop if its replacement is already bound to the same OID.

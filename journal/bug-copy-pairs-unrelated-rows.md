@@ -13,6 +13,9 @@ for retired columns.
 always needs `resync --table`, and one with retired values does if such a row differs. A `resync` stops if a row with subscriber-only values differs
 or is gone. `resync --table` does nothing without a position, so its repair SQL confirms the pairing, once for all tables.
 
+A value that equals a constant default does not count, because a new row has it too. The fault campaign and the random rounds have columns with other
+defaults, and so run the confirmation.
+
 **Limit.** A `resync` still pairs rows that are equal in all published columns, and does not stop for retired columns alone.
 
 **Test.** Scenarios in `testbed/compat/testdata/local_rows.txt` and `returning_tables.txt`. Two of the latter expected the automatic pairing, and now

@@ -16,3 +16,6 @@ OIDs of tables, columns and types, which are then matched by name.
 
 **Regression.** An independent test of the fix, by a model, found that it also updated the records of retired tables. Their new `xmin` hid the rows that the
 subscriber had written, and their columns became subscriber-only. Those records now stay unchanged.
+
+The same test showed that a restored publisher assigns OIDs again under its old system identifier. A `resync` therefore also unbinds each type whose
+columns have a type of the same name, but of another OID, on the publisher.

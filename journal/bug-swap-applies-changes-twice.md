@@ -15,3 +15,5 @@ timeouts, so such a copy tries the swap once, and then inserts the rows.
 **Test.** `TestFailedSwapAppliesChangesOfKeylessTableOnce`.
 
 **Cost.** With a slow reader, that insertion pauses the stream sooner. A crash between the two commits restarts the table's copy.
+
+An independent test of the fix, by a model, upgraded during such a swap. A migration now invalidates the staging tables of earlier releases.

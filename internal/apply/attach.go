@@ -217,14 +217,21 @@ func (e partitionEditor) createPartitionTable(change *schema.TableChange) (isCre
 	if err = e.runRequired(func(g *ddl.Generator) { g.CreateChild(parent, partition.Name) }); err != nil {
 		return false, err
 	}
-	if err = e.protectPartition(parent, partition.Name); err != nil {
+	transfer, err := e.listOwnerTransfer(parent, partition.Name)
+	for _, sql := range transfer {
+		err = e.runSQL(sql)
+	}
+	if err == nil {
+		err = e.protectPartition(parent, partition.Name)
+	}
+	if err != nil {
 		return false, err
 	}
 	// The entry may write rows of the new range to the default partition before it moves them. Only the parent's
 	// triggers need the partition to be attached before the rows.
 	hasTriggers, err := e.hasReplicaTriggers(parent)
 	if err == nil && (hasTriggers || !parent.HasDefaultPartition && !partition.Values.IsDefault) {
-		_, err = e.tryAttach(parent, []string{parent.GetAttachSQL(partition)}, sqlconn.CodeInsufficientPrivilege)
+		_, err = e.tryAttach(parent, partition.Name, []string{parent.GetAttachSQL(partition)}, sqlconn.CodeInsufficientPrivilege)
 	}
 	return true, err
 }
@@ -236,10 +243,14 @@ func (e partitionEditor) hasReplicaTriggers(table *ddl.Table) (hasTriggers bool,
 
 // tryAttach runs statements that end with an ATTACH PARTITION, all or none. rangeErr is an error with one of
 // ddl.RangeConflictStates or ignoredStates.
-func (e partitionEditor) tryAttach(parent *ddl.Table, statements []string, ignoredStates ...string) (rangeErr, err error) {
+func (e partitionEditor) tryAttach(parent *ddl.Table, child schema.TableName, statements []string, ignoredStates ...string) (rangeErr, err error) {
 	e.catalog = nil
 	sql := strings.Join(statements, "; ")
-	rangeErr, err = ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(ddl.RangeConflictStates, ignoredStates)})
+	confined := slices.Clone(statements)
+	if confined[len(confined)-1], err = e.confineAttachment(parent, child, confined[len(confined)-1]); err != nil {
+		return nil, err
+	}
+	rangeErr, err = ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: strings.Join(confined, "; "), IgnoredStates: slices.Concat(ddl.RangeConflictStates, ignoredStates)})
 	if rangeErr != nil || err != nil {
 		return rangeErr, err
 	}
@@ -255,19 +266,19 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 	if err := e.alignRowSecurity(parent, child); err != nil {
 		return err
 	}
-	statements, isLossy, err := ddl.ListAlignmentStatements(e.sessionContext, e.store.Conn, child, parent)
+	statements, confined, isLossy, err := e.listAlignment(child, parent)
 	if err != nil {
 		return err
 	}
 	if len(child.Ancestors) > 0 && (child.IsPartition || parent.PartitionStrategy != 0) {
-		statements = slices.Insert(statements, 0, child.GetDetachSQL())
+		statements, confined = slices.Insert(statements, 0, child.GetDetachSQL()), slices.Insert(confined, 0, child.GetDetachSQL())
 	}
-	statements = append(statements, parent.GetAttachSQL(partition))
+	statements, confined = append(statements, parent.GetAttachSQL(partition)), append(confined, parent.GetAttachSQL(partition))
 	cause := "their column types differ"
 	if e.mode == config.SchemaChangesNone {
 		cause = `schema_changes is "none"`
 	} else if !isLossy {
-		rangeErr, overlapped, err := e.attachOverRetired(parent, partition.Name, statements)
+		rangeErr, overlapped, err := e.attachOverRetired(parent, partition.Name, confined)
 		if overlapped != nil {
 			return e.newOverlapError(parent, child, overlapped)
 		}
@@ -292,7 +303,7 @@ func (e partitionEditor) attachPartition(parent *ddl.Table, partition schema.Par
 // overlapped is a partition that occupies it and must stay attached.
 func (e partitionEditor) attachOverRetired(parent *ddl.Table, child schema.TableName, statements []string, ignoredStates ...string) (rangeErr error, overlapped *ddl.Table, err error) {
 	for {
-		if rangeErr, err = e.tryAttach(parent, statements, ignoredStates...); rangeErr == nil {
+		if rangeErr, err = e.tryAttach(parent, child, statements, ignoredStates...); rangeErr == nil {
 			return nil, nil, err
 		}
 		if overlapped, err = e.findOverlappedPartition(parent, child, rangeErr); overlapped == nil {

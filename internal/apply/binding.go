@@ -97,7 +97,26 @@ func (b *tableBinder) prepareResync() error {
 	if err != nil {
 		return err
 	}
+	if err = b.unbindReassignedTypes(); err != nil {
+		return err
+	}
 	return b.detachPublishedPartitions()
+}
+
+// unbindReassignedTypes discards the recorded OID of a type if a column has a type of the same name on the publisher, with
+// another OID. A publisher that was restored assigns OIDs again.
+func (b *tableBinder) unbindReassignedTypes() error {
+	var uses []store.TypeUse
+	for name, change := range b.copied {
+		for _, column := range change.After.Table.Columns {
+			for _, used := range (&schema.Table{Columns: []schema.Column{column}}).ListTypes() {
+				if used.OID >= pg.FirstNormalOID {
+					uses = append(uses, store.TypeUse{Table: name, Column: column.Name, ColumnType: column.Type.Name, Type: used.GetName(), PublisherOID: used.OID})
+				}
+			}
+		}
+	}
+	return b.outerConnection.store.UnbindOtherTypes(b.sessionContext, uses)
 }
 
 // detachPublishedPartitions follows the DETACH PARTITION of the tables that have stayed in the slice.
@@ -139,7 +158,7 @@ func (b *tableBinder) bindTable(table *store.BoundTable, byOID map[pg.OID]*store
 		return nil
 	}
 	if parent := b.schema.parents[table.PublisherOID]; isRenamed && (parent == nil || parent.change.Parent.IsPublished) {
-		if err := b.requireUnusedTable(table, newName); err != nil {
+		if err := b.requireUnusedTable(table, newName, byOID); err != nil {
 			return err
 		}
 	}
@@ -148,7 +167,7 @@ func (b *tableBinder) bindTable(table *store.BoundTable, byOID map[pg.OID]*store
 
 // requireUnusedTable refuses to let the table newName take the place of former, if that would keep a reader, subscriber-only
 // values or partitions. An operator who has handed over another table has accepted the last two.
-func (b *tableBinder) requireUnusedTable(former *store.BoundTable, newName schema.TableName) error {
+func (b *tableBinder) requireUnusedTable(former *store.BoundTable, newName schema.TableName, byOID map[pg.OID]*store.BoundTable) error {
 	usage, err := tableNamer{b.ddlRunner}.readUsage(former.OID)
 	if err != nil {
 		return err
@@ -157,6 +176,11 @@ func (b *tableBinder) requireUnusedTable(former *store.BoundTable, newName schem
 	occupantKind, err := tableNamer{&ddlRunner{controlConnection: b.outerConnection}}.findNameOccupant(newName)
 	if err != nil {
 		return err
+	}
+	for _, table := range byOID {
+		if occupantKind != "" && table.TableName == newName && table.PublisherOID == former.PublisherOID && table.IsOwned() {
+			return nil // an earlier release has made the replacement
+		}
 	}
 	dependent := usage.Reader
 	if dependent == "" && (occupantKind == "" || !b.isHandedOver(newName)) {
@@ -216,7 +240,12 @@ func (b *tableBinder) addMissingLinks() error {
 	for _, oid := range slices.Sorted(maps.Keys(b.expectedNames)) {
 		change := b.copied[b.expectedNames[oid]]
 		for index := 0; change != nil && index < len(change.Inheritance); index++ {
-			if err := (partitionEditor{b.ddlRunner}).addInheritance(&changedTable{change: *change}, change.Inheritance[index]); err != nil {
+			link := change.Inheritance[index]
+			tables, err := b.readTables(link.Parent)
+			if parent := tables[link.Parent]; parent != nil && parent.PartitionStrategy == 0 {
+				err = partitionEditor{b.ddlRunner}.addInheritance(&changedTable{change: *change}, link)
+			}
+			if err != nil {
 				return err
 			}
 		}

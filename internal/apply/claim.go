@@ -3,8 +3,6 @@ package apply
 import (
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
@@ -149,7 +147,7 @@ func (e tableClaimer) isInLocalHierarchy(table *ddl.Table) (hasRows bool, err er
 	// The applier's role may have privileges on the leaves alone.
 	err = e.store.Conn.QueryRow(e.sessionContext, "SELECT has_table_privilege($1::oid, 'SELECT')", rootOID).Scan(&hasRows)
 	if hasRows {
-		err = e.store.Conn.QueryRow(e.sessionContext, "SELECT EXISTS (SELECT FROM "+rootSQL+")", pgx.QueryExecModeExec).Scan(&hasRows)
+		err = e.store.Conn.QueryRow(e.sessionContext, "SELECT pgfanout.has_matching_rows($1::oid, $2)", rootOID, "SELECT FROM "+rootSQL).Scan(&hasRows)
 	}
 	return hasRows, err
 }

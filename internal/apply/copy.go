@@ -160,10 +160,10 @@ func (w *partWriter) prepareInserts(writer *target.Writer, id store.ID, messages
 // never undoes a change that the stream has applied. A copy without a position has no such change, and installs the
 // rows first, which spares the staging tables an index, unless it swaps or only a staging table can complete the changes.
 func (w *copyWriter) startCopyChanges() error {
+	if err := w.entry.runBinder((*tableBinder).prepareResync); err != nil {
+		return err
+	}
 	if !w.shouldSwap {
-		if err := w.entry.runBinder((*tableBinder).prepareResync); err != nil {
-			return err
-		}
 		if err := w.entry.reconcileTables(); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -79,7 +80,23 @@ func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inher
 	case link.State != schema.LinkAdded || !isExpected:
 		return nil
 	case parent.PartitionStrategy != 0:
-		return newOtherPartitioningError(parent, name)
+		return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and is partitioned otherwise than the publisher's; "+
+			"replace that parent with an ordinary table, or remove it from the publications and run `pgfanout resync`", parent.Name).WithTable(name)
 	}
 	return e.attachPartition(parent, schema.Partition{OID: changed.change.GetTableOID(), Name: name}, child)
+}
+
+// leaveFormerRoot separates a detached table from the published root that it inherits from on the subscriber.
+func (e tableDetacher) leaveFormerRoot(change *schema.TableChange, table *ddl.Table) error {
+	for _, root := range e.messageChanges {
+		if table.IsPartition || len(table.Ancestors) == 0 || !slices.ContainsFunc(root.Removals, func(removal schema.Removal) bool { return removal.OID == change.GetTableOID() }) {
+			continue
+		}
+		parent, err := e.selectChanges(root).readTable(root)
+		if parent == nil || parent.OID != table.AncestorOIDs[0] {
+			return err
+		}
+		return e.runSQL(table.GetDetachSQL())
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/config"
@@ -88,7 +89,7 @@ func (e partitionEditor) attachMembers(change *schema.TableChange, root *ddl.Tab
 			if err != nil || !parent.HasKeyOf(partition) || parent.OID != root.OID && !parent.IsPartitionOf(root) {
 				return true
 			}
-			attacher := &memberAttacher{e, change, parent, partition, ignoredStates}
+			attacher := &memberAttacher{editor: e, change: change, parent: parent, partition: partition, ignoredStates: ignoredStates}
 			isDone, err = attacher.attachMember(tables)
 			return isDone
 		})
@@ -126,6 +127,7 @@ type memberAttacher struct {
 	parent        *ddl.Table
 	partition     schema.Partition
 	ignoredStates []string
+	scriptSQL     map[string]string // the form of each confined statement for an operator
 }
 
 // attachMember creates the member, or attaches the one of tables that has its name. isDone is false if the range is occupied.
@@ -163,9 +165,13 @@ func (a *memberAttacher) attachMember(tables map[schema.TableName]*ddl.Table) (i
 
 // attachExisting attaches a table with rows. The copy of the root, which that requires, corrects them.
 func (a *memberAttacher) attachExisting(table *ddl.Table) (isAttached bool, err error) {
-	statements, isLossy, err := ddl.ListAlignmentStatements(a.editor.sessionContext, a.editor.store.Conn, table, a.parent)
+	alignment, statements, isLossy, err := a.editor.listAlignment(table, a.parent)
 	if isLossy || err != nil {
 		return false, err
+	}
+	a.scriptSQL = map[string]string{}
+	for index, sql := range alignment {
+		a.scriptSQL[statements[index]] = sql
 	}
 	for _, column := range table.Columns {
 		// Later changes consider only the constraints of the root.
@@ -208,7 +214,11 @@ func (a *memberAttacher) createMember() (isAttached bool, err error) {
 	if occupant != "" {
 		a.partition.Name.Name = fmt.Sprintf("pgfanout_partition_%d", a.partition.OID)
 	}
-	if isAttached, err = a.runAttach([]string{a.parent.GetChildCreationSQL(a.partition.Name)}); !isAttached {
+	transfer, err := e.listOwnerTransfer(a.parent, a.partition.Name)
+	if err != nil {
+		return false, err
+	}
+	if isAttached, err = a.runAttach(slices.Insert(transfer, 0, a.parent.GetChildCreationSQL(a.partition.Name))); !isAttached {
 		return false, err
 	} else if occupant != "" {
 		return true, tableNamer(e).requireFreeName(name)
@@ -231,13 +241,20 @@ func (a *memberAttacher) runAttach(statements []string) (isAttached bool, err er
 			return false, err
 		}
 		if defaultSQL != "" {
-			statements = append(statements, store.GetExecutionWithIdentitySQL(a.parent.OID,
+			owned, err := target.LoadOwner(e.sessionContext, e.store.Conn, a.parent.Name)
+			if owned == nil {
+				return false, err
+			}
+			statements = append(statements, store.GetExecutionWithIdentitySQL(a.parent.OID, owned.ConfineTransfer(a.partition.Name,
 				fmt.Sprintf("WITH moved AS (DELETE FROM %s WHERE %s RETURNING *) ", defaultSQL, a.partition.Bound.FormatCondition(""))+
-					getTransferSQL(a.parent, &ddl.Table{Name: a.partition.Name, Columns: a.parent.Columns}, "moved")))
+					getTransferSQL(a.parent, &ddl.Table{Name: a.partition.Name, Columns: a.parent.Columns}, "moved"))))
 		}
 	}
 	statements = append(statements, a.parent.GetAttachSQL(a.partition))
 	rangeErr, _, err := e.attachOverRetired(a.parent, a.partition.Name, statements, a.ignoredStates...)
+	for index, sql := range statements {
+		statements[index] = cmp.Or(a.scriptSQL[sql], sql)
+	}
 	script := strings.Join(statements, "; ")
 	if rangeErr != nil {
 		e.logStatement(script, rangeErr)

@@ -9,6 +9,7 @@ import (
 	"pgfanout/internal/apply/copier"
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
+	"pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
@@ -166,9 +167,16 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 			return err
 		}
 	}
-	sql := fmt.Sprintf("CREATE TABLE %s AS TABLE %s; ALTER TABLE %[1]s ENABLE ROW LEVEL SECURITY", name.Quote(), table.GetSQLName())
-	err := e.runRequired(func(g *ddl.Generator) {
-		g.Statements = []ddl.Statement{{SQL: sql, ScriptSQL: sql + "; DELETE FROM " + table.GetSQLName()}}
+	owned, err := target.LoadOwner(e.sessionContext, e.store.Conn, table.Name)
+	if owned == nil {
+		return err
+	}
+	creation, protection := "CREATE TABLE "+name.Quote()+" AS TABLE "+table.GetSQLName(), "; ALTER TABLE "+name.Quote()+" ENABLE ROW LEVEL SECURITY"
+	err = e.runRequired(func(g *ddl.Generator) {
+		g.Statements = []ddl.Statement{{
+			SQL:       creation + " WITH NO DATA; " + owned.ConfineTransfer(name, "INSERT INTO "+name.Quote()+" TABLE "+table.GetSQLName()) + protection,
+			ScriptSQL: creation + protection + "; DELETE FROM " + table.GetSQLName(),
+		}}
 	})
 	if err != nil {
 		return err

@@ -183,7 +183,9 @@ func (e schemaEditor) applyTableChange(change *schema.TableChange, allChanges []
 		})
 	}
 	if err == nil && change.Rows == schema.RowsDetached {
-		err = rowRemover(e).moveDetachedRows(change, allChanges)
+		if err = rowRemover(e).moveDetachedRows(change, allChanges); err == nil {
+			err = tableDetacher(e).leaveFormerRoot(change, table)
+		}
 	}
 	if err != nil {
 		return err

@@ -307,7 +307,7 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 					table = actual.Failure.Table.String()
 				}
 				stopErr = r.resyncTable(ctx, name, table)
-			case r.isExplainedByLocalObject(actual.Error):
+			case r.isExplainedByLocalObject(actual.Error), strings.Contains(actual.Error, "a resync cannot tell whether their keys"):
 				if !repaired[stop] {
 					repaired[stop] = true
 					stopErr = r.followRemedy(ctx, actual)
@@ -329,7 +329,7 @@ var localObjectStops = map[string]*regexp.Regexp{
 	"subscriber's own type":                             regexp.MustCompile("ALTER TYPE"), // of a table or column that is prepared, but not published
 	"may have exchanged the keys":                       regexp.MustCompile(`" TYPE |random\(\) < 2`),
 	"keys may have changed while it was unlogged":       regexp.MustCompile("SET UNLOGGED"),
-	"another table of the publisher has taken its name": regexp.MustCompile("DROP TABLE|SET UNLOGGED"), // also from a publication
+	"another table of the publisher has taken its name": regexp.MustCompile("DROP TABLE|SET UNLOGGED|SET SCHEMA"), // also from a publication
 }
 
 // isExplainedByLocalObject reports whether message is one of localObjectStops, and names a case that has its cause.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"pgfanout/internal/base/pg"
@@ -64,7 +65,8 @@ func (c *campaign) runCommand(ctx context.Context, arguments ...string) error {
 	return c.waitUntil(ctx, func(ctx context.Context) error { return c.tryCommand(ctx, arguments...) })
 }
 
-// readStatus also records a claim for each streaming subscriber whose history the round cannot replace.
+// readStatus also records a claim for each streaming subscriber whose history the round cannot replace, and confirms the
+// pairing of a resync.
 func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err error) {
 	if err := task.Sleep(ctx, statusPollInterval); err != nil {
 		return current, err
@@ -77,9 +79,16 @@ func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err
 	for index, subscriber := range c.Subscribers {
 		if subscription := current.GetSubscription(subscriber.Name); subscription.State == "streaming" && !c.mayBeLost[index] {
 			c.recorder.RecordConfirmed(index, requestTime, subscription.ConfirmedLSN)
+		} else if needsPairingConsent(subscription.Error) {
+			_ = subscriber.Exec(ctx, "SET synchronous_commit = local; "+subscription.Failure.RepairSQL) // the next call repeats it
 		}
 	}
 	return current, err
+}
+
+// needsPairingConsent reports the stop of a resync at subscriber-only values, which a column list gives to history.receipt.
+func needsPairingConsent(cause string) bool {
+	return strings.Contains(cause, "table history.receipt: its rows differ from those that have values in subscriber-only columns, and a resync")
 }
 
 func (c *campaign) requireState(ctx context.Context, name, state string) (topology.SubscriptionStatus, error) {

@@ -201,7 +201,8 @@ func (r *Result) GetKeyChangeSQL(index int, destination *target.Table, change en
 
 // getPairingCheckSQL returns the statement that fails if equal keys may not pair the stored rows with rows, or "".
 func (r *Result) getPairingCheckSQL(table *stagedTable, destination *target.Table, rows string) string {
-	generator, history := target.NewCopyGenerator(destination), table.history
+	history := table.history
+	generator := target.NewCopyGenerator(destination).WithDefaults(history.DefaultColumns, history.DefaultValues)
 	switch keyColumns := target.ListTrackedColumns(table.source, parseDefinition(table.plan), destination); {
 	case r.policy.IsInitial && history.IsReplicated && history.HasLocalColumns && !history.HasPairingConsent:
 		return generator.GetResyncCheckSQL(rows, r.policy.StoreID.GetPairingConsentSQL())
@@ -246,15 +247,26 @@ func (r *Result) GetInstallSQL(index int, destination *target.Table) string {
 			insertCall = "insert_and_rebuild(" + getRegclassSQL(table.source.Name) + ", " + insert + ")"
 		}
 	}
-	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR EXISTS (SELECT FROM %s) THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
-		getRegclassSQL(table.source.Name), table.model.OID, table.hasKeyChanges, destination.GetSQLName(), merge.String(), insertCall, analyze))
+	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF %t OR %s THEN %s ELSE PERFORM pgfanout.%s; END IF; %s",
+		getRegclassSQL(table.source.Name), table.model.OID, table.hasKeyChanges, destination.ConfineCondition("EXISTS (SELECT FROM "+destination.GetSQLName()+")"),
+		merge.String(), insertCall, analyze))
 }
 
-// GetRowCountCheckSQL returns the statement that fails unless an installed table has as many rows as were staged.
+// GetRowCountCheckSQL returns the statement that fails unless an installed table has as many rows as were staged, apart
+// from any that other sessions have inserted meanwhile.
 func (r *Result) GetRowCountCheckSQL(index int, destination *target.Table) string {
 	table := r.tables[index]
 	cause := failure.New(failure.CodeCopyRejected, "it would have another number of rows than the publisher's table, because a function, another table's copy "+
 		"or a session of the subscriber also writes it").WithTable(table.source.Name)
-	return getBlockSQL(fmt.Sprintf("IF %s = %d::oid THEN RETURN; ELSIF NOT pgfanout.has_staged_row_count(%s, %[2]d::oid) THEN PERFORM %[4]s; END IF;",
-		getRegclassSQL(table.source.Name), table.model.OID, pg.QuoteLiteral(destination.GetSQLName()), target.GetRaiseSQL(cause)))
+	countSQL := "SELECT pg_catalog.count(*) FROM " + destination.GetSQLName()
+	block := "DO " + pg.QuoteLiteral(fmt.Sprintf(`DECLARE pgfanout_surplus_count bigint; BEGIN IF %s = %d::oid THEN RETURN; END IF;
+		pgfanout_surplus_count := %s - (SELECT pg_catalog.count(*) FROM %s); IF pgfanout_surplus_count = 0 THEN RETURN; END IF;
+		IF pgfanout_surplus_count NOT BETWEEN 0 AND %s THEN PERFORM %s; END IF; END`, getRegclassSQL(table.source.Name), table.model.OID, destination.ConfineCount(countSQL),
+		table.staging.GetTableName().Quote(), destination.ConfineCount(countSQL+" t WHERE "+isLaterRowSQL), target.GetRaiseSQL(cause)))
+	return "SELECT pgfanout.execute_bulk(" + pg.QuoteLiteral(block) + ")"
 }
+
+// isLaterRowSQL is the condition that a transaction which began after the current one has written the row t.
+const isLaterRowSQL = `(SELECT CASE WHEN row_xid < pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::text::bigint
+		THEN pg_catalog.pg_xact_status(row_xid::text::xid8) = 'committed' END
+	FROM CAST(pg_catalog.pg_current_xact_id()::text AS bigint) own (own_xid), CAST(own_xid + ((t.xmin::text::bigint - own_xid) & 4294967295) AS bigint) widened (row_xid))`

@@ -41,17 +41,17 @@ func (p *Policy) FindGuard(ctx context.Context, conn *pgx.Conn, table *target.Ta
 
 func (p *Policy) selectGuard(ctx context.Context, conn *pgx.Conn, table *target.Table, history store.TableHistory, isFullyPublished bool) (*Guard, error) {
 	name := table.Source.Name
-	guard := &Guard{Condition: "EXISTS (SELECT FROM " + table.GetSQLName() + ")"}
+	guard := &Guard{Condition: table.ConfineCondition("EXISTS (SELECT FROM " + table.GetSQLName() + ")")}
 	switch {
 	case history.OtherWriter != "":
 		return nil, p.newSharedTableError(name, history.OtherWriter)
 	case history.HasInsertTrigger && history.HasChildren && (history.IsReplicated || p.IsRequested(name)):
-		guard.Condition = "EXISTS (SELECT FROM " + name.Quote() + ")"
+		guard.Condition = table.ConfineCondition("EXISTS (SELECT FROM " + name.Quote() + ")")
 		guard.Failure = failure.New(failure.CodeRoutedRows, "a trigger may have moved its rows to inheritance children, where a copy would duplicate them")
 	case p.IsRequested(name):
 		return nil, nil
 	case !history.IsReplicated:
-		guard.Condition = "EXISTS (SELECT FROM " + table.GetSQLName() + " " + history.UserRowCondition + ")"
+		guard.Condition = table.ConfineCondition("EXISTS (SELECT FROM " + table.GetSQLName() + " " + history.UserRowCondition + ")")
 		guard.Failure = p.newForeignRowsError(name)
 		return guard, nil
 	case !isFullyPublished || history.HasRetainedRows:

@@ -60,3 +60,22 @@ func (s *Store) ReplacePublisher(ctx context.Context, systemID pg.SystemID) erro
 		`+publisherUpsertSQL, s.ID, fmt.Sprint(systemID))
 	return err
 }
+
+// TypeUse is a type that a column of the publisher contains. ColumnType is the unqualified name of that column's own type.
+type TypeUse struct {
+	Table, Type        schema.TableName
+	Column, ColumnType string
+	PublisherOID       pg.OID
+}
+
+// UnbindOtherTypes discards each recorded OID of a Type other than its PublisherOID, if the subscriber's column has ColumnType too.
+func (s *Store) UnbindOtherTypes(ctx context.Context, uses []TypeUse) error {
+	batch := &pgx.Batch{}
+	for _, use := range uses {
+		batch.Queue(`UPDATE pgfanout.owned_objects SET publisher_oid = 0 WHERE subscription_id = $1 AND publisher_oid NOT IN (0, $2::oid)
+			AND type_oid = (SELECT oid FROM pg_type WHERE typname = $4 AND typnamespace = to_regnamespace(quote_ident($3)))
+			AND (SELECT typname FROM pg_type WHERE oid = (SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass($5) AND attname = $6)) = $7`,
+			s.ID, use.PublisherOID, use.Type.Namespace, use.Type.Name, use.Table.Quote(), use.Column, use.ColumnType)
+	}
+	return s.Conn.SendBatch(ctx, batch).Close()
+}

@@ -24,6 +24,8 @@ type TableHistory struct {
 	PublisherOID      pg.OID // of the table from which the rows came, or 0
 	HasLocalColumns   bool   // the subscription has neither written nor created them
 	HasPairingConsent bool   // see GetPairingConsentSQL
+	// DefaultColumns lists the columns whose default is a constant of a built-in type, and DefaultValues those constants as SQL.
+	DefaultColumns, DefaultValues []string
 }
 
 // Bits 1, 2 and 4 of tgtype mean FOR EACH ROW, BEFORE and INSERT.
@@ -42,8 +44,10 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 	EXISTS (SELECT FROM pg_attribute WHERE attrelid = $2 AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 		AND attnum <> ALL (ARRAY(SELECT attnum FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = $2 AND recorded_oid = $2
 			UNION ALL SELECT attnum FROM pgfanout.created_columns WHERE table_oid = $2))),
-	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1)
-FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state`
+	EXISTS (SELECT FROM pgfanout.pairing_consents WHERE subscription_id = $1), defaults.*
+FROM coalesce((pgfanout.get_ownership($1, $2)).state, '') state,
+	(SELECT array_agg((SELECT attname::text FROM pg_attribute WHERE attrelid = $2 AND attnum = adnum)), array_agg(pg_get_expr(adbin, 0))
+		FROM pg_attrdef WHERE adrelid = $2 AND adbin ~ '^(\{FUNCEXPR [^{]*:funcformat 2 [^{]*|\{RELABELTYPE :arg )*\{CONST :consttype \d{1,4} ') defaults`
 
 // ReadTableHistory takes no lock on the table.
 func (id ID) ReadTableHistory(ctx context.Context, conn *pgx.Conn, table pg.OID) (TableHistory, error) {

@@ -35,8 +35,7 @@ func (t CopyGenerator) GetKeyChangeSQL(change entry.KeyChange, isForced bool) st
 	}
 	cause := failure.New(failure.CodeCopyRequired, "it has no key by which its rows could keep the values of its subscriber-only columns, because key values may have "+
 		"changed on the publisher; a requested copy pairs the rows by their present keys").WithTable(t.Source.Name)
-	refusal := fmt.Sprintf("SELECT %s FROM %s WHERE NOT %t AND %s",
-		GetRaiseSQL(cause), t.name, isForced, pg.FormatAnyNotNull(t.unpublishedColumns))
+	refusal := t.formatRefusal(cause, fmt.Sprintf("NOT %t AND %s", isForced, pg.FormatAnyNotNull(t.unpublishedColumns)))
 	if change.Kind == entry.KeyUnknown {
 		return refusal
 	}

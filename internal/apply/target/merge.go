@@ -15,10 +15,13 @@ import (
 // parenthesized query with the published columns.
 
 // CopyGenerator generates the statements that stage and install a copy of a table.
-type CopyGenerator struct{ *Table }
+type CopyGenerator struct {
+	*Table
+	constantDefaults map[string]string // by the quoted name of the column; see WithDefaults
+}
 
 // NewCopyGenerator returns the generator for table.
-func NewCopyGenerator(table *Table) CopyGenerator { return CopyGenerator{table} }
+func NewCopyGenerator(table *Table) CopyGenerator { return CopyGenerator{Table: table} }
 
 // HasTriggers reports whether a REPLICA or ALWAYS trigger of the table or of a partition is enabled.
 func (t CopyGenerator) HasTriggers() bool { return t.definition.relation.HasTriggers }
@@ -161,8 +164,8 @@ func (m *merge) listStatements() (statements []string) {
 
 // formatUnenforcedKeyCondition compares keyColumns, for the values that occur once on each side.
 func (m *merge) formatUnenforcedKeyCondition() string {
-	return fmt.Sprintf(`%[1]s = %[2]s AND NOT EXISTS (SELECT FROM (SELECT %[1]s FROM %[3]s t GROUP BY 1 HAVING count(*) > 1
-		UNION ALL SELECT %[2]s FROM %[4]s GROUP BY 1 HAVING count(*) > 1) duplicates(pgfanout_key) WHERE pgfanout_key = %[2]s)`,
+	return fmt.Sprintf(`%[1]s = %[2]s AND NOT EXISTS (SELECT FROM (SELECT %[1]s FROM %[3]s t GROUP BY 1 HAVING pg_catalog.count(*) > 1
+		UNION ALL SELECT %[2]s FROM %[4]s GROUP BY 1 HAVING pg_catalog.count(*) > 1) duplicates(pgfanout_key) WHERE pgfanout_key = %[2]s)`,
 		pg.FormatRowBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")), pg.FormatRowBytes(m.formatColumns(m.keyColumns, "s.pgfanout_%[2]d::%[5]s", ", ")), m.name, m.source)
 }
 
@@ -180,7 +183,7 @@ func (m *merge) splitColumns(assignsUnique bool) (assigned, fixed []int) {
 }
 
 func (m *merge) formatEquality(indexes []int) string {
-	return "record_image_eq(ROW(" + m.formatColumns(indexes, "t.%[1]s::%[4]s", ", ") + "), ROW(" + m.formatColumns(indexes, "s.pgfanout_%[2]d::%[4]s", ", ") + "))"
+	return "pg_catalog.record_image_eq(ROW(" + m.formatColumns(indexes, "t.%[1]s::%[4]s", ", ") + "), ROW(" + m.formatColumns(indexes, "s.pgfanout_%[2]d::%[4]s", ", ") + "))"
 }
 
 // buildUpdate returns the statement that updates the rows that differ only in the columns that splitColumns assigns.
@@ -195,7 +198,7 @@ func (m *merge) buildUpdate(isSameKey string, assignsUnique bool) string {
 
 // formatExtraCondition compares extraColumns, and starts with AND. storedFormat gives a stored value for formatColumns.
 func (m *merge) formatExtraCondition(storedFormat string) string {
-	return m.formatColumns(m.extraColumns, " AND (num_nulls("+storedFormat+") = 1 OR record_image_eq(ROW("+storedFormat+"::%[4]s), ROW(s.pgfanout_%[2]d::%[5]s)))", "")
+	return m.formatColumns(m.extraColumns, " AND (pg_catalog.num_nulls("+storedFormat+") = 1 OR pg_catalog.record_image_eq(ROW("+storedFormat+"::%[4]s), ROW(s.pgfanout_%[2]d::%[5]s)))", "")
 }
 
 // buildKeyCheck returns the statement that fails if two new rows have one Key, of which a join would keep only one.
@@ -210,13 +213,13 @@ func (m *merge) buildKeyCheck() string {
 		}
 	}
 	cause.RepairSQL += fmt.Sprintf("CREATE INDEX ON %s (%s)", name.Quote(), columns)
-	return fmt.Sprintf("SELECT %s FROM %s GROUP BY %s HAVING count(*) > 1", m.GetRaiseSQL(cause), m.source, m.formatColumns(m.Key, "s.pgfanout_%[2]d::%[5]s%[6]s", ", "))
+	return fmt.Sprintf("SELECT %s FROM %s GROUP BY %s HAVING pg_catalog.count(*) > 1", m.GetRaiseSQL(cause), m.source, m.formatColumns(m.Key, "s.pgfanout_%[2]d::%[5]s%[6]s", ", "))
 }
 
 // buildReinsertion deletes the rows that have no equal in source, and then inserts those of source that
 // had none. Rows are compared by a digest of their text, and duplicates are paired by their ordinals.
 func (m *merge) buildReinsertion() string {
-	const numberedFormat = "MATERIALIZED (SELECT *, row_number() OVER (PARTITION BY digest) AS ordinal FROM (SELECT %s AS digest FROM %s) q)"
+	const numberedFormat = "MATERIALIZED (SELECT *, pg_catalog.row_number() OVER (PARTITION BY digest) AS ordinal FROM (SELECT %s AS digest FROM %s) q)"
 	const isSameRow = "stored.digest = staged.digest AND stored.ordinal = staged.ordinal"
 	values := m.formatAllColumns("pgfanout_%[2]d")
 	comparison := fmt.Sprintf("WITH stored AS "+numberedFormat+", staged AS "+numberedFormat,
@@ -225,7 +228,7 @@ func (m *merge) buildReinsertion() string {
 		", surplus AS MATERIALIZED (SELECT * FROM stored WHERE NOT EXISTS (SELECT FROM staged WHERE " + isSameRow + "))"
 	returned := []string{
 		pg.FormatRowBytes(m.formatColumns(m.keyColumns, "t.%[1]s", ", ")) + " AS key",
-		"num_nulls(" + cmp.Or(m.formatColumns(m.keyColumns, "t.%[1]s", ", "), "NULL") + ") = 0 AS has_key",
+		"pg_catalog.num_nulls(" + cmp.Or(m.formatColumns(m.keyColumns, "t.%[1]s", ", "), "NULL") + ") = 0 AS has_key",
 		m.formatColumns(m.extraColumns, "t.%[1]s AS extra_%[2]d", ", "),
 	}
 	var localValues []string
@@ -237,10 +240,10 @@ func (m *merge) buildReinsertion() string {
 		", removed AS (DELETE FROM " + m.name + " t USING surplus WHERE t.tableoid = surplus.member AND t.ctid = surplus.location RETURNING " + joinList(returned...) + ")" +
 		// Counting completes the DELETE before the first INSERT.
 		", missing AS MATERIALIZED (SELECT *, " + pg.FormatRowBytes(m.formatColumns(m.keyColumns, "pgfanout_%[2]d::%[5]s", ", ")) + " AS key FROM staged" +
-		" WHERE (SELECT count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE " + isSameRow + "))" +
-		m.buildInsertions(values, localValues) + " SELECT (SELECT count(*) FROM surplus) - (SELECT count(*) FROM removed)"
+		" WHERE (SELECT pg_catalog.count(*) FROM removed) >= 0 AND NOT EXISTS (SELECT FROM stored WHERE " + isSameRow + "))" +
+		m.buildInsertions(values, localValues) + " SELECT (SELECT pg_catalog.count(*) FROM surplus) - (SELECT pg_catalog.count(*) FROM removed)"
 	// Unlike a ctid, the digest also selects the version that a concurrent UPDATE of unpublished columns creates.
-	lock := comparison + " SELECT count(*) FROM (SELECT FROM " + m.name + " t WHERE " +
+	lock := comparison + " SELECT pg_catalog.count(*) FROM (SELECT FROM " + m.name + " t WHERE " +
 		pg.FormatRowDigest(m.formatAllColumns("t.%[1]s")) + " IN (SELECT digest FROM surplus) FOR UPDATE OF t) locked"
 	return fmt.Sprintf("SELECT pgfanout.replace_rows(%s, %s, %t)",
 		pg.QuoteLiteral(m.ConfineStatement(replacement, true)), pg.QuoteLiteral(m.ConfineStatement(lock, false)), m.hasBeforeRowTriggers)
@@ -259,9 +262,9 @@ func (m *merge) buildInsertions(values string, localValues []string) string {
 			WHERE (NOT has_key OR row_count > 2) AND %s AND EXISTS (TABLE missing)) ambiguous)`,
 			m.GetRaiseSQL(cause.WithTable(m.Source.Name)), pg.FormatAnyNotNull(localValues))
 	}
-	return `, shared AS MATERIALIZED (SELECT key, count(*) AS row_count
+	return `, shared AS MATERIALIZED (SELECT key, pg_catalog.count(*) AS row_count
 			FROM (SELECT key, true FROM removed WHERE has_key UNION ALL SELECT key, false FROM missing) sides(key, is_removed)
-			GROUP BY key HAVING bool_or(is_removed) AND NOT bool_and(is_removed))
+			GROUP BY key HAVING pg_catalog.bool_or(is_removed) AND NOT pg_catalog.bool_and(is_removed))
 		, paired AS MATERIALIZED (SELECT * FROM (SELECT * FROM missing JOIN shared USING (key) WHERE row_count = 2 OFFSET 0) s
 			JOIN removed USING (key) WHERE has_key` + m.formatExtraCondition("extra_%[2]d") + ")" +
 		", restored AS (" + m.getInsertPrefix(m.unpublishedColumns...) + " SELECT " + joinList(values, strings.Join(localValues, ", ")) + " FROM paired)" +

@@ -72,7 +72,7 @@ func (t CopyGenerator) GetConversionSQL(name string) string {
 		value := column.name
 		// Like the stream, it converts through the output function: a cast to text would strip a char(n).
 		if t.Source.Columns[index].Type.GetBaseType().OID != column.columnType.OID {
-			value = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN concat(%[1]s) END", value)
+			value = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_catalog.concat(%[1]s) END", value)
 		}
 		values[index] = value + "::" + column.baseType + " AS " + column.name
 	}

@@ -34,7 +34,7 @@ func (t CopyGenerator) GetReturnCheckSQL() string {
 		return ""
 	}
 	cause := failure.New(failure.CodeCopyRequired, "it has been unpublished, so it has no key by which its rows could keep the values of its subscriber-only columns; "+pairingRemedy)
-	return "SELECT " + GetRaiseSQL(cause.WithTable(t.Source.Name)) + " FROM " + t.name + " WHERE " + pg.FormatAnyNotNull(t.unpublishedColumns)
+	return t.formatRefusal(cause, t.formatLocalValueCondition())
 }
 
 func (t CopyGenerator) formatDifferenceCheck(rows string, cause *failure.Error) string {
@@ -43,7 +43,7 @@ func (t CopyGenerator) formatDifferenceCheck(rows string, cause *failure.Error) 
 	}
 	return t.ConfineBulkStatement(func(rows ...string) string {
 		return fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s t WHERE %s EXCEPT SELECT %s FROM %s s) missing", t.GetRaiseSQL(cause.WithTable(t.Source.Name)),
-			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), t.name, pg.FormatAnyNotNull(t.unpublishedColumns), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
+			pg.FormatRowDigest(t.formatAllColumns("t.%[1]s")), t.name, t.formatLocalValueCondition(), pg.FormatRowDigest(t.formatAllColumns("s.%[1]s::%[5]s")), rows[0])
 	}, rows)
 }
 
@@ -69,5 +69,30 @@ func (t CopyGenerator) GetKeyReuseSQL(change entry.KeyChange, isForced bool) str
 	}
 	cause := failure.New(failure.CodeCopyRequired, "a new row has the key of one that may be from a removed partition, and would receive the values of its "+
 		"subscriber-only columns; delete the subscriber's rows of that partition, and request a copy")
-	return "SELECT " + GetRaiseSQL(cause.WithTable(t.Source.Name)) + " FROM " + t.name + " t WHERE " + condition
+	return t.formatRefusal(cause, condition)
+}
+
+// formatRefusal returns a statement that fails with cause if a row t satisfies condition.
+func (t CopyGenerator) formatRefusal(cause *failure.Error, condition string) string {
+	return "SELECT " + GetRaiseSQL(cause.WithTable(t.Source.Name)) + " WHERE " + t.ConfineCondition("EXISTS (SELECT FROM "+t.name+" t WHERE "+condition+")")
+}
+
+// WithDefaults returns a generator whose checks ignore an unpublished value that any new row would have too. values are SQL constants.
+func (t CopyGenerator) WithDefaults(columns, values []string) CopyGenerator {
+	t.constantDefaults = map[string]string{}
+	for index, name := range columns {
+		t.constantDefaults[pg.QuoteIdentifier(name)] = values[index]
+	}
+	return t
+}
+
+// formatLocalValueCondition returns the condition that a row has an unpublished value.
+func (t CopyGenerator) formatLocalValueCondition() string {
+	values := slices.Clone(t.unpublishedColumns)
+	for index, name := range values {
+		if constant := t.constantDefaults[name]; constant != "" {
+			values[index] = fmt.Sprintf(`CASE WHEN pg_catalog.concat(%s) COLLATE pg_catalog."C" <> pg_catalog.concat(%s) THEN %[1]s END`, name, constant)
+		}
+	}
+	return pg.FormatAnyNotNull(values)
 }

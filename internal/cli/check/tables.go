@@ -157,12 +157,12 @@ func (c *checker) checkSubscriberTables(ctx context.Context, conn *pgx.Conn, s *
 }
 
 func (c *checker) checkEmptiness(ctx context.Context, conn *pgx.Conn, name schema.TableName) error {
-	_, source, err := published.FindSubscriberTable(ctx, conn, name)
+	oid, _, err := published.FindSubscriberTable(ctx, conn, name)
 	if err != nil {
 		return err
 	}
-	var hasRows bool
-	if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+source+")").Scan(&hasRows); err != nil {
+	hasRows, err := hasStoredRows(ctx, conn, oid)
+	if err != nil {
 		return err
 	}
 	if hasRows {

@@ -188,20 +188,3 @@ BEGIN
 EXCEPTION WHEN undefined_object OR undefined_function OR program_limit_exceeded OR configuration_limit_exceeded OR data_exception THEN
     RAISE LOG 'pgfanout cannot index table %: %', staging_name, SQLERRM;
 END $$;
-
--- Whether the FROM item installed has as many rows as its staging table, apart from any that later transactions have inserted.
-CREATE OR REPLACE FUNCTION pgfanout.has_staged_row_count(installed text, staging_table regclass) RETURNS boolean LANGUAGE plpgsql
-SET enable_seqscan = on SET enable_indexonlyscan = off AS $$
-DECLARE
-    own_xid constant bigint := pg_catalog.pg_current_xact_id()::text;
-    surplus_count bigint;
-    later_count bigint := 0;
-BEGIN
-    EXECUTE pg_catalog.format('SELECT (SELECT pg_catalog.count(*) FROM %s) - (SELECT pg_catalog.count(*) FROM %s)', installed, staging_table) INTO surplus_count;
-    IF surplus_count > 0 THEN
-        EXECUTE pg_catalog.format('SELECT pg_catalog.count(*) FROM (SELECT $1 + ((xmin::text::bigint - $1) & 4294967295) FROM %s) versions (xid)
-            WHERE CASE WHEN xid < pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())::text::bigint THEN pg_catalog.pg_xact_status(xid::text::xid8) = ''committed'' END', installed)
-            INTO later_count USING own_xid;
-    END IF;
-    RETURN surplus_count BETWEEN 0 AND later_count;
-END $$;

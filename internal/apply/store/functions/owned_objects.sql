@@ -7,7 +7,6 @@ $$;
 -- XID epoch can count as one, and without a valid row in retirement_writers every row does.
 CREATE OR REPLACE FUNCTION pgfanout.has_later_rows(own_id bigint, checked regclass) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    has_rows boolean;
     retired_xid bigint := (SELECT xid::text FROM pgfanout.get_ownership(own_id, checked) WHERE state = 'retired');
     is_time_known boolean;
     running_xids xid[];
@@ -20,9 +19,8 @@ BEGIN
     -- The record's own subtransaction follows those in which the applier has written rows.
     retired_xid := retired_xid + (SELECT (xmin::text::bigint - retired_xid) & 4294967295 FROM pgfanout.owned_objects
         WHERE subscription_id = own_id AND table_oid = checked ORDER BY id + 0 DESC LIMIT 1);
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE NOT $3 OR (xmin::text::bigint - $1) & 4294967295 BETWEEN 1 AND $2 OR xmin = ANY ($4))', checked) INTO has_rows
-        USING retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid), is_time_known, running_xids;
-    RETURN has_rows;
+    RETURN pgfanout.has_matching_rows(checked, format('SELECT FROM %s WHERE NOT %L OR (xmin::text::bigint - %L) & 4294967295 BETWEEN 1 AND %L OR xmin = ANY (%L)',
+        checked, is_time_known, retired_xid, abs(pg_snapshot_xmax(pg_current_snapshot())::text::bigint - retired_xid), running_xids));
 END $$;
 
 -- Deletes the records of dropped objects. A dump has their OIDs as numbers, which identify other objects after a restore.

@@ -28,18 +28,19 @@ CREATE OR REPLACE FUNCTION pgfanout.accept_partitions(root regclass) RETURNS voi
 $$;
 
 -- A partition that the subscriber has attached with rows that it still has, or NULL.
-CREATE OR REPLACE FUNCTION pgfanout.find_local_partition(root regclass) RETURNS regclass LANGUAGE plpgsql SET enable_seqscan = on AS $$
+CREATE OR REPLACE FUNCTION pgfanout.find_local_partition(root regclass) RETURNS regclass LANGUAGE plpgsql AS $$
 DECLARE
     leaf record;
+    queried regclass;
     has_rows boolean;
 BEGIN
     FOR leaf IN SELECT * FROM pgfanout.list_descendants(root) WHERE NOT EXISTS (SELECT FROM pgfanout.accepted_partitions WHERE table_oid = member)
         AND NOT EXISTS (SELECT FROM pgfanout.owned_objects WHERE table_oid = member) AND member NOT IN (SELECT table_oid FROM pgfanout.replicated_tables)
     LOOP
         -- The role may have privileges on the root alone.
-        EXECUTE pg_catalog.format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = $1 AND pg_catalog.age(xmin) >= pg_catalog.age($2))',
-            CASE WHEN pg_catalog.has_table_privilege(leaf.member, 'SELECT') AND NOT pg_catalog.row_security_active(leaf.member) THEN leaf.member ELSE root END)
-            INTO has_rows USING leaf.member::oid, leaf.attachment_xid;
+        queried := CASE WHEN pg_catalog.has_table_privilege(leaf.member, 'SELECT') AND NOT pg_catalog.row_security_active(leaf.member) THEN leaf.member ELSE root END;
+        has_rows := pgfanout.has_matching_rows(queried, pg_catalog.format('SELECT FROM %s WHERE tableoid = %L AND pg_catalog.age(xmin) >= pg_catalog.age(%L::pg_catalog.xid)',
+            queried, leaf.member::oid, leaf.attachment_xid));
         IF has_rows THEN RETURN leaf.member; END IF;
     END LOOP;
     RETURN NULL;
@@ -55,15 +56,20 @@ BEGIN
 END $$;
 
 -- Precedes a TRUNCATE.
-CREATE OR REPLACE FUNCTION pgfanout.require_no_retained_rows(truncated regclass) RETURNS void LANGUAGE plpgsql SET enable_seqscan = on AS $$
+CREATE OR REPLACE FUNCTION pgfanout.require_no_retained_rows(truncated regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    retained constant text := (SELECT pg_catalog.string_agg('(' || condition || ')', ' OR ') FROM pgfanout.retained_rows WHERE table_oid = truncated);
+    retained text;
     has_rows boolean := true;
 BEGIN
+    BEGIN
+        retained := (SELECT pg_catalog.string_agg('(' || condition || ')', ' OR ') FROM pgfanout.retained_rows WHERE table_oid = truncated);
+        RAISE EXCEPTION 'release the lock, which a prepared transaction would keep';
+    EXCEPTION WHEN raise_exception THEN
+    END;
     IF retained IS NULL THEN RETURN; END IF;
     BEGIN
-        EXECUTE 'SELECT EXISTS (SELECT FROM ' || CASE WHEN pg_catalog.pg_partition_root(truncated) IS NULL THEN 'ONLY ' ELSE '' END || truncated::text
-            || ' WHERE ' || retained || ')' INTO has_rows;
+        has_rows := pgfanout.has_matching_rows(truncated, 'SELECT FROM ' || CASE WHEN pg_catalog.pg_partition_root(truncated) IS NULL THEN 'ONLY ' ELSE '' END || truncated::text
+            || ' WHERE ' || retained);
     EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN -- a column or a label of a condition has changed
     END;
     PERFORM pgfanout.raise_table_failure('retained_rows', truncated, 'it was truncated, and has kept the rows of removed partitions',
@@ -71,13 +77,13 @@ BEGIN
 END $$;
 
 -- Follows the TRUNCATE of a table with a BEFORE INSERT trigger.
-CREATE OR REPLACE FUNCTION pgfanout.require_no_routed_rows(truncated regclass) RETURNS void LANGUAGE plpgsql SET enable_seqscan = on AS $$
+CREATE OR REPLACE FUNCTION pgfanout.require_no_routed_rows(truncated regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     local_children constant oid[] := ARRAY(SELECT member FROM pgfanout.list_descendants(truncated) WHERE member NOT IN (SELECT table_oid FROM pgfanout.replicated_tables));
     has_rows boolean;
 BEGIN
     IF local_children = '{}' THEN RETURN; END IF;
-    EXECUTE pg_catalog.format('SELECT EXISTS (SELECT FROM %s WHERE tableoid = ANY ($1))', truncated) INTO has_rows USING local_children;
+    has_rows := pgfanout.has_matching_rows(truncated, pg_catalog.format('SELECT FROM %s WHERE tableoid = ANY (%L)', truncated, local_children));
     PERFORM pgfanout.raise_table_failure('routed_rows', truncated,
         'it was truncated, but a trigger may have moved its rows to inheritance children, and no TRUNCATE trigger has emptied those', '') WHERE has_rows;
 END $$;
@@ -91,7 +97,7 @@ BEGIN
     FOR referencing IN SELECT DISTINCT tgconstrrelid FROM pg_catalog.pg_trigger
         WHERE tgrelid = ANY (members) AND tgrelid = (SELECT confrelid FROM pg_catalog.pg_constraint WHERE oid = tgconstraint)
     LOOP
-        EXECUTE pg_catalog.format('SELECT EXISTS (SELECT FROM %s)', referencing) INTO has_rows;
+        has_rows := pgfanout.has_matching_rows(referencing, 'SELECT FROM ' || referencing::text);
         PERFORM pgfanout.raise_conflict(pg_catalog.format('table %s has rows and a foreign key to a truncated table', referencing)) WHERE has_rows;
     END LOOP;
 END $$;

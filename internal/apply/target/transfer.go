@@ -1,0 +1,27 @@
+package target
+
+import (
+	"fmt"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/schema"
+)
+
+// ConfineTransfer returns a statement with the effect of sql, which inserts rows of the table into destination. It runs as the
+// table's owner only if that has code, because row security can keep the owner from writing destination.
+func (t *Table) ConfineTransfer(destination schema.TableName, sql string) string {
+	if !t.hasCode {
+		return sql
+	}
+	return fmt.Sprintf("SELECT pgfanout.execute_transfer(%d::oid, %s, %s)", t.OID, pg.QuoteLiteral(destination.Quote()), pg.QuoteLiteral(t.ConfineRead(sql)))
+}
+
+// ConfineForSameOwner is ConfineStatement for DDL that also needs the ownership of the table other. It runs as the applier's
+// role if that has another owner.
+func (t *Table) ConfineForSameOwner(other schema.TableName, sql string) string {
+	if !t.IsConfined() {
+		return t.ConfineStatement(sql, false)
+	}
+	return "DO " + pg.QuoteLiteral(fmt.Sprintf("BEGIN EXECUTE (SELECT CASE count(DISTINCT relowner) WHEN 1 THEN %s ELSE %s END FROM pg_catalog.pg_class WHERE oid IN (%d::oid, %s::regclass)); END",
+		pg.QuoteLiteral(t.ConfineStatement(sql, false)), pg.QuoteLiteral(sql), t.OID, pg.QuoteLiteral(other.Quote())))
+}
