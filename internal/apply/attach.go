@@ -191,11 +191,19 @@ func (e partitionEditor) inspectPartitions(parent *parentTable) (hasCreatedTable
 	for _, partition := range parent.partitions {
 		child := children[partition.Name]
 		isCreated := child != nil && child.Ownership.State == store.ObjectCreated
+		hasOtherParent := child != nil && len(child.Ancestors) > 0
+		if hasOtherParent && parent.isNew {
+			ownerships, err := e.store.ReadOwnerships(e.sessionContext, store.ClassRelation, child.AncestorOIDs[0])
+			if err != nil {
+				return false, false, err
+			}
+			hasOtherParent = ownerships[child.AncestorOIDs[0]].State != store.ObjectRetired
+		}
 		if below := e.schema.parents[partition.OID]; child == nil && below != nil {
 			if isCreated, isUniform, err = e.inspectPartitions(below); !isUniform {
 				return false, false, err
 			}
-		} else if child != nil && (len(child.Ancestors) > 0 || !isCreated && !child.CanShareColumns(parent.change.After.Table, allowsLocalColumns)) {
+		} else if child != nil && (hasOtherParent || !isCreated && !child.CanShareColumns(parent.change.After.Table, allowsLocalColumns)) {
 			return false, false, nil
 		}
 		hasCreatedTable = hasCreatedTable || isCreated

@@ -61,7 +61,7 @@ func (w *entryWriter) bindTables() error {
 		if err := w.requireNoOverlap(b.listCopiedNames()...); err != nil {
 			return err
 		}
-		tables, err := b.store.ListBoundTables(b.sessionContext)
+		tables, err := b.store.ListBoundTables(b.sessionContext, b.listCopiedNames())
 		byOID := map[pg.OID]*store.BoundTable{}
 		for _, table := range tables {
 			byOID[table.OID] = table
@@ -85,7 +85,7 @@ func (b *tableBinder) prepareResync() error {
 	if !b.isResync {
 		return nil
 	}
-	bound, err := b.store.ListBoundTables(b.sessionContext)
+	bound, err := b.store.ListBoundTables(b.sessionContext, nil)
 	for _, recorded := range bound {
 		if change := b.copied[recorded.TableName]; err == nil && change != nil && recorded.HasUnrecordedColumn {
 			var tables map[schema.TableName]*ddl.Table
@@ -220,12 +220,14 @@ func (b *tableBinder) removeFormerLink(child *store.BoundTable, parent *schema.T
 	}
 	switch change := b.copied[child.TableName]; {
 	case parent.IsPartitioned: // the parent now receives the rows that its children did
+	case change != nil && inheritsParent(change):
+		return b.store.MarkFollowedChild(b.sessionContext, child.OID)
 	case !b.isResync || b.keepsPartitions() || !parent.IsFullyPublished, change == nil && !child.IsOwned():
 		return nil
 	case change == nil:
-	case inheritsParent(change) || !change.IsFullyPublished:
+	case !change.IsFullyPublished:
 		return nil
-	case child.State != store.ObjectCreated && !slices.ContainsFunc(slices.Collect(maps.Values(b.copied)), inheritsParent):
+	case child.State != store.ObjectCreated && !child.IsFollowedChild && !slices.ContainsFunc(slices.Collect(maps.Values(b.copied)), inheritsParent):
 		return nil // the subscriber's owner has arranged the tables
 	}
 	parentName := parent.After.Table.Name

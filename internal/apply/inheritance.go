@@ -83,6 +83,9 @@ func (e partitionEditor) addInheritance(changed *changedTable, link schema.Inher
 		return failure.New(failure.CodeSubscriberSchema, "the subscriber's %s would lack its rows, and is partitioned otherwise than the publisher's; "+
 			"replace that parent with an ordinary table, or remove it from the publications and run `pgfanout resync`", parent.Name).WithTable(name)
 	}
+	if err = e.store.MarkFollowedChild(e.sessionContext, child.OID); err != nil {
+		return err
+	}
 	return e.attachPartition(parent, schema.Partition{OID: changed.change.GetTableOID(), Name: name}, child)
 }
 

@@ -22,7 +22,7 @@ type parentTable struct {
 	change     *schema.TableChange // without Partitions, so that its catalog does not include them
 	partitions []schema.Partition  // sorted by OID
 	baseline   *schema.SliceTable  // its first state in the entry, which the subscriber's constraints have followed
-	isNew      bool                // the entry has created it on the publisher, or has published it without leaves
+	isNew      bool                // the entry has created it on the publisher, published it without leaves, or renamed a table to free its name
 }
 
 // trackParent takes the partitions from a change that has a Parent and an After.

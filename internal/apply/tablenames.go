@@ -288,6 +288,9 @@ func (e tableNamer) releaseName(table *ddl.Table) error {
 		return newFollowingDependentError(table.Name, usage.Dependent).WithRepairSQL(getNameReleaseSQL(table))
 	}
 	e.schema.omitConstraints(table.Name)
+	for _, parent := range e.schema.parents {
+		parent.isNew = parent.isNew || parent.change.After.Table.Name == table.Name
+	}
 	if err = tableClaimer(e).recordOwnership(table, store.ObjectRetired, table.Ownership.PublisherOID); err != nil {
 		return err
 	}

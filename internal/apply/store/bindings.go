@@ -12,7 +12,7 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// BoundTable is an existing table of the subscriber that a subscription has recorded.
+// BoundTable is an existing table of the subscriber that a subscription has recorded, or is about to copy.
 type BoundTable struct {
 	OID pg.OID
 	schema.TableName
@@ -20,22 +20,27 @@ type BoundTable struct {
 	PartitionAncestorOIDs []pg.OID // from the table itself to its root; empty unless it is a partition or partitioned
 	InheritedOIDs         []pg.OID // its direct inheritance parents
 	HasUnrecordedColumn   bool
+	IsFollowedChild       bool // see MarkFollowedChild
 }
 
 // Earlier releases and `pgfanout adopt` record the publisher's OID only with the columns.
-const boundTablesSQL = `SELECT c.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text, coalesce(state, 'provided'),
-	coalesce(nullif(o.publisher_oid, 0), (SELECT pg_catalog.min(publisher_oid) FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = c.oid
+const boundTablesSQL = `SELECT c.oid, (SELECT nspname::text FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname::text,
+	coalesce(state, CASE WHEN is_recorded THEN 'provided' ELSE '' END),
+	coalesce(nullif(o.publisher_oid, 0), (SELECT pg_catalog.min(publisher_oid) FROM pgfanout.replicated_columns WHERE subscription_id = $3 AND table_oid = c.oid
 		HAVING pg_catalog.min(publisher_oid) = pg_catalog.max(publisher_oid) AND pg_catalog.count(*) > 0), 0),
 	ARRAY(SELECT pg_catalog.pg_partition_ancestors(c.oid)::oid),
 	ARRAY(SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = c.oid AND NOT relispartition),
-	relnatts > (SELECT pg_catalog.count(DISTINCT attnum) FROM pgfanout.replicated_columns WHERE subscription_id = $1 AND table_oid = c.oid)
-FROM (SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = $1
-		UNION SELECT table_oid FROM pgfanout.owned_objects WHERE subscription_id = $1) recorded,
-	LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = recorded.table_oid AND relkind IN ('r', 'p') OFFSET 0) c, pgfanout.get_ownership($1, c.oid) o`
+	relnatts > (SELECT pg_catalog.count(DISTINCT attnum) FROM pgfanout.replicated_columns WHERE subscription_id = $3 AND table_oid = c.oid),
+	EXISTS (SELECT FROM pgfanout.followed_children WHERE table_oid = c.oid)
+FROM (SELECT table_oid, pg_catalog.bool_or(is_recorded) FROM (SELECT table_oid::oid, true FROM pgfanout.replicated_tables WHERE subscription_id = $3
+		UNION ALL SELECT table_oid, true FROM pgfanout.owned_objects WHERE subscription_id = $3
+		UNION ALL SELECT member, false FROM (` + namedTablesSQL + `) named (member)) listed (table_oid, is_recorded) GROUP BY 1) recorded (table_oid, is_recorded),
+	LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid = recorded.table_oid AND relkind IN ('r', 'p') OFFSET 0) c, pgfanout.get_ownership($3, c.oid) o`
 
-// ListBoundTables returns the subscription's tables, including the retired ones, in the order of their OIDs.
-func (s *Store) ListBoundTables(ctx context.Context) ([]*BoundTable, error) {
-	rows, _ := s.Conn.Query(ctx, boundTablesSQL, s.ID) // CollectRows returns the error
+// ListBoundTables returns the subscription's tables, including the retired ones, and those of names, in the order of their OIDs.
+func (s *Store) ListBoundTables(ctx context.Context, names []schema.TableName) ([]*BoundTable, error) {
+	namespaces, tableNames := splitNames(names)
+	rows, _ := s.Conn.Query(ctx, boundTablesSQL, namespaces, tableNames, s.ID) // CollectRows returns the error
 	tables, err := pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[BoundTable])
 	slices.SortFunc(tables, func(left, right *BoundTable) int { return cmp.Compare(left.OID, right.OID) })
 	return tables, err
@@ -78,4 +83,10 @@ func (s *Store) UnbindOtherTypes(ctx context.Context, uses []TypeUse) error {
 			s.ID, use.PublisherOID, use.Type.Namespace, use.Type.Name, use.Table.Quote(), use.Column, use.ColumnType)
 	}
 	return s.Conn.SendBatch(ctx, batch).Close()
+}
+
+// MarkFollowedChild records that a table has an inheritance parent because the publisher's has.
+func (s *Store) MarkFollowedChild(ctx context.Context, table pg.OID) error {
+	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.followed_children SELECT $1::oid WHERE NOT EXISTS (SELECT FROM pgfanout.followed_children WHERE table_oid = $1::oid)", table)
+	return err
 }

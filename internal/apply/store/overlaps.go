@@ -27,11 +27,20 @@ func (o Overlap) NewError() *failure.Error {
 		"so a change or a copy of either would alter the other", o.Ancestor).WithTable(o.Partition).WithRepairSQL(o.GetDetachSQL())
 }
 
-// overlapsFormat takes the schemas and names of tables as $1 and $2, and as %[1]s the condition under which an unlisted
+// namedTablesSQL selects the OID of each table, or NULL. $1 and $2 are the results of splitNames.
+const namedTablesSQL = `SELECT (SELECT oid FROM pg_catalog.pg_class WHERE relname = name AND relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = namespace))
+		FROM ROWS FROM (pg_catalog.unnest($1::text[]::name[]), pg_catalog.unnest($2::text[]::name[])) names (namespace, name)`
+
+func splitNames(names []schema.TableName) (namespaces, tableNames []string) {
+	for _, name := range names {
+		namespaces, tableNames = append(namespaces, name.Namespace), append(tableNames, name.Name)
+	}
+	return namespaces, tableNames
+}
+
+// overlapsFormat has the parameters of namedTablesSQL, and takes as %[1]s the condition under which an unlisted
 // table with the OID "other" counts. It locks no table, unlike pg_partition_tree.
-const overlapsFormat = `WITH RECURSIVE listed (member) AS (
-		SELECT (SELECT oid FROM pg_catalog.pg_class WHERE relname = name AND relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = namespace))
-		FROM ROWS FROM (pg_catalog.unnest($1::text[]::name[]), pg_catalog.unnest($2::text[]::name[])) names (namespace, name)),
+const overlapsFormat = `WITH RECURSIVE listed (member) AS (` + namedTablesSQL + `),
 	tree (root, other) AS (SELECT member, member FROM listed WHERE (SELECT relkind = 'p' FROM pg_catalog.pg_class WHERE oid = member)
 		UNION ALL SELECT root, pg_catalog.unnest(ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = other)) FROM tree)
 SELECT ARRAY(SELECT pg_catalog.unnest((SELECT ARRAY[(SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = relnamespace), relname]::text[]
@@ -52,10 +61,7 @@ func (s *Store) ListOverlaps(ctx context.Context, names []schema.TableName) ([]O
 }
 
 func queryOverlaps(ctx context.Context, conn *pgx.Conn, names []schema.TableName, otherCondition string) ([]Overlap, error) {
-	var namespaces, tableNames []string
-	for _, name := range names {
-		namespaces, tableNames = append(namespaces, name.Namespace), append(tableNames, name.Name)
-	}
+	namespaces, tableNames := splitNames(names)
 	rows, _ := conn.Query(ctx, fmt.Sprintf(overlapsFormat, otherCondition), namespaces, tableNames) // CollectRows returns the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (Overlap, error) {
 		var parts [6]string
