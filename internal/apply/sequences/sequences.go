@@ -68,7 +68,7 @@ func FollowPublisher(ctx context.Context, conn *pgx.Conn, columns []Column, valu
 
 func (c *Column) followValue(ctx context.Context, conn *pgx.Conn, value protocol.SequenceValue) error {
 	if !value.IsReadable {
-		return fmt.Errorf("the publisher's role lacks SELECT on the sequence of column %q of table %s", value.Column, value.Table)
+		return fmt.Errorf("the publisher's role lacks SELECT on the sequence of column %q of table %s, or a transaction locks that sequence", value.Column, value.Table)
 	}
 	return c.advanceSequence(ctx, conn, value.Value)
 }

@@ -42,7 +42,7 @@ func ReadOrigins(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protoco
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[protocol.TableOrigins])
 }
 
-// ReadSequences returns the state of each sequence that supplies a published column.
+// ReadSequences returns the state of each sequence that supplies a published column. One that a transaction locks is not readable.
 func ReadSequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protocol.SequenceValue, error) {
 	// pg_sequence_last_value raises an internal error for a sequence that was dropped after the query's snapshot.
 	const (
@@ -50,14 +50,15 @@ func ReadSequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]proto
 		maxAttemptCount   = 3
 	)
 	for attemptCount := 1; ; attemptCount++ {
-		values, err := querySequences(ctx, conn, tables)
-		if attemptCount == maxAttemptCount || !sqlconn.HasErrorCode(err, codeInternalError) {
+		values, err := querySequences(ctx, conn, tables, attemptCount > 1)
+		if attemptCount == maxAttemptCount || !sqlconn.HasErrorCode(err, codeInternalError, sqlconn.CodeLockNotAvailable) {
 			return values, err
 		}
 	}
 }
 
-func querySequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]protocol.SequenceValue, error) {
+// querySequences reads pg_locks only with skipsLocked, since that is expensive on a busy server.
+func querySequences(ctx context.Context, conn *pgx.Conn, tables []Table, skipsLocked bool) ([]protocol.SequenceValue, error) {
 	var values []protocol.SequenceValue
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		// A transaction that alters a sequence must not delay the connection's other work.
@@ -66,8 +67,11 @@ func querySequences(ctx context.Context, conn *pgx.Conn, tables []Table) ([]prot
 			return err
 		}
 		rows, _ := tx.Query(ctx, `SELECT t.name, a.attname, CASE WHEN is_readable THEN pg_sequence_last_value(s.seqrelid) END, is_readable
-			FROM `+tablesSQL+` `+sqlconn.SequenceJoinSQL+`, has_sequence_privilege(s.seqrelid, 'SELECT, USAGE') is_readable
-			WHERE a.attnum = ANY (t.column_numbers)`, tables)
+			FROM `+tablesSQL+` `+sqlconn.SequenceJoinSQL+`,
+				LATERAL (SELECT has_sequence_privilege(s.seqrelid, 'SELECT, USAGE') AND s.seqrelid <> ALL (ARRAY(
+					SELECT relation FROM pg_locks WHERE $2 AND locktype = 'relation' AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')
+						AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))) OFFSET 0) access (is_readable)
+			WHERE a.attnum = ANY (t.column_numbers)`, tables, skipsLocked)
 		values, err = pgx.CollectRows(rows, pgx.RowToStructByPos[protocol.SequenceValue])
 		return err
 	})
