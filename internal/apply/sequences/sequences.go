@@ -26,9 +26,10 @@ import (
 type Sequence struct {
 	SQLName                       string
 	Increment, MinValue, MaxValue int64
+	IsCyclic                      bool
 }
 
-const sequenceColumnsSQL = "s.seqrelid::regclass::text, s.seqincrement, s.seqmin, s.seqmax"
+const sequenceColumnsSQL = "s.seqrelid::regclass::text, s.seqincrement, s.seqmin, s.seqmax, s.seqcycle"
 
 // Column is a column of a replicated table with one of its sequences.
 type Column struct {
@@ -74,12 +75,15 @@ func (c *Column) followValue(ctx context.Context, conn *pgx.Conn, value protocol
 }
 
 // FollowStandalone advances sequences, given by OID, to the publisher's values. nil is a value that could not be read.
+// A cyclic sequence gets exactly that value, since it may have wrapped.
 func FollowStandalone(ctx context.Context, conn *pgx.Conn, values map[pg.OID]*int64) (firstErr error) {
 	for oid, value := range values {
 		rows, _ := conn.Query(ctx, "SELECT "+sequenceColumnsSQL+" FROM pg_sequence s WHERE seqrelid = $1", oid) // CollectOneRow returns the error
 		sequence, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[Sequence])
 		if err == nil && value == nil {
 			err = fmt.Errorf("the publisher's role lacks SELECT on sequence %s", sequence.SQLName)
+		} else if err == nil && sequence.IsCyclic && *value >= sequence.MinValue && *value <= sequence.MaxValue {
+			_, err = conn.Exec(ctx, "SELECT setval($1::oid, $2)", oid, *value)
 		} else if err == nil {
 			err = sequence.advanceSequence(ctx, conn, value)
 		}

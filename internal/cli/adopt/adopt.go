@@ -74,6 +74,8 @@ type adopter struct {
 	resentGIDs []string
 	// isTableEqual has the compared tables, by verify.Result.Table.
 	isTableEqual map[string]bool
+	// changedTables have changes after the compared position, which hide the earlier values of their rows.
+	changedTables []string
 }
 
 // Run adopts a subscriber.

@@ -9,6 +9,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/entry"
 	"pgfanout/internal/protocol"
 	"pgfanout/internal/publisher"
 )
@@ -52,7 +53,16 @@ func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
 	if err := a.rollBackRestoredPrepares(ctx, adoption); err != nil {
 		return nil, err
 	}
-	return a.buildHandover(ctx, adoption, nil)
+	planned, err := a.buildHandover(ctx, adoption, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range a.targets {
+		if slices.Contains(a.changedTables, a.publisher.DecodeText(target.Table.Name.String())) {
+			planned.state.AddPendingCopy(entry.PendingCopy{Table: target.Table.Name, Mode: entry.CopyModeWiden, IsRequested: true})
+		}
+	}
+	return planned, nil
 }
 
 // rollBackRestoredPrepares ends the transactions that recovery left prepared, which have the publisher's XID and time.

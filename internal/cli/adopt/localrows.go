@@ -19,6 +19,9 @@ import (
 // recordComparison notes a table that has exactly the publisher's rows.
 func (a *adopter) recordComparison(result *verify.Result) {
 	a.isTableEqual[result.Table] = !result.IsSkipped && result.DifferenceCount+result.UndecidedCount+result.KeptCount == 0
+	if result.IsBehind {
+		a.changedTables = append(a.changedTables, result.Table)
+	}
 }
 
 func (a *adopter) mayHaveLocalRows(target *publication.Table) bool {

@@ -45,12 +45,13 @@ type table struct {
 	// IsOwned and BypassesRowSecurity describe the connection's role.
 	IsOwned, BypassesRowSecurity bool
 
-	partitionKey string
-	partitions   []*table // those that are compared
-	columns      []*column
-	constraints  []*constraint
-	indexes      []*index
-	requirements []*requirement
+	isEmptyParent bool // a published partitioned table without partitions
+	partitionKey  string
+	partitions    []*table // those that are compared
+	columns       []*column
+	constraints   []*constraint
+	indexes       []*index
+	requirements  []*requirement
 }
 
 type column struct {
@@ -137,9 +138,11 @@ const (
 	columnSequencesSQL = `SELECT t.oid, quote_ident(a.attname), s.seqrelid::regclass::text FROM unnest($1::oid[]) t (oid) ` + sqlconn.SequenceJoinSQL + ` ORDER BY 3`
 
 	// A foreign key to a partitioned table has a further row for each partition.
-	constraintsSQL = `SELECT conrelid, quote_ident(conname), regexp_replace(pg_get_constraintdef(oid), ' NOT VALID$', ''), convalidated,
+	// A NOT NULL that is NOT VALID becomes a CHECK, which every version has.
+	constraintsSQL = `SELECT conrelid, quote_ident(conname),
+			regexp_replace(regexp_replace(pg_get_constraintdef(oid), ' NOT VALID$', ''), '^NOT NULL (.*?)( NO INHERIT)?$', 'CHECK ((\1 IS NOT NULL))\2'), convalidated,
 			coalesce(conkey, '{}'), coalesce(nullif(confrelid, 0)::regclass::text, ''), coalesce(confkey, '{}')
-		FROM pg_constraint k WHERE conrelid = ANY ($1) AND contype IN ('c', 'f')
+		FROM pg_constraint k WHERE conrelid = ANY ($1) AND (contype IN ('c', 'f') OR contype = 'n' AND NOT convalidated)
 			AND conrelid IS DISTINCT FROM (SELECT conrelid FROM pg_constraint WHERE oid = k.conparentid) ORDER BY conrelid, conname`
 
 	indexesSQL = `SELECT indrelid, name, substr(definition, strpos(definition, prefix) + length(prefix) - length('USING ')),

@@ -56,8 +56,8 @@ func (d *Difference) Format() string {
 // Result is the outcome of Compare.
 type Result struct {
 	Differences []Difference
-	// SequenceValues holds the publisher's last value of each sequence that the applier may not follow: one without an owning
-	// column, or not called since a restart. It is nil if the publisher's role may not read it. Unused sequences are absent.
+	// SequenceValues holds the publisher's last value of each sequence that the applier may not follow: one without a compared owning
+	// column, cyclic, or not called since a restart. It is nil if the publisher's role may not read it. Unused sequences are absent.
 	SequenceValues map[pg.OID]*int64 // by the subscriber's OID
 }
 
@@ -65,6 +65,7 @@ type Result struct {
 type comparison struct {
 	publisher, subscriber *catalog
 	tables                []*table // of the publisher, children before their parents
+	parentOIDs            []pg.OID // of the partitioned tables that are published by their partitions
 	// isComplete has the compared tables. It is true for one of which the subscriber has every row.
 	isComplete map[string]bool
 	// sequenceNames has the subscriber's name for each compared sequence of the publisher.
@@ -84,6 +85,13 @@ func Compare(ctx context.Context, publisher *published.Publisher, subscriber *pg
 		return nil, err
 	}
 	c := &comparison{isComplete: map[string]bool{}, sequenceNames: map[string]string{}, isAltered: map[string]bool{}, isFunctionCreated: map[string]bool{}}
+	publications, err := publication.EncodeNames(publisher.State, subscription.Publications)
+	if err != nil {
+		return nil, err
+	}
+	for _, parent := range publication.DescribeParents(publisher.State, publications, targets) {
+		c.parentOIDs = append(c.parentOIDs, parent.GetTableOID())
+	}
 	if err := c.readCatalogs(ctx, publisher.Conn, subscriber, targets); err != nil {
 		return nil, err
 	}
@@ -143,6 +151,8 @@ func (c *comparison) selectTables(targets map[pg.OID]*publication.Table) {
 		compared := slices.DeleteFunc(slices.Clone(own), func(partition *table) bool { return !c.isCompared(partition.Name) })
 		if target := targets[candidate.OID]; target != nil {
 			c.isComplete[candidate.Name] = target.IsFullyPublished && target.CopyFilters == nil
+		} else if len(own) == 0 && candidate.IsPartitioned && candidate.Bound == "" && slices.Contains(c.parentOIDs, candidate.OID) {
+			c.isComplete[candidate.Name], candidate.isEmptyParent = true, true
 		} else if len(compared) > 0 && (len(compared) == len(own) || c.subscriber.tables[candidate.Name] != nil) {
 			c.isComplete[candidate.Name] = !slices.ContainsFunc(own, func(partition *table) bool { return !c.isComplete[partition.Name] })
 		} else {

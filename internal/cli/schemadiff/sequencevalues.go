@@ -11,8 +11,8 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// isFollowedByColumn reports whether a column owns the named sequence on both servers, so that the applier advances it.
-func (c *comparison) isFollowedByColumn(name string) bool {
+// isOwnedByColumn reports whether a column owns the named sequence on both servers.
+func (c *comparison) isOwnedByColumn(name string) bool {
 	actual := c.subscriber.sequences[name]
 	return actual != nil && actual.OwnerTableOID != 0 && c.publisher.sequences[name].OwnerTableOID != 0
 }
@@ -25,10 +25,8 @@ func (c *comparison) readLastValues(ctx context.Context, publisher *pgx.Conn) er
 		isCompared[compared.OID] = true
 	}
 	var oids []pg.OID
-	for name, expected := range c.publisher.sequences {
-		if isCompared[expected.OwnerTableOID] || !c.isFollowedByColumn(name) {
-			oids = append(oids, expected.OID)
-		}
+	for _, expected := range c.publisher.sequences {
+		oids = append(oids, expected.OID)
 	}
 	for chunk := range slices.Chunk(oids, maxQueriedTableCount) {
 		var uncalled []*sequence
@@ -40,9 +38,13 @@ func (c *comparison) readLastValues(ctx context.Context, publisher *pgx.Conn) er
 			FROM unnest($1::oid[]) oid, has_sequence_privilege(oid, 'SELECT, USAGE') is_readable WHERE is_readable IS NOT NULL`, chunk) {
 			switch expected := c.publisher.sequences[row.Name]; {
 			case expected == nil: // renamed meanwhile
+			case c.isOwnedByColumn(row.Name) && !isCompared[expected.OwnerTableOID]: // a function may use it for a compared table
+				if row.Value != nil && !c.subscriber.sequences[row.Name].IsCyclic {
+					c.lastValues[row.Name] = row.Value
+				}
 			case row.Value == nil && row.CanSelect:
 				uncalled = append(uncalled, expected)
-			case (row.Value != nil || !row.IsReadable) && !c.isFollowedByColumn(row.Name):
+			case (row.Value != nil || !row.IsReadable) && (!c.isOwnedByColumn(row.Name) || expected.IsCyclic): // the applier follows the others
 				c.lastValues[row.Name] = row.Value
 			}
 		}

@@ -37,12 +37,14 @@ func (c *comparison) requireNamespace(name string) {
 
 // createTable creates only the columns. A parent gets those of its first partition, as ATTACH PARTITION requires.
 func (c *comparison) createTable(expected *table) *table {
-	actual := &table{Name: expected.Name, Namespace: expected.Namespace, Owner: "CURRENT_USER", IsPartitioned: len(expected.partitions) > 0}
+	actual := &table{Name: expected.Name, Namespace: expected.Namespace, Owner: "CURRENT_USER", IsPartitioned: len(expected.partitions) > 0 || expected.isEmptyParent}
 	actual.BypassesRowSecurity = c.subscriber.isSuperuser[c.subscriber.role]
 	model := expected
 	suffix := ""
-	if actual.IsPartitioned {
+	if len(expected.partitions) > 0 {
 		model = c.subscriber.tables[expected.partitions[0].Name]
+	}
+	if actual.IsPartitioned {
 		suffix = " PARTITION BY " + expected.partitionKey
 	}
 	var definitions []string
@@ -231,7 +233,8 @@ func (c *comparison) compareConstraints(expectedTable, actualTable *table, isFor
 	for _, expected := range expectedTable.constraints {
 		isInSlice := expectedTable.hasColumns(expected.Columns) &&
 			(expected.Referenced == "" || c.isCompared(expected.Referenced) && c.publisher.tables[expected.Referenced].hasColumns(expected.ReferencedColumns))
-		if (expected.Referenced != "") != isForeignKey || !isInSlice || slices.ContainsFunc(actualTable.constraints, expected.isEqual) {
+		if (expected.Referenced != "") != isForeignKey || !isInSlice || slices.ContainsFunc(actualTable.constraints, expected.isEqual) ||
+			slices.ContainsFunc(actualTable.columns, expected.isImpliedByColumn) {
 			continue
 		}
 		action := " ADD CONSTRAINT " + expected.Name
@@ -260,6 +263,10 @@ func (c *comparison) compareConstraints(expectedTable, actualTable *table, isFor
 
 func (k *constraint) isEqual(other *constraint) bool {
 	return isSameExpression(k.Definition, other.Definition)
+}
+
+func (k *constraint) isImpliedByColumn(actual *column) bool {
+	return actual.IsNotNull && k.Definition == "CHECK (("+actual.Name+" IS NOT NULL))"
 }
 
 // inheritsConstraint reports whether a table of the subscriber has a constraint from a compared parent, where it is replaced.
