@@ -11,3 +11,6 @@
 **Test.** `TestDropWithoutADSNRefusesPreparedTransactions`.
 
 **Cost.** None.
+
+**Still open.** A restarted relay has no report of a stopped applier, so `drop` then only warns (`tester-commands/drop_without_dsn_after_relay_restart`).
+The slot does not show a prepared transaction: its `restart_lsn` can precede its `confirmed_lsn` without one.

@@ -16,3 +16,8 @@ be omitted. `verify` expects a row with such a record to be absent.
 **Test.** The scenarios of `repaired_updates.txt`.
 
 **Cost.** A new column in `pgfanout.omitted_deletes`. If a failover erases the UPDATE, the row needs another `repair`.
+
+**Faults of the first fix.** An independent test of it, by a model (`tester-commands/repair_refuses_update_of_large_transaction`,
+`tester-commands/repair_refuses_row_with_toast_value`), found these. A row whose UPDATE was beyond 64 MiB, or had an unchanged large value in a table
+without the action `truncate`, could not be repaired. The log is now read again for such keys, and only `insert` and `update` must be published.
+`repaired_updates.txt` has both cases.

@@ -19,3 +19,10 @@ columns keep their values.
 
 **Rejected.** Always disabling the triggers. A trigger that masks, filters or keeps rows would lose its effect, and none would see the transaction's
 earlier changes.
+
+**Faults of the first fix.** An independent test of it, by a model (`tester-commands/rewrite_reverts_values_of_insert_trigger`,
+`tester-commands/rewrite_hides_update_from_trigger`, `tester-commands/conversion_with_trigger_drops_constraints`,
+`tester-commands/rewrite_of_changed_row_conflicts_with_not_valid_check`), found these. The copy undid a trigger that masks values, and retired a
+converted column with its constraints. An UPDATE before the rewrite reached no trigger, and `USING` still met a `NOT VALID` constraint. Converted
+values may now differ unless a BEFORE trigger exists, and any earlier UPDATE counts as a difference. Where a copy would be wrong, the subscription
+stops until an operator disables the triggers or lets them fire. Two more scenarios of `rewrites.txt` show that.

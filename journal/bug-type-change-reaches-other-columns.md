@@ -13,3 +13,6 @@ from a local table.
 **Test.** `TestALabelOfASharedTypeIsRenamedByTheOperator`, and two scenarios of `shared_definitions.txt`.
 
 **Cost.** An operator renames the labels of a type that several subscriptions write.
+
+**Faults of the first fix.** An independent test of it, by a model (`tester-commands/label_rename_blocks_after_narrowed_column_list`), found these. A
+column that had left a column list stopped every rename. Its departure is now recorded, which a scenario of `shared_definitions.txt` shows.

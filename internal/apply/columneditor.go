@@ -22,7 +22,7 @@ func (e columnEditor) nameColumns(change *schema.TableChange, changed *changedTa
 	}
 	table, err := e.readTable(change)
 	if err == nil {
-		err = e.widenRetention(change, table)
+		err = e.updateRetention(change, table)
 	}
 	if err != nil {
 		return err

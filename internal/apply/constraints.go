@@ -82,9 +82,6 @@ func (s *schemaState) isNameReused(changed *changedTable) bool {
 
 // finishSchemaChanges follows the entry's last row.
 func (w *entryWriter) finishSchemaChanges() error {
-	if err := w.retainSentRows(true); err != nil {
-		return err
-	}
 	// A view or a foreign key can need the rows and the keys of several tables.
 	for _, step := range []func(dependentEditor, *changedTable) error{dependentEditor.addConstraints, dependentEditor.finishDependents} {
 		for _, oid := range slices.Sorted(maps.Keys(w.schema.changedTables)) {

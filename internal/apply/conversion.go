@@ -54,14 +54,21 @@ func hasDroppedKey(change *schema.TableChange) bool {
 	return change.Before != nil && slices.ContainsFunc(change.Before.Table.ListKeyNumbers(), func(number int16) bool { return slices.Contains(change.DroppedColumns, number) })
 }
 
-// emptyBeforeCopy deletes the rows of a table if its copy restores everything that they hold, and no trigger would notice.
+// emptyBeforeCopy deletes the rows of a table if its copy restores everything that they hold.
 func (e columnEditor) emptyBeforeCopy(change *schema.TableChange) error {
 	table, err := e.readTable(change)
 	if err != nil || !change.IsFullyPublished || table.HasLocalValues(change) {
 		return err
 	}
-	if triggers, err := ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID); err != nil || triggers.StartSQL != "" {
+	triggers, err := e.readTriggers(change, table)
+	if err != nil {
 		return err
+	}
+	if triggers.StartSQL != "" {
+		if hasRows, err := e.hasMatchingRows(table, "true"); !hasRows {
+			return err
+		}
+		return newTriggerError(change, table, "it awaits a copy, and has a new type or key")
 	}
 	return e.executeWrite(table, "DELETE FROM "+table.GetSQLName())
 }

@@ -138,11 +138,6 @@ func (d *directApplier) writeMessages(w *entryWriter, current order.Entry) (err 
 				break
 			}
 		}
-		if message.GetKind() == entry.MessageTruncate {
-			if err = w.retainSentRows(false); err != nil {
-				break
-			}
-		}
 		err = w.applyMessage(message, current.IsSkipped)
 	}
 	if err == nil && hasSchemaChange {

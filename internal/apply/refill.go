@@ -28,7 +28,9 @@ type refill struct {
 	change                   *schema.TableChange
 	previous                 *ddl.Table
 	// isCommitted is false if the entry has created the table, so that no repair SQL can refer to it.
-	isCommitted bool
+	isCommitted     bool
+	needsEmptyTable bool // for a conversion
+	hasUpdates      bool // its transaction has updated rows before the rewrite
 
 	// table and staging are nil until the first row.
 	table, staging *target.Table
@@ -51,19 +53,19 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 		return e.executeWrite(table, "DELETE"+rowsSQL)
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
-	staged.change, staged.previous = change, table
+	staged.change, staged.previous, staged.needsEmptyTable = change, table, changed.needsConversion
 	if table.HasLocalValues(change) {
 		if err = e.planPairing(staged); err != nil {
 			return err
 		}
 	}
-	if staged.triggers, err = ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID); err != nil {
+	if staged.triggers, err = e.readTriggers(change, table); err != nil {
 		return err
 	}
 	if err = e.saveRows(table, staged.condition, staged.previousName); err != nil {
 		return err
 	}
-	return e.writeWithoutTriggers(staged, func() error { return e.executeWrite(table, "DELETE"+rowsSQL) })
+	return e.writeWithoutTriggers(staged, func() error { return e.deleteReplacedRows(table, staged.condition) })
 }
 
 // planPairing reads outside the entry's transaction, whose conversions may have replaced the table's files.
@@ -129,6 +131,7 @@ func newLostValuesError(change *schema.TableChange, table *ddl.Table, reason str
 // markColumnsUpdated passes schema.TableChange.UpdatedColumns to the refill of a table, which may be nil.
 func (c *changedTable) markColumnsUpdated(numbers []int16) {
 	if c != nil && c.refill != nil {
+		c.refill.hasUpdates = true
 		c.refill.pairing.MarkColumnsUpdated(numbers)
 	}
 }

@@ -38,7 +38,10 @@ func (e rowRemover) removeRows(change *schema.TableChange, changed *changedTable
 		}
 		isPartitionGone := removal.Kind == schema.RemovalDropped || removal.Kind == schema.RemovalDetached
 		if removal.IsUnpublished || isPartitionGone && e.keepsPartitions() {
-			if err = e.keepPartition(change, table, removal, condition); err != nil {
+			if err = e.retainRows(change, table, removal, condition); err == nil {
+				err = tableClaimer(e).retireMember(table, removal)
+			}
+			if err != nil {
 				return err
 			}
 			continue
@@ -180,18 +183,21 @@ func (e rowRemover) retainRows(change *schema.TableChange, table *ddl.Table, rem
 	return e.store.RetainRows(e.sessionContext, table.Name, condition)
 }
 
-// widenRetention protects all rows of a table in place of each condition of retainRows that has a name or a label which
-// the change gives another meaning.
-func (e *ddlRunner) widenRetention(change *schema.TableChange, table *ddl.Table) error {
-	var fragments []string
-	if change.Before != nil {
-		fragments = ddl.ListOutdatedNames(change)
-	}
-	if fragments == nil {
+// updateRetention keeps the meaning of the conditions of retainRows through a change.
+func (e *ddlRunner) updateRetention(change *schema.TableChange, table *ddl.Table) error {
+	if change.Before == nil || change.Before.Table.ID == change.After.Table.ID {
 		return nil
 	}
-	return e.executeSQL(`UPDATE pgfanout.retained_rows SET condition = 'true' WHERE subscription_id = $1 AND table_oid = $2::oid
-		AND EXISTS (SELECT FROM pg_catalog.unnest($3::text[]) fragment WHERE pg_catalog.strpos(condition, fragment) > 0)`, e.store.ID, table.OID, fragments)
+	conditions, err := e.store.ListRetainedConditions(e.sessionContext, table.OID)
+	var updated []string
+	for _, condition := range conditions {
+		updated = append(updated, ddl.TranslateCondition(change, condition))
+	}
+	if slices.Equal(conditions, updated) {
+		return err
+	}
+	return e.executeSQL(`UPDATE pgfanout.retained_rows SET condition = ($4::text[])[pg_catalog.array_position($3::text[], condition)]
+		WHERE subscription_id = $1 AND table_oid = $2::oid`, e.store.ID, table.OID, conditions, updated)
 }
 
 // moveDetachedRows fills a table that was a partition of another published one.

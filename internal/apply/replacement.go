@@ -5,7 +5,10 @@ import (
 	"errors"
 
 	"pgfanout/internal/apply/ddl"
+	"pgfanout/internal/apply/store"
 	"pgfanout/internal/apply/target"
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
 )
 
@@ -24,7 +27,7 @@ func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) err
 	if refusal, err := tryStatement(e.sessionContext, e.store.Conn, staged.triggers.StartSQL); err != nil {
 		return err
 	} else if refusal != nil {
-		return e.requestCopy(staged.change, "it was rewritten, and its triggers on the subscriber cannot be disabled for that: "+describeCause(refusal))
+		return e.rejectRefill(staged, "it was rewritten, and its triggers cannot be disabled for that: "+describeCause(refusal))
 	}
 	if err := write(); err != nil {
 		return err
@@ -32,21 +35,20 @@ func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) err
 	return e.executeSQL(staged.triggers.EndSQL)
 }
 
-// installRefill inserts the staged rows. Triggers may miss that only if they equal the previous ones. Otherwise the
-// transaction or a trigger has changed rows, and a copy writes those differences.
+// installRefill inserts the staged rows. Triggers may miss that only if the rewrite alone explains how those differ from the
+// previous rows. Otherwise its transaction or a trigger has changed some.
 func (e *ddlRunner) installRefill(staged *refill) error {
-	columns := staged.previous.ListRewrittenColumns(staged.change)
 	if staged.triggers.StartSQL != "" {
-		if areEqual, err := e.compareRefill(staged, columns); err != nil {
+		if areEqual, err := e.compareRefill(staged, staged.previous.ListRewrittenColumns(staged.change, staged.triggers.MayChangeRows)); err != nil {
 			return err
-		} else if !areEqual {
-			return e.requestCopy(staged.change, "the rows of its rewrite differ from the subscriber's, and it has triggers there")
+		} else if !areEqual || staged.hasUpdates {
+			return e.rejectRefill(staged, "the rows of its rewrite have other changes too, which its triggers must see")
 		}
 	}
 	if staged.table == nil {
 		return nil
 	}
-	endSQL, err := e.suspendConstraints(staged, columns)
+	endSQL, err := e.suspendConstraints(staged, staged.previous.ListRewrittenColumns(staged.change, staged.hasUpdates))
 	if err == nil {
 		err = e.writeWithoutTriggers(staged, func() error { return e.insertRefill(staged) })
 	}
@@ -54,6 +56,45 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 		return err
 	}
 	return e.executeSQL(endSQL)
+}
+
+// rejectRefill requests a copy, which fires triggers only for the rows that differ. That needs the previous rows in the new
+// types, and would undo what a BEFORE trigger has done to them.
+func (e *ddlRunner) rejectRefill(staged *refill, reason string) error {
+	if staged.triggers.MayChangeRows || staged.needsEmptyTable {
+		return newTriggerError(staged.change, staged.previous, reason)
+	}
+	return e.requestCopy(staged.change, reason)
+}
+
+// getRewriteID identifies a change that replaces the rows of a table.
+func getRewriteID(change *schema.TableChange) pg.OID {
+	return cmp.Or(change.Rewrite.FileNode, pg.OID(change.After.Table.ID))
+}
+
+func newTriggerError(change *schema.TableChange, table *ddl.Table, reason string) *failure.Error {
+	return failure.New(failure.CodeSubscriberSchema, "%s; all of its rows must be deleted and inserted again, so either disable its replica triggers "+
+		"until the subscription has continued, or let them fire for every row", reason).
+		WithTable(table.Name).WithRepairSQL(store.GetTriggerConsentSQL(table.OID, getRewriteID(change)))
+}
+
+// readTriggers returns the triggers that must not fire while a change replaces the rows of table.
+func (e *ddlRunner) readTriggers(change *schema.TableChange, table *ddl.Table) (ddl.Suspension, error) {
+	if hasConsent, err := e.store.HasTriggerConsent(e.sessionContext, table.OID, getRewriteID(change)); hasConsent || err != nil {
+		return ddl.Suspension{}, err
+	}
+	return ddl.ReadTriggerSuspension(e.sessionContext, e.store.Conn, table.OID)
+}
+
+// deleteReplacedRows fails if a trigger keeps one of the rows, which would then exist twice.
+func (e *ddlRunner) deleteReplacedRows(table *ddl.Table, condition string) error {
+	if err := e.executeWrite(table, "DELETE FROM "+table.GetSQLName()+" WHERE "+condition); err != nil {
+		return err
+	}
+	if hasRows, err := e.hasMatchingRows(table, condition); !hasRows {
+		return err
+	}
+	return failure.New(failure.CodeSubscriberSchema, "a trigger keeps rows that a rewrite replaces; disable it until the subscription has continued").WithTable(table.Name)
 }
 
 // compareRefill reports whether the previous rows equal the staged ones in columns.
@@ -65,7 +106,7 @@ func (e *ddlRunner) compareRefill(staged *refill, columns []string) (bool, error
 	return ddl.CompareRows(e.sessionContext, e.store.Conn, staged.previousName.Quote(), stagedRows, columns)
 }
 
-// suspendConstraints drops the NOT VALID constraints if their columns keep their values. It returns the SQL that adds them again, or "".
+// suspendConstraints drops the NOT VALID constraints if those of columns that they read keep their values. It returns the SQL that adds them again, or "".
 func (e *ddlRunner) suspendConstraints(staged *refill, columns []string) (endSQL string, err error) {
 	constraints, err := ddl.ReadConstraintSuspension(e.sessionContext, e.store.Conn, staged.previous.OID)
 	if constraints.StartSQL == "" {

@@ -34,7 +34,6 @@ type schemaState struct {
 	// tablesByName has the last of changedTables that has had each name.
 	tablesByName    map[schema.TableName]*changedTable
 	hasRetiredTable bool
-	unsentRemovals  []unsentRemoval
 }
 
 // queryTransaction calls run after all earlier changes of the entry. Meanwhile the control connection is that
@@ -108,18 +107,14 @@ func (w *entryWriter) applySchemaChange(message entry.Message) error {
 			err = w.finishRefill(w.schema.changedTables[change.GetTableOID()])
 		}
 	}
-	startsTransaction := len(changes) != 1 || changes[0].AddedValue == nil && !changes[0].HasRemoval(schema.RemovalTruncated)
-	if err == nil {
-		err = w.retainSentRows(startsTransaction)
-	}
 	if err != nil {
 		return err
 	}
 	if len(changes) == 1 && changes[0].AddedValue != nil {
 		return w.copyMisreadTables(w.applyAddedColumn(changes[0]), changes)
 	}
-	if startsTransaction {
-		// In a Copy entry, the deferred checks of earlier ones use the old names.
+	if len(changes) != 1 || !changes[0].HasRemoval(schema.RemovalTruncated) {
+		// The message starts a transaction. In a Copy entry, the deferred checks of earlier ones use the old names.
 		w.partPlanner.FinishTransaction(w.part)
 	}
 	return w.copyMisreadTables(w.queryTransaction(func() error { return schemaEditor{newDDLRunner(w, changes...)}.applyChanges() }), changes)

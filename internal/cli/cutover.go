@@ -221,26 +221,47 @@ func (p *promotion) waitForQuietPeriod(ctx context.Context, lastCommitTime pg.Ti
 	return task.Sleep(ctx, quietPeriod-max(0, now.Sub(lastCommitTime.ToTime())))
 }
 
-// checkOpenTransactions refuses a transaction that has written, and holds a write lock on a table of the slice. Under a row filter, such
-// a lock may be for other rows, so only a commit counts there.
+// openWriter is a transaction of the publisher that has written, and holds a write lock on a table.
+type openWriter struct {
+	VirtualXID, Description string
+}
+
+// checkOpenTransactions refuses the open writers of the slice. Under a row filter a lock may be for other rows, so it
+// awaits those writers, whose commits the change log then shows.
 func (p *promotion) checkOpenTransactions(ctx context.Context) error {
 	targets, err := p.publisher.ResolveTargets(p.subscription)
 	if err != nil {
 		return err
 	}
-	var oids []pg.OID
+	oidsByFilter := map[bool][]pg.OID{}
 	for _, target := range targets {
-		if target.CopyFilters == nil {
-			oids = append(oids, target.GetSourceOIDs()...)
-		}
+		oidsByFilter[target.CopyFilters != nil] = append(oidsByFilter[target.CopyFilters != nil], target.GetSourceOIDs()...)
 	}
-	rows, _ := p.publisher.Conn.Query(ctx, `SELECT format('process %s, table %s', pid, min(relation::regclass::text)) FROM pg_catalog.pg_locks
+	writers, err := p.listOpenWriters(ctx, oidsByFilter[true])
+	task.Poll(ctx, promotePollInterval, p.timeout, func() bool {
+		var current []openWriter
+		if len(writers) > 0 {
+			current, err = p.listOpenWriters(ctx, oidsByFilter[true])
+		}
+		writers = slices.DeleteFunc(writers, func(writer openWriter) bool {
+			return !slices.ContainsFunc(current, func(other openWriter) bool { return other.VirtualXID == writer.VirtualXID })
+		})
+		return len(writers) == 0
+	})
+	if err == nil && len(writers) == 0 {
+		writers, err = p.listOpenWriters(ctx, oidsByFilter[false])
+	}
+	var descriptions []string
+	for _, writer := range writers {
+		descriptions = append(descriptions, p.publisher.DecodeText(writer.Description))
+	}
+	return cmp.Or(err, newListError("open transactions on the publisher may have written the slice", descriptions, "stop its writers"))
+}
+
+func (p *promotion) listOpenWriters(ctx context.Context, tables []pg.OID) ([]openWriter, error) {
+	rows, _ := p.publisher.Conn.Query(ctx, `SELECT virtualtransaction, format('process %s, table %s', pid, min(relation::regclass::text)) FROM pg_catalog.pg_locks
 		WHERE pid IS NOT NULL AND (locktype = 'transactionid' AND mode = 'ExclusiveLock' OR mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
 			AND relation = ANY ($1) AND database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
-		GROUP BY pid HAVING count(relation) > 0 AND count(transactionid) > 0 ORDER BY pid`, oids) // CollectRows returns the error
-	writers, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
-		description, err := pgx.RowTo[string](row)
-		return p.publisher.DecodeText(description), err
-	})
-	return cmp.Or(err, newListError("open transactions on the publisher may have written the slice", writers, "stop its writers"))
+		GROUP BY pid, virtualtransaction HAVING count(relation) > 0 AND count(transactionid) > 0 ORDER BY pid`, tables) // CollectRows returns the error
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[openWriter])
 }

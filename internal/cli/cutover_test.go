@@ -1,6 +1,9 @@
 package cli_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -49,7 +52,17 @@ func TestPromoteRefusesAnOpenWriterOfTheSlice(t *testing.T) {
 	writer := top.Publisher.ConnectForTest(t)
 	pgserver.MustExec(t, writer, "BEGIN; INSERT INTO item VALUES (1)")
 	requireCommand(t, top, "promote replica", 1, "open transactions", "table public.item")
-	pgserver.MustExec(t, writer, "COMMIT; BEGIN; SELECT FROM item; INSERT INTO regional VALUES (10)")
+	pgserver.MustExec(t, writer, "COMMIT; BEGIN; INSERT INTO regional VALUES (1)")
+	topology.RequireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		// The timeout also limits the earlier wait for the applier.
+		result, err := top.RunCommand(ctx, "promote", "replica", "--timeout", "3s")
+		if !strings.Contains(result.Stderr, "table public.regional") {
+			return errors.Join(err, fmt.Errorf("expected a refusal for the writer, actual %+v", result))
+		}
+		return nil
+	}))
+	pgserver.MustExec(t, writer, "COMMIT; BEGIN; SELECT FROM item")
+	startLoad(t, top.Publisher, "INSERT INTO regional VALUES (txid_current()); SELECT pg_sleep(0.05)")
 	requireCommand(t, top, "promote replica", 0, "ready for writes")
 	waitForValue(t, top.Subscribers[0].Database, "SELECT count(*) FROM item", "1")
 }

@@ -173,22 +173,6 @@ func (g *Generator) renameColumn(column *Column, from, to string) *Statement {
 	return statement
 }
 
-// ListOutdatedNames returns, as SQL, the columns and the enum labels of Before that mean something else after a change.
-func ListOutdatedNames(change *schema.TableChange) (names []string) {
-	for _, before := range change.Before.Table.Columns {
-		after := findElement(change.After.Table.Columns, func(after schema.Column) bool { return after.Number == before.Number })
-		if after == nil || after.Name != before.Name || after.Type.OID != before.Type.OID {
-			names = append(names, pg.QuoteIdentifier(before.Name))
-		}
-	}
-	visitKeptTypes(change, func(before, after *schema.Type) {
-		for _, rename := range before.ListRenamedLabels(after) {
-			names = append(names, pg.QuoteLiteral(rename[0]), pg.QuoteLiteral(rename[1]))
-		}
-	})
-	return names
-}
-
 // LacksColumnChange reports whether change drops, renames or converts a column, and sibling keeps its column of that name in another form.
 func LacksColumnChange(sibling, change *schema.TableChange) bool {
 	if sibling.Before == nil || sibling.After == nil || change.Before == nil || change.After == nil {

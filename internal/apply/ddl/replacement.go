@@ -17,17 +17,19 @@ import (
 type Suspension struct {
 	StartSQL, EndSQL string
 	Columns          []string // that the constraints read
+	MayChangeRows    bool     // one of the triggers is BEFORE INSERT or BEFORE DELETE, FOR EACH ROW
 }
 
 const memberSQL = `WITH RECURSIVE members (member) AS (
 	SELECT $1::oid UNION SELECT inhrelid FROM members JOIN pg_partitioned_table ON partrelid = member JOIN pg_inherits ON inhparent = member)`
 
-// The bits 4 and 8 of tgtype are INSERT and DELETE.
+// The bits 1, 2, 4, 8 and 16 of tgtype are FOR EACH ROW, BEFORE, INSERT, DELETE and UPDATE.
 const triggerSuspensionSQL = memberSQL + `
 SELECT coalesce(string_agg(format('ALTER TABLE ONLY %s.%I DISABLE TRIGGER %I', relnamespace::regnamespace, relname, tgname), '; '), ''),
 	coalesce(string_agg(format('ALTER TABLE ONLY %s.%I ENABLE %s TRIGGER %I', relnamespace::regnamespace, relname,
-		CASE tgenabled WHEN 'R' THEN 'REPLICA' ELSE 'ALWAYS' END, tgname), '; '), ''), '{}'::text[]
-FROM members JOIN pg_class c ON c.oid = member JOIN pg_trigger ON tgrelid = member WHERE tgenabled IN ('R', 'A') AND tgtype::int & 12 <> 0`
+		CASE tgenabled WHEN 'R' THEN 'REPLICA' ELSE 'ALWAYS' END, tgname), '; '), ''), '{}'::text[],
+	bool_or(tgtype::int & 3 = 3 AND tgtype::int & 12 <> 0) IS TRUE
+FROM members JOIN pg_class c ON c.oid = member JOIN pg_trigger ON tgrelid = member WHERE tgenabled IN ('R', 'A') AND tgtype::int & 28 <> 0`
 
 // An inherited constraint is dropped in the ancestor that defines it.
 const constraintSuspensionSQL = memberSQL + `,
@@ -39,10 +41,10 @@ unvalidated AS (SELECT n.*, format('%s.%I', relnamespace::regnamespace, relname)
 SELECT coalesce(string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I', table_name, conname), '; '), ''),
 	coalesce(string_agg(concat(format('ALTER TABLE %s ADD CONSTRAINT %I %s', table_name, conname, pg_get_constraintdef(oid)),
 		format('; COMMENT ON CONSTRAINT %I ON %s IS ', conname, table_name) || quote_literal(obj_description(oid, 'pg_constraint'))), '; '), ''),
-	ARRAY(SELECT attname::text FROM unvalidated JOIN pg_attribute ON attrelid = conrelid AND (attnum = ANY (conkey) OR 0::int2 = ANY (conkey)))
+	ARRAY(SELECT attname::text FROM unvalidated JOIN pg_attribute ON attrelid = conrelid AND (attnum = ANY (conkey) OR 0::int2 = ANY (conkey))), false
 FROM unvalidated`
 
-// ReadTriggerSuspension returns the Suspension of the INSERT and DELETE triggers that the applier fires on a table or its partitions.
+// ReadTriggerSuspension returns the Suspension of the INSERT, UPDATE and DELETE triggers that the applier fires on a table or its partitions.
 func ReadTriggerSuspension(ctx context.Context, conn *pgx.Conn, table pg.OID) (Suspension, error) {
 	rows, _ := conn.Query(ctx, triggerSuspensionSQL, table) // CollectOneRow returns the error
 	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[Suspension])
@@ -55,9 +57,9 @@ func ReadConstraintSuspension(ctx context.Context, conn *pgx.Conn, table pg.OID)
 }
 
 // ListRewrittenColumns returns the published columns that the rows have both before and after a rewrite.
-func (t *Table) ListRewrittenColumns(change *schema.TableChange) (names []string) {
+func (t *Table) ListRewrittenColumns(change *schema.TableChange, includesConverted bool) (names []string) {
 	for _, after := range change.After.Table.Columns {
-		if !t.lacksPreviousValues(change, after) {
+		if !t.lacksPreviousValues(change, after) && (includesConverted || !isConverted(change, after)) {
 			names = append(names, after.Name)
 		}
 	}

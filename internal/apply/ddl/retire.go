@@ -43,8 +43,13 @@ func (g *Generator) RetireColumns(change *schema.TableChange) {
 		case isPublished && isRelaxed(change, before.Number):
 			g.dropIdentity(column)
 			g.dropNotNull(table, column)
-		case !isPublished && !column.HasDefault:
-			g.dropNotNull(table, column)
+		case !isPublished:
+			if !column.HasDefault {
+				g.dropNotNull(table, column)
+			}
+			if column.ContainedTypes != nil && g.Catalog.hadTypeOf(column, before) {
+				g.addInternalStatement(store.GetUnlistedColumnSQL(store.ColumnID{Table: table.OID, Number: column.Number}))
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -10,8 +11,12 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// droppedSourceNumber is the SourceExpression.Number of the records of GetSourceDropSQL.
-const droppedSourceNumber = -3
+// The values of SourceExpression.Number that identify the kind of a record.
+const (
+	droppedSourceNumber  = -3
+	triggerConsentNumber = -4
+	unlistedSourceNumber = -5
+)
 
 // GetSourceDropSQL returns the statement that records that a column of one table no longer receives values. The
 // other tables of its hierarchy share the column, and still may.
@@ -37,4 +42,20 @@ func (s *Store) ListColumnReceivers(ctx context.Context, rootSQL, column string)
 // IsConsentSQL reports whether repair SQL is one of the statements with which an operator confirms something about a column.
 func IsConsentSQL(sql string) bool {
 	return strings.HasPrefix(sql, "INSERT INTO pgfanout.former_columns (")
+}
+
+// GetTriggerConsentSQL returns the statement with which an operator lets the rewrite with the given ID fire a table's triggers.
+func GetTriggerConsentSQL(table, rewriteID pg.OID) string {
+	return GetExpressionConsentSQL(table, SourceExpression{Number: triggerConsentNumber, OID: rewriteID})
+}
+
+// HasTriggerConsent reports whether the statement of GetTriggerConsentSQL has run.
+func (s *Store) HasTriggerConsent(ctx context.Context, table, rewriteID pg.OID) (bool, error) {
+	histories, err := s.ReadColumnHistories(ctx, []pg.OID{table})
+	return slices.Contains(histories[ColumnID{Table: table}].ConfirmedExpressions, SourceExpression{Number: triggerConsentNumber, OID: rewriteID}), err
+}
+
+// GetUnlistedColumnSQL returns the statement that records that a column has left the column list with the publisher's type.
+func GetUnlistedColumnSQL(column ColumnID) string {
+	return GetExpressionConsentSQL(column.Table, SourceExpression{Number: unlistedSourceNumber, OID: pg.OID(column.Number)})
 }

@@ -28,6 +28,8 @@ const (
 	maxRetainedValueSize = 64 << 20
 	changedRowOverhead   = 100
 	valueOverhead        = 32
+
+	writeActions = schema.ActionInsert | schema.ActionUpdate
 )
 
 // changedRow is what the backlog shows about one key at the subscriber's position.
@@ -78,8 +80,9 @@ type loggedTuple struct {
 // tableBacklog holds the changes of one table.
 type tableBacklog struct {
 	*comparison
-	rows    map[string]changedRow
-	unkeyed []loggedTuple // whose keys the publisher has yet to compute
+	rows         map[string]changedRow
+	unkeyed      []loggedTuple   // whose keys the publisher has yet to compute
+	selectedKeys map[string]bool // nil selects all
 	// storedOmissions are those of earlier repairs.
 	storedOmissions store.Omissions
 }
@@ -207,7 +210,7 @@ func (t *tableBacklog) addRow(source *schema.Table, kind entry.MessageKind, row 
 	default:
 		previous := t.replaceKey(newValues, oldValues)
 		removed := loggedTuple{values: previous, count: -1, restoration: buildOmission()}
-		if reflect.DeepEqual(previous, newValues) && t.target.IsFullyPublished {
+		if reflect.DeepEqual(previous, newValues) && t.target.GetCompleteActions()&writeActions == writeActions {
 			removed.lastingIndexes = unchangedIndexes
 		}
 		t.unkeyed = append(t.unkeyed, removed)
@@ -260,13 +263,17 @@ func (b *backlog) computeKeys(ctx context.Context) error {
 }
 
 func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
+	if table.selectedKeys != nil && !table.selectedKeys[key] {
+		return
+	}
 	changed, isKnown := table.rows[key]
 	if !isKnown {
 		b.size += len(key) + changedRowOverhead
 	}
 	// Equal rows without a key are interchangeable, so any removal supplies the values.
 	isFirst := !isKnown || !table.publisherSide.hasKey() && changed.restoration == nil
-	if isFirst && tuple.restoration != nil && (b.size < maxRetainedValueSize || tuple.restoration.omission != nil && tuple.restoration.update == nil) {
+	if isFirst && tuple.restoration != nil && (b.size < maxRetainedValueSize || table.selectedKeys != nil ||
+		tuple.restoration.omission != nil && tuple.restoration.update == nil) {
 		changed.restoration = tuple.restoration
 		b.size += changedRowOverhead + estimateSize(tuple.values)
 	}
@@ -277,6 +284,9 @@ func (b *backlog) addTuple(table *tableBacklog, key string, tuple loggedTuple) {
 	}
 	changed.netCount += tuple.count
 	changed.requiredCount = max(changed.requiredCount, -changed.netCount)
+	if changed.requiredCount+changed.netCount > 1 { // an unpublished change has removed the first row of the key
+		changed.lastingIndexes = nil
+	}
 	table.rows[key] = changed
 }
 

@@ -22,6 +22,9 @@ import (
 // maxRowTextLength limits the characters of a row in a Difference.
 const maxRowTextLength = 300
 
+// maxLiteralCount limits the memory in which a server parses a query of logged values.
+const maxLiteralCount = 20000
+
 // comparison is the state for one table.
 type comparison struct {
 	*session
@@ -143,15 +146,31 @@ func (c *comparison) readSubscriberTable(ctx context.Context) error {
 // if the types differ. A type that the publisher may lack is compared by its text form.
 func buildConversion(publisher, subscriber published.Column) string {
 	name := pg.QuoteIdentifier(publisher.Name)
+	if publisher.BaseType == "xml" {
+		return buildText(publisher)
+	}
 	if publisher.BaseType == subscriber.BaseType || !subscriber.IsBuiltIn {
 		return name
 	}
 	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s)::%s END", name, subscriber.BaseType)
 }
 
+// buildText returns the text from which a value is restored. xml_out would omit a leading newline.
+func buildText(column published.Column) string {
+	name := pg.QuoteIdentifier(column.Name)
+	text := fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", name)
+	if column.BaseType == "xml" {
+		return fmt.Sprintf("CASE ascii(%s::text) WHEN 10 THEN %[1]s::text ELSE %s END", name, text)
+	}
+	return text
+}
+
 // buildPublishedFields returns the subscriber's value without the retired fields of a composite type.
 func buildPublishedFields(source schema.Column, subscriber published.Column) string {
 	name := pg.QuoteIdentifier(source.Name)
+	if subscriber.BaseType == "xml" {
+		return buildText(subscriber)
+	}
 	allFields := source.Type.GetBaseType().Fields
 	var fields []string
 	for _, field := range allFields {
@@ -256,7 +275,16 @@ func (s *side) formatKeyNames() string {
 
 // hashValues visits the key and the hash of one or more rows, in their order.
 func (s *side) hashValues(ctx context.Context, rows [][]*string, visit func(row)) error {
-	return s.forEachRow(ctx, s.buildQuery("'0'::xid", "''", buildValueList(s.columns, rows)+" AS logged"), visit)
+	hasher := *s
+	if !slices.ContainsFunc(s.columns, func(column published.Column) bool { return !column.IsBuiltIn }) {
+		hasher.confinement = publisher.Confinement{} // the query has no object of an owner
+	}
+	for chunk := range slices.Chunk(rows, maxLiteralCount/(len(s.columns)+1)) {
+		if err := hasher.forEachRow(ctx, s.buildQuery("'0'::xid", "''", buildValueList(s.columns, chunk)+" AS logged"), visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // buildValueList returns a subquery that has the given columns, from the texts of one or more rows. It uses
@@ -316,8 +344,7 @@ func (s *side) readValues(ctx context.Context, keys []string) (map[string][]*str
 func (s *side) readColumns(ctx context.Context, keys []string, format string) (map[string][]*string, error) {
 	var texts []string
 	for _, column := range s.columns {
-		text := fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", pg.QuoteIdentifier(column.Name))
-		texts = append(texts, fmt.Sprintf(format, text))
+		texts = append(texts, fmt.Sprintf(format, buildText(column)))
 	}
 	byKey := map[string][]*string{}
 	query := "SELECT " + strings.Join(slices.Insert(texts, 0, s.buildKey()), ", ") + " FROM " + s.buildLookup(keys)

@@ -31,6 +31,7 @@ const repairSettings = "SET LOCAL session_replication_role = replica"
 // tableRepair corrects the mismatches of one table.
 type tableRepair struct {
 	*tableBacklog
+	backlog    *backlog
 	omissions  store.Omissions
 	lockedKeys map[string]bool
 	// expectedKeys has, by the key of a surplus row, the equal key of a missing one.
@@ -47,7 +48,7 @@ func (b *backlog) repairTables(ctx context.Context) error {
 		}
 		return b.forEachTable(ctx, func(table *tableBacklog) error {
 			err := pgx.BeginFunc(ctx, tx, func(pgx.Tx) error {
-				r := &tableRepair{tableBacklog: table, omissions: store.Omissions{}, lockedKeys: map[string]bool{}, expectedKeys: map[string]string{}}
+				r := &tableRepair{tableBacklog: table, backlog: b, omissions: store.Omissions{}, lockedKeys: map[string]bool{}, expectedKeys: map[string]string{}}
 				if err := r.repairRows(ctx); err != nil {
 					return err
 				}
@@ -102,16 +103,12 @@ func (r *tableRepair) repairRows(ctx context.Context) error {
 	surplus = slices.DeleteFunc(surplus, isLocked)
 	different = slices.DeleteFunc(different, isLocked)
 	if err == nil {
+		err = r.readRestorations(ctx, missing)
+	}
+	if err == nil {
 		err = r.pairEqualKeys(ctx, surplus, missing)
 	}
 	paired, missing := r.separatePairedRows(missing)
-	missing = slices.DeleteFunc(missing, func(found mismatch) bool {
-		isUnknown := found.isChanged && found.restoration == nil && r.publisherSide.hasKey()
-		if isUnknown {
-			r.skipRow("the pending change of a missing row is too far ahead; run the command again when the applier stops there")
-		}
-		return isUnknown
-	})
 	different = append(different, paired...)
 	runBatches(surplus, r.removeKeys)
 	runBatches(different, r.updateRows)

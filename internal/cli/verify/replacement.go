@@ -79,3 +79,25 @@ func (r *tableRepair) readEncodedRow(ctx context.Context, key string) (values []
 func (r *tableRepair) newUnknownValuesError(found mismatch) error {
 	return fmt.Errorf("%w: the publisher no longer has the values of the missing row %s", errRefused, r.publisher.DecodeText(found.key))
 }
+
+// readRestorations reads the log again for the missing rows whose first changes the backlog had no room for.
+func (r *tableRepair) readRestorations(ctx context.Context, missing []mismatch) error {
+	table := &tableBacklog{comparison: r.comparison, rows: map[string]changedRow{}, selectedKeys: map[string]bool{}}
+	for _, found := range missing {
+		if found.isChanged && found.restoration == nil {
+			table.selectedKeys[found.key] = true
+		}
+	}
+	if len(table.selectedKeys) == 0 {
+		return nil
+	}
+	reader := *r.backlog
+	reader.size, reader.tables = 0, map[schema.TableName]*tableBacklog{r.table.Name: table}
+	err := reader.readChanges(ctx)
+	for index, found := range missing {
+		if table.selectedKeys[found.key] {
+			missing[index].restoration = table.rows[found.key].restoration
+		}
+	}
+	return err
+}

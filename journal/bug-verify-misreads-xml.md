@@ -1,0 +1,14 @@
+# Verify and repair misread xml with a leading newline
+
+**Found by.** An independent test of the fixes for slices, by a model (`tester-slices/repair_removes_leading_newline_of_xml`,
+`tester-slices/xml_with_blank_line_always_differs`).
+
+**Symptom.** `repair` dropped the newline, and `verify` reported a correct row forever.
+
+**Cause.** They printed the value with `xml_out`, which omits one leading newline.
+
+**Fix.** They read such a value as a copy does.
+
+**Test.** A scenario of `repaired_updates.txt`.
+
+**Cost.** None.
