@@ -107,6 +107,7 @@ type campaign struct {
 	mayBeLost      []bool           // by subscriber index
 	permittedStops []*regexp.Regexp // by subscriber index; each is nil or matches the cause
 	corruptPaths   []string
+	erasure        *erasure // nil unless only erased commits may lose a slot
 
 	mutex  sync.Mutex
 	result Result
@@ -207,7 +208,7 @@ func (c *campaign) runRounds(ctx context.Context, random *rand.Rand) error {
 		case round == 0 || isUpgrading || len(faults) > 0 && random.Float64() >= scenarioShare:
 			available = nil
 		}
-		if err := errors.Join(c.runRound(ctx, random, faults, available), c.checkLogs()); err != nil {
+		if err := errors.Join(c.runRound(ctx, random, faults, available), c.checkLogs(), c.checkErasure()); err != nil {
 			c.dumpDiagnostics(ctx)
 			return fmt.Errorf("round %d: %w", round, err)
 		}

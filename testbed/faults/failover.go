@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"pgfanout/internal/base/task"
+	"pgfanout/testbed/proxy"
+	"pgfanout/testbed/topology"
 )
 
 // minErasedDuration is the shortest time for which a server commits before it loses those commits.
@@ -71,8 +74,13 @@ func (a *actor) failOverPublisherTwice() error {
 }
 
 // eraseCommits calls erase, which leaves a running primary without the commits since the call. In half of the
-// cases one applier is down meanwhile, so that its subscriber receives none of them.
-func (a *actor) eraseCommits(erase func() error) error {
+// cases one applier is down meanwhile, so that its subscriber receives none of them. isUnlisted is that of erasure.
+func (a *actor) eraseCommits(isUnlisted bool, erase func() error) error {
+	if !slices.Contains(a.mayBeLost, true) { // a sole relay may have damaged files
+		if err := a.beginErasure(isUnlisted); err != nil {
+			return err
+		}
+	}
 	a.permitLossOfAll()
 	// The ledger would keep the erased payments.
 	defer a.lockTarget(a.coordinator.Name)()
@@ -104,7 +112,7 @@ func (a *actor) eraseCommits(erase func() error) error {
 // failOverPublisherAsynchronously promotes a standby that lacks the last seconds.
 func (a *actor) failOverPublisherAsynchronously() error {
 	hosts := a.publisherHosts
-	return a.eraseCommits(func() error {
+	return a.eraseCommits(false, func() error {
 		hosts.getStandby().Kill()
 		if err := hosts.setSynchronousStandby(a.ctx, ""); err != nil {
 			return err
@@ -114,10 +122,40 @@ func (a *actor) failOverPublisherAsynchronously() error {
 	})
 }
 
+// failOverBesideLaggingRelay cuts one relay off from the publisher before the standby stops, so it decodes no WAL that the
+// failover erases. The other relays fail with the primary, and the appliers reach the lagging one before the promotion.
+func (a *actor) failOverBesideLaggingRelay() error {
+	hosts := a.publisherHosts
+	lagging := choose(a, a.Relays)
+	relayLink := a.links[slices.IndexFunc(a.links, func(l link) bool { return l.name == lagging.Name+" to publisher" })]
+	others := slices.DeleteFunc(slices.Clone(a.Relays), func(relay *topology.Relay) bool { return relay == lagging })
+	return a.eraseCommits(false, func() (err error) {
+		defer a.lockTarget(relayLink.name)()
+		relayLink.updateProxies((*proxy.Proxy).Reject)
+		relayLink.updateProxies((*proxy.Proxy).Cut)
+		a.sleepWhileCommitting()
+		hosts.getStandby().Kill()
+		err = hosts.setSynchronousStandby(a.ctx, "")
+		a.sleepWhileCommitting()
+		for _, relay := range others {
+			defer a.lockTarget(relay.Name)()
+			relay.Kill()
+		}
+		hosts.getPrimary().Kill()
+		relayLink.updateProxies((*proxy.Proxy).Heal)
+		a.sleepUpTo(maxSilence)
+		err = errors.Join(err, hosts.failOver(a.ctx))
+		for _, relay := range others {
+			err = errors.Join(err, relay.Start())
+		}
+		return err
+	})
+}
+
 // promoteTwoStandbys promotes the standby and then an earlier copy of it, which selects the same timeline number.
 func (a *actor) promoteTwoStandbys() error {
 	hosts := a.publisherHosts
-	return a.eraseCommits(func() error {
+	return a.eraseCommits(true, func() error {
 		hosts.getStandby().Kill()
 		path, err := hosts.getStandby().Backup(a.ctx, "second-standby")
 		if err = errors.Join(err, hosts.getStandby().Start(a.ctx)); err != nil {
@@ -136,7 +174,7 @@ func (a *actor) promoteTwoStandbys() error {
 // restorePublisher returns the primary to a snapshot of its disk, so that it continues on the same timeline.
 func (a *actor) restorePublisher() error {
 	hosts := a.publisherHosts
-	return a.eraseCommits(func() error {
+	return a.eraseCommits(true, func() error {
 		primary := hosts.getPrimary()
 		primary.Kill()
 		path, err := primary.Backup(a.ctx, "snapshot")
