@@ -12,7 +12,7 @@ is matched.
 
 **Test.** `dropped attribute is retired` in `testbed/compat/testdata/altered_types.txt`.
 
-**Cost.** None.
+**Cost.** A key with a retired field is matched without its index. An independent test, by a model, showed that the first fix did not match it at all.
 
 **Open.** Inside an array or another composite, a retired field still stops the subscription, because an UPDATE cannot pair the elements. A copy or a
 rewrite of the table sets retired fields to NULL.

@@ -12,4 +12,5 @@ Found by an independent test of copies, by a model: `copies/copy_with_enum_key_d
 
 **Cost.** None.
 
-**Open.** Keys of other user-defined types still restart.
+**Open.** Keys of other user-defined types still restart. So does a key whose type is in a schema on which the relay's role lacks USAGE; an independent
+test, by a model, showed that the first fix blocked that copy.

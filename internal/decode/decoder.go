@@ -52,13 +52,14 @@ type Decoder struct {
 	database pg.OID
 	// The bootstrap catalog contains the transactions that had ended in snapshot. All of them end at
 	// or below consistentLSN, and none is output.
-	snapshot       pg.Snapshot
-	consistentLSN  pg.LSN
-	gap            gapCause
-	logEndLSN      pg.LSN // see CompleteDefinitions
-	version1EndLSN pg.LSN // the end of the entries that version 1 may have sent, or 0
-	standbyRedoLSN pg.LSN
-	limits         limits // defaultLimits, except in tests
+	snapshot        pg.Snapshot
+	consistentLSN   pg.LSN
+	gap             gapCause
+	logEndLSN       pg.LSN // see CompleteDefinitions
+	version1EndLSN  pg.LSN // the end of the entries that version 1 may have sent, or 0
+	logLacksOrigins bool   // up to logEndLSN
+	standbyRedoLSN  pg.LSN
+	limits          limits // defaultLimits, except in tests
 
 	reader         *wal.Reader        // belongs to Parse, and may be ahead of cursor
 	cursor         wal.Cursor         // after the last decoded record

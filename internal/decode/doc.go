@@ -34,7 +34,7 @@
 // synced. Its version covers the spill files too. The body, encoded with package codec, holds the
 // WAL position, the open and prepared transactions, the catalog mirror, and from version 2 the recent
 // commits whose changes were omitted. Version 3 adds the row files and discarded tables of each transaction.
-// In version 4, their descriptors can have a schema.Origin.
+// In version 4, their descriptors can have a schema.Origin, and a flag marks those that an earlier version began.
 //
 //	+------------------+-------------+------+---------------------------------+
 //	| "pgfanout-dckp"  | version u32 | body | CRC-32C of all that precedes u32|

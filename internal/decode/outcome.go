@@ -73,6 +73,7 @@ func (d *Decoder) prepareTransaction(t *transaction, header *entry.Header) (err 
 	t.prepareLSN = header.LSN
 	t.gid = append(t.gid[:0], d.transactionEnd.GID...)
 	t.isIncomplete = d.gap != noGap
+	t.lacksOrigins = t.lacksOrigins || d.logLacksOrigins && header.EndLSN <= d.logEndLSN
 	err = d.heap.bufferSchemaEffects(t, t.xid)
 	t.changedTables = slices.Grow(t.changedTables, len(t.tables.list))
 	for _, table := range t.tables.list {

@@ -56,10 +56,13 @@ func (w *entryWriter) markDiscardedTables(t *transaction, change *schema.Change)
 		}
 		change.Created = slices.DeleteFunc(change.Created, func(created pg.OID) bool { return created == oid })
 		change.Refills = slices.DeleteFunc(change.Refills, func(refill schema.Refill) bool { return refill.Table == oid })
-		change.HasOrigins, change.Discarded = true, append(change.Discarded, oid)
+		change.Discarded = append(change.Discarded, oid)
 		if !slices.Contains(change.Rewritten, oid) {
 			change.Rewritten = append(change.Rewritten, oid)
 		}
+	}
+	if change != nil {
+		change.HasOrigins = !t.lacksOrigins
 	}
 	return change
 }

@@ -48,6 +48,7 @@ func (d *Decoder) readState(r *codec.Reader, version uint32) (err error) {
 	database := codec.ReadInteger[pg.OID](r)
 	d.consistentLSN = codec.ReadInteger[pg.LSN](r)
 	d.gap = codec.ReadInteger[gapCause](r)
+	d.logLacksOrigins = version < 4
 	if version == 1 {
 		d.version1EndLSN = math.MaxUint64 // until CompleteDefinitions
 	} else if version >= 3 {
@@ -135,7 +136,7 @@ func appendTransaction(dst []byte, t *transaction) []byte {
 	dst = codec.AppendList(codec.AppendBool(dst, t.isLarge), t.rowFiles, appendSpillFile)
 	dst = codec.AppendList(codec.AppendInteger(dst, t.unpublished.size), t.unpublished.discardedOIDs, codec.AppendInteger)
 	dst = codec.AppendInteger(codec.AppendList(dst, t.unpublished.fileOIDs, codec.AppendInteger), t.unpublished.fileLSN)
-	dst = codec.AppendList(dst, t.changedTables, codec.AppendInteger)
+	dst = codec.AppendBool(codec.AppendList(dst, t.changedTables, codec.AppendInteger), t.lacksOrigins)
 	return codec.AppendList(dst, t.toastValues, func(dst []byte, value toastValue) []byte {
 		return codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(codec.AppendInteger(dst, value.oid), value.chunkCount), value.start), value.end)
 	})
@@ -178,6 +179,7 @@ func (s *transactionStore) readTransaction(r *codec.Reader, version uint32, tabl
 	} else {
 		t.addChangedTable(0)
 	}
+	t.lacksOrigins = version < 4 || r.ReadBool()
 	t.toastValues = codec.ReadList(r, func(r *codec.Reader) toastValue {
 		value := toastValue{oid: codec.ReadInteger[pg.OID](r), chunkCount: codec.ReadInteger[uint32](r), start: readSize(r), end: readSize(r)}
 		if value.start > value.end || value.end > t.toastData.getSize() {

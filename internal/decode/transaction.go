@@ -20,6 +20,7 @@ type transaction struct {
 	writerXID         pg.XID // of the last run
 	hasWriterMessages bool
 	tables            tableSet // the descriptors that messages refer to
+	lacksOrigins      bool     // a version before 4 has buffered or logged messages
 
 	block       buffer       // of a large transaction: the rows that follow changes, for its next RowBlock message
 	rowFiles    []*spillFile // entry.RowFile.Number is the index plus 1

@@ -15,7 +15,8 @@ import (
 // to then take their earlier route, and precede the entry's SchemaChange message.
 type keptSource struct {
 	member
-	hasRows bool
+	hasRows     bool
+	hasTruncate bool
 	// needsOrder reports a change whose effect depends on its order among the rest of the entry.
 	needsOrder bool
 	isSent     bool
@@ -40,13 +41,25 @@ func (f *Filter) findKeptSources() error {
 		return nil
 	}
 	f.details.keptSources = kept
-	err := f.visitKeptChanges(func(message entry.Message, table *schema.Table, source *keptSource) error {
-		kind := message.GetKind()
+	isTruncated := map[pg.OID]bool{}
+	err := f.visitEntry(func(message entry.Message, table *schema.Table) error {
+		kind, source := message.GetKind(), f.findKeptSource(table)
+		isTruncated[table.OID] = isTruncated[table.OID] || kind == entry.MessageTruncate
+		if source == nil {
+			return nil
+		}
+		source.hasTruncate = source.hasTruncate || kind == entry.MessageTruncate && source.source.Actions&schema.ActionTruncate != 0
 		source.hasRows = source.hasRows || source.source.Actions&actionsByKind[kind] != 0 && table.Origin == 0 || kind == entry.MessageFailure
-		source.needsOrder = source.needsOrder || table.Origin != 0 || kind.IsRow() && table.ID != source.source.Table.ID && identifyColumns(table) != identifyColumns(source.source.Table) ||
-			kind == entry.MessageTruncate && source.target.IsPartitioned && source.source.Actions&schema.ActionTruncate != 0
+		source.needsOrder = source.needsOrder || table.Origin != 0 || kind.IsRow() && table.ID != source.source.Table.ID && identifyColumns(table) != identifyColumns(source.source.Table)
 		return nil
 	})
+	for oid, source := range kept {
+		if source.hasTruncate && source.target.IsPartitioned {
+			// A TRUNCATE of the root follows the entry's DDL, and removes all kept rows.
+			source.hasTruncate = !isTruncated[source.target.Table.OID]
+			source.needsOrder = source.needsOrder || !source.hasTruncate || source.target.findBound(oid) == nil
+		}
+	}
 	if errors.Is(err, ErrMissingRows) {
 		return nil // see processChangedTables
 	}
@@ -66,13 +79,12 @@ func (d *changeDescriber) isRemoved(earlier member) bool {
 	})
 }
 
-func (f *Filter) visitKeptChanges(visit func(entry.Message, *schema.Table, *keptSource) error) error {
-	return f.visitEntry(func(message entry.Message, table *schema.Table) error {
-		if source := f.details.keptSources[table.OID]; source != nil && table.Origin&schema.OriginDetached == 0 {
-			return visit(message, table, source)
-		}
+// findKeptSource returns nil unless a change under the descriptor table precedes the removal of a kept source.
+func (f *Filter) findKeptSource(table *schema.Table) *keptSource {
+	if table.Origin&schema.OriginDetached != 0 {
 		return nil
-	})
+	}
+	return f.details.keptSources[table.OID]
 }
 
 // appendKeptChanges outputs the changes of the kept sources, unless their target awaits a copy.
@@ -81,7 +93,7 @@ func (f *Filter) appendKeptChanges(dst []byte) ([]byte, error) {
 	hasOutput := false
 	for _, oid := range slices.Sorted(maps.Keys(f.details.keptSources)) {
 		switch source := f.details.keptSources[oid]; {
-		case !source.hasRows || f.isAwaitingCopy(source.target):
+		case !source.hasRows && !source.hasTruncate || f.isAwaitingCopy(source.target):
 		case source.needsOrder:
 			dst = f.failKeptSource(dst, source)
 		default:
@@ -92,8 +104,9 @@ func (f *Filter) appendKeptChanges(dst []byte) ([]byte, error) {
 		return dst, err
 	}
 	defer f.discardRoutes()
-	err = f.visitKeptChanges(func(message entry.Message, table *schema.Table, source *keptSource) (err error) {
-		if !source.isSent {
+	err = f.visitEntry(func(message entry.Message, table *schema.Table) (err error) {
+		source := f.findKeptSource(table)
+		if source == nil || !source.isSent {
 			return nil
 		}
 		if dst, err = f.appendKeptChange(dst, message, table, source); err == nil {
@@ -111,6 +124,10 @@ func (f *Filter) appendKeptChange(dst []byte, message entry.Message, table *sche
 		return append(f.startEntry(dst), message...), nil
 	case !kind.IsRow() && (kind != entry.MessageTruncate || source.source.Actions&schema.ActionTruncate == 0):
 		return dst, nil
+	case kind == entry.MessageTruncate && source.target.IsPartitioned:
+		change := newTableChange(source.target, source.target)
+		change.Removals = []schema.Removal{{Kind: schema.RemovalTruncated, Partition: source.source.Table.Name, Bound: source.target.findBound(table.OID)}}
+		return entry.AppendSchemaChange(f.startEntry(dst), []schema.TableChange{change}), nil
 	case f.routes[table.ID] == nil:
 		f.addRoute(source.target.newRoute(source.source, table, false))
 	}

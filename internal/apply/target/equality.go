@@ -127,7 +127,7 @@ func (c *Column) compareEqual(value string) string { return c.compareWith("=", v
 
 // compareWith is compareEqual for any operator of the column's B-tree operator class.
 func (c *Column) compareWith(operator, value string) string {
-	name := "t." + c.name
+	name := c.formatPublishedValue()
 	if c.columnType.Kind == schema.KindEnum {
 		name += "::" + c.baseType // a domain over an enum has no operators
 	}

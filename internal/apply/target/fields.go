@@ -94,3 +94,22 @@ func (c *Column) appendText(dst []byte, source *schema.Type, data []byte) (_ []b
 	}
 	return datum.AppendText(dst, source, data)
 }
+
+// formatPadding returns SQL that adds the retired fields to text, the publisher's text of a value. m may be nil.
+func (m *fieldMapping) formatPadding(text string) string {
+	if m == nil {
+		return text
+	}
+	for index, isRetired := range m.isRetired {
+		pattern, replacement := `\)$`, ",)"
+		if slices.Contains(m.isRetired[index:], false) {
+			pattern, replacement = `^\(`+strings.Repeat(`(?:"[^"]*"|[^,"])*,`, index), `\&,`
+		} else if index == 0 {
+			continue // "()" has one field
+		}
+		if isRetired {
+			text = fmt.Sprintf("pg_catalog.regexp_replace(%s, %s, %s)", text, pg.QuoteLiteral(pattern), pg.QuoteLiteral(replacement))
+		}
+	}
+	return text
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
@@ -201,7 +202,10 @@ func (r *rangeReader) sendRowsByKey(ctx context.Context, extractor *keyExtractor
 		return r.output.write(message)
 	}
 	for _, scan := range r.table.scans {
-		if err := r.readRows(ctx, scan, condition, sendMatch); err != nil {
+		if err := r.readRows(ctx, scan, condition, sendMatch); sqlconn.HasErrorCode(err, sqlconn.CodeInsufficientPrivilege) {
+			// Only condition needs USAGE on the schemas of the key's types.
+			return protocol.NewError(protocol.CodeNotRefreshable, "the relay's role cannot read rows by their keys: %s", r.snapshot.planner.decodeText(err.Error()))
+		} else if err != nil {
 			return err
 		}
 	}

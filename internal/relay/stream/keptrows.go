@@ -3,10 +3,13 @@ package stream
 import (
 	"cmp"
 	"context"
+	"errors"
 	"hash/maphash"
+	"maps"
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/changelog"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/failure"
 	"pgfanout/internal/format/schema"
@@ -40,11 +43,12 @@ func (id *changeID) observeMessage(message entry.Message, header *entry.Header) 
 
 // omittedRows has the rows that the omitted inserts have added to one source.
 type omittedRows struct {
-	target     *publication.Table
-	source     publication.Source
-	descriptor schema.TableID
-	live       map[uint64][][]changeID // the changes of each row, by the hash of its replica identity
-	kept       []changeID
+	target      *publication.Table
+	source      publication.Source
+	descriptor  schema.TableID
+	live        map[uint64][][]changeID // the changes of each row, by the hash of its replica identity
+	kept        []changeID
+	updatedKeys map[changeID]uint64 // the hash of the old key of each tracked UPDATE that is published
 	// isUnknown reports that live is incomplete, or that DDL has outdated the changes.
 	isUnknown      bool
 	hasRemoval     bool // that the subscriber does not follow
@@ -86,7 +90,10 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 		return nil
 	}
 	state, err := readState(ctx, w.Log, startLSN)
-	if err != nil {
+	if errors.Is(err, changelog.ErrBelowFloor) {
+		return failure.New(failure.CodeCopyRequired, "the change log no longer has the changes since LSN %s, when the table began to await its copy, "+
+			"which can therefore lack rows that the subscriber would keep", startLSN).WithTable(finder.targets[slices.Min(slices.Collect(maps.Keys(finder.targets)))].Table.Name)
+	} else if err != nil {
 		return err
 	}
 	finder.filter = publication.NewFilter(w.Publications, state, nil)
@@ -121,6 +128,10 @@ func (f *keptRowFinder) listKeptChanges() (map[changeID]bool, error) {
 			return nil, newKeptRowsFailure(rows.target)
 		}
 		for _, id := range rows.kept {
+			// The repeated UPDATE would also match the snapshot's row with that key.
+			if hash, isUpdate := rows.updatedKeys[id]; isUpdate && rows.live[hash] != nil {
+				return nil, newKeptRowsFailure(rows.target)
+			}
 			isKept[id] = true
 		}
 	}
@@ -143,6 +154,8 @@ func (f *keptRowFinder) observeMessage(message entry.Message) error {
 			return err
 		}
 		return f.checkSources()
+	case entry.MessageChangedTables:
+		return f.observeMissingRows(message)
 	default:
 	}
 	for _, id := range entry.AppendTableIDs(make([]schema.TableID, 0, 1), message) {
@@ -151,6 +164,19 @@ func (f *keptRowFinder) observeMessage(message entry.Message) error {
 		}
 	}
 	return nil
+}
+
+// observeMissingRows takes the ChangedTables message that replaces the rows of a deleted Prepare entry.
+func (f *keptRowFinder) observeMissingRows(message entry.Message) error {
+	oids, err := entry.ParseChangedTables(message)
+	for _, target := range f.targets {
+		for _, source := range target.Sources {
+			if !target.IsFullyPublished && (slices.Contains(oids, source.Table.OID) || slices.Contains(oids, 0)) {
+				return failure.NewUnsafeCopy(publication.ErrMissingRows.Error()).WithTable(target.Table.Name)
+			}
+		}
+	}
+	return err
 }
 
 // checkSources follows a Schema message.
@@ -177,7 +203,7 @@ func (f *keptRowFinder) observeChange(message entry.Message, table *schema.Table
 			return nil
 		}
 		if rows == nil {
-			rows = &omittedRows{target: f.targets[target.Table.OID], source: source, descriptor: table.ID, live: map[uint64][][]changeID{}}
+			rows = &omittedRows{target: f.targets[target.Table.OID], source: source, descriptor: table.ID, live: map[uint64][][]changeID{}, updatedKeys: map[changeID]uint64{}}
 			f.sources[table.OID] = rows
 		}
 	}
@@ -223,6 +249,9 @@ func (f *keptRowFinder) trackRow(rows *omittedRows, message entry.Message, table
 		if changes, rows.live[oldHash] = duplicates[0], duplicates[1:]; len(duplicates) == 1 {
 			delete(rows.live, oldHash)
 		}
+	}
+	if kind == entry.MessageUpdate && table.Identity == schema.IdentityKey && rows.source.Actions&schema.ActionUpdate != 0 {
+		rows.updatedKeys[f.current] = oldHash
 	}
 	if changes = append(changes, f.current); kind != entry.MessageDelete {
 		rows.live[newHash] = append(rows.live[newHash], changes)
