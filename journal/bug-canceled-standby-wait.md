@@ -6,8 +6,8 @@
 
 **Cause.** The server answers that cancellation with a warning and success, and `client_min_messages` hid the warning.
 
-**Fix.** `sqlconn.RunDurably` fails on a notice of the routine `SyncRepWaitForLSN`. The flush, the records, `skip` and `resync` use it.
+**Fix.** `sqlconn.RunDurably` fails on a notice of the routine `SyncRepWaitForLSN`. The flush, the records, `skip` and `resync` use it. A review then found that a repeated `skip` wrote nothing, and so did not wait; it now updates its request.
 
-**Test.** The two scripts, which need a standby and a cancellation at the right moment.
+**Test.** The two scripts, which need a standby and a cancellation at the right moment, and `TestRepeatedSkipWritesItsRequestAgain`.
 
 **Cost.** None.

@@ -34,8 +34,9 @@ all, 27 of them within 100 seeds, and the last (an unfinished rollback of an ado
 
 The simulation does not cover the SQL of the store, the planner, or the rewind of a position. Compaction's SQL has a test of its own.
 
-## A mutation that survives
+## A mutation that was no bug
 
-`go test ./internal/apply/order -run Mutations -mutate` fails for "the next relay continues inside the PREPAREs to resend", which removes the test of
-`hasSeenNewEntry` from `GetContinuationRequest`. 445,000 seeds found no violation. Either the test for released transactions beside it covers the same states,
-or the simulation does not reach the difference; which one was not determined. The guard and the mutation both stay. The simulation finds all other mutations.
+The mutation "the next relay continues inside the PREPAREs to resend" once removed only the test of `hasSeenNewEntry` from `GetContinuationRequest`, and survived
+445,000 seeds. The simulation does reach that difference: 10,000 seeds continued 211 streams before their first new entry, 36 of them at a resent PREPARE.
+Those continuations are safe. A released transaction still ends the session, and a deferred one is either requested again or has its verdict checked by
+`AcceptContinuation`. The mutation now also removes the test for released transactions, and `-mutate` finds all 43 mutations, the last at seed 4,735.

@@ -62,9 +62,11 @@ func (s *Store) Skip(ctx context.Context, lsn pg.LSN) error {
 	case stop != lsn:
 		return fmt.Errorf("the subscription is stopped at LSN %s, not %s; only that transaction can be skipped", stop, lsn)
 	}
+	// A repeated request writes too, because the first one's wait for a synchronous standby may have been canceled.
 	return execDurably(ctx, s.Conn, `INSERT INTO pgfanout.skips (subscription_id, lsn, error, entry_time)
 		SELECT id, stop_lsn, stop_error, coalesce(entry_time, 0) FROM pgfanout.subscriptions LEFT JOIN pgfanout.stop_times ON subscription_id = id
-		WHERE id = $1 AND stop_lsn = $2::text::pg_lsn ON CONFLICT DO NOTHING`, s.ID, lsn.String())
+		WHERE id = $1 AND stop_lsn = $2::text::pg_lsn
+		ON CONFLICT (subscription_id, lsn, entry_time) DO UPDATE SET requested_at = excluded.requested_at, requested_by = excluded.requested_by`, s.ID, lsn.String())
 }
 
 // ReadSkip returns the LSN of the transaction to skip, or 0.

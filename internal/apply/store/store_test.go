@@ -79,3 +79,20 @@ func TestAwaitVerdictChecksOutcomeAfterPollingOrSleeping(t *testing.T) {
 		}
 	}
 }
+
+// A commit that has written nothing does not wait for a synchronous standby, which may still lack the first request.
+func TestRepeatedSkipWritesItsRequestAgain(t *testing.T) {
+	server := pgserver.StartForTest(t, pgserver.Options{})
+	ctx := t.Context()
+	operator, err := Open(ctx, server.ConnectForTest(t, "postgres"), "copy")
+	topology.RequireNoError(t, err)
+	topology.RequireNoError(t, operator.SetStop(ctx, order.EntryID{LSN: 100}, "conflict"))
+	var writerXIDs []string
+	for range 2 {
+		topology.RequireNoError(t, operator.Skip(ctx, 100))
+		writerXIDs = append(writerXIDs, pgserver.MustQueryValue[string](t, operator.Conn, "SELECT xmin::text FROM pgfanout.skips"))
+	}
+	if writerXIDs[0] == writerXIDs[1] {
+		t.Errorf("xmin of the request after the second Skip: expected a new XID, actual %s again", writerXIDs[0])
+	}
+}

@@ -220,11 +220,24 @@ func (w *Writer) needsExecutor(t *Table, operations []Operation) bool {
 	if !t.IsConfined() || t.hasCode {
 		return t.IsConfined()
 	}
-	hasInexactText := func(column Column) bool {
-		return column.parameterType == datum.XMLOID || column.parameterType == datum.TsqueryOID || column.parameterType == datum.JSONPathOID
-	}
-	return (t.hasExpressions || w.omitsGuards) && !slices.ContainsFunc(t.Columns, hasInexactText) &&
+	return (t.hasExpressions || w.omitsGuards) && !slices.ContainsFunc(t.Columns, hasInexactLiterals) &&
 		!slices.ContainsFunc(operations, func(operation Operation) bool { return len(operation.Old)+len(operation.New) > maxLiteralRowSize })
+}
+
+// hasInexactLiterals reports whether the server's output function can change the value of the column's parameter.
+func hasInexactLiterals(column Column) bool {
+	return column.parameterType == datum.XMLOID || column.parameterType == datum.TsqueryOID || column.parameterType == datum.JSONPathOID
+}
+
+// avoidInexactLiterals sends such values as the text of datum.AppendText.
+func (t tableBuilder) avoidInexactLiterals() {
+	for index := range t.Columns {
+		if column := &t.Columns[index]; hasInexactLiterals(*column) {
+			column.isText = true
+			column.parameterType = datum.TextOID
+			t.canCopy = false
+		}
+	}
 }
 
 // confineInputs prepares sql, and returns a statement with the same parameters that runs it in the table's executor.

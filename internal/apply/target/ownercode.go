@@ -86,6 +86,9 @@ func (t tableBuilder) confineToOwner(code []ownerCodeRow) error {
 	}
 	t.executor = new(d.executor)
 	t.executor.hasCode = t.hasCode
+	if t.hasCode {
+		t.avoidInexactLiterals()
+	}
 	if len(code) > 0 {
 		t.preventMerging()
 	}
