@@ -18,7 +18,7 @@ filled` in `testbed/compat/testdata/omitted_changes.txt`.
 
 An independent test, by a model, added three stops: the log has released the omitted entries, which restarted the copy without end; it has deleted a
 Prepare entry with rows of the table, which lost them; or a later row has the former key of a kept row, which blocked the copy without a remedy. See
-`TestCopyOfInsertOnlyTableStopsAtDeletedEntries` and `copy stops if a later row has the former key of a kept one`.
+`TestCopyStopsAtDeletedPrepare` and `copy stops if a later row has the former key of a kept one`.
 
 **Open.** A row that is still in the snapshot has the snapshot's values, including those of an unpublished UPDATE.
 
