@@ -51,7 +51,7 @@ groups:
         expr: |
           pgfanout_apply_last_entry_age_seconds > 60
           and on (subscription) min by (subscription) (pgfanout_slot_lag_bytes) > 0
-          and on (subscription) pgfanout_apply_state{state="streaming"} == 1
+          and on (subscription) pgfanout_apply_state{state=~"streaming|copying"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -70,7 +70,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A transaction has been prepared on the publisher for {{ $value | humanizeDuration }}"
-          description: "Slots retain the change log from it, and need a copy once that exceeds their limits. See pg_prepared_xacts."
+          description: "Slots retain the change log from it, and can be lost once that exceeds their limits. See pg_prepared_xacts."
 
       - alert: PgfanoutRelayNotStreaming
         expr: pgfanout_relay_state{state="streaming"} == 0

@@ -55,7 +55,7 @@ func TestWritesAreCompareAndSet(t *testing.T) {
 	conn := pgserver.StartForTest(t, pgserver.Options{}).ConnectForTest(t, "postgres")
 	created := slot.Slot{Name: "it's", Generation: 1, Publications: []string{`a,"b"`}, IsTwoPhase: true, State: slot.StateCopying, RestartLSN: 1 << 40}
 	advanced, err := created.Advance(1, 2<<40, pg.Position{LSN: 3 << 40, Anchor: pg.Anchor{LSN: 5}})
-	advanced.RewoundLSN = 4 << 40
+	advanced.RewoundLSN, advanced.ReleasedLSN = 4<<40, 6
 	requireEqual(t, "create tables", nil, CreateTables(ctx, conn), err)
 	for index, step := range []struct {
 		change        SlotChange

@@ -5,11 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
-	"pgfanout/internal/base/pg"
 	"pgfanout/internal/publisher/slot"
 )
 
@@ -19,16 +17,16 @@ type SlotChange struct {
 	Next     slot.Slot `json:"next"`
 }
 
-// rewoundPrefix precedes slot.Slot.RewoundLSN in the column lost_reason.
-const rewoundPrefix = "not lost; rewound from "
+// notLostFormat stores RewoundLSN and ReleasedLSN in the column lost_reason.
+const notLostFormat = "not lost; rewound from %d; released to %d"
 
-// encodeSlot stores AnchorLSN and RewoundLSN in the columns that only a lost slot needs. A new column
+// encodeSlot stores AnchorLSN, RewoundLSN and ReleasedLSN in the columns that only a lost slot needs. A new column
 // would stop every built-in subscription to FOR ALL TABLES, whose copy of the table lacks it.
 func encodeSlot(current slot.Slot) slot.Slot {
 	if current.State != slot.StateLost {
 		current.LostLSN = current.AnchorLSN
-		if current.RewoundLSN != 0 {
-			current.LostReason = rewoundPrefix + current.RewoundLSN.String()
+		if current.RewoundLSN != 0 || current.ReleasedLSN != 0 {
+			current.LostReason = fmt.Sprintf(notLostFormat, current.RewoundLSN, current.ReleasedLSN)
 		}
 	}
 	return current
@@ -39,8 +37,8 @@ func decodeSlot(stored *slot.Slot) (err error) {
 	if stored.State == slot.StateLost {
 		return nil
 	}
-	if text, isRewound := strings.CutPrefix(stored.LostReason, rewoundPrefix); isRewound {
-		stored.RewoundLSN, err = pg.ParseLSN(text)
+	if stored.LostReason != "" {
+		_, err = fmt.Sscanf(stored.LostReason, notLostFormat, &stored.RewoundLSN, &stored.ReleasedLSN)
 	}
 	stored.AnchorLSN = stored.LostLSN
 	stored.LostLSN = 0

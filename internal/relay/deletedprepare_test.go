@@ -21,17 +21,15 @@ func TestHeldCopyTracksKeysPastDeletedPrepare(t *testing.T) {
 	requireFirstGeneration(t, top, top.Subscribers...)
 }
 
-// A subscriber that has not prepared the transaction, or has rolled it back for a copy, receives its rows by a copy.
-func TestOldPrepareInTheSliceLosesNoCurrentSlot(t *testing.T) {
+// A subscriber that has prepared the transaction needs only its verdict, unless a copy rolls it back.
+func TestOldPrepareLosesSlotOnlyIfItIsNeededAgain(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ laterSQL, verdict string }{
-		"commit":            {"SELECT", "COMMIT"},
-		"rollback":          {"SELECT", "ROLLBACK"},
-		"commit after copy": {"ALTER PUBLICATION items SET TABLE item WHERE (id <> 1), other", "COMMIT"},
-	} {
+	for _, name := range []string{"COMMIT", "ROLLBACK", "copy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			top := topology.StartForTest(t, newForeignPrepareOptions("max_log_size"))
+			options := newForeignPrepareOptions("max_log_size")
+			options.Subscriptions = options.Subscriptions[:1]
+			top := topology.StartForTest(t, options)
 			top.Publisher.MustExec(t, "BEGIN; INSERT INTO item VALUES (0); PREPARE TRANSACTION 'old'")
 			preparedLSN := markPosition(t, top)
 			for range 7 {
@@ -46,8 +44,14 @@ func TestOldPrepareInTheSliceLosesNoCurrentSlot(t *testing.T) {
 				requireNoError(t, subscriber.Applier.Start())
 			}
 			top.Subscribers[0].RequirePreparedGIDs(t, "old")
-			top.Publisher.MustExec(t, test.laterSQL)
-			top.Publisher.MustExec(t, test.verdict+" PREPARED 'old'")
+			if name == "copy" {
+				top.Publisher.MustExec(t, "ALTER PUBLICATION items SET TABLE item WHERE (id <> 1)")
+				requireLost(t, top, top.Subscribers[0], "needs the transaction that was prepared")
+				top.Publisher.MustExec(t, "COMMIT PREPARED 'old'")
+				resyncSubscriber(t, top, top.Subscribers[0])
+				return
+			}
+			top.Publisher.MustExec(t, name+" PREPARED 'old'")
 			top.RequireConverged(t)
 			top.Subscribers[0].RequirePreparedGIDs(t)
 			requireFirstGeneration(t, top, top.Subscribers...)

@@ -136,6 +136,9 @@ func (s streamSupervisor) checkStream(active *activeStream) error {
 	if !s.slots.HasAdmission(name) {
 		return errors.New("the slot has been replaced")
 	}
+	if lsn := findReleasedPrepare(current, active.options.Load()); lsn != 0 {
+		return fmt.Errorf("the slot has given up the transaction that was prepared at %s", lsn) // the next request shows whether it is still needed
+	}
 	subscription, err := s.config.findSubscription(name)
 	if err != nil {
 		return err

@@ -171,6 +171,10 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 		return err
 	}
 
+	if lsn := findReleasedPrepare(s.slots.GetSlot(name), &options); lsn != 0 {
+		reason := fmt.Sprintf("the subscriber needs the transaction that was prepared at %s again, but its change log exceeded max_slot_lag or max_log_size", lsn)
+		return s.slots.MarkLost(ctx, name, s.generation, reason, lsn)
+	}
 	// A copy can replace a Prepare entry, but another relay that has it is faster.
 	floorLSN := s.log.GetFloor()
 	requiredLSN := position.LSN
@@ -196,6 +200,21 @@ func (s *subscriptionStream) resumeSlot(ctx context.Context, options stream.Opti
 		_, err = s.slots.Update(ctx, name, func(current slot.Slot) (slot.Slot, error) { return current.Resume(s.generation, oldestLSN, position) })
 	}
 	return err
+}
+
+// findReleasedPrepare returns a Prepare entry that the slot has given up, if the stream may need more than its verdict, or 0.
+// A copy is no replacement: it lacks the rows of a table that leaves the slice before the snapshot.
+func findReleasedPrepare(current slot.Slot, options *stream.Options) pg.LSN {
+	lsns := options.PreparesToResend
+	if len(options.PendingCopies) > 0 {
+		lsns = options.PreparedLSNs
+	}
+	for _, lsn := range lsns {
+		if lsn < min(current.ReleasedLSN, current.RestartLSN) {
+			return lsn
+		}
+	}
+	return 0
 }
 
 // recordRewind stores that the request's position is of an erased history.

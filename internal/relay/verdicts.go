@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -55,7 +56,11 @@ func (o operation) findVerdicts(ctx context.Context, request protocol.VerdictReq
 	if primaryErr != nil {
 		found = o.scanVerdicts(ctx, headers)
 	}
+	orphans := o.scanOrphanedVerdicts(ctx, lsns)
 	for index, transaction := range request.Transactions {
+		if verdict, exists := orphans[transaction.LSN]; exists && datum.DecodeText(o.log.GetState(), verdict.GID) == transaction.GID {
+			verdicts[index] = verdictsByKind[verdict.Kind]
+		}
 		if header, exists := headers[transaction.LSN]; exists && o.isSameTransaction(&header, transaction) {
 			verdicts[index] = cmp.Or(found[transaction.LSN], protocol.VerdictUnknown)
 		}
@@ -106,5 +111,14 @@ func (o operation) scanVerdicts(ctx context.Context, headers map[pg.LSN]entry.He
 	for lsn, kind := range kinds {
 		verdicts[lsn] = verdictsByKind[kind]
 	}
+	return verdicts
+}
+
+// scanOrphanedVerdicts returns the verdicts of those Prepare entries that the log no longer has.
+func (o operation) scanOrphanedVerdicts(ctx context.Context, lsns []pg.LSN) map[pg.LSN]entry.Header {
+	ctx, cancel := context.WithTimeout(ctx, verdictScanTimeout)
+	defer cancel()
+	lsns = slices.DeleteFunc(slices.Clone(lsns), func(lsn pg.LSN) bool { return lsn >= o.log.GetFloor() })
+	verdicts, _ := prepares.FindVerdictsAfter(ctx, o.log, o.slots.GetSlot(o.subscription.Name).ConfirmedLSN, lsns) // the others remain unknown
 	return verdicts
 }

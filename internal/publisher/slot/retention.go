@@ -47,8 +47,8 @@ type RetentionPlan struct {
 	// Lost holds the slots that must be stored as lost. They retain their log until a later
 	// RetentionInput shows them as lost.
 	Lost []Slot
-	// Released holds the slots whose RestartLSN must be raised instead. A stream that needs a Prepare entry below
-	// it requires a copy, and any other read there fails.
+	// Released holds the slots whose RestartLSN must be raised instead. Their subscribers use two-phase commit, and so
+	// need only the verdicts of the transactions that they have prepared.
 	Released []Slot
 	// DeleteBefore is the position below which the local log may be deleted at once.
 	DeleteBefore pg.LSN
@@ -72,7 +72,7 @@ func PlanRetention(input RetentionInput) RetentionPlan {
 		}
 		released := current
 		released.RestartLSN = min(current.ConfirmedLSN, input.ReleaseLSN)
-		if released.RestartLSN > current.RestartLSN && input.findLossReason(released) == "" {
+		if current.IsTwoPhase && released.RestartLSN > current.RestartLSN && input.findLossReason(released) == "" {
 			plan.Released = append(plan.Released, released)
 		} else {
 			plan.Lost = append(plan.Lost, current.MarkLost(reason, current.RestartLSN))

@@ -47,8 +47,10 @@ type Slot struct {
 	// RewoundLSN is the highest position of an erased history that the subscriber has had, or 0. Its backups
 	// and standbys may still have such a position.
 	RewoundLSN pg.LSN `json:"rewound_lsn"`
-	LostReason string `json:"lost_reason"`
-	LostLSN    pg.LSN `json:"lost_lsn"`
+	// ReleasedLSN is the highest RestartLSN that PlanRetention has set, or 0.
+	ReleasedLSN pg.LSN `json:"released_lsn"`
+	LostReason  string `json:"lost_reason"`
+	LostLSN     pg.LSN `json:"lost_lsn"`
 }
 
 // LostError reports that a subscriber cannot continue without a new copy.
@@ -147,6 +149,7 @@ func (s Slot) MarkLost(reason string, lsn pg.LSN) Slot {
 		s.LostLSN = lsn
 		s.AnchorLSN = 0
 		s.RewoundLSN = 0
+		s.ReleasedLSN = 0
 	}
 	return s
 }

@@ -74,16 +74,10 @@ func FindHeaders(ctx context.Context, log *changelog.Log, lsns []pg.LSN) (map[pg
 // With an error it returns those that it has found so far.
 func FindVerdicts(ctx context.Context, log *changelog.Log, headers map[pg.LSN]entry.Header) (map[pg.LSN]entry.Kind, error) {
 	kinds := map[pg.LSN]entry.Kind{}
-	if len(headers) == 0 {
-		return kinds, nil
+	verdicts, err := FindVerdictsAfter(ctx, log, 0, slices.Collect(maps.Keys(headers)))
+	for lsn, verdict := range verdicts {
+		kinds[lsn] = verdict.Kind
 	}
-	firstLSN := slices.Min(slices.Collect(maps.Keys(headers)))
-	err := scanHeaders(ctx, log, firstLSN, log.GetEnd().LSN, func(header *entry.Header) bool {
-		if _, isRequested := headers[header.PrepareLSN]; isRequested && header.IsVerdict() {
-			kinds[header.PrepareLSN] = header.Kind
-		}
-		return len(kinds) < len(headers)
-	})
 	return kinds, err
 }
 
@@ -119,4 +113,21 @@ func findOldestUnresolvedLSN(ctx context.Context, log *changelog.Log, position p
 		return !isHeartbeat
 	})
 	return oldestLSN, err
+}
+
+// FindVerdictsAfter returns the entries above after that end the Prepare entries at lsns, which the log may lack, by prepare LSN.
+// With an error it returns those that it has found so far.
+func FindVerdictsAfter(ctx context.Context, log *changelog.Log, after pg.LSN, lsns []pg.LSN) (map[pg.LSN]entry.Header, error) {
+	verdicts := map[pg.LSN]entry.Header{}
+	if len(lsns) == 0 {
+		return verdicts, nil
+	}
+	lsns = slices.Sorted(slices.Values(lsns))
+	err := scanHeaders(ctx, log, max(after, lsns[0], log.GetFloor()), log.GetEnd().LSN, func(header *entry.Header) bool {
+		if _, isRequested := slices.BinarySearch(lsns, header.PrepareLSN); isRequested && header.IsVerdict() {
+			verdicts[header.PrepareLSN] = *header
+		}
+		return len(verdicts) < len(lsns)
+	})
+	return verdicts, err
 }

@@ -177,6 +177,7 @@ func (s *Store) WriteReleases(ctx context.Context, releases []slot.Slot) error {
 	_, err := s.writeBatch(ctx, func(current slot.Slot) slot.Slot {
 		if released := findSlot(releases, current.Name); released.HasSameState(current) && released.RestartLSN <= current.ConfirmedLSN {
 			current.RestartLSN = max(current.RestartLSN, released.RestartLSN)
+			current.ReleasedLSN = max(current.ReleasedLSN, released.RestartLSN)
 		}
 		return current
 	})
