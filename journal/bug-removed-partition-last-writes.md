@@ -9,7 +9,7 @@ Found by an independent test of open leads, by a model: `leads/removed_partition
 **Fix.** If the subscriber keeps its rows, the filter reads ahead, and sends the partition's changes by their earlier route before the entry's DDL.
 The decoder marks the descriptors of rows that were written after the DETACH, and those stay outside the slice. The subscription stops with
 `copy_required` if the transaction writes the partition after it has changed its columns, rewrites it, or truncates its published root.
-A TRUNCATE of the partition is a removal by its earlier bound, and stops if there is none.
+A TRUNCATE of the partition is a removal by its earlier bound, and stops if there is none. So do changes both after a DETACH and after a new ATTACH.
 
 **Test.** The scenarios with kept and insert-only partitions in `testbed/compat/testdata/partition_transactions.txt`.
 

@@ -41,16 +41,18 @@ func (f *Filter) findKeptSources() error {
 		return nil
 	}
 	f.details.keptSources = kept
-	isTruncated := map[pg.OID]bool{}
+	isTruncated, hasDetachedChanges := map[pg.OID]bool{}, map[pg.OID]bool{}
 	err := f.visitEntry(func(message entry.Message, table *schema.Table) error {
 		kind, source := message.GetKind(), f.findKeptSource(table)
 		isTruncated[table.OID] = isTruncated[table.OID] || kind == entry.MessageTruncate
 		if source == nil {
+			hasDetachedChanges[table.OID] = kept[table.OID] != nil
 			return nil
 		}
 		source.hasTruncate = source.hasTruncate || kind == entry.MessageTruncate && source.source.Actions&schema.ActionTruncate != 0
 		source.hasRows = source.hasRows || source.source.Actions&actionsByKind[kind] != 0 && table.Origin == 0 || kind == entry.MessageFailure
-		source.needsOrder = source.needsOrder || table.Origin != 0 || kind.IsRow() && table.ID != source.source.Table.ID && identifyColumns(table) != identifyColumns(source.source.Table)
+		source.needsOrder = source.needsOrder || table.Origin != 0 || hasDetachedChanges[table.OID] && kind.IsRow() ||
+			kind.IsRow() && table.ID != source.source.Table.ID && identifyColumns(table) != identifyColumns(source.source.Table)
 		return nil
 	})
 	for oid, source := range kept {
