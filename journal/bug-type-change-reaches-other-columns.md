@@ -16,3 +16,6 @@ from a local table.
 
 **Faults of the first fix.** An independent test of it, by a model (`tester-commands/label_rename_blocks_after_narrowed_column_list`), found these. A
 column that had left a column list stopped every rename. Its departure is now recorded, which a scenario of `shared_definitions.txt` shows.
+
+A table that was dropped under release 0.2.0 stopped a rename too (`TestPartitionsGetTheirParentAfterUpgrade`), so only the slice's tables count.
+A renamed field now stops like a label (`tester-commands/shared_attribute_rename_blocks_other_subscription`, `TestAFieldOfASharedTypeIsRenamedByTheOperator`).

@@ -13,3 +13,5 @@ relays must be in the file.
 **Test.** `TestUninstallRequiresProofThatTheRelaysHaveStopped`.
 
 **Cost.** None.
+
+That first refused a file whose relay was renamed. A slot of one of its subscriptions now suffices too, and `--force` overrides the check.

@@ -88,14 +88,16 @@ func (e *ddlRunner) requireOwnTypes(generator *ddl.Generator) error {
 // requireUnsharedTypes refuses statements that would change the values of others. Each subscription has its own position, so
 // none of them can rename a label for all.
 func (e *ddlRunner) requireUnsharedTypes(generator *ddl.Generator) error {
-	for _, relabeled := range generator.RelabeledTypes {
+	for _, relabeled := range slices.Concat(generator.RelabeledTypes, generator.TypesWithRenamedFields) {
 		if names, err := e.store.ListTypeWriters(e.sessionContext, relabeled.OID); err != nil {
 			return err
 		} else if len(names) > 0 {
-			return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed a label of type %s, whose values the subscriptions %q also write; "+
+			return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed a label or a field of type %s, whose values the subscriptions %q also write; "+
 				"wait until each of those has stopped at the same transaction, and then rename it once", relabeled.Name, names).
 				WithRepairSQL(ddl.FormatScript(generator.Statements))
 		}
+	}
+	for _, relabeled := range generator.RelabeledTypes {
 		if err := e.requireSourceType(relabeled, generator); err != nil {
 			return err
 		}
@@ -116,12 +118,20 @@ func (e *ddlRunner) requireUnsharedTypes(generator *ddl.Generator) error {
 func (e *ddlRunner) requireSourceType(relabeled *ddl.Type, generator *ddl.Generator) error {
 	users, err := e.store.ListTypeUsers(e.sessionContext, relabeled.OID)
 	isFollowing := map[string]bool{}
-	var columns []string
 	for _, user := range users {
 		isFollowing[user.Description] = isFollowing[user.Description] || ddl.HasSourceType(e.messageChanges, relabeled, user)
-		columns = append(columns, user.Description)
 	}
-	if columns = slices.DeleteFunc(columns, func(column string) bool { return isFollowing[column] }); len(columns) == 0 {
+	if users = slices.DeleteFunc(users, func(user store.TypeUser) bool { return isFollowing[user.Description] }); len(users) == 0 {
+		return err
+	}
+	slice, err := e.listSliceTables() // release 0.2 did not record that a table has left it
+	var columns []string
+	for _, user := range users {
+		if containsTable(slice, toUTF8(e.info.Encoding, user.Quote())) {
+			columns = append(columns, user.Description)
+		}
+	}
+	if len(columns) == 0 {
 		return err
 	}
 	return failure.New(failure.CodeSubscriberSchema, "the publisher has renamed a label of type %s, which it does not publish as the type of: %s; "+

@@ -98,7 +98,8 @@ func TestUninstallRequiresProofThatTheRelaysHaveStopped(t *testing.T) {
 	requireRefusal(top.Relays[0].Address, unusedAddress, "relay relay1 is running")
 	top.Relays[0].Kill()
 	waitForRelayDisconnection(t, top)
-	requireRefusal("relay1", "trial", "which this configuration lacks")
+	top.ConfigPath = writeChangedConfig(t, top, "relay1", "renamed")
+	requireRefusal("name = 'replica'", "name = 'trial'", "which this configuration lacks")
 	requireCommand(t, top, "uninstall", 0)
 }
 

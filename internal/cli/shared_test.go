@@ -8,7 +8,8 @@ import (
 
 // startSharedDatabase replicates the tables ticket and alert to one database, by the subscriptions replica and second.
 func startSharedDatabase(t *testing.T) *topology.Topology {
-	options := newOptions("CREATE TYPE level AS ENUM ('medium', 'high'); CREATE TABLE ticket (id int PRIMARY KEY, priority level); CREATE TABLE alert (LIKE ticket INCLUDING ALL)")
+	options := newOptions(`CREATE TYPE level AS ENUM ('medium', 'high'); CREATE TYPE size AS (width int);
+		CREATE TABLE ticket (id int PRIMARY KEY, priority level, size size); CREATE TABLE alert (LIKE ticket INCLUDING ALL)`)
 	options.PublisherSQL = "CREATE PUBLICATION everything FOR TABLE ticket; CREATE PUBLICATION alerts FOR TABLE alert"
 	top := topology.StartForTest(t, options)
 	second, err := top.AddSubscriber(t.Context(), topology.Subscription{
@@ -55,4 +56,16 @@ func TestVerifyFindsExtraRowsBesideAFormerBuiltInSubscription(t *testing.T) {
 	top.Subscribers[0].MustExec(t, "CREATE SUBSCRIPTION former CONNECTION $$"+top.Publisher.GetDSN()+
 		"$$ PUBLICATION everything WITH (enabled = false, create_slot = false, slot_name = NONE, copy_data = false); INSERT INTO item VALUES (1)")
 	requireDifferences(t, top, "public.item extra (id)=(1)")
+}
+
+func TestAFieldOfASharedTypeIsRenamedByTheOperator(t *testing.T) {
+	t.Parallel()
+	top := startSharedDatabase(t)
+	const renameSQL = "ALTER TYPE size RENAME ATTRIBUTE width TO breadth"
+	top.Publisher.MustExec(t, renameSQL)
+	top.RequireState(t, "replica", "blocked")
+	top.RequireState(t, "second", "blocked")
+	top.Subscribers[0].MustExec(t, renameSQL)
+	top.Publisher.MustExec(t, "INSERT INTO alert VALUES (1, NULL, '(3)')")
+	waitForValue(t, top.Subscribers[0].Database, "SELECT (size).breadth FROM alert", "3")
 }

@@ -56,7 +56,7 @@ or a prepared transaction is in doubt.`,
 		}),
 	}
 	command.Flags().BoolVar(&u.isDryRun, "dry-run", false, "only list what would be removed")
-	command.Flags().BoolVar(&u.isForced, "force", false, "roll back the transactions in doubt")
+	command.Flags().BoolVar(&u.isForced, "force", false, "roll back the transactions in doubt, and remove the slots of a stopped configuration of other names")
 	return command
 }
 
@@ -93,7 +93,7 @@ func (u *uninstallation) planRemovals(ctx context.Context, cfg *config.Config) e
 		return err
 	}
 	for _, host := range hosts {
-		if err := u.planHost(ctx, host, listRelayNames(cfg)); err != nil {
+		if err := u.planHost(ctx, host, cfg); err != nil {
 			return fmt.Errorf("publisher %s: %w", host, err)
 		}
 	}
@@ -185,7 +185,7 @@ func (u *uninstallation) planSubscriber(ctx context.Context, relays *relayset.Se
 	return nil
 }
 
-func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, relayNames []string) error {
+func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg *config.Config) error {
 	conn, err := host.Connect(ctx, nil)
 	if err != nil {
 		return err
@@ -209,22 +209,25 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, rel
 	}
 	hasTables, err := publisher.HasTables(ctx, conn)
 	if hasTables {
-		err = requireOwnRelays(ctx, conn, relayNames)
+		if !u.isForced {
+			err = requireOwnRelays(ctx, conn, cfg)
+		}
 		u.addRemoval(func(ctx context.Context) error { return publisher.DropTables(ctx, conn) }, "the schema pgfanout on %s", host)
 	}
 	return err
 }
 
-// requireOwnRelays refuses a publisher on which only the relays of another configuration have registered.
-func requireOwnRelays(ctx context.Context, conn *pgx.Conn, relayNames []string) error {
+// requireOwnRelays refuses a publisher that has only the relays and slots of another configuration.
+func requireOwnRelays(ctx context.Context, conn *pgx.Conn, cfg *config.Config) error {
 	var registered []string
-	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT name FROM pgfanout.relays ORDER BY 1)").Scan(&registered); err != nil {
+	const query = "SELECT ARRAY(SELECT name FROM pgfanout.relays WHERE NOT EXISTS (SELECT FROM pgfanout.slots WHERE name = ANY ($1)) ORDER BY 1)"
+	if err := conn.QueryRow(ctx, query, listSubscriptionNames(cfg)).Scan(&registered); err != nil {
 		return err
 	}
-	if len(registered) == 0 || slices.ContainsFunc(registered, func(name string) bool { return slices.Contains(relayNames, name) }) {
+	if len(registered) == 0 || slices.ContainsFunc(registered, func(name string) bool { return slices.Contains(listRelayNames(cfg), name) }) {
 		return nil
 	}
-	return fmt.Errorf("its slots belong to the relays %q, which this configuration lacks; run the command with their configuration", registered)
+	return fmt.Errorf("its slots belong to the relays %q, which this configuration lacks; run the command with their configuration, or pass --force", registered)
 }
 
 func (u *uninstallation) runRemovals(ctx context.Context) error {

@@ -76,8 +76,8 @@ type Generator struct {
 	FormerGeneratedColumns []store.ColumnID
 	// LocalTypes lists the types that would have to change, and that the subscription does not own.
 	LocalTypes []*Type
-	// RelabeledTypes and ReducedTypes list the types of which Statements rename a label or drop a field.
-	RelabeledTypes, ReducedTypes []*Type
+	// These list the types of which Statements rename a label, rename a field or drop a field.
+	RelabeledTypes, TypesWithRenamedFields, ReducedTypes []*Type
 	// ConflictingTypes lists the local types that have the name of a different type of the publisher.
 	ConflictingTypes []*Type
 }

@@ -115,6 +115,7 @@ func (g *Generator) renameFields(change *schema.TableChange, before, after *sche
 		if field.Type != nil && position >= 0 && !slices.Contains(existing.Fields, field.Name) && g.mayAlterType(change, after) {
 			g.addStatement("ALTER TYPE %s RENAME ATTRIBUTE %s TO %s", existing.Name.Quote(), pg.QuoteIdentifier(existing.Fields[position]), pg.QuoteIdentifier(field.Name))
 			existing.Fields[position] = field.Name
+			g.TypesWithRenamedFields = append(g.TypesWithRenamedFields, existing)
 		}
 	}
 }

@@ -42,13 +42,15 @@ type TypeUser struct {
 	schema.TableName
 }
 
-// ListTypeUsers omits the retired columns, and those of GetUnlistedColumnSQL.
+// ListTypeUsers omits the retired columns, those that an applier has created with the publisher's type, and those of GetUnlistedColumnSQL.
 func (s *Store) ListTypeUsers(ctx context.Context, typeOID pg.OID) ([]TypeUser, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT description, attname, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname
 		FROM (`+typeUsersSQL+`) users JOIN pg_class c ON c.oid = table_oid WHERE id = $2 AND NOT EXISTS (
 			WITH RECURSIVE ancestors (member) AS (SELECT c.oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = member)
 			SELECT FROM ancestors JOIN pgfanout.former_columns f ON f.table_oid = member JOIN pg_attribute a ON (attrelid, a.attnum) = (member, f.attnum)
 			WHERE is_dropped AND a.attname = users.attname)
+		AND NOT EXISTS (SELECT FROM pgfanout.created_columns k JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, k.attnum)
+			WHERE k.table_oid = c.oid AND a.attname = users.attname)
 		AND NOT EXISTS (SELECT FROM pgfanout.former_columns f JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, source_oid::int8)
 			WHERE f.table_oid = c.oid AND source_attnum = $3 AND a.attname = users.attname)`, typeOID, s.ID, unlistedSourceNumber) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[TypeUser])

@@ -39,6 +39,9 @@ func ResolveTableNames(ctx context.Context, cfg *config.Config, subscription *co
 	if err != nil {
 		return nil, err
 	}
+	if stop != nil && stop.Code == failure.CodeCopyRequired && stop.Table != (schema.TableName{}) && !slices.Contains(candidates, stop.Table) {
+		candidates = append(candidates, stop.Table) // it was dropped before its first copy
+	}
 	if cfg.Publisher.DSN == "" {
 		return matchTables(candidates, typed)
 	}
