@@ -10,4 +10,4 @@
 
 **Test.** The scenario "replicated DDL runs no function of an owner with the applier's role".
 
-**Cost.** The owner needs `USAGE` on the new type of a column.
+**Cost.** If the table or any domain calls a less privileged role's function, the owner needs `USAGE` on the new type of a column and its schema. Otherwise a statement that the owner may not run is repeated with the applier's role.

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"slices"
+
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/apply/ddl"
@@ -24,17 +26,51 @@ func (e *ddlRunner) loadOwner(table pg.OID) (*target.Table, error) {
 	return target.LoadOwner(e.sessionContext, e.store.Conn, name)
 }
 
-// confineStatement returns sql itself if table is 0.
-func (e *ddlRunner) confineStatement(table pg.OID, sql string) (string, error) {
-	if table == 0 {
-		return sql, nil
+// executeScan is ddl.Execute as the owner of statement.ScannedTable. If the table calls no function and that role lacks a
+// privilege, such as the ownership of a partition, the applier's role runs the statement.
+func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error) {
+	execute := func(sql string, ignoredStates ...string) (error, error) {
+		return ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(statement.IgnoredStates, ignoredStates)})
 	}
-	owner, err := e.loadOwner(table)
+	if statement.ScannedTable == 0 {
+		return execute(statement.SQL)
+	}
+	owner, err := e.loadOwner(statement.ScannedTable)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return owner.ConfineStatement(sql, false), nil
+	if !owner.IsConfined() || owner.HasCode() {
+		return execute(owner.ConfineStatement(statement.SQL, false))
+	}
+	ignoredErr, err = execute(owner.ConfineStatement(statement.SQL, false), sqlconn.CodeInsufficientPrivilege)
+	if err != nil || !sqlconn.HasErrorCode(ignoredErr, sqlconn.CodeInsufficientPrivilege) {
+		return ignoredErr, err
+	}
+	// The lock prevents the owner from adding a call.
+	if _, err = e.store.Conn.Exec(e.sessionContext, "LOCK TABLE "+owner.Source.Name.Quote()+" IN SHARE UPDATE EXCLUSIVE MODE"); err != nil {
+		return nil, err
+	}
+	var hasDomainCode bool
+	err = sqlconn.RunInTransaction(e.sessionContext, e.store.Conn, "SET LOCAL search_path = pg_catalog", func() error {
+		return e.store.Conn.QueryRow(e.sessionContext, domainCodeQuery).Scan(&hasDomainCode)
+	})
+	if err == nil {
+		owner, err = e.loadOwner(statement.ScannedTable)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if owner.HasCode() || hasDomainCode {
+		return execute(owner.ConfineStatement(statement.SQL, false))
+	}
+	return execute(statement.SQL)
 }
+
+// domainCodeQuery finds a domain that calls a less privileged role's function. A conversion can introduce it to a table.
+const domainCodeQuery = `SELECT EXISTS (SELECT FROM pg_constraint c JOIN pg_depend d ON d.classid = 'pg_constraint'::regclass AND d.objid = c.oid
+	LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.refobjid
+	JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
+	WHERE c.contypid <> 0 AND NOT pg_has_role(p.proowner, current_user, 'USAGE'))`
 
 // hasRowsIn reports whether rowsSQL, the text after FROM in a query of table, selects a row.
 func (e *ddlRunner) hasRowsIn(table pg.OID, rowsSQL string) (hasRows bool, err error) {

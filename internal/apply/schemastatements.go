@@ -115,11 +115,7 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 	if statement.IsConversion {
 		return e.executeConversion(statement)
 	}
-	sql, err := e.confineStatement(statement.ScannedTable, statement.SQL)
-	if err != nil {
-		return err
-	}
-	ignoredErr, err := ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: statement.IgnoredStates})
+	ignoredErr, err := e.executeScan(statement)
 	if err == nil && !statement.IsInternal {
 		e.logStatement(statement.SQL, ignoredErr)
 	}
@@ -134,11 +130,10 @@ func (e *ddlRunner) tryStatement(sql string) (refusal, err error) { return e.try
 
 // tryScan is tryStatement for a statement with a ddl.Statement.ScannedTable.
 func (e *ddlRunner) tryScan(table pg.OID, sql string) (refusal, err error) {
-	confinedSQL, err := e.confineStatement(table, sql)
-	if err != nil {
-		return nil, err
+	refusal, err = e.executeScan(ddl.Statement{SQL: sql, ScannedTable: table, IgnoredStates: []string{ddl.AnyState}})
+	if refusal != nil && !isRefusal(refusal) {
+		return nil, refusal
 	}
-	refusal, err = tryStatement(e.sessionContext, e.store.Conn, confinedSQL)
 	if refusal == nil && err == nil {
 		e.logStatement(sql, nil)
 	}
