@@ -31,6 +31,7 @@ func TestCopyStopsAtDeletedPrepare(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ actions, laterSQL string }{
 		"insert-only table": {"insert", "DELETE FROM shared.outbox"},
+		"dropped table":     {"insert, update, delete, truncate", "DROP TABLE shared.outbox"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

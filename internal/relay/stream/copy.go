@@ -52,6 +52,9 @@ func (w *switchWriter) writeSwitch(ctx context.Context) error {
 	if len(staged) != len(selected.targets) || slices.ContainsFunc(selected.targets, isMissing) {
 		return protocol.NewError(protocol.CodeCopyOutdated, "the published tables changed during the copy")
 	}
+	if err = w.checkDepartedTables(ctx, selected, end.LSN); err != nil {
+		return w.classifyCopyError(err)
+	}
 	if !w.IsHeld() {
 		if err = w.sendEntries(ctx, end.LSN); err != nil {
 			return err

@@ -75,10 +75,9 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 		keepsPartitions: w.KeepsPartitions, snapshot: snapshot, targets: map[pg.OID]*publication.Table{},
 		descriptors: map[schema.TableID]*schema.Table{}, sources: map[pg.OID]*omittedRows{}, seed: maphash.MakeSeed(),
 	}
-	startLSN := w.Position
+	startLSN := w.getOmissionLSN()
 	isRequested := nameSet{}
 	for _, pending := range w.PendingCopies {
-		startLSN = min(startLSN, cmp.Or(pending.LSN, startLSN))
 		isRequested[pending.Table] = pending.IsRequested
 	}
 	for index, target := range selected.targets {
@@ -97,23 +96,34 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 		return err
 	}
 	finder.filter = publication.NewFilter(w.Publications, state, nil)
-	readChanges := func(next messageHandler) error {
-		r := buildResolver(ctx, w.getLogSource(), next)
-		r.canCopyAnyTable = true
-		return readRange(ctx, w.getLogSource(), startLSN, endLSN, r.processMessages)
-	}
-	if err = readChanges(func(messages []byte) error { return entry.ForEachMessage(messages, finder.observeMessage) }); err != nil {
+	if err = w.readOmittedEntries(ctx, startLSN, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, finder.observeMessage) }); err != nil {
 		return err
 	}
 	isKept, err := finder.listKeptChanges()
 	if err != nil || len(isKept) == 0 {
 		return err
 	}
-	return readChanges(newMessageFilter(func(message entry.Message) (bool, error) {
+	return w.readOmittedEntries(ctx, startLSN, endLSN, newMessageFilter(func(message entry.Message) (bool, error) {
 		err := finder.current.observeMessage(message, &finder.header)
 		kind := message.GetKind()
 		return kind == entry.MessageBegin || kind == entry.MessageEnd || kind == entry.MessageTable || kind.IsRow() && isKept[finder.current], err
 	}, newFilterHandler(publication.NewFixedFilter(w.Publications, selected.state, names), newUnwrapper(next))))
+}
+
+// getOmissionLSN returns the LSN from which the stream has omitted changes for the pending copies.
+func (w *switchWriter) getOmissionLSN() pg.LSN {
+	lsn := w.Position
+	for _, pending := range w.PendingCopies {
+		lsn = min(lsn, cmp.Or(pending.LSN, lsn))
+	}
+	return lsn
+}
+
+// readOmittedEntries passes the resolved log to next. A ChangedTables message replaces the rows of a deleted Prepare entry.
+func (w *switchWriter) readOmittedEntries(ctx context.Context, startLSN, endLSN pg.LSN, next messageHandler) error {
+	r := buildResolver(ctx, w.getLogSource(), next)
+	r.canCopyAnyTable = true
+	return readRange(ctx, w.getLogSource(), startLSN, endLSN, r.processMessages)
 }
 
 func newKeptRowsFailure(target *publication.Table) error {
