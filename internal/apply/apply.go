@@ -56,7 +56,7 @@ type applier struct {
 
 	epoch              store.Epoch
 	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs
-	hasRecovered       bool
+	recoveredTimeline  *pg.TimelineID   // the subscriber's at the last recovery, or nil
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder

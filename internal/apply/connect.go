@@ -65,8 +65,8 @@ func (c *connector) joinSession(settings string) (*pgx.Conn, error) {
 	if err = c.store.Join(ctx, conn, c.epoch); err == nil {
 		err = sqlconn.SetEncoding(ctx, conn, c.encoding)
 	}
-	if err == nil && settings != "" {
-		_, err = conn.Exec(ctx, settings)
+	if err == nil {
+		_, err = conn.Exec(ctx, sqlconn.FormatEventTriggerSuppression(false)+settings)
 	}
 	if err != nil {
 		sqlconn.Close(conn)

@@ -104,6 +104,12 @@ func (m *monitor) checkAll(ctx context.Context) error {
 		if err := m.activity.checkXminAge(ctx, m.conn); err != nil {
 			return err
 		}
+		// A model that is outdated can still refer to one.
+		if !hasChanged && !m.progress.isCopying() {
+			if err := store.DropUnusedExecutors(ctx, m.conn); err != nil {
+				return err
+			}
+		}
 		m.nextTableCheck = time.Now().Add(max(tableCheckInterval, 50*time.Since(start)))
 	}
 	if err := m.progress.flushShare.addSample(ctx, m.conn, m.activity); err != nil {

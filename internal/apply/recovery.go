@@ -67,8 +67,10 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	if err != nil {
 		return nil, err
 	}
-	// A running applier connects between the two starts.
-	crashState.MayHaveRestoredPrepares = crashState.MayHaveRestoredPrepares && !a.hasRecovered
+	// A promoted standby looks like a server that has crashed and restarted.
+	timeline := a.subscriberTimeline.latest.Timeline
+	wasPromoted := a.recoveredTimeline != nil && *a.recoveredTimeline != timeline
+	crashState.MayHaveRestoredPrepares = crashState.MayHaveRestoredPrepares && !wasPromoted
 	crashState.MayHaveLostPrepares = crashState.MayHaveLostPrepares || a.catalogLocks.hasRolledBack
 	sequencer, err := order.Recover(ctx, order.Options{
 		Store: subscriberStore, RunWithTimeout: control.runWithTimeout, Memory: &a.memory, CrashState: crashState,
@@ -84,7 +86,7 @@ func (a *applier) readState(ctx context.Context, control *controlConnection) (*r
 	if err != nil {
 		return nil, err
 	}
-	a.hasRecovered = true
+	a.recoveredTimeline = &timeline
 	a.catalogLocks.hasRolledBack = false
 	if err = a.files.checkTables(ctx, subscriberStore.Conn, subscriberStore.ID); err != nil {
 		return nil, err

@@ -147,6 +147,9 @@ func (s *session) openStore(ctx context.Context, conn *pgx.Conn) (*recoveredStat
 	if err := requireSessionPooling(ctx, conn, s.subscription); err != nil {
 		return nil, err
 	}
+	if _, err := conn.Exec(ctx, sqlconn.FormatEventTriggerSuppression(false)); err != nil {
+		return nil, err
+	}
 	subscriberStore, err := store.Open(ctx, conn, s.subscription.Name)
 	if err != nil {
 		return nil, err

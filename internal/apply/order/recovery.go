@@ -80,7 +80,9 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	}
 	isInterrupted := func(t *transaction) bool {
 		_, exists := own[t.LSN]
-		return t.actual == adopted && t.recorded != unrecorded || options.MayHaveLostPrepares && t.actual == prepared && !exists
+		// One that is recorded as unprepared may be a lost one that a restart has restored; see CrashState.
+		mayBeRestored := t.isAhead() && t.recorded != unrecorded
+		return t.actual == adopted && t.recorded != unrecorded || mayBeRestored || options.MayHaveLostPrepares && t.actual == prepared && !exists
 	}
 	if err = s.rollBackPrepares(append(releasedLSNs, s.table.listLSNs(isInterrupted)...), released); err != nil {
 		return nil, err

@@ -46,6 +46,12 @@ func (id ID) DeleteDanglingRecords(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
+// DropUnusedExecutors lets an operator drop the former owner of a table.
+func DropUnusedExecutors(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SELECT pgfanout.drop_unused_executors()")
+	return err
+}
+
 // AcceptTable makes the next CheckTableFiles take a replicated table as complete.
 func (id ID) AcceptTable(ctx context.Context, conn *pgx.Conn, table schema.TableName) error {
 	_, err := conn.Exec(ctx, "SELECT pgfanout.accept_table(table_oid) FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2::text::regclass",

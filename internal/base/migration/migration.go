@@ -21,6 +21,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/base/sqlconn"
 )
 
 // functionsName is the name under which the history table holds the digest of the functions.
@@ -83,7 +84,7 @@ func (s *Schema) applyPendingSteps(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	// CREATE SCHEMA IF NOT EXISTS would need the CREATE privilege on the database even if the schema exists.
-	_, err = conn.Exec(ctx, `SET LOCAL lock_timeout = '1s'; SET LOCAL default_table_access_method = heap;
+	_, err = conn.Exec(ctx, sqlconn.FormatEventTriggerSuppression(true)+`SET LOCAL lock_timeout = '1s'; SET LOCAL default_table_access_method = heap;
 		DO $$ BEGIN
 			IF NOT EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout') THEN CREATE SCHEMA pgfanout; END IF;
 		END $$;

@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"pgfanout/internal/base/sqlconn"
 )
 
 var createTablePattern = regexp.MustCompile(`CREATE (?:UNLOGGED )?TABLE (?:IF NOT EXISTS )?(pgfanout\.\w+)`)
@@ -50,7 +52,7 @@ func (s *Schema) Remove(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';"
+	script := s.LockSQL + "; SET LOCAL lock_timeout = '10s';" + sqlconn.FormatEventTriggerSuppression(true)
 	var functionNames []string
 	for _, file := range functions {
 		for _, match := range functionNamePattern.FindAllStringSubmatch(file.sql, -1) {

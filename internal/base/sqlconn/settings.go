@@ -136,3 +136,10 @@ func GetBackendPID(conn *pgconn.PgConn) uint32 { return conn.CustomData()[backen
 
 // IsPooled reports whether a configured connection passes through a connection pooler.
 func IsPooled(conn *pgconn.PgConn) bool { return GetBackendPID(conn) != conn.PID() }
+
+// FormatEventTriggerSuppression returns a statement after which DDL fires no ordinary event trigger, if the role may have that.
+// The function of such a trigger can depend on a search_path that pgfanout's connections lack.
+func FormatEventTriggerSuppression(isLocal bool) string {
+	return fmt.Sprintf(`SELECT pg_catalog.set_config('session_replication_role', 'replica', %t)
+		WHERE pg_catalog.has_parameter_privilege('session_replication_role', 'SET');`, isLocal)
+}

@@ -52,6 +52,25 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Drops the executors of the roles that own nothing else in the database, since they would prevent DROP ROLE.
+CREATE OR REPLACE FUNCTION pgfanout.drop_unused_executors() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+DECLARE
+    executor regprocedure;
+BEGIN
+    FOR executor IN WITH executors AS MATERIALIZED (SELECT oid, proowner FROM pg_proc WHERE proname LIKE 'execute\_as\_owner\_%' AND pronamespace = 'pgfanout'::regnamespace)
+        -- pg_shdepend omits the predefined roles.
+        SELECT oid FROM executors WHERE proowner >= 16384 AND NOT EXISTS (SELECT FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND refobjid = proowner
+            AND deptype = 'o' AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+            AND (classid <> 'pg_proc'::regclass OR objid NOT IN (SELECT oid FROM executors)) OFFSET 0)
+    LOOP
+        EXIT WHEN NOT pg_try_advisory_xact_lock('pgfanout'::regnamespace::int, 0);
+        SET LOCAL synchronous_commit = off;
+        EXECUTE format('DROP FUNCTION %s', executor);
+    END LOOP;
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR lock_not_available OR dependent_objects_still_exist THEN
+    -- It belongs to another applier's role, or that applier has just dropped it.
+END $$;
+
 -- Gives the transaction the search_path of any other session of the role, on which the subscriber's own functions can depend.
 CREATE OR REPLACE FUNCTION pgfanout.set_user_search_path() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
