@@ -3,6 +3,7 @@ package compat
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -33,9 +34,10 @@ func (c *logComparison) readLog(ctx context.Context, top *topology.Topology) err
 // compare compares the collected entries with pgoutput, which also publishes the relay's own tables.
 func (c *logComparison) compare(ctx context.Context, statistics *Statistics) error {
 	expected, err := c.recorder.ReadExpected(ctx)
-	// The server's own decoding fails on some WAL, with errors such as "could not map filenumber".
+	// The server's own decoding fails on some WAL, with this error. Version 15 says "filenode".
 	const internalError = "XX000"
-	if serverErr, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverErr.Code == internalError {
+	if serverErr, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && serverErr.Code == internalError &&
+		(strings.HasPrefix(serverErr.Message, "could not map filenumber") || strings.HasPrefix(serverErr.Message, "could not map filenode")) {
 		statistics.PgoutputFailureCount.Add(1)
 		return nil
 	} else if err != nil {

@@ -51,7 +51,8 @@ func TestOwnerCodeIsConfined(t *testing.T) {
 			{"p> TRUNCATE " + strings.TrimSuffix(formatForAll("%s,"), ",")},
 			{"p> " + formatForAll("INSERT INTO %s VALUES (1, 1), (2, 2);")},
 			{"p> " + formatForAll("ALTER TABLE %s ADD token float8 DEFAULT random();")},
-			{"kill applier", "p> " + formatForAll("UPDATE %s SET quantity = quantity + 10; INSERT INTO %[1]s VALUES (3, 3);"), "pgfanout resync copy", "start"},
+			{"kill applier", "p> " + formatForAll("UPDATE %s SET quantity = quantity + 10; INSERT INTO %[1]s VALUES (3, 3);"), "pgfanout resync copy", "start",
+				"stop whether their keys were changed or reused", "repair"},
 			{"s> " + formatForAll("DELETE FROM %s WHERE id = 1;"), "pgfanout repair copy"},
 		} {
 			s.runSteps(resetCallCount)

@@ -99,6 +99,9 @@ func (r *copyRound) runCase(ctx context.Context, index int) {
 		r.executeSQL(ctx, r.top.Publisher, "ALTER PUBLICATION $name SET TABLE $name "+
 			chooseItem(r.random, "", "WHERE (region = 1)", "WHERE (region = 2)", "WHERE (region = 1 OR region = 2)", "WHERE (region <> 1)"))
 		r.changeRows(ctx)
+		if !r.subscriber.Applier.IsRunning() && drawPercent(r.random, 40) {
+			r.runStep("-- resync", func() error { return r.requestResync(ctx) })
+		}
 		r.runStep("-- comparison", func() error { return r.compareSubscriber(ctx, false) })
 		r.executeSQL(ctx, r.subscriber.Database, `DO $$ BEGIN ASSERT NOT EXISTS (SELECT FROM $name t LEFT JOIN noted USING (token)
 			WHERE note IS DISTINCT FROM noted.token), 'a row has lost its note, or has that of another'; END $$`)
@@ -190,7 +193,7 @@ func (r *copyRound) changeRows(ctx context.Context) {
 }
 
 // compareSubscriber follows the remedies for a duplicate key, for a replaced table, and with allowsResync for a copy that committed
-// before the configuration changed. A resync pairs rows by their present keys, so it must precede the first note.
+// before the configuration changed. It never confirms the pairing of a resync, which would move notes.
 func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) error {
 	lsn, err := r.top.MarkPosition(ctx)
 	if err = errors.Join(err, r.subscriber.Applier.Start()); err != nil {
@@ -204,21 +207,25 @@ func (r *copyRound) compareSubscriber(ctx context.Context, allowsResync bool) er
 			return err
 		}
 		actual := status.GetSubscription("copy")
-		switch code := actual.Failure.Code; {
+		code, isUnpaired := actual.Failure.Code, strings.Contains(actual.Failure.RepairSQL, "pairing_consents")
+		if isUnpaired {
+			code = failure.CodeCopyRequired
+		}
+		switch {
 		case actual.State == "streaming" && actual.AppliedLSN >= lsn, repairErr != nil:
 			return nil
 		case isRepaired[code]:
 		case code == failure.CodeSubscriberSchema:
 			r.log = append(r.log, "copy> "+actual.Failure.RepairSQL)
 			repairErr = r.subscriber.Exec(ctx, actual.Failure.RepairSQL)
-		case code == failure.CodeCopyRequired && r.hasSuccessor:
+		case code == failure.CodeCopyRequired && (r.hasSuccessor || isUnpaired):
 			r.log = append(r.log, "-- delete the subscriber's rows")
 			repairErr = r.subscriber.Exec(ctx, r.replacer.Replace("DELETE FROM $name; DELETE FROM noted"))
 		case code == failure.CodeSlotDefinition && allowsResync:
 			r.statistics.ResyncCount.Add(1)
 			repairErr = r.requestResync(ctx)
 		}
-		isRepaired[actual.Failure.Code] = true
+		isRepaired[code] = true
 		return errors.Join(r.subscriber.Applier.Start(), fmt.Errorf("expected state streaming and applied_lsn >= %s, actual %+v", lsn, actual))
 	})
 	if err = errors.Join(err, repairErr); err != nil {

@@ -300,6 +300,8 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 			stop := topology.SubscriptionStatus{Name: name, Error: actual.Error, ErrorLSN: actual.ErrorLSN}
 			match := documentedStopPattern.FindStringSubmatch(actual.Error)
 			switch {
+			case match != nil && !r.isExplainedByCase(actual.Error):
+				stopErr = fmt.Errorf("no statement explains the stop: %w", pendingErr)
 			case match != nil && !repaired[stop]:
 				repaired[stop] = true
 				table := match[1]
@@ -307,7 +309,7 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 					table = actual.Failure.Table.String()
 				}
 				stopErr = r.resyncTable(ctx, name, table)
-			case r.isExplainedByLocalObject(actual.Error), strings.Contains(actual.Error, "a resync cannot tell whether their keys"):
+			case r.isExplainedByCase(actual.Error):
 				if !repaired[stop] {
 					repaired[stop] = true
 					stopErr = r.followRemedy(ctx, actual)
@@ -322,27 +324,6 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 		return pendingErr
 	})
 	return errors.Join(err, stopErr)
-}
-
-// localObjectStops has the stops that protect the types and columns of a subscriber's own tables, each with the statements that can cause it.
-var localObjectStops = map[string]*regexp.Regexp{
-	"subscriber's own type":                             regexp.MustCompile("ALTER TYPE"), // of a table or column that is prepared, but not published
-	"may have exchanged the keys":                       regexp.MustCompile(`" TYPE |random\(\) < 2`),
-	"keys may have changed while it was unlogged":       regexp.MustCompile("SET UNLOGGED"),
-	"another table of the publisher has taken its name": regexp.MustCompile("DROP TABLE|SET UNLOGGED|SET SCHEMA"), // also from a publication
-}
-
-// isExplainedByLocalObject reports whether message is one of localObjectStops, and names a case that has its cause.
-func (r *round) isExplainedByLocalObject(message string) bool {
-	for fragment, causePattern := range localObjectStops {
-		if strings.Contains(message, fragment) {
-			return slices.ContainsFunc(r.scripts, func(s *script) bool {
-				return s.hasOwnSubscriberTables && caseIndexPattern.FindString(s.namespace) == caseIndexPattern.FindString(message) &&
-					slices.ContainsFunc(s.log, causePattern.MatchString)
-			})
-		}
-	}
-	return false
 }
 
 // followRemedy runs the repair SQL of a stop, or else copies its table.

@@ -244,8 +244,15 @@ func (l *loader) inspectTable(ctx context.Context, table *stagedTable, destinati
 	} else if err != nil {
 		return err
 	}
+	// The applier's role writes a mapped staging table.
+	hasOwnerCode := destination.IsConfined()
+	if hasOwnerCode {
+		if hasOwnerCode, err = target.NewCopyGenerator(destination).HasOwnerCode(ctx, l.Conn); err != nil {
+			return err
+		}
+	}
 	// Schema changes before the snapshot may still convert the table's columns.
-	if !destination.IsConfined() && (l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes()) {
+	if !hasOwnerCode && (l.Policy.IsInitial && !destination.LacksLabel() || destination.HasSourceTypes()) {
 		table.setDestination(destination)
 	}
 	history, err := l.Policy.StoreID.ReadTableHistory(ctx, l.Conn, destination.OID)
@@ -325,6 +332,9 @@ func (l *loader) inspectStagingTables(ctx context.Context, result *Result, table
 		table.needsStatistics = len(table.staging.Ranges) > 0 && (result.ShouldSwap || table.getSize() >= minRangeSize)
 		table.model, err = models.loadModel(ctx, descriptors[index])
 		if err == nil {
+			err = l.requireNoOwnerCode(ctx, table)
+		}
+		if err == nil {
 			err = l.createKeyTable(ctx, table, snapshotID)
 		}
 		if err == nil && result.ShouldSwap {
@@ -343,6 +353,17 @@ func (l *loader) inspectStagingTables(ctx context.Context, result *Result, table
 		}
 	}
 	return err
+}
+
+// requireNoOwnerCode drops a mapped staging table that has code which the owner has added since inspectTable, and ends the round.
+func (l *loader) requireNoOwnerCode(ctx context.Context, table *stagedTable) error {
+	if table.destination == nil || !table.destination.IsConfined() {
+		return nil
+	}
+	if hasCode, err := target.NewCopyGenerator(table.model).HasOwnerCode(ctx, l.Conn); !hasCode {
+		return err
+	}
+	return cmp.Or(store.DropStaging(ctx, l.Conn, table.staging), error(protocol.NewError(protocol.CodeCopyOutdated, "%s", redefinedReason)))
 }
 
 func (l *loader) createStaging(ctx context.Context, table *stagedTable, snapshotID protocol.SnapshotID, rangeSize int64, shouldSwap bool) error {

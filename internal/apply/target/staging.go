@@ -53,15 +53,15 @@ func GetUnmappedStagingSQL(source *schema.Table, name string) string {
 func FormatUnmappedColumn(column schema.Column) string {
 	typeName := "text"
 	baseType := column.Type.GetBaseType()
-	if baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil && !containsTimestamptz(baseType) {
+	if baseType.OID < pg.FirstNormalOID && datum.CheckSupported(baseType) == nil && !isStagedAsText(baseType) {
 		typeName = baseType.Name
 	}
 	return pg.QuoteIdentifier(column.Name) + " " + pg.QuoteIdentifier("pg_catalog", typeName)
 }
 
-// containsTimestamptz reports whether a built-in type is timestamptz, or an array, range or multirange over it.
-func containsTimestamptz(builtIn *schema.Type) bool {
-	return builtIn.OID == datum.TimestamptzOID || builtIn.Element != nil && containsTimestamptz(builtIn.Element)
+// isStagedAsText reports whether the output function of a built-in type, or of its elements, would change the relay's text.
+func isStagedAsText(builtIn *schema.Type) bool {
+	return slices.Contains([]pg.OID{datum.TimestamptzOID, datum.XMLOID, datum.TsqueryOID}, builtIn.OID) || builtIn.Element != nil && isStagedAsText(builtIn.Element)
 }
 
 // GetConversionSQL returns the rows of a table from GetUnmappedStagingSQL with the subscriber's types.
@@ -74,7 +74,7 @@ func (t CopyGenerator) GetConversionSQL(name string) string {
 		if t.Source.Columns[index].Type.GetBaseType().OID != column.columnType.OID {
 			value = fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_catalog.concat(%[1]s) END", value)
 		}
-		values[index] = value + "::" + column.baseType + " AS " + column.name
+		values[index] = column.columnType.retiredFields.formatPadding(value) + "::" + column.baseType + " AS " + column.name
 	}
 	return "(SELECT " + strings.Join(values, ", ") + " FROM " + name + ")"
 }

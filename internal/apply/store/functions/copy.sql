@@ -14,6 +14,13 @@ BEGIN
     END IF;
 END $$;
 
+-- Whether an object uses a user-defined function or operator, or a type other than an enum, a base type or an array of those.
+CREATE OR REPLACE FUNCTION pgfanout.has_user_dependency(class oid, id oid) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = id AND (refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+        OR refclassid = 'pg_type'::regclass AND (SELECT typtype NOT IN ('b', 'e') FROM pg_type
+            WHERE oid = (SELECT coalesce(nullif(typelem, 0), oid) FROM pg_type WHERE oid = refobjid))))
+$$;
+
 -- The indexes of a table that can be created again exactly. definition is the text after the table's name.
 CREATE OR REPLACE FUNCTION pgfanout.list_rebuildable_indexes(table_oid oid)
 RETURNS TABLE (index_oid oid, index_name name, create_command text, definition text, constraint_kind text) LANGUAGE sql STABLE AS $$
@@ -32,7 +39,7 @@ RETURNS TABLE (index_oid oid, index_name name, create_command text, definition t
         AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = t.oid) AND NOT t.relhassubclass
         AND i.indisvalid AND i.indimmediate AND NOT i.indisexclusion
         -- From version 17, a build calls functions with another search_path.
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND refclassid = 'pg_proc'::regclass)
+        AND NOT pgfanout.has_user_dependency('pg_class'::regclass, c.oid)
         -- The definition omits the remaining properties.
         AND NOT i.indisclustered AND NOT i.indisreplident AND c.reltablespace = 0
         AND NOT EXISTS (SELECT FROM pg_attribute a WHERE a.attrelid = c.oid AND (a.attstattarget >= 0

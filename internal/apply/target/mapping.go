@@ -1,0 +1,22 @@
+package target
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// userDependencySQL tests whether a column, default or constraint of the table $1 uses a function, operator or type to which
+// a role can later add code. Enums and the base types of extensions have none.
+const userDependencySQL = `SELECT EXISTS (SELECT FROM (SELECT 'pg_catalog.pg_class'::regclass::oid, $1::oid
+		UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_attrdef WHERE adrelid = $1 UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_constraint WHERE conrelid = $1
+		UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_statistic_ext WHERE stxrelid = $1) objects (class, id) WHERE pgfanout.has_user_dependency(class, id))`
+
+// HasOwnerCode reports whether writing the table, or one with the same definition, can come to run code of an ordinary role.
+func (t CopyGenerator) HasOwnerCode(ctx context.Context, conn *pgx.Conn) (hasCode bool, err error) {
+	if t.hasCode || len(t.definition.ownerCode) > 0 {
+		return true, nil
+	}
+	err = conn.QueryRow(ctx, userDependencySQL, t.OID).Scan(&hasCode)
+	return hasCode, err
+}
