@@ -7,7 +7,7 @@
 
 **Cause.** Every owned sequence counted as followed by the applier, which covers only the slice's tables and moves only forward.
 
-**Fix.** `promote` also advances the readable sequences of other tables, and gives a cyclic one exactly the publisher's value.
+**Fix.** `promote` also advances the readable sequences of other tables, and gives one that has wrapped the publisher's value.
 
 **Test.** `testbed/compat/testdata/schema_script.txt`.
 

@@ -75,45 +75,58 @@ func (c *Column) followValue(ctx context.Context, conn *pgx.Conn, value protocol
 }
 
 // FollowStandalone advances sequences, given by OID, to the publisher's values. nil is a value that could not be read.
-// A cyclic sequence gets exactly that value, since it may have wrapped.
 func FollowStandalone(ctx context.Context, conn *pgx.Conn, values map[pg.OID]*int64) (firstErr error) {
 	for oid, value := range values {
 		rows, _ := conn.Query(ctx, "SELECT "+sequenceColumnsSQL+" FROM pg_sequence s WHERE seqrelid = $1", oid) // CollectOneRow returns the error
 		sequence, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[Sequence])
 		if err == nil && value == nil {
 			err = fmt.Errorf("the publisher's role lacks SELECT on sequence %s", sequence.SQLName)
-		} else if err == nil && sequence.IsCyclic && *value >= sequence.MinValue && *value <= sequence.MaxValue {
-			_, err = conn.Exec(ctx, "SELECT setval($1::oid, $2)", oid, *value)
 		} else if err == nil {
-			err = sequence.advanceSequence(ctx, conn, value)
+			err = cmp.Or(sequence.advanceSequence(ctx, conn, value), sequence.followWrap(ctx, conn, *value))
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
 }
 
+// followWrap moves a cyclic sequence around its end to value, if that is the shorter way.
+func (s *Sequence) followWrap(ctx context.Context, conn *pgx.Conn, value int64) error {
+	if !s.IsCyclic || value < s.MinValue || value > s.MaxValue {
+		return nil
+	}
+	_, err := conn.Exec(ctx, "SELECT setval(tableoid, $1::int8) FROM "+s.SQLName+" WHERE (last_value::numeric - $1::int8) * sign($2::numeric) * 2 > $4::numeric - $3::numeric",
+		pgx.QueryExecModeExec, value, s.Increment, s.MinValue, s.MaxValue)
+	return err
+}
+
 // PassStoredValues advances each sequence past the values that its column holds. That covers the rows that
 // arrived after the last value from the publisher. It fails if they exceed the sequence's type.
 func PassStoredValues(ctx context.Context, conn *pgx.Conn, columns []Column) (firstErr error) {
+	owners := map[schema.TableName]*target.Table{}
 	for _, column := range columns {
-		if column.IsInteger {
-			firstErr = cmp.Or(firstErr, column.passStoredValues(ctx, conn))
+		if !column.IsInteger {
+			continue
 		}
+		var err error
+		name := schema.TableName{Namespace: column.Namespace, Name: column.Table}
+		if owners[name] == nil {
+			owners[name], err = target.LoadOwner(ctx, conn, name)
+		}
+		if err == nil && owners[name] != nil {
+			err = column.passStoredValues(ctx, conn, owners[name])
+		}
+		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
 }
 
-func (c *Column) passStoredValues(ctx context.Context, conn *pgx.Conn) error {
+func (c *Column) passStoredValues(ctx context.Context, conn *pgx.Conn, owner *target.Table) error {
 	aggregate, beyondEnd, end := "min", "<", c.MinValue
 	if c.Increment > 0 {
 		aggregate, beyondEnd, end = "max", ">", c.MaxValue
 	}
 	// Any other end of the range is an operator's choice, which keeps local keys apart from the publisher's.
 	isTypeLimit := slices.Contains([]int64{math.MinInt16, math.MaxInt16, math.MinInt32, math.MaxInt32}, end)
-	owner, err := target.LoadOwner(ctx, conn, schema.TableName{Namespace: c.Namespace, Name: c.Table})
-	if owner == nil {
-		return err
-	}
 	column := pg.QuoteIdentifier(c.Name)
 	query := "SELECT " + owner.ConfineCount(fmt.Sprintf("SELECT %s(%s)::int8 FROM %s WHERE %[2]s BETWEEN %[4]d AND %d", aggregate, column, c.quoteTable(), c.MinValue, c.MaxValue)) +
 		", " + owner.ConfineCondition(fmt.Sprintf("%t AND EXISTS (SELECT FROM %s WHERE %s %s %d)", isTypeLimit, c.quoteTable(), column, beyondEnd, end))

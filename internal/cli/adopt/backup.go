@@ -59,7 +59,7 @@ func (a *adopter) planBackupHandover(ctx context.Context) (*handover, error) {
 	}
 	for _, target := range a.targets {
 		if slices.Contains(a.changedTables, a.publisher.DecodeText(target.Table.Name.String())) {
-			planned.state.AddPendingCopy(entry.PendingCopy{Table: target.Table.Name, Mode: entry.CopyModeWiden, IsRequested: true})
+			planned.state.AddPendingCopy(entry.PendingCopy{Table: target.Table.Name, Mode: entry.CopyModeWiden})
 		}
 	}
 	return planned, nil

@@ -98,6 +98,7 @@ type sequence struct {
 	IsCyclic, IsIdentity, IsUsedByTable bool
 	OwnerTableOID                       pg.OID // 0 unless a column owns it
 	OwnerColumn                         int16
+	CanAdvance, IsLocked                bool
 }
 
 type grant struct {
@@ -121,7 +122,9 @@ const (
 			(SELECT typlen FROM pg_type WHERE oid = seqtypid), seqstart, seqincrement, seqmin, seqmax, seqcache, seqcycle,
 			coalesce(deptype = 'i', false),
 			'pg_attrdef'::regclass = ANY (ARRAY(SELECT classid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid)),
-			coalesce(refobjid, 0), coalesce(refobjsubid, 0)::int2
+			coalesce(refobjid, 0), coalesce(refobjsubid, 0)::int2,
+			coalesce(has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_schema_privilege(namespace, 'USAGE'), false),
+			seqrelid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE locktype = 'relation' AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')))
 		FROM pg_sequence CROSS JOIN LATERAL (SELECT relnamespace FROM pg_class WHERE oid = seqrelid OFFSET 0) c (namespace)
 		LEFT JOIN LATERAL (SELECT * FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = seqrelid OFFSET 0) d ON refobjsubid > 0
 		WHERE namespace` + userNamespaceCondition

@@ -25,8 +25,12 @@ func (c *comparison) readLastValues(ctx context.Context, publisher *pgx.Conn) er
 		isCompared[compared.OID] = true
 	}
 	var oids []pg.OID
-	for _, expected := range c.publisher.sequences {
-		oids = append(oids, expected.OID)
+	for name, expected := range c.publisher.sequences {
+		// A sequence outside the slice must not cause a refusal.
+		actual := c.subscriber.sequences[name]
+		if isCompared[expected.OwnerTableOID] || !c.isOwnedByColumn(name) || actual.CanAdvance && !actual.IsLocked && !expected.IsLocked {
+			oids = append(oids, expected.OID)
+		}
 	}
 	for chunk := range slices.Chunk(oids, maxQueriedTableCount) {
 		var uncalled []*sequence
