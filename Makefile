@@ -7,7 +7,7 @@ GOLANGCI_LINT ?= golangci-lint
 CPU_COUNT = $(shell nproc)
 TEST_CONCURRENCY = -p $$((1 + $(CPU_COUNT) / 6)) -parallel $$((1 + $(CPU_COUNT) / 2))
 
-.PHONY: build test lint demo bench dist clean
+.PHONY: build test test-bugs lint demo bench dist clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -16,6 +16,11 @@ test: build
 	scripts/install-postgres 15 16 17 18
 	-scripts/install-pgbouncer # if this fails, so do only the tests that need it
 	go test -count=1 -timeout=45m $(TEST_CONCURRENCY) $(TEST_FLAGS) ./...
+
+# This needs root and the programs in testbed/bugs/packages.txt.
+test-bugs: build
+	scripts/install-postgres 15 16 17 18
+	testbed/bugs/run
 
 lint:
 	go vet ./...

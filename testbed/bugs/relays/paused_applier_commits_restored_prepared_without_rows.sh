@@ -1,0 +1,57 @@
+#!/usr/bin/env bash
+# Promise: P1, P3, I1, R9, B1: a prepared transaction survives restarts of the subscriber, and its commit delivers its rows.
+# Trigger: a PostgreSQL 17 or 18 subscriber crashes near the end of a checkpoint while a transaction is in doubt. A client reads the table, and the
+#   server is restarted before the running applier has reconnected, here because it is paused. CONTROL=1 crashes it after the checkpoint.
+#   VARIANT=stopped_relay stops the relay instead. VARIANT=two_crashes stops the applier, and the second restart is a crash too.
+# Expected: the subscriber has the row, or the subscription stops.
+# Actual: the row is lost silently. The state is streaming, and wait exits with 0.
+# Cause: readState in internal/apply/recovery.go clears MayHaveRestoredPrepares if a.hasRecovered, assuming that a running applier connects between
+#   the two starts. It then commits the restored transaction, whose rows the reader has marked as aborted. ReadCrashState also misses two crashes.
+#   With a stopped relay, the applier records the transaction as released but cannot prepare it again. The restored one is then no duplicate, and
+#   addOwnTransactions in internal/apply/order/recovery.go takes it for the replacement.
+. "$(dirname "$0")/../lib.sh"
+# crash_in_checkpoint NAME PORT stops the server while a checkpoint writes pg_twophase, or in the control after that checkpoint, and restarts it.
+# The empty prepared transactions only lengthen that step.
+crash_in_checkpoint() {
+  local checkpointer_pid index
+  for index in $(seq 2500); do echo "BEGIN; PREPARE TRANSACTION 'filler_$index';"; done | run_sql "$2" || fail_setup "filler transactions"
+  checkpointer_pid=$(run_sql "$2" "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
+  if is_control; then run_sql "$2" CHECKPOINT; else run_sql "$2" "SELECT pg_sleep(1)" CHECKPOINT >/dev/null 2>&1 & fi
+  timeout 30 python3 -c 'import os, signal, sys, time
+directory, pid = sys.argv[1], int(sys.argv[2])
+while len(os.listdir(directory)) < 3: pass
+while True:  # a partial state file (below 132 bytes) would prevent a later start
+    os.kill(pid, signal.SIGSTOP); time.sleep(0.2)
+    if all(entry.stat().st_size >= 132 for entry in os.scandir(directory)): break
+    os.kill(pid, signal.SIGCONT); time.sleep(0.001)
+os.kill(pid, signal.SIGKILL)' "$1/pg_twophase" "$checkpointer_pid" || fail_setup "no file in $1/pg_twophase"
+  wait_until 30 grep -q "automatic recovery in progress" "$1.log" && wait_until 40 has_result "$2" "SELECT 1" 1 2>/dev/null || fail_setup "recovery of $1"
+  run_sql "$2" "SELECT format('ROLLBACK PREPARED %L;', gid) FROM pg_prepared_xacts WHERE gid LIKE 'filler%'" | run_sql "$2"
+  is_control || grep -m 1 "could not recover two-phase state" "$1.log" || fail_setup "the checkpoint ended before the crash"
+}
+start_server publisher "$PUBLISHER_PORT"; start_server subscriber "$SUBSCRIBER_PORT" fsync=on max_prepared_transactions=2600
+query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"
+start_replication
+query_publisher "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'payment'"
+wait_for_subscriber 20 || fail_setup "PREPARE"
+shutdown_mode=fast
+case ${VARIANT:-} in
+  stopped_relay) kill "$RELAY_PID"; wait "$RELAY_PID"; sleep 2 ;;
+  two_crashes) stop_applier; shutdown_mode=immediate ;;
+  *) kill -STOP "$APPLIER_PID" ;;
+esac
+crash_in_checkpoint subscriber "$SUBSCRIBER_PORT"
+query_subscriber "TABLE t" CHECKPOINT >/dev/null
+run_pg_ctl subscriber -m "$shutdown_mode" restart || fail_setup "restart the subscriber"
+case ${VARIANT:-} in
+  stopped_relay) "$PGFANOUT" relay relay1 >>relay.log 2>&1 & ;;
+  two_crashes) start_applier ;;
+  *) kill -CONT "$APPLIER_PID" ;;
+esac
+query_publisher "COMMIT PREPARED 'payment'"
+wait_for_subscriber 15
+query_publisher "INSERT INTO t VALUES (2)"
+wait_for_subscriber 20; exit_code=$?
+echo "wait: exit code $exit_code; $(print_status)"
+[ "$exit_code" != 0 ] || has_result "$SUBSCRIBER_PORT" "SELECT count(*) FROM t" 2 || record_fault "wait exited with 0, but the subscriber lacks the committed row"
+exit_with_result
