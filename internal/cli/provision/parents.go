@@ -27,6 +27,9 @@ func (p *planner) countLeaves(change *schema.TableChange) (plannedCount, existin
 		case p.parents[partition.Name] != nil:
 			planned, existing, canAttachBelow := p.countLeaves(p.parents[partition.Name])
 			plannedCount, existingCount, canAttach = plannedCount+planned, existingCount+existing, canAttach && canAttachBelow
+		case leaf == nil: // not among the targets
+			existingCount++
+			canAttach = false
 		case leaf.OID == 0:
 			plannedCount++
 			canAttach = canAttach && p.columnCounts[partition.Name] == len(change.After.Table.Columns)
@@ -68,6 +71,9 @@ func (p *planner) addInheritance(changes []*schema.TableChange) {
 		child := change.After.Table
 		for _, link := range change.Inheritance {
 			parent := tables[link.Parent]
+			if parent == nil || sources[link.Parent] == nil { // not among the targets
+				continue
+			}
 			lacksColumn := slices.ContainsFunc(sources[link.Parent].Columns, func(column schema.Column) bool { return child.FindColumn(column.Name) < 0 })
 			if tables[child.Name].OID == 0 && !lacksColumn && parent.PartitionStrategy == 0 && (parent.OID == 0 || parent.CanShareColumns(sources[link.Parent], false)) {
 				p.generator.Statements = append(p.generator.Statements, ddl.Statement{SQL: parent.GetAttachSQL(schema.Partition{Name: child.Name})})
