@@ -15,4 +15,5 @@ is matched.
 **Cost.** A key with a retired field is matched without its index. An independent test, by a model, showed that the first fix did not match it at all.
 
 **Open.** Inside an array or another composite, a retired field still stops the subscription, because an UPDATE cannot pair the elements. A copy or a
-rewrite of the table sets retired fields to NULL.
+rewrite of the table sets retired fields to NULL. `repair`, and ADD COLUMN with a default of that type, fail with "malformed record literal" until the
+subscriber drops the attribute.
