@@ -30,7 +30,8 @@ type executor struct {
 
 // provideExecutor sets d.executor if a descriptor can need it.
 func (d *definition) provideExecutor(ctx context.Context, conn *pgx.Conn) error {
-	if len(d.ownerCode) == 0 && !d.canUseOwner() || d.relation.UnprivilegedOwner == "" || d.relation.AssumableOwner == "" || len(d.memberFingerprints) == 0 {
+	hasFunctions := slices.ContainsFunc(d.ownerCode, func(row ownerCodeRow) bool { return !isUnqualifiedOperator(row) })
+	if !hasFunctions && !d.canUseOwner() || d.relation.UnprivilegedOwner == "" || d.relation.AssumableOwner == "" || len(d.memberFingerprints) == 0 {
 		return nil
 	}
 	return d.executor.load(ctx, conn, d.relation.AssumableOwner, conn.PgConn().TxStatus() == 'I')

@@ -48,7 +48,13 @@ FROM expression, LATERAL (SELECT (pg_catalog.regexp_matches(tree, 'funcid (\d+)'
   SELECT proname::text FROM pg_catalog.pg_proc WHERE oid = function_oid AND NOT (CASE
     WHEN oid >= 16384 THEN prolang IN (12, 13) AND (provolatile = 'i' OR pronargs = 0 AND prorettype <> 'pg_catalog.trigger'::regtype OR prosrc = 'moddatetime')
     WHEN provolatile = 'v' THEN pronargs = 0 OR proname = ANY (` + transactionIndependentFunctions + `)
-    ELSE provolatile = 'i' OR proname !~ '_to_xml|^pg_(stat|input)_|_in$' END AND proacl IS NULL) OFFSET 0) functions(function_name)`
+    ELSE provolatile = 'i' OR proname !~ '_to_xml|^pg_(stat|input)_|_in$' END AND proacl IS NULL) OFFSET 0) functions(function_name)
+UNION ALL SELECT '', 0, '', '` + kindUnqualifiedOperator + `', '' WHERE EXISTS (
+  SELECT FROM expression WHERE tree ~ '\{(DISTINCTEXPR|NULLIFEXPR) :opno \d{5}' OR tree ~ '\{CASETESTEXPR' AND tree ~ '\{OPEXPR :opno \d{5}')`
+
+// kindUnqualifiedOperator marks the row of ownerCodeSQL that is no function. It reports IS DISTINCT FROM, NULLIF or CASE with
+// an operator that is not built in. The text of such an expression cannot qualify it, and so depends on search_path.
+const kindUnqualifiedOperator = "operator"
 
 type ownerCodeRow struct {
 	DefaultColumn string // whose default calls the function, or empty
@@ -58,6 +64,8 @@ type ownerCodeRow struct {
 	// OtherOwner is the owner of that object, if it has the privileges of neither the table's owner nor the connection's role.
 	OtherOwner string
 }
+
+func isUnqualifiedOperator(row ownerCodeRow) bool { return row.ObjectKind == kindUnqualifiedOperator }
 
 // listOwnerCode returns the functions that the table's writes can call.
 func (t tableBuilder) listOwnerCode() []ownerCodeRow {
@@ -76,6 +84,10 @@ func (t tableBuilder) confineToOwner(code []ownerCodeRow) error {
 	d := t.definition
 	relation := &d.relation
 	t.hasCode = t.hasCode || len(code) > 0
+	if slices.ContainsFunc(code, isUnqualifiedOperator) {
+		code = slices.DeleteFunc(slices.Clone(code), isUnqualifiedOperator)
+		t.preventMerging() // Validate would parse the text
+	}
 	if err := t.refuseOtherOwners(code); err != nil || relation.UnprivilegedOwner == "" || len(code) == 0 && !d.canUseOwner() {
 		return err
 	}

@@ -53,6 +53,8 @@ func (w *Writer) queueTruncateStatement(tables []*Table, e *executor, isDivided 
 	if !hasOneRole || e != nil {
 		codeContext.role = ""
 	}
+	// Before version 17, rebuilding an index inlines its functions with the session's search_path.
+	codeContext.hasUserSearchPath = slices.ContainsFunc(tables, (*Table).HasCode)
 	sql := (&Truncation{Tables: tables}).formatStatement(slices.Compact(names))
 	if e != nil {
 		w.useExecutor(e)

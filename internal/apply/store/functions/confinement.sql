@@ -181,10 +181,18 @@ BEGIN
         IF executor.executor_oid IS NOT NULL THEN
             query := format('SELECT pgfanout.leave_executor(pgfanout.enter_executor(%L, %L, true), %s(%L, true))',
                 executor.executor_oid, executor.executor_version, executor.executor_name, 'SET LOCAL row_security = off; ' || query);
-        ELSIF EXISTS (SELECT FROM pg_index WHERE indrelid = table_oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
-            UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = table_oid AND stxexprs IS NOT NULL) THEN
+            EXECUTE query INTO result;
             RETURN;
         END IF;
+    END IF;
+    -- The planner evaluates and inlines the functions of indexes and statistics. One that is built in or written in C is harmless.
+    IF EXISTS (SELECT FROM (SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = table_oid
+            UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = table_oid) expressions (tree), regexp_matches(tree, 'funcid (\d{5,})', 'g') called
+        WHERE (SELECT oid >= 16384 AND prolang NOT IN (12, 13) FROM pg_proc WHERE oid = called[1]::oid)) THEN
+        IF pg_has_role(owner_oid, current_user, 'USAGE') THEN
+            result := pgfanout.execute_with_user_search_path(query, true);
+        END IF;
+        RETURN;
     END IF;
     EXECUTE query INTO result;
 END $$;
