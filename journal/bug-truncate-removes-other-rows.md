@@ -16,3 +16,9 @@ accepted it.
 the stop.
 
 **Cost.** One or two more statements for each truncated table, and one scan of each partition that the subscriber has added.
+
+**Regression.** An independent test of the fix, by a model, found that a partition which 0.3.0 had created with rows counted as the subscriber's own. The migration
+now accepts the partitions that were created and attached in one subtransaction.
+
+**Limit.** The same test showed that the evidence is lost when the rows get new XIDs, by a dump and restore, a local rewrite or an UPDATE. A `TRUNCATE` then
+deletes them, as before.

@@ -42,12 +42,12 @@ func (e partitionEditor) listAlignment(child, parent *ddl.Table) (statements, co
 		err = e.store.Conn.QueryRow(e.sessionContext, "SELECT count(DISTINCT relowner) = 1 FROM pg_class WHERE oid IN ($1, $2)", child.OID, parent.OID).Scan(&hasSameOwner)
 	}
 	statements, confined = slices.Concat(transfer, alignment), slices.Concat(transfer, alignment)
-	if err != nil || len(alignment) == 0 || !hasSameOwner {
+	if err != nil || len(alignment) == 0 {
 		return statements, confined, isLossy, err
 	}
 	owner, err := target.LoadOwner(e.sessionContext, e.store.Conn, parent.Name)
 	for index := len(transfer); owner != nil && index < len(confined); index++ {
-		confined[index] = owner.ConfineStatement(confined[index], false)
+		confined[index] = owner.ConfineDefinition(confined[index], hasSameOwner)
 	}
 	return statements, confined, isLossy, err
 }

@@ -150,7 +150,7 @@ func (e tableClaimer) hasLaterRows(table pg.OID) (hasRows bool, err error) {
 }
 
 // saveRetiredRows copies the rows of a table that is about to be reused to a new retired table, unless schema_changes
-// is "all". That lacks the table's policies and grants, so row security hides its rows from other roles.
+// is "all". That has no grants, and no policy if the table has row security.
 func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 	if e.mode == config.SchemaChangesAll || !table.IsReplicated {
 		return nil
@@ -171,10 +171,14 @@ func (e tableNamer) saveRetiredRows(table *ddl.Table) error {
 	if owned == nil {
 		return err
 	}
-	creation, protection := "CREATE TABLE "+name.Quote()+" AS TABLE "+table.GetSQLName(), "; ALTER TABLE "+name.Quote()+" ENABLE ROW LEVEL SECURITY"
+	creation, protection := "CREATE TABLE "+name.Quote()+" AS TABLE "+table.GetSQLName(), ""
+	if table.HasRowSecurity {
+		protection = "; ALTER TABLE " + name.Quote() + " ENABLE ROW LEVEL SECURITY"
+	}
 	err = e.runRequired(func(g *ddl.Generator) {
 		g.Statements = []ddl.Statement{{
-			SQL:       creation + " WITH NO DATA; " + owned.ConfineTransfer(name, "INSERT INTO "+name.Quote()+" TABLE "+table.GetSQLName()) + protection,
+			SQL: creation + " WITH NO DATA; " + owned.ConfineTransfer(name, "INSERT INTO "+name.Quote()+" TABLE "+table.GetSQLName()) + protection +
+				"; SELECT pgfanout.revoke_grants(" + pg.QuoteLiteral(name.Quote()) + ")",
 			ScriptSQL: creation + protection + "; DELETE FROM " + table.GetSQLName(),
 		}}
 	})

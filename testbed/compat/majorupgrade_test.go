@@ -14,7 +14,7 @@ func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 	for name, test := range map[string]struct {
 		transferData        func(t *testing.T, source, destination *pgserver.Server)
 		expectedRecordCount string
-	}{"pg_upgrade": {upgradeCluster, "2"}, "pg_dumpall": {restoreClusterDump, "0"}} {
+	}{"pg_upgrade": {upgradeCluster, "3"}, "pg_dumpall": {restoreClusterDump, "0"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, _ := createScenario(t, []string{"server subscriber 15 --data-checksums"})

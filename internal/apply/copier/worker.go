@@ -68,7 +68,7 @@ func (w *worker) sendRows(table *target.Table, rows []entry.Message) error {
 	if w.openCopy != table {
 		w.finishCopy()
 	}
-	if table.CanCopy() {
+	if table.CanCopy() && table.GetChangeContext() == (target.CodeContext{}) { // only Write enters a context
 		return w.sendCopyRows(table)
 	}
 	if err := w.Write(table, w.operations, false); err != nil {

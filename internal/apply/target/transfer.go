@@ -25,3 +25,14 @@ func (t *Table) ConfineForSameOwner(other schema.TableName, sql string) string {
 	return "DO " + pg.QuoteLiteral(fmt.Sprintf("BEGIN EXECUTE (SELECT CASE count(DISTINCT relowner) WHEN 1 THEN %s ELSE %s END FROM pg_catalog.pg_class WHERE oid IN (%d::oid, %s::regclass)); END",
 		pg.QuoteLiteral(t.ConfineStatement(sql, false)), pg.QuoteLiteral(sql), t.OID, pg.QuoteLiteral(other.Quote())))
 }
+
+// ConfineDefinition is ConfineStatement for DDL with an expression that the server has printed. That text cannot qualify the
+// operator of CASE, NULLIF or IS DISTINCT FROM, so it needs the user's search_path even if it calls no function.
+func (t *Table) ConfineDefinition(sql string, runsAsOwner bool) string {
+	confined := &Table{definition: t.definition, hasCode: true}
+	if t.IsConfined() && runsAsOwner {
+		confined.executor = new(*t.executor)
+		confined.executor.hasCode = true
+	}
+	return confined.ConfineStatement(sql, false)
+}

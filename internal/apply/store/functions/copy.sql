@@ -170,18 +170,24 @@ EXCEPTION WHEN unique_violation OR exclusion_violation THEN
     RETURN false;
 END $$;
 
+-- Revokes what default privileges have granted on a new table.
+CREATE OR REPLACE FUNCTION pgfanout.revoke_grants(table_name text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    role_oid oid;
+BEGIN
+    FOR role_oid IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = table_name::regclass AND grantee <> relowner LOOP
+        EXECUTE format('REVOKE ALL ON %s FROM %s', table_name, coalesce(nullif(role_oid, 0)::regrole::text, 'PUBLIC'));
+    END LOOP;
+END $$;
+
 -- Creates a table that only its owner can use: row security without a policy also applies to pg_read_all_data. A
 -- publication can exclude only an unlogged table, which a crash empties, so the table is logged unless one would contain it.
 CREATE OR REPLACE FUNCTION pgfanout.create_staging_table(table_name text, definition text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    role_oid oid;
 BEGIN
     EXECUTE format('CREATE %s TABLE %s %s', CASE WHEN pgfanout.is_staging_published() THEN 'UNLOGGED' END, table_name, definition);
     -- The lock of autovacuum would prevent a swap. A later publication would refuse a DELETE without a replica identity.
     EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, REPLICA IDENTITY FULL, SET (autovacuum_enabled = false)', table_name);
-    FOR role_oid IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = table_name::regclass AND grantee <> relowner LOOP
-        EXECUTE format('REVOKE ALL ON %s FROM %s', table_name, coalesce(nullif(role_oid, 0)::regrole::text, 'PUBLIC'));
-    END LOOP;
+    PERFORM pgfanout.revoke_grants(table_name);
 END $$;
 
 CREATE OR REPLACE FUNCTION pgfanout.is_staging_published() RETURNS boolean LANGUAGE sql STABLE AS $$

@@ -15,6 +15,10 @@ GROUP BY xid HAVING NOT pg_catalog.bool_or(EXISTS (SELECT FROM pgfanout.replicat
 CREATE TABLE pgfanout.accepted_partitions (table_oid regclass NOT NULL);
 CREATE INDEX ON pgfanout.accepted_partitions (table_oid);
 ALTER TABLE pgfanout.accepted_partitions REPLICA IDENTITY FULL;
+-- Earlier releases created and attached a partition in one subtransaction, which also wrote the dependency of its row type.
+INSERT INTO pgfanout.accepted_partitions SELECT inhrelid FROM pg_catalog.pg_inherits i WHERE EXISTS (SELECT FROM pg_catalog.pg_depend d
+    WHERE refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = inhrelid AND classid = 'pg_catalog.pg_type'::regclass AND d.xmin = i.xmin OFFSET 0)
+    AND EXISTS (SELECT FROM pgfanout.replicated_tables WHERE table_oid = ANY (ARRAY(SELECT pg_catalog.pg_partition_ancestors(inhparent))) OFFSET 0);
 
 -- The subscriptions whose operator lets the pending resync pair rows by their present keys.
 CREATE TABLE pgfanout.pairing_consents (subscription_id bigint PRIMARY KEY);
