@@ -12,3 +12,6 @@
 **Test:** The scripts, which cut the power.
 
 **Cost:** One more replication slot for the duration of that statement.
+
+**Rejected or open:** Without a free slot, only a superuser's `CHECKPOINT` would make the position durable
+(`tester-relays/minimal_slot_count_and_crash_lose_all_slots`). `check` warns of that and prints the setting; the explicit loss remains possible.

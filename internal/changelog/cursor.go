@@ -181,6 +181,7 @@ func (c *cursor) newCorruptionError(cause error) error {
 		return err
 	}
 	corruption := &CorruptionError{Path: c.log.getSegmentPath(c.segment), Offset: c.offset - c.segment.offset, Detail: cause.Error()}
+	c.log.damagedSegment.Store(new(segments[0]))
 	if len(segments) > 1 {
 		corruption.NextLSN = segments[1].lsn
 	} else {

@@ -37,6 +37,7 @@ const (
 type Log struct {
 	// isSegmentFinished is true if the next block starts a segment, because the last one is full or damaged.
 	isSegmentFinished atomic.Bool
+	damagedSegment    atomic.Pointer[segment] // in which a reader last found a defect
 
 	filesystem vfs.FS
 	directory  string

@@ -31,6 +31,17 @@ func (l *Log) GetFloorAt(lsn pg.LSN) pg.LSN {
 	return segments[max(0, segments.findLSN(lsn))].lsn
 }
 
+// GetFloorAboveDamage returns the floor at which the log lacks the last defect that a reader has found, or 0 if there is no such floor.
+func (l *Log) GetFloorAboveDamage() pg.LSN {
+	segments := l.getSyncedSegments()
+	if damaged := l.damagedSegment.Load(); damaged != nil {
+		if next := segments.findOffset(damaged.offset) + 1; next < len(segments) {
+			return segments[next].lsn
+		}
+	}
+	return 0
+}
+
 // GetRetainedSize returns the size that the log would have after DeleteBefore(lsn).
 func (l *Log) GetRetainedSize(lsn pg.LSN) int64 {
 	l.mutex.Lock()

@@ -120,6 +120,7 @@ func (l *Log) classifyRowFileError(file entry.RowFile, offset int64, cause error
 		return fmt.Errorf("read the change log: %w", cause)
 	}
 	corruption := &CorruptionError{Path: l.getRowFilePath(file), Offset: offset, Detail: cause.Error()}
+	l.damagedSegment.Store(new(l.segments[index]))
 	if index+1 < len(l.segments) {
 		corruption.NextLSN = l.segments[index+1].lsn
 	} else {

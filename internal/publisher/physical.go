@@ -53,8 +53,9 @@ func (s PhysicalSlot) Advance(ctx context.Context, conn *pgx.Conn, lsn pg.LSN) e
 // Save makes the slot's restart_lsn durable, which PostgreSQL otherwise does only at a checkpoint. Only the creation of a slot
 // writes it at once, so this replaces the slot with a copy. It briefly needs one more of max_replication_slots.
 func (s PhysicalSlot) Save(ctx context.Context, conn *pgx.Conn) error {
-	// An error drops the temporary slot.
+	// An error drops the temporary slot. The lock, "pgfa" and "slot" in ASCII, keeps a peer from taking the entry that is briefly free.
 	const script = `DO $$ DECLARE copy_name text = 'pgfanout_' || pg_backend_pid() || '_copy'; BEGIN
+		PERFORM pg_advisory_xact_lock(1885824609, 1936486260);
 		PERFORM pg_copy_physical_replication_slot(%s, copy_name, true); PERFORM pg_drop_replication_slot(%[1]s);
 		PERFORM pg_copy_physical_replication_slot(copy_name, %[1]s, false); PERFORM pg_drop_replication_slot(copy_name); END $$`
 	if err := conn.PgConn().Exec(ctx, fmt.Sprintf(script, pg.QuoteLiteral(string(s)))).Close(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -102,6 +103,10 @@ func (m *maintainer) planRetention(ctx context.Context) (log *changelog.Log, del
 				plan.DeleteBefore = min(plan.DeleteBefore, lsn)
 			}
 		}
+	}
+	// A damaged segment fails every refill of a peer, so only a slot retains it.
+	if floor := log.GetFloorAboveDamage(); !slices.ContainsFunc(slots, func(current slot.Slot) bool { return current.IsRetainingLog() && current.RestartLSN < floor }) {
+		plan.DeleteBefore = max(plan.DeleteBefore, floor)
 	}
 	if len(plan.Lost) > 0 {
 		err = m.slots.WriteLosses(ctx, plan.Lost)

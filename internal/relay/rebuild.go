@@ -86,9 +86,9 @@ func (p *replicator) requireNoOtherDeployment(ctx context.Context, claim publish
 		return nil
 	}
 	const remedy = "use one configuration for all relays and subscriptions of a database"
-	err := p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, _ hosts.Primary) error {
+	err := p.hosts.UsePrimary(ctx, func(ctx context.Context, conn *pgx.Conn, primary hosts.Primary) error {
 		count, err := publisher.CountRelayProcesses(ctx, conn, p.name)
-		if count > 1 {
+		if count > p.hosts.CountAddresses(primary) {
 			return fmt.Errorf("%w: another relay named %s uses this database; %s", errWaitingForPeer, p.name, remedy)
 		}
 		return err

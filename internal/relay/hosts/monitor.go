@@ -197,6 +197,18 @@ func (m *Monitor) CheckPrimary(primary Primary) error {
 	return m.requireNoSuccessor()
 }
 
+// CountAddresses returns the number of hosts that lead to the server of primary. Each has a connection that polls it.
+func (m *Monitor) CountAddresses(primary Primary) (count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, w := range m.watchers {
+		if w.isPrimary() && w.status.GetIncarnation() == primary.Status.GetIncarnation() {
+			count++
+		}
+	}
+	return count
+}
+
 // ListStandbys returns the hosts other than primary.
 func (m *Monitor) ListStandbys(primary Primary) []Standby {
 	m.mutex.Lock()
