@@ -281,6 +281,7 @@ func (r *tableRepair) insertRows(ctx context.Context, mismatches []mismatch) err
 					Table: r.table.Name, Reason: "the transaction that was to restore a missing row was erased", Mode: entry.CopyModeHold,
 				})
 			}
+			r.identifyRow(&omission, found.key)
 			r.omissions[found.restoration.digest] = omission
 			continue
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"pgfanout/internal/apply/store"
+	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/schema"
 )
@@ -100,4 +102,16 @@ func (r *tableRepair) readRestorations(ctx context.Context, missing []mismatch) 
 		}
 	}
 	return err
+}
+
+// identifyRow lets the applier notice that an operator has restored the row of an omitted DELETE.
+func (r *tableRepair) identifyRow(omission *store.Omission, key string) {
+	columns, values := r.subscriberSide.listKeyColumns(), splitRecord(key)
+	if omission.Replacement != nil || slices.Contains(values, nil) || slices.ContainsFunc(columns, func(column published.Column) bool { return !column.IsBuiltIn }) {
+		return
+	}
+	omission.Table = r.table.Name
+	for index, column := range columns {
+		omission.KeyColumns, omission.KeyValues = append(omission.KeyColumns, column.Name), append(omission.KeyValues, *values[index])
+	}
 }
