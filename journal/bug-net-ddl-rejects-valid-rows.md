@@ -12,4 +12,5 @@ transaction had deleted.
 
 **Test.** The first two scenarios of `intermediate_definitions.txt`.
 
-**Cost.** The subscriber also builds such an index again.
+**Cost.** The subscriber also builds such an index again. A constraint stays, and can still cause the conflict, if it might not return as it is: with local
+settings or a mutable expression, beside a deferrable trigger, or without `CREATE` on the schema.

@@ -21,3 +21,6 @@ be omitted. `verify` expects a row with such a record to be absent.
 `tester-commands/repair_refuses_row_with_toast_value`), found these. A row whose UPDATE was beyond 64 MiB, or had an unchanged large value in a table
 without the action `truncate`, could not be repaired. The log is now read again for such keys, and only `insert` and `update` must be published.
 `repaired_updates.txt` has both cases.
+
+An omitted DELETE is applied after all if the operator has restored its row when the applier starts a session (`omitted_delete_keeps_restored_row`).
+That needs a key of built-in types.

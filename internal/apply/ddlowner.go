@@ -32,12 +32,18 @@ func (e *ddlRunner) executeScan(statement ddl.Statement) (ignoredErr, err error)
 	execute := func(sql string, ignoredStates ...string) (error, error) {
 		return ddl.Execute(e.sessionContext, e.store.Conn, ddl.Statement{SQL: sql, IgnoredStates: slices.Concat(statement.IgnoredStates, ignoredStates)})
 	}
+	if statement.ScannedTable == 0 && statement.AddsCode {
+		return execute("SELECT pgfanout.execute_with_user_search_path(" + pg.QuoteLiteral(statement.SQL) + ", false)")
+	}
 	if statement.ScannedTable == 0 {
 		return execute(statement.SQL)
 	}
 	owner, err := e.loadOwner(statement.ScannedTable)
 	if err != nil {
 		return nil, err
+	}
+	if statement.AddsCode {
+		owner.AssumeCode()
 	}
 	if !owner.IsConfined() || owner.HasCode() {
 		return execute(owner.ConfineStatement(statement.SQL, false))

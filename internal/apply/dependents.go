@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -50,7 +51,7 @@ func (e *ddlRunner) explainRefusal(err error, refused ddl.Statement, statements 
 // executeConversion runs ALTER COLUMN TYPE. If that is refused, it drops the constraints and indexes that the
 // publisher's transaction has dropped too, and tries again. restoreSuspended creates those that still fit.
 func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
-	refusal, err := e.tryScan(statement.ScannedTable, statement.SQL)
+	refusal, err := e.tryScan(statement)
 	if refusal == nil || err != nil || sqlconn.HasErrorCode(refusal, statement.IgnoredStates...) {
 		return err
 	}
@@ -67,6 +68,9 @@ func (e *ddlRunner) executeConversion(statement ddl.Statement) error {
 	return e.executeStatement(ddl.Statement{SQL: statement.SQL, IgnoredStates: statement.IgnoredStates, ScannedTable: statement.ScannedTable})
 }
 
+// codePattern matches deparsed text that calls a function or casts to a type outside pg_catalog, or cannot qualify an operator.
+var codePattern = regexp.MustCompile(`(?s)\(.*(DISTINCT FROM|NULLIF\(|CASE|[^\d\s]\d*\.)`)
+
 // restoreSuspended follows the rows and keys of all tables. A foreign key that the slice does not satisfy becomes NOT VALID.
 func (e dependentEditor) restoreSuspended() error {
 	for _, dependent := range e.schema.suspendedDependents {
@@ -74,7 +78,7 @@ func (e dependentEditor) restoreSuspended() error {
 		if strings.HasPrefix(dependent.CreateSQL, "ALTER TABLE ") && strings.Contains(dependent.CreateSQL, " CHECK (") {
 			scannedTable = dependent.Subject.Relation
 		}
-		refusal, err := e.tryScan(scannedTable, dependent.CreateSQL)
+		refusal, err := e.tryScan(ddl.Statement{SQL: dependent.CreateSQL, ScannedTable: scannedTable, AddsCode: codePattern.MatchString(dependent.CreateSQL)})
 		if err == nil && sqlconn.HasErrorCode(refusal, codeForeignKeyViolation) {
 			refusal, err = e.tryStatement(dependent.CreateSQL + " NOT VALID")
 		}

@@ -8,15 +8,26 @@ import (
 	"pgfanout/internal/format/schema"
 )
 
-// recreatedSQL selects the statements that drop and create the unique indexes and CHECK constraints $2 of table $1.
+// recreatedSQL selects the statements that drop and create the unique indexes and CHECK constraints $2 of table $1. It omits those
+// that may not return as they are: beside pending trigger events, with local settings, without CREATE, or with a mutable expression.
 const recreatedSQL = `
-SELECT oid, pg_describe_object(tableoid, oid, 0), format('ALTER TABLE %s DROP CONSTRAINT %I', $3::text, conname),
-	format('ALTER TABLE %s ADD CONSTRAINT %I %s', $3, conname, pg_get_constraintdef(oid))
-FROM pg_constraint WHERE conrelid = $1 AND conname = ANY ($2::text[]::name[]) AND contype IN ('u', 'c') AND coninhcount = 0
-	AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = conindid AND indisreplident)
-UNION ALL SELECT indexrelid, pg_describe_object(c.tableoid, c.oid, 0), format('DROP INDEX %s.%I', relnamespace::regnamespace, relname), pg_get_indexdef(indexrelid)
-FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1 AND relname = ANY ($2::text[]::name[]) AND relkind = 'i'
-	AND indisunique AND indisvalid AND NOT indisreplident AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = $1 AND conindid = indexrelid)`
+WITH members AS (SELECT $1::oid AS oid UNION SELECT relid FROM pg_partition_tree($1::oid)),
+candidates (catalog, oid, index, drop_sql, create_sql) AS (
+	SELECT tableoid, oid, conindid, format('ALTER TABLE %s DROP CONSTRAINT %I', $3::text, conname),
+		format('ALTER TABLE %s ADD CONSTRAINT %I %s', $3, conname, pg_get_constraintdef(oid))
+	FROM pg_constraint WHERE conrelid = $1 AND conname = ANY ($2::text[]::name[]) AND contype IN ('u', 'c') AND coninhcount = 0
+		AND (conbin IS NULL OR conbin::text !~ 'SQLVALUEFUNCTION' AND NOT EXISTS (
+			SELECT FROM regexp_matches(conbin::text, 'funcid ([0-9]+)', 'g') found JOIN pg_proc p ON p.oid = found[1]::oid WHERE provolatile <> 'i'))
+	UNION ALL SELECT c.tableoid, c.oid, c.oid, format('DROP INDEX %s.%I', relnamespace::regnamespace, relname), pg_get_indexdef(indexrelid)
+	FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1 AND relname = ANY ($2::text[]::name[]) AND relkind = 'i'
+		AND indisunique AND indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = $1 AND conindid = indexrelid))
+SELECT oid, pg_describe_object(catalog, oid, 0), drop_sql, create_sql FROM candidates
+WHERE NOT EXISTS (SELECT FROM pg_description WHERE (classoid, objoid) = (catalog, oid))
+	AND NOT EXISTS (SELECT FROM members m JOIN pg_trigger ON tgrelid = m.oid WHERE tgdeferrable
+		AND tgenabled::text IN ('A', CASE current_setting('session_replication_role') WHEN 'replica' THEN 'R' ELSE 'O' END))
+	AND NOT EXISTS (SELECT FROM members m JOIN pg_index ON indrelid = m.oid JOIN pg_class c ON c.oid = indexrelid
+		WHERE (c.oid = index OR index IN (SELECT pg_partition_ancestors(c.oid)::oid)) AND (indisreplident OR indisclustered OR reltablespace <> 0
+			OR reloptions IS NOT NULL OR obj_description(c.oid, 'pg_class') IS NOT NULL OR NOT has_schema_privilege(relnamespace, 'CREATE')))`
 
 // suspendRecreated drops, until restoreSuspended, the constraints that the publisher's transaction has dropped and created
 // again. Its rows may violate those in between.

@@ -126,16 +126,19 @@ func (e *ddlRunner) executeStatement(statement ddl.Statement) error {
 }
 
 // tryStatement also logs a success.
-func (e *ddlRunner) tryStatement(sql string) (refusal, err error) { return e.tryScan(0, sql) }
+func (e *ddlRunner) tryStatement(sql string) (refusal, err error) {
+	return e.tryScan(ddl.Statement{SQL: sql})
+}
 
 // tryScan is tryStatement for a statement with a ddl.Statement.ScannedTable.
-func (e *ddlRunner) tryScan(table pg.OID, sql string) (refusal, err error) {
-	refusal, err = e.executeScan(ddl.Statement{SQL: sql, ScannedTable: table, IgnoredStates: []string{ddl.AnyState}})
+func (e *ddlRunner) tryScan(statement ddl.Statement) (refusal, err error) {
+	statement.IgnoredStates = []string{ddl.AnyState}
+	refusal, err = e.executeScan(statement)
 	if refusal != nil && !isRefusal(refusal) {
 		return nil, refusal
 	}
 	if refusal == nil && err == nil {
-		e.logStatement(sql, nil)
+		e.logStatement(statement.SQL, nil)
 	}
 	return refusal, err
 }

@@ -76,6 +76,7 @@ func (g *Generator) AddColumn(change *schema.TableChange, column schema.Column, 
 		owner = table.Ancestors[len(table.Ancestors)-1]
 	}
 	statement := g.addStatement("ALTER TABLE %s ADD COLUMN %s", owner, formatColumn(column))
+	statement.AddsCode = column.Type.OID >= pg.FirstNormalOID
 	switch {
 	case value != nil:
 		statement.SQL += " DEFAULT " + pg.QuoteLiteral(*value)

@@ -39,6 +39,8 @@ type Statement struct {
 	IsConversion  bool // it changes the types of the columns of Subject
 	// ScannedTable is a table whose expressions the statement evaluates, or 0.
 	ScannedTable pg.OID
+	// AddsCode reports that the statement adds an expression whose meaning can depend on search_path or the role.
+	AddsCode bool
 	// NeedsNewRows marks a conversion whose USING clause on the publisher may have changed the values.
 	NeedsNewRows bool
 	// IsInternal marks a statement on the subscription's own records, which no script or log shows.

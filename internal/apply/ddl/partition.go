@@ -120,7 +120,7 @@ func (g *Generator) AddInheritedColumns(change *schema.TableChange) {
 	table := g.Catalog.Tables[change.After.Table.Name]
 	for _, column := range change.After.Table.Columns {
 		if table.FindColumn(column.Name) == nil {
-			g.addStatement("ALTER TABLE %s ADD COLUMN %s", table.Name.Quote(), formatColumn(column))
+			g.addStatement("ALTER TABLE %s ADD COLUMN %s", table.Name.Quote(), formatColumn(column)).AddsCode = column.Type.OID >= pg.FirstNormalOID
 		}
 	}
 }
