@@ -52,6 +52,7 @@ type copyAttempt struct {
 	copyFallbacks
 	swapTimeoutCount  int
 	wasReloaded       bool             // after a failure that was not reported
+	wasSwitchRefused  bool             // by the relay
 	pausingTable      schema.TableName // in copyPausing
 	lockConflictCount int              // see maxStagingConflictCount
 }
@@ -76,6 +77,9 @@ func (a *copyAttempt) finishSession(err error, hasReachedCopyEntry bool) error {
 	stop, isStop := errors.AsType[*stopError](err)
 	_, isLockTimeout := errors.AsType[*lockTimeoutError](err)
 	_, needsReplay := errors.AsType[*replayError](err)
+	if protocol.HasCode(err, protocol.CodeBlocked) {
+		a.wasSwitchRefused = true
+	}
 	switch {
 	case !hasReachedCopyEntry && (isLockTimeout || needsReplay || errors.Is(err, errRestart) && !errors.Is(err, errStreamHeld)):
 		// A new snapshot would move the Copy entry to the end of the backlog, which can have further restarts.

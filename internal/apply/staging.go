@@ -95,7 +95,7 @@ func (s *stagingLoader) stageTables(attempt *copyAttempt) error {
 		FollowsSchema:      s.subscription.GetSchemaChanges() != config.SchemaChangesNone,
 		OnAccepted: func() {
 			// A rejection of the Copy entry is reported until one commits.
-			if !attempt.hasEntryFailed {
+			if !attempt.hasEntryFailed && !attempt.wasSwitchRefused {
 				s.progress.clearCopyProblem()
 			}
 		},
