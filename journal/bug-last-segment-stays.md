@@ -7,8 +7,10 @@
 
 **Cause:** Only the next transaction started a segment, and only if the last one was full.
 
-**Fix:** A sync starts one with the latest heartbeat once the last is full or known to be damaged.
+**Fix:** Retention starts one with the latest heartbeat once the last is full or known to be damaged, and nothing needs it.
 
 **Test:** The scripts.
 
 **Cost:** None.
+
+**Rejected or open:** Starting it at the next sync lost a slot that was still applying one transaction larger than `max_log_size`.

@@ -7,7 +7,7 @@
 // waits for a reader.
 //
 // The latest heartbeat is kept beside the tail and in the manifest. It enters a block only when
-// another kind of entry follows it or the last segment is full, so an idle log does not grow.
+// another kind of entry follows it or the last segment must end, so an idle log does not grow.
 //
 // # Format, version 3
 //

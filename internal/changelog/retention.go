@@ -49,6 +49,22 @@ func (l *Log) GetRetainedSize(lsn pg.LSN) int64 {
 	return l.getSizeFrom(l.segments[max(0, l.segments.findLSN(lsn))])
 }
 
+// EndObsoleteSegment starts a segment with the latest heartbeat if the last one is full or damaged, and has no entry above lsn.
+// DeleteBefore keeps the last segment, although the next entry may need the space of its row files.
+func (l *Log) EndObsoleteSegment(lsn pg.LSN) {
+	a := &l.appender
+	if !l.isSegmentFinished.Load() || !a.mutex.TryLock() {
+		return
+	}
+	defer a.mutex.Unlock()
+	if a.mode == modeBetweenEntries && a.lastLSN <= lsn && len(a.messages) == 0 {
+		a.storeHeartbeat()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		a.publishAppended()
+	}
+}
+
 // DeleteBefore durably raises the floor as far towards lsn as whole segments allow, and deletes
 // those segments with their row files. It keeps the last synced segment, and does nothing while a Snapshot is open. A
 // reader that still needs a deleted segment fails with ErrBelowFloor.

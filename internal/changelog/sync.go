@@ -47,10 +47,6 @@ func (l *Log) sealCompleteEntries(next *manifest) *tailBlock {
 	a := &l.appender
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	// The last segment is never deleted, and the next entry may need the space of its row files.
-	if l.isSegmentFinished.Load() && a.mode == modeBetweenEntries {
-		a.storeHeartbeat()
-	}
 	if a.complete.end > 0 {
 		a.sealBlock()
 	}

@@ -55,6 +55,7 @@ func (m *maintainer) maintainSlots(ctx context.Context) error {
 			m.slots.SaveLocalCopy(0)
 			return err
 		}
+		log.EndObsoleteSegment(deleteBefore)
 		floor := log.GetFloorAt(deleteBefore)
 		m.slots.SaveLocalCopy(floor)
 		if deleteErr := log.DeleteBefore(floor); !errors.Is(deleteErr, changelog.ErrClosed) {
