@@ -28,6 +28,10 @@ func recoverErasedProgress(current, former slot.Slot, floor pg.LSN) slot.Slot {
 		confirmed.Anchor.LSN = former.AnchorLSN
 	}
 	next, _ := current.Advance(former.Generation, min(former.RestartLSN, floor), confirmed) // another generation is unchanged
+	if next.Generation == former.Generation {
+		next.ReleasedLSN = max(next.ReleasedLSN, former.ReleasedLSN)
+		next.RewoundLSN = max(next.RewoundLSN, former.RewoundLSN)
+	}
 	return next
 }
 

@@ -51,3 +51,11 @@ func TestFailoverRequiresCheckOfAnchorsAboveStoredPositions(t *testing.T) {
 		}
 	}
 }
+
+func TestErasedReleaseIsRecoveredWithItsProgress(t *testing.T) {
+	current := slot.Slot{Generation: 1, State: slot.StateActive, RestartLSN: 10, ConfirmedLSN: 20}
+	former := slot.Slot{Generation: 1, State: slot.StateActive, RestartLSN: 50, ConfirmedLSN: 80, ReleasedLSN: 50}
+	if actual := recoverErasedProgress(current, former, 50); actual.ReleasedLSN != former.ReleasedLSN {
+		t.Errorf("expected ReleasedLSN %s, actual %+v", former.ReleasedLSN, actual)
+	}
+}
