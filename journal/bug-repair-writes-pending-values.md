@@ -24,3 +24,5 @@ without the action `truncate`, could not be repaired. The log is now read again 
 
 An omitted DELETE is applied after all if the operator has restored its row when the applier starts a session (`omitted_delete_keeps_restored_row`).
 That needs a key of built-in types.
+
+**Open.** A local TRUNCATE between `repair` and the applier's next check of the files is not reported, because that check consumes the row in `accepted_tables`.
