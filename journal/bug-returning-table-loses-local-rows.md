@@ -22,3 +22,6 @@ the same effect.
 **Test.** Scenarios in `testbed/compat/testdata/local_rows.txt`.
 
 **Cost.** A new table in the store. After a restore, a retired table with rows returns only by `resync --table`.
+
+**Regression.** An independent test of upgrades, by a model, found a false stop for a table that a transaction prepared under 0.3.0 had retired. The migration
+now also records the prepared transactions.

@@ -79,7 +79,7 @@ func (c *campaign) readStatus(ctx context.Context) (current topology.Status, err
 	for index, subscriber := range c.Subscribers {
 		if subscription := current.GetSubscription(subscriber.Name); subscription.State == "streaming" && !c.mayBeLost[index] {
 			c.recorder.RecordConfirmed(index, requestTime, subscription.ConfirmedLSN)
-		} else if needsPairingConsent(subscription.Error) {
+		} else if c.mayBeLost[index] && needsPairingConsent(subscription.Error) {
 			_ = subscriber.Exec(ctx, "SET synchronous_commit = local; "+subscription.Failure.RepairSQL) // the next call repeats it
 		}
 	}

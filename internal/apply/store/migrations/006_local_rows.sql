@@ -10,6 +10,10 @@ ALTER TABLE pgfanout.retirement_writers REPLICA IDENTITY FULL;
 INSERT INTO pgfanout.retirement_writers SELECT xid, '{}' FROM pgfanout.owned_objects o WHERE state = 'retired' AND xid < pg_catalog.pg_current_xact_id()
 GROUP BY xid HAVING NOT pg_catalog.bool_or(EXISTS (SELECT FROM pgfanout.replicated_columns c
     WHERE (c.subscription_id, c.table_oid) = (o.subscription_id, o.table_oid) AND c.recorded_oid <> c.table_oid));
+-- The retirements of a prepared transaction are not visible yet.
+INSERT INTO pgfanout.retirement_writers SELECT (own_xid - ((own_xid - transaction::text::bigint) & 4294967295))::text::xid8, '{}'
+FROM pg_catalog.pg_prepared_xacts, CAST(pg_catalog.pg_current_xact_id()::text AS bigint) own_xid
+WHERE database = pg_catalog.current_database() AND pg_catalog.age(transaction) > 0;
 
 -- The partitions that had no rows of the subscriber's own when they were attached.
 CREATE TABLE pgfanout.accepted_partitions (table_oid regclass NOT NULL);
