@@ -56,7 +56,7 @@ type applier struct {
 
 	epoch              store.Epoch
 	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs
-	recoveredTimeline  *pg.TimelineID   // the subscriber's at the last recovery, or nil
+	wasPromoted        bool             // the subscriber, since the last complete recovery
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy
 	lockOrder          lockOrder

@@ -75,6 +75,7 @@ func Recover(ctx context.Context, options Options) (*Sequencer, error) {
 	}
 	s.pruneMemory()
 	releasedLSNs = append(releasedLSNs, memory.blockingLSNs...)
+	releasedLSNs = append(releasedLSNs, options.LostAdoptedLSNs...)
 	if memory.hasStopped || state.Generation == 0 || len(releasedLSNs) > 0 {
 		releasedLSNs = append(releasedLSNs, s.table.listLSNs((*transaction).isAhead)...)
 	}

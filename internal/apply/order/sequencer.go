@@ -17,7 +17,11 @@ func (r LSNRange) containsEnd(endLSN pg.LSN) bool { return r.StartLSN < endLSN &
 // CrashState describes the subscriber's crashes since the last Recover. The crash recovery of PostgreSQL 17 and 18 loses a
 // prepared transaction whose state file is newer than the checkpoint. The next start restores it, without the rows
 // that a query has meanwhile marked as aborted.
-type CrashState struct{ MayHaveLostPrepares, MayHaveRestoredPrepares bool }
+type CrashState struct {
+	MayHaveLostPrepares, MayHaveRestoredPrepares bool
+	// LostAdoptedLSNs has the adopted transactions that may have been lost or restored.
+	LostAdoptedLSNs []pg.LSN
+}
 
 // Options is what a Sequencer needs before its stream is open.
 type Options struct {

@@ -7,7 +7,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"pgfanout/internal/apply/order"
 	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/format/failure"
 )
@@ -58,19 +57,5 @@ func requireCompleteRestore(ctx context.Context, conn *pgx.Conn) error {
 	if err == nil && isIncomplete {
 		return errors.New("pgfanout.positions has no primary key, so a restore of the subscriber is incomplete; let it finish, or repeat it")
 	}
-	return err
-}
-
-// ReadCrashState tells what has happened to the subscriber since the last RecordRecovery. A crash resets the statistics.
-func (s *Store) ReadCrashState(ctx context.Context) (state order.CrashState, err error) {
-	err = s.Conn.QueryRow(ctx, `SELECT has_crashed, has_crashed AND current_setting('server_version_num')::int >= 170000
-			AND (SELECT min(stats_reset) < pg_postmaster_start_time() FROM pg_stat_slru) IS NOT FALSE
-		FROM (SELECT ($1::int8, 'recovery') NOT IN (TABLE pgfanout.unlogged_markers)) marker (has_crashed)`, s.ID).Scan(&state.MayHaveLostPrepares, &state.MayHaveRestoredPrepares)
-	return state, err
-}
-
-// RecordRecovery resets the result of ReadCrashState.
-func (s *Store) RecordRecovery(ctx context.Context) error {
-	_, err := s.Conn.Exec(ctx, "INSERT INTO pgfanout.unlogged_markers VALUES ($1, 'recovery') ON CONFLICT DO NOTHING", s.ID)
 	return err
 }
