@@ -11,3 +11,5 @@
 **Test.** `TestHigherEpochCountsOnlyIfItsApplierHasRunSince`, and the two scripts.
 
 **Cost.** One request to each relay every second.
+
+The first version reported an epoch at once, so an outdated applier that every relay refused superseded the healthy one (`failover/outdated_applier_loses_healthy_slot`). It is now reported after the first admitted stream.

@@ -55,7 +55,7 @@ type applier struct {
 	relay        *relayClient
 
 	epoch              store.Epoch
-	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs
+	claimedEpochs      chan store.Epoch // passes epoch to watchEpochs, once a relay has admitted a stream
 	wasPromoted        bool             // the subscriber, since the last complete recovery
 	memory             order.Memory
 	lockTimeouts       lockTimeoutPolicy

@@ -125,7 +125,6 @@ func (a *applier) fenceEarlierSessions(ctx context.Context, subscriberStore *sto
 			return err
 		}
 		a.epoch = epoch
-		a.claimedEpochs <- epoch
 	}
 	if err := subscriberStore.StartSession(ctx, a.epoch); err != nil {
 		return err

@@ -202,6 +202,11 @@ func (s *session) openStream(state *order.State) (*protocol.Stream, error) {
 		s.hasRelayFailed.Store(!errors.Is(err, errRestart))
 		return nil, err
 	}
+	// An applier that the relays refuse must not supersede another.
+	select {
+	case s.claimedEpochs <- s.epoch:
+	default:
+	}
 	if anchor := stream.Info.Anchor; anchor.LSN != 0 {
 		return nil, s.sequencer.ReplaceAnchor(anchor)
 	}

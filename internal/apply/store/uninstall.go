@@ -55,7 +55,10 @@ func (s *Store) deleteRecords(ctx context.Context, keptTables ...string) error {
 // ForgetTables deletes what an ended subscription has recorded about the subscriber, which anything may have changed
 // since. The logs for operators and the records that protect rows remain.
 func (s *Store) ForgetTables(ctx context.Context) error {
-	return s.deleteRecords(ctx, "pgfanout.skips", "pgfanout.copies", "pgfanout.retained_rows", "pgfanout.partially_published_tables")
+	if err := s.deleteRecords(ctx, "pgfanout.skips", "pgfanout.copies", "pgfanout.retained_rows", "pgfanout.partially_published_tables"); err != nil {
+		return err
+	}
+	return s.RecordRecovery(ctx) // a missing marker would indicate a crash
 }
 
 // HasWaitingApplier reports whether an applier waits for the fence that the store holds.

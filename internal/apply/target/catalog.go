@@ -220,8 +220,8 @@ FROM pg_catalog.pg_index i, LATERAL (SELECT relname, relam, relispartition FROM 
 WHERE i.indrelid = ANY ($2::oid[]) AND (i.indrelid = $1 OR NOT c.relispartition)
 ORDER BY i.indisprimary DESC, i.indisreplident DESC, i.indexrelid`
 
-// isInstalledSQL is false if a command examines a subscriber whose applier has not yet run.
-const isInstalledSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE proname = 'list_fingerprints'
+// isInstalledSQL is false if a command examines a subscriber on which no applier of this release has run.
+const isInstalledSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE proname = 'list_composite_types'
   AND pronamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'pgfanout' AND pg_catalog.has_schema_privilege(oid, 'USAGE')))`
 
 // definition holds the subscriber's catalog rows for one table.
