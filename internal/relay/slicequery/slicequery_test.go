@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"pgfanout/internal/base/pg"
-	"pgfanout/internal/base/sqlconn"
 	"pgfanout/internal/protocol"
 	"pgfanout/testbed/pgserver"
 )
@@ -32,7 +31,10 @@ func TestReadSequences(t *testing.T) {
 	}
 
 	pgserver.MustExec(t, server.ConnectForTest(t, "postgres"), "BEGIN; ALTER SEQUENCE items_used_seq RESTART")
-	if _, err := ReadSequences(t.Context(), conn, tables); !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) {
-		t.Errorf("locked sequence: expected a lock timeout, actual %v", err)
+	actual, err = ReadSequences(t.Context(), conn, tables)
+	slices.SortFunc(actual, func(a, b protocol.SequenceValue) int { return strings.Compare(a.Column, b.Column) })
+	expected[2] = protocol.SequenceValue{Table: "items", Column: "used"}
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("locked sequence: expected %+v, actual %+v, error %v", expected, actual, err)
 	}
 }
