@@ -2,7 +2,7 @@
 # Promise: A3 (sequences move only forward, by multiples of their increment), A4 (promote advances them past the publisher and the rows).
 # Trigger: the key's sequence has CYCLE and has never wrapped. The publisher generates odd keys and the subscriber even ones. CONTROL=1 omits CYCLE.
 # Expected: after promote, the next key is even and above the stored ones, as with 0.3.0.
-# Actual: promote exits with 0 and moves the sequence back from 20 to 3. With equal increments and offsets, the next INSERT repeats a key.
+# Actual: promote exits with 0 and moves the sequence back from 20 to 3. A sequence without a column repeats its values.
 # Cause: FollowStandalone in internal/apply/sequences/sequences.go calls setval for every cyclic sequence, without evidence of a wrap, after PassStoredValues.
 . "$(dirname "$0")/../operator/lib.sh"
 start_servers
