@@ -20,6 +20,8 @@ An independent test, by a model, added three stops: the log has released the omi
 Prepare entry with rows of the table, which lost them; or a later row has the former key of a kept row, which blocked the copy without a remedy. See
 `TestCopyStopsAtDeletedPrepare` and `copy stops if a later row has the former key of a kept one`.
 
+Each retry of such a stop showed `copying` without an error; see `TestRefusedSwitchStaysBlockedDuringRetries`.
+
 **Open.** A row that is still in the snapshot has the snapshot's values, including those of an unpublished UPDATE.
 
 Always stopping was rejected: it would happen to nearly every outbox, and its remedy loses the same rows.
