@@ -22,3 +22,4 @@ now accepts the partitions that were created and attached in one subtransaction.
 
 **Limit.** The same test showed that the evidence is lost when the rows get new XIDs, by a dump and restore, a local rewrite or an UPDATE. A `TRUNCATE` then
 deletes them, as before.
+So it does if the operator created, filled and attached the partition in one transaction before the upgrade.

@@ -61,7 +61,7 @@ func FormatUnmappedColumn(column schema.Column) string {
 
 // isStagedAsText reports whether the output function of a built-in type, or of its elements, would change the relay's text.
 func isStagedAsText(builtIn *schema.Type) bool {
-	return slices.Contains([]pg.OID{datum.TimestamptzOID, datum.XMLOID, datum.TsqueryOID}, builtIn.OID) || builtIn.Element != nil && isStagedAsText(builtIn.Element)
+	return slices.Contains([]pg.OID{datum.TimestamptzOID, datum.XMLOID}, builtIn.OID) || builtIn.Element != nil && isStagedAsText(builtIn.Element)
 }
 
 // GetConversionSQL returns the rows of a table from GetUnmappedStagingSQL with the subscriber's types.
