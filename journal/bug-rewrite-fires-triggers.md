@@ -26,3 +26,8 @@ earlier changes.
 converted column with its constraints. An UPDATE before the rewrite reached no trigger, and `USING` still met a `NOT VALID` constraint. Converted
 values may now differ unless a BEFORE trigger exists, and any earlier UPDATE counts as a difference. Where a copy would be wrong, the subscription
 stops until an operator disables the triggers or lets them fire. Two more scenarios of `rewrites.txt` show that.
+
+A second test (`tester-followups/rewrite_reverts_values_of_after_trigger`, `tester-followups/conversion_hides_new_values_from_trigger`,
+`tester-followups/rewrite_changes_operator_of_not_valid_check`) found the same for AFTER triggers, and a constraint that returned with another
+operator. The subscription now also stops if a converted value differs and the source of an UPDATE or DELETE trigger names its column or uses the whole
+row, or that of an INSERT trigger can update rows. That is a test of the source text: it misses a write in a function that an expression calls.

@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"pgfanout/internal/apply/ddl"
 	"pgfanout/internal/apply/store"
@@ -39,7 +40,9 @@ func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) err
 // previous rows. Otherwise its transaction or a trigger has changed some.
 func (e *ddlRunner) installRefill(staged *refill) error {
 	if staged.triggers.StartSQL != "" {
-		if areEqual, err := e.compareRefill(staged, staged.previous.ListRewrittenColumns(staged.change, staged.triggers.MayChangeRows)); err != nil {
+		columns := append(staged.previous.ListRewrittenColumns(staged.change, staged.triggers.MayChangeRows),
+			staged.triggers.SelectColumns(staged.previous.ListRewrittenColumns(staged.change, true))...)
+		if areEqual, err := e.compareRefill(staged, slices.Compact(slices.Sorted(slices.Values(columns)))); err != nil {
 			return err
 		} else if !areEqual || staged.hasUpdates {
 			return e.rejectRefill(staged, "the rows of its rewrite have other changes too, which its triggers must see")
@@ -55,11 +58,12 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 	if err != nil || endSQL == "" {
 		return err
 	}
-	return e.executeSQL(endSQL)
+	_, err = e.executeScan(ddl.Statement{SQL: endSQL, AddsCode: codePattern.MatchString(endSQL)})
+	return err
 }
 
 // rejectRefill requests a copy, which fires triggers only for the rows that differ. That needs the previous rows in the new
-// types, and would undo what a BEFORE trigger has done to them.
+// types, and would undo what a trigger has done to them.
 func (e *ddlRunner) rejectRefill(staged *refill, reason string) error {
 	if staged.triggers.MayChangeRows || staged.needsEmptyTable {
 		return newTriggerError(staged.change, staged.previous, reason)

@@ -16,8 +16,8 @@ import (
 // Suspension has the statements that surround such a write. They are empty if the table needs none.
 type Suspension struct {
 	StartSQL, EndSQL string
-	Columns          []string // that the constraints read
-	MayChangeRows    bool     // one of the triggers is BEFORE INSERT or BEFORE DELETE, FOR EACH ROW
+	Columns          []string // that the constraints read, or that the UPDATE and DELETE triggers may read
+	MayChangeRows    bool     // one of the triggers precedes the INSERT or DELETE of a row, or may update a row after its INSERT
 }
 
 const memberSQL = `WITH RECURSIVE members (member) AS (
@@ -27,9 +27,14 @@ const memberSQL = `WITH RECURSIVE members (member) AS (
 const triggerSuspensionSQL = memberSQL + `
 SELECT coalesce(string_agg(format('ALTER TABLE ONLY %s.%I DISABLE TRIGGER %I', relnamespace::regnamespace, relname, tgname), '; '), ''),
 	coalesce(string_agg(format('ALTER TABLE ONLY %s.%I ENABLE %s TRIGGER %I', relnamespace::regnamespace, relname,
-		CASE tgenabled WHEN 'R' THEN 'REPLICA' ELSE 'ALWAYS' END, tgname), '; '), ''), '{}'::text[],
-	bool_or(tgtype::int & 3 = 3 AND tgtype::int & 12 <> 0) IS TRUE
-FROM members JOIN pg_class c ON c.oid = member JOIN pg_trigger ON tgrelid = member WHERE tgenabled IN ('R', 'A') AND tgtype::int & 28 <> 0`
+		CASE tgenabled WHEN 'R' THEN 'REPLICA' ELSE 'ALWAYS' END, tgname), '; '), ''),
+	ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = $1 AND (strpos(lower(string_agg(prosrc, ' ') FILTER (WHERE tgtype::int & 24 <> 0)), lower(attname)) > 0
+		OR bool_or(lanname <> 'plpgsql' OR prosrc ~* '(?<!return\s+)\m(new|old)\M(?!\.[^*])' OR num_nonnulls(tgoldtable, tgnewtable, tgqual) > 0)
+			FILTER (WHERE tgtype::int & 24 <> 0))),
+	bool_or(tgtype::int & 3 = 3 AND tgtype::int & 12 <> 0
+		OR tgtype::int & 4 <> 0 AND (lanname <> 'plpgsql' OR prosrc ~* '\m(update|delete|merge|execute|perform|call|select)\s')) IS TRUE
+FROM members JOIN pg_class c ON c.oid = member JOIN pg_trigger ON tgrelid = member JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
+WHERE tgenabled IN ('R', 'A') AND tgtype::int & 28 <> 0`
 
 // An inherited constraint is dropped in the ancestor that defines it.
 const constraintSuspensionSQL = memberSQL + `,
@@ -66,7 +71,7 @@ func (t *Table) ListRewrittenColumns(change *schema.TableChange, includesConvert
 	return names
 }
 
-// SelectColumns returns those of names that the constraints read.
+// SelectColumns returns those of names that s.Columns has.
 func (s Suspension) SelectColumns(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(s.Columns, name) })
 }
