@@ -6,7 +6,7 @@
 
 **Cause.** The text of IS DISTINCT FROM, NULLIF and CASE cannot qualify its operator, and the server parses it again. TRUNCATE ran outside the executor, with the strict `search_path`. `query_as_owner` refused every table with an index expression.
 
-**Fix.** Such an operator gives the table's statements the user's `search_path`, as a function does, and so does TRUNCATE. `query_as_owner` refuses only functions that are neither built in nor written in C.
+**Fix.** Such an operator gives the table's statements the user's `search_path`, as a function does, and so do TRUNCATE and the re-creation of a view or another dropped object that has such a construct (`tester-followups/restored_view_changes_operator`, whose script is its test). `query_as_owner` refuses only functions that are neither built in nor written in C.
 
 **Test.** The scenarios "IS NOT DISTINCT FROM keeps the operator of an extension" and "TRUNCATE rebuilds an index whose function depends on the search_path".
 

@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -65,12 +66,19 @@ func (r *objectRestorer) restoreAbandoned(ctx context.Context, records *store.St
 	return restoreDroppedObjects(ctx, records, objects)
 }
 
+// unqualifiedOperatorPattern matches the deparsed constructs that cannot name the schema of their operator.
+var unqualifiedOperatorPattern = regexp.MustCompile(`(?s)DISTINCT FROM|NULLIF\(|CASE |JOIN .* USING \(`)
+
 // restoreDroppedObjects creates objects that repair SQL has saved. It attempts all, so that one stop names every failure.
 func restoreDroppedObjects(ctx context.Context, records *store.Store, objects []store.DroppedObject) error {
 	var refused []store.DroppedObject
 	var causes []string
 	for _, object := range objects {
-		refusal, err := tryStatement(ctx, records.Conn, object.CreateSQL)
+		sql := object.CreateSQL
+		if unqualifiedOperatorPattern.MatchString(sql) {
+			sql = "SELECT pgfanout.execute_with_user_search_path(" + pg.QuoteLiteral(sql) + ", false)"
+		}
+		refusal, err := tryStatement(ctx, records.Conn, sql)
 		if refusal != nil {
 			refused, causes = append(refused, object), append(causes, object.Description+" ("+describeCause(refusal)+")")
 		} else if err == nil {
