@@ -12,7 +12,9 @@ import (
 
 func TestSubscriberContinuesAfterMajorUpgrade(t *testing.T) {
 	for name, test := range map[string]struct {
-		transferData        func(t *testing.T, source, destination *pgserver.Server)
+		transferData func(t *testing.T, source, destination *pgserver.Server)
+		// expectedRecordCount counts one record of the added column, and two of the dropped one: its former name, and
+		// that of store.GetSourceDropSQL. A dump invalidates them all.
 		expectedRecordCount string
 	}{"pg_upgrade": {upgradeCluster, "3"}, "pg_dumpall": {restoreClusterDump, "0"}} {
 		t.Run(name, func(t *testing.T) {

@@ -38,6 +38,8 @@ type round struct {
 
 	top *topology.Topology
 	log logComparison
+	// hasPendingResync is true from repeatInitialCopies until the subscribers have applied those copies.
+	hasPendingResync bool
 }
 
 func newRound(seed uint64, options *Options, statistics *Statistics) *round {
@@ -215,6 +217,7 @@ func (r *round) createSchemas(ctx context.Context) error {
 }
 
 func (r *round) repeatInitialCopies(ctx context.Context) error {
+	r.hasPendingResync = true
 	for _, subscriber := range r.top.Subscribers {
 		subscriber.Applier.Kill()
 		if result, err := r.top.RunCommand(ctx, "resync", subscriber.Name); err != nil || result.ExitCode != 0 {
@@ -300,7 +303,7 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 			stop := topology.SubscriptionStatus{Name: name, Error: actual.Error, ErrorLSN: actual.ErrorLSN}
 			match := documentedStopPattern.FindStringSubmatch(actual.Error)
 			switch {
-			case match != nil && !r.isExplainedByCase(actual.Error):
+			case match != nil && !r.isExplainedByCase(actual):
 				stopErr = fmt.Errorf("no statement explains the stop: %w", pendingErr)
 			case match != nil && !repaired[stop]:
 				repaired[stop] = true
@@ -309,7 +312,7 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 					table = actual.Failure.Table.String()
 				}
 				stopErr = r.resyncTable(ctx, name, table)
-			case r.isExplainedByCase(actual.Error):
+			case r.isExplainedByCase(actual):
 				if !repaired[stop] {
 					repaired[stop] = true
 					stopErr = r.followRemedy(ctx, actual)
@@ -323,6 +326,7 @@ func (r *round) waitUntilApplied(ctx context.Context) error {
 		}
 		return pendingErr
 	})
+	r.hasPendingResync = false
 	return errors.Join(err, stopErr)
 }
 
