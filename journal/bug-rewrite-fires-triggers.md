@@ -10,12 +10,12 @@ constraint.
 **Cause.** A rewrite was applied as DELETE and INSERT of all rows.
 
 **Fix.** A table with such triggers or constraints stages its rows. The triggers are disabled for the two statements if the new rows equal the
-previous ones; otherwise, or without that privilege, a copy writes the differences. `NOT VALID` constraints are dropped and added again if their
+previous ones; otherwise, or without that privilege, the subscription stops. `NOT VALID` constraints are dropped and added again if their
 columns keep their values.
 
 **Test.** The first three scenarios of `rewrites.txt`.
 
-**Cost.** Such a rewrite writes and compares two more versions of the table, or is a copy.
+**Cost.** Such a rewrite writes and compares two more versions of the table, or needs a decision.
 
 **Rejected.** Always disabling the triggers. A trigger that masks, filters or keeps rows would lose its effect, and none would see the transaction's
 earlier changes.
@@ -31,3 +31,5 @@ A second test (`tester-followups/rewrite_reverts_values_of_after_trigger`, `test
 `tester-followups/rewrite_changes_operator_of_not_valid_check`) found the same for AFTER triggers, and a constraint that returned with another
 operator. The subscription now also stops if a converted value differs and the source of an UPDATE or DELETE trigger names its column or uses the whole
 row, or that of an INSERT trigger can update rows. That is a test of the source text: it misses a write in a function that an expression calls.
+
+The copy also hid the table's later backlog from its triggers (`tester-followups/rewrite_hides_later_changes_from_trigger`), so that stop has replaced it.

@@ -28,9 +28,8 @@ type refill struct {
 	change                   *schema.TableChange
 	previous                 *ddl.Table
 	// isCommitted is false if the entry has created the table, so that no repair SQL can refer to it.
-	isCommitted     bool
-	needsEmptyTable bool // for a conversion
-	hasUpdates      bool // its transaction has updated rows before the rewrite
+	isCommitted bool
+	hasUpdates  bool // its transaction has updated rows before the rewrite
 
 	// table and staging are nil until the first row.
 	table, staging *target.Table
@@ -53,7 +52,7 @@ func (e columnEditor) startRefill(change *schema.TableChange, changed *changedTa
 		return e.executeWrite(table, "DELETE"+rowsSQL)
 	}
 	staged.previousName, staged.stagedName = store.GetRefillTableNames(table.OID)
-	staged.change, staged.previous, staged.needsEmptyTable = change, table, changed.needsConversion
+	staged.change, staged.previous = change, table
 	if table.HasLocalValues(change) {
 		if err = e.planPairing(staged); err != nil {
 			return err

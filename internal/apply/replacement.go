@@ -28,7 +28,7 @@ func (e *ddlRunner) writeWithoutTriggers(staged *refill, write func() error) err
 	if refusal, err := tryStatement(e.sessionContext, e.store.Conn, staged.triggers.StartSQL); err != nil {
 		return err
 	} else if refusal != nil {
-		return e.rejectRefill(staged, "it was rewritten, and its triggers cannot be disabled for that: "+describeCause(refusal))
+		return newTriggerError(staged.change, staged.previous, "it was rewritten, and its triggers cannot be disabled for that: "+describeCause(refusal))
 	}
 	if err := write(); err != nil {
 		return err
@@ -45,7 +45,7 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 		if areEqual, err := e.compareRefill(staged, slices.Compact(slices.Sorted(slices.Values(columns)))); err != nil {
 			return err
 		} else if !areEqual || staged.hasUpdates {
-			return e.rejectRefill(staged, "the rows of its rewrite have other changes too, which its triggers must see")
+			return newTriggerError(staged.change, staged.previous, "the rows of its rewrite have other changes too, which its triggers must see")
 		}
 	}
 	if staged.table == nil {
@@ -62,20 +62,12 @@ func (e *ddlRunner) installRefill(staged *refill) error {
 	return err
 }
 
-// rejectRefill requests a copy, which fires triggers only for the rows that differ. That needs the previous rows in the new
-// types, and would undo what a trigger has done to them.
-func (e *ddlRunner) rejectRefill(staged *refill, reason string) error {
-	if staged.triggers.MayChangeRows || staged.needsEmptyTable {
-		return newTriggerError(staged.change, staged.previous, reason)
-	}
-	return e.requestCopy(staged.change, reason)
-}
-
 // getRewriteID identifies a change that replaces the rows of a table.
 func getRewriteID(change *schema.TableChange) pg.OID {
 	return cmp.Or(change.Rewrite.FileNode, pg.OID(change.After.Table.ID))
 }
 
+// newTriggerError offers no copy, which would hide the later changes of the table from its triggers.
 func newTriggerError(change *schema.TableChange, table *ddl.Table, reason string) *failure.Error {
 	return failure.New(failure.CodeSubscriberSchema, "%s; all of its rows must be deleted and inserted again, so either disable its replica triggers "+
 		"until the subscription has continued, or let them fire for every row", reason).
