@@ -52,11 +52,15 @@ func (e partitionEditor) listAlignment(child, parent *ddl.Table) (statements, co
 	return statements, confined, isLossy, err
 }
 
-// confineAttachment returns a statement with the effect of attachSQL, which evaluates the parent's index expressions.
+// confineAttachment returns a statement with the effect of attachSQL, which evaluates the parent's index and key expressions,
+// and the constraints of the key's domains.
 func (e partitionEditor) confineAttachment(parent *ddl.Table, child schema.TableName, attachSQL string) (string, error) {
 	var hasExpressions bool
 	err := e.store.Conn.QueryRow(e.sessionContext, `SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (oids) AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
-			UNION ALL SELECT FROM pg_constraint WHERE conrelid = ANY (oids) AND contype = 'c')
+			UNION ALL SELECT FROM pg_constraint WHERE conrelid = ANY (oids) AND contype = 'c'
+			UNION ALL SELECT FROM pg_partitioned_table WHERE partrelid = $1 AND partexprs IS NOT NULL
+			UNION ALL SELECT FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs)
+				JOIN pg_type t ON t.oid = atttypid WHERE partrelid = $1 AND typtype = 'd')
 		FROM (SELECT ARRAY[$1::oid, to_regclass($2), (SELECT nullif(partdefid, 0) FROM pg_partitioned_table WHERE partrelid = $1)]::oid[] OFFSET 0) tables (oids)`,
 		parent.OID, child.Quote()).Scan(&hasExpressions)
 	if !hasExpressions {
