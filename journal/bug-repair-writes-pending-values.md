@@ -26,3 +26,6 @@ An omitted DELETE is applied after all if the operator has restored its row when
 That needs a key of built-in types.
 
 **Open.** A local TRUNCATE between `repair` and the applier's next check of the files is not reported, because that check consumes the row in `accepted_tables`.
+
+Only the script `repair_refuses_update_of_large_transaction.sh` tests a pending UPDATE beyond `maxRetainedValueSize`. Its scenario, of 80 MB, took 16 s, and
+its `repair` exceeded the timeout of 60 s with the race detector under load. Nobody has profiled that.
