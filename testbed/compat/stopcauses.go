@@ -36,10 +36,15 @@ var stopCauses = []stopCause{
 	{"may have exchanged the keys", (*script).hasOwnTables, []string{rewritePattern}},
 	{"keys may have changed while it was unlogged", (*script).hasOwnTables, []string{"SET UNLOGGED"}},
 	{"another table of the publisher has taken its name", (*script).hasDepartedWithValues, nil},
+	{"let them fire for every row", (*script).hasReplicaTrigger, []string{rewritePattern + "|SET LOGGED"}},
 	{resyncFragment, (*script).hasLocalValues, []string{"UPDATE |DELETE |TRUNCATE "}},
 }
 
 func (s *script) hasOwnTables(string) bool { return s.hasOwnSubscriberTables }
+
+func (s *script) hasReplicaTrigger(subscription string) bool {
+	return strings.Contains(s.subscriberSchemas[slices.Index(subscriptionNames[:], subscription)], "REPLICA TRIGGER")
+}
 
 // hasLocalValues reports whether the subscriber's own tables have a default that fills a column which is not published.
 func (s *script) hasLocalValues(subscription string) bool {
