@@ -29,7 +29,11 @@ func mapColumn(source *schema.Column, row *columnRow) (Column, error) {
 		modifier = -1
 	}
 	columnType := new(*row.columnType)
-	columnType.checkedTypes, columnType.retiredFields = row.columnType.listCheckedTypes(), findRetiredFields(sourceType, row.columnType)
+	columnType.checkedTypes = row.columnType.listCheckedTypes()
+	// Copies and rewrites pair rows by all fields of a key. The descriptor of a rewrite marks no key, but a key is NOT NULL.
+	if !source.IsKey && !row.IsNotNull {
+		columnType.retiredFields = findRetiredFields(sourceType, row.columnType)
+	}
 	columnType.mayMergeRanges = hasOwnRangeOrder(sourceType) && sourceType.Kind == columnType.Kind
 	publishedType := columnType
 	if columnType.retiredFields != nil {
