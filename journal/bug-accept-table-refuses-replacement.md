@@ -1,6 +1,6 @@
 # accept_table did not accept a replaced table
 
-**Found by** an independent test of copies, by a model (`tester-staging/accept_table_refuses_replaced_table`).
+**Found by** an independent test of copies, by a model (`staging/accept_table_refuses_replaced_table`).
 
 **Symptom.** The runbook's remedy left the subscription `blocked` after a table was created again.
 

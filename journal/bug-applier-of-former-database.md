@@ -1,6 +1,6 @@
 # An applier of a former database satisfied wait
 
-**Found by** an independent test of the commands, by a model (`operator/wait_accepts_applier_of_former_database`, `tester-tools/second_publisher_takes_position_of_same_name`).
+**Found by** an independent test of the commands, by a model (`operator/wait_accepts_applier_of_former_database`, `tools/second_publisher_takes_position_of_same_name`).
 
 **Symptom.** Two appliers with different databases streamed from one slot. Conversely, the applier of another publisher fenced one that only had the same name.
 

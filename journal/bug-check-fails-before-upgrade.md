@@ -1,6 +1,6 @@
 # `check` failed on a subscriber that was not yet upgraded
 
-**Found by** an independent test of ordinary owners, by a model (`tester-owners/check_fails_before_upgrade`).
+**Found by** an independent test of ordinary owners, by a model (`owners/check_fails_before_upgrade`).
 
 **Symptom.** It reported that `pgfanout.list_composite_types` does not exist.
 

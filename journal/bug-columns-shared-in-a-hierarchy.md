@@ -1,7 +1,7 @@
 # A column that a hierarchy shares got wrong values
 
 **Found by.** An independent test of schema changes, by a model (`schema/inherited_column_skips_fill`,
-`tester-clients/reused_column_name_replaces_values_of_other_table`, `schema/reused_column_name_blocks_inheritance`).
+`clients/reused_column_name_replaces_values_of_other_table`, `schema/reused_column_name_blocks_inheritance`).
 
 **Symptom.** A row lacked the default of a new column, a child published its own values, or a table lost its column when a sibling reused that name.
 The same reuse blocked an inheritance tree.

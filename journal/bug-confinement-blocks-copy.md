@@ -1,7 +1,7 @@
 # Confinement on the publisher blocked valid copies
 
-**Found by:** An independent test of the confinement, by a model: `tester-admission/event_trigger_blocks_confined_copy`,
-`tester-admission/owner_grant_does_not_unblock_copy`, `tester-admission/partitions_of_two_owners_block_copy`.
+**Found by:** An independent test of the confinement, by a model: `admission/event_trigger_blocks_confined_copy`,
+`admission/owner_grant_does_not_unblock_copy`, `admission/partitions_of_two_owners_block_copy`.
 
 **Symptom:** An event trigger rejected the temporary view, the printed `GRANT` did not suffice, and a partition with another owner could not
 parse its index.

@@ -6,7 +6,7 @@
 
 **Cause.** The executor receives parameters as literals, which the server's output functions print, and a copy converts its staged values through them. For these types they are not exact.
 
-**Fix.** Such a table receives these types as the text that pgfanout prints, and a copy stages xml as text. Staging tsquery as text too was an untested guess, and changed its values (`tester-followups/confined_copy_changes_tsquery`).
+**Fix.** Such a table receives these types as the text that pgfanout prints, and a copy stages xml as text. Staging tsquery as text too was an untested guess, and changed its values (`followups/confined_copy_changes_tsquery`).
 
 **Test.** The scenario "a table with code of its owner receives values whose output is inexact".
 

@@ -1,6 +1,6 @@
 # A table that left the slice before its copy lacked changes
 
-Found by an independent test of this release, by a model: `tester-slices/pending_partition_loses_inserts_at_its_drop`.
+Found by an independent test of this release, by a model: `slices/pending_partition_loses_inserts_at_its_drop`.
 
 **Symptom.** A partition of an insert-only publication was attached, filled and dropped before its copy. Its rows never arrived, and the state was
 `streaming`.

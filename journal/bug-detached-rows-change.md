@@ -1,7 +1,7 @@
 # The rows of a detached partition changed on their way
 
 **Found by.** An independent test of schema changes, by a model (`schema/detached_rows_rounded_by_narrower_column`,
-`tester-clients/detached_partition_gets_rows_of_namesake`, `schema/moved_partition_loses_local_values`).
+`clients/detached_partition_gets_rows_of_namesake`, `schema/moved_partition_loses_local_values`).
 
 **Symptom.** They were rounded by a narrower column, were those of another partition with the same name, or lost their subscriber-only values in
 another root.

@@ -1,6 +1,6 @@
 # An erased conflict stayed in the status
 
-**Found by** an independent test of failovers, by a model (`tester-core/erased_conflict_stays_in_status`).
+**Found by** an independent test of failovers, by a model (`core/erased_conflict_stays_in_status`).
 
 **Symptom.** After a failover had erased the transaction of a stop, the applier continued but reported `conflict`.
 

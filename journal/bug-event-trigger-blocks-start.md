@@ -1,6 +1,6 @@
 # An event trigger kept the applier from starting
 
-**Found by** an independent test of ordinary owners, by a model (`tester-owners/event_trigger_blocks_start`).
+**Found by** an independent test of ordinary owners, by a model (`owners/event_trigger_blocks_start`).
 
 **Symptom.** With an event trigger whose function names a table without its schema, the migration of the schema pgfanout failed.
 

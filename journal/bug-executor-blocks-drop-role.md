@@ -1,6 +1,6 @@
 # An executor prevented DROP ROLE
 
-**Found by** an independent test of ordinary owners, by a model (`tester-owners/executor_blocks_drop_role`).
+**Found by** an independent test of ordinary owners, by a model (`owners/executor_blocks_drop_role`).
 
 **Symptom.** The former owner of a replicated table could not be dropped, because it owned a function in the schema pgfanout.
 

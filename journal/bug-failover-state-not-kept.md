@@ -1,7 +1,7 @@
 # A relay did not keep what a failover needs
 
 **Found by:** An independent test of failovers, by a model: `failover/resync_after_failover_waits_for_prepared`,
-`tester-core/relay_restart_deletes_checkpoint_of_standby`, `tester-core/relay_crash_and_failover_lose_current_slot`,
+`core/relay_restart_deletes_checkpoint_of_standby`, `core/relay_crash_and_failover_lose_current_slot`,
 `failover/stopped_standby_and_large_transaction_stall_relay`.
 
 **Symptom:** After a failover, copies waited for a verdict, or current slots were lost. A fallback that did not fit stalled the relay

@@ -1,6 +1,6 @@
 # A relay deleted other programs' files
 
-**Found by:** An independent test of the tools, by a model: `tester-tools/relay_deletes_foreign_log_directory`.
+**Found by:** An independent test of the tools, by a model: `tools/relay_deletes_foreign_log_directory`.
 
 **Symptom:** The first start removed an existing subdirectory `log` of `data_directory`.
 

@@ -16,7 +16,7 @@ PREPARE. A new metric and alert have the age of the publisher's oldest prepared 
 **Cost:** None.
 
 **Rejected or open:** The first version also released one-phase slots, and replaced a deleted PREPARE by a copy. An independent test
-(`tester-slices/released_prepare_*`, `tester-slices/drop_ignores_verdict_of_released_prepare`) showed that this loses rows silently if the
+(`slices/released_prepare_*`, `slices/drop_ignores_verdict_of_released_prepare`) showed that this loses rows silently if the
 table is dropped, detached or emptied before the snapshot, so that part was undone. With `two_phase = false`, the explicit losses of
 `known/filtered_prepare_loses_one_phase_slot`, `known/upgraded_unpublished_prepare_loses_slot` and
 `failover/foreign_prepare_halves_slot_limit` therefore remain. They need unresolved PREPAREs to be stored apart from the log.

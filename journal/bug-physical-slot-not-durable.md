@@ -1,7 +1,7 @@
 # A crash of the publisher invalidated current relays' physical slots
 
 **Found by:** An independent test of durability, by a model: `durability/publisher_crash_invalidates_slots_of_current_relays`,
-`tester-core/standby_power_loss_invalidates_slot`.
+`core/standby_power_loss_invalidates_slot`.
 
 **Symptom:** The checkpoint after recovery removed the WAL of relays that had kept up, and all slots were lost.
 
@@ -14,4 +14,4 @@
 **Cost:** One more replication slot for the duration of that statement.
 
 **Rejected or open:** Without a free slot, only a superuser's `CHECKPOINT` would make the position durable
-(`tester-relays/minimal_slot_count_and_crash_lose_all_slots`). `check` warns of that and prints the setting; the explicit loss remains possible.
+(`relays/minimal_slot_count_and_crash_lose_all_slots`). `check` warns of that and prints the setting; the explicit loss remains possible.

@@ -1,6 +1,6 @@
 # Placeholder tables stalled a cascaded relay
 
-**Found by:** An independent test of the tools, by a model: `tester-tools/placeholders_stall_cascaded_relay`.
+**Found by:** An independent test of the tools, by a model: `tools/placeholders_stall_cascaded_relay`.
 
 **Symptom:** The relay of a built-in subscriber stopped at "no rows in result set".
 

@@ -1,6 +1,6 @@
 # A connection pooler passed results and settings to other clients
 
-**Found by** an independent test of the applier and of clients, by a model (`applier/pooler_client_receives_applier_results`, `tester-clients/refused_pooler_keeps_applier_settings`, `freight/pool_of_six_never_completes_copy`).
+**Found by** an independent test of the applier and of clients, by a model (`applier/pooler_client_receives_applier_results`, `clients/refused_pooler_keeps_applier_settings`, `freight/pool_of_six_never_completes_copy`).
 
 **Symptom.** Another client received the results of a killed applier, or kept the settings of a refused one. The documented pool of 6 completed no copy.
 

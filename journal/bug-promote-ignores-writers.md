@@ -17,7 +17,7 @@ because it needs a second user.
 
 **Cost.** `promote` takes up to 3 s longer.
 
-The same fix ends `tester-tools/promote_accepts_position_below_log`, which another independent test found.
+The same fix ends `tools/promote_accepts_position_below_log`, which another independent test found.
 
-**Faults of the first fix.** An independent test of it, by a model (`tester-commands/promote_ignores_open_writer_under_row_filter`), found these. An
+**Faults of the first fix.** An independent test of it, by a model (`commands/promote_ignores_open_writer_under_row_filter`), found these. An
 open writer of a table with a row filter was ignored. `promote` now awaits its end, so that the change log shows whether it wrote the slice.

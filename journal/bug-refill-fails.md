@@ -1,7 +1,7 @@
 # A relay could not refill, or copied damage
 
 **Found by:** An independent test of durability, by a model: `durability/unreadable_sector_prevents_refill`,
-`durability/refill_copies_damaged_spill_file`, `failover/smaller_relay_never_refills`, `tester-core/new_relay_follows_abandoned_primary`.
+`durability/refill_copies_damaged_spill_file`, `failover/smaller_relay_never_refills`, `core/new_relay_follows_abandoned_primary`.
 
 **Symptom:** A relay with an unreadable sector or a smaller volume stayed stalled beside an intact peer. A refill replaced an intact spill
 file with a damaged one, and a refilled relay followed an abandoned primary.

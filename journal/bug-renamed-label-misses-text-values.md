@@ -1,7 +1,7 @@
 # A renamed label missed values that are stored as text
 
-**Found by.** An independent test of schema changes, by a model (`tester-clients/label_rename_misses_text_attribute`,
-`tester-clients/label_rename_with_type_change_misses_text_column`).
+**Found by.** An independent test of schema changes, by a model (`clients/label_rename_misses_text_attribute`,
+`clients/label_rename_with_type_change_misses_text_column`).
 
 **Symptom.** A text field of a composite type, or a text column whose publisher's type changed too, kept the former label.
 

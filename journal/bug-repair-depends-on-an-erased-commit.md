@@ -1,6 +1,6 @@
 # A repair depended on a commit that a failover erased
 
-**Found by.** An independent test of failovers, by a model (`tester-core/repair_keeps_values_of_erased_commit`).
+**Found by.** An independent test of failovers, by a model (`core/repair_keeps_values_of_erased_commit`).
 
 **Symptom.** A repaired row kept the values of an erased UPDATE, while the subscription was streaming.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-The same fix ends `tester-tools/repair_replaces_row_after_temporary_identity`, which another independent test found.
+The same fix ends `tools/repair_replaces_row_after_temporary_identity`, which another independent test found.

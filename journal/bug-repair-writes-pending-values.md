@@ -2,7 +2,7 @@
 
 **Found by.** An independent test of the operator's tools, by a model (`known/repair_shows_partial_transaction`,
 `operator/repair_causes_conflict_that_it_cannot_find`, `operator/repair_of_pending_delete_has_no_effect_in_copy`,
-`tester-tools/repair_refuses_row_of_large_transaction`).
+`tools/repair_refuses_row_of_large_transaction`).
 
 **Symptom.** A repaired row showed a part of a transaction, took a unique value too early, or kept the values of a commit that a failover erased. An
 omitted DELETE had no effect in a held copy, or late in a large transaction.
@@ -17,8 +17,8 @@ be omitted. `verify` expects a row with such a record to be absent.
 
 **Cost.** A new column in `pgfanout.omitted_deletes`. If a failover erases the UPDATE, the row needs another `repair`.
 
-**Faults of the first fix.** An independent test of it, by a model (`tester-commands/repair_refuses_update_of_large_transaction`,
-`tester-commands/repair_refuses_row_with_toast_value`), found these. A row whose UPDATE was beyond 64 MiB, or had an unchanged large value in a table
+**Faults of the first fix.** An independent test of it, by a model (`commands/repair_refuses_update_of_large_transaction`,
+`commands/repair_refuses_row_with_toast_value`), found these. A row whose UPDATE was beyond 64 MiB, or had an unchanged large value in a table
 without the action `truncate`, could not be repaired. The log is now read again for such keys, and only `insert` and `update` must be published.
 `repaired_updates.txt` has both cases.
 

@@ -1,7 +1,7 @@
 # Reused enum labels sorted or labelled rows wrongly
 
 **Found by.** An independent test of schema changes, by a model (`schema/exchanged_enum_labels_sort_differently`,
-`tester-clients/early_label_renames_mislabel_rows`).
+`clients/early_label_renames_mislabel_rows`).
 
 **Symptom.** Exchanged labels kept their former order. If the subscriber reused a label's name first, the rows in between had the wrong label.
 

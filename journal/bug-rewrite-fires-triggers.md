@@ -20,16 +20,16 @@ columns keep their values.
 **Rejected.** Always disabling the triggers. A trigger that masks, filters or keeps rows would lose its effect, and none would see the transaction's
 earlier changes.
 
-**Faults of the first fix.** An independent test of it, by a model (`tester-commands/rewrite_reverts_values_of_insert_trigger`,
-`tester-commands/rewrite_hides_update_from_trigger`, `tester-commands/conversion_with_trigger_drops_constraints`,
-`tester-commands/rewrite_of_changed_row_conflicts_with_not_valid_check`), found these. The copy undid a trigger that masks values, and retired a
+**Faults of the first fix.** An independent test of it, by a model (`commands/rewrite_reverts_values_of_insert_trigger`,
+`commands/rewrite_hides_update_from_trigger`, `commands/conversion_with_trigger_drops_constraints`,
+`commands/rewrite_of_changed_row_conflicts_with_not_valid_check`), found these. The copy undid a trigger that masks values, and retired a
 converted column with its constraints. An UPDATE before the rewrite reached no trigger, and `USING` still met a `NOT VALID` constraint. Converted
 values may now differ unless a BEFORE trigger exists, and any earlier UPDATE counts as a difference. Where a copy would be wrong, the subscription
 stops until an operator disables the triggers or lets them fire. Two more scenarios of `rewrites.txt` show that.
 
-A second test (`tester-followups/rewrite_reverts_values_of_after_trigger`, `tester-followups/conversion_hides_new_values_from_trigger`,
-`tester-followups/rewrite_changes_operator_of_not_valid_check`) found the same for AFTER triggers, and a constraint that returned with another
+A second test (`followups/rewrite_reverts_values_of_after_trigger`, `followups/conversion_hides_new_values_from_trigger`,
+`followups/rewrite_changes_operator_of_not_valid_check`) found the same for AFTER triggers, and a constraint that returned with another
 operator. The subscription now also stops if a converted value differs and the source of an UPDATE or DELETE trigger names its column or uses the whole
 row, or that of an INSERT trigger can update rows. That is a test of the source text: it misses a write in a function that an expression calls.
 
-The copy also hid the table's later backlog from its triggers (`tester-followups/rewrite_hides_later_changes_from_trigger`), so that stop has replaced it.
+The copy also hid the table's later backlog from its triggers (`followups/rewrite_hides_later_changes_from_trigger`), so that stop has replaced it.

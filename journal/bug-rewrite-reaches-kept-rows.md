@@ -15,9 +15,9 @@ message does not replace.
 
 **Cost.** Such a conversion stops even without `USING`, which WAL does not show.
 
-The same fix ends `tester-tools/repair_deletes_kept_rows_after_rename`, which another independent test found.
+The same fix ends `tools/repair_deletes_kept_rows_after_rename`, which another independent test found.
 
-**Faults of the first fix.** An independent test of it, by a model (`tester-commands/verify_ignores_extra_rows_after_key_rename`,
-`tester-commands/upgraded_condition_lets_rewrite_delete_kept_rows`), found these. After a key was renamed, all extra rows counted as kept; the
+**Faults of the first fix.** An independent test of it, by a model (`commands/verify_ignores_extra_rows_after_key_rename`,
+`commands/upgraded_condition_lets_rewrite_delete_kept_rows`), found these. After a key was renamed, all extra rows counted as kept; the
 condition now follows the rename, as a scenario of `rewrites.txt` shows. The outdated conditions of release 0.3.0 remained; a migration now widens
 each that has an enum or a reused name, and the script remains its test.

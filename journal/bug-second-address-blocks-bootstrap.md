@@ -1,6 +1,6 @@
 # A relay took its own second connection for another relay
 
-**Found by:** An independent test of the fixes to relays, by a model: `tester-relays/second_address_blocks_bootstrap_of_sole_relay`.
+**Found by:** An independent test of the fixes to relays, by a model: `relays/second_address_blocks_bootstrap_of_sole_relay`.
 
 **Symptom:** With two addresses of the primary in `dsn`, a sole relay never recovered from the loss of its disk.
 

@@ -1,6 +1,6 @@
 # A kept partition followed its former parent's column change
 
-**Found by.** An independent test of the clients, by a model (`tester-clients/unrelated_ddl_disables_hierarchy_check`).
+**Found by.** An independent test of the clients, by a model (`clients/unrelated_ddl_disables_hierarchy_check`).
 
 **Symptom.** A detached partition that stayed published had the values of two columns exchanged.
 

@@ -1,6 +1,6 @@
 # A failover of both sides lost a consistent subscriber
 
-**Found by:** An independent test of failovers, by a model: `tester-core/site_failover_loses_unaffected_subscriber`.
+**Found by:** An independent test of failovers, by a model: `core/site_failover_loses_unaffected_subscriber`.
 
 **Symptom:** Both standbys lacked the same commit, and the slot was lost.
 

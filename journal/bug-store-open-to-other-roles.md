@@ -1,6 +1,6 @@
 # Other roles could provide or write the schema pgfanout
 
-**Found by** independent tests of the guards and of the commands, by models (`guards/foreign_pgfanout_schema_runs_triggers`, `guards/stored_statement_runs_as_applier`, `tester-tools/uninstall_drops_user_functions`).
+**Found by** independent tests of the guards and of the commands, by models (`guards/foreign_pgfanout_schema_runs_triggers`, `guards/stored_statement_runs_as_applier`, `tools/uninstall_drops_user_functions`).
 
 **Symptom.** An ordinary role created the schema first and added triggers to its tables; one with `pg_write_all_data` stored SQL that the applier ran. `uninstall` dropped a user's functions in the schema.
 

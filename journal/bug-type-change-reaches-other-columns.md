@@ -1,7 +1,7 @@
 # A change of a type altered the values of other columns
 
 **Found by.** An independent test of schema changes, by a model (`schema/shared_enum_renamed_by_each_subscription`,
-`tester-clients/label_rename_changes_columns_of_other_type`, `guards/dropped_attribute_erases_local_table_values`).
+`clients/label_rename_changes_columns_of_other_type`, `guards/dropped_attribute_erases_local_table_values`).
 
 **Symptom.** A renamed label changed the rows of another subscription, or of a column that has another type on the publisher. A dropped field vanished
 from a local table.
@@ -14,8 +14,8 @@ from a local table.
 
 **Cost.** An operator renames the labels of a type that several subscriptions write.
 
-**Faults of the first fix.** An independent test of it, by a model (`tester-commands/label_rename_blocks_after_narrowed_column_list`), found these. A
+**Faults of the first fix.** An independent test of it, by a model (`commands/label_rename_blocks_after_narrowed_column_list`), found these. A
 column that had left a column list stopped every rename. Its departure is now recorded, which a scenario of `shared_definitions.txt` shows.
 
 A table that was dropped under release 0.2.0 stopped a rename too (`TestPartitionsGetTheirParentAfterUpgrade`), so only the slice's tables count.
-A renamed field now stops like a label (`tester-commands/shared_attribute_rename_blocks_other_subscription`, `TestAFieldOfASharedTypeIsRenamedByTheOperator`).
+A renamed field now stops like a label (`commands/shared_attribute_rename_blocks_other_subscription`, `TestAFieldOfASharedTypeIsRenamedByTheOperator`).

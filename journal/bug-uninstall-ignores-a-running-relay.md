@@ -1,7 +1,7 @@
 # Uninstall ignored a running relay and another configuration
 
 **Found by.** An independent test of the operator's tools, by a model (`operator/uninstall_ignores_relay_that_refuses_command`,
-`tester-tools/uninstall_removes_other_configuration`).
+`tools/uninstall_removes_other_configuration`).
 
 **Symptom.** `uninstall` removed the slots under a relay that refused its request, and those of another configuration.
 

@@ -1,7 +1,7 @@
 # A damaged segment that no slot needed blocked refills
 
 **Found by:** An independent test of the fixes to relays, by a model:
-`tester-relays/confirmed_damage_prevents_refill_while_log_is_retained`.
+`relays/confirmed_damage_prevents_refill_while_log_is_retained`.
 
 **Symptom:** An empty relay could not refill while a standby was stopped or a transaction open.
 

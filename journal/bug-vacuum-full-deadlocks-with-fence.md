@@ -1,6 +1,6 @@
 # VACUUM FULL deadlocked with the holder of the fence
 
-**Found by** an independent test of the applier, by a model (`tester-admission/vacuum_full_deadlocks_with_recovery`).
+**Found by** an independent test of the applier, by a model (`admission/vacuum_full_deadlocks_with_recovery`).
 
 **Symptom.** Under two-phase load, VACUUM FULL of `pgfanout.markers` beside `resync --table` never ended, and the subscription stalled.
 

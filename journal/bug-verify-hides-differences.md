@@ -1,7 +1,7 @@
 # Verify hid extra rows and rounded values
 
 **Found by.** An independent test of the operator's tools, by a model (`operator/verify_ignores_extra_rows_beside_disabled_subscription`,
-`tester-tools/verify_accepts_rounded_values`).
+`tools/verify_accepts_rounded_values`).
 
 **Symptom.** `verify` called extra rows kept beside a disabled built-in subscription without a slot, and called rows equal after a column of the
 subscriber was narrowed.

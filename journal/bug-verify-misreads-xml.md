@@ -1,7 +1,7 @@
 # Verify and repair misread xml with a leading newline
 
-**Found by.** An independent test of the fixes for slices, by a model (`tester-slices/repair_removes_leading_newline_of_xml`,
-`tester-slices/xml_with_blank_line_always_differs`).
+**Found by.** An independent test of the fixes for slices, by a model (`slices/repair_removes_leading_newline_of_xml`,
+`slices/xml_with_blank_line_always_differs`).
 
 **Symptom.** `repair` dropped the newline, and `verify` reported a correct row forever.
 

@@ -13,6 +13,6 @@ operator class.
 
 **Cost.** A confined query creates a temporary view and function, and has its keys as literals.
 
-**Faults of the first fix.** An independent test of it, by a model (`tester-commands/repair_exhausts_publisher_memory`), found these. One list of
+**Faults of the first fix.** An independent test of it, by a model (`commands/repair_exhausts_publisher_memory`), found these. One list of
 literals for 100,000 pending changes took 880 MiB in a backend of the publisher. A query now has at most 20,000 such literals. The script remains the
 test, because it measures that process.

@@ -1,7 +1,7 @@
 # wait compared LSNs of different servers
 
 **Found by:** Independent tests of histories and failovers, by a model: `history/wait_reads_lsn_of_former_publisher`,
-`known/wait_lsn_accepts_dead_primary`, `tester-core/silent_host_disables_primary_check_of_wait`.
+`known/wait_lsn_accepts_dead_primary`, `core/silent_host_disables_primary_check_of_wait`.
 
 **Symptom:** `wait` exited with 0 while the subscriber lacked a commit of the current primary.
 

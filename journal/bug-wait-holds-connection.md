@@ -1,6 +1,6 @@
 # wait held a connection to the publisher
 
-**Found by:** An independent test of the new admission checks, by a model: `tester-admission/waits_exhaust_publisher_connections`.
+**Found by:** An independent test of the new admission checks, by a model: `admission/waits_exhaust_publisher_connections`.
 
 **Symptom:** Waits behind a stopped applier made the publisher refuse clients.
 
