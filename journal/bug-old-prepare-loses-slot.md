@@ -16,7 +16,12 @@ PREPARE. A new metric and alert have the age of the publisher's oldest prepared 
 **Cost:** None.
 
 **Rejected or open:** The first version also released one-phase slots, and replaced a deleted PREPARE by a copy. An independent test
-(`slices/released_prepare_*`, `slices/drop_ignores_verdict_of_released_prepare`) showed that this loses rows silently if the
+(`slices/released_prepare_loses_rows_of_retired_table`, `slices/released_prepare_loses_rows_of_kept_partition`,
+`slices/drop_ignores_verdict_of_released_prepare`) showed that this loses rows silently if the
 table is dropped, detached or emptied before the snapshot, so that part was undone. With `two_phase = false`, the explicit losses of
 `known/filtered_prepare_loses_one_phase_slot`, `known/upgraded_unpublished_prepare_loses_slot` and
 `failover/foreign_prepare_halves_slot_limit` therefore remain. They need unresolved PREPAREs to be stored apart from the log.
+
+The same test found two more, which were fixed in the stream. `slices/released_prepare_loses_insert_only_rows` also fails on 0.3.0: the copy of
+a table that the transaction created counted as safe. In `slices/released_pending_copy_restarts_without_end`, a copy needed the released log
+and restarted without end; it now stops.
