@@ -11,3 +11,10 @@
 **Test.** The scenario "replicated DDL runs no function of an owner with the applier's role".
 
 **Cost.** If the table or any domain calls a less privileged role's function, the owner needs `USAGE` on the new type of a column and its schema. Otherwise a statement that the owner may not run is repeated with the applier's role.
+
+**Faults of the first fix.** Independent tests, by models, found that the owner of a table without functions can lack a privilege that the statement
+needs (`owners/partition_of_applier_blocks_type_change`, `owners/type_of_new_schema_blocks_conversion`, `upgrade/type_change_as_owner_lacks_privileges`).
+`executeScan` now repeats it with the applier's role. The strict `search_path` also broke `verify` and `ADD COLUMN` of a domain
+(`owners/index_function_blocks_queries`, `owners/domain_function_blocks_copy`); both now get the user's.
+
+**Open.** `ADD COLUMN` evaluates a domain's constraints with the applier's role. A table with functions still blocks if its owner lacks such a privilege.

@@ -14,3 +14,6 @@ transaction had deleted.
 
 **Cost.** The subscriber also builds such an index again. A constraint stays, and can still cause the conflict, if it might not return as it is: with local
 settings or a mutable expression, beside a deferrable trigger, or without `CREATE` on the schema.
+
+**Faults of the first fix.** It dropped every such constraint, which lost local settings, or blocked where the constraint could not return. An independent
+test, by a model, found that (`upgrade/recreated_constraint_blocks_subscription`, `upgrade/recreated_constraint_loses_local_settings`). `recreatedSQL` now omits those.

@@ -33,3 +33,6 @@ operator. The subscription now also stops if a converted value differs and the s
 row, or that of an INSERT trigger can update rows. That is a test of the source text: it misses a write in a function that an expression calls.
 
 The copy also hid the table's later backlog from its triggers (`followups/rewrite_hides_later_changes_from_trigger`), so that stop has replaced it.
+
+That also fixed `followups/rewrite_reverts_values_of_trigger_helper`, in which the test of the source text missed a helper function. The gap remains if
+the value that such a helper changes is itself the converted one.

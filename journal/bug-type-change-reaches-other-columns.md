@@ -19,3 +19,6 @@ column that had left a column list stopped every rename. Its departure is now re
 
 A table that was dropped under release 0.2.0 stopped a rename too (`TestPartitionsGetTheirParentAfterUpgrade`), so only the slice's tables count.
 A renamed field now stops like a label (`commands/shared_attribute_rename_blocks_other_subscription`, `TestAFieldOfASharedTypeIsRenamedByTheOperator`).
+
+**Open.** `followups/label_rename_changes_converted_column`, found by a model's independent test: `ListTypeUsers` omits a column that the applier has created,
+even if an operator has converted it to the type. Nothing was tried.

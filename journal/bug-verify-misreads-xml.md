@@ -12,3 +12,6 @@
 **Test.** A scenario of `repaired_updates.txt`.
 
 **Cost.** None.
+
+**Open.** `followups/repair_changes_tsquery`, found by a model's independent test: `repair` writes the text of a `tsquery`, which lacks parentheses that equality
+does not ignore. Nothing was tried.
