@@ -25,3 +25,9 @@ Each retry of such a stop showed `copying` without an error; see `TestRefusedSwi
 **Open.** A row that is still in the snapshot has the snapshot's values, including those of an unpublished UPDATE.
 
 Always stopping was rejected: it would happen to nearly every outbox, and its remedy loses the same rows.
+
+Reproductions from later independent tests, by a model: `slices/released_pending_copy_restarts_without_end`,
+`slices/released_prepare_loses_insert_only_rows`.
+
+`slices/new_insert_only_table_gets_unpublished_update` shows the open case; no fix was tried. `slices/kept_row_with_reused_key_blocks_copy` still
+fails: it expects both rows, and gets the stop above.

@@ -19,3 +19,6 @@ rewrite did not pair keys with retired fields, and so erased subscriber-only val
 **Open.** Inside an array or another composite, a retired field still stops the subscription, because an UPDATE cannot pair the elements. A copy or a
 rewrite of the table sets retired fields to NULL. `repair`, and ADD COLUMN with a default of that type, fail with "malformed record literal" until the
 subscriber drops the attribute.
+
+Reproductions from later independent tests, by a model: `slices/dropped_attribute_of_key_causes_false_conflict`,
+`slices/retired_attribute_blocks_copy`, `followups/dropped_attribute_of_key_erases_local_values`.

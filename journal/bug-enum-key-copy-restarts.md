@@ -14,3 +14,5 @@ Found by an independent test of copies, by a model: `copies/copy_with_enum_key_d
 
 **Open.** Keys of other user-defined types still restart. So does a key whose type is in a schema on which the relay's role lacks USAGE; an independent
 test, by a model, showed that the first fix blocked that copy.
+
+Reproductions from later independent tests, by a model: `slices/resumed_copy_needs_usage_on_schema_of_key_type`.

@@ -13,3 +13,5 @@ stopped.
 **Test.** `new partition gains a column later or earlier than its root` in `testbed/compat/testdata/partition_transactions.txt`.
 
 **Cost.** That copy.
+
+Reproductions from later independent tests, by a model: `clients/added_column_overwrites_loaded_partition`.

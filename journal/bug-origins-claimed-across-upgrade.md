@@ -13,3 +13,6 @@ as in 0.3.0.
 **Test.** `TestRewriteAcrossUpgradeKeepsLocalValues`.
 
 **Cost.** One byte for each transaction in the checkpoint.
+
+Reproductions from later independent tests, by a model: `slices/upgrade_during_rewrite_erases_local_values`,
+`slices/upgrade_during_detach_deletes_kept_rows`.

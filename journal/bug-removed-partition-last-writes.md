@@ -19,3 +19,9 @@ delivered as before.
 Routing all of the partition's rows was rejected: a migration that detaches a partition and then empties it would have deleted the kept rows. A first
 fix sent the changes in place, after the DDL. An independent test, by a model, showed that the subscriber could have dropped the still empty partition
 by then, that a row outside the filter blocked later copies, and that a partition which stays in the slice was not covered.
+
+Reproductions from later independent tests, by a model: `staging/filtered_row_marks_empty_partition_as_kept`,
+`staging/published_detached_partition_omits_kept_row`, `staging/kept_partition_is_removed_before_its_rows`,
+`slices/detached_partition_that_stays_published_loses_last_writes`, `slices/removed_partition_conflicts_with_widened_column`,
+`slices/removed_partition_loses_truncate`, `slices/removed_partition_loses_values_of_added_column`,
+`slices/released_prepare_loses_rows_of_kept_partition`, `slices/reattached_partition_causes_false_conflict`.
