@@ -18,3 +18,10 @@ need `resync --table` to be deleted.
 **Limit.** An independent test of the fix, by a model, loaded the archive after `CREATE TABLE ... PARTITION OF`. The publisher's default partition therefore no
 longer counts as a range. If the subscriber has none of the publisher's partitions, nothing tells such rows from replicated ones, and a copy deletes
 them like any row that was inserted locally into a replicated table.
+
+**Open.** `staging/copy_empties_loaded_local_partition` passes with a default partition, and still fails with `VARIANT=plain`.
+
+**Removed stop.** A root that the operator has provided is now copied automatically when `publish_via_partition_root` is switched on, if each
+partition is replicated, fully published and not retired. That copy also replaces rows that were written locally into those partitions. The scenario
+"partition root is switched on and off" expected the stop and failed in CI; two new ones in `publications.txt` keep it for a local partition and for
+retained rows.

@@ -22,3 +22,6 @@ side changed the name.
 
 **Regression.** Release 0.3.0 left a backup table bound after `resync --table`, and the same test found that it blocked a later copy. A table is now retired
 without a stop if its replacement is already bound to the same OID.
+
+**Scripts** of the later independent tests, by models: `staging/resync_keeps_link_to_renamed_parent`,
+`staging/upgraded_backup_table_blocks_automatic_copy`.

@@ -12,3 +12,5 @@ replaced them.
 **Test.** Scenarios in `testbed/compat/testdata/local_rows.txt`.
 
 **Cost.** One more stop.
+
+**Scripts** of the later independent tests, by models: `clients/resync_overwrites_local_column`.

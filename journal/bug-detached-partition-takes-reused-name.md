@@ -11,3 +11,5 @@
 **Test.** Scenarios in `testbed/compat/testdata/local_rows.txt`.
 
 **Cost.** None.
+
+**Scripts** of the later independent tests, by models: `clients/detached_partition_with_reused_name_conflicts`.

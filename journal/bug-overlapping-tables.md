@@ -27,3 +27,5 @@ new request.
 
 **Regression.** An independent test of the fix, by a model, found that a prepared `ATTACH PARTITION` was refused, because the relay's slice at a PREPARE lacks
 its DDL. A root that such an entry changes is now checked after the verdict.
+
+**Scripts** of the later independent tests, by models: `staging/prepared_attach_reports_false_overlap`.

@@ -13,3 +13,5 @@ restore.
 **Test.** Scenarios in `testbed/compat/testdata/local_rows.txt`.
 
 **Cost.** None.
+
+**Scripts** of the later independent tests, by models: `tools/set_logged_erases_local_values_after_adopt`.

@@ -15,3 +15,5 @@ provided stays if the publisher's parent has no children, because it is then mos
 **Test.** Scenarios in `testbed/compat/testdata/table_identity.txt`.
 
 **Cost.** One query of all recorded tables for each copy.
+
+**Scripts** of the later independent tests, by models: `clients/resync_keeps_rows_of_dropped_child`.

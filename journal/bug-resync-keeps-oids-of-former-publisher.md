@@ -19,3 +19,6 @@ subscriber had written, and their columns became subscriber-only. Those records 
 
 The same test showed that a restored publisher assigns OIDs again under its old system identifier. A `resync` therefore also unbinds each type whose
 columns have a type of the same name, but of another OID, on the publisher.
+
+**Scripts** of the later independent tests, by models: `staging/new_publisher_lets_copy_delete_local_rows`,
+`staging/new_publisher_lets_namesake_empty_retired_table`, `staging/restored_publisher_keeps_type_oids`.

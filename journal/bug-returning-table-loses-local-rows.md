@@ -25,3 +25,5 @@ the same effect.
 
 **Regression.** An independent test of upgrades, by a model, found a false stop for a table that a transaction prepared under 0.3.0 had retired. The migration
 now also records the prepared transactions.
+
+**Scripts** of the later independent tests, by models: `upgrade/upgrade_during_prepared_drop_blocks_returning_table`.

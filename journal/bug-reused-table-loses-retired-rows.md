@@ -16,3 +16,5 @@ does for any dropped table.
 
 **Regression.** That table first always had row security. An independent test of the fix, by a model, found that `pg_dump` then failed for a role with
 `pg_read_all_data`. It now has it only if the reused table does.
+
+**Scripts** of the later independent tests, by models: `owners/saved_retired_rows_fail_backup`, `tools/recreated_table_deletes_rows_after_adopt`.

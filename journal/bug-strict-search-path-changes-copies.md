@@ -14,3 +14,9 @@ the role's `search_path`. Only a function that is not written in C needs an exec
 **Test.** Scenarios in `testbed/compat/testdata/confined_reads.txt`, and a script for the index.
 
 **Cost.** None.
+
+**Later case.** A further independent test, by a model, found that `ATTACH PARTITION` casts its bound to the key's domain, and so stopped at each new
+partition. It now has the parent's code context if the key has a domain or an expression.
+
+**Scripts** of the later independent tests, by models: `followups/domain_of_partition_key_blocks_new_partition`,
+`owners/attached_partition_generates_wrong_values`, `owners/copy_changes_operator_of_index`, `owners/domain_function_blocks_copy`.

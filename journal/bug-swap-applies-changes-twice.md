@@ -17,3 +17,5 @@ timeouts, so such a copy tries the swap once, and then inserts the rows.
 **Cost.** With a slow reader, that insertion pauses the stream sooner. A crash between the two commits restarts the table's copy.
 
 An independent test of the fix, by a model, upgraded during such a swap. A migration now invalidates the staging tables of earlier releases.
+
+**Scripts** of the later independent tests, by models: `staging/upgrade_installs_changed_staging_table`.

@@ -23,3 +23,8 @@ now accepts the partitions that were created and attached in one subtransaction.
 **Limit.** The same test showed that the evidence is lost when the rows get new XIDs, by a dump and restore, a local rewrite or an UPDATE. A `TRUNCATE` then
 deletes them, as before.
 So it does if the operator created, filled and attached the partition in one transaction before the upgrade.
+
+**Scripts** of the later independent tests, by models: `clients/rewrite_empties_local_partition`, `owners/upgraded_partition_counts_as_local`.
+
+**Open.** `owners/restore_lets_truncate_empty_local_partition` and `followups/upgrade_lets_truncate_empty_local_partition` show these two limits.
+Neither has a fix. The second follows from the migration's rule, which cannot tell an operator's partition from one that 0.3.0 created.
