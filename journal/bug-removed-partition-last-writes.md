@@ -25,3 +25,6 @@ Reproductions from later independent tests, by a model: `staging/filtered_row_ma
 `slices/detached_partition_that_stays_published_loses_last_writes`, `slices/removed_partition_conflicts_with_widened_column`,
 `slices/removed_partition_loses_truncate`, `slices/removed_partition_loses_values_of_added_column`,
 `slices/released_prepare_loses_rows_of_kept_partition`, `slices/reattached_partition_causes_false_conflict`.
+
+**Open; nothing was tried.** `followups/transient_partition_loses_moved_row`: if one transaction creates a partition, moves a row into it and detaches
+it, the subscriber silently deletes that row, as in 0.3.0. `findKeptSources` knows only the partitions that existed before the transaction.
