@@ -117,24 +117,6 @@ subscription then stops if a column is dropped, renamed or converted in only one
 - A partition that is detached from a published root and stays in the slice takes its rows from the subscriber's root. It is copied instead if
   its transaction also removes rows that reference it through that root.
 
-## Row filters
-
-| Collation | `<`, `>`, `BETWEEN`, `GREATEST`, `LEAST` | `lower`, `upper`, `ILIKE` |
-|---|---|---|
-| `C`, `POSIX`, and `ucs_basic` from PostgreSQL 16 | Works | Works |
-| Builtin provider: `pg_c_utf8`, `pg_unicode_fast`, or the database's default | Works | Common characters |
-| Database default, libc `C.UTF-8` | ASCII values | Common characters |
-| Database default, any other libc or ICU locale | Refused | Common characters; refused for Turkish, Azeri, Kurdish, Tatar and Lithuanian |
-| A named libc or ICU collation | Refused | Refused |
-
-*Common characters* are ASCII and, in a UTF8 database, Latin-1 and Latin Extended-A (except `µ`, `İ`, `ı`, `ŉ`, `ſ`, and `ß` in
-`upper`), basic Cyrillic, Hebrew, Arabic, Indic scripts, Thai, CJK, Hangul and most emoji. A value with any other
-character, such as Greek, stops the subscription.
-
-A few other values stop it too, because versions of PostgreSQL treat them differently or the result would be very large:
-arithmetic on an infinite or overflowing interval, rounding to more than 2,000 decimals, a `LIKE` pattern that
-ends with its escape character, `right` with the smallest integer, and building a string of more than 64 MiB.
-
 ## Commands
 
 A row is reported as `missing`, `extra` or `different` only after the subscriber has caught up twice

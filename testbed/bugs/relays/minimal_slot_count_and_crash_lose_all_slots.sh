@@ -2,8 +2,8 @@
 # Promise: R1, B1, F4: a crash or the loss of unsynced writes loses no slot, and `check` examines every listed setting.
 # Trigger: as in durability/publisher_crash_invalidates_slots_of_current_relays.sh, but max_replication_slots is one for every relay, as
 #   docs/configuration.md requires. The control has two spare slots.
-# Expected: replication continues, or `check` reports max_replication_slots.
-# Actual: `check` exits with 0, and the relays show streaming. After the power loss every subscription is lost.
+# Expected: replication continues, or `check` fails for max_replication_slots.
+# Actual: `check` only warns, and the relays show streaming. After the power loss every subscription is lost.
 # Cause: PhysicalSlot.Save in internal/publisher/physical.go needs a spare slot, and its failure is only logged. publisher.Check requires only
 #   max_replication_slots > 0.
 . "$(dirname "$0")/../durability/lib.sh"
@@ -12,8 +12,7 @@ start_server publisher "$PUBLISHER_PORT" fsync=on max_slot_wal_keep_size=256MB "
 start_server subscriber "$SUBSCRIBER_PORT" fsync=on
 query_both "CREATE TABLE t (id int PRIMARY KEY)"; query_publisher "CREATE PUBLICATION p FOR TABLE t"; sync -f publisher
 print_config 2 >pgfanout.toml
-"$PGFANOUT" check >check.log 2>&1; echo "pgfanout check: exit code $?"
-if grep max_replication_slots check.log; then exit_with_result; fi
+"$PGFANOUT" check >check.log 2>&1 || ! grep max_replication_slots check.log || exit_with_result
 start_relay relay1; start_relay relay2; start_applier
 wait_for_subscriber 40 || fail_setup "initial copy"
 wait_for_relay relay1; wait_for_relay relay2
