@@ -60,7 +60,7 @@ func (e partitionEditor) confineAttachment(parent *ddl.Table, child schema.Table
 			UNION ALL SELECT FROM pg_constraint WHERE conrelid = ANY (oids) AND contype = 'c'
 			UNION ALL SELECT FROM pg_partitioned_table WHERE partrelid = $1 AND partexprs IS NOT NULL
 			UNION ALL SELECT FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs)
-				JOIN pg_type t ON t.oid = atttypid WHERE partrelid = $1 AND typtype = 'd')
+				JOIN pg_type t ON t.oid = atttypid WHERE partrelid = $1 AND (typtype IN ('d', 'c', 'r', 'm') OR typelem <> 0))
 		FROM (SELECT ARRAY[$1::oid, to_regclass($2), (SELECT nullif(partdefid, 0) FROM pg_partitioned_table WHERE partrelid = $1)]::oid[] OFFSET 0) tables (oids)`,
 		parent.OID, child.Quote()).Scan(&hasExpressions)
 	if !hasExpressions {

@@ -33,9 +33,7 @@ const tableHistorySQL = `SELECT coalesce(pgfanout.find_other_writer($1, $2), '')
 	EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)
 		OR EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
 			AND (pgfanout.get_ownership($1, table_oid)).state IS DISTINCT FROM 'retired')
-		OR (SELECT relkind = 'p' FROM pg_class WHERE oid = $2) AND (state = 'created' OR state = 'provided' AND NOT EXISTS (SELECT FROM pgfanout.list_descendants($2)
-			WHERE (pgfanout.get_ownership($1, member)).state = 'retired' OR (SELECT true FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = member) IS NULL
-				OR (SELECT true FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = member))), state = 'retired',
+		OR state = 'created' AND (SELECT relkind = 'p' FROM pg_class WHERE oid = $2), state = 'retired',
 	EXISTS (SELECT FROM pgfanout.partially_published_tables WHERE subscription_id = $1 AND table_oid = ANY ($2::regclass
 		|| ARRAY(SELECT table_oid FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = ANY (ARRAY(SELECT pg_partition_ancestors($2)))
 			AND NOT EXISTS (SELECT FROM pgfanout.replicated_tables WHERE subscription_id = $1 AND table_oid = $2)))),

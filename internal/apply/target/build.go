@@ -97,6 +97,7 @@ func (t tableBuilder) mapColumns(rows []columnRow) error {
 				WithColumn(source.Name).
 				WithRepairSQL("ALTER TABLE " + t.Source.Name.Quote() + " ADD COLUMN " + pg.QuoteIdentifier(source.Name) + " " + source.Type.Name)
 		}
+		rows[index].hasLocalNeighbor = len(rows) > len(t.Source.Columns)
 		column, err := mapColumn(&source, &rows[index])
 		if err != nil {
 			return t.newSchemaError("it %v", err).WithColumn(source.Name)

@@ -132,6 +132,7 @@ type columnRow struct {
 
 	columnType        *typeNode // of TypeOID
 	isUTF8            bool      // a character of the column is one of UTF-8 on the connection
+	hasLocalNeighbor  bool      // the table has a column that is not published
 	mayLackCharacters bool      // the server converts text to another encoding
 }
 
