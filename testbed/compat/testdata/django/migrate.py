@@ -80,5 +80,8 @@ for number, operations in enumerate(MIGRATIONS[: int(sys.argv[3])]):
     if number < int(sys.argv[2]):
         state = migration.mutate_state(state)
     else:
+        # The writers lock shop_order and then its customer. A migration that locks them in the opposite order can deadlock.
+        if number > 0 and migration.atomic and any(operation.references_model(name, "shop") for operation in operations for name in ("Customer", "Client")):
+            migration.operations = [m.RunSQL("LOCK TABLE shop_order"), *operations]
         state = MigrationExecutor(connection).apply_migration(state, migration)
         time.sleep(0.1)
