@@ -6,7 +6,9 @@
 
 **Cause.** A parent counted as replicated only if the applier had created it.
 
-**Fix.** A provided parent counts too, if each of its leaves is a fully published table of the subscription.
+**Fix.** None; the stop stays, and `resync --table` ends it. For a while a provided parent counted as replicated if all its leaves
+were. An independent review, by a model, showed that the copy then deleted a local row where 0.3.0 had stopped
+(`review/root_switch_deletes_local_row_of_leaf`), so that was undone.
 
 **Test.** A scenario in `testbed/compat/testdata/partition_stalls.txt`.
 

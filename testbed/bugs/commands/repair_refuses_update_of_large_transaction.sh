@@ -13,6 +13,7 @@ missing_id=99999; is_control && missing_id=1
 set_up_subscriber "DELETE FROM item WHERE id = $missing_id"
 set_up_publisher "UPDATE item SET price = 2"
 wait_until 40 has_state conflict || fail_setup "no conflict"
-run_command repair s --limit 0
+run_command repair s --limit 0 && grep -q " 1 differ" command.out || record_fault "repair did not correct exactly one row"
 wait_for_subscriber 20 || record_fault "the conflict remains after repair: $(print_status)"
+compare_rows "SELECT count(*), md5(string_agg(item::text, '' ORDER BY id)) FROM item"
 exit_with_result
