@@ -25,3 +25,5 @@ them like any row that was inserted locally into a replicated table.
 partition is replicated, fully published and not retired. That copy also replaces rows that were written locally into those partitions. The scenario
 "partition root is switched on and off" expected the stop and failed in CI; two new ones in `publications.txt` keep it for a local partition and for
 retained rows.
+
+The automatic copy of a provided root was undone later; see [its record](bug-provided-parent-has-foreign-rows.md).

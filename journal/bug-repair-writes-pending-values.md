@@ -29,3 +29,6 @@ That needs a key of built-in types.
 
 Only the script `repair_refuses_update_of_large_transaction.sh` tests a pending UPDATE beyond `maxRetainedValueSize`. Its scenario, of 80 MB, took 16 s, and
 its `repair` exceeded the timeout of 60 s with the race detector under load. Nobody has profiled that.
+
+The scenario for the large transaction exceeded its 60 s under the race detector and load, and was not profiled. The script
+`commands/repair_refuses_update_of_large_transaction` replaces it, with the same assertions but without the race detector.

@@ -14,3 +14,5 @@
 **Test.** The scripts.
 
 **Cost.** Such a table stops until the attribute is dropped on the subscriber too.
+
+**Open.** A generated column causes that stop too, needlessly (`final/dropped_attribute_beside_generated_column_blocks`).
