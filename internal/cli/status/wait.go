@@ -54,7 +54,10 @@ func (c *Collector) WaitForCurrentLSN(ctx context.Context, conn *pgx.Conn) (lsn 
 		}
 		return err
 	}
-	err = readPosition(ctx, conn)
+	// Even the shortest timeout must end with the subscription's state, so the first position has its own.
+	readCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sqlconn.ConnectTimeout)
+	defer cancel()
+	err = readPosition(readCtx, conn)
 	sqlconn.Close(conn)
 	if err != nil {
 		return 0, err
