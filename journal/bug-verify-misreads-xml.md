@@ -13,5 +13,8 @@
 
 **Cost.** None.
 
-**Open.** `followups/repair_changes_tsquery`, found by a model's independent test: `repair` writes the text of a `tsquery`, which lacks parentheses that equality
-does not ignore. Nothing was tried.
+**The same mistake in other types.** `followups/repair_changes_tsquery`, found by a model's independent test: the text of a `tsquery` lacks parentheses that equality
+does not ignore. The elements of `xml[]` lost their newline, and a `jsonpath` its parentheses. `repair` now reads each column that contains these types with the copy's own
+expression, and refuses the values that a copy refuses. `verify` hashes the send format of `tsquery` and `tsquery[]`, and each element of `xml[]`. The scenarios of `repaired_values.txt` show that.
+
+**Limit.** `verify` compares a `tsquery` inside a composite type by its text, since the subscriber's field may be `text`.

@@ -10,6 +10,7 @@ import (
 
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
 )
 
 // ErrFilterChanged reports that the publisher's row filter differs from that of the schema.State.
@@ -53,26 +54,28 @@ func (t *Table) BuildSourceQueries(ctx context.Context, conn *pgx.Conn) ([]strin
 	return queries, nil
 }
 
-// buildSelect returns a query up to its table. A column of an unsupported type, which may lack a send
-// function, yields true for any value other than NULL.
-func (t *Table) buildSelect(ctx context.Context, conn *pgx.Conn) (string, error) {
+// buildSelect returns a query up to its table.
+func (t *Table) buildSelect(ctx context.Context, conn *pgx.Conn) (_ string, err error) {
 	columns := make([]string, len(t.Table.Columns))
 	for index, column := range t.Table.Columns {
-		columns[index] = pg.QuoteIdentifier(column.Name)
-		if datum.CheckSupported(column.Type) != nil {
-			columns[index] = "CASE WHEN num_nulls(" + columns[index] + ") = 0 THEN true END"
-			continue
-		}
-		var err error
-		columns[index], err = buildSendableExpression(ctx, conn, t.Table.Name, column)
-		if err != nil {
+		if columns[index], err = t.BuildColumnValue(ctx, conn, column); err != nil {
 			return "", err
-		}
-		if check := buildValueCheck(column); check != "" {
-			columns[index] = "CASE WHEN " + check + " THEN " + columns[index] + " END"
 		}
 	}
 	return "SELECT " + strings.Join(columns, ", ") + " FROM ", nil
+}
+
+// BuildColumnValue returns the item of BuildQuery's select list for a column. One of an unsupported type, which may lack a send
+// function, yields true for any value other than NULL.
+func (t *Table) BuildColumnValue(ctx context.Context, conn *pgx.Conn, column schema.Column) (string, error) {
+	if datum.CheckSupported(column.Type) != nil {
+		return "CASE WHEN num_nulls(" + pg.QuoteIdentifier(column.Name) + ") = 0 THEN true END", nil
+	}
+	value, err := buildSendableExpression(ctx, conn, t.Table.Name, column)
+	if check := buildValueCheck(column); check != "" {
+		value = "CASE WHEN " + check + " THEN " + value + " END"
+	}
+	return value, err
 }
 
 // BuildSource returns the part of BuildQuery after FROM: the table and a WHERE clause, to which

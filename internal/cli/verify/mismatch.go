@@ -96,9 +96,8 @@ func (t *tableBacklog) findMismatches(ctx context.Context, visit func(mismatch) 
 
 // compareLastingValues visits the changed rows that differ in a value which no pending change overwrites.
 func (t *tableBacklog) compareLastingValues(ctx context.Context, rows []mismatch, visit func(mismatch) error) error {
-	const hashFormat = "sha256(textsend(%s))::text"
-	current, publisherErr := t.publisherSide.readColumns(ctx, listMismatchKeys(rows), hashFormat)
-	actual, subscriberErr := t.subscriberSide.readColumns(ctx, listMismatchKeys(rows), hashFormat)
+	current, publisherErr := t.publisherSide.readValueHashes(ctx, listMismatchKeys(rows))
+	actual, subscriberErr := t.subscriberSide.readValueHashes(ctx, listMismatchKeys(rows))
 	err := errors.Join(publisherErr, subscriberErr)
 	for _, found := range rows {
 		isDifferent := func(index int) bool {

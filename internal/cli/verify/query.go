@@ -14,6 +14,7 @@ import (
 	applytarget "pgfanout/internal/apply/target"
 	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/published"
+	"pgfanout/internal/format/datum"
 	"pgfanout/internal/format/schema"
 	"pgfanout/internal/publication"
 	"pgfanout/internal/publisher"
@@ -52,6 +53,10 @@ type side struct {
 	columns          []published.Column
 	expressions      []string // for each column, the value that is compared
 	keyIndexes       []int    // into columns
+	// exactValues has, by index into columns, the bytea to compare instead of a value whose text omits a difference.
+	exactValues map[int]string
+	// sentColumns has, by index into columns, those that readValues reads in send format. It is nil for the subscriber.
+	sentColumns map[int]sentColumn
 	// keptCondition selects the rows that the other server need not have.
 	keptCondition string
 	// canCompareKeyValues is false without a key, and if its types differ, since a conversion may not be reversible.
@@ -61,7 +66,8 @@ type side struct {
 func (s *session) newComparison(ctx context.Context, target *publication.Table, result *Result) (*comparison, error) {
 	c := &comparison{
 		session: s, table: target.Table, sources: target.Sources, hasRowFilter: target.CopyFilters != nil, target: target, result: result,
-		publisherSide: side{conn: s.publisher.Conn, keptCondition: "false"}, subscriberSide: side{conn: s.subscriber, keptCondition: "false"},
+		publisherSide:  side{conn: s.publisher.Conn, keptCondition: "false", exactValues: map[int]string{}, sentColumns: map[int]sentColumn{}},
+		subscriberSide: side{conn: s.subscriber, keptCondition: "false", exactValues: map[int]string{}},
 	}
 	var subscriberErr error
 	var group sync.WaitGroup
@@ -86,6 +92,9 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 		}
 		c.publisherSide.expressions = append(c.publisherSide.expressions, buildConversion(column, c.subscriberSide.columns[index]))
 		c.subscriberSide.expressions = append(c.subscriberSide.expressions, buildPublishedFields(c.table.Columns[index], c.subscriberSide.columns[index]))
+		if err := c.addExactValue(ctx, index); err != nil {
+			return nil, err
+		}
 		c.columnNames = append(c.columnNames, pg.QuoteIdentifier(column.Name))
 		if len(keys) > 0 && slices.Contains(keys[0], column.Name) {
 			c.publisherSide.keyIndexes = append(c.publisherSide.keyIndexes, index)
@@ -95,7 +104,8 @@ func (s *session) newComparison(ctx context.Context, target *publication.Table, 
 	isConverted := func(index int) bool {
 		return c.publisherSide.columns[index].BaseType != c.subscriberSide.columns[index].BaseType
 	}
-	c.publisherSide.canCompareKeyValues = c.publisherSide.hasKey() && !slices.ContainsFunc(c.publisherSide.keyIndexes, isConverted)
+	c.publisherSide.canCompareKeyValues = c.publisherSide.hasKey() && !slices.ContainsFunc(c.publisherSide.keyIndexes, isConverted) &&
+		!slices.ContainsFunc(c.publisherSide.keyIndexes, c.hasInexactText)
 	c.subscriberSide.canCompareKeyValues = c.publisherSide.canCompareKeyValues
 	return c, nil
 }
@@ -160,14 +170,13 @@ func buildConversion(publisher, subscriber published.Column) string {
 	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s)::%s END", name, subscriber.BaseType)
 }
 
-// buildText returns the text from which a value is restored. xml_out would omit a leading newline.
+// buildText returns the text from which a value is restored, unless hasInexactText.
 func buildText(column published.Column) string {
 	name := pg.QuoteIdentifier(column.Name)
-	text := fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", name)
 	if column.BaseType == "xml" {
-		return fmt.Sprintf("CASE ascii(%s::text) WHEN 10 THEN %[1]s::text ELSE %s END", name, text)
+		return buildXMLText(name)
 	}
-	return text
+	return fmt.Sprintf("CASE num_nulls(%s) WHEN 0 THEN format('%%s', %[1]s) END", name)
 }
 
 // buildPublishedFields returns the subscriber's value without the retired fields of a composite type.
@@ -232,7 +241,13 @@ func (s *side) joinKeyColumns(format func(keyIndex, columnIndex int) string) str
 func (s *side) buildRowText() string { return "ROW(" + strings.Join(s.expressions, ", ") + ")::text" }
 
 // buildHash uses textsend, which converts to the client encoding, the same on both sides.
-func (s *side) buildHash() string { return "sha256(textsend(" + s.buildRowText() + "))" }
+func (s *side) buildHash() string {
+	values := slices.Clone(s.expressions)
+	for index, exact := range s.exactValues {
+		values[index] = "sha256(" + exact + ")"
+	}
+	return "sha256(textsend(ROW(" + strings.Join(values, ", ") + ")::text))"
+}
 
 func (s *side) buildKey() string {
 	if !s.hasKey() {
@@ -359,14 +374,31 @@ func splitRecord(literal string) (fields []*string) {
 
 // readValues returns the rows that have the keys as texts, by key.
 func (s *side) readValues(ctx context.Context, keys []string) (map[string][]*string, error) {
-	return s.readColumns(ctx, keys, "%s")
+	rows, err := s.readColumns(ctx, keys, func(index int) string { return cmp.Or(s.sentColumns[index].expression, buildText(s.columns[index])) })
+	for _, values := range rows {
+		for index, column := range s.sentColumns {
+			if err == nil && values[index] != nil {
+				var text []byte
+				text, err = datum.AppendText(nil, column.valueType, []byte(*values[index]))
+				values[index] = new(string(text))
+			}
+		}
+	}
+	return rows, err
 }
 
-// readColumns is readValues for an SQL expression of each text, which replaces the %s of format.
-func (s *side) readColumns(ctx context.Context, keys []string, format string) (map[string][]*string, error) {
+// readValueHashes returns a hash of each value of the rows that have the keys, by key.
+func (s *side) readValueHashes(ctx context.Context, keys []string) (map[string][]*string, error) {
+	return s.readColumns(ctx, keys, func(index int) string {
+		return "sha256(" + cmp.Or(s.exactValues[index], "textsend("+buildText(s.columns[index])+")") + ")"
+	})
+}
+
+// readColumns returns the binary results of an SQL expression for each column of the rows that have the keys, by key.
+func (s *side) readColumns(ctx context.Context, keys []string, buildExpression func(index int) string) (map[string][]*string, error) {
 	var texts []string
-	for _, column := range s.columns {
-		texts = append(texts, fmt.Sprintf(format, buildText(column)))
+	for index := range s.columns {
+		texts = append(texts, buildExpression(index))
 	}
 	byKey := map[string][]*string{}
 	query := "SELECT " + strings.Join(slices.Insert(texts, 0, s.buildKey()), ", ") + " FROM " + s.buildLookup(keys)

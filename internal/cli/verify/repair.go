@@ -54,7 +54,9 @@ func (b *backlog) repairTables(ctx context.Context) error {
 				}
 				return b.storeID.AddOmissions(ctx, b.subscriber, r.omissions)
 			})
-			if sqlconn.GetErrorCode(err) != "" && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) && !b.subscriber.IsClosed() && !b.publisher.Conn.IsClosed() {
+			if cause := table.target.FindPathFailure(err); cause != nil {
+				err = fmt.Errorf("%w: %s", errRefused, b.publisher.DecodeText(cause.Error()))
+			} else if sqlconn.GetErrorCode(err) != "" && !sqlconn.HasErrorCode(err, sqlconn.CodeLockNotAvailable) && !b.subscriber.IsClosed() && !b.publisher.Conn.IsClosed() {
 				err = fmt.Errorf("%w: %s", errRefused, b.publisher.DecodeText(err.Error()))
 			}
 			if errors.Is(err, errRefused) {
@@ -245,7 +247,8 @@ func (r *tableRepair) updateRows(ctx context.Context, mismatches []mismatch) err
 			var assignments []string
 			for index, value := range found.restoration.mergeValues(current[found.key]) {
 				isKnown := !found.isChanged || found.isExact() || slices.Contains(found.lastingIndexes, index)
-				if isKnown && !slices.Contains(r.subscriberSide.keyIndexes, index) && !reflect.DeepEqual(value, actual[found.key][index]) {
+				mayDiffer := r.hasInexactText(index) || !reflect.DeepEqual(value, actual[found.key][index])
+				if isKnown && mayDiffer && !slices.Contains(r.subscriberSide.keyIndexes, index) {
 					arguments = append(arguments, value)
 					assignments = append(assignments, r.columnNames[index]+" = "+r.buildParameter(len(arguments), index))
 				}

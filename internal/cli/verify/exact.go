@@ -1,0 +1,55 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"pgfanout/internal/base/pg"
+	"pgfanout/internal/format/datum"
+	"pgfanout/internal/format/schema"
+)
+
+// The text that a server prints lacks the parentheses of the tsquery a & (b & c), and the leading newline of an xml element.
+// If the subscriber's column has the same type, such values are compared and restored by their send format. Where that
+// is inexact too, as for some values of jsonpath, readValues fails as a copy does.
+
+// sentColumn is a column of the publisher that is read as a copy reads it.
+type sentColumn struct {
+	expression string
+	valueType  *schema.Type
+}
+
+// exactValueFormats has, by published.Column.BaseType, the format of an element of side.exactValues for a column's name.
+var exactValueFormats = map[string]string{
+	"tsquery":   "tsquerysend(%s)",
+	"tsquery[]": "array_send(%s)",
+	"xml[]":     "textsend(concat(array_dims(%s), cardinality(%[1]s), ARRAY(SELECT " + buildXMLText("pgfanout_element") + " FROM unnest(%[1]s) pgfanout_element)))",
+}
+
+// buildXMLText returns the text of an xml value. xml_out would omit a leading newline.
+func buildXMLText(value string) string {
+	return "CASE ascii(" + value + "::text) WHEN 10 THEN " + value + "::text ELSE textin(xml_out(" + value + ")) END"
+}
+
+// hasInexactText reports whether buildText can return the same text for different values of a column.
+func (c *comparison) hasInexactText(index int) bool {
+	_, isSent := c.publisherSide.sentColumns[index]
+	return isSent
+}
+
+// addExactValue sets the elements of side.exactValues and side.sentColumns that a column needs.
+func (c *comparison) addExactValue(ctx context.Context, index int) error {
+	column, baseType := c.table.Columns[index], c.publisherSide.columns[index].BaseType
+	isInexact := slices.ContainsFunc([]pg.OID{datum.XMLOID, datum.TsqueryOID, datum.JSONPathOID}, func(oid pg.OID) bool { return datum.ContainsType(column.Type, oid) })
+	if !isInexact || baseType == "xml" || baseType != c.subscriberSide.columns[index].BaseType || datum.CheckSupported(column.Type) != nil {
+		return nil
+	}
+	if format, hasFormat := exactValueFormats[baseType]; hasFormat {
+		c.publisherSide.exactValues[index] = fmt.Sprintf(format, pg.QuoteIdentifier(column.Name))
+		c.subscriberSide.exactValues[index] = c.publisherSide.exactValues[index]
+	}
+	expression, err := c.target.BuildColumnValue(ctx, c.publisher.Conn, column)
+	c.publisherSide.sentColumns[index] = sentColumn{expression, column.Type}
+	return err
+}
