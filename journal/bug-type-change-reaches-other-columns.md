@@ -20,5 +20,8 @@ column that had left a column list stopped every rename. Its departure is now re
 A table that was dropped under release 0.2.0 stopped a rename too (`TestPartitionsGetTheirParentAfterUpgrade`), so only the slice's tables count.
 A renamed field now stops like a label (`commands/shared_attribute_rename_blocks_other_subscription`, `TestAFieldOfASharedTypeIsRenamedByTheOperator`).
 
-**Open.** `followups/label_rename_changes_converted_column`, found by a model's independent test: `ListTypeUsers` omits a column that the applier has created,
-even if an operator has converted it to the type. Nothing was tried.
+**A converted column.** `followups/label_rename_changes_converted_column`, found by a model's independent test: `ListTypeUsers` omitted each column that the applier had created,
+even if an operator had converted it to the type. Each change of a table now records which enum types the publisher's columns contain, and only that record exempts a column.
+Two scenarios of `type_users.txt` show that. Removing the exemption without a record was rejected: a prepared rename does not list a table that was created after its PREPARE.
+
+**Cost.** A column that left a column list under 0.3.0 has no record, so a rename stops once, with repair SQL.

@@ -153,6 +153,11 @@ func (e columnEditor) recordNewColumns(change *schema.TableChange, previous *ddl
 		last := table.Columns[len(table.Columns)-1]
 		err = e.store.AddCreatedColumns(e.sessionContext, last.OwnerOID, last.OwnerNumber-(last.Number-previous.GetLastColumnNumber()), last.OwnerNumber)
 	}
+	if err == nil && table != nil {
+		if enums := e.catalog.ListSourceEnums(change); len(enums) > 0 {
+			err = e.store.RecordSourceEnums(e.sessionContext, table.OID, enums)
+		}
+	}
 	if err != nil || change.Rows == schema.RowsCopied && change.Before == nil {
 		return err
 	}

@@ -239,3 +239,22 @@ func HasSourceType(changes []*schema.TableChange, existing *Type, user store.Typ
 			})
 	})
 }
+
+// ListSourceEnums returns, by the number of the subscriber's column, the counterparts of the enum types that a published column
+// contains. It omits the columns that have no user-defined type on either server.
+func (c *Catalog) ListSourceEnums(change *schema.TableChange) map[int16][]pg.OID {
+	enums := map[int16][]pg.OID{}
+	for _, after := range change.After.Table.Columns {
+		column := c.Tables[change.After.Table.Name].FindColumn(after.Name)
+		if column == nil || column.ContainedTypes == nil && after.Type.OID < pg.FirstNormalOID {
+			continue
+		}
+		enums[column.Number] = nil
+		for _, t := range listColumnTypes(after) {
+			if bound := c.bindings[t.OID]; bound != nil && t.Kind == schema.KindEnum {
+				enums[column.Number] = append(enums[column.Number], bound.OID)
+			}
+		}
+	}
+	return enums
+}

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -42,16 +44,35 @@ type TypeUser struct {
 	schema.TableName
 }
 
-// ListTypeUsers omits the retired columns, those that an applier has created with the publisher's type, and those of GetUnlistedColumnSQL.
+// ListTypeUsers omits the retired columns, those that RecordSourceEnums has recorded with the type, and those of GetUnlistedColumnSQL.
 func (s *Store) ListTypeUsers(ctx context.Context, typeOID pg.OID) ([]TypeUser, error) {
 	rows, _ := s.Conn.Query(ctx, `SELECT description, attname, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname
 		FROM (`+typeUsersSQL+`) users JOIN pg_class c ON c.oid = table_oid WHERE id = $2 AND NOT EXISTS (
 			WITH RECURSIVE ancestors (member) AS (SELECT c.oid UNION SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = member)
 			SELECT FROM ancestors JOIN pgfanout.former_columns f ON f.table_oid = member JOIN pg_attribute a ON (attrelid, a.attnum) = (member, f.attnum)
 			WHERE is_dropped AND a.attname = users.attname)
-		AND NOT EXISTS (SELECT FROM pgfanout.created_columns k JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, k.attnum)
-			WHERE k.table_oid = c.oid AND a.attname = users.attname)
+		AND NOT EXISTS (SELECT FROM pgfanout.former_columns f JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, f.attnum)
+			WHERE f.table_oid = c.oid AND source_attnum = $4 AND source_oid = $1 AND a.attname = users.attname)
 		AND NOT EXISTS (SELECT FROM pgfanout.former_columns f JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, source_oid::int8)
-			WHERE f.table_oid = c.oid AND source_attnum = $3 AND a.attname = users.attname)`, typeOID, s.ID, unlistedSourceNumber) // CollectRows returns the error
+			WHERE f.table_oid = c.oid AND source_attnum = $3 AND a.attname = users.attname)`,
+		typeOID, s.ID, unlistedSourceNumber, sourceEnumNumber) // CollectRows returns the error
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[TypeUser])
+}
+
+// RecordSourceEnums stores, for some columns of table by their numbers, the subscriber's counterparts of the enum types that the publisher's
+// column contains. It writes only differences, so a prepared transaction that changes no column locks no record.
+func (s *Store) RecordSourceEnums(ctx context.Context, table pg.OID, enums map[int16][]pg.OID) error {
+	var numbers []int16
+	var oids []pg.OID
+	for number, columnEnums := range enums {
+		for _, oid := range columnEnums {
+			numbers, oids = append(numbers, number), append(oids, oid)
+		}
+	}
+	_, err := s.Conn.Exec(ctx, `WITH expected AS (SELECT * FROM unnest($4::int2[], $5::oid[])),
+		removed AS (DELETE FROM pgfanout.former_columns WHERE table_oid = $1 AND source_attnum = $2 AND attnum = ANY ($3) AND (attnum, source_oid) NOT IN (TABLE expected))
+		INSERT INTO pgfanout.former_columns (table_oid, source_attnum, attnum, source_oid) SELECT $1, $2, * FROM expected
+		EXCEPT SELECT table_oid, source_attnum, attnum, source_oid FROM pgfanout.former_columns WHERE table_oid = $1`,
+		table, sourceEnumNumber, slices.Collect(maps.Keys(enums)), numbers, oids)
+	return err
 }
