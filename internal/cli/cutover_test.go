@@ -115,7 +115,13 @@ func TestDropWithoutADSNRefusesPreparedTransactions(t *testing.T) {
 	top.RequireConverged(t)
 	arguments := []string{"drop", "replica", "-c", writeChangedConfig(t, top, top.Subscribers[0].GetDSN(), "")}
 	requireRun(t, arguments, 1, "has 1 prepared transactions")
+	stopApplier(t, top)
+	top.Relays[0].Kill()
+	topology.RequireNoError(t, top.Relays[0].Start())
 	top.Publisher.MustExec(t, "COMMIT PREPARED 'payment'")
+	topology.RequireNoError(t, top.WaitUntilDecoded(t.Context()))
+	requireRun(t, arguments, 1, `may hold prepared transaction "payment"`)
+	topology.RequireNoError(t, top.Subscribers[0].Applier.Start())
 	top.RequireConverged(t)
 	requireRun(t, arguments, 0, "dropped slot")
 }

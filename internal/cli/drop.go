@@ -2,13 +2,20 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"pgfanout/internal/base/pg"
 	"pgfanout/internal/cli/relayset"
 	"pgfanout/internal/cli/status"
 	"pgfanout/internal/config"
+	"pgfanout/internal/format/entry"
+	"pgfanout/internal/format/logreader"
+	"pgfanout/internal/protocol"
 )
 
 func (a *application) newDropCommand() *cobra.Command {
@@ -46,9 +53,11 @@ func dropSubscription(ctx context.Context, output console, cfg *config.Config, n
 	}
 	const unchangedFormat = "the subscriber is unchanged (%v): check its pg_prepared_xacts for transactions that hold locks\n"
 	if lookupErr != nil || subscription.DSN == "" {
-		if current.PreparedCount > 0 && !isForced {
-			return fmt.Errorf("subscription %s is unchanged, because its subscriber has %d prepared transactions and %s has no dsn for it; "+
-				"run the command with its dsn, or pass --force and end them manually", name, current.PreparedCount, cfg.Path)
+		if !isForced {
+			if err := checkNoPrepared(ctx, relays, current); err != nil {
+				return fmt.Errorf("subscription %s is unchanged, because %s has no dsn for it and %w; "+
+					"run the command with its dsn, or pass --force and end its prepared transactions manually", name, cfg.Path, err)
+			}
 		}
 		output.printf(unchangedFormat, cfg.Path+" has no dsn for it")
 		return dropSlot(ctx, output, relays, name)
@@ -72,3 +81,53 @@ func dropSubscription(ctx context.Context, output console, cfg *config.Config, n
 	}
 	return endSubscription(ctx, output, released)
 }
+
+// checkNoPrepared decides by the applier's last report. A relay forgets that at a restart, and the subscriber may then
+// hold each PREPARE of the slice whose verdict it has not confirmed.
+func checkNoPrepared(ctx context.Context, relays *relayset.Set, current *status.Subscription) error {
+	if current.PreparedCount > 0 {
+		return fmt.Errorf("its subscriber has %d prepared transactions", current.PreparedCount)
+	}
+	var slot protocol.SlotStatus
+	var selected relayset.LogRange
+	statuses, _ := relays.GetStatuses(ctx)
+	for _, relay := range statuses {
+		if relay == nil {
+			continue
+		}
+		for _, candidate := range relay.Slots {
+			switch {
+			case candidate.Name != current.Name || candidate.RestartLSN == 0:
+			case candidate.Report != nil && candidate.Report.Generation == candidate.Generation:
+				return nil
+			case relay.Relay.EndLSN > selected.EndLSN:
+				slot = candidate
+				selected = relayset.LogRange{StartLSN: max(slot.RestartLSN, relay.Relay.FloorLSN), EndLSN: relay.Relay.EndLSN}
+			}
+		}
+	}
+	if selected.StartLSN >= selected.EndLSN {
+		return nil
+	}
+	gids := map[pg.LSN]string{}
+	_, err := relays.ReadSlice(ctx, slot.Publications, selected, func(reader *logreader.Reader, message entry.Message) error {
+		switch header := &reader.Header; {
+		case message.GetKind() != entry.MessageBegin:
+		case header.EndLSN > slot.ConfirmedLSN && len(gids) > 0:
+			return errPreparedFound
+		case header.Kind == entry.Prepare:
+			gids[header.LSN] = header.GID
+		case header.IsVerdict():
+			delete(gids, header.PrepareLSN)
+		}
+		return nil
+	})
+	if len(gids) > 0 && (err == nil || errors.Is(err, errPreparedFound)) {
+		return fmt.Errorf("its subscriber may hold prepared transaction %q", slices.Min(slices.Collect(maps.Values(gids))))
+	} else if err != nil {
+		return fmt.Errorf("the change log cannot be searched for its prepared transactions: %w", err)
+	}
+	return nil
+}
+
+var errPreparedFound = errors.New("a PREPARE has no confirmed verdict")
