@@ -221,5 +221,5 @@ func (p *promotion) advanceSequences(ctx context.Context, subscriberStore *store
 			err = errors.Join(err, fmt.Errorf("sequence %s may lack the publisher's last values, which column %q does not show; call setval and pass --ignore-schema", column.SQLName, column.Name))
 		}
 	}
-	return errors.Join(err, sequences.PassStoredValues(ctx, conn, columns), sequences.FollowStandalone(ctx, conn, p.sequenceValues))
+	return errors.Join(err, sequences.PassStoredValues(ctx, conn, columns), sequences.FollowStandalone(ctx, conn, p.sequenceValues, columns))
 }

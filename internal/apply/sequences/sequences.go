@@ -75,28 +75,60 @@ func (c *Column) followValue(ctx context.Context, conn *pgx.Conn, value protocol
 }
 
 // FollowStandalone advances sequences, given by OID, to the publisher's values. nil is a value that could not be read.
-func FollowStandalone(ctx context.Context, conn *pgx.Conn, values map[pg.OID]*int64) (firstErr error) {
+func FollowStandalone(ctx context.Context, conn *pgx.Conn, values map[pg.OID]*int64, columns []Column) (firstErr error) {
 	for oid, value := range values {
 		rows, _ := conn.Query(ctx, "SELECT "+sequenceColumnsSQL+" FROM pg_sequence s WHERE seqrelid = $1", oid) // CollectOneRow returns the error
 		sequence, err := pgx.CollectOneRow(rows, pgx.RowToStructByPos[Sequence])
 		if err == nil && value == nil {
 			err = fmt.Errorf("the publisher's role lacks SELECT on sequence %s", sequence.SQLName)
 		} else if err == nil {
-			err = cmp.Or(sequence.advanceSequence(ctx, conn, value), sequence.followWrap(ctx, conn, *value))
+			err = cmp.Or(sequence.advanceSequence(ctx, conn, value), sequence.followWrap(ctx, conn, *value, columns))
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr
 }
 
-// followWrap moves a cyclic sequence around its end to value, if that is the shorter way.
-func (s *Sequence) followWrap(ctx context.Context, conn *pgx.Conn, value int64) error {
+// followWrap moves a cyclic sequence around its end to value. In the first half of its range, a lead over the publisher
+// is the subscriber's own use. So it is if a column's next stored key is nearer to value than to the sequence's own.
+func (s *Sequence) followWrap(ctx context.Context, conn *pgx.Conn, value int64, columns []Column) error {
 	if !s.IsCyclic || value < s.MinValue || value > s.MaxValue {
 		return nil
 	}
-	_, err := conn.Exec(ctx, "SELECT setval(tableoid, $1::int8) FROM "+s.SQLName+" WHERE (last_value::numeric - $1::int8) * sign($2::numeric) * 2 > $4::numeric - $3::numeric",
-		pgx.QueryExecModeExec, value, s.Increment, s.MinValue, s.MaxValue)
+	direction := cmp.Compare(s.Increment, 0)
+	var lastValue int64
+	if err := conn.QueryRow(ctx, "SELECT last_value FROM "+s.SQLName, pgx.QueryExecModeExec).Scan(&lastValue); err != nil {
+		return err
+	}
+	if cmp.Compare(lastValue, value) != direction || cmp.Compare(lastValue, s.MinValue/2+s.MaxValue/2) == -direction {
+		return nil
+	}
+	for _, column := range columns {
+		if column.SQLName != s.SQLName || !column.IsInteger {
+			continue
+		}
+		if isNearer, err := column.isKeyNearer(ctx, conn, value, lastValue); err != nil || isNearer {
+			return err
+		}
+	}
+	_, err := conn.Exec(ctx, "SELECT setval($1::regclass, $2::int8)", pgx.QueryExecModeExec, s.SQLName, value)
 	return err
+}
+
+// isKeyNearer reports whether a cyclic sequence would reach a stored key sooner after value than after otherValue.
+func (c *Column) isKeyNearer(ctx context.Context, conn *pgx.Conn, value, otherValue int64) (isNearer bool, err error) {
+	owner, err := target.LoadOwner(ctx, conn, schema.TableName{Namespace: c.Namespace, Name: c.Table})
+	if owner == nil || err != nil {
+		return false, err
+	}
+	column := pg.QuoteIdentifier(c.Name)
+	formatDistance := func(start int64) string {
+		return fmt.Sprintf("min(mod((%s::numeric - (%d)) * (%d) - 1 + %[4]s, %[4]s))", column, start, cmp.Compare(c.Increment, 0),
+			fmt.Sprintf("((%d)::numeric - (%d) + 1)", c.MaxValue, c.MinValue))
+	}
+	err = conn.QueryRow(ctx, "SELECT "+owner.ConfineCondition(fmt.Sprintf("(SELECT coalesce(%s < %s, false) FROM %s WHERE %s BETWEEN %d AND %d)",
+		formatDistance(value), formatDistance(otherValue), c.quoteTable(), column, c.MinValue, c.MaxValue)), pgx.QueryExecModeExec).Scan(&isNearer)
+	return isNearer, err
 }
 
 // PassStoredValues advances each sequence past the values that its column holds. That covers the rows that
