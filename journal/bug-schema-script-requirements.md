@@ -6,8 +6,8 @@
 
 **Cause.** It followed one level of `pg_depend`, to functions and extensions.
 
-**Fix.** Partial: it follows the dependencies of functions. A text search configuration, and the sequence of a domain's default,
-are still missing; the script now shows the first.
+**Fix.** It follows the dependencies of functions, operators, text search configurations and dictionaries, also from the default and the
+constraints of a domain, and creates the sequence of such a default. A first fix covered only functions.
 
 **Test.** `testbed/compat/testdata/schema_script.txt`.
 

@@ -28,7 +28,7 @@ type catalog struct {
 	isSuperuser  map[string]bool         // has every role
 	takenNames   map[string]bool         // of all relations
 	namespaces   map[string]bool
-	requirements map[string]bool // the functions, extensions and collations
+	requirements map[string]bool // by requirement name
 	grants       []grant
 }
 
@@ -212,9 +212,7 @@ func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
 	for _, found := range queryRows[sequence](ctx, reader, sequencesSQL) {
 		c.sequences[found.Name] = found
 	}
-	for _, found := range queryRows[domain](ctx, reader, domainsSQL) {
-		c.domains[found.Name] = found
-	}
+	c.readDomains(ctx, reader)
 	for _, found := range queryRows[enum](ctx, reader, enumsSQL) {
 		c.enums[found.Name] = found
 	}
@@ -226,7 +224,8 @@ func readCatalog(ctx context.Context, conn *pgx.Conn) (*catalog, error) {
 	c.namespaces = queryFlags(ctx, reader, "SELECT quote_ident(nspname), true FROM pg_namespace")
 	c.requirements = queryFlags(ctx, reader, fmt.Sprintf(`SELECT 'extension ' || quote_ident(extname), true FROM pg_extension
 		UNION ALL SELECT 'collation ' || oid::regcollation, true FROM pg_collation
-		UNION ALL SELECT 'function ' || oid::regprocedure, true FROM pg_proc WHERE oid >= %d`, pg.FirstNormalOID))
+		UNION ALL SELECT 'function ' || oid::regprocedure, true FROM pg_proc WHERE oid >= %d
+		UNION ALL SELECT name, true FROM (%s) other (class_oid, oid, name)`, pg.FirstNormalOID, otherObjectsSQL))
 	return c, reader.err
 }
 
@@ -258,7 +257,7 @@ func (c *catalog) readParts(ctx context.Context, conn *pgx.Conn, names []string)
 		for _, part := range queryRows[index](ctx, reader, indexesSQL, oids) {
 			byOID[part.TableOID].indexes = append(byOID[part.TableOID].indexes, part)
 		}
-		for _, part := range queryRows[requirement](ctx, reader, requirementsSQL, oids) {
+		for _, part := range queryRows[requirement](ctx, reader, requirementsSQL, oids, []pg.OID{}) {
 			byOID[part.TableOID].requirements = append(byOID[part.TableOID].requirements, part)
 		}
 	}

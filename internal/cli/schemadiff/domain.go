@@ -1,18 +1,41 @@
 package schemadiff
 
-import "slices"
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"pgfanout/internal/base/pg"
+)
 
 // domain holds what a domain adds to the defaults and constraints of its columns.
 type domain struct {
+	OID            pg.OID
 	Name, BaseType string
 	Default        string
 	IsNotNull      bool
 	Checks         []string // their definitions
+	Sequences      []string // that Default uses
+
+	requirements []*requirement
 }
 
-const domainsSQL = `SELECT format_type(oid, NULL), format_type(typbasetype, NULL), coalesce(pg_get_expr(typdefaultbin, 0), ''), typnotnull,
-		ARRAY(SELECT regexp_replace(pg_get_constraintdef(oid), ' NOT VALID$', '') FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' ORDER BY conname)
+const domainsSQL = `SELECT oid, format_type(oid, NULL), format_type(typbasetype, NULL), coalesce(pg_get_expr(typdefaultbin, 0), ''), typnotnull,
+		ARRAY(SELECT regexp_replace(pg_get_constraintdef(oid), ' NOT VALID$', '') FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' ORDER BY conname),
+		ARRAY(SELECT seqrelid::regclass::text FROM pg_depend JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
+			WHERE classid = t.tableoid AND objid = t.oid ORDER BY 1)
 	FROM pg_type t WHERE typtype = 'd' AND typnamespace` + userNamespaceCondition
+
+func (c *catalog) readDomains(ctx context.Context, reader *catalogReader) {
+	byOID := map[pg.OID]*domain{}
+	for _, found := range queryRows[domain](ctx, reader, domainsSQL) {
+		c.domains[found.Name], byOID[found.OID] = found, found
+	}
+	for _, required := range queryRows[requirement](ctx, reader, requirementsSQL, []pg.OID{}, slices.Collect(maps.Keys(byOID))) {
+		byOID[required.TableOID].requirements = append(byOID[required.TableOID].requirements, required)
+	}
+}
 
 // compareDomain compares a domain and its base type, once.
 func (c *comparison) compareDomain(name string) {
@@ -28,8 +51,15 @@ func (c *comparison) compareDomain(name string) {
 		c.compareTypeDefinition(expected.BaseType)
 	}
 	var statements []string
-	if expected.Default != "" && !isSameExpression(actual.Default, expected.Default) {
-		statements = append(statements, "ALTER DOMAIN "+name+" SET DEFAULT "+expected.Default)
+	expression := expected.Default
+	for _, sequenceName := range expected.Sequences {
+		if source := c.publisher.sequences[sequenceName]; source != nil && !isSameExpression(actual.Default, expected.Default) {
+			c.requireSequence(source)
+			expression = strings.ReplaceAll(expression, formatRegclass(sequenceName), formatRegclass(c.sequenceNames[sequenceName]))
+		}
+	}
+	if expression != "" && !isSameExpression(actual.Default, expression) {
+		statements = append(statements, "ALTER DOMAIN "+name+" SET DEFAULT "+expression)
 	}
 	if expected.IsNotNull && !actual.IsNotNull {
 		statements = append(statements, "ALTER DOMAIN "+name+" SET NOT NULL")
@@ -41,6 +71,9 @@ func (c *comparison) compareDomain(name string) {
 		}
 	}
 	if len(statements) > 0 {
+		for _, required := range expected.requirements {
+			c.addRequirement(required)
+		}
 		c.addDifference(true, "domain "+name+" lacks its default or a constraint", statements...)
 	}
 }

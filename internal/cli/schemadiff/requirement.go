@@ -7,9 +7,9 @@ import (
 	"pgfanout/internal/base/pg"
 )
 
-// requirement is a function, extension or collation that a default, constraint or index of a table uses.
+// requirement is a function, extension, collation, operator or text search object that a default, constraint or index uses.
 type requirement struct {
-	TableOID  pg.OID
+	TableOID  pg.OID // or that of a domain
 	User      string // the name of the column, constraint or index
 	Name      string // its kind and name, as in ALTER
 	Namespace string
@@ -20,26 +20,48 @@ type requirement struct {
 	Executors                []string // the roles with the privilege EXECUTE
 }
 
-// requirementsSQL lists a function after those that its body is known to call.
+// requirementsSQL lists an object after those that it is known to use. $1 has the OIDs of tables, and $2 those of domains.
 const requirementsSQL = `WITH RECURSIVE used (table_oid, user_name, class, id, depth) AS (
 		SELECT *, 0 FROM (
 			SELECT adrelid, (SELECT attname FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum), tableoid, oid FROM pg_attrdef WHERE adrelid = ANY ($1)
 			UNION ALL SELECT conrelid, conname, tableoid, oid FROM pg_constraint WHERE conrelid = ANY ($1)
 			UNION ALL SELECT indrelid, (SELECT relname FROM pg_class WHERE oid = indexrelid), 'pg_class'::regclass::oid, indexrelid FROM pg_index WHERE indrelid = ANY ($1)
+			UNION ALL SELECT oid, typname, tableoid, oid FROM pg_type WHERE oid = ANY ($2)
+			UNION ALL SELECT contypid, conname, tableoid, oid FROM pg_constraint WHERE contypid = ANY ($2)
 		) part
 		UNION ALL SELECT table_oid, user_name, refclassid, refobjid, depth + 1
 		FROM used CROSS JOIN LATERAL (SELECT refclassid, refobjid FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) dependency
-		WHERE depth = 0 OR class = 'pg_proc'::regclass
+		WHERE depth = 0 OR class = ANY ('{pg_proc,pg_ts_config,pg_ts_dict,pg_operator}'::regclass[])
 	) CYCLE class, id SET is_cycle USING path
-	SELECT table_oid, quote_ident(user_name), coalesce('extension ' || quote_ident(extname), 'function ' || p.oid::regprocedure),
-		coalesce(extnamespace, pronamespace)::regnamespace::text,
-		CASE WHEN extname IS NULL THEN rtrim(pg_get_functiondef(p.oid), E'\n') ELSE format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace) END,
+	SELECT table_oid, quote_ident(user_name), coalesce('extension ' || quote_ident(extname), 'function ' || p.oid::regprocedure, other.name),
+		coalesce(extnamespace, pronamespace, other.namespace)::regnamespace::text,
+		CASE WHEN extname IS NULL THEN coalesce(rtrim(pg_get_functiondef(p.oid), E'\n'), other.definition)
+			ELSE format('CREATE EXTENSION IF NOT EXISTS %I SCHEMA %s CASCADE', extname, extnamespace::regnamespace) END,
 		coalesce(proowner::regrole::text, ''), coalesce(prosecdef, false), coalesce(proconfig::text ~ '[{,]"?search_path=', false), executors
 	FROM used LEFT JOIN LATERAL (SELECT refobjid, deptype FROM pg_depend WHERE classid = class AND objid = id OFFSET 0) member ON deptype = 'e'
 	LEFT JOIN pg_extension e ON e.oid = member.refobjid
 	LEFT JOIN pg_proc p ON p.oid = id AND class = 'pg_proc'::regclass AND extname IS NULL AND prokind <> 'a'
+	LEFT JOIN (` + otherObjectsSQL + `) other (class_oid, oid, name, namespace, definition) ON other.class_oid = class AND other.oid = id
 	CROSS JOIN LATERAL (SELECT ARRAY(SELECT DISTINCT ` + granteeSQL + ` FROM aclexplode(nullif(coalesce(proacl, acldefault('f', proowner)), '{}')) ORDER BY 1)) acl (executors)
-	WHERE depth > 0 AND NOT is_cycle AND (extname IS NOT NULL OR p.oid IS NOT NULL) GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9 ORDER BY max(depth) DESC, 3`
+	WHERE depth > 0 AND NOT is_cycle AND (extname IS NOT NULL OR p.oid IS NOT NULL OR other.oid IS NOT NULL)
+	GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9 ORDER BY max(depth) DESC, 3`
+
+// otherObjectsSQL has the text search objects and the users' operators. The server cannot print their definitions.
+const otherObjectsSQL = `SELECT tableoid, oid, 'text search dictionary ' || oid::regdictionary, dictnamespace,
+		format('CREATE TEXT SEARCH DICTIONARY %s (TEMPLATE = %s%s)', oid::regdictionary,
+			(SELECT format('%s.%I', tmplnamespace::regnamespace, tmplname) FROM pg_ts_template WHERE oid = dicttemplate), ', ' || dictinitoption)
+	FROM pg_ts_dict
+	UNION ALL SELECT tableoid, oid, 'text search configuration ' || oid::regconfig, cfgnamespace,
+		format('CREATE TEXT SEARCH CONFIGURATION %s (PARSER = %s)%s', oid::regconfig,
+			(SELECT format('%s.%I', prsnamespace::regnamespace, prsname) FROM pg_ts_parser WHERE oid = cfgparser),
+			(SELECT string_agg(format(E';\nALTER TEXT SEARCH CONFIGURATION %s ADD MAPPING FOR %I WITH %s', c.oid::regconfig, alias, dictionaries), '' ORDER BY tokid)
+				FROM ts_token_type(cfgparser), LATERAL (SELECT string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno)
+					FROM pg_ts_config_map WHERE mapcfg = c.oid AND maptokentype = tokid) mapping (dictionaries) WHERE dictionaries IS NOT NULL))
+	FROM pg_ts_config c
+	UNION ALL SELECT tableoid, oid, 'operator ' || oid::regoperator, oprnamespace,
+		format('CREATE OPERATOR %s.%s (FUNCTION = %s, RIGHTARG = %s%s)', oprnamespace::regnamespace, oprname,
+			(SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc WHERE oid = oprcode), oprright::regtype, ', LEFTARG = ' || nullif(oprleft, 0)::regtype)
+	FROM pg_operator WHERE oprnamespace <> 'pg_catalog'::regnamespace`
 
 // listFunctions returns the functions outside extensions that a part of the table uses.
 func (t *table) listFunctions(partName string) []*requirement {
