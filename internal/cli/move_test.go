@@ -161,6 +161,24 @@ func TestRefusedAdoptionLeavesTheBuiltInSubscription(t *testing.T) {
 	top.RequireConverged(t)
 }
 
+func TestAdoptRefusesTheOnlySynchronousStandby(t *testing.T) {
+	t.Parallel()
+	top := topology.CreateForTest(t, newOptions(moveSchema))
+	createBuiltInSubscription(t, top, false)
+	startRelay(t, top)
+	setStandbyNames := func(names, expectedState string) {
+		top.Publisher.MustExec(t, "ALTER SYSTEM SET synchronous_standby_names = "+pg.QuoteLiteral(names))
+		top.Publisher.MustExec(t, "SELECT pg_reload_conf()")
+		waitForValue(t, top.Publisher, "SELECT sync_state FROM pg_stat_replication WHERE application_name = 'builtin'", expectedState)
+	}
+	const adopt = "adopt replica --from-subscription builtin --timeout 20s"
+	setStandbyNames("ANY 1 (builtin, absent)", "quorum")
+	requireCommand(t, top, adopt, 1, "synchronous_standby_names")
+	waitForValue(t, top.Subscribers[0].Database, "SELECT subenabled FROM pg_subscription", "true")
+	setStandbyNames("", "async")
+	requireCommand(t, top, adopt, 0)
+}
+
 func TestAdoptProtectsTheRowsOfEarlierPartitions(t *testing.T) {
 	t.Parallel()
 	for name, sql := range map[string]string{

@@ -13,6 +13,7 @@ import (
 	"pgfanout/internal/cli/published"
 	"pgfanout/internal/format/datum"
 	"pgfanout/internal/publication"
+	"pgfanout/internal/publisher"
 	"pgfanout/internal/publisher/builtin"
 )
 
@@ -91,7 +92,7 @@ func (a *adopter) takeOver(ctx context.Context, source *builtin.Subscription) er
 	return nil
 }
 
-// checkSource refuses a subscription whose rows may differ from the slice.
+// checkSource refuses a subscription whose rows may differ from the slice, or that the publisher needs.
 func (a *adopter) checkSource(ctx context.Context, source *builtin.Subscription) error {
 	expected, err := publication.EncodeNames(a.publisher.State, a.Subscription.Publications)
 	if err != nil {
@@ -102,6 +103,12 @@ func (a *adopter) checkSource(ctx context.Context, source *builtin.Subscription)
 	}
 	if err := checkOptions(source); err != nil {
 		return err
+	}
+	if isRequired, err := publisher.IsRequiredStandby(ctx, a.publisher.Conn, source.SlotName); err != nil {
+		return err
+	} else if isRequired {
+		return fmt.Errorf("built-in subscription %q is a synchronous standby without which the publisher cannot commit, and pgfanout is asynchronous; "+
+			"remove it from the publisher's synchronous_standby_names, or add another standby", source.Name)
 	}
 	tables, err := source.ListTables(ctx, a.Store.Conn)
 	if err != nil {
