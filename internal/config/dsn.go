@@ -28,7 +28,9 @@ var (
 	misplacedKeyword = regexp.MustCompile(`(?i)(^|[\s,;?&])(password|passwd|pwd)\s*=|://`)
 	// misplacedAtSign matches a URL with an @ in its host or database, where the end of a password may have gone.
 	misplacedAtSign = regexp.MustCompile(`^postgres(ql)?://[^?]*[/@][^?]*@`)
-	settingName     = regexp.MustCompile(`^[\pL_][\pL\pN_$.]*$`)
+	// settingName matches every name that the server or libpq accepts. Any other word may be the end of a password, which the server would print.
+	settingName = regexp.MustCompile(`(?i)^(_[\pL\pN_$.]*|\pL[\pL\pN$]*[_.][\pL\pN_$.]*|datestyle|intervalstyle|timezone|geqo|jit|role|seed|xmlbinary|xmloption|` +
+		`options|replication|hostaddr|keepalives|requirepeer|requiressl|(ssl|gss)[a-z]+)$`)
 )
 
 // ParseDSN parses a libpq connection string or URL. Its error never quotes dsn, and it refuses a dsn in

@@ -14,6 +14,7 @@ func TestMistypedDSNKeepsThePasswordOutOfPrintedValues(t *testing.T) {
 		" postgres://u:secret@h/db?sslmode=disable", "jdbc:postgresql://h/db?user=u&password=secret", "postgress://u:secret@h/db?sslmode=disable",
 		"dbname=postgres://u:secret@h/db", "host=u:secret@h", "Host=h;Username=u;Password=secret", "host=h,user=u,password=secret",
 		"password=my secret host=h", "postgres://h/db&password=secret", "postgres://h/db?user=u?password=secret",
+		"postgres://h/db?password=a&secret=1", "password=my secret==",
 	}
 	for _, keyword := range []string{"host", "port", "user", "dbname", "options", "sslmode", "sslrootcert", "service"} {
 		dsns = append(dsns, keyword+"= password=secret")
