@@ -26,6 +26,9 @@ var actionsByKind = map[entry.MessageKind]schema.Action{
 	entry.MessageInsert: schema.ActionInsert, entry.MessageUpdate: schema.ActionUpdate, entry.MessageDelete: schema.ActionDelete,
 }
 
+// GetAction returns the action of a row message, or 0 for any other kind.
+func GetAction(kind entry.MessageKind) schema.Action { return actionsByKind[kind] }
+
 // findKeptSources sets entryDetails.keptSources.
 func (f *Filter) findKeptSources() error {
 	if f.EntryReader == nil || !f.details.change.HasOrigins || f.getEntryKind() == entry.CommitPrepared {

@@ -156,9 +156,9 @@ func (t *Table) setSources(sources []Source) {
 	})
 }
 
-// PublishesAllDeletes reports whether the subscriber follows each DELETE of a source's rows in the slice.
-func (t *Table) PublishesAllDeletes(source Source) bool {
-	return source.Actions&schema.ActionDelete != 0 && areFiltersEqual(t.actionFilters[schema.ActionDelete], t.CopyFilters)
+// PublishesAllRows reports whether the subscriber follows an action for each of a source's rows in the slice.
+func (t *Table) PublishesAllRows(source Source, action schema.Action) bool {
+	return source.Actions&action != 0 && areFiltersEqual(t.actionFilters[action], t.CopyFilters)
 }
 
 // Check returns the reason why the target cannot be replicated, with the remedy, or nil.

@@ -31,16 +31,24 @@ func newFilterHandler(filter *publication.Filter, next messageHandler) messageHa
 	return newTransform(filter.Process, next)
 }
 
-// newMessageFilter returns a messageHandler that passes the messages for which isSelected returns true.
-func newMessageFilter(isSelected func(entry.Message) (bool, error), next messageHandler) messageHandler {
+// newMessageConverter returns a messageHandler that passes what appendMessage appends for each message.
+func newMessageConverter(appendMessage func(dst []byte, message entry.Message) ([]byte, error), next messageHandler) messageHandler {
 	return newTransform(func(dst, messages []byte) ([]byte, error) {
-		err := entry.ForEachMessage(messages, func(message entry.Message) error {
-			shouldPass, err := isSelected(message)
-			if shouldPass {
-				dst = append(dst, message...)
-			}
+		err := entry.ForEachMessage(messages, func(message entry.Message) (err error) {
+			dst, err = appendMessage(dst, message)
 			return err
 		})
+		return dst, err
+	}, next)
+}
+
+// newMessageFilter returns a messageHandler that passes the messages for which isSelected returns true.
+func newMessageFilter(isSelected func(entry.Message) (bool, error), next messageHandler) messageHandler {
+	return newMessageConverter(func(dst []byte, message entry.Message) ([]byte, error) {
+		shouldPass, err := isSelected(message)
+		if shouldPass {
+			dst = append(dst, message...)
+		}
 		return dst, err
 	}, next)
 }

@@ -18,8 +18,8 @@ import (
 )
 
 // A stream omits the changes of a table that awaits its copy. The snapshot does not replace those of a kept row: one that was
-// inserted meanwhile, and then removed in a way that the subscriber does not follow. The Copy entry repeats the
-// changes of such rows. If it cannot identify them, only an operator can request the copy.
+// inserted meanwhile, and then updated or removed in a way that the subscriber does not follow. The Copy entry deletes the
+// snapshot's version of such rows, and repeats their changes. If it cannot identify them, only an operator can request the copy.
 
 // maxTrackedChangeCount limits the memory of a keptRowFinder.
 const maxTrackedChangeCount = 500_000
@@ -39,20 +39,6 @@ func (id *changeID) observeMessage(message entry.Message, header *entry.Header) 
 		id.index++
 	}
 	return err
-}
-
-// omittedRows has the rows that the omitted inserts have added to one source.
-type omittedRows struct {
-	target      *publication.Table
-	source      publication.Source
-	descriptor  schema.TableID
-	live        map[uint64][][]changeID // the changes of each row, by the hash of its replica identity
-	kept        []changeID
-	updatedKeys map[changeID]uint64 // the hash of the old key of each tracked UPDATE that is published
-	// isUnknown reports that live is incomplete, or that DDL has outdated the changes.
-	isUnknown      bool
-	hasRemoval     bool // that the subscriber does not follow
-	hasLaterInsert bool // that the snapshot lacks
 }
 
 // keptRowFinder reads the resolved log from the first omitted entry on.
@@ -99,15 +85,26 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 	if err = w.readOmittedEntries(ctx, startLSN, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, finder.observeMessage) }); err != nil {
 		return err
 	}
-	isKept, err := finder.listKeptChanges()
-	if err != nil || len(isKept) == 0 {
+	plan := replayPlan{isRepeated: map[changeID]bool{}, isInSnapshot: map[changeID]bool{}}
+	for _, oid := range slices.Sorted(maps.Keys(finder.sources)) {
+		if err = plan.addRows(finder.sources[oid]); err != nil {
+			return err
+		}
+	}
+	sendChanges := func(isSelected map[changeID]bool, next messageHandler) error {
+		if len(isSelected) == 0 {
+			return nil
+		}
+		return w.readOmittedEntries(ctx, startLSN, endLSN, newMessageFilter(func(message entry.Message) (bool, error) {
+			err := finder.current.observeMessage(message, &finder.header)
+			kind := message.GetKind()
+			return kind == entry.MessageBegin || kind == entry.MessageEnd || kind == entry.MessageTable || kind.IsRow() && isSelected[finder.current], err
+		}, next))
+	}
+	if err = sendChanges(plan.isInSnapshot, finder.newVersionDeleter(w.Publications, selected.state, names, next)); err != nil {
 		return err
 	}
-	return w.readOmittedEntries(ctx, startLSN, endLSN, newMessageFilter(func(message entry.Message) (bool, error) {
-		err := finder.current.observeMessage(message, &finder.header)
-		kind := message.GetKind()
-		return kind == entry.MessageBegin || kind == entry.MessageEnd || kind == entry.MessageTable || kind.IsRow() && isKept[finder.current], err
-	}, newFilterHandler(publication.NewFixedFilter(w.Publications, selected.state, names), newUnwrapper(next))))
+	return sendChanges(plan.isRepeated, newFilterHandler(publication.NewFixedFilter(w.Publications, selected.state, names), newUnwrapper(next)))
 }
 
 // getOmissionLSN returns the LSN from which the stream has omitted changes for the pending copies.
@@ -127,25 +124,8 @@ func (w *switchWriter) readOmittedEntries(ctx context.Context, startLSN, endLSN 
 }
 
 func newKeptRowsFailure(target *publication.Table) error {
-	return failure.New(failure.CodeCopyRequired, "rows that the subscriber would keep were inserted and removed again while it awaited its copy, "+
-		"which lacks them; `pgfanout dump` shows them").WithTable(target.Table.Name)
-}
-
-func (f *keptRowFinder) listKeptChanges() (map[changeID]bool, error) {
-	isKept := map[changeID]bool{}
-	for _, rows := range f.sources {
-		if rows.isUnknown && rows.hasRemoval {
-			return nil, newKeptRowsFailure(rows.target)
-		}
-		for _, id := range rows.kept {
-			// The repeated UPDATE would also match the snapshot's row with that key.
-			if hash, isUpdate := rows.updatedKeys[id]; isUpdate && rows.live[hash] != nil {
-				return nil, newKeptRowsFailure(rows.target)
-			}
-			isKept[id] = true
-		}
-	}
-	return isKept, nil
+	return failure.New(failure.CodeCopyRequired, "rows that the subscriber would keep were inserted and then updated or removed while it awaited its copy, "+
+		"which lacks their inserted versions; `pgfanout dump` shows them").WithTable(target.Table.Name)
 }
 
 func (f *keptRowFinder) observeMessage(message entry.Message) error {
@@ -213,7 +193,7 @@ func (f *keptRowFinder) observeChange(message entry.Message, table *schema.Table
 			return nil
 		}
 		if rows == nil {
-			rows = &omittedRows{target: f.targets[target.Table.OID], source: source, descriptor: table.ID, live: map[uint64][][]changeID{}, updatedKeys: map[changeID]uint64{}}
+			rows = newOmittedRows(f.targets[target.Table.OID], source, table.ID)
 			f.sources[table.OID] = rows
 		}
 	}
@@ -231,66 +211,45 @@ func (f *keptRowFinder) observeChange(message entry.Message, table *schema.Table
 	return nil
 }
 
-func (r *omittedRows) truncateRows() {
-	if r.source.Actions&schema.ActionTruncate != 0 {
-		r.kept, r.isUnknown, r.hasRemoval = nil, false, false
-	} else {
-		r.hasRemoval = true
-		for _, duplicates := range r.live {
-			r.kept = append(r.kept, slices.Concat(duplicates...)...)
-		}
-	}
-	clear(r.live)
-}
-
 func (f *keptRowFinder) trackRow(rows *omittedRows, message entry.Message, table *schema.Table) error {
 	kind := message.GetKind()
-	isKept := kind == entry.MessageDelete && !rows.target.PublishesAllDeletes(rows.source)
-	rows.hasRemoval = rows.hasRemoval || isKept
+	rows.hasUnpublishedChange = rows.hasUnpublishedChange || rows.isUnpublished(kind)
 	if rows.isUnknown = rows.isUnknown || kind != entry.MessageInsert && table.Identity == schema.IdentityNone; rows.isUnknown {
 		return nil
 	}
-	oldHash, newHash, err := f.hashIdentities(message, table)
-	var changes []changeID
-	if duplicates := rows.live[oldHash]; kind != entry.MessageInsert {
-		if len(duplicates) == 0 {
-			return err
-		}
-		if changes, rows.live[oldHash] = duplicates[0], duplicates[1:]; len(duplicates) == 1 {
-			delete(rows.live, oldHash)
-		}
-	}
-	if kind == entry.MessageUpdate && table.Identity == schema.IdentityKey && rows.source.Actions&schema.ActionUpdate != 0 {
-		rows.updatedKeys[f.current] = oldHash
-	}
-	if changes = append(changes, f.current); kind != entry.MessageDelete {
-		rows.live[newHash] = append(rows.live[newHash], changes)
-	} else if isKept {
-		rows.kept = append(rows.kept, changes...)
+	oldValues, newValues, err := splitVersions(message, table)
+	if err == nil {
+		rows.addChange(f.current, kind, table.Identity, f.hashIdentity(oldValues, table), f.hashIdentity(newValues, table))
 	}
 	return err
 }
 
-// hashIdentities returns the hashes of the replica identity of a row before and after a change.
-func (f *keptRowFinder) hashIdentities(message entry.Message, table *schema.Table) (oldHash, newHash uint64, err error) {
+// splitVersions returns the values of a row before and after a change. The replica identity is complete in both.
+func splitVersions(message entry.Message, table *schema.Table) (oldValues, newValues []entry.Value, err error) {
 	row, err := entry.ParseRow(message)
 	if len(row.Old) == 0 {
 		row.Old = row.New
 	} else if len(row.New) == 0 {
 		row.New = row.Old
 	}
-	oldValues, newValues := make([]entry.Value, len(table.Columns)), make([]entry.Value, len(table.Columns))
+	oldValues, newValues = make([]entry.Value, len(table.Columns)), make([]entry.Value, len(table.Columns))
 	if err = cmp.Or(err, row.Old.Split(oldValues), row.New.Split(newValues)); err != nil {
-		return 0, 0, err
+		return nil, nil, err
 	}
-	var oldKey, newKey []byte
 	for index, column := range table.Columns {
-		if newValues[index].IsUnchanged() {
+		if column.IsKey && newValues[index].IsUnchanged() {
 			newValues[index] = oldValues[index]
 		}
+	}
+	return oldValues, newValues, nil
+}
+
+func (f *keptRowFinder) hashIdentity(values []entry.Value, table *schema.Table) uint64 {
+	var key []byte
+	for index, column := range table.Columns {
 		if column.IsKey {
-			oldKey, newKey = append(oldKey, oldValues[index]...), append(newKey, newValues[index]...)
+			key = append(key, values[index]...)
 		}
 	}
-	return maphash.Bytes(f.seed, oldKey), maphash.Bytes(f.seed, newKey), nil
+	return maphash.Bytes(f.seed, key)
 }
