@@ -17,17 +17,29 @@ filled` in `testbed/compat/testdata/omitted_changes.txt`.
 **Cost.** Those stops, and up to two more reads of the omitted entries for such tables.
 
 An independent test, by a model, added three stops: the log has released the omitted entries, which restarted the copy without end; it has deleted a
-Prepare entry with rows of the table, which lost them; or a later row has the former key of a kept row, which blocked the copy without a remedy. See
-`TestCopyStopsAtDeletedPrepare` and `copy stops if a later row has the former key of a kept one`.
+Prepare entry with rows of the table, which lost them; or a later row has the former key of a kept row (see below). See `TestCopyStopsAtDeletedPrepare`.
 
 Each retry of such a stop showed `copying` without an error; see `TestRefusedSwitchStaysBlockedDuringRetries`.
-
-**Open.** A row that is still in the snapshot has the snapshot's values, including those of an unpublished UPDATE.
 
 Always stopping was rejected: it would happen to nearly every outbox, and its remedy loses the same rows.
 
 Reproductions from later independent tests, by a model: `slices/released_pending_copy_restarts_without_end`,
 `slices/released_prepare_loses_insert_only_rows`.
 
-`slices/new_insert_only_table_gets_unpublished_update` shows the open case; no fix was tried. `slices/kept_row_with_reused_key_blocks_copy` still
-fails: it expects both rows, and gets the stop above.
+## Updated rows and reused keys
+
+Found by an independent test of slices, by a model: `slices/new_insert_only_table_gets_unpublished_update`, `slices/kept_row_with_reused_key_blocks_copy`.
+
+**Symptom.** A row that was inserted and updated before the snapshot arrived with the values of that unpublished UPDATE. A row that took the former key
+of a kept one stopped the copy.
+
+**Cause.** Changes were only repeated on top of the snapshot, so no row that it still had could be replaced or reordered.
+
+**Fix.** The Copy entry first deletes the snapshot's version of each row with an unpublished UPDATE, and then repeats that row's changes like those of a
+kept one. If a repeated change would match a later row, all inserted rows are repeated. It stops if the row has no published replica identity, if the filter
+needs an unchanged TOAST value, or if a row that precedes the omitted entries has taken a matched key.
+
+**Test.** `new insert-only table receives the inserted values of rows that are updated before its copy` and `copy delivers a kept row and the later row
+that has its former key`.
+
+**Cost.** A new table without a replica identity now also stops if an unpublished UPDATE follows an INSERT before the snapshot. One more read of the omitted entries.

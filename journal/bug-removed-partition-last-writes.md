@@ -26,5 +26,19 @@ Reproductions from later independent tests, by a model: `staging/filtered_row_ma
 `slices/removed_partition_loses_truncate`, `slices/removed_partition_loses_values_of_added_column`,
 `slices/released_prepare_loses_rows_of_kept_partition`, `slices/reattached_partition_causes_false_conflict`.
 
-**Open; nothing was tried.** `followups/transient_partition_loses_moved_row`: if one transaction creates a partition, moves a row into it and detaches
-it, the subscriber silently deletes that row, as in 0.3.0. `findKeptSources` knows only the partitions that existed before the transaction.
+## A partition that one transaction adds and removes
+
+Found by an independent test of earlier fixes, by a model: `followups/transient_partition_loses_moved_row`.
+
+**Symptom.** A subscriber that keeps removed partitions silently deleted a row that had moved into such a partition.
+
+**Cause.** The states before and after the transaction do not show that the table was ever a partition.
+
+**Fix.** At an INSERT, the mirror marks the ancestors that the table has only within the transaction, and the Schema message lists those that it has lost
+again. A subscriber that would keep the rows stops with `copy_required`, also while the root awaits its copy.
+
+**Rejected.** Delivering the rows: the subscriber would need a partition for them, and their bound to protect them from a later copy. No state has either.
+
+**Test.** The scenarios `transient partition ...` in `testbed/compat/testdata/unfinished_detach.txt`.
+
+**Cost.** That stop, also if a row filter rejects all such rows. Schema messages have version 5 where they need it, and the mirror's checkpoint is version 4.

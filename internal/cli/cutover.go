@@ -145,7 +145,7 @@ func (p *promotion) readUnresolved(ctx context.Context, position pg.LSN, visit f
 	if err != nil {
 		return err
 	}
-	return relays.ReadPrepares(ctx, p.subscription.Publications, position, lsns, func(reader *logreader.Reader, message entry.Message) error {
+	return relays.ReadPrepares(ctx, p.subscription, position, lsns, func(reader *logreader.Reader, message entry.Message) error {
 		if message.GetKind() == entry.MessageBegin {
 			visit(reader.Header.LSN, reader.Header.GID)
 		}

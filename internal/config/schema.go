@@ -34,6 +34,11 @@ func (s *Subscription) GetRemovedPartitions() RemovedPartitions {
 	return cmp.Or(s.RemovedPartitions, RemovedPartitionsDelete)
 }
 
+// KeepsPartitions reports whether removed_partitions is "keep".
+func (s *Subscription) KeepsPartitions() bool {
+	return s.GetRemovedPartitions() == RemovedPartitionsKeep
+}
+
 // checkChoice rejects a key that is set to none of choices.
 func checkChoice[T ~string](v validator, prefix, key string, value T, choices ...T) {
 	if _, isSet := v.lines[prefix+key]; isSet && !slices.Contains(choices, value) {

@@ -149,6 +149,8 @@ func (h *heapDecoder) bufferRow(t *transaction, record *wal.Record, relation *ca
 	}
 	if change.kind != entry.MessageInsert {
 		h.mirror.RecordOverwrite(t.xid, record.XID, relation.OID)
+	} else if relation.Parent != 0 {
+		h.mirror.RecordInsert(t.xid, record.XID, relation)
 	}
 	isPublished, isRetained := h.addTable(t, relation.Table)
 	if !isRetained {

@@ -113,6 +113,11 @@ func listAffectedOIDs(previous, next *schema.State, change *schema.Change) []pg.
 	for _, relation := range change.Relations {
 		oids = append(oids, relation.Table.OID)
 	}
+	for _, oid := range next.Relations.ListPendingDetaches() {
+		if previous.Relations.Get(oid).Parent != next.Relations.Get(oid).Parent { // see ViewState
+			oids = append(oids, oid)
+		}
+	}
 	isAffectedRoot := map[pg.OID]bool{}
 	for _, oid := range oids {
 		for _, state := range []*schema.State{previous, next} {

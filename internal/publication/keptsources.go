@@ -153,6 +153,39 @@ func (f *Filter) failKeptSource(dst []byte, source *keptSource) []byte {
 	return f.failChange(dst, &route{}, cause)
 }
 
+// ListTransientLosses takes the change that the filter has applied last. It returns a failure for each table that had rows in a
+// partition which the transaction both added and removed, if the subscriber would keep those. The log has neither them nor
+// their bound. A failure names the table's target, if it has one.
+func (f *Filter) ListTransientLosses(change *schema.Change) (losses []*failure.Error) {
+	for _, link := range change.TransientLinks {
+		ancestor := f.state.Relations.Get(link.Ancestor)
+		if _, isPublished := f.slice.findMember(link.Partition); isPublished || ancestor.Table == nil {
+			continue
+		}
+		actions := collectTreeActions(f.state, f.slice.selected, ancestor)
+		if actions&schema.ActionInsert == 0 || actions&schema.ActionDelete != 0 && !f.KeepsPartitions {
+			continue
+		}
+		cause := failure.New(failure.CodeCopyRequired, "a transaction added a partition to %s, inserted rows into it and removed it; "+
+			"the subscriber would keep those rows, which cannot be delivered", ancestor.Table.Name)
+		if root := f.slice.byOID[resolveMembership(f.state, f.slice.selected, ancestor).target]; root != nil {
+			cause.Table = root.Table.Name
+		}
+		losses = append(losses, cause)
+	}
+	return losses
+}
+
+// checkTransientLinks leaves a target that awaits its copy to that copy, and a verdict to its Prepare entry.
+func (f *Filter) checkTransientLinks(dst []byte) []byte {
+	for _, cause := range f.ListTransientLosses(f.details.change) {
+		if !f.excluded[cause.Table] && f.getEntryKind() != entry.CommitPrepared {
+			dst = f.failChange(dst, &route{}, cause)
+		}
+	}
+	return dst
+}
+
 // markUnsentRows sets schema.Removal.HasUnsentRows.
 func (d *changeDescriber) markUnsentRows(removals []schema.Removal) {
 	for index, removal := range removals {

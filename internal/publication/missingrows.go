@@ -35,12 +35,12 @@ func (f *Filter) FindSource(oid pg.OID) (*Table, Source) {
 }
 
 func (f *Filter) processChangedTables(dst []byte, message entry.Message) ([]byte, error) {
-	if f.getEntryKind() != entry.Commit && f.details.change == nil {
+	if f.getEntryKind() != entry.Commit && f.details.change == nil && len(f.state.Relations.ListPendingDetaches()) == 0 {
 		return dst, nil
 	}
 	tables, err := entry.ParseChangedTables(message)
 	if f.getEntryKind() != entry.Commit {
-		f.details.changedTables = tables
+		f.details.isUsed, f.details.changedTables = true, tables
 		return dst, err
 	}
 	if f.HasOmittedPrepare != nil && f.HasOmittedPrepare() {

@@ -96,7 +96,7 @@ func (f *Filter) appendTransition(dst []byte, change *schema.Change, effect tran
 	f.details.change = change
 	f.details.replaced = effect.replaced
 	f.details.previousState = effect.previousState
-	dst, err := f.appendKeptChanges(dst)
+	dst, err := f.appendKeptChanges(f.checkTransientLinks(dst))
 	if err != nil {
 		return dst, err
 	}
@@ -276,6 +276,9 @@ func (f *Filter) finishDetails(dst []byte) (_ []byte, err error) {
 	dst, err = f.appendDeferredRows(dst)
 	if err == nil && f.getEntryKind() == entry.CommitPrepared && f.details.change != nil && f.VisitStates != nil {
 		dst, err = f.checkVerdict(dst)
+	}
+	if err == nil && f.getEntryKind() == entry.CommitPrepared && f.VisitStates != nil {
+		dst, err = f.checkDetachedWrites(dst)
 	}
 	if f.details.committedState != nil {
 		f.state = f.details.committedState

@@ -140,6 +140,17 @@ func resolveMembership(state *schema.State, publications []*schema.Publication, 
 	return member
 }
 
+// collectTreeActions returns the actions of the publications that contain a relation or one of its ancestors.
+func collectTreeActions(state *schema.State, publications []*schema.Publication, relation schema.Relation) (actions schema.Action) {
+	ancestors := listAncestors(state, relation)
+	for _, publication := range publications {
+		if findListedLevel(publication, ancestors) >= 0 {
+			actions |= publication.Actions
+		}
+	}
+	return actions
+}
+
 // findListedLevel returns the index of the highest of ancestors that a publication contains, or -1.
 func findListedLevel(publication *schema.Publication, ancestors []schema.Relation) int {
 	level := len(ancestors) - 1

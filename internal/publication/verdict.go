@@ -24,7 +24,7 @@ func MayAffectOtherTables(previous *schema.State, change *schema.Change, publica
 	after, _ := selectPublications(&schema.State{Publications: change.Publications}, publications)
 	return !reflect.DeepEqual(before, after) || slices.ContainsFunc(change.Relations, func(relation schema.Relation) bool {
 		earlier := previous.Relations.Get(relation.Table.OID)
-		return earlier.IsPartitioned && (earlier.Parent != relation.Parent || earlier.Namespace != relation.Namespace)
+		return relation.IsDetachPending || earlier.IsPartitioned && (earlier.Parent != relation.Parent || earlier.Namespace != relation.Namespace)
 	})
 }
 

@@ -77,7 +77,7 @@ func (o operation) checkAdmission(ctx context.Context, request protocol.Position
 }
 
 func (o operation) listTargets(ctx context.Context, request protocol.TargetsRequest) ([]protocol.TableName, error) {
-	return stream.ListTargets(ctx, o.log, o.subscription.Publications, request.LSN)
+	return stream.ListTargets(ctx, o.log, o.subscription.Publications, o.subscription.KeepsPartitions(), request.LSN)
 }
 
 func (o operation) readOrigins(ctx context.Context, _ protocol.SlotRequest) ([]protocol.TableOrigins, error) {
@@ -119,7 +119,7 @@ func (o operation) listTables() ([]slicequery.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	targets, err := publication.ResolveSlice(state, names)
+	targets, err := publication.ResolveSlice(publication.ViewState(state, names, o.subscription.KeepsPartitions()), names)
 	tables := make([]slicequery.Table, len(targets))
 	for index, target := range targets {
 		tables[index] = slicequery.Table{OID: target.Table.OID, Name: datum.DecodeText(state, target.Table.Name.Quote())}

@@ -94,7 +94,7 @@ func (p *Publisher) ResolveTargets(subscription *config.Subscription) ([]publica
 	if err != nil {
 		return nil, err
 	}
-	return publication.ResolveSlice(p.State, names)
+	return publication.ResolveSlice(publication.ViewState(p.State, names, subscription.KeepsPartitions()), names)
 }
 
 // ListDescriptors returns the published columns of each target.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"pgfanout/internal/base/pg"
+	"pgfanout/internal/config"
 	"pgfanout/internal/format/entry"
 	"pgfanout/internal/format/logreader"
 	"pgfanout/internal/format/schema"
@@ -68,15 +69,20 @@ func (s *Set) ReadLog(ctx context.Context, selected LogRange, visit Visitor) err
 	return visitMessages(reader, selected.readMessage, visit)
 }
 
-// ReadSlice is ReadLog for the messages that an applier of the publications, named in UTF-8, would receive.
+// ReadSlice is ReadLog for the messages that any applier of the publications, named in UTF-8, would receive.
 func (s *Set) ReadSlice(ctx context.Context, publications []string, selected LogRange, visit Visitor) (States, error) {
+	return s.ReadSubscription(ctx, &config.Subscription{Publications: publications, RemovedPartitions: config.RemovedPartitionsKeep}, selected, visit)
+}
+
+// ReadSubscription is ReadSlice for the applier of one subscription; see publication.ViewState.
+func (s *Set) ReadSubscription(ctx context.Context, subscription *config.Subscription, selected LogRange, visit Visitor) (States, error) {
 	stream, source, err := s.openRange(ctx, selected)
 	if err != nil {
 		return States{}, err
 	}
 	defer stream.Close()
 	states := States{Start: source.State}
-	filter, err := newFilter(source.State, publications)
+	filter, err := newFilter(source.State, subscription)
 	if err != nil {
 		return states, err
 	}
@@ -91,17 +97,17 @@ func (s *Set) ReadSlice(ctx context.Context, publications []string, selected Log
 	return states, err
 }
 
-// ReadPrepares is ReadSlice for the Prepare entries at the ascending lsns, which precede a subscriber's position. Their
+// ReadPrepares is ReadSubscription for the Prepare entries at the ascending lsns, which precede a subscriber's position. Their
 // verdicts give the subscriber the rows of the slice at that position, which a copy may have changed since the PREPARE.
-func (s *Set) ReadPrepares(ctx context.Context, publications []string, position pg.LSN, lsns []pg.LSN, visit Visitor) error {
+func (s *Set) ReadPrepares(ctx context.Context, subscription *config.Subscription, position pg.LSN, lsns []pg.LSN, visit Visitor) error {
 	if len(lsns) == 0 {
 		return nil
 	}
-	states, err := s.ReadSlice(ctx, publications, LogRange{StartLSN: position, EndLSN: position}, visit)
+	states, err := s.ReadSubscription(ctx, subscription, LogRange{StartLSN: position, EndLSN: position}, visit)
 	if err != nil {
 		return err
 	}
-	filter, err := newFilter(states.Start, publications)
+	filter, err := newFilter(states.Start, subscription)
 	if err != nil {
 		return err
 	}
@@ -139,12 +145,12 @@ func (s *Set) ListUnresolved(ctx context.Context, selected LogRange) ([]pg.LSN, 
 	return slices.Sorted(maps.Keys(isUnresolved)), err
 }
 
-func newFilter(state *schema.State, publications []string) (*publication.Filter, error) {
-	names, err := publication.EncodeNames(state, publications)
+func newFilter(state *schema.State, subscription *config.Subscription) (*publication.Filter, error) {
+	names, err := publication.EncodeNames(state, subscription.Publications)
 	if err != nil {
 		return nil, err
 	}
-	return publication.NewFilter(names, state, nil), nil
+	return publication.NewFilter(names, publication.ViewState(state, names, subscription.KeepsPartitions()), nil), nil
 }
 
 func visitFiltered(filter *publication.Filter, readMessage func() (entry.Message, error), visit Visitor) error {

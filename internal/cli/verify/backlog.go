@@ -116,10 +116,10 @@ func (b *backlog) readChanges(ctx context.Context) error {
 		return b.computeKeys(ctx)
 	}
 	earlierLSNs := slices.DeleteFunc(slices.Sorted(maps.Keys(b.commitEndLSNs)), func(lsn pg.LSN) bool { return lsn >= b.positionLSN })
-	if err := b.Relays.ReadPrepares(ctx, b.Subscription.Publications, b.positionLSN, earlierLSNs, visit); err != nil {
+	if err := b.Relays.ReadPrepares(ctx, b.Subscription, b.positionLSN, earlierLSNs, visit); err != nil {
 		return err
 	}
-	if _, err := b.Relays.ReadSlice(ctx, b.Subscription.Publications, relayset.LogRange{StartLSN: b.positionLSN, EndLSN: b.endLSN}, visit); err != nil {
+	if _, err := b.Relays.ReadSubscription(ctx, b.Subscription, relayset.LogRange{StartLSN: b.positionLSN, EndLSN: b.endLSN}, visit); err != nil {
 		return err
 	}
 	return b.computeKeys(ctx)

@@ -58,7 +58,7 @@ func (s *session) describeSlice(state *schema.State) (map[schema.TableName]strin
 	if err != nil {
 		return nil, err
 	}
-	targets, err := publication.ResolveSlice(state, names)
+	targets, err := publication.ResolveSlice(publication.ViewState(state, names, s.Subscription.KeepsPartitions()), names)
 	descriptions := map[schema.TableName]string{}
 	for index := range targets {
 		descriptions[targets[index].Table.Name] = describeTarget(&targets[index])
@@ -72,7 +72,7 @@ type ddlReporter func(table schema.TableName, reason string)
 // findDDL reports the tables for which a range of the log has anything but row changes, or another definition
 // than the session's. It passes the header of each entry to visitHeader.
 func (b *backlog) findDDL(ctx context.Context, selected relayset.LogRange, report ddlReporter, visitHeader func(*entry.Header)) error {
-	states, err := b.Relays.ReadSlice(ctx, b.Subscription.Publications, selected, func(reader *logreader.Reader, message entry.Message) error {
+	states, err := b.Relays.ReadSubscription(ctx, b.Subscription, selected, func(reader *logreader.Reader, message entry.Message) error {
 		if message.GetKind() == entry.MessageBegin {
 			visitHeader(&reader.Header)
 		}

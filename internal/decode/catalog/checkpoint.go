@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	checkpointVersion  = 3
-	firstPackedVersion = 3
+	checkpointVersion    = 4
+	firstCompleteVersion = 3 // it has all catalogs, under the present values of catalogID
+	firstPackedVersion   = 3
 )
 
 // AppendCheckpoint appends the mirror's whole state, including that of open and prepared
@@ -50,7 +51,7 @@ func ReadCheckpoint(src []byte) (*Mirror, error) {
 	m := newMirror(schema.ReadChange(reader).Database, codec.ReadInteger[pg.OID](reader))
 	m.overlayStartLSN = codec.ReadInteger[pg.LSN](reader)
 	for id := range m.mappedFiles {
-		if version == checkpointVersion || slices.Contains(earlierCatalogIDs[version], catalogID(id)) {
+		if version >= firstCompleteVersion || slices.Contains(earlierCatalogIDs[version], catalogID(id)) {
 			m.mappedFiles[id] = codec.ReadInteger[pg.OID](reader)
 		}
 	}
@@ -58,7 +59,7 @@ func ReadCheckpoint(src []byte) (*Mirror, error) {
 	if version == 1 {
 		markIncompleteClasses(rows)
 	}
-	if version < checkpointVersion {
+	if version < firstCompleteVersion {
 		rows.putRow(incompleteKey, marker)
 	}
 	m.buildDescriptors(rows)
@@ -93,7 +94,7 @@ func readGroupKey(reader *codec.Reader, version int) groupKey {
 	switch {
 	case int(group.catalog) < len(earlierCatalogIDs[version]):
 		group.catalog = earlierCatalogIDs[version][group.catalog]
-	case version < checkpointVersion || group.catalog >= catalogIDCount:
+	case version < firstCompleteVersion || group.catalog >= catalogIDCount:
 		reader.Fail()
 	}
 	return group

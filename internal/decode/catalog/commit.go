@@ -60,7 +60,7 @@ func (m *Mirror) Prepare(xid pg.XID) *schema.Change {
 }
 
 func affectsTables(change *schema.Change) bool {
-	return len(change.Relations)+len(change.Dropped)+len(change.Rewritten) > 0
+	return len(change.Relations)+len(change.Dropped)+len(change.Rewritten)+len(change.TransientLinks) > 0
 }
 
 // Discard removes the catalog changes of a top-level transaction that aborted, or that the
@@ -158,6 +158,7 @@ func (m *Mirror) discardDescriptors(nodes map[groupKey]bool) {
 // describeChange returns the difference between the descriptors in previous and those in next.
 func (m *Mirror) describeChange(ending *transaction, previous map[pg.OID]*Relation, next *descriptors) *schema.Change {
 	change := &schema.Change{Publications: m.publications, Refills: ending.listRefills(refilledClasses), HasOrigins: true}
+	change.TransientLinks = ending.listTransientLinks(next)
 	wasUnbound := ending.findUnboundClasses()
 	// The final rows of a reattached partition can equal the committed ones.
 	for oid := range wasUnbound {
@@ -200,5 +201,5 @@ func isTable(relation *Relation) bool { return relation != nil && relation.Kind 
 
 func areRelationsEqual(a, b schema.Relation) bool {
 	return a.Table.ID == b.Table.ID && a.Namespace == b.Namespace && a.Parent == b.Parent && a.IsPartitioned == b.IsPartitioned &&
-		a.IsNonHeap == b.IsNonHeap && reflect.DeepEqual(a.Definition, b.Definition)
+		a.IsNonHeap == b.IsNonHeap && a.IsDetachPending == b.IsDetachPending && reflect.DeepEqual(a.Definition, b.Definition)
 }

@@ -44,6 +44,7 @@ const (
 	overwrittenClasses // 0, class OID; see admission.go
 	convertedColumns   // class OID, attnum
 	reloggedClasses    // 0, class OID
+	newAncestors       // class OID, ancestor OID; see RecordInsert
 
 	catalogIDCount
 )

@@ -49,6 +49,7 @@ type Relation struct {
 
 	isTransient bool      // the heap of a rewrite
 	withOrigin  *Relation // caches the result of Mirror.AddOrigin
+	hasInsert   bool      // Mirror.RecordInsert has seen this descriptor
 }
 
 // Attribute describes one position of a heap tuple.
@@ -199,6 +200,9 @@ func (d *descriptors) describeTable(relation *Relation, class *fields) {
 		IsPartitioned: class.getByte(classKind) == classKindPartitioned,
 		// The access method of a partitioned table is only a default for new partitions.
 		IsNonHeap: class.getByte(classKind) == classKindTable && class.getOID(classAccessMethod) != heapAccessMethodOID,
+	}
+	if links := d.listRows(pgInherits, class.getOID(classOID)); relation.Parent != 0 {
+		relation.IsDetachPending = links[0].getBool(inheritsIsDetachPending)
 	}
 	relation.Definition = d.buildDefinition(class, &relation.Relation)
 }

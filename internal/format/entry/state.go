@@ -78,6 +78,13 @@ func ParseSharedTable(message Message) (*schema.Table, error) {
 // ApplySchema returns the state after a Schema message. previous may be nil for a complete change. All readers
 // that apply the same messages from such a start share the result.
 func ApplySchema(previous *schema.State, message Message) (*schema.State, error) {
+	if logged := previous.GetLogged(); logged != previous {
+		next, err := ApplySchema(logged, message)
+		if err != nil {
+			return nil, err
+		}
+		return previous.ExtendView(next), nil
+	}
 	hash := sha256.New()
 	predecessor := statesByAddress.Find(weak.Make(previous))
 	if predecessor != nil {

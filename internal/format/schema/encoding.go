@@ -111,6 +111,7 @@ const (
 	changeIsVersion2             // the fields of appendVersion2Fields follow those of version 1
 	changeIsVersion3             // Relogged and Conversions follow, and each Definition has its constraints and the OIDs of its indexes; see also enumLabels
 	changeHasOrigins             // version 4: Discarded follows
+	changeHasLinks               // version 5: the indexes of the Relations with IsDetachPending, and TransientLinks follow
 )
 
 // AppendChange appends the encoding of change.
@@ -122,6 +123,15 @@ func AppendChange(dst []byte, change *Change) []byte {
 	}
 	if change.HasOrigins {
 		flags |= changeHasOrigins
+	}
+	var pendingIndexes []int
+	for index, relation := range change.Relations {
+		if relation.IsDetachPending {
+			pendingIndexes = append(pendingIndexes, index)
+		}
+	}
+	if len(pendingIndexes)+len(change.TransientLinks) > 0 {
+		flags |= changeHasLinks
 	}
 	dst = codec.AppendInteger(codec.AppendInteger(dst, flags), database.MajorVersion)
 	dst = codec.AppendInteger(codec.AppendBytes(dst, database.Encoding), database.LocaleProvider)
@@ -138,7 +148,12 @@ func AppendChange(dst []byte, change *Change) []byte {
 	if dst = appendVersion2Fields(dst, change); change.HasOrigins {
 		dst = codec.AppendList(dst, change.Discarded, codec.AppendInteger)
 	}
-	return dst
+	if flags&changeHasLinks == 0 {
+		return dst
+	}
+	return codec.AppendList(codec.AppendList(dst, pendingIndexes, codec.AppendInteger), change.TransientLinks, func(dst []byte, link PartitionLink) []byte {
+		return codec.AppendInteger(codec.AppendInteger(dst, link.Partition), link.Ancestor)
+	})
 }
 
 func appendVersion2Fields(dst []byte, change *Change) []byte {
@@ -156,7 +171,7 @@ func appendVersion2Fields(dst []byte, change *Change) []byte {
 	})
 }
 
-// ReadChange reads a value written by AppendChange, of version 1 to 4.
+// ReadChange reads a value written by AppendChange, of version 1 to 5.
 func ReadChange(r *codec.Reader) *Change {
 	flags := codec.ReadInteger[changeFlags](r)
 	types := typeDecoder{}
@@ -183,7 +198,23 @@ func ReadChange(r *codec.Reader) *Change {
 	if change.HasOrigins {
 		change.Discarded = codec.ReadList(r, codec.ReadInteger[pg.OID])
 	}
+	if flags&changeHasLinks != 0 {
+		readLinks(r, change)
+	}
 	return change
+}
+
+func readLinks(r *codec.Reader, change *Change) {
+	for _, index := range codec.ReadList(r, codec.ReadInteger[uint32]) {
+		if int(index) < len(change.Relations) {
+			change.Relations[index].IsDetachPending = true
+		} else {
+			r.Fail()
+		}
+	}
+	change.TransientLinks = codec.ReadList(r, func(r *codec.Reader) PartitionLink {
+		return PartitionLink{Partition: codec.ReadInteger[pg.OID](r), Ancestor: codec.ReadInteger[pg.OID](r)}
+	})
 }
 
 func readVersion2Fields(r *codec.Reader, change *Change, flags changeFlags) {

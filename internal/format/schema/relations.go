@@ -16,6 +16,8 @@ const shardCount = 251
 type RelationMap struct {
 	shards [shardCount][]*Relation // each sorted by OID, or nil if empty
 	count  int
+	// pendingDetaches has the OIDs of the relations with IsDetachPending.
+	pendingDetaches []pg.OID
 }
 
 // NewRelationMap returns a map of the given relations.
@@ -44,6 +46,9 @@ func (m *RelationMap) Get(oid pg.OID) Relation {
 
 // Len returns the number of relations.
 func (m *RelationMap) Len() int { return m.count }
+
+// ListPendingDetaches returns the OIDs of the relations with IsDetachPending, in ascending order.
+func (m *RelationMap) ListPendingDetaches() []pg.OID { return m.pendingDetaches }
 
 // All iterates over the relations in no particular order.
 func (m *RelationMap) All() iter.Seq2[pg.OID, Relation] {
@@ -82,8 +87,13 @@ func (m *RelationMap) applyChange(dropped []pg.OID, written []Relation) Relation
 	for _, oid := range dropped {
 		replaceRelation(oid)
 	}
+	candidates := slices.Clone(m.pendingDetaches)
 	for _, relation := range written {
-		replaceRelation(relation.Table.OID, &relation)
+		if replaceRelation(relation.Table.OID, &relation); relation.IsDetachPending {
+			candidates = append(candidates, relation.Table.OID)
+		}
 	}
+	candidates = slices.DeleteFunc(candidates, func(oid pg.OID) bool { return !next.Get(oid).IsDetachPending })
+	next.pendingDetaches = slices.Compact(slices.Sorted(slices.Values(candidates)))
 	return next
 }

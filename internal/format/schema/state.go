@@ -47,6 +47,8 @@ type Relation struct {
 	IsPartitioned bool
 	IsNonHeap     bool        // has another table access method than heap, so WAL may lack its changes
 	Definition    *Definition // nil if it comes from a version 1 change log or checkpoint
+	// IsDetachPending holds between the two transactions of DETACH CONCURRENTLY. Only the second one clears Parent.
+	IsDetachPending bool
 }
 
 // Database holds the properties of the publisher's database that never change.
@@ -85,7 +87,12 @@ type Change struct {
 	HasOrigins bool
 	// Discarded lists the members of Rewritten of which the decoder has discarded row changes.
 	Discarded []pg.OID
+	// TransientLinks lists the ancestors that a table has gained and lost again, if rows were inserted into it in between.
+	TransientLinks []PartitionLink
 }
+
+// PartitionLink identifies a partition, and one of its ancestors.
+type PartitionLink struct{ Partition, Ancestor pg.OID }
 
 // Conversion identifies a column that ALTER COLUMN TYPE may have named, with a new type or with the same.
 type Conversion struct {
@@ -105,6 +112,45 @@ type State struct {
 	Database     Database
 	Publications []Publication
 	Relations    RelationMap
+
+	// These are set in a result of DetachPending.
+	logged     *State
+	isDetached func(*State, Relation) bool
+}
+
+// DetachPending returns a view of the state in which the partitions with IsDetachPending have no parent, if isDetached
+// selects them. The states that are derived from a view are views too.
+func (s *State) DetachPending(isDetached func(*State, Relation) bool) *State {
+	view := *s.GetLogged()
+	view.logged, view.isDetached = s.GetLogged(), isDetached
+	var detached []Relation
+	for _, oid := range view.Relations.ListPendingDetaches() {
+		if relation := view.Relations.Get(oid); isDetached(view.logged, relation) {
+			if relation.Parent = 0; relation.Definition != nil {
+				relation.Definition = new(*relation.Definition)
+				relation.Definition.PartitionBound = ""
+			}
+			detached = append(detached, relation)
+		}
+	}
+	view.Relations = view.Relations.applyChange(nil, detached)
+	return &view
+}
+
+// GetLogged returns the state of which the receiver, which may be nil, is a view, or else the receiver.
+func (s *State) GetLogged() *State {
+	if s == nil || s.logged == nil {
+		return s
+	}
+	return s.logged
+}
+
+// ExtendView returns later, a successor of GetLogged, under the view of the receiver, which may be nil.
+func (s *State) ExtendView(later *State) *State {
+	if s == nil || s.logged == nil {
+		return later
+	}
+	return later.DetachPending(s.isDetached)
 }
 
 // Apply returns the state after change. The receiver is unmodified, and may be nil if the change
@@ -113,10 +159,10 @@ func (s *State) Apply(change *Change) *State {
 	next := &State{Database: change.Database, Publications: change.Publications}
 	if s != nil && !change.IsComplete {
 		next.Database = s.Database
-		next.Relations = s.Relations
+		next.Relations = s.GetLogged().Relations
 	}
 	next.Relations = next.Relations.applyChange(change.Dropped, change.Relations)
-	return next
+	return s.ExtendView(next)
 }
 
 // ToChange returns the complete change that produces the state.

@@ -49,7 +49,7 @@ func (p *copyPlanner) compareSnapshot(ctx context.Context, snapshot *protocol.Co
 		return nil, err
 	}
 	defer source.close()
-	filter := publication.NewFilter(p.Publications, source.reader.GetState(), nil)
+	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), nil)
 	comparison := &snapshotComparison{
 		snapshot: snapshot, targets: map[schema.TableName]targetHistory{}, written: map[pg.OID]*tableWrites{}, incomplete: map[pg.OID]bool{}, added: addedValues{},
 	}

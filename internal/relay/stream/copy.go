@@ -239,7 +239,7 @@ func (w *switchWriter) findLastRedefinition(ctx context.Context, selected *selec
 		return 0, err
 	}
 	defer source.close()
-	filter := publication.NewFilter(w.Publications, source.reader.GetState(), nil)
+	filter := publication.NewFilter(w.Publications, w.viewState(source.reader.GetState()), nil)
 	isRedefinition := func(change publication.TargetChange) bool {
 		return change.Kind != publication.PartitionsAdded && selected.excluded[change.Name]
 	}

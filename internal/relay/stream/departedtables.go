@@ -31,10 +31,10 @@ func (w *switchWriter) checkDepartedTables(ctx context.Context, selected *select
 	} else if selected.excluded == nil || !w.IsHeld() { // a table that takes the name of another holds the stream
 		return nil
 	}
-	state, err := readState(ctx, w.Log, startLSN)
+	state, err := w.readState(ctx, startLSN)
 	if errors.Is(err, changelog.ErrBelowFloor) { // up to the position, only tables that had never been copied were omitted
 		startLSN = w.Position
-		state, err = readState(ctx, w.Log, startLSN)
+		state, err = w.readState(ctx, startLSN)
 	}
 	if err != nil {
 		return err

@@ -43,22 +43,21 @@ func (id *changeID) observeMessage(message entry.Message, header *entry.Header) 
 
 // keptRowFinder reads the resolved log from the first omitted entry on.
 type keptRowFinder struct {
-	keepsPartitions bool
-	snapshot        *protocol.CopySnapshot
-	targets         map[pg.OID]*publication.Table
-	filter          *publication.Filter // only follows the slice
-	descriptors     map[schema.TableID]*schema.Table
-	sources         map[pg.OID]*omittedRows
-	header          entry.Header
-	current         changeID
-	changeCount     int
-	seed            maphash.Seed
+	snapshot    *protocol.CopySnapshot
+	targets     map[pg.OID]*publication.Table
+	filter      *publication.Filter // only follows the slice
+	descriptors map[schema.TableID]*schema.Table
+	sources     map[pg.OID]*omittedRows
+	header      entry.Header
+	current     changeID
+	changeCount int
+	seed        maphash.Seed
 }
 
 // sendKeptRows passes to next the changes of the kept rows of the tables that were staged in one snapshot.
 func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, snapshot *protocol.CopySnapshot, names []schema.TableName, endLSN pg.LSN, next messageHandler) error {
 	finder := &keptRowFinder{
-		keepsPartitions: w.KeepsPartitions, snapshot: snapshot, targets: map[pg.OID]*publication.Table{},
+		snapshot: snapshot, targets: map[pg.OID]*publication.Table{},
 		descriptors: map[schema.TableID]*schema.Table{}, sources: map[pg.OID]*omittedRows{}, seed: maphash.MakeSeed(),
 	}
 	startLSN := w.getOmissionLSN()
@@ -74,7 +73,7 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 	if startLSN == 0 || len(finder.targets) == 0 {
 		return nil
 	}
-	state, err := readState(ctx, w.Log, startLSN)
+	state, err := w.readState(ctx, startLSN)
 	if errors.Is(err, changelog.ErrBelowFloor) {
 		return failure.New(failure.CodeCopyRequired, "the change log no longer has the changes since LSN %s, when the table began to await its copy, "+
 			"which can therefore lack rows that the subscriber would keep", startLSN).WithTable(finder.targets[slices.Min(slices.Collect(maps.Keys(finder.targets)))].Table.Name)
@@ -82,6 +81,7 @@ func (w *switchWriter) sendKeptRows(ctx context.Context, selected *selection, sn
 		return err
 	}
 	finder.filter = publication.NewFilter(w.Publications, state, nil)
+	finder.filter.KeepsPartitions = w.KeepsPartitions
 	if err = w.readOmittedEntries(ctx, startLSN, endLSN, func(messages []byte) error { return entry.ForEachMessage(messages, finder.observeMessage) }); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (f *keptRowFinder) observeMessage(message entry.Message) error {
 		if _, err := f.filter.ListTargetChanges(message); err != nil {
 			return err
 		}
-		return f.checkSources()
+		return cmp.Or(f.checkTransientLinks(message), f.checkSources())
 	case entry.MessageChangedTables:
 		return f.observeMissingRows(message)
 	default:
@@ -169,6 +169,22 @@ func (f *keptRowFinder) observeMissingRows(message entry.Message) error {
 	return err
 }
 
+// checkTransientLinks follows a Schema message.
+func (f *keptRowFinder) checkTransientLinks(message entry.Message) error {
+	change, err := entry.ParseSharedSchema(message)
+	if err != nil {
+		return err
+	}
+	for _, cause := range f.filter.ListTransientLosses(change) {
+		for _, target := range f.targets {
+			if target.Table.Name == cause.Table {
+				return cause
+			}
+		}
+	}
+	return nil
+}
+
 // checkSources follows a Schema message.
 func (f *keptRowFinder) checkSources() error {
 	for oid, rows := range f.sources {
@@ -176,7 +192,7 @@ func (f *keptRowFinder) checkSources() error {
 			rows.isUnknown = rows.isUnknown || source.Table.ID != rows.descriptor && !lacksEntry(f.snapshot, &f.header)
 		} else if rows.target.IsPartitioned {
 			hasRows := len(rows.live) > 0 || rows.isUnknown || rows.hasLaterInsert
-			if len(rows.kept) > 0 || hasRows && (f.keepsPartitions || rows.source.Actions&schema.ActionDelete == 0) {
+			if len(rows.kept) > 0 || hasRows && (f.filter.KeepsPartitions || rows.source.Actions&schema.ActionDelete == 0) {
 				return newKeptRowsFailure(rows.target)
 			}
 			delete(f.sources, oid)

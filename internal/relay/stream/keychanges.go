@@ -24,7 +24,7 @@ func (w *switchWriter) sendKeyChanges(ctx context.Context, selected *selection, 
 		return nil
 	}
 	history := &relationHistory{oids: map[schema.TableID]pg.OID{}, isRefilled: map[pg.OID]bool{}, hasOldKeys: map[pg.OID]bool{}, lacksChanges: map[pg.OID]bool{}}
-	earlier, err := readState(ctx, w.Log, w.Position)
+	earlier, err := w.readState(ctx, w.Position)
 	if err != nil {
 		return err
 	}

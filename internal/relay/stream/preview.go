@@ -36,8 +36,8 @@ func SendPreview(ctx context.Context, options Options, preview *decode.Preview, 
 		if block, err = options.waitForPreviewBlock(ctx, preview, index); err != nil {
 			return err
 		}
-		if state := options.Log.GetState(); filter == nil || filter.GetState() != state {
-			filter = publication.NewFilter(options.Publications, state, nil)
+		if state := options.Log.GetState(); filter == nil || filter.GetState().GetLogged() != state {
+			filter = publication.NewFilter(options.Publications, options.viewState(state), nil)
 			filter.SetRowBlockHandler(filterRows)
 		}
 		if output, err = filter.Process(output[:0], encodePreviewEntry(block, index)); err == nil && len(output) > 0 {

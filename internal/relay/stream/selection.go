@@ -59,7 +59,7 @@ func newCopyPlanner(options *Options) *copyPlanner {
 
 // selectTargets returns the tables that a copy at endLSN must include.
 func (p *copyPlanner) selectTargets(ctx context.Context, endLSN pg.LSN) (*selection, error) {
-	state, err := readState(ctx, p.Log, endLSN)
+	state, err := p.readState(ctx, endLSN)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (p *copyPlanner) readSkippedEntries(ctx context.Context, endLSN pg.LSN, exc
 		return nil, err
 	}
 	defer source.close()
-	filter := publication.NewFilter(p.Publications, source.reader.GetState(), excluded.listNames())
+	filter := publication.NewFilter(p.Publications, p.viewState(source.reader.GetState()), excluded.listNames())
 	contents := newUnwrapper(newMessageFilter(func(message entry.Message) (bool, error) {
 		return message.GetKind() != entry.MessageCopyRequired, nil
 	}, next))

@@ -117,7 +117,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 		return err
 	}
 	defer source.close()
-	filter, err := o.newFilter(ctx, source.reader.GetState())
+	filter, err := o.newFilter(ctx, o.viewState(source.reader.GetState()))
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (o *Options) sendEntries(ctx context.Context, limit pg.LSN) error {
 		send, output = o.Send, newOnePhaseHandler(ctx, log, o.Relay, filter, o.Send)
 	}
 	o.connectFilter(ctx, filter, send)
-	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return readState(ctx, o.Log, lsn) }
+	filter.ReadEarlierState = func(lsn pg.LSN) (*schema.State, error) { return o.readState(ctx, lsn) }
 	if err := readPrepares(ctx, log, o.PreparesToResend, output); err != nil {
 		return err
 	}
@@ -168,7 +168,7 @@ func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publicat
 			continue
 		}
 		if earlierStates[pending.LSN] == nil {
-			earlierState, err := readState(ctx, o.Log, pending.LSN)
+			earlierState, err := o.readState(ctx, pending.LSN)
 			if err != nil {
 				return nil, err
 			}
@@ -180,12 +180,17 @@ func (o *Options) newFilter(ctx context.Context, state *schema.State) (*publicat
 	return filter, nil
 }
 
-// readState returns the schema after the entries that end at or below lsn.
-func readState(ctx context.Context, log *changelog.Log, lsn pg.LSN) (*schema.State, error) {
-	source, err := openCursor(ctx, logSource{Log: log}, lsn)
+// viewState converts a state of the log to the subscription's. Every filter and slice of a stream starts from its result.
+func (o *Options) viewState(state *schema.State) *schema.State {
+	return publication.ViewState(state, o.Publications, o.KeepsPartitions)
+}
+
+// readState returns the subscription's schema after the entries that end at or below lsn.
+func (o *Options) readState(ctx context.Context, lsn pg.LSN) (*schema.State, error) {
+	source, err := openCursor(ctx, logSource{Log: o.Log}, lsn)
 	if err != nil {
 		return nil, err
 	}
 	defer source.close()
-	return source.reader.GetState(), nil
+	return o.viewState(source.reader.GetState()), nil
 }

@@ -10,12 +10,12 @@ import (
 )
 
 // ListTargets returns the names of the tables that receive the rows of publications at lsn. publications are in UTF-8.
-func ListTargets(ctx context.Context, log *changelog.Log, publications []string, lsn pg.LSN) ([]protocol.TableName, error) {
-	state, err := readState(ctx, log, lsn)
+func ListTargets(ctx context.Context, log *changelog.Log, publications []string, keepsPartitions bool, lsn pg.LSN) ([]protocol.TableName, error) {
+	encodedPublications, err := publication.EncodeNames(log.GetState(), publications)
 	if err != nil {
 		return nil, err
 	}
-	encodedPublications, err := publication.EncodeNames(state, publications)
+	state, err := (&Options{Log: log, Publications: encodedPublications, KeepsPartitions: keepsPartitions}).readState(ctx, lsn)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func (o *Options) visitStates(ctx context.Context, startLSN, endLSN pg.LSN, visi
 		return err
 	}
 	defer source.close()
-	state := source.reader.GetState()
+	state := o.viewState(source.reader.GetState())
 	visit(state)
 	visitMessage := func(message entry.Message) error {
 		if message.GetKind() != entry.MessageSchema {
