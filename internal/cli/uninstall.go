@@ -200,7 +200,11 @@ func (u *uninstallation) planHost(ctx context.Context, host *publisher.Host, cfg
 	if err != nil {
 		return err
 	}
-	for _, slot := range slots {
+	orphanedSlots, err := publisher.ListOrphanedSlots(ctx, conn, listRelayNames(cfg)...)
+	if err != nil {
+		return err
+	}
+	for _, slot := range slices.Concat(slots, orphanedSlots) {
 		u.addRemoval(func(ctx context.Context) error { return slot.Drop(ctx, conn) }, "replication slot %s on %s", slot, host)
 	}
 	hostStatus, err := publisher.ReadHostStatus(ctx, conn)

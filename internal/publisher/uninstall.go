@@ -23,3 +23,10 @@ func ListPhysicalSlots(ctx context.Context, conn *pgx.Conn) ([]PhysicalSlot, err
 		WHERE d.datname = current_database() AND slot_type = 'physical' AND slot_name ~ ('^pgfanout_.+_' || d.oid || '$') ORDER BY 1`)
 	return pgx.CollectRows(rows, pgx.RowTo[PhysicalSlot])
 }
+
+// ListOrphanedSlots returns the slots that relays of the given names had for databases which no longer exist.
+func ListOrphanedSlots(ctx context.Context, conn *pgx.Conn, relayNames ...string) ([]PhysicalSlot, error) {
+	rows, _ := conn.Query(ctx, `SELECT slot_name FROM pg_replication_slots, regexp_match(slot_name, '^pgfanout_(.+)_([0-9]+)$') parts
+		WHERE slot_type = 'physical' AND NOT active AND parts[1] = ANY ($1) AND parts[2] NOT IN (SELECT oid::text FROM pg_database) ORDER BY 1`, relayNames)
+	return pgx.CollectRows(rows, pgx.RowTo[PhysicalSlot])
+}

@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -33,6 +35,13 @@ func TestReplacedDatabaseStallsRelay(t *testing.T) {
 	requireNoError(t, errors.Join(os.RemoveAll(relay.DataDirectory), relay.Start()))
 	waitForCheckpoint(t, top, relay)
 	resyncSubscriber(t, top, top.Subscribers[0])
+	requireNoError(t, topology.WaitUntil(t.Context(), func(ctx context.Context) error {
+		names, err := topology.QueryValue[[]string](ctx, top.Publisher.GetDSN(), "SELECT array_agg(slot_name::text) FROM pg_replication_slots WHERE NOT temporary")
+		if err == nil && len(names) != 1 {
+			err = fmt.Errorf("expected only the slot of the new database, actual %q", names)
+		}
+		return err
+	}))
 }
 
 // writeCommandConfig returns the path of a copy of the configuration that has another publisher.dsn.

@@ -28,6 +28,7 @@ type watcher struct {
 
 	// These fields are guarded by connection.lock.
 	hasSlot            bool
+	hasDroppedOrphans  bool
 	savedSlotLSN       pg.LSN // the slot's durable restart_lsn is at least this; 0 if it is unknown
 	history            publisher.History
 	historyIncarnation pg.Incarnation
@@ -122,7 +123,20 @@ func (w *watcher) maintainSlots(ctx context.Context, conn *pgx.Conn, observed Pr
 			return err
 		}
 	}
-	return w.advanceSlot(ctx, conn, observed)
+	return errors.Join(w.advanceSlot(ctx, conn, observed), w.dropOrphanedSlots(ctx, conn))
+}
+
+// dropOrphanedSlots releases the WAL of a dropped database, once the relay has a slot for its successor.
+func (w *watcher) dropOrphanedSlots(ctx context.Context, conn *pgx.Conn) error {
+	if !w.hasSlot || w.hasDroppedOrphans {
+		return nil
+	}
+	slots, err := publisher.ListOrphanedSlots(ctx, conn, w.monitor.options.RelayName)
+	for _, slot := range slots {
+		err = errors.Join(err, slot.Drop(ctx, conn))
+	}
+	w.hasDroppedOrphans = err == nil
+	return err
 }
 
 var errNoSlotLimit = errors.New("the host has max_slot_wal_keep_size = -1, so a stopped relay would retain WAL without limit; set a limit there")
