@@ -49,10 +49,7 @@ A new partition locks its parent exclusively, or a query that is being planned w
 while it is in doubt, and is prepared again with it directly before its commit. If the applier has already received that commit, as in a
 backlog, it takes the lock at once. A conflict or a stop before the commit releases the lock, and that process then always omits it.
 
-A `TRUNCATE` deletes the rows instead if an empty table references the truncated one, unless that has a replica trigger. It is one statement
-for each confined owner with a TRUNCATE trigger, and a foreign key between two of those statements stops the subscription.
-If an owner has all privileges of the applier's role, and that cannot `SET ROLE` to it, triggers run as the applier's role.
-Confined code cannot declare a cursor `WITH HOLD`, and `DROP OWNED` removes its executor.
+A `TRUNCATE` deletes the rows instead if an empty table references the truncated one, unless that has a replica trigger.
 
 ### Workers
 
@@ -74,8 +71,6 @@ A copy starts, with two, while all copies have less than half of the publisher's
 After an interruption the remaining ranges come from a new snapshot, and the rows whose keys
 the log has changed since are read again. Staged rows are kept only for the same publications and history, and DDL
 invalidates only those of its table.
-A resumable table's unique key must have built-in types and lie within its replica identity. A table without one restarts if it was written meanwhile.
-If the subscriber has a publication `FOR ALL TABLES`, staging tables are unlogged, so its crash restarts the copy.
 
 Added, dropped and renamed columns, wider types, new enum labels and indexes restart a table at most twice. The third restart for an attached
 partition, a row filter or a replica identity pauses the stream. Removing a list or range partition causes no restart, if the relay's role may read the partitions.
@@ -95,23 +90,6 @@ length or precision, between `text`, `varchar` and `citext`, between the two tim
 to or from a domain. It makes any other change while the table is empty, and drops a default that the new type does not accept.
 If the rows must stay for a copy, it retires the column and adds a new one.
 
-| The subscriber's parent | Behavior |
-|---|---|
-| Is missing | It is created if it is new, or if the applier or `--create-tables` creates one of its partitions. It is not created above tables that have other types or another parent. Only a new one takes their subscriber-only columns. |
-| Is missing, and its key has an expression, hashes an enum, or orders text otherwise than the subscriber does | It is created as an inheritance parent, which serves queries but does not route inserts |
-| Is empty, has none of the partitions, and has another key or ranges of its own | It is renamed to `NAME_retired_N`, and a new one is created |
-| Has another partition key | Stops until the new table is created or attached below it |
-| Has another partition in the range, or a column type that may not hold the table's values | Stops, and prints the SQL |
-| Is not published | It is never created. If it exists with the same key, it gets the partitions that the applier creates. A partition that has left the publication counts as detached once another one takes its range. |
-
-With `removed_partitions = "keep"`, or if not all actions are published, a dropped or detached partition stays attached. The
-subscription then stops if a column is dropped, renamed or converted in only one of the two, until they are separated.
-
-- From PostgreSQL 18 a table that enters the slice with rows gets `NOT NULL` only on its primary key, because the publisher's constraints may be `NOT VALID`.
-- A role that does not own a table skips dropped constraints and defaults; a row that violates one is then a conflict.
-- A constraint that one transaction removes and restores unchanged stays in force, so a row that violates it in between is a conflict.
-  So does a partition's bound, if a missing privilege, a foreign key or a replica trigger of the parent prevents detaching the partition meanwhile.
-- A column with the row type of another table becomes `text` in a dropped table, and in a new table if the other has different columns on the subscriber.
 - If a composite type gets a field while only a prepared `ADD COLUMN` uses it, the table is copied.
 - With `schema_changes = "none"`, a renamed enum label copies the table unless it is already renamed, and a retired table whose name is reused only has its rows replaced.
 - A partition that is detached from a published root and stays in the slice takes its rows from the subscriber's root. It is copied instead if
@@ -124,10 +102,6 @@ while the row stayed unchanged on the publisher. A row that changes too often fo
 of its recent versions in the change log. A row that neither test decides is counted as
 `undecided_count`, and the exit code is 1 unless a row differs: a hot row that matches none of those versions
 while the log omits its TOAST values, or hot duplicates in a table without a key. `verify` releases a table within 0.2 s if DDL on the publisher waits for it, and compares it again.
-
-`repair` omits a pending DELETE that has only the key of a missing row. It changes nothing at all if the slot is lost or has other publications than the configuration, a prepared transaction
-was ended manually on the subscriber, a skipped transaction is still pending, or a commit that the subscriber has stays
-invisible on the publisher for 10 s, as while it awaits a synchronous standby.
 
 A slot is usually ahead of the last transaction that its subscriber has recorded. If the change log shows a transaction of
 the slice in between, or does not reach back that far for a disabled subscription, `adopt` compares all rows as `verify`
