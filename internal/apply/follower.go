@@ -79,6 +79,9 @@ func (f *follower) checkCycle() error {
 		return nil //nolint:nilerr // the change log must be applied while the publisher is down, when no row can circulate
 	}
 	route, err := cycle.FindRoute(ctx, f.conn, tables)
+	if err == nil {
+		err = route.RequireAccepted(ctx, f.conn, tables)
+	}
 	if err != nil {
 		return errors.Join(err, f.store.ID.RecordOrigins(ctx, f.conn, nil))
 	}

@@ -5,7 +5,8 @@
 // its own subscriber in a list closes a cycle, and stops before its first change.
 //
 // A built-in subscription adds the name of its slot to a list, but passes no list on. Between two built-in
-// subscriptions the lists therefore decide nothing, and a Detector examines the changes instead (detector.go).
+// subscriptions the lists therefore decide nothing, and the applier stops until the operator accepts the cascade
+// (cascade.go). More distant servers can still close it later, so a Detector examines its changes (detector.go).
 package cycle
 
 import (

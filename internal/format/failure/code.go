@@ -48,6 +48,7 @@ const (
 // The failures on a subscriber.
 const (
 	CodeReplicationCycle    Code = "replication_cycle"
+	CodePossibleCycle       Code = "possible_cycle"
 	CodeConflict            Code = "conflict"
 	CodeReplacedColumn      Code = "replaced_column"
 	CodeRetainedRows        Code = "retained_rows"

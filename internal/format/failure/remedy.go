@@ -57,6 +57,7 @@ var remedies = map[Code]remedy{
 	CodeFormatMismatch:     {advice: "run the same release of pgfanout everywhere, and none older than one that ran before"},
 
 	CodeReplicationCycle:    {advice: "remove the table from one publication of the cycle, or drop one of its subscriptions"},
+	CodePossibleCycle:       {advice: "if the changes return from there, drop a subscription of the cycle; otherwise run on the subscriber"},
 	CodePromoted:            {advice: "stop its applier and remove its [[subscription]] table, after `pgfanout drop` if it still has a slot"},
 	CodeConflict:            {command: commandSkip},
 	CodeLockWait:            {advice: "end that transaction (see pg_stat_activity and pg_prepared_xacts)"},
